@@ -11,12 +11,7 @@ use crate::answer::{
 
 /// An op's word in an event table.
 pub(crate) fn op(op: Op) -> String {
-    match op {
-        Op::Collective(kind) => format!("{kind:?}"),
-        Op::Icollective(kind) => format!("i{kind:?}"),
-        _ => format!("{op:?}"),
-    }
-    .to_lowercase()
+    op.word().to_owned()
 }
 
 pub(crate) fn step(step: Option<Step>) -> String {

@@ -2,45 +2,6 @@
 
 use ripplecast_trace::{Collective, Op, PartKind};
 
-/// Each op under its word in the event table.
-pub(crate) const OPS: [(&str, Op); 32] = {
-    use Collective::*;
-    [
-        ("compute", Op::Compute),
-        ("send", Op::Send),
-        ("ssend", Op::Ssend),
-        ("isend", Op::Isend),
-        ("issend", Op::Issend),
-        ("recv", Op::Recv),
-        ("irecv", Op::Irecv),
-        ("sendrecv", Op::Sendrecv),
-        ("start", Op::Start),
-        ("wait", Op::Wait),
-        ("test", Op::Test),
-        ("probe", Op::Probe),
-        ("flush", Op::Flush),
-        ("other", Op::Other),
-        ("barrier", Op::Collective(Barrier)),
-        ("bcast", Op::Collective(Bcast)),
-        ("reduce", Op::Collective(Reduce)),
-        ("allreduce", Op::Collective(Allreduce)),
-        ("gather", Op::Collective(Gather)),
-        ("scatter", Op::Collective(Scatter)),
-        ("allgather", Op::Collective(Allgather)),
-        ("alltoall", Op::Collective(Alltoall)),
-        ("scan", Op::Collective(Scan)),
-        ("ibarrier", Op::Icollective(Barrier)),
-        ("ibcast", Op::Icollective(Bcast)),
-        ("ireduce", Op::Icollective(Reduce)),
-        ("iallreduce", Op::Icollective(Allreduce)),
-        ("igather", Op::Icollective(Gather)),
-        ("iscatter", Op::Icollective(Scatter)),
-        ("iallgather", Op::Icollective(Allgather)),
-        ("ialltoall", Op::Icollective(Alltoall)),
-        ("iscan", Op::Icollective(Scan)),
-    ]
-};
-
 /// Families of functions whose dependencies on other ranks a trace does not show.
 const UNMODELLED: [(&str, &str); 2] = [
     (
@@ -129,12 +90,7 @@ fn op_of(bare: &str) -> Option<Op> {
         }
         _ => bare,
     };
-    OPS.iter().find(|(known, _)| *known == word).map(|&(_, op)| op)
-}
-
-/// The op's word in the event table.
-pub(crate) fn word(op: Op) -> &'static str {
-    OPS.iter().find(|&&(_, known)| known == op).expect("every op has a word").0
+    Op::all().find(|op| op.word() == word)
 }
 
 pub(crate) fn has_root(collective: Collective) -> bool {

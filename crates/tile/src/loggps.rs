@@ -44,7 +44,7 @@ impl LogGps {
         let tree = rounds * (hop + transfer);
         let ns = match group.kind {
             // Dissemination, binomial trees and recursive doubling.
-            Collective::Barrier | Collective::Scan => tree,
+            Collective::Barrier | Collective::Scan | Collective::Sync => tree,
             // Large ones scatter and then gather, which moves the data twice in all.
             Collective::Allreduce | Collective::Bcast | Collective::Reduce => {
                 tree.min(2 * rounds * hop + 2 * transfer * (members - 1) / members)

@@ -1,11 +1,12 @@
 //! One MPI call or compute block.
 //!
 //! An event is a [`Shape`], which repeats from loop to loop, and its times, which do not. The
-//! [`Op`] names the call; all that it does to other ranks is in its [`Part`]s.
+//! [`Op`] names the call; all that it does to other ranks is in its [`Part`]s. Chunks store the
+//! place of each variant in its enum, so variants are only ever appended.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CommId, Nanos, RankId, RegionKey, Step};
+use crate::{CommId, Function, Nanos, RankId, RegionKey, Step};
 
 /// A collective's pattern of dependencies. Variants such as `Gatherv` share their base's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,6 +20,29 @@ pub enum Collective {
     Allgather,
     Alltoall,
     Scan,
+    /// Members may wait for each other but need not: a fence, collective MPI-IO, or a collective
+    /// across two groups. A member waits for those that had entered by the time that it left.
+    Sync,
+}
+
+/// A family of calls whose dependencies on other ranks a trace does not hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Unmodelled {
+    OneSided,
+    FileIo,
+    Neighbourhood,
+    /// Any other, and a call that failed.
+    Other,
+}
+
+/// Why a rank was not running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum OffCpu {
+    Stopped,
+    Preempted,
+    Sleeping,
+    Io,
+    PageFaults,
 }
 
 /// What kind of call an event is.
@@ -46,6 +70,19 @@ pub enum Op {
     Flush,
     /// Any other MPI call. It depends on no other rank.
     Other,
+    Bsend,
+    Ibsend,
+    /// `MPI_Buffer_detach`. It has no parts, and waits for the buffered sends before it.
+    BufferDetach,
+    /// A function that keeps its name. Its parts say what it does.
+    Named(Function),
+    /// A call that may have waited for other ranks in ways that the trace does not show.
+    Unmodelled(Unmodelled),
+    /// Says, in its [`PartKind::OffCpu`] parts, that the rank was not running for some of the call
+    /// before. It has no length in a trace; the graph gives it the time that it cost the rank.
+    OffCpu(OffCpu),
+    /// Follows [`Op::OffCpu`], and likewise stands for the rest of the interrupted call.
+    Resume,
 }
 
 /// What a [`Part`] does.
@@ -70,6 +107,23 @@ pub enum PartKind {
     Cancelled,
     /// Lets go of `request` without waiting for it. Its message still moves.
     Freed,
+    /// Copies `bytes` for `peer` into the attached buffer. It completes without the receiver.
+    BufferedSend,
+    /// `MPI_Mprobe`: sees the next message from `peer` with `tag`, and takes its place in the
+    /// matching order. `request` numbers the message until it is received.
+    MatchedProbe,
+    /// `MPI_Mrecv`: starts to receive the message that `request` numbers, and repeats its probe's
+    /// fields. A `Complete` of that number, in this call or a later one, ends it.
+    MatchedRecv,
+    /// Takes part in an all-to-all on `comm`, but waits only for the peers that the `From` and `To`
+    /// parts right after it name. Other members may call it with `Collective(Alltoall)`.
+    SparseAlltoall,
+    /// The all-to-all before brings `bytes` from `peer`. It has that part's `comm` and no request.
+    From,
+    /// The same for `bytes` that go to `peer`.
+    To,
+    /// The rank was not running for `bytes` nanoseconds, in `tag` stretches.
+    OffCpu(OffCpu),
 }
 
 /// One message, collective or completion within a call. Fields that do not apply are as in
@@ -121,3 +175,71 @@ pub struct Event<'a> {
     pub start: Nanos,
     pub end: Nanos,
 }
+
+impl Op {
+    /// Every op.
+    pub fn all() -> impl Iterator<Item = Self> {
+        WORDS.iter().map(|&(_, op)| op).chain(Function::ALL.iter().copied().map(Self::Named))
+    }
+
+    /// Its name in event tables, answers and exports.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Named(function) => function.word(),
+            _ => WORDS.iter().find(|&&(_, op)| op == self).expect("every op has a word").0,
+        }
+    }
+}
+
+const WORDS: &[(&str, Op)] = {
+    use Collective::*;
+    &[
+        ("compute", Op::Compute),
+        ("send", Op::Send),
+        ("ssend", Op::Ssend),
+        ("isend", Op::Isend),
+        ("issend", Op::Issend),
+        ("recv", Op::Recv),
+        ("irecv", Op::Irecv),
+        ("sendrecv", Op::Sendrecv),
+        ("start", Op::Start),
+        ("wait", Op::Wait),
+        ("test", Op::Test),
+        ("probe", Op::Probe),
+        ("flush", Op::Flush),
+        ("other", Op::Other),
+        ("barrier", Op::Collective(Barrier)),
+        ("bcast", Op::Collective(Bcast)),
+        ("reduce", Op::Collective(Reduce)),
+        ("allreduce", Op::Collective(Allreduce)),
+        ("gather", Op::Collective(Gather)),
+        ("scatter", Op::Collective(Scatter)),
+        ("allgather", Op::Collective(Allgather)),
+        ("alltoall", Op::Collective(Alltoall)),
+        ("scan", Op::Collective(Scan)),
+        ("ibarrier", Op::Icollective(Barrier)),
+        ("ibcast", Op::Icollective(Bcast)),
+        ("ireduce", Op::Icollective(Reduce)),
+        ("iallreduce", Op::Icollective(Allreduce)),
+        ("igather", Op::Icollective(Gather)),
+        ("iscatter", Op::Icollective(Scatter)),
+        ("iallgather", Op::Icollective(Allgather)),
+        ("ialltoall", Op::Icollective(Alltoall)),
+        ("iscan", Op::Icollective(Scan)),
+        ("sync", Op::Collective(Sync)),
+        ("isync", Op::Icollective(Sync)),
+        ("bsend", Op::Bsend),
+        ("ibsend", Op::Ibsend),
+        ("buffer_detach", Op::BufferDetach),
+        ("one_sided", Op::Unmodelled(Unmodelled::OneSided)),
+        ("file_io", Op::Unmodelled(Unmodelled::FileIo)),
+        ("neighbourhood", Op::Unmodelled(Unmodelled::Neighbourhood)),
+        ("unmodelled", Op::Unmodelled(Unmodelled::Other)),
+        ("stopped", Op::OffCpu(OffCpu::Stopped)),
+        ("preempted", Op::OffCpu(OffCpu::Preempted)),
+        ("sleeping", Op::OffCpu(OffCpu::Sleeping)),
+        ("disk_wait", Op::OffCpu(OffCpu::Io)),
+        ("page_faults", Op::OffCpu(OffCpu::PageFaults)),
+        ("resume", Op::Resume),
+    ]
+};

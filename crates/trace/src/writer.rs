@@ -6,8 +6,8 @@ use rustc_hash::FxHashSet;
 
 use crate::open::OpenChunk;
 use crate::{
-    Chunk, ChunkHash, ChunkSink, ClockSample, Event, MAX_TIME, Nanos, Notes, RankDeclaration,
-    RankHasher, RankId, RegionKey, SinkError,
+    Chunk, ChunkHash, ChunkSink, ClockSample, Event, MAX_TIME, Nanos, Notes, OffCpu, Op, Part,
+    PartKind, RankDeclaration, RankHasher, RankId, RegionKey, SinkError,
 };
 
 const CHUNK_EVENTS: usize = 8192;
@@ -94,6 +94,20 @@ impl RankWriter {
             self.flush(sink)?;
         }
         Ok(())
+    }
+
+    /// Says that the rank was not running for `lost` of the call that was just pushed, `call`.
+    pub fn off_cpu(
+        &mut self,
+        call: &Event<'_>,
+        reason: OffCpu,
+        lost: Nanos,
+        sink: &dyn ChunkSink,
+    ) -> Result<(), WriteError> {
+        let parts = &[Part { bytes: lost.0.max(0) as u64, ..Part::new(PartKind::OffCpu(reason)) }];
+        let mark = Event { op: Op::OffCpu(reason), parts, start: call.end, ..*call };
+        self.push(mark, sink)?;
+        self.push(Event { op: Op::Resume, parts: &[], ..mark }, sink)
     }
 
     #[cold]

@@ -5,7 +5,6 @@ use std::io::{self, BufWriter};
 use ripplecast_trace::{Event, RankId, Step};
 
 use super::{Context, Output, TimelineWriter};
-use crate::calls;
 use crate::table::cells::{self, COLUMNS, Envelope};
 
 pub(super) struct Writer {
@@ -47,7 +46,7 @@ impl TimelineWriter for Writer {
         push(row, Some(self.rank.0));
         row.push_field(self.node.as_bytes());
         push(row, (event.step != Step::NONE).then_some(event.step.0));
-        row.push_field(calls::word(event.op).as_bytes());
+        row.push_field(event.op.word().as_bytes());
         row.push_field(cells::guard(self.context.region(event.region)).as_bytes());
         push(row, Some(event.start.0));
         push(row, Some(event.end.0));

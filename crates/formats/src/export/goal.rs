@@ -94,12 +94,15 @@ impl Writer {
 
     /// Writes one part after `front`, and adds what the call's end then follows to `next`.
     fn part(&mut self, part: &Part, front: &[After], next: &mut Vec<After>) -> io::Result<()> {
-        let sends = matches!(part.kind, PartKind::Send | PartKind::SyncSend);
+        let sends =
+            matches!(part.kind, PartKind::Send | PartKind::SyncSend | PartKind::BufferedSend);
         let hop = Hop { sends, peer: part.peer, bytes: part.bytes };
         let channel = Channel::Tag(part.comm, part.tag);
         let mut open = || part.request.and_then(|request| self.schedule.requests.remove(&request));
         let done = match part.kind {
-            PartKind::Probe => return Ok(()),
+            PartKind::Probe | PartKind::MatchedProbe | PartKind::OffCpu(_) => return Ok(()),
+            PartKind::From | PartKind::To => return Ok(()),
+            PartKind::SparseAlltoall => self.collective(Collective::Alltoall, part, front)?,
             PartKind::Complete | PartKind::Cancelled | PartKind::Freed => {
                 next.extend(open().filter(|_| part.kind == PartKind::Complete).unwrap_or_default());
                 return Ok(());
@@ -111,7 +114,11 @@ impl Writer {
                     .map(|label| next.push(After::End(label)));
             }
             PartKind::Recv if part.peer == RankId::NONE => front.to_vec(),
-            PartKind::Send | PartKind::SyncSend | PartKind::Recv => {
+            PartKind::Send
+            | PartKind::SyncSend
+            | PartKind::BufferedSend
+            | PartKind::Recv
+            | PartKind::MatchedRecv => {
                 let label = self.message(hop, channel, front)?;
                 next.extend(part.request.map(|_| After::Start(label)));
                 vec![After::End(label)]
@@ -239,7 +246,7 @@ fn rounds(
         |by, blocks| vec![hop(true, place + by, blocks), hop(false, place + size - by, blocks)];
     let distances = (0..).map(|power| 1 << power).take_while(|&distance| distance < size);
     match kind {
-        Barrier | Allreduce => distances.map(|by| exchange(by, 1)).collect(),
+        Barrier | Allreduce | Sync => distances.map(|by| exchange(by, 1)).collect(),
         Allgather => distances.map(|by| exchange(by, by.min(size - by))).collect(),
         Alltoall => (1..size).map(|by| exchange(by, 1)).collect(),
         Scan => {

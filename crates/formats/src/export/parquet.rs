@@ -13,7 +13,6 @@ use ripplecast_trace::{Event, RankId, Step};
 use rustc_hash::FxHashMap;
 
 use super::{Context, Output, TimelineWriter};
-use crate::calls;
 use crate::table::cells::{self, COLUMNS, Column, Envelope};
 
 const GROUP_ROWS: usize = 1 << 18;
@@ -109,7 +108,7 @@ impl TimelineWriter for Writer {
             Some(self.rank.0.into()),
             text(&self.node),
             (event.step != Step::NONE).then_some(event.step.0.into()),
-            text(calls::word(event.op)),
+            text(event.op.word()),
             text(self.context.region(event.region)),
             Some(event.start.0),
             Some(event.end.0),

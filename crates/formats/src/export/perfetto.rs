@@ -10,7 +10,6 @@ use ripplecast_trace::{Event, Nanos, Op, RankId, RegionKey, Step};
 use rustc_hash::FxHashMap;
 
 use super::{Context, Output, TimelineWriter};
-use crate::calls;
 use crate::table::cells::{self, Envelope};
 
 const BEGIN: i32 = 1;
@@ -205,7 +204,7 @@ impl TimelineWriter for Writer {
         let annotations = known.map(|(name, value)| Annotation { value, name: name.into() });
         let begin =
             TrackEvent { kind: BEGIN, annotations: annotations.collect(), ..Default::default() };
-        self.out.event(self.rank, event.start, calls::word(event.op), begin)?;
+        self.out.event(self.rank, event.start, event.op.word(), begin)?;
         self.out.mark(self.rank, event.end, "", END)
     }
 

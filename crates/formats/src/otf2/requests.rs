@@ -334,7 +334,7 @@ fn op_of(function: Function, parts: &[Part]) -> Op {
             (Probe, _) => Op::Probe,
             (Collective(collective), false) => Op::Collective(collective),
             (Collective(collective), true) => Op::Icollective(collective),
-            (Complete | Matched | Cancelled | Freed, _) => Op::Wait,
+            _ => Op::Wait,
         },
         _ if parts.iter().all(ends) => Op::Wait,
         _ if parts.iter().all(|part| part.request.is_some() && !ends(part)) => Op::Start,

@@ -8,8 +8,6 @@ use std::fmt::Write;
 
 use ripplecast_trace::{Collective, Op, Part, PartKind, RankId};
 
-use crate::calls;
-
 pub(crate) const COLUMNS: [&str; 12] = [
     "rank", "node", "step", "op", "region", "start_ns", "end_ns", "peer", "tag", "comm", "bytes",
     "request",
@@ -34,7 +32,7 @@ pub(crate) enum Column {
 /// The `request` item of a call that lacks the part its op implies, as a send to `MPI_PROC_NULL`.
 pub(crate) const NO_MESSAGE: &str = "no-message";
 
-const KINDS: [(&str, PartKind); 8] = [
+const KINDS: &[(&str, PartKind)] = &[
     ("send", PartKind::Send),
     ("ssend", PartKind::SyncSend),
     ("recv", PartKind::Recv),
@@ -43,18 +41,26 @@ const KINDS: [(&str, PartKind); 8] = [
     ("matched", PartKind::Matched),
     ("cancelled", PartKind::Cancelled),
     ("freed", PartKind::Freed),
+    ("bsend", PartKind::BufferedSend),
+    ("mprobe", PartKind::MatchedProbe),
+    ("mrecv", PartKind::MatchedRecv),
+    ("sparse_alltoall", PartKind::SparseAlltoall),
+    ("from", PartKind::From),
+    ("to", PartKind::To),
 ];
 
 pub(super) fn kind_named(word: &str) -> Option<PartKind> {
-    match calls::OPS.iter().find(|(known, _)| *known == word) {
-        Some(&(_, Op::Collective(collective))) => Some(PartKind::Collective(collective)),
+    match Op::all().find(|op| op.word() == word) {
+        Some(Op::Collective(collective)) => Some(PartKind::Collective(collective)),
+        Some(Op::OffCpu(reason)) => Some(PartKind::OffCpu(reason)),
         _ => KINDS.iter().find(|(known, _)| *known == word).map(|&(_, kind)| kind),
     }
 }
 
 fn kind_word(kind: PartKind) -> &'static str {
     match kind {
-        PartKind::Collective(collective) => calls::word(Op::Collective(collective)),
+        PartKind::Collective(collective) => Op::Collective(collective).word(),
+        PartKind::OffCpu(reason) => Op::OffCpu(reason).word(),
         _ => KINDS.iter().find(|&&(_, known)| known == kind).expect("every kind has a word").0,
     }
 }
@@ -77,7 +83,9 @@ pub(super) fn implied(op: Op) -> Option<Implied> {
         Op::Probe => (PartKind::Probe, false),
         Op::Collective(collective) => (PartKind::Collective(collective), false),
         Op::Icollective(collective) => (PartKind::Collective(collective), true),
-        Op::Compute | Op::Start | Op::Wait | Op::Test | Op::Flush | Op::Other => return None,
+        Op::Bsend => (PartKind::BufferedSend, false),
+        Op::Ibsend => (PartKind::BufferedSend, true),
+        _ => return None,
     };
     Some(Implied { kind, has_request })
 }

@@ -237,7 +237,7 @@ impl Parser<'_> {
         let function = Function::named(&name).filter(|f| f.op != Op::Other || is_mpi || is_plain);
         let Some(function) = function else {
             let bare = if is_mpi { &name[4..] } else { &name };
-            let near = near_names(bare, calls::OPS.iter().map(|(word, _)| *word));
+            let near = near_names(bare, Op::all().map(Op::word));
             return Err(wrong(Column::Op, cell, &format!("is not known; the nearest are {near}")));
         };
         let counter = match function.quirk {
@@ -269,7 +269,7 @@ impl Parser<'_> {
                 if own.has_request {
                     part.request = self.request(items.next().unwrap_or_default())?;
                     if part.request.is_none() || items.clone().any(|item| !is_spelt(item)) {
-                        let how = format!("must be one number for `{}`", calls::word(op));
+                        let how = format!("must be one number for `{}`", op.word());
                         return Err(wrong(Column::Request, list, &how));
                     }
                 }
@@ -318,6 +318,7 @@ impl Parser<'_> {
         let (needs_peer, has_tag) = match kind {
             PartKind::Complete | PartKind::Cancelled | PartKind::Freed => return Ok(part),
             PartKind::Collective(kind) => (calls::has_root(kind), kind == Collective::Scan),
+            PartKind::SparseAlltoall | PartKind::OffCpu(_) => (false, true),
             _ => (true, true),
         };
         // Only a spelt receive may leave its peer to a later `matched`.

@@ -267,11 +267,13 @@ impl<'a> Reader<'a> {
     fn route(&mut self, part: &Part) -> Result<u32, BuildError> {
         let role = match part.kind {
             PartKind::Collective(kind) => Role::Collective(kind),
+            PartKind::SparseAlltoall => Role::Collective(Collective::Alltoall),
             _ if part.peer == RankId::NONE => return Ok(0),
-            PartKind::Send => Role::Send,
+            PartKind::Send | PartKind::BufferedSend => Role::Send,
             PartKind::SyncSend => Role::SyncSend,
-            PartKind::Recv | PartKind::Matched => Role::Recv,
-            PartKind::Probe => Role::Probe,
+            PartKind::Recv | PartKind::Matched | PartKind::MatchedRecv => Role::Recv,
+            PartKind::Probe | PartKind::MatchedProbe => Role::Probe,
+            PartKind::From | PartKind::To | PartKind::OffCpu(_) => return Ok(0),
             PartKind::Complete | PartKind::Cancelled | PartKind::Freed => return Ok(0),
         };
         let Part { peer: RankId(peer), tag, comm, bytes, .. } = *part;

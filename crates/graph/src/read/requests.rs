@@ -45,7 +45,9 @@ impl Deed {
             PartKind::Matched => Verb::Match,
             PartKind::Cancelled => Verb::Cancel,
             PartKind::Freed => Verb::Free,
-            kind if kind == PartKind::Probe || part.request.is_none() => Verb::Block,
+            PartKind::OffCpu(_) => return None,
+            PartKind::Probe | PartKind::MatchedProbe => Verb::Block,
+            _ if part.request.is_none() => Verb::Block,
             _ => Verb::Open,
         };
         let request = if verb == Verb::Block { 0 } else { part.request? };

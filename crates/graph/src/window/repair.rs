@@ -223,12 +223,8 @@ impl Replay<'_> {
             let (track, at) = (&self.tracks[rank as usize], self.places[rank as usize].call);
             let before: u64 = track.calls[..at].iter().map(|call| u64::from(call.events)).sum();
             let (event, call) = (track.first_event + before, &track.calls[at]);
-            let op = match call.op {
-                ripplecast_trace::Op::Collective(kind) => format!("{kind:?}"),
-                op => format!("{op:?}"),
-            };
             let (op, step, next) =
-                (op.to_lowercase(), self.step(call.phase), cycle[(index + 1) % cycle.len()]);
+                (call.op.word(), self.step(call.phase), cycle[(index + 1) % cycle.len()]);
             format!(
                 "rank {rank}'s {op} (event {event}{step}) waits for a later call of rank {next}"
             )

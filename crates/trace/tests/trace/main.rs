@@ -194,3 +194,27 @@ fn parts_hold_every_rank_once() {
         assert!(bad.parse::<TracePart>().is_err(), "{bad}");
     }
 }
+
+/// Every op and part that release 0.1 knew, in the order of their enums.
+fn released_shapes() -> Vec<Shape> {
+    use Collective::*;
+    use PartKind::{Cancelled, Complete, Freed, Matched};
+    let collectives =
+        [Barrier, Bcast, Reduce, Allreduce, Gather, Scatter, Allgather, Alltoall, Scan];
+    let messages = [Op::Compute, Op::Send, Op::Ssend, Op::Isend, Op::Issend, Op::Recv, Op::Irecv];
+    let others = [Op::Sendrecv, Op::Start, Op::Wait, Op::Test, Op::Probe, Op::Flush, Op::Other];
+    let ops = [&messages[..], &others, &collectives.map(Op::Collective), &[Op::Icollective(Scan)]];
+    let opening = [PartKind::Send, PartKind::SyncSend, PartKind::Recv, PartKind::Probe];
+    let kinds = [&opening[..], &[PartKind::Collective(Scan), Complete, Matched, Cancelled, Freed]];
+    let parts = kinds.concat().into_iter().cycle().map(|kind| vec![Part::new(kind)]);
+    let shape = |(op, parts)| Shape { op, region: RegionKey::NONE, parts };
+    ops.concat().into_iter().zip(parts).map(shape).collect()
+}
+
+#[test]
+fn a_chunk_that_the_first_release_wrote_still_means_the_same() {
+    let bytes = include_bytes!("released.chunk");
+    let body = ChunkBody::decode(bytes).unwrap();
+    assert_eq!(body.shapes, released_shapes());
+    assert_eq!(body.encode(), &bytes[..]);
+}
