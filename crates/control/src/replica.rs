@@ -13,7 +13,7 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{Catalogue, Change, Member, records};
+use crate::{Catalogue, Member};
 
 const RECENT_CHANGES: usize = 2048;
 const RECENT_BYTES: usize = 4 << 20;
@@ -21,7 +21,7 @@ const RECENT_BYTES: usize = 4 << 20;
 /// What takes a copy from one version to a later one.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Delta {
-    /// Encoded [`Change`]s.
+    /// Encoded [changes](crate::Change).
     Changes {
         after: u64,
         changes: Vec<Bytes>,
@@ -104,10 +104,8 @@ impl Replica {
         self.catalogue.send_if_modified(|catalogue| {
             let (version, members) = (catalogue.version, catalogue.members.clone());
             for encoded in changes.into_iter().skip(known as usize) {
-                let Ok(change) = records::decode::<Change>(&encoded) else { break };
-                let catalogue = Arc::make_mut(catalogue);
                 // Whoever proposed it gets the outcome from the leader.
-                catalogue.apply(&change).ok();
+                let Ok(_) = Arc::make_mut(catalogue).replay(&encoded) else { break };
                 recent.size_bytes += encoded.len();
                 recent.changes.push_back(encoded);
             }

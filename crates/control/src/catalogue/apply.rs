@@ -60,6 +60,11 @@ impl Trace {
 impl Catalogue {
     /// Applies a change, and then starts whatever jobs can start.
     pub fn apply(&mut self, change: &Change) -> Result<Outcome, ApiError> {
+        self.upgraded = true;
+        self.apply_by_present_rules(change)
+    }
+
+    pub(super) fn apply_by_present_rules(&mut self, change: &Change) -> Result<Outcome, ApiError> {
         self.version += 1;
         let outcome = self.execute(change.command.clone(), change.unix_ms)?;
         self.schedule();
@@ -79,9 +84,7 @@ impl Catalogue {
                     if entry.state == TraceState::Uploading {
                         (entry.seal, entry.stored_bytes) = (seal, stored_bytes);
                     }
-                    (entry.state, entry.error) = (TraceState::Building, None);
-                    let owner = entry.owner.clone();
-                    self.enqueue(JobId::Build(trace), trace, owner, needs);
+                    self.queue_build(trace, needs);
                 }
             }
             Command::DeleteTrace { by, trace } => {
@@ -137,11 +140,14 @@ impl Catalogue {
                 by.may_administer()?;
                 self.tokens.retain(|_, grant| grant.user != user);
             }
+            Command::Rebuild { trace, build_attempts, needs } => {
+                self.rebuild(trace, build_attempts, needs)?
+            }
         }
         Ok(Outcome::Done)
     }
 
-    fn trace_mut(&mut self, id: TraceId) -> &mut Trace {
+    pub(super) fn trace_mut(&mut self, id: TraceId) -> &mut Trace {
         Arc::make_mut(self.traces.get_mut(&id).expect("the trace was looked up, or has a job"))
     }
 
@@ -216,6 +222,8 @@ impl Catalogue {
             graph: Bytes::new(),
             recorded_run: None,
             error: None,
+            build_attempts: 0,
+            former: Vec::new(),
         };
         self.traces.insert(trace.id, Arc::new(trace));
         Ok(self.last_trace)
@@ -248,14 +256,16 @@ impl Catalogue {
         let keyed = |run: &&Arc<Run>| {
             submission.key.is_some() && run.submission.key == submission.key && run.owner == by.user
         };
-        if let Some(run) = self.runs.values().find(keyed) {
+        let key = submission.key_hash(&by.user);
+        let reused = self.reusing_keys.iter().find(|it| Some(it.0) == key).map(|it| it.1);
+        if let Some(run) = self.runs.values().find(keyed).or_else(|| self.runs.get(&reused?)) {
             let clash = || {
                 ApiError::conflict(format!("this key was used for {}, which differs", run.id))
                     .cure("give each new request a new key")
             };
             return identical(run).then_some(run.id).ok_or_else(clash);
         }
-        if submission.key_hash(&by.user).is_some_and(|hash| self.spent_keys.contains(&hash)) {
+        if reused.is_some() || key.is_some_and(|hash| self.spent_keys.contains(&hash)) {
             return Err(ApiError::conflict("the run that this key made has been deleted")
                 .cure("give each new request a new key"));
         }
@@ -267,6 +277,11 @@ impl Catalogue {
                 && (run.state == RunState::Published || own_and_going)
         };
         if let Some(run) = self.runs.values().find(reusable) {
+            if let Some(key) = key.filter(|_| self.upgraded) {
+                let keys = Arc::make_mut(&mut self.reusing_keys);
+                keys.push_back((key, run.id));
+                keys.drain(..keys.len().saturating_sub(MAX_SPENT_KEYS));
+            }
             return Ok(run.id);
         }
         self.check_catalogue_room(submission.size_bytes())?;
@@ -274,7 +289,7 @@ impl Catalogue {
         Ok(self.add_run(trace, by.user, submission, unix_ms))
     }
 
-    fn add_run(
+    pub(super) fn add_run(
         &mut self,
         trace: TraceId,
         owner: String,
@@ -294,16 +309,32 @@ impl Catalogue {
             attempt: 0,
             result: Bytes::new(),
             error: None,
+            generation: 0,
         };
         self.runs.insert(id, Arc::new(run));
         id
     }
 
-    fn enqueue(&mut self, id: JobId, trace: TraceId, owner: String, needs: Needs) {
-        let (ticket, saved) = (self.version, Bytes::new());
-        let job =
-            Job { id, trace, owner, needs, ticket, attempt: 0, leader: None, saved, setback: None };
-        self.jobs.insert(id, Arc::new(job));
+    pub(super) fn enqueue(
+        &mut self,
+        id: JobId,
+        trace: TraceId,
+        owner: String,
+        needs: Needs,
+    ) -> &mut Job {
+        let job = Job {
+            id,
+            trace,
+            owner,
+            needs,
+            ticket: self.version,
+            admitted: false,
+            attempt: 0,
+            leader: None,
+            saved: Bytes::new(),
+            setback: None,
+        };
+        Arc::make_mut(self.jobs.entry(id).insert_entry(Arc::new(job)).into_mut())
     }
 
     fn end(
@@ -312,34 +343,28 @@ impl Catalogue {
         ending: Result<Finished, ApiError>,
         unix_ms: u64,
     ) -> Result<(), ApiError> {
+        let trace = self.fenced(fence)?.trace;
+        let (generation, earlier) =
+            (self.traces[&trace].generation(), self.traces[&trace].build_attempts);
         let job = self.fenced(fence)?;
         let ending = ending.and_then(|finished| {
             check_size("the job's result", finished.result.len()).map(|()| finished)
         });
         let waits_for_room =
-            matches!(fence.job, JobId::Run(_)) || fence.attempt < MAX_BUILDS_WITHOUT_ROOM;
+            matches!(fence.job, JobId::Run(_)) || fence.attempt - earlier < MAX_BUILDS_WITHOUT_ROOM;
         if let Err(error) = &ending
             && (error.is_transient() || error.kind == ErrorKind::Full && waits_for_room)
         {
             (job.leader, job.setback) = (None, Some(error.cause.clone()));
             return Ok(());
         }
-        let (trace, owner) = (job.trace, job.owner.clone());
         self.jobs.remove(&fence.job);
         match (fence.job, ending) {
-            (JobId::Build(_), Ok(Finished { result, then })) => {
-                let recorded_run = then.map(|then| self.add_run(trace, owner, then, unix_ms));
-                let trace = self.trace_mut(trace);
-                (trace.state, trace.graph, trace.recorded_run) =
-                    (TraceState::Ready, result, recorded_run);
-            }
-            (JobId::Build(_), Err(error)) => {
-                let trace = self.trace_mut(trace);
-                (trace.state, trace.error) = (TraceState::Failed, Some(error));
-            }
+            (JobId::Build(_), ending) => self.end_build(trace, fence.attempt, ending, unix_ms),
             (JobId::Run(id), Ok(finished)) => {
                 let run = self.run_mut(id);
                 (run.state, run.result) = (RunState::Published, finished.result);
+                run.generation = generation;
             }
             (JobId::Run(id), Err(error)) => {
                 let run = self.run_mut(id);

@@ -1,4 +1,6 @@
 //! Every way to change the catalogue. A command that is refused changes nothing but the version.
+//!
+//! Commands are stored in the log, so neither they nor their parts ever change shape or order.
 
 use std::collections::BTreeSet;
 
@@ -117,6 +119,14 @@ pub enum Command {
     RevokeTokens {
         by: Caller,
         user: String,
+    },
+
+    /// Builds a trace again, to replace a graph that is outdated or to retry a build that failed.
+    /// Ignored if the trace is being built, or its `build_attempts` has moved on.
+    Rebuild {
+        trace: TraceId,
+        build_attempts: u32,
+        needs: Needs,
     },
 }
 

@@ -4,10 +4,13 @@
 //! version are equal. It holds no chunk, event or result, only small references to them.
 
 mod apply;
+mod builds;
 mod caller;
 mod command;
 mod members;
 mod queue;
+mod stored;
+mod v1;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -80,6 +83,32 @@ pub struct Trace {
     pub graph: Bytes,
     pub recorded_run: Option<RunId>,
     pub error: Option<ApiError>,
+    /// The last attempt of any build of it that has ended.
+    pub build_attempts: u32,
+    /// The graphs that it had before upgrades, oldest first.
+    pub former: Vec<FormerGraph>,
+}
+
+/// What is left of a graph that was replaced. The runs that were made on it still refer to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerGraph {
+    pub graph: Bytes,
+    pub recorded_run: Option<RunId>,
+}
+
+impl Trace {
+    /// How often its graph has been replaced.
+    pub fn generation(&self) -> u32 {
+        self.former.len() as u32
+    }
+
+    /// The graph that a run was or will be made on, and the as-recorded run to compare it with.
+    pub fn graph_of(&self, run: &Run) -> (&Bytes, Option<RunId>) {
+        match self.former.get(run.generation as usize).filter(|_| !run.result.is_empty()) {
+            Some(former) => (&former.graph, former.recorded_run),
+            None => (&self.graph, self.recorded_run),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +124,8 @@ pub struct Run {
     /// The manifest. Empty until the run is published, and never changed after.
     pub result: Bytes,
     pub error: Option<ApiError>,
+    /// Its trace's generation when it was published.
+    pub generation: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -152,7 +183,9 @@ pub struct Job {
     pub needs: Needs,
     /// The catalogue's version when it was queued.
     pub ticket: u64,
-    /// 0 while it is queued. From the first attempt on, it holds its reservation.
+    /// Whether it has left the queue, and so holds its reservation.
+    pub admitted: bool,
+    /// The latest attempt.
     pub attempt: u32,
     /// None while it is queued, or while no server can take it.
     pub leader: Option<ServerId>,
@@ -189,6 +222,10 @@ pub struct Catalogue {
     turns: BTreeMap<String, u64>,
     /// Hashes of the latest deleted runs' owners and keys, oldest first.
     spent_keys: Arc<VecDeque<[u8; 16]>>,
+    /// The same for the latest submissions that were given an existing run, each with that run.
+    reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
+    /// False while changes of release 0.1.0 are replayed, which must keep the effect that they had.
+    upgraded: bool,
 }
 
 impl Catalogue {
@@ -233,7 +270,7 @@ impl Catalogue {
             }
             (None, JobId::Run(run)) => run <= self.last_run,
             (None, JobId::Build(id)) => {
-                let built = |trace: &Arc<Trace>| trace.state != TraceState::Uploading;
+                let built = |trace: &Arc<Trace>| trace.build_attempts >= fence.attempt;
                 self.traces.get(&id).map_or(id <= self.last_trace, built)
             }
         }

@@ -81,7 +81,7 @@ fn capacity<'a>(members: impl Iterator<Item = &'a Arc<Member>>) -> Needs {
 impl Catalogue {
     /// Refuses a run that the queue has no room for, or that the cluster could never hold.
     pub(super) fn check_admissible(&self, user: &str, needs: Needs) -> Result<(), ApiError> {
-        let queued = self.jobs.values().filter(|job| job.attempt == 0);
+        let queued = self.jobs.values().filter(|job| !job.admitted);
         let (all, own) = (queued.clone().count(), queued.filter(|job| job.owner == user).count());
         check_room("places in the queue for one user", own as u64, MAX_QUEUED_RUNS_PER_USER, 1)
             .and(check_room("places in the queue", all as u64, MAX_QUEUED_RUNS, 1))
@@ -102,7 +102,7 @@ impl Catalogue {
     /// Splits the queue into the jobs that can start now and those that cannot.
     fn admit(&self) -> (Vec<JobId>, Vec<Waiting>) {
         let (mut queued, running): (Vec<_>, Vec<_>) =
-            self.jobs.values().partition(|job| job.attempt == 0);
+            self.jobs.values().partition(|job| !job.admitted);
         let limit = capacity(self.workers());
         let is_small = |job: &Job| job.needs.events <= limit.events;
 
@@ -121,6 +121,15 @@ impl Catalogue {
         let (mut starting, mut waiting) = (Vec::new(), Vec::new());
         let mut last_blocked: [Option<(JobId, u32)>; 2] = [None; 2];
         for job in queued {
+            let build = JobId::Build(job.trace);
+            if job.id != build && self.jobs.contains_key(&build) {
+                waiting.push(Waiting {
+                    job: job.clone(),
+                    position: 1,
+                    reason: Reason::Behind(build),
+                });
+                continue;
+            }
             let small = is_small(job);
             let last = &mut last_blocked[usize::from(small)];
             let reason = match *last {
@@ -145,11 +154,12 @@ impl Catalogue {
         if self.jobs.values().all(|job| job.leader.is_some()) {
             return;
         }
-        let orphans = self.jobs.values().filter(|job| job.attempt > 0 && job.leader.is_none());
+        let orphans = self.jobs.values().filter(|job| job.admitted && job.leader.is_none());
         let ready: Vec<JobId> = orphans.map(|job| job.id).chain(self.admit().0).collect();
         for id in ready {
             let Some(leader) = self.choose_leader() else { return };
             let job = Arc::make_mut(self.jobs.get_mut(&id).expect("it was just listed"));
+            job.admitted = true;
             job.attempt += 1;
             job.leader = Some(leader);
             let attempt = job.attempt;

@@ -19,7 +19,7 @@ use crate::control::{Node, until};
 use crate::discovery::Lead;
 use crate::raft::{Proposal, Raft};
 use crate::replica::Delta;
-use crate::{Change, Command, Outcome, records};
+use crate::{Change, Command, Outcome};
 
 /// A proposal, or with no command a read.
 #[derive(Serialize, Deserialize)]
@@ -59,7 +59,7 @@ async fn commit(
     if let Command::Join { profile, .. } = &command {
         node.net.set_address(profile.id, &profile.address);
     }
-    let change = records::encode(&Change { unix_ms: node.unix_ms(), command }).into();
+    let change = Change { unix_ms: node.unix_ms(), command }.encode().into();
     Some(raft.client_write(Proposal { id, change }).await.ok()?.data)
 }
 

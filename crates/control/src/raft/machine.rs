@@ -9,7 +9,6 @@ use futures::{Stream, TryStreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use ripplecast_api::ApiError;
-use serde::{Deserialize, Serialize};
 
 use super::log::Edit;
 use super::{Entry, Log, LogId, Membership, Proposal, Snapshot, SnapshotMeta, Types};
@@ -19,7 +18,7 @@ use crate::{Catalogue, Change, Command, Outcome, records};
 /// Several times what a cluster commits in the seconds for which a proposal is retried.
 const REMEMBERED_PROPOSALS: usize = 16_384;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 struct State {
     catalogue: Arc<Catalogue>,
     outcomes: VecDeque<(u64, Result<Outcome, ApiError>)>,
@@ -44,14 +43,15 @@ impl Machine {
     }
 
     fn restore(&mut self, meta: SnapshotMeta, state: &[u8]) -> io::Result<()> {
-        (self.state, self.meta) = (records::decode(state)?, meta);
+        let (catalogue, outcomes) = Catalogue::from_snapshot(state)?;
+        (self.state, self.meta) = (State { catalogue: Arc::new(catalogue), outcomes }, meta);
         self.replica.absorb(Delta::Whole(self.state.catalogue.clone()));
         Ok(())
     }
 
     fn change(&mut self, encoded: Bytes) -> io::Result<Result<Outcome, ApiError>> {
         let after = self.state.catalogue.version;
-        let outcome = Arc::make_mut(&mut self.state.catalogue).apply(&records::decode(&encoded)?);
+        let outcome = Arc::make_mut(&mut self.state.catalogue).replay(&encoded)?;
         self.replica.absorb(Delta::Changes { after, changes: vec![encoded] });
         Ok(outcome)
     }
@@ -79,6 +79,7 @@ impl Machine {
                     return Ok(Ok(Outcome::Done));
                 }
                 let change = Change { unix_ms: 0, command: Command::SetVoters(voters) };
+                // The entry may be of any release, so the change names no version of the rules.
                 self.change(records::encode(&change).into())
             }
         }
@@ -89,7 +90,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let snapshot = Bytes::from(records::encode(&self.state));
+        let snapshot = Bytes::from(self.state.catalogue.snapshot(&self.state.outcomes));
         self.log.commit(Edit::Snapshot(self.meta.clone(), snapshot.clone())).await?;
         Ok(Snapshot { meta: self.meta.clone(), snapshot })
     }

@@ -193,3 +193,35 @@ fn a_folder_in_use_again_removes_only_a_dead_server() {
         .unwrap();
     assert!(catalogue.members.keys().eq([&ServerId(2)]));
 }
+
+#[test]
+fn a_key_that_was_given_an_existing_run_stays_with_that_run() {
+    let mut catalogue = catalogue();
+    let run = submit(&mut catalogue, "ana", Submission::default()).unwrap();
+    let keyed = Submission { key: Some("k".into()), ..Submission::default() };
+    assert_eq!(submit(&mut catalogue, "ana", keyed.clone()), Ok(run));
+    let other = Submission { identity: "other".into(), ..keyed.clone() };
+    assert_eq!(submit(&mut catalogue, "ana", other).unwrap_err().kind, ErrorKind::Conflict);
+    apply(&mut catalogue, Command::CancelRun { by: user("ana"), run }).unwrap();
+    assert_eq!(submit(&mut catalogue, "ana", keyed.clone()), Ok(run));
+    apply(&mut catalogue, Command::DeleteRun { by: user("ana"), run }).unwrap();
+    assert_eq!(submit(&mut catalogue, "ana", keyed).unwrap_err().kind, ErrorKind::Conflict);
+}
+
+#[test]
+fn a_rebuild_happens_once_and_unfinished_runs_wait_for_it_without_holding_a_slot() {
+    let mut catalogue = catalogue();
+    let runs = [(); 2].map(|()| submit(&mut catalogue, "ana", fresh(LARGE)).unwrap());
+    let old = catalogue.jobs[&JobId::Run(runs[0])].fence();
+    let rebuild = Command::Rebuild { trace: TRACE, build_attempts: 1, needs: LARGE };
+    let build = Fence { job: JobId::Build(TRACE), attempt: 2 };
+    assert!(!catalogue.is_superseded(build));
+
+    apply(&mut catalogue, rebuild.clone()).unwrap();
+    assert_eq!(catalogue.jobs[&build.job].fence(), build);
+    assert!(catalogue.is_superseded(old) && catalogue.queue().len() == 2);
+    finish(&mut catalogue, build.job);
+    apply(&mut catalogue, rebuild).unwrap();
+    assert_eq!(catalogue.traces[&TRACE].state, TraceState::Ready);
+    assert_eq!(runs.map(|run| catalogue.runs[&run].attempt), [2, 2]);
+}

@@ -44,7 +44,7 @@ fn gather(server: &Server) -> Registry {
     let (leader, term) = server.control.leader().unwrap_or_default();
     let runs = |state| catalogue.runs.values().filter(|run| run.state == state).count() as u64;
     let down = catalogue.members.values().filter(|member| !member.alive).count();
-    let queued = catalogue.jobs.values().filter(|job| job.attempt == 0).count();
+    let queued = catalogue.jobs.values().filter(|job| !job.admitted).count();
     let led = catalogue.jobs.values().filter(|job| job.leader == Some(server.id)).count();
     let gauges = [
         ("servers", "Members of the cluster", catalogue.members.len() as u64),

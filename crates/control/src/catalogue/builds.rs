@@ -1,0 +1,79 @@
+//! Queueing a trace's build, again if need be, and what its end does to the trace.
+//!
+//! No attempt number is used twice for one trace, and no run goes on while its graph is replaced.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ripplecast_api::{ApiError, RunState, TraceId, TraceState};
+
+use super::{Catalogue, Finished, FormerGraph, JobId, Needs};
+
+impl Catalogue {
+    pub(super) fn queue_build(&mut self, id: TraceId, needs: Needs) {
+        let trace = self.trace_mut(id);
+        (trace.state, trace.error) = (TraceState::Building, None);
+        let (owner, attempt) = (trace.owner.clone(), trace.build_attempts);
+        self.enqueue(JobId::Build(id), id, owner, needs).attempt = attempt;
+    }
+
+    pub(super) fn rebuild(
+        &mut self,
+        id: TraceId,
+        build_attempts: u32,
+        needs: Needs,
+    ) -> Result<(), ApiError> {
+        let trace = self.trace(id)?;
+        if trace.build_attempts != build_attempts
+            || !matches!(trace.state, TraceState::Ready | TraceState::Failed)
+        {
+            return Ok(());
+        }
+        let trace = self.trace_mut(id);
+        if trace.state == TraceState::Ready {
+            let graph = std::mem::take(&mut trace.graph);
+            trace.former.push(FormerGraph { graph, recorded_run: trace.recorded_run.take() });
+        }
+        for job in self.jobs.values_mut().filter(|job| job.trace == id) {
+            let job = Arc::make_mut(job);
+            (job.admitted, job.leader, job.saved) = (false, None, Bytes::new());
+        }
+        for run in self.runs.values_mut().filter(|run| run.trace == id && !run.state.is_final()) {
+            Arc::make_mut(run).state = RunState::Queued;
+        }
+        self.queue_build(id, needs);
+        Ok(())
+    }
+
+    /// Called once the build's job has been removed.
+    pub(super) fn end_build(
+        &mut self,
+        id: TraceId,
+        attempt: u32,
+        ending: Result<Finished, ApiError>,
+        unix_ms: u64,
+    ) {
+        if self.upgraded {
+            self.trace_mut(id).build_attempts = attempt;
+        }
+        match ending {
+            Ok(Finished { result, then }) => {
+                let owner = self.traces[&id].owner.clone();
+                let recorded_run = then.map(|then| self.add_run(id, owner, then, unix_ms));
+                let trace = self.trace_mut(id);
+                (trace.state, trace.graph, trace.recorded_run) =
+                    (TraceState::Ready, result, recorded_run);
+            }
+            Err(error) => {
+                self.jobs.retain(|_, job| job.trace != id);
+                let waiting = self.runs.values_mut();
+                for run in waiting.filter(|run| run.trace == id && !run.state.is_final()) {
+                    let run = Arc::make_mut(run);
+                    (run.state, run.error) = (RunState::Failed, Some(error.clone()));
+                }
+                let trace = self.trace_mut(id);
+                (trace.state, trace.error) = (TraceState::Failed, Some(error));
+            }
+        }
+    }
+}
