@@ -8,7 +8,6 @@ use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::{HeatMap, HeatMapQuery, HeatRow, Interval};
-use crate::summary::phase_at;
 use crate::{BlameError, Result, Run, Stored, Summary};
 
 const DEFAULT_CELLS: u32 = 256;
@@ -75,7 +74,7 @@ impl Summary {
     pub fn node_heat(&self, query: &HeatMapQuery, stored: &dyn Stored) -> Result<HeatMap> {
         let (phases, nodes) = (self.heat_phases(query)?, self.nodes(query.nodes)?);
         let (first, steps) =
-            (phases.start().index() - 1, phases.end().index() + 1 - phases.start().index());
+            (self.step_index(*phases.start()), phases.end().index() + 1 - phases.start().index());
         let mut grid = Grid::new(query, nodes.len(), steps)?;
         let (columns, held) = (grid.columns, self.windows_of(&phases));
         let overlaps =
@@ -83,7 +82,7 @@ impl Summary {
         let stretches = stored.stretches().into_iter().enumerate().filter(overlaps);
         stored.totals(&stretches.map(|(index, _)| index).collect::<Vec<_>>(), &mut |totals| {
             for (phase, waits) in totals.heat.range(phases.clone()) {
-                let column = (phase.index() - 1 - first) * columns / steps;
+                let column = (self.step_index(*phase) - first) * columns / steps;
                 for &(node, wait) in
                     waits.iter().filter(|(node, _)| nodes.contains(&(*node as usize)))
                 {
@@ -97,9 +96,9 @@ impl Summary {
         Ok(HeatMap {
             by_rank: false,
             edges_ns: (0..=columns)
-                .map(|at| self.outline.phase_start(phase_at(step(at))))
+                .map(|at| self.phase_start(self.group().phase_at(step(at))))
                 .collect(),
-            column_steps: (0..columns).map(|at| self.plan.steps[step(at)]).collect(),
+            column_steps: (0..columns).map(|at| self.group().steps[step(at)]).collect(),
             rows: grid.means(|item| {
                 (self.plan.nodes[nodes.start + item].id.0, ranks[nodes.start + item])
             }),
@@ -145,8 +144,9 @@ impl Run {
             }
         }
         let step_at = |&ns: &i64| {
-            let phase = summary.outline.phases.partition_point(|phase| phase.end.0 <= ns);
-            summary.plan.steps[phase.clamp(phases.start().index(), phases.end().index()) - 1]
+            let unfinished = &summary.outline.phases[phases.start().index()..phases.end().index()];
+            let ended = unfinished.partition_point(|phase| phase.end.0 <= ns);
+            summary.group().steps[summary.step_index(*phases.start()) + ended]
         };
         Ok(HeatMap {
             by_rank: true,

@@ -10,7 +10,6 @@ use rustc_hash::FxHashMap;
 
 use crate::path::Piece;
 use crate::rhythm::Norm;
-use crate::summary::phase_at;
 use crate::view::track_rows;
 use crate::{Result, Run};
 
@@ -92,24 +91,18 @@ impl<'a> History<'a> {
 
     /// Steps to compare a phase with. Start-up and shut-down have none.
     pub fn other_phases(&self, phase: Phase, count: usize) -> Vec<Phase> {
-        let summary = &self.run.summary;
-        let like = |_| summary.lengths.like(phase.index() - 1, count);
-        summary
-            .plan
-            .step_of(phase)
-            .map(like)
-            .unwrap_or_default()
-            .into_iter()
-            .map(phase_at)
-            .collect()
+        let summary = self.run.summary.of_group(self.run.summary.plan.group_at(phase));
+        let group = summary.group();
+        let like = group.step_index(phase).map(|step| summary.lengths.like(step, count));
+        like.unwrap_or_default().into_iter().map(|step| group.phase_at(step)).collect()
     }
 
     pub fn peers(&self, rank: RankId) -> Vec<RankId> {
-        let ranks = self.run.summary.plan.ranks();
+        let (ranks, groups) = (self.run.summary.plan.ranks(), &self.run.summary.plan.rank_group);
+        let is_peer = |peer: &RankId| *peer != rank && groups[peer.index()] == groups[rank.index()];
         let spread = (0..SPREAD_PEERS).map(|part| (2 * part + 1) * ranks / (2 * SPREAD_PEERS));
         let near = rank.0.saturating_sub(NEAR_PEERS)..(rank.0 + NEAR_PEERS + 1).min(ranks);
-        let mut peers: Vec<_> =
-            spread.chain(near).map(RankId).filter(|&peer| peer != rank).collect();
+        let mut peers: Vec<_> = spread.chain(near).map(RankId).filter(is_peer).collect();
         peers.sort_unstable();
         peers.dedup();
         peers

@@ -125,9 +125,7 @@ impl Leg {
             }
         }
         if from_ns < to_ns {
-            // Phases that nobody was last to leave end with the one before them.
-            let ends = &summary.outline.phases;
-            let last = Phase(ends.partition_point(|phase| phase.end.0 < to_ns) as u32);
+            let last = summary.last_to_end(phases);
             legs.push(Self { anchor: Anchor::Leaving(last), span_ns: from_ns..to_ns, events });
         }
         legs

@@ -25,7 +25,7 @@ impl Summary {
         let mut stalls = Vec::new();
         for step in steps.clone() {
             let stall = |rank: Option<RankId>, duration_ns: i64, usual_ns: i64| Stall {
-                step: self.plan.steps[step],
+                step: self.group().steps[step],
                 rank,
                 duration_ns: Nanos(duration_ns),
                 usual_ns: Nanos(usual_ns),
@@ -43,7 +43,7 @@ impl Summary {
                 && !lengths.is_long(step)
                 && !self.goes_on(step)
             {
-                let rank = self.outline.phases[step + 1].longest.rank;
+                let rank = self.outline.phases[self.group().phase_at(step).index()].longest.rank;
                 stalls.push(stall(Some(rank), waits.value_ns(step), usual_ns));
             }
         }
@@ -80,11 +80,12 @@ impl Run {
             .step_indices(query.steps)?
             .filter(|&step| !lengths.judge(step).1 && lengths.is_long(step));
         let regular = match long.min_by_key(|&step| Reverse(lengths.value_ns(step))) {
-            Some(step) => {
-                self.explain(summary.plan.steps[step], None, false)?.origin.is_some_and(|origin| {
+            Some(step) => self
+                .explain(summary.group().steps[step], None, false)?
+                .origin
+                .is_some_and(|origin| {
                     2 * origin.gain_ns.0 >= lengths.value_ns(step) - lengths.plain_ns(step)
-                })
-            }
+                }),
             None => false,
         };
         let mut found = summary.find_stalls(query, regular)?;

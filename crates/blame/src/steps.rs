@@ -12,8 +12,8 @@ use crate::{Result, Run, Summary};
 impl Summary {
     pub fn steps(&self, steps: Option<Interval>) -> Result<Steps> {
         let time = |step: usize| StepTime {
-            step: self.plan.steps[step],
-            start_ns: self.outline.phases[step].end,
+            step: self.group().steps[step],
+            start_ns: self.phase_start(self.group().phase_at(step)),
             duration_ns: Nanos(self.lengths.value_ns(step)),
             unusual: self.lengths.judge(step).1,
         };
@@ -25,18 +25,19 @@ impl Run {
     /// The same as if the job had only these ranks. It re-simulates all the steps.
     pub fn steps_of(&self, steps: Option<Interval>, ranks: Range<u32>) -> Result<Steps> {
         let (summary, steps) = (&self.summary, self.summary.step_indices(steps)?);
-        // Step `n` is phase `n + 1`, so these start with the phase before the first step.
+        // These start with the phase before the first step.
+        let (group, before) = (summary.group(), summary.group().start_up.0 + steps.start as u32);
         let mut ends_ns = vec![0; steps.len() + 1];
-        let windows = summary.windows_of(&(Phase(steps.start as u32)..=Phase(steps.end as u32)));
+        let windows = summary.windows_of(&(Phase(before)..=Phase(before + steps.len() as u32)));
         let mut walk = self.walk(WindowId(windows.start))?;
         for window in windows.clone() {
             let (view, _) = self.step_in_detail(&mut walk)?;
-            for call in ranks.clone().flat_map(|rank| view.calls(RankId(rank))) {
+            let calls = ranks.clone().flat_map(|rank| view.calls(RankId(rank)));
+            for call in calls.filter(|call| group.phases().contains(&call.phase)) {
                 if window == windows.start && window > 0 && call.first {
                     ends_ns[0] = ends_ns[0].max(call.before_ns);
                 }
-                if let Some(end_ns) =
-                    ends_ns.get_mut(call.phase.index().saturating_sub(steps.start))
+                if let Some(end_ns) = ends_ns.get_mut(call.phase.0.saturating_sub(before) as usize)
                 {
                     *end_ns = call.end_ns.max(*end_ns);
                 }
@@ -45,7 +46,7 @@ impl Run {
         (1..ends_ns.len()).for_each(|at| ends_ns[at] = ends_ns[at].max(ends_ns[at - 1]));
         let lengths = Rhythm::of_steps(ends_ns.windows(2).map(|pair| pair[1] - pair[0]).collect());
         let time = |(at, step): (usize, usize)| StepTime {
-            step: summary.plan.steps[step],
+            step: summary.group().steps[step],
             start_ns: Nanos(ends_ns[at]),
             duration_ns: Nanos(lengths.value_ns(at)),
             unusual: lengths.judge(at).1,

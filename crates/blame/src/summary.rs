@@ -1,13 +1,14 @@
 //! What can be said about a run from its outline alone, with no simulation.
 //!
-//! This is all that a run of an older model still offers.
+//! This is all that a run of an older model still offers. A summary speaks of the steps of one group
+//! of ranks, and [`Summary::of_group`] gives the others.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ripplecast_sim::Outline;
-use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId, WindowId};
-use ripplecast_trace::{RankId, Step};
+use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId, StepGroup, WindowId};
+use ripplecast_trace::{Nanos, RankId, Step};
 
 use crate::answer::Interval;
 use crate::rhythm::{Rhythm, notable_ns};
@@ -17,27 +18,67 @@ use crate::{BlameError, Result};
 pub struct Summary {
     pub plan: Arc<GraphPlan>,
     pub outline: Arc<Outline>,
-    /// The steps' lengths and their longest waits, indexed like `plan.steps`.
+    /// An index into the plan's groups.
+    pub group_index: usize,
+    /// The lengths and the longest waits of the group's steps, indexed like them.
     pub(crate) lengths: Rhythm,
     pub(crate) longest_waits: Rhythm,
-    phase_windows: Vec<Range<u32>>,
-    places: Vec<(ShardId, u32)>,
+    phase_windows: Arc<[Range<u32>]>,
+    places: Arc<[(ShardId, u32)]>,
+    /// The summaries of the other groups, made when first asked for.
+    others: Vec<OnceLock<Arc<Self>>>,
 }
 
 impl Summary {
+    /// The main group's.
     pub fn new(plan: Arc<GraphPlan>, outline: Arc<Outline>) -> Self {
-        let lengths = Rhythm::of_steps(outline.step_durations().map(|ns| ns.0).collect());
-        let steps = outline.phases.iter().skip(1).take(plan.steps.len());
-        let longest_waits = lengths.beside(steps.map(|phase| phase.longest.length.0).collect());
         let mut phase_windows = vec![0..0; plan.phases()];
         for (index, window) in (0..).zip(&plan.windows) {
-            for phase in window.first_phase.index()..=window.last_phase.index() {
+            for phase in
+                window.phases.iter().flat_map(|own| own.start().index()..=own.end().index())
+            {
                 let Some(range) = phase_windows.get_mut(phase) else { break };
                 *range = if range.end == 0 { index } else { range.start }..index + 1;
             }
         }
-        let places = plan.rank_places();
-        Self { plan, outline, lengths, longest_waits, phase_windows, places }
+        let places = plan.rank_places().into();
+        Self::assemble(plan, outline, 0, phase_windows.into(), places)
+    }
+
+    fn assemble(
+        plan: Arc<GraphPlan>,
+        outline: Arc<Outline>,
+        group_index: usize,
+        phase_windows: Arc<[Range<u32>]>,
+        places: Arc<[(ShardId, u32)]>,
+    ) -> Self {
+        let group = &plan.groups[group_index];
+        let lengths = Rhythm::of_steps(outline.step_durations(group).map(|ns| ns.0).collect());
+        let steps = outline.phases_of(group).iter().skip(1).take(group.steps.len());
+        let longest_waits = lengths.beside(steps.map(|phase| phase.longest.length.0).collect());
+        let others = vec![OnceLock::new(); plan.groups.len()];
+        Self { plan, outline, group_index, lengths, longest_waits, phase_windows, places, others }
+    }
+
+    /// The same run, by the steps of the group at an index into the plan's.
+    pub fn of_group(self: &Arc<Self>, index: usize) -> &Arc<Self> {
+        if index == self.group_index {
+            return self;
+        }
+        self.others[index].get_or_init(|| {
+            let (plan, outline) = (self.plan.clone(), self.outline.clone());
+            let (phase_windows, places) = (self.phase_windows.clone(), self.places.clone());
+            Arc::new(Self::assemble(plan, outline, index, phase_windows, places))
+        })
+    }
+
+    pub fn group(&self) -> &StepGroup {
+        &self.plan.groups[self.group_index]
+    }
+
+    /// The index among the group's steps of a phase that is one of them.
+    pub(crate) fn step_index(&self, phase: Phase) -> usize {
+        self.group().step_index(phase).expect("the phase is a step of the summary's group")
     }
 
     /// The windows that may hold entries of these phases.
@@ -51,27 +92,30 @@ impl Summary {
         windows.map(|window| self.plan.windows[window as usize].events).sum()
     }
 
-    /// The phases of some steps. With none given, that is the whole run.
+    /// The phases of some of the group's steps. With none given, that is all groups' whole run.
     pub fn phases(&self, steps: Option<Interval>) -> Result<RangeInclusive<Phase>> {
         let Some(steps) = steps else { return Ok(Phase(0)..=Phase(self.plan.phases() as u32 - 1)) };
-        let first = self.plan.steps.partition_point(|step| step.0 < steps.first);
-        let end = self.plan.steps.partition_point(|step| step.0 <= steps.last);
-        if first == end {
-            let known = match *self.plan.steps {
+        self.group().phases_of(Step(steps.first), Step(steps.last)).ok_or_else(|| {
+            let known = match *self.group().steps {
                 [] => "it has no steps".to_owned(),
                 [only] => format!("its only step is {only}"),
                 [first, .., last] => format!("its steps are {first}..{last}"),
             };
-            return Err(BlameError::Invalid(format!("the trace has no step {steps}; {known}")));
-        }
-        Ok(Phase(first as u32 + 1)..=Phase(end as u32))
+            let whose = match self.plan.groups.iter().filter(|own| !own.steps.is_empty()).count() {
+                ..=1 => "the trace".to_owned(),
+                _ => format!("step group {}", self.group_index),
+            };
+            BlameError::Invalid(format!("{whose} has no step {steps}; {known}"))
+        })
     }
 
-    /// The same without start-up and shut-down, as indices into the plan's steps.
+    /// The same without start-up and shut-down, as indices into the group's steps.
     pub(crate) fn step_indices(&self, steps: Option<Interval>) -> Result<Range<usize>> {
+        if steps.is_none() {
+            return Ok(0..self.group().steps.len());
+        }
         let phases = self.phases(steps)?;
-        Ok(phases.start().index().saturating_sub(1)
-            ..phases.end().index().min(self.plan.steps.len()))
+        Ok(self.step_index(*phases.start())..self.step_index(*phases.end()) + 1)
     }
 
     pub fn phase(&self, step: Step) -> Result<Phase> {
@@ -108,7 +152,28 @@ impl Summary {
 
     /// From when the last rank left the phase before these until it left the last of them.
     pub(crate) fn span_ns(&self, phases: &RangeInclusive<Phase>) -> Range<i64> {
-        self.outline.phase_start(*phases.start()).0..self.outline.phases[phases.end().index()].end.0
+        let last = &self.outline.phases[self.last_to_end(phases).index()];
+        self.phase_start(*phases.start()).0..last.end.0
+    }
+
+    /// When the last rank of its group left the phase before.
+    pub(crate) fn phase_start(&self, phase: Phase) -> Nanos {
+        match self.plan.groups[self.plan.group_at(phase)].start_up == phase {
+            true => Nanos::ZERO,
+            false => self.outline.phases[phase.index() - 1].end,
+        }
+    }
+
+    /// The phase that some rank leaves when all these are over. A phase that nobody was last to
+    /// leave ends with the one before it.
+    pub(crate) fn last_to_end(&self, phases: &RangeInclusive<Phase>) -> Phase {
+        let groups = self.plan.group_at(*phases.start())..=self.plan.group_at(*phases.end());
+        let last_of = |group: &StepGroup| {
+            let end = self.outline.phases[group.shut_down().min(*phases.end()).index()].end;
+            let before = self.outline.phases_of(group).partition_point(|phase| phase.end < end);
+            (end, Phase(group.start_up.0 + before as u32))
+        };
+        self.plan.groups[groups].iter().map(last_of).max().unwrap_or_default().1
     }
 
     pub(crate) fn window_end_ns(&self, window: u32) -> i64 {
@@ -132,9 +197,4 @@ impl Summary {
     pub(crate) fn notable_ns(&self, step: usize) -> i64 {
         notable_ns(self.lengths.plain_ns(step))
     }
-}
-
-/// The phase of the step at an index into the plan's steps.
-pub(crate) fn phase_at(step: usize) -> Phase {
-    Phase(step as u32 + 1)
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ripplecast_tile::{Phase, RegionId, WindowId};
+use ripplecast_tile::{Phase, RegionId, StepGroup, WindowId};
 use ripplecast_trace::{Nanos, Op, RankId};
 
 use crate::answer::{Bar, BarKind, RankTimeline, Timelines, TimelinesQuery};
@@ -83,10 +83,14 @@ impl Summary {
     ///
     /// An entry lies in the window where it ends, so these go on to the end of the step after it.
     pub fn windows_during(&self, span_ns: &Range<i64>) -> Range<u32> {
-        let (windows, phases) = (&self.outline.windows, &self.outline.phases);
+        let windows = &self.outline.windows;
         let first = windows.partition_point(|window| window.end.0 <= span_ns.start) as u32;
-        let last = phases.partition_point(|phase| phase.end.0 < span_ns.end) + 1;
-        let end = self.windows_of(&(Phase(0)..=Phase(last.min(phases.len() - 1) as u32))).end;
+        let end_of = |group: &StepGroup| {
+            let ended =
+                self.outline.phases_of(group).partition_point(|own| own.end.0 < span_ns.end);
+            self.windows_of(&(group.start_up..=group.phase_at(ended.min(group.steps.len())))).end
+        };
+        let end = self.plan.groups.iter().map(end_of).max().unwrap_or(0);
         let closes = |&at: &u32| self.ends_at_cut(at) && self.window_end_ns(at) >= span_ns.end;
         first..(first..end).find(closes).map_or(end, |cut| cut + 1)
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ripplecast_tile::{GraphPlan, Phase};
+use ripplecast_tile::GraphPlan;
 use ripplecast_trace::{RankId, TraceHeader};
 
 use crate::clock::{self, Clock, Evidence};
@@ -102,13 +102,10 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
             tally.add(&counted);
         }
     }
-    let mut before = (Phase(0), plan.windows[0].end);
+    let mut before = plan.windows[0].end;
     for window in &mut plan.windows {
-        if window.first_phase > window.last_phase {
-            (window.first_phase, window.last_phase) = (before.0, before.0);
-        }
-        window.end = window.end.max(before.1);
-        before = (window.last_phase, window.end);
+        window.end = window.end.max(before);
+        before = window.end;
     }
     let report = findings.report(&plan, &tally);
     Ok(Built { plan, recipe, seams, report })

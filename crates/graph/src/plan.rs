@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use ripplecast_tile::{GraphPlan, NodeInfo, RegionInfo};
-use ripplecast_trace::{Nanos, NodeId, Step};
+use ripplecast_trace::{Nanos, NodeId};
 
 use crate::recipe::Communicator;
 use crate::survey::RankSurvey;
-use crate::{Recipe, Survey, SurveySpec, fit, shards, windows};
+use crate::{Recipe, Survey, SurveySpec, fit, shards, steps, windows};
 
 pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Recipe {
     let present = survey.ranks.iter().filter(|rank| rank.events > 0);
@@ -23,11 +23,14 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
     let warm_up_windows = windows::warm_up_windows(&survey.samples, &boundaries);
     boundaries.iter_mut().for_each(|boundary| boundary.time_ns -= origin_ns);
     let communicators = communicators(&survey.ranks, &rank_node);
+    let paces: Vec<_> = survey.ranks.iter().map(|rank| (&rank.pace, rank.events)).collect();
+    let (groups, rank_group) = steps::groups(&paces, &survey.step_lists);
     let plan = GraphPlan {
         origin: Nanos(origin_ns),
         rank_start: survey.ranks.iter().map(start).collect(),
         regions: regions.collect(),
-        steps: survey.steps.iter().cloned().flatten().map(Step).collect(),
+        groups,
+        rank_group,
         shards: shards::shards(&survey.ranks, &rank_node, nodes.len()),
         windows: Vec::new(),
         network: fit::network(&survey.samples, &rank_node),

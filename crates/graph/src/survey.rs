@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::read::{Batch, Call, Reader, Reading, Role, Source, key};
-use crate::steps::{Finder, RankPattern};
+use crate::steps::{Finder, Pace, PaceMeter, RankPattern, StepLists};
 use crate::table::mix;
 use crate::{BuildError, Chunks, clock};
 
@@ -41,6 +41,7 @@ pub(crate) struct RankSurvey {
     pub calls: u64,
     pub halves: u64,
     pub start_ns: i64,
+    pub pace: Pace,
     pub last_step: Option<Step>,
     /// Whether anything follows the last step.
     pub left_last_step: bool,
@@ -108,6 +109,7 @@ pub struct Survey {
     pub(crate) regions: BTreeMap<RegionKey, bool>,
     /// Runs of consecutive steps.
     pub(crate) steps: Vec<Range<u32>>,
+    pub(crate) step_lists: StepLists,
     pub(crate) counters: BTreeMap<String, u64>,
     pub(crate) sends: u64,
     pub(crate) polling_loops: u64,
@@ -154,6 +156,7 @@ impl Survey {
         for (region, has_compute) in other.regions {
             *self.regions.entry(region).or_default() |= has_compute;
         }
+        self.step_lists.extend(other.step_lists);
         self.steps.extend(other.steps);
         self.steps.sort_unstable_by_key(|run| run.start);
         self.steps.dedup_by(|next, run| {
@@ -229,6 +232,9 @@ struct Surveyor<'a> {
     rank: RankSurvey,
     found: Survey,
     step: Step,
+    meter: PaceMeter,
+    /// When the latest call ended.
+    end_ns: i64,
     finder: Option<Finder>,
     next_mark: u64,
     open_requests: u64,
@@ -239,10 +245,21 @@ struct Surveyor<'a> {
 impl<'a> Surveyor<'a> {
     fn new(spec: &'a SurveySpec, rank: u32) -> Self {
         let next_mark = mix(rank.into(), 0) % spec.mark_calls;
-        let (found, open_requests, open_samples) = Default::default();
+        let (found, meter, end_ns, open_requests, open_samples) = Default::default();
         let rank = RankSurvey { rank, ..RankSurvey::default() };
         let finder = (!spec.settled_steps).then(Finder::default);
-        Self { spec, rank, finder, found, step: Step::NONE, next_mark, open_requests, open_samples }
+        Self {
+            spec,
+            rank,
+            finder,
+            found,
+            step: Step::NONE,
+            meter,
+            end_ns,
+            next_mark,
+            open_requests,
+            open_samples,
+        }
     }
 
     fn read_notes(&mut self, body: &mut ChunkBody) {
@@ -265,7 +282,7 @@ impl<'a> Surveyor<'a> {
 
     fn read_batch(&mut self, batch: &Batch) {
         if let (0, Some(first)) = (self.rank.calls, batch.calls.first()) {
-            self.rank.start_ns = first.start_ns;
+            (self.rank.start_ns, self.end_ns) = (first.start_ns, first.start_ns);
         }
         self.rank.halves += batch.halves.len() as u64;
         let (mut half, mut close) = (0, 0);
@@ -287,6 +304,7 @@ impl<'a> Surveyor<'a> {
             }
             close += call.closes as usize;
             self.found.polling_loops += u64::from(call.events > 1);
+            self.end_ns = call.end_ns;
             self.rank.calls += 1;
             self.rank.last_step_calls += 1;
             self.rank.events += u64::from(call.events);
@@ -295,6 +313,7 @@ impl<'a> Surveyor<'a> {
 
     fn enter_step(&mut self, step: Step) {
         self.step = step;
+        self.meter.enter(step, self.end_ns);
         self.rank.left_last_step = step == Step::NONE;
         if step != Step::NONE {
             let calls = std::mem::take(&mut self.rank.last_step_calls);
@@ -388,6 +407,8 @@ impl<'a> Surveyor<'a> {
         self.rank.peers = peers.into_iter().collect();
         self.rank.peers.sort_by_key(|&(_, messages)| std::cmp::Reverse(messages));
         self.rank.peers.truncate(MAX_PEERS);
+        self.rank.pace =
+            self.meter.finish(self.end_ns, &self.found.steps, &mut self.found.step_lists);
         self.rank.pattern = self.finder.map(|finder| Box::new(finder.finish()));
         clock::thin(&mut self.rank.clock);
         for meetings in self.found.meetings.values_mut() {

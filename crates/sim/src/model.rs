@@ -100,7 +100,10 @@ impl Model {
     fn of_variant(plan: Arc<GraphPlan>, scenario: &Scenario) -> Result<Self, ScenarioError> {
         let changes = Changes::read(scenario)?;
         let recorded_ns = plan.windows.last().map_or(0, |window| window.end.0);
-        changes.check_length(recorded_ns, plan.steps.len())?;
+        changes.check_length(
+            recorded_ns,
+            plan.groups.iter().map(|group| group.steps.len()).max().unwrap_or(0),
+        )?;
         let mut rules = Vec::new();
         let mut patterns = Vec::new();
         for (selector, change) in &changes.rules {
@@ -166,7 +169,8 @@ impl Model {
     pub fn touches(&self, windows: Range<u32>) -> bool {
         let windows = &self.plan.windows[windows.start as usize..windows.end as usize];
         let selected = |rule: &Rule| {
-            windows.iter().any(|w| rule.selection.has_any_phase(w.first_phase, w.last_phase))
+            let mut held = windows.iter().flat_map(|window| &window.phases);
+            held.any(|phases| rule.selection.has_any_phase(*phases.start(), *phases.end()))
         };
         let changed =
             |lane: &Lane| lane.network != self.plan.network || lane.rules.iter().any(selected);

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, Index, IndexMut};
 
-use ripplecast_tile::{LinkKind, Phase, WindowId};
+use ripplecast_tile::{LinkKind, Phase, StepGroup, WindowId};
 use ripplecast_trace::{Collective, Nanos, Op, RankId};
 use serde::{Deserialize, Serialize};
 
@@ -126,7 +126,7 @@ impl LongestWait {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PhaseOutline {
-    /// When the last rank left the phase.
+    /// When the last rank of its group left the phase.
     pub end: Nanos,
     /// Summed over the ranks.
     pub waits: Waits,
@@ -175,7 +175,7 @@ impl Tally {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
     pub windows: Vec<WindowOutline>,
-    /// Indexed by [`Phase`]. Ends never go down.
+    /// Indexed by [`Phase`]. Within a step group, ends never go down.
     pub phases: Vec<PhaseOutline>,
 }
 
@@ -196,9 +196,11 @@ impl Outline {
                 }
             }
         }
-        for phase in 1..outline.phases.len() {
-            outline.phases[phase].end =
-                outline.phases[phase].end.max(outline.phases[phase - 1].end);
+        for group in &model.plan().groups {
+            for phase in group.start_up.index() + 1..=group.shut_down().index() {
+                outline.phases[phase].end =
+                    outline.phases[phase].end.max(outline.phases[phase - 1].end);
+            }
         }
         Some(outline)
     }
@@ -216,16 +218,17 @@ impl Outline {
 
     /// From the first event's start to the last event's end.
     pub fn total(&self) -> Nanos {
-        self.phases.last().map_or(Nanos::ZERO, |phase| phase.end)
+        self.phases.iter().map(|phase| phase.end).max().unwrap_or_default()
     }
 
-    pub fn phase_start(&self, phase: Phase) -> Nanos {
-        phase.index().checked_sub(1).map_or(Nanos::ZERO, |before| self.phases[before].end)
+    /// A group's start-up, steps and shut-down.
+    pub fn phases_of(&self, group: &StepGroup) -> &[PhaseOutline] {
+        &self.phases[group.start_up.index()..=group.shut_down().index()]
     }
 
-    /// The duration of each step, without start-up and shut-down.
-    pub fn step_durations(&self) -> impl ExactSizeIterator<Item = Nanos> {
-        let steps = self.phases.len().saturating_sub(2);
-        self.phases.windows(2).take(steps).map(|pair| pair[1].end - pair[0].end)
+    /// The duration of each of a group's steps.
+    pub fn step_durations(&self, group: &StepGroup) -> impl ExactSizeIterator<Item = Nanos> {
+        let pairs = self.phases_of(group).windows(2).take(group.steps.len());
+        pairs.map(|pair| pair[1].end - pair[0].end)
     }
 }

@@ -15,6 +15,6 @@ pub use codec::TileError;
 pub use column::Durations;
 pub use loggps::{LogGps, Network};
 pub use plan::{
-    GraphPlan, NodeInfo, Phase, RegionId, RegionInfo, Shard, ShardId, Window, WindowId,
+    GraphPlan, NodeInfo, Phase, RegionId, RegionInfo, Shard, ShardId, StepGroup, Window, WindowId,
 };
 pub use tile::{Action, Group, Inlet, Link, LinkKind, Outlet, Seen, Span, Tile, Track, TrackStart};

@@ -1,6 +1,6 @@
 //! What is known about a graph as a whole. It depends on the trace alone, never on the cluster.
 
-use std::ops::Range;
+use std::ops::RangeInclusive;
 
 use ripplecast_trace::{Nanos, NodeId, RankId, Step};
 use serde::{Deserialize, Serialize};
@@ -35,9 +35,61 @@ index_type!(
     RegionId
 );
 index_type!(
-    /// Steps counted without gaps: 0 is start-up, `n` is `steps[n - 1]`, and the last is shut-down.
+    /// The start-up, one step or the shut-down of one [`StepGroup`], counted without gaps through
+    /// all the groups. Only phases of the same group are in order of time.
     Phase
 );
+
+/// The steps of some ranks that step together, such as one model of a coupled job.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepGroup {
+    /// Its first phase. One for each step follows, and then its shut-down.
+    pub start_up: Phase,
+    /// Ascending. Ranks that have no steps are a group too, which never leaves its start-up.
+    pub steps: Vec<Step>,
+}
+
+impl StepGroup {
+    /// Groups with these steps, and their phases one after the other.
+    pub fn in_a_row(lists: impl IntoIterator<Item = Vec<Step>>) -> Vec<Self> {
+        let mut next = 0;
+        let group = |steps| {
+            let group = Self { start_up: Phase(next), steps };
+            next = group.shut_down().0 + 1;
+            group
+        };
+        lists.into_iter().map(group).collect()
+    }
+
+    pub fn shut_down(&self) -> Phase {
+        self.phase_at(self.steps.len())
+    }
+
+    pub fn phases(&self) -> RangeInclusive<Phase> {
+        self.start_up..=self.shut_down()
+    }
+
+    /// The phase of the step at an index into `steps`.
+    pub fn phase_at(&self, index: usize) -> Phase {
+        Phase(self.start_up.0 + 1 + index as u32)
+    }
+
+    /// The phase's index into `steps`. `None` for start-up, shut-down and other groups' phases.
+    pub fn step_index(&self, phase: Phase) -> Option<usize> {
+        phase.index().checked_sub(self.start_up.index() + 1).filter(|&at| at < self.steps.len())
+    }
+
+    pub fn phase_of(&self, step: Step) -> Option<Phase> {
+        self.steps.binary_search(&step).ok().map(|index| self.phase_at(index))
+    }
+
+    /// The phases of those of its steps that lie in `first..=last`, if there are any.
+    pub fn phases_of(&self, first: Step, last: Step) -> Option<RangeInclusive<Phase>> {
+        let start = self.steps.partition_point(|&step| step < first);
+        let end = self.steps.partition_point(|&step| step <= last);
+        (start < end).then(|| self.phase_at(start)..=self.phase_at(end - 1))
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
@@ -73,9 +125,8 @@ pub struct Window {
     /// carries exactly one slot, which holds the last entry into it. In the next window every
     /// track begins with the closing piece, whose only edge comes from that slot.
     pub cut: bool,
-    /// The lowest and highest phase of any entry in the window.
-    pub first_phase: Phase,
-    pub last_phase: Phase,
+    /// For each step group that has entries in the window, their lowest and highest phase.
+    pub phases: Vec<RangeInclusive<Phase>>,
     pub events: u64,
 }
 
@@ -90,8 +141,10 @@ pub struct GraphPlan {
     /// Ascending by id.
     pub nodes: Vec<NodeInfo>,
     pub regions: Vec<RegionInfo>,
-    /// Ascending.
-    pub steps: Vec<Step>,
+    /// At least one. The first is the main group, whose steps are the job's.
+    pub groups: Vec<StepGroup>,
+    /// For each rank, an index into `groups`.
+    pub rank_group: Vec<u8>,
     /// Ordered so that any run of consecutive shards makes a partition with a short boundary.
     pub shards: Vec<Shard>,
     pub windows: Vec<Window>,
@@ -108,30 +161,37 @@ impl GraphPlan {
         self.windows.iter().map(|window| window.events).sum()
     }
 
-    /// How many phases there are: the steps, start-up and shut-down.
+    /// How many phases there are: the steps, start-up and shut-down of every group.
     pub fn phases(&self) -> usize {
-        self.steps.len() + 2
+        self.groups.last().map_or(0, |group| group.shut_down().index() + 1)
     }
 
     pub fn node_of(&self, rank: RankId) -> &NodeInfo {
         &self.nodes[self.rank_node[rank.index()] as usize]
     }
 
-    pub fn phase_of(&self, step: Step) -> Option<Phase> {
-        self.steps.binary_search(&step).ok().map(|index| Phase(index as u32 + 1))
+    pub fn main_group(&self) -> &StepGroup {
+        &self.groups[0]
+    }
+
+    pub fn group_of(&self, rank: RankId) -> &StepGroup {
+        &self.groups[usize::from(self.rank_group[rank.index()])]
+    }
+
+    /// The index of the group that a phase belongs to.
+    pub fn group_at(&self, phase: Phase) -> usize {
+        self.groups.partition_point(|group| group.start_up <= phase) - 1
+    }
+
+    /// In each group that has steps in `first..=last`, their phases.
+    pub fn phases_of(&self, first: Step, last: Step) -> Vec<RangeInclusive<Phase>> {
+        self.groups.iter().filter_map(|group| group.phases_of(first, last)).collect()
     }
 
     /// `None` for start-up and shut-down.
     pub fn step_of(&self, phase: Phase) -> Option<Step> {
-        self.steps.get(phase.index().checked_sub(1)?).copied()
-    }
-
-    /// The windows that hold any entry of the phases `first..=last`.
-    pub fn windows_of(&self, first: Phase, last: Phase) -> Range<u32> {
-        let holds = |window: &Window| window.first_phase <= last && first <= window.last_phase;
-        let start = self.windows.iter().position(holds).unwrap_or(0);
-        let end = self.windows.iter().rposition(holds).map_or(0, |index| index + 1);
-        start as u32..end as u32
+        let group = &self.groups[self.group_at(phase)];
+        group.step_index(phase).map(|index| group.steps[index])
     }
 
     /// Where a window starts on the recorded clock.

@@ -69,11 +69,9 @@ pub(super) fn add(
             time(waits.elapsed_ns)
         ));
         // Transfers take about as long in every step, also in one that stalled.
-        let usual_ns = (phases.start().index()..=phases.end().index())
-            .filter(|&phase| summary.plan.step_of(Phase(phase as u32)).is_some())
-            .map(|phase| {
-                summary.lengths.judge(phase - 1).0.min(summary.lengths.value_ns(phase - 1))
-            });
+        let usual_ns = (phases.start().0..=phases.end().0)
+            .filter_map(|phase| summary.group().step_index(Phase(phase)))
+            .map(|step| summary.lengths.judge(step).0.min(summary.lengths.value_ns(step)));
         let share = tally.transfer_ns as f64 / followed_ns.max(1) as f64;
         elapsed_ns as f64 - share * usual_ns.sum::<i64>() as f64
     };
@@ -117,7 +115,7 @@ fn sample(tally: &mut Tally, run: &Run, phases: &RangeInclusive<Phase>, events: 
     let summary = &*run.summary;
     let all = || (phases.start().0..=phases.end().0).map(Phase);
     let usual = |phase: &Phase| {
-        summary.plan.step_of(*phase).is_some() && !summary.lengths.judge(phase.index() - 1).1
+        summary.group().step_index(*phase).is_some_and(|step| !summary.lengths.judge(step).1)
     };
     let mut steps: Vec<_> = all().filter(usual).collect();
     if steps.is_empty() {
@@ -147,12 +145,13 @@ fn free_elapsed_ns(run: &Run, phases: &RangeInclusive<Phase>) -> Result<i64> {
     scenario.add_flag("slow-comm", "by=-100%").map_err(ripplecast_sim::SimError::from)?;
     let windows = summary.windows_of(phases);
     let mut walk = run.walk(WindowId(windows.start))?.under(&scenario)?;
+    let start_up = summary.plan.groups[summary.plan.group_at(*phases.start())].start_up;
     let (mut start_ns, mut end_ns) = (None, 0);
     for _ in windows {
         for (phase, part) in run.step(&mut walk, false)?.phases {
-            if phase < *phases.start() {
+            if (start_up..*phases.start()).contains(&phase) {
                 start_ns = start_ns.max(Some(part.end.0));
-            } else if phase <= *phases.end() {
+            } else if (start_up..=*phases.end()).contains(&phase) {
                 end_ns = part.end.0.max(end_ns);
             }
         }

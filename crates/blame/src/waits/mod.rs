@@ -83,7 +83,7 @@ impl Summary {
 
     fn lies_within(&self, window: u32, phases: &RangeInclusive<Phase>) -> bool {
         let window = &self.plan.windows[window as usize];
-        phases.contains(&window.first_phase) && phases.contains(&window.last_phase)
+        window.phases.iter().all(|own| phases.contains(own.start()) && phases.contains(own.end()))
     }
 
     /// How many events `waits` must re-simulate, apart from a sample of the critical path.
@@ -118,7 +118,7 @@ impl Summary {
             }
         }
         let (steps, span_ns) =
-            (&self.plan.steps[self.step_indices(query.steps)?], self.span_ns(&phases));
+            (&self.group().steps[self.step_indices(query.steps)?], self.span_ns(&phases));
         let total = sum(sums.ranks.iter());
         let mut waits = Waits {
             first_step: steps.first().copied(),

@@ -15,7 +15,6 @@ use crate::answer::{Cause, CauseKind};
 use crate::history::Profile;
 use crate::path::Leg;
 use crate::rhythm::median;
-use crate::summary::phase_at;
 
 /// The most events to re-simulate for one step's path. The last leg followed stands for the rest.
 const SAMPLE_EVENTS: u64 = 8_000_000;
@@ -40,7 +39,7 @@ impl Search<'_> {
     /// What made an unusual step or wait long, largest first.
     pub fn spread_causes(&mut self) -> Result<Vec<Cause>> {
         let (summary, target) = (&*self.run.summary, self.target);
-        let model = summary.lengths.model(target.phase.index() - 1).map(phase_at);
+        let model = summary.lengths.model(target.step).map(|step| summary.group().phase_at(step));
         let usual = match model.filter(|_| target.wait.is_none()) {
             Some(phase) => self.makeup(&Leg::of_phases(summary, &(phase..=phase)))?,
             None => Makeup::new(),
@@ -84,9 +83,9 @@ impl Search<'_> {
     /// Ranks on the path that compute longer than their peers, in this step and in others.
     pub fn slow_ranks(&mut self) -> Result<Vec<Cause>> {
         let (summary, target) = (&*self.run.summary, self.target);
-        let step_ns = summary.lengths.plain_ns(target.phase.index() - 1);
+        let step_ns = summary.lengths.plain_ns(target.step);
         // What a rank does only every so many steps does not make it always slow.
-        let regular = summary.lengths.period(target.phase.index() - 1).is_some();
+        let regular = summary.lengths.period(target.step).is_some();
         let Some(leg) = target.legs.iter().max_by_key(|leg| leg.length_ns()).filter(|_| !regular)
         else {
             return Ok(Vec::new());

@@ -41,7 +41,7 @@ impl Run {
         why.excess_ns = (why.duration_ns - why.usual_ns).max(Nanos::ZERO);
         why.chain_length = why.chain.len() as u32;
         why.chain_summary = words::chain(&why.chain);
-        let period = self.summary.lengths.period(phase.index() - 1);
+        let period = self.summary.lengths.period(self.summary.step_index(phase));
         why.answer = words::answer(&why, period);
         Ok(why)
     }
@@ -54,7 +54,7 @@ impl Run {
         why.runners_up = others.map(|other| self.origin(other)).collect();
         why.duration_ns = Nanos(target.duration_ns());
         // A wait, or the only step, has no usual length but what it would be without its causes.
-        let no_history = target.wait.is_some() || self.summary.plan.steps.len() == 1;
+        let no_history = target.wait.is_some() || self.summary.group().steps.len() == 1;
         why.usual_ns = if no_history { why.duration_ns } else { Nanos(target.usual_ns) };
 
         if let Some(origin) = found {
@@ -86,7 +86,7 @@ impl Run {
                 why.verdict = Verdict::NoSingleOrigin;
                 why.causes = search.spread_causes()?;
                 if target.wait.is_some() {
-                    let usual_ns = self.summary.longest_waits.plain_ns(target.phase.index() - 1);
+                    let usual_ns = self.summary.longest_waits.plain_ns(target.step);
                     why.usual_ns = why.usual_ns.min(Nanos(usual_ns));
                 }
             }

@@ -143,7 +143,7 @@ impl<'a> Search<'a> {
         }
         // The step is no longer than others are. Where steps vary by nature that can hide a stall,
         // which then shows as a wait. Where heavy work moves between ranks it only looks like one.
-        let (step, steps) = (target.phase.index() - 1, summary.plan.steps.len());
+        let (step, steps) = (target.step, summary.group().steps.len());
         let shortest_ns = summary.lengths.plain_ns(step) - summary.lengths.scatter_ns(step);
         let fits = steps == 1 || target.duration_ns() - gain_ns / 2 >= shortest_ns;
         summary.longest_waits.is_long(step) || fits && (steps < FEW_STEPS || self.shows_elsewhere())
@@ -151,15 +151,15 @@ impl<'a> Search<'a> {
 
     /// Whether the outline hints at a stall in a step that is not unusual among its kind.
     fn shows_elsewhere(&self) -> bool {
-        let (summary, step) = (&self.run.summary, self.target.phase.index() - 1);
-        summary.plan.steps.len() == 1
+        let (summary, step) = (&self.run.summary, self.target.step);
+        summary.group().steps.len() == 1
             || summary.lengths.is_long(step)
             || summary.longest_waits.is_long(step)
     }
 
     /// Whether so much of a large step's lost time is explained that no other piece could win.
     fn is_settled(&self) -> bool {
-        let scatter_ns = self.run.summary.lengths.scatter_ns(self.target.phase.index() - 1);
+        let scatter_ns = self.run.summary.lengths.scatter_ns(self.target.step);
         self.target.is_large() && 2 * self.best_gain_ns() > self.target.lost_ns() + scatter_ns
     }
 
@@ -247,7 +247,7 @@ impl<'a> Search<'a> {
         while path.back_to(first.span_ns.start)?.is_some() {}
         let most_events = path.events + QUICK_EVENTS;
         while let Some(piece) = path.back_to(i64::MIN)?
-            && piece.phase >= self.target.phase
+            && !(self.run.summary.group().start_up..self.target.phase).contains(&piece.phase)
             && path.events <= most_events
         {
             self.try_piece(&piece)?;
@@ -258,7 +258,7 @@ impl<'a> Search<'a> {
     /// Whether the step is short because some ranks began it while others sat in a recent stall.
     fn is_catching_up(&self) -> bool {
         let (target, lengths) = (self.target, &self.run.summary.lengths);
-        let step = target.phase.index() - 1;
+        let step = target.step;
         target.wait.is_none()
             && !target.unusual
             && target.duration_ns() + target.notable_ns < target.usual_ns

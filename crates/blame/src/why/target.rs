@@ -16,6 +16,8 @@ pub(super) const LARGE_EVENTS: u64 = 4_000_000;
 #[derive(Clone, Debug)]
 pub(super) struct Target {
     pub phase: Phase,
+    /// The phase's index among the steps of the summary's group.
+    pub step: usize,
     /// The call that waited, if a wait is asked about.
     pub wait: Option<Place>,
     pub span_ns: Range<i64>,
@@ -30,10 +32,11 @@ pub(super) struct Target {
 
 impl Target {
     pub fn step(run: &Run, phase: Phase) -> Self {
-        let (summary, step) = (&*run.summary, phase.index() - 1);
+        let (summary, step) = (&*run.summary, run.summary.step_index(phase));
         let (usual_ns, unusual) = summary.lengths.judge(step);
         Self {
             phase,
+            step,
             wait: None,
             span_ns: summary.span_ns(&(phase..=phase)),
             legs: Leg::of_phases(summary, &(phase..=phase)),
@@ -45,7 +48,7 @@ impl Target {
 
     /// `None` if the rank did not wait in the phase.
     pub fn longest_wait(run: &Run, phase: Phase, rank: RankId) -> Result<Option<Self>> {
-        let (summary, step) = (&*run.summary, phase.index() - 1);
+        let (summary, step) = (&*run.summary, run.summary.step_index(phase));
         let known = summary.outline.phases[phase.index()].longest;
         let windows = match known.rank == rank && known.length.0 > 0 {
             true => known.window.0..known.window.0 + 1,
@@ -86,7 +89,7 @@ impl Target {
             let leg = Leg { anchor: Anchor::Wait(place), span_ns: span_ns.clone(), events: 0 };
             let unusual = waited_ns >= long_ns;
             let (wait, legs) = (Some(place), vec![leg]);
-            Self { phase, wait, span_ns, legs, usual_ns: 0, unusual, notable_ns }
+            Self { phase, step, wait, span_ns, legs, usual_ns: 0, unusual, notable_ns }
         }))
     }
 

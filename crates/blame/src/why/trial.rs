@@ -51,16 +51,16 @@ pub(super) fn gain_ns(run: &Run, target: &Target, suspects: &[Suspect]) -> Resul
 }
 
 fn step_gain_ns(run: &Run, phase: Phase, mut walk: Walk) -> Result<i64> {
-    let summary = &*run.summary;
+    let (summary, start_up) = (&*run.summary, run.summary.group().start_up);
     let span_ns = summary.span_ns(&(phase..=phase));
-    let (first, windows) = (walk.next_window().0, summary.windows_of(&(Phase(0)..=phase)));
+    let (first, windows) = (walk.next_window().0, summary.windows_of(&(start_up..=phase)));
     // When the last rank leaves the phase before, and this one. A phase ends no earlier than any
     // before it.
     let lasts = [Phase(phase.0 - 1), phase];
     let mut ends_ns = [0; 2];
     for window in first..windows.end {
         let walked = run.step(&mut walk, false)?;
-        for (own, part) in &walked.phases {
+        for (own, part) in walked.phases.iter().filter(|(own, _)| *own >= start_up) {
             let later = lasts.iter().zip(&mut ends_ns).filter(|(last, _)| own <= last);
             later.for_each(|(_, end_ns)| *end_ns = part.end.0.max(*end_ns));
         }
@@ -78,7 +78,7 @@ fn step_gain_ns(run: &Run, phase: Phase, mut walk: Walk) -> Result<i64> {
     for ((last, was_ns), end_ns) in
         lasts.into_iter().zip([span_ns.start, span_ns.end]).zip(&mut ends_ns)
     {
-        let held = summary.windows_of(&(Phase(0)..=last));
+        let held = summary.windows_of(&(start_up..=last));
         if held.end <= first || was_ns <= summary.cut_before_ns(first) {
             *end_ns = was_ns;
         }
@@ -87,7 +87,7 @@ fn step_gain_ns(run: &Run, phase: Phase, mut walk: Walk) -> Result<i64> {
                 break;
             }
             let parts = run.pass(WindowId(window))?.phases;
-            let own = parts.iter().filter(|(own, _)| *own <= last);
+            let own = parts.iter().filter(|(own, _)| (start_up..=last).contains(own));
             *end_ns = own.fold(*end_ns, |end_ns, (_, part)| end_ns.max(part.end.0));
         }
     }

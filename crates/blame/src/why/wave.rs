@@ -38,7 +38,7 @@ pub(super) struct Wave<'a> {
     hits: Vec<Hit>,
     stalled: usize,
     victim: Option<(Rating, Place)>,
-    /// The last phase in which any rank was late, and the one that the slowest has come to.
+    /// Within the summary's group, the last phase in which any rank was late, and the one that the slowest has come to.
     late_phase: Phase,
     seen_phase: Phase,
     died: bool,
@@ -53,6 +53,8 @@ impl<'a> Wave<'a> {
         removed: &[Suspect],
     ) -> Result<Self> {
         let (summary, phase) = (&*run.summary, origin.piece.phase);
+        let own_phase =
+            if summary.group().phases().contains(&phase) { phase } else { target.phase };
         let mut wave = Self {
             run,
             target,
@@ -62,8 +64,8 @@ impl<'a> Wave<'a> {
             hits: Vec::new(),
             stalled: removed.len(),
             victim: None,
-            late_phase: phase,
-            seen_phase: phase,
+            late_phase: own_phase,
+            seen_phase: own_phase,
             died: false,
         };
         for suspect in removed {
@@ -124,7 +126,8 @@ impl<'a> Wave<'a> {
                 late(was.slots[slot as usize].time, other.slots[slot as usize].time) < self.least_ns
             });
             let reached = was.tile.track_spans().filter_map(|(spans, _)| Some(spans.last()?.phase));
-            slowest = reached.chain(slowest).min();
+            let own = reached.filter(|phase| self.run.summary.group().phases().contains(phase));
+            slowest = own.chain(slowest).min();
             for &rank in &shard.ranks {
                 self.died &= with.clock_ns(rank) - without.clock_ns(rank) < self.least_ns;
                 let late_ns = |entry: usize| late(was.end[entry], other.end[entry]);
@@ -149,7 +152,10 @@ impl<'a> Wave<'a> {
     /// Takes in a call that ends `late_ns` late, having started `start_late_ns` late.
     fn book(&mut self, call: &Call, late_ns: i64, start_late_ns: i64) {
         let rank = call.place.rank;
-        self.late_phase = self.late_phase.max(call.phase);
+        let own = self.run.summary.group().phases();
+        if own.contains(&call.phase) {
+            self.late_phase = self.late_phase.max(call.phase);
+        }
         let before_ns = self.latest_ns[rank.index()];
         self.latest_ns[rank.index()] = before_ns.max(late_ns);
         let grew = 2 * (late_ns - start_late_ns) >= self.origin.gain_ns;
@@ -164,7 +170,7 @@ impl<'a> Wave<'a> {
             self.hits.push(Hit { piece, from });
         }
         if grew && released_ns > call.start_ns && call.start_ns < self.target.span_ns.end {
-            let within = call.phase <= self.target.phase;
+            let within = (*own.start()..=self.target.phase).contains(&call.phase);
             let rating = (within, released_ns, released_ns - call.start_ns, Reverse(rank));
             self.victim = self.victim.max(Some((rating, call.place)));
         }
@@ -194,7 +200,11 @@ impl<'a> Wave<'a> {
             self.hits.iter().map(|hit| plan.rank_node[hit.piece.rank().index()]).collect();
         let lost_ns = self.hits.iter().map(|hit| self.latest_ns[hit.piece.rank().index()]);
         // Shut-down counts with the last step, and start-up with the first.
-        let step = |phase: Phase| plan.step_of(Phase(phase.0.clamp(1, plan.steps.len() as u32)));
+        let step = |phase: Phase| {
+            let group = &plan.groups[plan.group_at(phase)];
+            let index = phase.index().saturating_sub(group.phase_at(0).index());
+            group.steps.get(index).or(group.steps.last()).copied()
+        };
         let mut reach = Reach {
             ranks_hit: self.hits.len() as u32,
             nodes_hit: nodes.len() as u32,

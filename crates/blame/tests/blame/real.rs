@@ -28,7 +28,7 @@ fn healthy_steps_of_real_programs_have_no_origin() {
         }
     }
     let Some(built) = real("lammps-melt-8", None) else { return };
-    for step in &built.graph.plan.steps {
+    for step in &built.graph.plan.main_group().steps {
         assert_eq!(built.why(step.0).origin, None, "{}", built.why(step.0).answer);
     }
 }

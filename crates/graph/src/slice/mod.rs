@@ -140,8 +140,8 @@ impl<'a> Cursor<'a> {
     fn new(recipe: &'a Recipe, rank: u32, chunks: &'a dyn Chunks) -> Self {
         let reader = Reader::new(Source::new(RankId(rank), &recipe.reading, chunks));
         let previous_end_ns = recipe.plan.rank_start[rank as usize].0;
-        let (call, half, close, events, phase, seen, open, last_call, last_closes) =
-            Default::default();
+        let (call, half, close, events, seen, open, last_call, last_closes) = Default::default();
+        let phase = recipe.plan.group_of(RankId(rank)).start_up;
         let (step, is_seen) = (Step::NONE, vec![[false; 2]; recipe.region_keys.len()]);
         Self {
             recipe,
@@ -219,9 +219,9 @@ impl<'a> Cursor<'a> {
     fn push_call(&mut self, call: &Call, origin_ns: i64, draft: &mut Draft) {
         let slice = &mut draft.slice;
         if call.step != self.step {
-            let shut_down = Phase(self.recipe.plan.phases() as u32 - 1);
+            let group = self.recipe.plan.group_of(RankId(self.rank));
             (self.step, self.phase) =
-                (call.step, self.recipe.plan.phase_of(call.step).unwrap_or(shut_down));
+                (call.step, group.phase_of(call.step).unwrap_or(group.shut_down()));
             self.seen.drain(..).for_each(|seen| self.is_seen[seen.region.index()] = [false; 2]);
             slice.tables.phase_changes.push((slice.kind.len() as u32, self.phase));
         }

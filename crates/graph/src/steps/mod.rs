@@ -6,10 +6,12 @@
 //! has the same number of them, and the result depends on the events alone.
 
 mod finder;
+mod groups;
 mod marks;
 mod rule;
 #[cfg(test)]
 mod tests;
 
 pub use finder::{Finder, RankPattern};
+pub(crate) use groups::{Pace, PaceMeter, StepLists, groups};
 pub use rule::{Labeller, Rule};

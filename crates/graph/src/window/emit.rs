@@ -179,8 +179,9 @@ pub(super) fn tiles(
     let named: Vec<_> =
         drafts.map(|(id, draft)| name(window, layout, carry, id as u32, draft)).collect();
     let mut exports = vec![Vec::new(); named.len()];
-    let mut about =
-        Window { cut: carry.cut.is_some(), first_phase: Phase(u32::MAX), ..Window::default() };
+    let mut about = Window { cut: carry.cut.is_some(), ..Window::default() };
+    let plan = &window.recipe.plan;
+    let mut phases = vec![(Phase(u32::MAX), Phase(0)); plan.groups.len()];
     for (to, Named { draft, imports, .. }) in (0..).zip(&named) {
         for same in imports.chunk_by(|a, b| a.shard == b.shard) {
             exports[same[0].shard as usize]
@@ -189,10 +190,12 @@ pub(super) fn tiles(
         tally.add(&draft.tally);
         about.events += draft.events;
         for span in &draft.tile.spans {
-            about.first_phase = about.first_phase.min(span.phase);
-            about.last_phase = about.last_phase.max(span.phase);
+            let (first, last) = &mut phases[plan.group_at(span.phase)];
+            (*first, *last) = (span.phase.min(*first), span.phase.max(*last));
         }
     }
+    let held = phases.into_iter().map(|(first, last)| first..=last);
+    about.phases = held.filter(|phases| !phases.is_empty()).collect();
     let numbered = named.into_par_iter().zip(exports).enumerate();
     (
         numbered

@@ -205,7 +205,7 @@ fn a_cut_off_trace_is_refused_or_trimmed_to_its_last_complete_step() {
         );
         let graph = build(&ring([34, 26, 40, 31], collectives, true), Some(16));
         assert_gives_back(&as_recorded(&graph), &ring([24; 4], collectives, false));
-        assert_eq!((graph.plan.steps.len(), graph.report.unmatched), (6, 0));
+        assert_eq!((graph.plan.main_group().steps.len(), graph.report.unmatched), (6, 0));
         assert!(graph.report.partial.unwrap().contains("trimmed to step 5"));
     }
     assert!(refusal(&ring([26, 26, 26, 26], true, false)).contains("are cut off"));

@@ -71,7 +71,7 @@ fn a_killed_job_without_markers_is_trimmed_to_the_steps_that_all_ranks_finished(
             writer.flush(&killed).unwrap();
         }
         let graph = build(&killed, None);
-        let percent = graph.plan.steps.len() * 100 / 251;
+        let percent = graph.plan.main_group().steps.len() * 100 / 251;
         assert!(
             percent.abs_diff(percents.into_iter().min().unwrap()) <= 3,
             "{percent}% of {percents:?}"

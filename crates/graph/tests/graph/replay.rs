@@ -102,7 +102,7 @@ pub fn replay(graph: &MemoryGraph, change: &dyn Fn(usize, u64) -> i64) -> Timeli
                 for cursor in cursors {
                     let rank = &mut ranks[cursor.rank];
                     while let Some(entry) = step(tile, slots, cursor, rank, &mut moved, change) {
-                        assert!((window.first_phase..=window.last_phase).contains(&entry.phase));
+                        assert!(window.phases.iter().any(|own| own.contains(&entry.phase)));
                         events += u64::from(entry.events);
                         timeline[cursor.rank].extend((entry.events > 0).then_some(entry));
                     }

@@ -107,9 +107,9 @@ fn summarise(Built { plan, report, .. }: &Built) -> TraceSummary {
     TraceSummary {
         nodes: plan.nodes.len() as u32,
         events: plan.events(),
-        steps: plan.steps.len() as u32,
-        first_step: plan.steps.first().copied(),
-        last_step: plan.steps.last().copied(),
+        steps: plan.main_group().steps.len() as u32,
+        first_step: plan.main_group().steps.first().copied(),
+        last_step: plan.main_group().steps.last().copied(),
         steps_from: report.steps_from.clone(),
         total_ns: plan.windows.last().map_or(Nanos::ZERO, |window| window.end),
         partial: report.partial.clone(),

@@ -91,7 +91,9 @@ impl Results {
         let variant_steps = match outlines.len() {
             1 => None,
             _ => {
-                let steps = |outline: &Outline| outline.step_durations().collect();
+                let steps = |outline: &Outline| {
+                    outline.step_durations(passes[0].plan().main_group()).collect()
+                };
                 let steps: Vec<Vec<Nanos>> = outlines.iter().map(steps).collect();
                 Some(server.store.put(owner, record::encode(&steps)).await?)
             }
@@ -116,7 +118,7 @@ impl Results {
                 value: variant.value,
                 digest: outline.digest().to_string(),
                 total_ns: outline.total(),
-                step_times: StepTimes::of(outline.step_durations()),
+                step_times: StepTimes::of(outline.step_durations(model.plan().main_group())),
             })
             .collect();
         let VariantSummary { digest, total_ns, step_times, .. } = variants[0].clone();

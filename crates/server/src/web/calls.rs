@@ -47,7 +47,8 @@ async fn step_chart(
     let durations = published.variant_steps(&server).await?;
     let chart = move || {
         let first = body.steps.first().map(|first| first.step);
-        let skipped = published.graph.plan.steps.partition_point(|&step| Some(step) < first);
+        let skipped =
+            published.graph.plan.main_group().steps.partition_point(|&step| Some(step) < first);
         let variants: Vec<_> = published.summary.variants.iter().zip(&durations).collect();
         let bands = variants.chunk_by(|one, next| one.0.value == next.0.value).map(|seeds| {
             let charted = seeds.iter().map(|(_, all)| &all[skipped..][..body.steps.len()]);

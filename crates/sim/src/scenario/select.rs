@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use ripplecast_tile::{GraphPlan, Phase, RegionId};
-use ripplecast_trace::RankId;
 use ripplecast_trace::words::near_names;
+use ripplecast_trace::{RankId, Step};
 
 use super::clause::Reader;
 use super::{ScenarioError, refuse, units};
@@ -48,8 +48,10 @@ impl Selector {
             }
             ranks = Some(both);
         }
-        let phases =
-            |ranges: &Vec<_>| ranges.iter().map(|steps| select_phases(steps, plan)).collect();
+        let phases = |ranges: &Vec<_>| {
+            let each = ranges.iter().map(|steps| select_phases(steps, plan));
+            each.collect::<Result<Vec<_>, _>>().map(|each| each.concat())
+        };
         Ok(Selection {
             ranks,
             phases: self.steps.as_ref().map(phases).transpose()?,
@@ -121,11 +123,10 @@ fn select_nodes(text: &str, plan: &GraphPlan) -> Result<Vec<bool>, ScenarioError
 fn select_phases(
     steps: &RangeInclusive<u32>,
     plan: &GraphPlan,
-) -> Result<RangeInclusive<Phase>, ScenarioError> {
-    let before = plan.steps.partition_point(|step| step.0 < *steps.start()) as u32;
-    let through = plan.steps.partition_point(|step| step.0 <= *steps.end()) as u32;
-    match plan.steps.as_slice() {
-        _ if before < through => Ok(Phase(before + 1)..=Phase(through)),
+) -> Result<Vec<RangeInclusive<Phase>>, ScenarioError> {
+    let phases = plan.phases_of(Step(*steps.start()), Step(*steps.end()));
+    match plan.main_group().steps.as_slice() {
+        _ if !phases.is_empty() => Ok(phases),
         [] => refuse("the trace has no steps"),
         [first, .., last] | [first @ last] => {
             refuse(format!("the trace has no step {}; it has {first}..{last}", steps.start()))

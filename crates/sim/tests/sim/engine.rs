@@ -146,7 +146,9 @@ fn lanes_give_what_separate_runs_give() {
             let alone =
                 graph.run(&variant.scenario, 2, Protocol::Ahead).unwrap().outlines.remove(0);
             assert_eq!(outline.windows, alone.windows, "{}", variant.scenario);
-            assert!(outline.step_durations().eq(alone.step_durations()));
+            assert!(
+                outline.phases.iter().map(|own| own.end).eq(alone.phases.iter().map(|own| own.end))
+            );
         }
         assert_ne!(together[0].digest(), together[1].digest());
     }

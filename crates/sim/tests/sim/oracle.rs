@@ -335,7 +335,7 @@ impl Oracle<'_> {
             _ => self.comm(&action, recorded),
         };
         if let Some((_, step, ns)) = self.case.delay.filter(|&(rank, ..)| rank == id.0) {
-            let here = action.op == Op::Compute && self.plan.phase_of(Step(step)) == Some(phase);
+            let here = action.op == Op::Compute && self.plan.step_of(phase) == Some(Step(step));
             residual += if here && self.delayed.insert(id) { ns } else { 0 };
         }
         rank.clock = rank.work(ready, residual);

@@ -98,7 +98,7 @@ fn selectors_confine_a_change_to_their_steps() {
     let graph = graph(&generated(Pattern::Ocean));
     let steps = |flags: &str| -> Vec<_> {
         graph.run(&scenario(flags), 2, Protocol::Ahead).unwrap().outlines[0]
-            .step_durations()
+            .step_durations(graph.plan.main_group())
             .collect()
     };
     let recorded = steps("");

@@ -1,0 +1,177 @@
+//! Sorts ranks into the groups that step together.
+//!
+//! A step ends when the last rank of its group leaves it, so one rank that passes its marks out of
+//! time with the rest would crush their steps to nothing. The ranks that share the commonest list
+//! of steps set the pace, and every rank that keeps time with them joins them. The rest are sorted
+//! again in the same way. Ranks are compared in a few steps, which all of them pick alike.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use ripplecast_tile::StepGroup;
+use ripplecast_trace::Step;
+use serde::{Deserialize, Serialize};
+
+use crate::table::mix;
+
+/// The last group takes all the ranks that are left, whether they keep time or not.
+pub(super) const MAX_GROUPS: usize = 16;
+const SAMPLED_STEPS: usize = 24;
+
+/// Lists of steps as runs of consecutive numbers, by their hash.
+pub(crate) type StepLists = BTreeMap<u64, Vec<Range<u32>>>;
+
+/// When one rank left a step, and how long after it left the one before.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Passage {
+    step: u32,
+    end_ns: i64,
+    length_ns: i64,
+}
+
+/// How one rank passes its steps.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Pace {
+    /// The hash of its steps, or 0 if it has none.
+    list: u64,
+    /// Ascending: the steps with the lowest hashes, and the last.
+    passages: Vec<Passage>,
+}
+
+/// Takes the changes of step on one rank, in order.
+#[derive(Debug, Default)]
+pub(crate) struct PaceMeter {
+    pace: Pace,
+    /// The step that the rank is in, and since when.
+    open: Option<(u32, i64)>,
+    last: Option<Passage>,
+}
+
+impl PaceMeter {
+    /// The rank's events belong to `step` from `now_ns` on.
+    pub fn enter(&mut self, step: Step, now_ns: i64) {
+        let next = (step != Step::NONE).then_some((step.0, now_ns));
+        let Some((step, since_ns)) = std::mem::replace(&mut self.open, next) else { return };
+        self.pace.list = mix(self.pace.list, step.into()) | 1;
+        let left = Passage { step, end_ns: now_ns, length_ns: now_ns - since_ns };
+        self.pace.passages.extend(self.last.replace(left));
+        if self.pace.passages.len() == 4 * SAMPLED_STEPS {
+            self.thin();
+        }
+    }
+
+    fn thin(&mut self) {
+        self.pace.passages.sort_unstable_by_key(|passage| mix(passage.step.into(), 0));
+        self.pace.passages.truncate(SAMPLED_STEPS);
+    }
+
+    /// `runs` are the rank's steps, which go into `lists`.
+    pub fn finish(mut self, end_ns: i64, runs: &[Range<u32>], lists: &mut StepLists) -> Pace {
+        self.enter(Step::NONE, end_ns);
+        self.thin();
+        self.pace.passages.extend(self.last);
+        self.pace.passages.sort_unstable_by_key(|passage| passage.step);
+        self.pace.passages.shrink_to_fit();
+        lists.insert(self.pace.list, runs.to_vec());
+        self.pace
+    }
+}
+
+/// The pace of the middle rank among some that have the same steps.
+struct Beat {
+    pace: Pace,
+    usual_ns: i64,
+}
+
+impl Beat {
+    fn of(paces: &[&Pace]) -> Self {
+        fn nth(values: impl Iterator<Item = i64>, index: usize) -> i64 {
+            *values.collect::<Vec<_>>().select_nth_unstable(index).1
+        }
+        // Between two ranks, it is the late and hurried one that is out of time.
+        let (lower, upper) = ((paces.len() - 1) / 2, paces.len() / 2);
+        let middle = |(at, passage): (usize, &Passage)| Passage {
+            end_ns: nth(paces.iter().map(|pace| pace.passages[at].end_ns), lower),
+            length_ns: nth(paces.iter().map(|pace| pace.passages[at].length_ns), upper),
+            ..*passage
+        };
+        let passages: Vec<_> = paces[0].passages.iter().enumerate().map(middle).collect();
+        let usual_ns = nth(passages.iter().map(|passage| passage.length_ns), passages.len() / 2);
+        Self { pace: Pace { list: paces[0].list, passages }, usual_ns }
+    }
+
+    fn is_kept_by(&self, pace: &Pace) -> bool {
+        if pace.list == self.pace.list { !self.is_chased_by(pace) } else { self.is_met_by(pace) }
+    }
+
+    /// Whether a rank with the same steps keeps falling behind and hurrying through them. One that
+    /// runs ahead, or trails at an even pace as in a pipeline, does no harm. One that catches up
+    /// after a stall does so in one part of the run only.
+    fn is_chased_by(&self, pace: &Pace) -> bool {
+        let hurries = |(own, beat): (&Passage, &Passage)| {
+            own.end_ns > beat.end_ns + self.usual_ns / 2
+                && 2 * own.length_ns < beat.length_ns.min(self.usual_ns)
+        };
+        let hurried: Vec<bool> =
+            pace.passages.iter().zip(&self.pace.passages).map(hurries).collect();
+        let (early, late) = hurried.split_at(hurried.len() / 2);
+        early.contains(&true) && late.contains(&true)
+    }
+
+    /// Whether a rank with other steps leaves its last one, and nearly all the others, about when
+    /// the beat leaves the steps with those numbers.
+    fn is_met_by(&self, pace: &Pace) -> bool {
+        let (beats, slack_ns) = (&self.pace.passages, self.usual_ns);
+        let last = beats[beats.len() - 1];
+        let is_off = |own: &&Passage| {
+            let after = beats.iter().find(|beat| beat.step >= own.step);
+            let before = beats.iter().rfind(|beat| beat.step <= own.step);
+            let beyond = i64::from(own.step.saturating_sub(last.step));
+            let least_ns = (beyond.saturating_mul(slack_ns) / 2).saturating_sub(slack_ns);
+            after.is_some_and(|beat| own.end_ns - beat.end_ns > slack_ns)
+                || before.is_some_and(|beat| own.end_ns - beat.end_ns < least_ns)
+        };
+        pace.passages.last().filter(is_off).is_none()
+            && 8 * pace.passages.iter().filter(is_off).count() <= pace.passages.len()
+    }
+}
+
+/// The groups and each rank's index among them, from each rank's pace and number of events.
+///
+/// Larger groups come first, and the ranks that have no steps last.
+pub(crate) fn groups(ranks: &[(&Pace, u64)], lists: &StepLists) -> (Vec<StepGroup>, Vec<u8>) {
+    let weight = |members: &Vec<usize>| {
+        let events: u64 = members.iter().map(|&rank| ranks[rank].1).sum();
+        (members.len(), events, Reverse(members[0]))
+    };
+    let (mut left, stepless): (Vec<_>, Vec<_>) =
+        (0..ranks.len()).partition(|&rank| ranks[rank].0.list != 0);
+    let mut members = Vec::new();
+    while !left.is_empty() {
+        let mut by_list = BTreeMap::<u64, Vec<usize>>::new();
+        left.iter().for_each(|&rank| by_list.entry(ranks[rank].0.list).or_default().push(rank));
+        let leaders = by_list.into_values().max_by_key(weight).expect("a rank is left");
+        let beat = Beat::of(&leaders.iter().map(|&rank| ranks[rank].0).collect::<Vec<_>>());
+        let (mut joined, mut rest): (Vec<_>, Vec<_>) =
+            left.iter().partition(|&&rank| beat.is_kept_by(ranks[rank].0));
+        if joined.is_empty() || members.len() + 1 == MAX_GROUPS {
+            (joined, rest) = (left, Vec::new());
+        }
+        members.push(joined);
+        left = rest;
+    }
+    members.sort_by_cached_key(|members| Reverse(weight(members)));
+    members.extend((!stepless.is_empty()).then_some(stepless));
+
+    let mut rank_group = vec![0; ranks.len()];
+    for (group, members) in (0..).zip(&members) {
+        members.iter().for_each(|&rank| rank_group[rank] = group);
+    }
+    let steps = |members: &Vec<usize>| {
+        let own: BTreeSet<u64> = members.iter().map(|&rank| ranks[rank].0.list).collect();
+        let runs = own.iter().filter_map(|list| lists.get(list)).flatten();
+        runs.cloned().flatten().map(Step).collect::<BTreeSet<_>>().into_iter().collect()
+    };
+    (StepGroup::in_a_row(members.iter().map(steps)), rank_group)
+}
