@@ -1,0 +1,26 @@
+//! Random MPI programs whose true behaviour is known, to test answers against.
+//!
+//! A seed gives a [`Program`] and a [`Machine`]. [`execute`] runs the one on the other, with or
+//! without a [`Fault`], and gives an event table. None of this shares code with the graph, the
+//! engine or the pattern generator, so a wrong idea of MPI there is not repeated here.
+//!
+//! ```
+//! # use ripplecast_judge::{Machine, Scale, execute, generate};
+//! let program = generate(7, Scale::SIMULATED);
+//! let trace = execute(&program, &Machine::draw(7), None).table.import().unwrap();
+//! assert_eq!(trace.header().ranks, program.ranks());
+//! ```
+
+mod execute;
+mod fault;
+mod generate;
+mod machine;
+mod program;
+mod table;
+
+pub use execute::{Execution, execute};
+pub use fault::Fault;
+pub use generate::{Scale, Shape, generate};
+pub use machine::Machine;
+pub use program::Program;
+pub use table::Table;

@@ -1,0 +1,70 @@
+//! The machine that the executor runs a program on. It has no contention.
+
+use fastrand::Rng;
+
+use crate::Fault;
+use crate::generate::pick;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Link {
+    pub latency_ns: i64,
+    pub byte_ns: f64,
+}
+
+impl Link {
+    pub(crate) fn bytes_ns(self, bytes: u64) -> i64 {
+        (bytes as f64 * self.byte_ns) as i64
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Machine {
+    pub ranks_per_node: u32,
+    /// The least time that any call takes. Each takes up to a fifth more.
+    pub call_ns: i64,
+    pub on_node: Link,
+    pub off_node: Link,
+    /// Larger messages wait for their receive.
+    pub eager_bytes: u64,
+    /// Draws the scatter of calls and compute blocks.
+    pub seed: u64,
+}
+
+impl Machine {
+    pub fn draw(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(seed ^ 0x6d61_6368);
+        Self {
+            ranks_per_node: pick(rng, &[1, 2, 4, 4, 8, 16]),
+            call_ns: rng.i64(60..600),
+            on_node: Link { latency_ns: rng.i64(150..600), byte_ns: pick(rng, &[0.05, 0.1, 0.2]) },
+            off_node: Link {
+                latency_ns: rng.i64(1000..8000),
+                byte_ns: pick(rng, &[0.08, 0.1, 0.3, 0.8]),
+            },
+            eager_bytes: pick(rng, &[4096, 16_384, 65_535]),
+            seed,
+        }
+    }
+
+    pub(crate) fn node(&self, rank: u32) -> u32 {
+        rank / self.ranks_per_node
+    }
+
+    /// The link between two ranks, for traffic that belongs to `step`.
+    pub(crate) fn link(&self, ends: [u32; 2], step: Option<u32>, fault: Option<&Fault>) -> Link {
+        if self.node(ends[0]) == self.node(ends[1]) {
+            return self.on_node;
+        }
+        match fault {
+            Some(Fault::Network { extra_latency_ns, bandwidth_percent, steps })
+                if steps.as_ref().is_none_or(|steps| step.is_some_and(|s| steps.contains(&s))) =>
+            {
+                Link {
+                    latency_ns: self.off_node.latency_ns + extra_latency_ns,
+                    byte_ns: self.off_node.byte_ns * 100.0 / f64::from(*bandwidth_percent),
+                }
+            }
+            _ => self.off_node,
+        }
+    }
+}

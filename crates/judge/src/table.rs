@@ -1,0 +1,99 @@
+//! An event table, in the form that `ripplecast import` reads.
+
+use std::fmt::Write as _;
+use std::path::Path;
+
+use ripplecast_formats::{ImportOptions, import};
+use ripplecast_trace::MemoryTrace;
+
+use crate::program::Message;
+
+#[derive(Clone, Debug, Default)]
+pub struct Table {
+    pub(crate) ranks: Vec<RankRows>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct RankRows {
+    pub node: u32,
+    pub rows: Vec<Row>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Row {
+    pub step: Option<u32>,
+    pub op: &'static str,
+    pub region: &'static str,
+    pub start_ns: i64,
+    pub end_ns: i64,
+    /// The row's own message. A collective with no root has [`NO_PEER`].
+    pub message: Option<Message>,
+    pub items: Vec<Item>,
+}
+
+pub(crate) const NO_PEER: u32 = u32::MAX;
+
+/// An item of the `request` cell. With no kind it is a bare request number.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Item {
+    pub kind: &'static str,
+    pub message: Option<Message>,
+    pub request: Option<u32>,
+}
+
+impl Item {
+    pub fn request(number: u32) -> Self {
+        Self { request: Some(number), ..Self::default() }
+    }
+
+    fn text(&self) -> String {
+        let mut text = self.kind.to_owned();
+        if let Some(Message { peer, tag, comm, bytes }) = self.message {
+            let _ = write!(text, ":peer={peer}:tag={tag}:comm={comm}:bytes={bytes}");
+        }
+        match self.request {
+            Some(number) if self.kind.is_empty() => number.to_string(),
+            Some(number) => format!("{text}:request={number}"),
+            None => text,
+        }
+    }
+}
+
+impl Table {
+    pub fn events(&self) -> usize {
+        self.ranks.iter().map(|rank| rank.rows.len()).sum()
+    }
+
+    pub fn csv(&self) -> String {
+        let mut text =
+            "rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request\n".to_owned();
+        let cell = |number: Option<u32>| number.map(|n| n.to_string()).unwrap_or_default();
+        for (rank, RankRows { node, rows }) in self.ranks.iter().enumerate() {
+            for Row { step, op, region, start_ns, end_ns, message, items } in rows {
+                let message = message.map_or(",,,".into(), |Message { peer, tag, comm, bytes }| {
+                    format!("{},{tag},{comm},{bytes}", cell((peer != NO_PEER).then_some(peer)))
+                });
+                let items = items.iter().map(Item::text).collect::<Vec<_>>().join(" ");
+                let step = cell(*step);
+                let _ = writeln!(
+                    text,
+                    "{rank},{node},{step},{op},{region},{start_ns},{end_ns},{message},{items}"
+                );
+            }
+        }
+        text
+    }
+
+    pub fn save(&self, path: &Path) -> std::io::Result<()> {
+        std::fs::write(path, self.csv())
+    }
+
+    /// The trace that importing it gives.
+    pub fn import(&self) -> anyhow::Result<MemoryTrace> {
+        let file = tempfile::Builder::new().suffix(".csv").tempfile()?;
+        self.save(file.path())?;
+        let trace = MemoryTrace::default();
+        import(file.path(), &ImportOptions::default(), &trace, &|_| ())?;
+        Ok(trace)
+    }
+}
