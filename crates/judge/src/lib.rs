@@ -16,6 +16,7 @@ mod fault;
 mod generate;
 mod machine;
 mod program;
+pub mod real;
 mod table;
 
 pub use execute::{Execution, execute};

@@ -49,7 +49,10 @@ impl Item {
     fn text(&self) -> String {
         let mut text = self.kind.to_owned();
         if let Some(Message { peer, tag, comm, bytes }) = self.message {
-            let _ = write!(text, ":peer={peer}:tag={tag}:comm={comm}:bytes={bytes}");
+            if peer != NO_PEER {
+                let _ = write!(text, ":peer={peer}");
+            }
+            let _ = write!(text, ":tag={tag}:comm={comm}:bytes={bytes}");
         }
         match self.request {
             Some(number) if self.kind.is_empty() => number.to_string(),

@@ -13,6 +13,9 @@ use crate::program::{Pattern, Polling, Program};
 use crate::table::{Item, NO_PEER, Row};
 use crate::{Fault, Machine};
 
+/// The number that the table gives the message of a matched probe. No request has it.
+const PROBED: u32 = 1 << 20;
+
 pub(super) struct Process<'a> {
     rank: u32,
     program: &'a Program,
@@ -193,7 +196,7 @@ impl<'a> Process<'a> {
                     (Mode::Standard, Some(_)) => "isend",
                     (Mode::Synchronous, None) => "ssend",
                     (Mode::Synchronous, Some(_)) => "issend",
-                    (Mode::Buffered, _) => "MPI_Bsend",
+                    (Mode::Buffered, _) => "bsend",
                 };
                 (op, Some(self.resolved(to)), bare(request))
             }
@@ -209,11 +212,14 @@ impl<'a> Process<'a> {
             Call::Start(sends, receives, first) => {
                 ("start", None, both_ways(sends, receives, Some(*first)))
             }
-            Call::Alltoallv(_, sends, receives) if sends.is_empty() && receives.is_empty() => {
-                ("other", None, Vec::new())
-            }
-            Call::Alltoallv(_, sends, receives) => {
-                ("sendrecv", None, both_ways(sends, receives, None))
+            Call::Alltoallv(comm, sends, receives) => {
+                let whole = Message { peer: NO_PEER, tag: 0, comm: *comm, bytes: 0 };
+                let mut items = vec![item("sparse_alltoall", &whole, None)];
+                let untagged =
+                    |kind, pair: &Message| item(kind, &Message { tag: 0, ..*pair }, None);
+                items.extend(receives.iter().map(|from| untagged("from", from)));
+                items.extend(sends.iter().map(|to| untagged("to", to)));
+                ("alltoall", None, items)
             }
             Call::Waitall(requests) => ("wait", None, self.completions(requests, network)),
             Call::Testall(requests, polling) => {
@@ -224,15 +230,23 @@ impl<'a> Process<'a> {
                 polling.inspect(|&polling| self.poll("probe", region, polling, done_ns));
                 ("probe", matched, Vec::new())
             }
-            Call::Mprobe(_) => ("probe", matched, Vec::new()),
-            Call::Mrecv => ("recv", matched, Vec::new()),
+            Call::Mprobe(_) => ("probe", None, vec![item("mprobe", &matched?, Some(PROBED))]),
+            Call::Mrecv => {
+                let done = Item { kind: "complete", ..Item::request(PROBED) };
+                ("recv", None, vec![item("mrecv", &matched?, Some(PROBED)), done])
+            }
             &Call::Cancel(request) => {
                 ("wait", None, vec![Item { kind: "cancelled", ..Item::request(request) }])
             }
-            Call::Detach => ("MPI_Buffer_detach", None, Vec::new()),
+            Call::Detach => ("buffer_detach", None, Vec::new()),
             &Call::Collective(collective, request) => {
                 let (op, message) = self.collective(collective, request.is_some());
-                (op, Some(message), bare(request))
+                let across = self.program.communicators[collective.comm].first_group.is_some();
+                if across || matches!(collective.pattern, Pattern::Fence | Pattern::WriteAll) {
+                    (op, None, vec![item("sync", &message, request)])
+                } else {
+                    (op, Some(message), bare(request))
+                }
             }
         };
         self.call(Row { op, region, message, items, ..Row::default() }, done_ns);
@@ -268,8 +282,8 @@ impl<'a> Process<'a> {
             Pattern::Allgather => (["allgather", "iallgather"], NO_PEER),
             Pattern::Alltoall => (["alltoall", "ialltoall"], NO_PEER),
             Pattern::Scan => (["scan", "iscan"], NO_PEER),
-            Pattern::Fence => (["barrier"; 2], NO_PEER),
-            Pattern::WriteAll => (["allreduce"; 2], NO_PEER),
+            Pattern::Fence => (["win_fence"; 2], NO_PEER),
+            Pattern::WriteAll => (["file_write_at_all"; 2], NO_PEER),
         };
         let members = &self.program.communicators[comm].members;
         let tag = if pattern == Pattern::Scan { place(members, self.rank) as i32 } else { 0 };
