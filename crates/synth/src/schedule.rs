@@ -102,8 +102,8 @@ impl Schedule {
         let members = tasks().map(|task| cast.sizes[task.group]).sum();
 
         let Talk { calls, region, tag, bytes } = talk;
-        let costs =
-            |machine: &Machine| machine.costs(bytes, region == HALO, last.noise_percent > 0);
+        let (is_noisy, turn) = (last.noise_percent > 0, self.step + self.phases.len() as u32);
+        let costs = |machine: &Machine| machine.costs(bytes, region == HALO, is_noisy, turn);
         let (planned_costs, real_costs) = (costs(&self.planned_machine), costs(&self.machine));
         let longest_ns = self.longest_ns(&calls, &planned_costs, bytes, members);
         let done_ns = match &calls {

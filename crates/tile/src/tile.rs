@@ -67,7 +67,7 @@ pub enum LinkKind {
     Rendezvous,
     /// So does a synchronous send of any size.
     Synchronous,
-    /// A receive over the eager limit completes a transfer after its own post.
+    /// Either side of a rendezvous completes two crossings and a transfer after its own post.
     Pull,
     /// A member leaves after the entries that the collective's meaning makes it wait for.
     Collective(Group),

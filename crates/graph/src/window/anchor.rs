@@ -183,7 +183,7 @@ impl<'a> Anchor<'a> {
         let slot = self.layout.half(half.peer, peer, partner);
         let cost_ns = self.edge(slot, peer.halves[partner].start_ns, link);
         self.hop_ns = self.hop_ns.max(cost_ns);
-        if half.role == Role::Recv && !self.is_eager(half) {
+        if kind != LinkKind::Probe && (half.role == Role::SyncSend || !self.is_eager(half)) {
             let slot = self.layout.half(self.rank, self.track, index);
             self.edge(slot, half.start_ns, Link { kind: LinkKind::Pull, ..link });
         }

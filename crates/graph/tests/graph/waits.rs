@@ -217,5 +217,6 @@ fn a_synchronous_send_waits_for_its_receive_and_an_eager_one_does_not() {
     let delayed = replay(&build(&trace.finish(), None), &|rank, event| {
         i64::from((rank, event) == (2, 0)) * STALL
     });
-    assert_eq!([delayed[0][1].end, delayed[1][1].end], [STALL + 9 * US, 2 * US]);
+    // The request crosses the wire, in 1.5 us, while the receiver is stalled.
+    assert_eq!([delayed[0][1].end, delayed[1][1].end], [STALL + 7500, 2 * US]);
 }

@@ -330,29 +330,19 @@ fn model_overhead_ns(network: &Network, action: &Action) -> i64 {
 fn price<const L: usize>(model: &Model, link: &Link) -> Price<L> {
     let kind = WaitKind::of(link.kind);
     let collective = matches!(link.kind, LinkKind::Collective(_) | LinkKind::Relay(_));
+    let recorded = &model.plan().network;
     if model.costs() == Costs::Anchored {
-        let fitted_ns = model.plan().network.cost_ns(link);
         let add =
-            std::array::from_fn(|lane| lane_of(model, lane).network.cost_ns(link) - fitted_ns);
+            std::array::from_fn(|lane| lane_of(model, lane).network.change_ns(recorded, link));
         return Price { kind, collective, counts: true, add, overhead_ns: 0 };
     }
     let network = &model.lanes[0].network;
-    let path = network.path(link.off_node);
-    let large = link.bytes > path.eager_bytes;
-    let cost_ns = match link.kind {
-        LinkKind::Message => Some(path.message_ns(link.bytes)),
-        LinkKind::Probe | LinkKind::Collective(_) => Some(network.cost_ns(link)),
-        LinkKind::Synchronous => Some(path.latency_ns),
-        LinkKind::Rendezvous => large.then_some(path.latency_ns),
-        LinkKind::Pull => large.then(|| path.transfer_ns(link.bytes)),
-        LinkKind::Buffers | LinkKind::Progress | LinkKind::Relay(_) => None,
-    };
-    let overhead_ns = if link.kind == LinkKind::Message { path.overhead_ns } else { 0 };
+    let takes_in = link.kind == LinkKind::Message;
     Price {
         kind,
         collective,
-        counts: cost_ns.is_some(),
-        add: [cost_ns.unwrap_or(0); L],
-        overhead_ns,
+        counts: network.demands(recorded, link),
+        add: [network.cost_ns(link); L],
+        overhead_ns: if takes_in { network.path(link.off_node).overhead_ns } else { 0 },
     }
 }

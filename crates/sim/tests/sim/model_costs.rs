@@ -127,3 +127,25 @@ fn ties_at_cards_fall_alike_however_the_ranks_are_split() {
         assert_eq!(digests, [[digests[0][0]; 3]; 2], "seed {seed}");
     }
 }
+
+/// The request, the answer and the data each cross the wire, and the sender is done before the last.
+#[test]
+fn a_rendezvous_pays_for_latency_alike_in_both_cost_modes() {
+    let more_ns = |programs: &[(u32, Vec<Call>)]| {
+        let graph = graph_of(programs);
+        let total = |flags: &str| {
+            graph.run(&scenario(flags), 1, Protocol::Ahead).unwrap().outlines[0].total().0
+        };
+        ["--costs anchored", "--costs model"].map(|costs| {
+            let [near, far] =
+                [10, 11].map(|ms| total(&format!("{costs} --network latency={ms}ms")));
+            far - near
+        })
+    };
+    let (send, receive) =
+        (|to| message(Op::Send, to, 1 << 20), |of| message(Op::Recv, of, 1 << 20));
+    let ping_pong = [(0, vec![send(1), receive(1)]), (1, vec![receive(0), send(0)])];
+    assert_eq!(more_ns(&ping_pong), [6_000_000; 2]);
+    let in_turn = [(0, vec![send(1), send(2)]), (1, vec![receive(0)]), (2, vec![receive(0)])];
+    assert_eq!(more_ns(&in_turn), [5_000_000; 2]);
+}

@@ -279,17 +279,19 @@ impl Oracle<'_> {
 
     fn edge_ns(&self, link: &Link, anchored_ns: i64) -> Option<i64> {
         if !self.case.model_costs {
-            return Some(
-                anchored_ns + self.network.cost_ns(link) - self.plan.network.cost_ns(link),
-            );
+            return Some(anchored_ns + self.network.change_ns(&self.plan.network, link));
         }
         let large = link.bytes > MODEL.eager_bytes;
+        let synchronous = link.bytes <= self.plan.network.path(link.off_node).eager_bytes;
+        let crossing = |times: i64| {
+            Some(MODEL.overhead_ns + times * MODEL.latency_ns + MODEL.transfer_ns(link.bytes))
+        };
         match link.kind {
-            LinkKind::Message => Some(MODEL.message_ns(link.bytes)),
+            LinkKind::Message => crossing(if large { 3 } else { 1 }),
             LinkKind::Probe | LinkKind::Collective(_) => Some(self.network.cost_ns(link).max(1)),
-            LinkKind::Synchronous => Some(MODEL.latency_ns),
-            LinkKind::Rendezvous if large => Some(MODEL.latency_ns),
-            LinkKind::Pull if large => Some(MODEL.transfer_ns(link.bytes)),
+            LinkKind::Synchronous => crossing(1),
+            LinkKind::Rendezvous if large || synchronous => crossing(1),
+            LinkKind::Pull if large || synchronous => crossing(2),
             _ => None,
         }
     }

@@ -94,8 +94,8 @@ fn a_delay_predicts_every_step_of_the_trace_with_that_stall() {
     }
 }
 
-/// The prediction may be off by 1% of the change, or by a known miss's share of it.
-fn check_change(flag: (&str, &str), perturbation: &Perturbation, known: &[(Pattern, f64)]) {
+/// The prediction may be off by 1% of the change.
+fn check_change(flag: (&str, &str), perturbation: &Perturbation) {
     let is_close = |(pattern, ranks_per_node)| {
         let calm = Spec { ranks_per_node, ..spec(pattern, 13) };
         let calm_ns = real_total_ns(&calm);
@@ -107,8 +107,7 @@ fn check_change(flag: (&str, &str), perturbation: &Perturbation, known: &[(Patte
             "{flag:?}, {pattern}, {ranks_per_node} a node: \
              a change of {change_us:.1} us, off by {error_percent:+.2}%"
         );
-        let share = known.iter().find(|miss| miss.0 == pattern).map_or(0.01, |miss| miss.1);
-        (predicted_ns - real_ns).abs() < share * (real_ns - calm_ns)
+        (predicted_ns - real_ns).abs() < 0.01 * (real_ns - calm_ns)
     };
     let ring = Pattern::Ring(Ring { rendezvous: true, both_ways: true });
     let cases = Pattern::APPLICATIONS.map(|pattern| (pattern, 32)).into_iter().chain([(ring, 1)]);
@@ -120,28 +119,26 @@ fn check_change(flag: (&str, &str), perturbation: &Perturbation, known: &[(Patte
 fn a_slow_rank_is_predicted_within_1_percent_of_the_change() {
     let slow_ranks = vec![(RankId(17), 1.5)];
     let perturbation = Perturbation { slow_ranks, ..Perturbation::default() };
-    check_change(("slow-compute", "rank=17,by=50%"), &perturbation, &[]);
+    check_change(("slow-compute", "rank=17,by=50%"), &perturbation);
 }
 
 #[test]
 fn slow_halos_are_predicted_within_1_percent_of_the_change() {
     let perturbation = Perturbation { halo_factor: 1.2, ..Perturbation::default() };
-    check_change(("slow-comm", "region=halo,by=20%"), &perturbation, &[]);
+    check_change(("slow-comm", "region=halo,by=20%"), &perturbation);
 }
 
 #[test]
 fn more_latency_is_predicted_within_1_percent_of_the_change() {
     let perturbation = Perturbation { extra_latency: Nanos(1_000), ..Perturbation::default() };
-    check_change(("network", "latency=+1us"), &perturbation, &[]);
+    check_change(("network", "latency=+1us"), &perturbation);
 }
 
-/// These changes are tens of microseconds, made of nanoseconds that the two sides round apart and
-/// of a bandwidth that is fitted to messages of nearly one size. docs/accuracy.md has the misses.
+/// On `ocean` and `solver` the change is a few nanoseconds for each allreduce.
 #[test]
-fn less_bandwidth_is_predicted_within_1_percent_but_for_two_known_misses() {
+fn less_bandwidth_is_predicted_within_1_percent_of_the_change() {
     let perturbation = Perturbation { bandwidth_factor: 0.5, ..Perturbation::default() };
-    let known = [(Pattern::Ocean, 0.10), (Pattern::Solver, 0.11)];
-    check_change(("network", "bandwidth=50%"), &perturbation, &known);
+    check_change(("network", "bandwidth=50%"), &perturbation);
 }
 
 /// The two sides draw different detours, so each is the mean of many seeds.
