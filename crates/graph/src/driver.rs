@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ripplecast_tile::GraphPlan;
-use ripplecast_trace::{RankId, TraceHeader};
+use ripplecast_trace::{ChunkHash, RankId, TraceHeader};
 
 use crate::clock::{self, Clock, Evidence};
 use crate::health::{Findings, Tally};
@@ -80,6 +80,8 @@ pub struct Built {
     pub recipe: Arc<Recipe>,
     /// For each window, the seam under which its true tiles were made.
     pub seams: Vec<Seam>,
+    /// For each window, the hash of those tiles.
+    pub hashes: Vec<ChunkHash>,
     pub report: Report,
 }
 
@@ -95,9 +97,11 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
     let reports = run_stretches(workers, &recipe, stretches).await?;
 
     let (mut plan, mut seams, mut tally) = (recipe.plan.clone(), Vec::new(), Tally::default());
+    let mut hashes = Vec::new();
     for report in reports {
         seams.extend(&report.seams[..report.windows.len()]);
-        for (window, counted) in report.windows {
+        for (window, counted, hash) in report.windows {
+            hashes.push(hash);
             plan.windows.push(window);
             tally.add(&counted);
         }
@@ -108,7 +112,7 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
         before = window.end;
     }
     let report = findings.report(&plan, &tally);
-    Ok(Built { plan, recipe, seams, report })
+    Ok(Built { plan, recipe, seams, hashes, report })
 }
 
 fn window_calls(input: &Input, calls: u64, halves: u64) -> u64 {

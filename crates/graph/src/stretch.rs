@@ -9,7 +9,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rayon::prelude::*;
 use ripplecast_tile::Window;
+use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 
 use crate::health::Tally;
@@ -61,13 +63,22 @@ pub struct WindowTiles {
     pub window: u32,
     pub seam: Seam,
     pub tiles: Vec<Bytes>,
+    /// Of all the tiles. The graph keeps it, to check those that are made again.
+    pub hash: ChunkHash,
+}
+
+impl WindowTiles {
+    pub fn new(window: u32, seam: Seam, tiles: Vec<Bytes>) -> Self {
+        let hashes: Vec<_> = tiles.par_iter().map(|tile| ChunkHash::of(tile).0).collect();
+        Self { window, seam, tiles, hash: ChunkHash::of(hashes.as_flattened()) }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StretchReport {
     /// Before each window, and after the last. Empty if the guess was seen to be wrong.
     pub(crate) seams: Vec<Seam>,
-    pub(crate) windows: Vec<(Window, Tally)>,
+    pub(crate) windows: Vec<(Window, Tally, ChunkHash)>,
 }
 
 impl StretchReport {
@@ -134,11 +145,12 @@ impl Stretch {
             Outcome::Built(tiles, about, tally) => {
                 let seam = self.report.seams[self.report.windows.len()];
                 self.report.seams.push(Seam(self.frontier.hash()));
-                self.report.windows.push((about, tally));
+                let made = WindowTiles::new(window, seam, tiles);
+                self.report.windows.push((about, tally, made.hash));
                 if self.spec.known.get(self.report.windows.len()) == self.report.seams.last() {
                     self.next = 0..0;
                 }
-                Ok(Some(WindowTiles { window, seam, tiles }))
+                Ok(Some(made))
             }
         }
     }

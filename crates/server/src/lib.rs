@@ -14,6 +14,7 @@ pub mod query;
 pub mod run;
 mod scheduler;
 mod start;
+mod upgrade;
 pub mod web;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ fn register(server: &Arc<Server>) {
     collect::register(server);
     build::register(server);
     run::register(server);
+    upgrade::register(server);
     // Last, since it may start a job at once.
     scheduler::register(server);
 }

@@ -32,4 +32,4 @@ pub use scenario::{
 pub use totals::{RankTotals, RegionTotals, Totals};
 
 /// Goes up whenever the same trace and scenario would give another timeline.
-pub const MODEL_VERSION: u32 = 1;
+pub const MODEL_VERSION: u32 = 2;

@@ -10,5 +10,6 @@ mod real_traces;
 mod record;
 mod runs;
 mod support;
+mod upgrade;
 mod web;
 mod what_if;

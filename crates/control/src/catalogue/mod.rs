@@ -252,6 +252,12 @@ impl Catalogue {
         })
     }
 
+    /// The job that stands between a trace and its first answer.
+    pub fn pending_job(&self, trace: &Trace) -> Option<JobId> {
+        let job = trace.recorded_run.map_or(JobId::Build(trace.id), JobId::Run);
+        self.jobs.contains_key(&job).then_some(job)
+    }
+
     /// True only for a trace that existed and is gone for good, however far this copy lags.
     pub fn trace_is_deleted(&self, id: TraceId) -> bool {
         id <= self.last_trace && !self.traces.contains_key(&id)

@@ -68,7 +68,15 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let (summary, sliced) = (summarise(&built), leader.sliced.expect("a build slices"));
     let (plan, placement, seams) = (Arc::new(built.plan), leader.placement, built.seams);
     let then = Some(crate::run::as_recorded(&plan));
-    let graph = Graph { trace, plan, summary: summary.clone(), placement, sliced, seams };
+    let graph = Graph {
+        trace,
+        plan,
+        summary: summary.clone(),
+        placement,
+        sliced,
+        seams,
+        hashes: built.hashes,
+    };
     let graph = save(&server, trace, Arc::new(graph)).await?;
     Ok(Finished { result: encode(&Published { summary, graph }), then })
 }

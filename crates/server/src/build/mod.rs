@@ -22,6 +22,7 @@ use ripplecast_control::{JobKind, Trace};
 use ripplecast_graph::{BuildError, Seam};
 use ripplecast_store::BlobRef;
 use ripplecast_tile::GraphPlan;
+use ripplecast_trace::ChunkHash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
@@ -29,10 +30,12 @@ use tokio::sync::OnceCell;
 pub(crate) use self::placement::{CREW_SERVERS, SERVER_RANKS};
 pub use self::placement::{Cell, Placement, Row};
 use self::slices::Sliced;
+pub(crate) use self::tiles::forget_tiles;
 use crate::Server;
+use crate::upgrade::{self, v1};
 
-/// Goes up whenever a stored recipe would no longer give the same tiles.
-const FORMAT_VERSION: u8 = 1;
+/// Goes up in any release whose graphs differ from the last one's, which are then built again.
+const FORMAT_VERSION: u8 = 2;
 const REMEMBERED: usize = 16;
 
 /// A built trace.
@@ -45,6 +48,7 @@ pub struct Graph {
     sliced: Sliced,
     /// By window.
     seams: Vec<Seam>,
+    hashes: Vec<ChunkHash>,
 }
 
 /// What the catalogue keeps of a build.
@@ -69,7 +73,15 @@ pub(crate) fn register(server: &Arc<Server>) {
 
 /// What building a trace found out about it, once it is built.
 pub fn summary(trace: &Trace) -> Option<TraceSummary> {
-    decode::<Published>(&trace.graph).ok().map(|published| published.summary)
+    let latest = trace.former.last().filter(|_| trace.graph.is_empty());
+    let graph = latest.map_or(&trace.graph, |former| &former.graph);
+    let summary = decode::<Published>(graph).ok().map(|published| published.summary);
+    summary.or_else(|| Some(v1::decode::<v1::Published>(graph)?.summary.into()))
+}
+
+/// Whether the trace has a graph of an earlier version.
+pub(crate) fn is_outdated(trace: &Trace) -> bool {
+    trace.graph.first().is_some_and(|&version| version < FORMAT_VERSION)
 }
 
 /// A built trace's graph.
@@ -78,6 +90,10 @@ pub async fn graph(server: &Arc<Server>, trace: TraceId) -> Result<Arc<Graph>, A
     if trace.graph.is_empty() {
         let unbuilt = ApiError::conflict(format!("the trace {:?} has no graph yet", trace.name));
         return Err(trace.error.clone().unwrap_or(unbuilt.cure("wait for its import to end")));
+    }
+    if is_outdated(&trace) {
+        upgrade::start(server, &trace).await?;
+        return Err(upgrade::being_rebuilt(&trace.name));
     }
     load(server, decode::<Published>(&trace.graph)?.graph).await
 }
@@ -103,8 +119,8 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
     let value =
         bytes.strip_prefix(&[FORMAT_VERSION]).and_then(|rest| postcard::from_bytes(rest).ok());
     value.ok_or_else(|| {
-        ApiError::conflict("the trace's graph was built by another release")
-            .cure("delete the trace and import it again")
+        ApiError::conflict("the trace's graph was built by a later release")
+            .cure("upgrade this server")
     })
 }
 

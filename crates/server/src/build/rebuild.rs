@@ -1,15 +1,17 @@
 //! Makes tiles again when no holder has them.
 //!
 //! Windows are rebuilt in fixed blocks, each by the server that is first in line for it, which
-//! keeps them for whoever asks next. The graph's stored seams prove that they are the same.
+//! keeps them for whoever asks next. The graph's stored hashes prove that they are the same.
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ripplecast_api::TraceId;
-use ripplecast_graph::{BuildError, StretchReport, StretchSpec, WindowTiles};
+use ripplecast_graph::{BuildError, Seam, StretchReport, StretchSpec, WindowTiles};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_tile::WindowId;
+use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 
 use super::peers::{self, TASK_PATIENCE};
@@ -84,14 +86,16 @@ pub(super) async fn serve(
     let wanted = parking_lot::Mutex::new(None);
     let keep = |made: WindowTiles| {
         let shelf = graph.shelf(WindowId(made.window));
-        let tiles = if made.seam == shelf.seam { made.tiles } else { Vec::new() };
-        if made.window == window.0 && !tiles.is_empty() {
-            *wanted.lock() =
-                tiles.get(shards.start as usize..shards.end as usize).map(<[_]>::to_vec);
-        }
-        let kept = tiles::keep(server.clone(), KeepTiles::new(shelf, 0, tiles));
+        let (is_wanted, hash) = (made.window == window.0, graph.hashes[made.window as usize]);
+        let kept = checked(made, shelf.seam, hash).map(|tiles| {
+            if is_wanted && !tiles.is_empty() {
+                *wanted.lock() =
+                    tiles.get(shards.start as usize..shards.end as usize).map(<[_]>::to_vec);
+            }
+            tiles::keep(server.clone(), KeepTiles::new(shelf, 0, tiles))
+        });
         // With a full disk the answer is still right, and only the next one is slow.
-        async { kept.await.or(Ok(())) }
+        async { kept?.await.or(Ok(())) }
     };
     loop {
         stretches::drive(&server, &graph.sliced, spec.clone(), &keep).await?;
@@ -99,10 +103,41 @@ pub(super) async fn serve(
             return Ok(tiles.into_iter().map(Payload).collect());
         }
         if spec.warm_up_from == 0 {
-            return Err(BuildError::Failed(
-                "rebuilding a window of the graph gave another result".into(),
-            ));
+            return Err(differs(window.0));
         }
         spec = spec.with_longer_warm_up(&StretchReport::default());
+    }
+}
+
+/// The tiles if they are the graph's, or none if they came of a wrong guess at the window's start.
+fn checked(made: WindowTiles, seam: Seam, hash: ChunkHash) -> Result<Vec<Bytes>, BuildError> {
+    match (made.seam == seam, made.hash == hash) {
+        (false, _) => Ok(Vec::new()),
+        (true, true) => Ok(made.tiles),
+        (true, false) => Err(differs(made.window)),
+    }
+}
+
+fn differs(window: u32) -> BuildError {
+    BuildError::Failed(format!(
+        "window {window} of the graph was lost, and came out differently when it was built again; \
+         check that all servers run the same binary"
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tiles_from_the_true_seam_are_refused_if_they_differ() {
+        let made =
+            |tiles: [&'static str; 2]| WindowTiles::new(3, Seam(1), tiles.map(Bytes::from).into());
+        let hash = made(["a", "b"]).hash;
+        assert_eq!(checked(made(["a", "b"]), Seam(1), hash).unwrap(), ["a", "b"]);
+        assert!(checked(made(["a", "c"]), Seam(2), hash).unwrap().is_empty());
+        for other in [["a", "c"], ["b", "a"], ["ab", ""]] {
+            assert!(checked(made(other), Seam(1), hash).is_err());
+        }
     }
 }

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use ripplecast_api::ApiError;
+use ripplecast_api::{ApiError, TraceId};
 use ripplecast_graph::{BuildError, Seam, WindowTiles};
 use ripplecast_net::{Lane, Payload, Request};
-use ripplecast_store::CacheKey;
+use ripplecast_store::{CacheKey, Owner};
 use ripplecast_tile::{ShardId, WindowId};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
@@ -105,7 +105,7 @@ pub(super) async fn deliver(
     server: &Server,
     basis: Basis,
     placement: &Placement,
-    WindowTiles { window, seam, tiles }: WindowTiles,
+    WindowTiles { window, seam, tiles, .. }: WindowTiles,
 ) -> Result<(), BuildError> {
     let (shelf, cells) = (Shelf { basis, window, seam }, &placement.row(WindowId(window)).cells);
     let mut parcels = BTreeMap::<ServerId, KeepTiles>::new();
@@ -124,6 +124,12 @@ pub(super) async fn deliver(
     let has_no_room = |holder| matches!(replies.get(holder), Some(Err(BuildError::Full(_))));
     let homeless = cells.iter().find(|cell| cell.holders.iter().all(has_no_room));
     homeless.map_or(Ok(()), |cell| replies[&cell.holders[0]].clone())
+}
+
+/// Drops whatever tiles this server has of a trace.
+pub(crate) async fn forget_tiles(server: &Arc<Server>, trace: TraceId) {
+    let server = server.clone();
+    blocking(move || server.store.cache().free_kind(Owner::Trace(trace.0), TILE_KIND)).await;
 }
 
 impl Graph {

@@ -17,6 +17,7 @@ use ripplecast_store::disk::RealDisk;
 use ripplecast_store::{Member, Owner, Seal, SealedTrace, Settings, Standing, Store};
 
 pub use self::routes::routes;
+pub(crate) use self::seal::build_needs;
 use crate::{Config, Server};
 
 const DRAIN_PERIOD: Duration = Duration::from_secs(1);

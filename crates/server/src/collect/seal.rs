@@ -45,7 +45,7 @@ pub(super) async fn seal(
 }
 
 /// Tiles take about as much disk as one copy of the chunks.
-fn build_needs(seal: &Seal) -> Needs {
+pub(crate) fn build_needs(seal: &Seal) -> Needs {
     // Ranks that were cut off declared no events, and an event takes about 4 bytes.
     let events = seal.events.max(seal.bytes / 4);
     // Slices take about 6 bytes an event, and one copy of the tiles about 4.

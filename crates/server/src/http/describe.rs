@@ -49,14 +49,8 @@ pub(super) fn find_run(catalogue: &Catalogue, name: &str) -> Result<RunId, ApiEr
     })
 }
 
-/// The job that stands between a trace and its first answer.
-pub(super) fn pending_job(catalogue: &Catalogue, trace: &Trace) -> Option<JobId> {
-    let job = trace.recorded_run.map_or(JobId::Build(trace.id), JobId::Run);
-    catalogue.jobs.contains_key(&job).then_some(job)
-}
-
 pub(super) async fn trace(server: &Server, catalogue: &Catalogue, trace: &Trace) -> TraceInfo {
-    let progress = match pending_job(catalogue, trace) {
+    let progress = match catalogue.pending_job(trace) {
         // Clients take a ready trace with no progress for one that can be queried.
         Some(job) => Some(server.progress(job).await.unwrap_or_default()),
         None => None,
@@ -103,7 +97,7 @@ pub(super) async fn runs<'a>(
         };
         let mut summary = run_summary(run);
         let recorded =
-            trace.recorded_run.and_then(|id| Some((id, run_summary(catalogue.runs.get(&id)?)?)));
+            trace.graph_of(run).1.and_then(|id| Some((id, run_summary(catalogue.runs.get(&id)?)?)));
         let both = recorded.as_ref().zip(summary.as_ref());
         let against_recording =
             both.map(|((base, before), after)| Comparison::new(*base, before, after));

@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 use super::describe::{self, find_run};
 use super::{Answer, Failure, Routes};
 use crate::auth::{Auth, Caller};
-use crate::{Server, query};
+use crate::{Server, query, upgrade};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -37,7 +37,7 @@ pub(crate) async fn named_run(
     name: &str,
 ) -> Result<RunId, ApiError> {
     caller.may_read()?;
-    find_run(&*server.control.read().await?, name)
+    find_run(&*upgrade::catalogue_for(server, name).await?, name)
 }
 
 macro_rules! question {
@@ -98,9 +98,15 @@ async fn compare(
     Query(CompareQuery { base }): Query<CompareQuery>,
 ) -> Answer<Reply<Compared>> {
     caller.may_read()?;
-    let catalogue = server.control.read().await?;
+    if let Some(base) = &base {
+        upgrade::catalogue_for(&server, base).await?;
+    }
+    let catalogue = upgrade::catalogue_for(&server, &name).await?;
     let run = describe::run(&server, &catalogue, find_run(&catalogue, &name)?).await?;
-    let base = find_run(&catalogue, base.as_ref().unwrap_or(&run.trace))?;
+    let base = match (base, &run.against_recording) {
+        (None, Some(recording)) => recording.base,
+        (base, _) => find_run(&catalogue, base.as_ref().unwrap_or(&run.trace))?,
+    };
     let base = describe::run(&server, &catalogue, base).await?;
     if base.trace != run.trace {
         let cause =

@@ -10,8 +10,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::describe::{self, find_run, find_trace};
-use super::{Answer, Routes, deleted, hold};
+use super::describe::{self, find_trace};
+use super::{Answer, Routes, deleted, hold, named_run};
 use crate::Server;
 use crate::auth::Auth;
 
@@ -64,8 +64,7 @@ async fn get_run(
     Path(name): Path<String>,
     Query(wait): Query<Wait>,
 ) -> Answer<RunInfo> {
-    caller.may_read()?;
-    follow(&server, find_run(&*server.control.read().await?, &name)?, wait).await
+    follow(&server, named_run(&server, &caller, &name).await?, wait).await
 }
 
 pub(super) async fn ended(server: &Server, run: RunId) {

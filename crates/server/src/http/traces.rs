@@ -13,10 +13,10 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::describe::{self, find_trace, pending_job};
+use super::describe::{self, find_trace};
 use super::{Answer, Routes, deleted, hold};
-use crate::Server;
 use crate::auth::Auth;
+use crate::{Server, upgrade};
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(list_traces)).routes(routes!(get_trace, delete_trace))
@@ -56,9 +56,12 @@ async fn get_trace(
         return Err(ApiError::not_found(format!("there is no trace {name:?}")).into());
     }
     let id = find_trace(&catalogue, &name)?.id;
+    if wait.wait_ms.is_some() {
+        upgrade::start(&server, catalogue.trace(id)?).await?;
+    }
     let settled = server.control.until(|catalogue| {
         let pending = catalogue.traces.get(&id).is_some_and(|trace| {
-            trace.state == TraceState::Uploading || pending_job(catalogue, trace).is_some()
+            trace.state == TraceState::Uploading || catalogue.pending_job(trace).is_some()
         });
         (!pending).then_some(())
     });

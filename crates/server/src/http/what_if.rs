@@ -21,7 +21,7 @@ use super::describe::{self, find_run};
 use super::runs::{ended, follow};
 use super::{Answer, Routes};
 use crate::auth::{Auth, Caller};
-use crate::{Server, build, query, run};
+use crate::{Server, build, query, run, upgrade};
 
 const MAX_REMOVED_STALLS: usize = 100;
 /// One sweep's worth of added latencies, from 10 ns to 100 ms.
@@ -47,7 +47,7 @@ async fn submit_run(
     Json(mut request): Json<RunRequest>,
 ) -> Answer<RunInfo> {
     caller.may_read()?;
-    let catalogue = server.control.read().await?;
+    let catalogue = upgrade::catalogue_for(&server, &request.trace).await?;
     let trace = describe::find_trace(&catalogue, &request.trace)?;
     let stalls = std::mem::take(&mut request.remove_stalls);
     if stalls.len() > MAX_REMOVED_STALLS {
@@ -108,7 +108,7 @@ async fn tolerance(
     if slowdown_percent <= 0. {
         return Err(ApiError::invalid("the slowdown must be more than 0%").into());
     }
-    let catalogue = server.control.read().await?;
+    let catalogue = upgrade::catalogue_for(&server, &trace).await?;
     let entry = describe::find_trace(&catalogue, &trace)?;
     if build::summary(entry).is_some_and(|summary| summary.nodes < 2) {
         let cause = format!("{trace} ran on one node, so none of its messages crossed the network");

@@ -24,6 +24,7 @@ use ripplecast_control::JobKind;
 use ripplecast_sim::SimError;
 
 pub use published::{PublishedRun, open};
+pub(crate) use record::is_outdated;
 pub use record::{Stretch, summary};
 pub use spec::{Spec, as_recorded, submit};
 

@@ -56,6 +56,13 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
                 .cure(format!("`ripplecast wait {id}` waits for it")));
         }
     }
+    let trace = catalogue.trace(run.trace)?;
+    if record::is_outdated(run) || build::is_outdated(trace) || run.generation != trace.generation()
+    {
+        let cause = format!("{id} was made by an earlier release, and keeps only its summary");
+        let cure = format!("ask the trace {:?}, or run the scenario on it again", trace.name);
+        return Err(ApiError::conflict(cause).cure(cure));
+    }
     let recent = server.state::<Recent>();
     if let Some(run) = recent.0.lock().iter().find(|run| run.id == id) {
         return Ok(run.clone());

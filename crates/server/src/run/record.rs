@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ripplecast_api::{ApiError, RunSummary};
 use ripplecast_control::Run;
-use ripplecast_sim::Outline;
+use ripplecast_sim::{MODEL_VERSION, Outline};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_tile::WindowId;
 use ripplecast_trace::ServerId;
@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::spec::MAX_PARTITIONS;
 use crate::Server;
+use crate::upgrade::v1;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const CHECKPOINT_KIND: u32 = u32::from_be_bytes(*b"ckpt");
 
 /// One try at one stretch. It is unique within a run, over all attempts.
@@ -110,5 +111,13 @@ pub(super) async fn load<T: DeserializeOwned + Send + 'static>(
 
 /// A run's summary, once it is published.
 pub fn summary(run: &Run) -> Option<RunSummary> {
-    decode::<Publication>(&run.result).ok().map(|publication| publication.summary)
+    let summary = decode::<Publication>(&run.result).ok().map(|publication| publication.summary);
+    summary.or_else(|| Some(v1::decode::<v1::Publication>(&run.result)?.summary.into()))
+}
+
+/// Whether a run was published in an earlier format, or under an earlier model.
+pub(crate) fn is_outdated(run: &Run) -> bool {
+    // Every publication starts with these two.
+    let versions = postcard::from_bytes::<(u8, u32)>(&run.result);
+    versions.is_ok_and(|(format, model)| format < VERSION || model < MODEL_VERSION)
 }

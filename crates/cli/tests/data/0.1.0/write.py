@@ -1,0 +1,103 @@
+"""Writes the stored copies that the upgrade tests open: `write.py RELEASED_BINARY OUTPUT_DIR`.
+
+Each copy is left as a crash leaves it, with a run under way. Beside it goes what the release said.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+BINARY, OUTPUT = Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve()
+SEA = "ocean --name sea --ranks 8 --ranks-per-node 4 --steps 12 --stall rank=7,step=8,for=300ms"
+SCENARIOS = [
+    "--jitter node=1,share=2% --seeds 3",
+    "--sweep network.latency=+1us,+10us",
+    "--costs model",
+    "--slow-comm by=20% --protocol ordered --partitions 2",
+    "--remove-stall step=8",
+    "--delay rank=3,step=4,for=50ms",
+]
+
+
+def call(line: str) -> Any:
+    return json.loads(subprocess.check_output([BINARY, "--json", *line.split()]))
+
+
+def fill(snapshot: bool) -> dict[str, Any]:
+    call(f"generate {SEA}")
+    call("generate ring --name gone --ranks 4 --steps 3")
+    for scenario in SCENARIOS[:3]:
+        call(f"run sea {scenario}")
+    token = call("access token --user ana")["token"]
+    # Enough changes for a snapshot, with more after it.
+    for _ in range(500 if snapshot else 0):
+        call("access revoke nobody")
+    call("generate solver --name cg --ranks 4 --steps 3")
+    call("generate ring --name open --ranks 32 --steps 5 --part 0/2")
+    for scenario in SCENARIOS[3:]:
+        call(f"run sea {scenario}")
+    call(f"delete {call('run cg --slow-compute by=5%')['run']}")
+    call("delete gone")
+    runs = call("runs")["runs"]
+    steps = {run["run"]: call(f"steps {run['run']}")["steps"] for run in runs}
+    return {"traces": call("traces")["traces"], "runs": runs, "steps": steps, "token": token}
+
+
+def crash(name: str, said: dict[str, Any], pids: list[int], url: str, token: str) -> None:
+    body = {
+        "trace": "sea",
+        "scenario": said["runs"][1]["scenario"] | {"seeds": 64},
+        "partitions": 4,
+    }
+    said["unfinished"] = json.loads(
+        subprocess.check_output(
+            [
+                "curl",
+                "-sf",
+                f"{url}/v1/runs",
+                "-H",
+                f"Authorization: Bearer {token}",
+                "--json",
+                json.dumps(body),
+            ]
+        )
+    )["run"]
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    time.sleep(0.5)
+    Path(f"{name}.json").write_text(json.dumps(said, separators=(",", ":")) + "\n")
+
+
+os.chdir(tempfile.mkdtemp())
+os.environ["RIPPLECAST_HOME"] = "home"
+holder = subprocess.Popen([BINARY, "ui"], stdout=subprocess.DEVNULL)
+time.sleep(2)
+crash(
+    "home",
+    fill(True),
+    [holder.pid],
+    **{k: json.loads(Path("home/server.json").read_text())[k] for k in ["url", "token"]},
+)
+
+up = call("cluster up --servers 3 --threads 1 --dir cluster")
+os.environ |= {"RIPPLECAST_URL": up["url"], "RIPPLECAST_TOKEN": up["token"]}
+crash(
+    "cluster",
+    fill(False),
+    [server["pid"] for server in up["servers"]],
+    up["servers"][0]["url"],
+    up["token"],
+)
+
+left_out = [f"--exclude={it}" for it in ["access", "*.log", "*.pid", "server.json"]]
+subprocess.check_call(
+    ["tar", "-cJf", OUTPUT / "stored.tar.xz", "--numeric-owner", *left_out, *os.listdir()]
+)
