@@ -54,6 +54,8 @@ impl Comparison {
 pub struct CompareQuery {
     /// Another run of the same trace. Left out, the as-recorded run.
     pub base: Option<String>,
+    /// The step group to compare, in a job that has several. Left out, the main one.
+    pub group: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -41,6 +41,8 @@ pub struct RunRequest {
 pub struct StallAt {
     pub step: Step,
     pub rank: Option<RankId>,
+    /// Its step group. Left out, that of `rank`, or the main one.
+    pub group: Option<u32>,
 }
 
 /// Holds a reply back until the work is done, so that waiting needs no polling.

@@ -99,6 +99,7 @@ impl Summary {
                 .map(|at| self.phase_start(self.group().phase_at(step(at))))
                 .collect(),
             column_steps: (0..columns).map(|at| self.group().steps[step(at)]).collect(),
+            column_last_steps: (1..=columns).map(|at| self.group().steps[step(at) - 1]).collect(),
             rows: grid.means(|item| {
                 (self.plan.nodes[nodes.start + item].id.0, ranks[nodes.start + item])
             }),
@@ -151,6 +152,7 @@ impl Run {
         Ok(HeatMap {
             by_rank: true,
             column_steps: edges_ns[..grid.columns].iter().map(step_at).collect(),
+            column_last_steps: edges_ns[1..].iter().map(|ns| step_at(&(ns - 1))).collect(),
             edges_ns: edges_ns.into_iter().map(Nanos).collect(),
             rows: grid.means(|item| (ranks[item].0, 1)),
         })

@@ -42,7 +42,7 @@ pub struct Retimed {
 
 pub struct Retimer<'a> {
     run: &'a Run,
-    phases: RangeInclusive<Phase>,
+    phases: Vec<RangeInclusive<Phase>>,
     ranks: Range<u32>,
     walk: Option<Walk>,
     windows: Range<u32>,
@@ -51,8 +51,9 @@ pub struct Retimer<'a> {
 }
 
 impl Run {
-    pub fn retimer(&self, phases: RangeInclusive<Phase>, ranks: Range<u32>) -> Retimer<'_> {
-        let (windows, opened) = (self.summary.windows_of(&phases), vec![Nanos::ZERO; ranks.len()]);
+    pub fn retimer(&self, phases: Vec<RangeInclusive<Phase>>, ranks: Range<u32>) -> Retimer<'_> {
+        let (windows, opened) =
+            (self.summary.windows_of_any(&phases), vec![Nanos::ZERO; ranks.len()]);
         Retimer { run: self, phases, ranks, walk: None, windows, opened }
     }
 }
@@ -74,7 +75,8 @@ impl Retimer<'_> {
             };
             let (view, _) = self.run.step_in_detail(walk)?;
             for (own, opened) in batch.iter_mut().zip(&mut self.opened) {
-                for call in view.calls(own.rank).filter(|call| self.phases.contains(&call.phase)) {
+                let is_wanted = |phase| self.phases.iter().any(|wanted| wanted.contains(&phase));
+                for call in view.calls(own.rank).filter(|call| is_wanted(call.phase)) {
                     if !call.action.resumes {
                         *opened = Nanos(call.start_ns);
                     }

@@ -1,6 +1,7 @@
-//! Step times: from when the last rank left the step before until the last rank left this one.
+//! Step times: from when a group's last rank left the step before until it left this one.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::{Nanos, RankId};
@@ -10,19 +11,23 @@ use crate::rhythm::Rhythm;
 use crate::{Result, Run, Summary};
 
 impl Summary {
-    pub fn steps(&self, steps: Option<Interval>) -> Result<Steps> {
+    pub fn steps(self: &Arc<Self>, steps: Option<Interval>) -> Result<Steps> {
         let time = |step: usize| StepTime {
             step: self.group().steps[step],
             start_ns: self.phase_start(self.group().phase_at(step)),
             duration_ns: Nanos(self.lengths.value_ns(step)),
             unusual: self.lengths.judge(step).1,
         };
-        Ok(Steps { steps: self.step_indices(steps)?.map(time).collect() })
+        Ok(self.listed(self.step_indices(steps)?.map(time).collect()))
+    }
+
+    fn listed(self: &Arc<Self>, steps: Vec<StepTime>) -> Steps {
+        Steps { steps, group: self.group_index as u32, groups: self.groups() }
     }
 }
 
 impl Run {
-    /// The same as if the job had only these ranks. It re-simulates all the steps.
+    /// The same as if the group had only these ranks. It re-simulates all the steps.
     pub fn steps_of(&self, steps: Option<Interval>, ranks: Range<u32>) -> Result<Steps> {
         let (summary, steps) = (&self.summary, self.summary.step_indices(steps)?);
         // These start with the phase before the first step.
@@ -51,6 +56,6 @@ impl Run {
             duration_ns: Nanos(lengths.value_ns(at)),
             unusual: lengths.judge(at).1,
         };
-        Ok(Steps { steps: steps.enumerate().map(time).collect() })
+        Ok(summary.listed(steps.enumerate().map(time).collect()))
     }
 }

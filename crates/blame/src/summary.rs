@@ -83,8 +83,15 @@ impl Summary {
 
     /// The windows that may hold entries of these phases.
     pub fn windows_of(&self, phases: &RangeInclusive<Phase>) -> Range<u32> {
-        let own = &self.phase_windows[phases.start().index()..=phases.end().index()];
-        let held = own.iter().filter(|range| !range.is_empty()).cloned();
+        self.windows_of_any(std::slice::from_ref(phases))
+    }
+
+    pub fn windows_of_any(&self, phases: &[RangeInclusive<Phase>]) -> Range<u32> {
+        let indices = phases.iter().map(|own| own.start().index()..=own.end().index());
+        let held = indices
+            .flat_map(|own| &self.phase_windows[own])
+            .filter(|range| !range.is_empty())
+            .cloned();
         held.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or(0..0)
     }
 
@@ -101,12 +108,21 @@ impl Summary {
                 [only] => format!("its only step is {only}"),
                 [first, .., last] => format!("its steps are {first}..{last}"),
             };
-            let whose = match self.plan.groups.iter().filter(|own| !own.steps.is_empty()).count() {
+            let whose = match self.plan.stepping_groups().len() {
                 ..=1 => "the trace".to_owned(),
                 _ => format!("step group {}", self.group_index),
             };
             BlameError::Invalid(format!("{whose} has no step {steps}; {known}"))
         })
+    }
+
+    /// The same, with the steps of those numbers in the other groups.
+    pub fn phases_in_all_groups(
+        &self,
+        steps: Option<Interval>,
+    ) -> Result<Vec<RangeInclusive<Phase>>> {
+        let each = steps.map(|steps| self.plan.phases_of(Step(steps.first), Step(steps.last)));
+        each.filter(|each| !each.is_empty()).map_or_else(|| Ok(vec![self.phases(steps)?]), Ok)
     }
 
     /// The same without start-up and shut-down, as indices into the group's steps.

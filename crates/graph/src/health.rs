@@ -214,6 +214,7 @@ impl Findings {
         }
         self.report.findings.sort_by_key(|finding| !finding.affects_answers);
         let steps_from = self.steps_from.unwrap_or_else(|| "The trace marks them.".into());
+        let steps_from = steps_from + &crate::steps::describe_groups(plan);
         Report { steps_from, partial: self.partial, ..self.report }
     }
 }

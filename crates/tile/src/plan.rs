@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use ripplecast_trace::{Nanos, NodeId, RankId, Step};
+use ripplecast_trace::{Nanos, NodeId, RankId, Step, words};
 use serde::{Deserialize, Serialize};
 
 use crate::Network;
@@ -176,6 +176,22 @@ impl GraphPlan {
 
     pub fn group_of(&self, rank: RankId) -> &StepGroup {
         &self.groups[usize::from(self.rank_group[rank.index()])]
+    }
+
+    /// All groups but that of the ranks without steps, which comes last.
+    pub fn stepping_groups(&self) -> &[StepGroup] {
+        &self.groups[..self.groups.partition_point(|group| !group.steps.is_empty())]
+    }
+
+    /// The ranks of the group at an index, ascending.
+    pub fn group_ranks(&self, index: usize) -> impl Iterator<Item = RankId> {
+        let ranks = (0..).map(RankId).zip(&self.rank_group);
+        ranks.filter(move |(_, own)| usize::from(**own) == index).map(|(rank, _)| rank)
+    }
+
+    /// Such as "ranks 0..7".
+    pub fn group_in_words(&self, index: usize) -> String {
+        words::ranks(self.group_ranks(index).map(|rank| rank.0))
     }
 
     /// The index of the group that a phase belongs to.

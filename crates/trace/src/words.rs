@@ -33,6 +33,23 @@ pub fn counted(number: impl Into<u64>, noun: &str) -> String {
     format!("{} {noun}{}", count(number), if number == 1 { "" } else { "s" })
 }
 
+/// Ascending ranks, as "rank 3" or "ranks 0..7, 9, 12..15, 20 and 31 more".
+pub fn ranks(ranks: impl Iterator<Item = u32>) -> String {
+    const NAMED_RUNS: usize = 4;
+    let ranks: Vec<u32> = ranks.collect();
+    let mut runs = ranks.chunk_by(|one, next| one + 1 == *next);
+    let name = |run: &[u32]| match run {
+        [first, .., last] => format!("{first}..{last}"),
+        _ => run[0].to_string(),
+    };
+    let named = runs.by_ref().take(NAMED_RUNS).map(name).collect::<Vec<_>>().join(", ");
+    match (ranks.len(), runs.map(<[u32]>::len).sum::<usize>()) {
+        (1, _) => format!("rank {named}"),
+        (_, 0) => format!("ranks {named}"),
+        (_, more) => format!("ranks {named} and {} more", count(more as u64)),
+    }
+}
+
 /// As much of a user's text as a message should repeat.
 pub fn shorten(text: &str) -> &str {
     &text[..text.floor_char_boundary(REPEATED_BYTES)]

@@ -9,8 +9,8 @@ mod why;
 
 pub use interval::Interval;
 pub use views::{
-    Bar, BarKind, HeatMap, HeatMapQuery, HeatRow, RankTimeline, StepTime, Steps, StepsQuery,
-    Timelines, TimelinesQuery,
+    Bar, BarKind, GroupSteps, HeatMap, HeatMapQuery, HeatRow, RankTimeline, StepTime, Steps,
+    StepsQuery, Timelines, TimelinesQuery,
 };
 pub use waits::{
     CriticalPath, Efficiency, NodeWaits, PathRank, PathRegion, RankWaits, RegionWaits, Waiting,

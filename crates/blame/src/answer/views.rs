@@ -15,21 +15,41 @@ pub struct StepsQuery {
     /// Times the steps by these ranks alone, such as one part of a coupled job.
     #[param(value_type = Option<String>, example = "8..12")]
     pub ranks: Option<Interval>,
+    /// The step group to ask about, in a job that has several. Left out, that of most of `ranks`.
+    pub group: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StepTime {
     pub step: Step,
-    /// When the last rank left the step before.
+    /// When the group's last rank left the step before.
     pub start_ns: Nanos,
     pub duration_ns: Nanos,
     /// Whether it took unusually long.
     pub unusual: bool,
 }
 
+/// Ranks that step together, and their steps in the whole run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GroupSteps {
+    /// Group 0 is the largest, and its steps are the job's.
+    pub group: u32,
+    pub ranks: u32,
+    /// Its ranks in words: "ranks 0..7".
+    pub members: String,
+    pub steps: u32,
+    pub median_step_ns: Nanos,
+    /// How many of its steps took unusually long.
+    pub unusual: u32,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Steps {
     pub steps: Vec<StepTime>,
+    /// The step group that they belong to.
+    pub group: u32,
+    /// All step groups. Ranks that have no steps are in none.
+    pub groups: Vec<GroupSteps>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, IntoParams)]
@@ -40,6 +60,8 @@ pub struct HeatMapQuery {
     pub steps: Option<Interval>,
     #[param(value_type = Option<String>, example = "8..12")]
     pub nodes: Option<Interval>,
+    /// The step group to ask about, in a job that has several. Left out, the main one.
+    pub group: Option<u32>,
     /// Makes rows of ranks and columns of equal time, by re-simulating `steps`.
     pub by_rank: Option<bool>,
     /// With `by_rank`, these narrow the map to a part of its steps.
@@ -66,6 +88,8 @@ pub struct HeatMap {
     pub edges_ns: Vec<Nanos>,
     /// The step in which each column starts.
     pub column_steps: Vec<Step>,
+    /// The step in which each column ends.
+    pub column_last_steps: Vec<Step>,
     pub rows: Vec<HeatRow>,
 }
 

@@ -18,6 +18,8 @@ pub struct WaitsQuery {
     pub ranks: Option<Interval>,
     /// Follows the critical path through the whole range, however much that must re-simulate.
     pub whole_path: Option<bool>,
+    /// The step group to ask about, in a job that has several. Left out, the main one.
+    pub group: Option<u32>,
     /// Leaves out the critical path and the efficiencies, and so the simulation that they need.
     pub no_path: Option<bool>,
 }

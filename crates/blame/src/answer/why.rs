@@ -14,6 +14,8 @@ pub struct WhyQuery {
     pub step: Step,
     /// Asks about this rank's longest wait in the step, instead of the step.
     pub rank: Option<RankId>,
+    /// The step group to ask about, in a job that has several. Left out, that of `rank`, or the main one.
+    pub group: Option<u32>,
     /// How many entries of the chain to skip.
     pub offset: Option<u32>,
     /// The most entries of the chain to give. Left out, all of them.
@@ -207,6 +209,8 @@ pub struct Why {
 pub struct StallsQuery {
     #[param(value_type = Option<String>, example = "8..12")]
     pub steps: Option<Interval>,
+    /// The step group to ask about, in a job that has several. Left out, the main one.
+    pub group: Option<u32>,
     /// How many of the worst to skip.
     pub offset: Option<u32>,
     /// The most stalls to explain: 10 unless given, and at most 100.

@@ -79,7 +79,9 @@ pub(super) fn add(
         // A rank that runs behind the others can be busy for longer than the steps last.
         let elapsed_ns = (elapsed_ns as f64).max(busiest.0 as f64);
         let free_ns = free_ns.clamp(busiest.0 as f64, elapsed_ns);
-        let mean_ns = waits.compute_ns.0 as f64 / f64::from(summary.plan.ranks());
+        let groups = summary.plan.group_at(*phases.start())..=summary.plan.group_at(*phases.end());
+        let ranks: usize = groups.map(|group| summary.plan.group_ranks(group).count()).sum();
+        let mean_ns = waits.compute_ns.0 as f64 / ranks as f64;
         waits.efficiency = Some(Efficiency {
             parallel: mean_ns / elapsed_ns,
             load_balance: mean_ns / busiest.0 as f64,

@@ -166,7 +166,8 @@ fn the_recorded_run_has_the_recorded_times_in_batches_of_any_size() {
         let trace = stalled(pattern).in_memory();
         let built = Built::windowed(&trace, Some(2_000));
         let (origin, mut times) = (built.graph.plan.origin, vec![Vec::new(); 40]);
-        let mut retimer = built.run.retimer(built.run.summary.phases(None).unwrap(), 5..40);
+        let mut retimer =
+            built.run.retimer(built.run.summary.phases_in_all_groups(None).unwrap(), 5..40);
         while let Some(batch) = retimer.next_batch(3_000).unwrap() {
             for own in batch {
                 assert_eq!(own.first_event, times[own.rank.index()].len() as u64);

@@ -24,6 +24,9 @@ pub struct Compare {
     run: String,
     /// The run to hold against it
     other: Option<String>,
+    /// The step group, in a job whose parts step apart [default: 0, the main one]
+    #[arg(long, value_name = "N")]
+    group: Option<u32>,
 }
 
 impl Compare {
@@ -33,7 +36,7 @@ impl Compare {
             None => (None, self.run),
         };
         let reply: Reply<Compared> =
-            Session::open()?.ask(&run, "compare", &CompareQuery { base })?;
+            Session::open()?.ask(&run, "compare", &CompareQuery { base, group: self.group })?;
         output.show(&reply, |text, Reply { run, trace, partial, body }| {
             let base = body.comparison.base;
             text.line(format!("{base}: {}", body.base_scenario));

@@ -101,7 +101,7 @@ fn read_text(path: &Path) -> anyhow::Result<String> {
 
 fn stall_at(text: &str) -> anyhow::Result<StallAt> {
     if let Ok(step) = text.parse() {
-        return Ok(StallAt { step: Step(step), rank: None });
+        return Ok(StallAt { step: Step(step), rank: None, group: None });
     }
     let Clause(mut settings) = text.parse()?;
     let mut take = |key| {
@@ -109,6 +109,7 @@ fn stall_at(text: &str) -> anyhow::Result<StallAt> {
         number.with_context(|| format!("{key} is no whole number"))
     };
     let (step, rank) = (take("step")?.context("it needs step")?, take("rank")?);
-    ensure!(settings.is_empty(), "it takes only step and rank");
-    Ok(StallAt { step: Step(step), rank: rank.map(RankId) })
+    let group = take("group")?;
+    ensure!(settings.is_empty(), "it takes only step, rank and group");
+    Ok(StallAt { step: Step(step), rank: rank.map(RankId), group })
 }

@@ -4,8 +4,8 @@ use clap::Args;
 use ripplecast_api::StepTimes;
 use ripplecast_api::queries::{Interval, Reply, Steps as Answer, StepsQuery};
 
-use crate::output::units::{counted, time};
-use crate::output::{Output, Table};
+use crate::output::units::{count, counted, time};
+use crate::output::{Output, Table, Text};
 use crate::session::Session;
 
 const BAR_COLUMNS: i128 = 40;
@@ -13,9 +13,11 @@ const BAR_COLUMNS: i128 = 40;
 /// Show how long each step took
 ///
 /// A step lasts from when the last rank left the step before until the last rank leaves this one.
+/// Only the ranks that step together count: other models and servers are groups of their own.
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   ripplecast steps ocean --steps 8100..8120
+  ripplecast steps coupled --group 1
   ripplecast steps run-42 --ranks 0..511 --json")]
 pub struct Steps {
     /// A run's id, or a trace's name for its as-recorded run
@@ -23,14 +25,17 @@ pub struct Steps {
     /// Only these steps, both ends included
     #[arg(long, value_name = "A..B")]
     steps: Option<Interval>,
-    /// Time the steps by these ranks alone, such as one part of a coupled job
+    /// Time the steps by these ranks alone
     #[arg(long, value_name = "A..B")]
     ranks: Option<Interval>,
+    /// The step group, in a job whose parts step apart [default: that of the ranks, or 0]
+    #[arg(long, value_name = "N")]
+    group: Option<u32>,
 }
 
 impl Steps {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let query = StepsQuery { steps: self.steps, ranks: self.ranks };
+        let query = StepsQuery { steps: self.steps, ranks: self.ranks, group: self.group };
         let reply: Reply<Answer> = Session::open()?.ask(&self.run, "steps", &query)?;
         output.show(&reply, |text, reply| {
             let steps = &reply.body.steps;
@@ -52,7 +57,20 @@ impl Steps {
                 time(times.median_ns),
                 time(times.p99_ns)
             ));
+            if reply.body.groups.len() > 1 {
+                list_groups(text, &reply.body);
+            }
             text.source(reply.run, &reply.trace, reply.partial.as_deref());
         })
     }
+}
+
+fn list_groups(text: &mut Text, answer: &Answer) {
+    text.line(format!("These are the steps of group {}. Choose one with --group:", answer.group));
+    let mut table = Table::new(&[">group", "members", ">steps", ">median", ">unusual"]);
+    for own in &answer.groups {
+        let (steps, median) = (count(own.steps), time(own.median_step_ns));
+        table.row(&[&own.group, &own.members, &steps, &median, &count(own.unusual)]);
+    }
+    text.table(&table);
 }

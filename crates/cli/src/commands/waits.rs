@@ -25,6 +25,9 @@ pub struct Waits {
     /// List only these ranks and their nodes
     #[arg(long, value_name = "A..B")]
     ranks: Option<Interval>,
+    /// The step group, in a job whose parts step apart [default: 0, the main one]
+    #[arg(long, value_name = "N")]
+    group: Option<u32>,
     /// Follow the critical path all the way, however much that must re-simulate
     #[arg(long)]
     whole_path: bool,
@@ -35,9 +38,14 @@ pub struct Waits {
 
 impl Waits {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let Self { run, steps, ranks, whole_path, top } = self;
-        let query =
-            WaitsQuery { steps, ranks, whole_path: whole_path.then_some(true), no_path: None };
+        let Self { run, steps, ranks, group, whole_path, top } = self;
+        let query = WaitsQuery {
+            steps,
+            ranks,
+            group,
+            whole_path: whole_path.then_some(true),
+            no_path: None,
+        };
         let reply: Reply<queries::Waits> = Session::open()?.ask(&run, "waits", &query)?;
         output.show(&reply, |text, reply| {
             describe(text, &reply.body, steps.is_some(), top);

@@ -26,6 +26,9 @@ pub struct Stalls {
     /// Only these steps, both ends included
     #[arg(long, value_name = "A..B")]
     steps: Option<Interval>,
+    /// The step group, in a job whose parts step apart [default: 0, the main one]
+    #[arg(long, value_name = "N")]
+    group: Option<u32>,
     /// Skip this many of the worst
     #[arg(long, value_name = "N")]
     offset: Option<u32>,
@@ -36,8 +39,10 @@ pub struct Stalls {
 
 impl Stalls {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let Self { run, steps, offset, limit } = self;
-        let reply = Session::open()?.ask(&run, "stalls", &StallsQuery { steps, offset, limit })?;
+        let Self { run, steps, group, offset, limit } = self;
+        let reply =
+            Session::open()?.ask(&run, "stalls", &StallsQuery { steps, group, offset, limit })?;
+        let run = group.map_or(run.clone(), |group| format!("{run} --group {group}"));
         output.show(&reply, |text, reply| describe_stalls(text, reply, &run, offset.unwrap_or(0)))
     }
 }
@@ -88,6 +93,9 @@ pub struct Why {
     /// Explain this rank's longest wait in the step instead
     #[arg(long)]
     rank: Option<u32>,
+    /// The step group, in a job whose parts step apart [default: the rank's, or 0]
+    #[arg(long, value_name = "N")]
+    group: Option<u32>,
     /// Skip this many entries of the chain
     #[arg(long, value_name = "N")]
     offset: Option<u32>,
@@ -98,8 +106,8 @@ pub struct Why {
 
 impl Why {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let Self { run, step, rank, offset, limit } = self;
-        let query = WhyQuery { step: Step(step), rank: rank.map(RankId), offset, limit };
+        let Self { run, step, rank, group, offset, limit } = self;
+        let query = WhyQuery { step: Step(step), rank: rank.map(RankId), group, offset, limit };
         let reply = Session::open()?.ask(&run, "why", &query)?;
         output.show(&reply, |text, reply| describe_why(text, reply, limit.is_none()))
     }

@@ -9,8 +9,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use ripplecast_tile::StepGroup;
+use ripplecast_tile::{GraphPlan, StepGroup};
 use ripplecast_trace::Step;
+use ripplecast_trace::words::counted;
 use serde::{Deserialize, Serialize};
 
 use crate::table::mix;
@@ -174,4 +175,19 @@ pub(crate) fn groups(ranks: &[(&Pace, u64)], lists: &StepLists) -> (Vec<StepGrou
         runs.cloned().flatten().map(Step).collect::<BTreeSet<_>>().into_iter().collect()
     };
     (StepGroup::in_a_row(members.iter().map(steps)), rank_group)
+}
+
+/// For the health report, sentences that follow others. Empty if all ranks step together.
+pub(crate) fn describe_groups(plan: &GraphPlan) -> String {
+    let describe = |(index, group): (usize, &StepGroup)| {
+        let (ranks, steps) = (plan.group_in_words(index), group.steps.len() as u64);
+        match (index, steps) {
+            (_, 0) => format!(" There are no steps on {ranks}."),
+            (0, _) => format!(" They are timed by {ranks}."),
+            _ => {
+                format!(" Step group {index}, {ranks}, has {} of its own.", counted(steps, "step"))
+            }
+        }
+    };
+    plan.groups.iter().enumerate().filter(|_| plan.groups.len() > 1).map(describe).collect()
 }

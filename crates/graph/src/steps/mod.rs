@@ -13,5 +13,5 @@ mod rule;
 mod tests;
 
 pub use finder::{Finder, RankPattern};
-pub(crate) use groups::{Pace, PaceMeter, StepLists, groups};
+pub(crate) use groups::{Pace, PaceMeter, StepLists, describe_groups, groups};
 pub use rule::{Labeller, Rule};

@@ -11,7 +11,9 @@ use ripplecast_api::queries::{
     ExportFormat, ExportQuery, HeatMap, HeatMapQuery, Reply, Stalls, StallsQuery, Steps,
     StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
 };
-use ripplecast_api::{ApiError, Change, CompareQuery, Compared, Comparison, RunId, StepChange};
+use ripplecast_api::{
+    ApiError, Change, CompareQuery, Compared, Comparison, RunId, StepChange, StepTimes,
+};
 use utoipa_axum::routes;
 
 use super::describe::{self, find_run};
@@ -95,7 +97,7 @@ async fn compare(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
     Path(name): Path<String>,
-    Query(CompareQuery { base }): Query<CompareQuery>,
+    Query(CompareQuery { base, group }): Query<CompareQuery>,
 ) -> Answer<Reply<Compared>> {
     caller.may_read()?;
     if let Some(base) = &base {
@@ -113,11 +115,14 @@ async fn compare(
             format!("{} is a run of {}, and {} of {}", base.run, base.trace, run.run, run.trace);
         return Err(ApiError::invalid(cause).cure("compare two runs of one trace").into());
     }
-    let steps = |run| query::steps(&server, run, StepsQuery::default());
+    let steps = |run| query::steps(&server, run, StepsQuery { group, ..StepsQuery::default() });
     let (before_steps, after_steps) = tokio::try_join!(steps(base.run), steps(run.run))?;
-    let (Some(before), Some(after)) = (base.summary, run.summary) else {
+    let (Some(mut before), Some(mut after)) = (base.summary, run.summary) else {
         return Err(ApiError::unavailable("a run was published during the comparison").into());
     };
+    for (summary, steps) in [(&mut before, &before_steps), (&mut after, &after_steps)] {
+        summary.step_times = StepTimes::of(steps.body.steps.iter().map(|step| step.duration_ns));
+    }
     let pairs = before_steps.body.steps.iter().zip(&after_steps.body.steps);
     let steps = pairs.map(|(from, to)| StepChange {
         step: to.step,

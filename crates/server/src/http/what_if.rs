@@ -74,7 +74,13 @@ async fn removal(
     recorded: RunId,
     stall: StallAt,
 ) -> Result<Vec<Shorten>, ApiError> {
-    let question = WhyQuery { step: stall.step, rank: stall.rank, offset: None, limit: Some(1) };
+    let question = WhyQuery {
+        step: stall.step,
+        rank: stall.rank,
+        group: stall.group,
+        offset: None,
+        limit: Some(1),
+    };
     let why = query::why(server, recorded, question).await?.body;
     match why.origin {
         None => {

@@ -41,7 +41,8 @@ const SUMMARY_BYTES: usize = 64 << 20;
 pub(super) enum Question {
     Steps(StepsQuery),
     Stalls(StallsQuery),
-    Why(Step, Option<RankId>),
+    /// By step group, step and rank.
+    Why(usize, Step, Option<RankId>),
     Waits(WaitsQuery),
     HeatMap(HeatMapQuery),
     Timelines(TimelinesQuery),

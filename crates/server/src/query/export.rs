@@ -40,7 +40,7 @@ pub async fn export(
     let opened = Arc::new(Opened::new(server, run).await?);
     opened.replayer.as_ref().map_err(ApiError::clone)?;
     let summary = &opened.summary;
-    let phases = summary.phases(query.steps).map_err(opened.failure())?;
+    let phases = summary.phases_in_all_groups(query.steps).map_err(opened.failure())?;
     let ranks = summary.ranks(query.ranks).map_err(opened.failure())?;
     let format = match query.format {
         ExportFormat::Csv => Format::Csv,
@@ -57,7 +57,7 @@ pub async fn export(
         summary.phase(step).map_err(opened.failure())?;
     }
     let trace = server.open_trace(&opened.trace).await?;
-    let events = summary.events_in(summary.windows_of(&phases));
+    let events = summary.events_in(summary.windows_of_any(&phases));
     let bytes = events.min(BATCH_ENTRIES) * 2 * size_of::<Timed>() as u64;
     let ticket = opened.admit(Work::Stream { bytes }).await?;
 
@@ -101,7 +101,7 @@ struct Export<'a> {
     opened: &'a Opened,
     run: &'a Run,
     trace: SealedTrace,
-    phases: RangeInclusive<Phase>,
+    phases: Vec<RangeInclusive<Phase>>,
     ranks: Range<u32>,
 }
 
@@ -121,7 +121,7 @@ impl Export<'_> {
     }
 
     fn chain(&self, query: &ExportQuery) -> Result<Vec<Arrow>, BlameError> {
-        let worst = StallsQuery { steps: query.steps, offset: None, limit: Some(1) };
+        let worst = StallsQuery { steps: query.steps, limit: Some(1), ..StallsQuery::default() };
         let asked = match query.chain_step {
             Some(step) => Some((step, None)),
             None => self.run.stalls(&worst)?.stalls.first().map(|stall| (stall.step, stall.rank)),
@@ -185,7 +185,7 @@ impl Export<'_> {
     fn groups(&self) -> Vec<Range<u32>> {
         let (summary, plan) = (&self.run.summary, &self.run.summary.plan);
         let share =
-            summary.events_in(summary.windows_of(&self.phases)) as f64 / plan.events() as f64;
+            summary.events_in(summary.windows_of_any(&self.phases)) as f64 / plan.events() as f64;
         let (mut groups, mut held) = (Vec::<Range<u32>>::new(), 0.);
         for (rank, (shard, _)) in (0..).zip(plan.rank_places()) {
             let shard = &plan.shards[shard.index()];

@@ -10,7 +10,7 @@ mod opened;
 use std::sync::Arc;
 
 use ripplecast_api::queries::{
-    HeatMap, HeatMapQuery, Reply, Stalls, StallsQuery, Steps, StepsQuery, Timelines,
+    HeatMap, HeatMapQuery, Interval, Reply, Stalls, StallsQuery, Steps, StepsQuery, Timelines,
     TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
 };
 use ripplecast_api::{ApiError, RunId};
@@ -24,9 +24,10 @@ type Answered<T> = Result<Reply<T>, ApiError>;
 
 pub async fn steps(server: &Arc<Server>, run: RunId, query: StepsQuery) -> Answered<Steps> {
     let opened = Opened::new(server, run).await?;
+    let ranks = opened.summary.ranks(query.ranks).map_err(opened.failure())?;
+    let opened = opened.of_group(query.group, ranks.clone())?;
     let summary = &opened.summary;
-    let ranks = summary.ranks(query.ranks).map_err(opened.failure())?;
-    if ranks.len() == summary.plan.ranks() as usize {
+    if summary.is_within(&ranks) {
         return Ok(opened.reply(summary.steps(query.steps).map_err(opened.failure())?));
     }
     let phases = summary.phases(query.steps).map_err(opened.failure())?;
@@ -35,7 +36,7 @@ pub async fn steps(server: &Arc<Server>, run: RunId, query: StepsQuery) -> Answe
 }
 
 pub async fn stalls(server: &Arc<Server>, run: RunId, query: StallsQuery) -> Answered<Stalls> {
-    let opened = Opened::new(server, run).await?;
+    let opened = Opened::new(server, run).await?.of_group(query.group, 0..0)?;
     let answer = move |opened: &Opened, run: desk::MaybeRun| match (run, &opened.replayer) {
         (_, Err(refusal)) => opened.summary.stalls(&query, &format!("Not explained: {refusal}.")),
         (run, _) => run?.stalls(&query),
@@ -44,18 +45,27 @@ pub async fn stalls(server: &Arc<Server>, run: RunId, query: StallsQuery) -> Ans
 }
 
 pub async fn why(server: &Arc<Server>, run: RunId, query: WhyQuery) -> Answered<Why> {
-    let WhyQuery { step, rank, offset, limit } = query;
+    let WhyQuery { step, rank, group, offset, limit } = query;
     let (opened, work) = (Opened::new(server, run).await?, Work::Detail { events: 0 });
-    let reply =
-        opened.ask(Question::Why(step, rank), work, move |_, run| run?.why(step, rank)).await?;
+    let own = rank.map(|rank| opened.summary.ranks(Some(Interval { first: rank.0, last: rank.0 })));
+    let own = own.transpose().map_err(opened.failure())?;
+    let opened = opened.of_group(group, own.unwrap_or_default())?;
+    let (index, note) = (opened.summary.group_index, opened.summary.group_note());
+    let mut reply = opened
+        .ask(Question::Why(index, step, rank), work, move |_, run| run?.why(step, rank))
+        .await?;
+    reply.body.notes.extend(note);
     Ok(Reply { body: reply.body.page(offset, limit), ..reply })
 }
 
 pub async fn waits(server: &Arc<Server>, run: RunId, query: WaitsQuery) -> Answered<Waits> {
-    let opened = Opened::new(server, run).await?;
+    let opened = Opened::new(server, run).await?.of_group(query.group, 0..0)?;
     let events = opened.summary.waits_events(&query, &opened).map_err(opened.failure())?;
     let answer = move |opened: &Opened, run: desk::MaybeRun| {
         let mut waits = opened.summary.waits(&query, opened, run.ok())?;
+        if let Some(note) = query.steps.and_then(|_| opened.summary.group_note()) {
+            waits.notes.push(format!("{note} Only the ranks of these steps are counted."));
+        }
         let refusal = opened.replayer.as_ref().err();
         waits.notes.extend(refusal.map(|refusal| format!("There is no critical path: {refusal}.")));
         Ok(waits)
@@ -64,7 +74,8 @@ pub async fn waits(server: &Arc<Server>, run: RunId, query: WaitsQuery) -> Answe
 }
 
 pub async fn heat_map(server: &Arc<Server>, run: RunId, query: HeatMapQuery) -> Answered<HeatMap> {
-    let (opened, question) = (Opened::new(server, run).await?, Question::HeatMap(query));
+    let opened = Opened::new(server, run).await?.of_group(query.group, 0..0)?;
+    let question = Question::HeatMap(query);
     if query.by_rank != Some(true) {
         let answer =
             move |opened: &Opened, _: desk::MaybeRun| opened.summary.node_heat(&query, opened);

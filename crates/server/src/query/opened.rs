@@ -51,6 +51,12 @@ impl Opened {
         Ok(Self { server, desk, trace, run, summary, replayer, runtime, _pins: pins })
     }
 
+    /// Turns to the step group that was asked for, or else to that of most of `ranks`.
+    pub fn of_group(self, group: Option<u32>, ranks: Range<u32>) -> Result<Self, ApiError> {
+        let summary = self.summary.select(group, ranks).map_err(self.failure())?;
+        Ok(Self { summary, ..self })
+    }
+
     pub fn reply<T>(&self, body: T) -> Reply<T> {
         let partial = build::summary(&self.trace).and_then(|summary| summary.partial);
         Reply { run: self.run.id, trace: self.trace.name.clone(), partial, body }

@@ -123,6 +123,13 @@ impl Results {
             .collect();
         let VariantSummary { digest, total_ns, step_times, .. } = variants[0].clone();
         let mut notes = model.notes().to_vec();
+        if model.plan().stepping_groups().len() > 1 {
+            let main = model.plan().group_in_words(0);
+            notes.push(format!(
+                "The job has several step groups. A run's step times are those of group 0, \
+                 {main}, and `compare --group N` gives another's."
+            ));
+        }
         if model.costs() == Costs::Model {
             notes.push(model_note(model, total_ns));
         }

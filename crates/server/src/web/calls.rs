@@ -34,7 +34,7 @@ async fn step_chart(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
     Path(name): Path<String>,
-    Query(StepChartQuery { steps, columns }): Query<StepChartQuery>,
+    Query(StepChartQuery { steps, group, columns }): Query<StepChartQuery>,
 ) -> Answer<Reply<StepChart>> {
     let most = columns.unwrap_or(DEFAULT_COLUMNS);
     if !(1..=MAX_COLUMNS).contains(&most) {
@@ -42,9 +42,10 @@ async fn step_chart(
     }
     let id = named_run(&server, &caller, &name).await?;
     let Reply { run, trace, partial, body } =
-        query::steps(&server, id, StepsQuery { steps, ranks: None }).await?;
+        query::steps(&server, id, StepsQuery { steps, ranks: None, group }).await?;
     let published = run::open(&server, id).await?;
-    let durations = published.variant_steps(&server).await?;
+    let durations =
+        if body.group == 0 { published.variant_steps(&server).await? } else { Vec::new() };
     let chart = move || {
         let first = body.steps.first().map(|first| first.step);
         let skipped =
@@ -54,7 +55,8 @@ async fn step_chart(
             let charted = seeds.iter().map(|(_, all)| &all[skipped..][..body.steps.len()]);
             step_chart::band(seeds[0].0.value.clone(), &charted.collect::<Vec<_>>(), most)
         });
-        StepChart { columns: step_chart::columns(&body.steps, most), bands: bands.collect() }
+        let (columns, bands) = (step_chart::columns(&body.steps, most), bands.collect());
+        StepChart { columns, bands, groups: body.groups }
     };
     Ok(Json(Reply { run, trace, partial, body: server.compute(chart).await }))
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ripplecast_api::queries::{Interval, StepTime};
+use ripplecast_api::queries::{GroupSteps, Interval, StepTime};
 use ripplecast_trace::{Nanos, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -16,6 +16,8 @@ pub(super) const MAX_COLUMNS: u32 = 4_000;
 pub(super) struct StepChartQuery {
     #[param(value_type = Option<String>, example = "8..12")]
     pub steps: Option<Interval>,
+    /// The step group. Left out, the main one.
+    pub group: Option<u32>,
     /// The most columns to give: 500 unless given, and at most 4,000.
     pub columns: Option<u32>,
 }
@@ -30,6 +32,7 @@ pub(super) struct StepColumn {
     max_ns: Nanos,
     /// The longest unusual step, if there is one, and else the longest.
     worst: Step,
+    worst_ns: Nanos,
     /// How many took unusually long.
     unusual: u32,
 }
@@ -47,8 +50,10 @@ pub(super) struct StepBand {
 pub(super) struct StepChart {
     /// Of the run's first seed and first sweep value.
     pub columns: Vec<StepColumn>,
-    /// One for each sweep value. A run with neither seeds nor a sweep has none.
+    /// One for each sweep value. A run with neither seeds nor a sweep has none, and only the main
+    /// step group has any.
     pub bands: Vec<StepBand>,
+    pub groups: Vec<GroupSteps>,
 }
 
 /// Splits steps evenly. No part is empty.
@@ -65,13 +70,15 @@ fn mean(durations: impl ExactSizeIterator<Item = Nanos>) -> Nanos {
 pub(super) fn columns(steps: &[StepTime], most: u32) -> Vec<StepColumn> {
     let column = |steps: &[StepTime]| {
         let durations = || steps.iter().map(|step| step.duration_ns);
+        let worst = steps.iter().max_by_key(|step| (step.unusual, step.duration_ns))?;
         Some(StepColumn {
             first: steps.first()?.step,
             last: steps.last()?.step,
             min_ns: durations().min()?,
             mean_ns: mean(durations()),
             max_ns: durations().max()?,
-            worst: steps.iter().max_by_key(|step| (step.unusual, step.duration_ns))?.step,
+            worst: worst.step,
+            worst_ns: worst.duration_ns,
             unusual: steps.iter().filter(|step| step.unusual).count() as u32,
         })
     };
