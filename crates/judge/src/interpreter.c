@@ -1,7 +1,8 @@
 /* Runs a generated program under a real MPI: interpreter LISTING. real.rs writes the listing.
  *
  * A message is four numbers: the peer's world rank, the tag, the communicator and the bytes.
- * Rank 0 prints the longest time that any rank took, as "elapsed_ns N". */
+ * It prints "stall_ns N" for the start of each stall, counted from the end of MPI_Init, and
+ * "elapsed_ns N" for the longest time that any rank took. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -22,7 +23,7 @@ static MPI_Message probed;
 static MPI_Status last;
 static char *out, *in[MOST + 1], *attached, made[MOST];
 static int rank, marks, visit;
-static long slow_percent;
+static long slow_percent, initialised_ns;
 static Line stall;
 
 static long now_ns(void) {
@@ -105,7 +106,11 @@ static void start(long *n, int messages) {
 static void compute(Line *line) {
     long ns = line->n[0] * (100 + slow_percent) / 100;
     if (!strcmp(line->region, "work")) {
-        for (int i = 1; i < stall.count; i++) ns += stall.n[i] == visit ? stall.n[0] : 0;
+        for (int i = 1; i < stall.count; i++) {
+            if (stall.n[i] != visit) continue;
+            printf("stall_ns %ld\n", now_ns() - initialised_ns);
+            ns += stall.n[0];
+        }
         visit++;
     }
     spin(ns);
@@ -154,6 +159,7 @@ static void make_communicator(int number, Line *line) {
 
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
+    initialised_ns = now_ns();
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     FILE *listing = fopen(argv[1], "r");
     if (!listing) MPI_Abort(MPI_COMM_WORLD, 2);

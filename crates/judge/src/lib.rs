@@ -3,6 +3,7 @@
 //! A seed gives a [`Program`] and a [`Machine`]. [`execute`] runs the one on the other, with or
 //! without a [`Fault`], and gives an event table. None of this shares code with the graph, the
 //! engine or the pattern generator, so a wrong idea of MPI there is not repeated here.
+//! A [`trial`] plants a fault, asks the `ripplecast` binary, and scores what it says.
 //!
 //! ```
 //! # use ripplecast_judge::{Machine, Scale, execute, generate};
@@ -11,17 +12,27 @@
 //! assert_eq!(trace.header().ranks, program.ranks());
 //! ```
 
+mod case;
+mod disguise;
 mod execute;
 mod fault;
 mod generate;
 mod machine;
+mod product;
 mod program;
-pub mod real;
+mod real;
+mod score;
 mod table;
+pub mod trial;
 
+pub use case::Case;
+pub use disguise::Disguise;
 pub use execute::{Execution, execute};
 pub use fault::Fault;
 pub use generate::{Scale, Shape, generate};
 pub use machine::Machine;
+pub use product::Product;
 pub use program::Program;
+pub use real::{Interpreter, Mpi};
+pub use score::{Outcome, Report, Truth, examine};
 pub use table::Table;

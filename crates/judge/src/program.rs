@@ -19,6 +19,8 @@ pub struct Program {
     pub groups: Vec<Group>,
     /// How much a compute block's length varies from visit to visit, as a share.
     pub(crate) scatter: f64,
+    /// The longest pause between two polls.
+    pub(crate) longest_pause_ns: i64,
     /// The world comes first.
     pub(crate) communicators: Vec<Communicator>,
     pub(crate) code: Vec<Vec<Instruction>>,
@@ -27,6 +29,12 @@ pub struct Program {
 impl Program {
     pub fn ranks(&self) -> u32 {
         self.code.len() as u32
+    }
+
+    /// The sum of the compute blocks in a rank's list.
+    pub(crate) fn compute_ns(&self, rank: u32) -> i64 {
+        let length = |it: &Instruction| if let Call::Compute(ns) = it.call { ns } else { 0 };
+        self.code[rank as usize].iter().map(length).sum()
     }
 }
 

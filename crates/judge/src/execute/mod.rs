@@ -30,21 +30,28 @@ impl Execution {
 
     /// For each step of these ranks, the time from when the last left the step before until the
     /// last left this one. Empty if they mark no steps.
-    pub fn step_lengths(&self, ranks: &[u32]) -> Vec<i64> {
+    pub fn steps(&self, ranks: &[u32]) -> Vec<Range<i64>> {
         let mut edges = vec![0];
-        for row in ranks.iter().flat_map(|&rank| &self.table.ranks[rank as usize].rows) {
-            match row.step.map(|step| step as usize + 1) {
-                Some(edge) => {
-                    edges.resize(edges.len().max(edge + 1), 0);
-                    edges[edge] = edges[edge].max(row.end_ns);
-                }
-                None if row.end_ns <= edges.get(1).copied().unwrap_or(i64::MAX) => {
-                    edges[0] = edges[0].max(row.end_ns);
-                }
-                None => {}
+        for rows in ranks.iter().map(|&rank| &self.table.ranks[rank as usize].rows) {
+            let first = rows.iter().position(|row| row.step.is_some()).unwrap_or(0);
+            for row in rows[..first].iter().chain(rows.iter().filter(|row| row.step.is_some())) {
+                let edge = row.step.map_or(0, |step| step as usize + 1);
+                edges.resize(edges.len().max(edge + 1), 0);
+                edges[edge] = edges[edge].max(row.end_ns);
             }
         }
-        edges.windows(2).map(|pair| pair[1] - pair[0]).collect()
+        edges.windows(2).map(|pair| pair[0]..pair[1]).collect()
+    }
+
+    /// Where the time of a step went: the longest stay in one region of the rank that left it last.
+    pub(crate) fn longest_stay(&self, ranks: &[u32], step: &Range<i64>) -> Range<i64> {
+        let all = ranks.iter().map(|&rank| &self.table.ranks[rank as usize].rows);
+        let last = all.filter(|rows| rows.iter().any(|row| row.end_ns == step.end));
+        let stays = last.flat_map(|rows| rows.chunk_by(|a, b| a.region == b.region));
+        stays
+            .map(|rows| rows[0].start_ns.max(step.start)..rows[rows.len() - 1].end_ns.min(step.end))
+            .max_by_key(|stay| stay.end - stay.start)
+            .unwrap_or(step.clone())
     }
 }
 

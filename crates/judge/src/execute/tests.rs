@@ -22,6 +22,7 @@ fn ends(code: Vec<Vec<Call>>) -> Vec<i64> {
         shape: Shape::Halo,
         features: Vec::new(),
         groups: Vec::new(),
+        longest_pause_ns: 0,
         scatter: 0.0,
         communicators: vec![Communicator {
             members: (0..code.len() as u32).collect(),
@@ -82,7 +83,7 @@ fn generated_programs_end_under_any_eager_limit() {
             let run = execute(&program, &Machine { eager_bytes, ..Machine::draw(seed) }, None);
             let group = &program.groups[0];
             let steps = if program.shape == Shape::Farm { 0 } else { group.steps };
-            assert_eq!(run.step_lengths(&group.ranks).len() as u32, steps, "seed {seed}");
+            assert_eq!(run.steps(&group.ranks).len() as u32, steps, "seed {seed}");
         }
     }
 }

@@ -15,6 +15,9 @@ use crate::program::{Call, Communicator, Instruction, Program};
 #[cfg(doc)]
 use crate::fault::WORK;
 
+/// The region in which rank 0 of some programs works alone, before the first step.
+pub(crate) const START_UP: &str = "read_input";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Shape {
     /// Exchanges between neighbours, with or without collectives.
@@ -63,6 +66,7 @@ pub fn generate(seed: u64, scale: Scale) -> Program {
         shape,
         features: Vec::new(),
         groups: Vec::new(),
+        longest_pause_ns: 0,
         scatter: pick(&mut rng, &[0.002, 0.01, 0.01, 0.04]),
         communicators: vec![Communicator { members: (0..ranks).collect(), first_group: None }],
         code: vec![Vec::new(); ranks as usize],

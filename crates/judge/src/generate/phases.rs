@@ -116,6 +116,10 @@ impl Writer {
         }
         let first = self.numbers(2 * shifts.len() as u32 + 1);
         let (polling, detach) = (self.polling(), self.chance(0.5));
+        if matches!(style, Style::Testall | Style::Iprobe) {
+            let longest = &mut self.program.longest_pause_ns;
+            *longest = polling.longest_pause_ns.max(*longest);
+        }
         let mut phase = Phase::new();
         for (&rank, traffic) in members.iter().zip(&traffic) {
             let mut calls = calls(style, traffic, comm, first, polling);

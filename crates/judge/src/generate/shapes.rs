@@ -1,6 +1,6 @@
 //! Puts phases together into whole programs.
 
-use super::{Phase, Shape, Writer, at, pick};
+use super::{Phase, START_UP, Shape, Writer, at, pick};
 use crate::fault::WORK;
 use crate::program::{ANY_PEER, ANY_TAG, Call, Group, LAST_PEER, Message, Mode};
 
@@ -11,9 +11,7 @@ impl Writer {
         if self.chance(0.5) {
             self.program.features.push("start-up");
             let length_ns = self.work_ns * self.rng.i64(1..8);
-            self.emit(
-                &[self.compute(&[0], "read_input", length_ns), self.allreduce(WORLD)].concat(),
-            );
+            self.emit(&[self.compute(&[0], START_UP, length_ns), self.allreduce(WORLD)].concat());
         }
         match shape {
             Shape::Halo => self.halo(),

@@ -1,0 +1,229 @@
+//! Plants a fault in a seed's program, and works out the truth by running with and without it.
+//!
+//! A fault is made larger until it clearly costs time, so that "healthy" is wrong beyond dispute.
+
+use std::fmt;
+use std::ops::Range;
+
+use fastrand::Rng;
+
+use crate::generate::pick;
+use crate::score::{Ask, Trouble};
+use crate::{Execution, Fault, Machine, Program, Scale, Shape, Truth, execute, generate};
+
+/// A hit step loses at least this much, and a quarter of a usual step.
+const LEAST_LOSS_NS: i64 = 1_000_000;
+/// Pauses from this length on can themselves make a step late.
+const LONG_PAUSE_NS: i64 = 100_000;
+
+pub struct Case {
+    pub program: Program,
+    pub machine: Machine,
+    /// None in a control.
+    pub fault: Option<Fault>,
+    pub undisturbed: Execution,
+    pub disturbed: Execution,
+    /// The steps of the first group that the fault clearly lengthened. In a control, all of them.
+    hit: Vec<usize>,
+}
+
+impl Case {
+    pub fn simulated(seed: u64) -> Self {
+        Self::draw(seed, Scale::SIMULATED, false)
+    }
+
+    /// For a busy machine: always a fault, on a rank, and far larger than the machine's own.
+    pub fn real(seed: u64) -> Self {
+        Self::draw(seed, Scale::REAL, true)
+    }
+
+    fn draw(seed: u64, scale: Scale, real: bool) -> Self {
+        let (program, machine) = (generate(seed, scale), Machine::draw(seed));
+        let undisturbed = execute(&program, &machine, None);
+        let hit = (0..undisturbed.steps(&program.groups[0].ranks).len()).collect();
+        let disturbed = undisturbed.clone();
+        let mut case = Self { program, machine, fault: None, undisturbed, disturbed, hit };
+        let rng = &mut Rng::with_seed(seed ^ 0x6661_756c);
+        if !real && rng.u32(..10) == 0 {
+            return case;
+        }
+        // Not every kind can cost every program time, but a single stall can.
+        loop {
+            let mut fault = Some(case.draw_fault(rng, real));
+            while let Some(planted) = fault {
+                case.disturbed = execute(&case.program, &case.machine, Some(&planted));
+                if let Some(hit) = case.clear_loss(&planted, real) {
+                    return Self { fault: Some(planted), hit, ..case };
+                }
+                fault = larger(planted, real);
+            }
+        }
+    }
+
+    fn draw_fault(&self, rng: &mut Rng, real: bool) -> Fault {
+        let group = &self.program.groups[rng.u32(..self.program.groups.len() as u32) as usize];
+        let (rank, steps) = (pick(rng, &group.ranks), group.steps);
+        let length = (steps * rng.u32(15..=40) / 100).max(3);
+        let first = rng.u32(2..=steps - length);
+        let visits: Vec<u32> = match (rng.u32(..if real { 8 } else { 9 }), self.program.shape) {
+            (0 | 1, _) => {
+                let count = pick(rng, &[1, 1, 2, 3]).min(group.ranks.len().div_ceil(6));
+                let mut ranks: Vec<_> = (0..count).map(|_| pick(rng, &group.ranks)).collect();
+                ranks.sort_unstable();
+                ranks.dedup();
+                let percent = if real { 200 } else { pick(rng, &[10, 15, 25, 50, 100]) };
+                return Fault::Slow { ranks, percent };
+            }
+            (2..=4, _) | (_, Shape::Farm) => vec![rng.u32(..steps - 1)],
+            (5, _) => {
+                let period = rng.u32(3..=steps / 4);
+                (rng.u32(..period)..steps).step_by(period as usize).collect()
+            }
+            (6, _) => {
+                (0..steps).filter(|&step| step == first || rng.u32(..steps) < length).collect()
+            }
+            (7, _) => (first..first + length).collect(),
+            _ => {
+                let (extra_latency_ns, bandwidth_percent) =
+                    pick(rng, &[(5000, 100), (0, 50), (5000, 50)]);
+                let steps = Some(first..first + length);
+                return Fault::Network { extra_latency_ns, bandwidth_percent, steps };
+            }
+        };
+        let usual_ns = (self.undisturbed.total_ns() / i64::from(steps)) as f64;
+        let most: f64 = if visits.len() == 1 { 40.0 } else { 8.0 };
+        let extra_ns = (usual_ns * 0.3 * most.powf(rng.f64())) as i64;
+        let extra_ns = if real { 300_000_000 } else { extra_ns };
+        Fault::Stall { rank, visits, extra_ns }
+    }
+
+    /// The steps that the fault clearly lengthened, if its cost dwarfs the program's own unevenness.
+    fn clear_loss(&self, fault: &Fault, real: bool) -> Option<Vec<usize>> {
+        let (before_ns, after_ns) = (self.undisturbed.total_ns(), self.disturbed.total_ns());
+        let (loss_ns, slow) = (after_ns - before_ns, matches!(fault, Fault::Slow { .. }));
+        let least_ns = if real { 200_000_000 } else { LEAST_LOSS_NS };
+        let for_whole_run = slow || self.program.shape == Shape::Farm;
+        if loss_ns < least_ns || for_whole_run && loss_ns < before_ns / if real { 2 } else { 20 } {
+            return None;
+        }
+        if self.program.shape == Shape::Farm {
+            return Some(Vec::new());
+        }
+        let mut hits = Vec::new();
+        for group in &self.program.groups {
+            let before: Vec<_> = self.undisturbed.steps(&group.ranks).iter().map(length).collect();
+            let mut sorted = before.clone();
+            sorted.sort_unstable();
+            let usual_ns = sorted[(sorted.len() - 1) / 2];
+            // The first step is left out: it is long wherever a pipeline fills.
+            let uneven = before[1..].iter().map(|length_ns| (length_ns - usual_ns).max(0));
+            if !slow && loss_ns < 2 * uneven.clone().sum::<i64>() {
+                return None;
+            }
+            let bar_ns = least_ns.max(usual_ns / 4).max(3 * uneven.max()?);
+            let is_hit = |(number, step): &(usize, Range<i64>)| match length(step) - before[*number]
+            {
+                loss_ns if slow => loss_ns >= usual_ns / 20 && before[*number] <= usual_ns,
+                loss_ns => loss_ns >= bar_ns && length(step) >= usual_ns + bar_ns,
+            };
+            let after = self.disturbed.steps(&group.ranks).into_iter().enumerate();
+            hits.push(after.filter(is_hit).collect::<Vec<_>>());
+        }
+        let meets = |a: &Range<i64>, b: &Range<i64>| {
+            2 * (a.end.min(b.end) - a.start.max(b.start)) > length(a).min(length(b))
+        };
+        let everywhere =
+            |step| hits.iter().all(|hit| hit.iter().any(|(_, other)| meets(step, other)));
+        let hit: Vec<_> =
+            hits[0].iter().filter(|(_, step)| everywhere(step)).map(|hit| hit.0).collect();
+        (!hit.is_empty()).then_some(hit)
+    }
+
+    /// Whether the table's step numbers mean the same on all ranks.
+    pub(crate) fn has_plain_steps(&self) -> bool {
+        self.program.shape != Shape::Farm && self.program.groups.len() == 1
+    }
+
+    /// The truth, for a trace that has the program's step marks or lacks them.
+    pub fn truth(&self, marked: bool) -> Truth {
+        let (program, group) = (&self.program, &self.program.groups[0].ranks);
+        let trouble = match self.fault {
+            None => Trouble::None,
+            Some(Fault::Stall { .. }) => Trouble::Stall,
+            Some(Fault::Slow { .. }) => Trouble::Slow,
+            Some(Fault::Network { .. }) => Trouble::Network,
+        };
+        let quarters =
+            if matches!(trouble, Trouble::None | Trouble::Slow) { [1, 2, 3] } else { [0, 2, 4] };
+        let place = |quarter| self.hit.get(self.hit.len().saturating_sub(1) * quarter / 4).copied();
+        let mut asked: Vec<_> = quarters.into_iter().filter_map(place).collect();
+        asked.dedup();
+        let steps = self.disturbed.steps(group);
+        let ask = match trouble {
+            _ if marked && self.has_plain_steps() => {
+                Ask::Steps(asked.iter().map(|&s| s as u32).collect())
+            }
+            Trouble::Stall if asked.is_empty() => Ask::During(self.disturbed.stalls.clone()),
+            _ if asked.is_empty() => Ask::Middle,
+            _ => Ask::During(
+                asked.iter().map(|&s| self.disturbed.longest_stay(group, &steps[s])).collect(),
+            ),
+        };
+        let all = 0..program.ranks();
+        let serves = |rank: &u32| !program.groups.iter().any(|group| group.ranks.contains(rank));
+        let oversleeps = program.longest_pause_ns >= LONG_PAUSE_NS;
+        Truth {
+            trouble,
+            culprits: self.fault.as_ref().map_or(Vec::new(), |fault| fault.culprits().to_vec()),
+            ask,
+            uneven: all.clone().filter(|rank| oversleeps || serves(rank)).collect(),
+            busier: all.filter(serves).chain(self.busier_group()).collect(),
+            noisy: false,
+        }
+    }
+
+    /// The ranks of a group that by design computes 5% more than another.
+    fn busier_group(&self) -> Vec<u32> {
+        let work = |ranks: &[u32]| self.program.compute_ns(ranks[0]);
+        let groups = self.program.groups.iter().map(|group| &group.ranks);
+        let least_ns = groups.clone().map(|ranks| work(ranks)).min().unwrap_or(0);
+        groups.filter(|ranks| 20 * work(ranks) >= 21 * least_ns).flatten().copied().collect()
+    }
+}
+
+impl fmt::Display for Case {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Program { shape, features, .. } = &self.program;
+        write!(f, "{shape:?} on {} ranks [{}], ", self.program.ranks(), features.join(" "))?;
+        match &self.fault {
+            Some(fault) => write!(f, "{fault}"),
+            None => write!(f, "no fault"),
+        }
+    }
+}
+
+fn length(step: &Range<i64>) -> i64 {
+    step.end - step.start
+}
+
+/// The same fault at twice the size, if that is still plausible.
+fn larger(fault: Fault, real: bool) -> Option<Fault> {
+    match fault {
+        Fault::Stall { rank, visits, extra_ns } => (extra_ns < 4_000_000_000 / visits.len() as i64)
+            .then(|| Fault::Stall { rank, visits, extra_ns: 2 * extra_ns }),
+        Fault::Slow { ranks, percent } => (percent < if real { 400 } else { 200 })
+            .then(|| Fault::Slow { ranks, percent: 2 * percent }),
+        Fault::Network { extra_latency_ns, bandwidth_percent, steps } => (extra_latency_ns
+            < 2_000_000
+            && (extra_latency_ns > 0 || bandwidth_percent > 1))
+            .then(|| {
+                let halved =
+                    if bandwidth_percent < 100 { (bandwidth_percent / 2).max(1) } else { 100 };
+                Fault::Network {
+                    extra_latency_ns: 2 * extra_latency_ns,
+                    bandwidth_percent: halved,
+                    steps,
+                }
+            }),
+    }
+}

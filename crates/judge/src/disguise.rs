@@ -1,0 +1,80 @@
+//! Changes to a trace that must not change an answer.
+
+use fastrand::Rng;
+
+use crate::Truth;
+use crate::program::Message;
+use crate::table::{NO_PEER, RankRows, Row, Table};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Disguise {
+    /// Every time is rounded down to 1 us.
+    CoarseTimer,
+    /// Each node's clock is off by up to a second.
+    ClockOffsets,
+    Renumbered,
+    /// One more rank, which does nothing.
+    IdleRank,
+    HiddenMarks,
+}
+
+impl Disguise {
+    pub const ALL: [Self; 5] = [
+        Self::CoarseTimer,
+        Self::ClockOffsets,
+        Self::Renumbered,
+        Self::IdleRank,
+        Self::HiddenMarks,
+    ];
+
+    /// Changes the table, and with it the ranks that the truth speaks of.
+    pub fn apply(self, seed: u64, table: &mut Table, truth: &mut Truth) {
+        let rng = &mut Rng::with_seed(seed);
+        match self {
+            Self::CoarseTimer => retime(table, |_, time_ns| time_ns / 1000 * 1000),
+            Self::ClockOffsets => {
+                let offsets: Vec<_> =
+                    table.ranks.iter().map(|_| rng.i64(0..1_000_000_000)).collect();
+                retime(table, |node, time_ns| time_ns + offsets[node as usize]);
+            }
+            Self::Renumbered => {
+                let mut numbers: Vec<u32> = (0..table.ranks.len() as u32).collect();
+                rng.shuffle(&mut numbers);
+                let has_peer = |message: &&mut Message| message.peer != NO_PEER;
+                messages(table).filter(has_peer).for_each(|it| it.peer = numbers[it.peer as usize]);
+                let mut ranks: Vec<_> =
+                    numbers.iter().zip(std::mem::take(&mut table.ranks)).collect();
+                ranks.sort_by_key(|&(number, _)| number);
+                table.ranks = ranks.into_iter().map(|(_, rows)| rows).collect();
+                let named = [&mut truth.culprits, &mut truth.uneven, &mut truth.busier];
+                named.into_iter().flatten().for_each(|rank| *rank = numbers[*rank as usize]);
+            }
+            Self::IdleRank => {
+                // What was the world no longer has every rank.
+                messages(table).for_each(|message| message.comm += 1);
+                let node = table.ranks.last().map_or(0, |rank| rank.node);
+                let rows = vec![Row { op: "compute", end_ns: 1000, ..Row::default() }];
+                table.ranks.push(RankRows { node, rows });
+            }
+            Self::HiddenMarks => rows(table).for_each(|row| row.step = None),
+        }
+    }
+}
+
+fn rows(table: &mut Table) -> impl Iterator<Item = &mut Row> {
+    table.ranks.iter_mut().flat_map(|rank| &mut rank.rows)
+}
+
+fn messages(table: &mut Table) -> impl Iterator<Item = &mut Message> {
+    rows(table).flat_map(|Row { message, items, .. }| {
+        message.iter_mut().chain(items.iter_mut().flat_map(|item| &mut item.message))
+    })
+}
+
+fn retime(table: &mut Table, clock: impl Fn(u32, i64) -> i64) {
+    for RankRows { node, rows } in &mut table.ranks {
+        for row in rows {
+            (row.start_ns, row.end_ns) = (clock(*node, row.start_ns), clock(*node, row.end_ns));
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Runs trials in bulk, and prints each flaw and then the counts. docs/accuracy.md has the method.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use rayon::prelude::*;
+use ripplecast_judge::trial::{self, Trial};
+use ripplecast_judge::{Case, Disguise, Interpreter, Mpi, Outcome, Product, examine};
+
+#[derive(Parser)]
+#[command(about)]
+enum Command {
+    /// Runs the seeds' programs under the executor
+    Simulated {
+        ripplecast: PathBuf,
+        /// Such as 0..1999 with both ends included, or one seed
+        #[arg(value_parser = seeds)]
+        seeds: Range<u64>,
+    },
+    /// Records them one at a time: even seeds under Open MPI, and odd ones under MPICH
+    Real {
+        ripplecast: PathBuf,
+        #[arg(value_parser = seeds)]
+        seeds: Range<u64>,
+    },
+    /// Writes a simulated seed's event tables, and prints its truth
+    Show { seed: u64, folder: PathBuf },
+    /// Scores the answers about any trace against a truth in JSON, and prints a report in JSON
+    Examine { ripplecast: PathBuf, trace: PathBuf, truth: String },
+}
+
+fn seeds(text: &str) -> Result<Range<u64>> {
+    let (first, last) = text.split_once("..").unwrap_or((text, text));
+    Ok(first.parse()?..last.parse::<u64>()? + 1)
+}
+
+fn main() -> Result<ExitCode> {
+    let trials: Vec<Trial> = match Command::parse() {
+        Command::Simulated { ripplecast, seeds } => {
+            let product = Product::start(&ripplecast)?;
+            let run = |seed| trial::simulated(&product, seed);
+            seeds.par_bridge().map(run).inspect(print_flaws).collect()
+        }
+        Command::Real { ripplecast, seeds } => {
+            let product = Product::start(&ripplecast)?;
+            let build = |mpi| Interpreter::build(mpi, product.folder());
+            let interpreters = [build(Mpi::OpenMpi)?, build(Mpi::Mpich)?];
+            let run = |seed| trial::real(&product, &interpreters[seed as usize % 2], seed);
+            seeds.map(run).inspect(print_flaws).collect()
+        }
+        Command::Show { seed, folder } => return show(seed, folder).map(|()| ExitCode::SUCCESS),
+        Command::Examine { ripplecast, trace, truth } => {
+            let truth = serde_json::from_str(&truth).context("the truth does not parse")?;
+            let product = Product::start(&ripplecast)?;
+            product.ask(&["import", &trace.canonicalize()?.to_string_lossy(), "--name", "t"])?;
+            println!("{}", serde_json::to_string(&examine(&product, "t", &truth))?);
+            return Ok(ExitCode::SUCCESS);
+        }
+    };
+    print_counts(&trials);
+    Ok(u8::from(trials.iter().any(|trial| trial.outcome > Outcome::CannotTell)).into())
+}
+
+fn print_flaws(trial: &Trial) {
+    if !trial.is_flawless() {
+        println!("{trial}");
+    }
+}
+
+fn show(seed: u64, folder: PathBuf) -> Result<()> {
+    let (case, disguise) = (Case::simulated(seed), trial::disguise_of(seed));
+    let (mut table, mut truth) =
+        (case.disturbed.table.clone(), case.truth(disguise != Disguise::HiddenMarks));
+    disguise.apply(seed, &mut table, &mut truth);
+    std::fs::create_dir_all(&folder)?;
+    case.undisturbed.table.save(&folder.join("undisturbed.csv"))?;
+    case.disturbed.table.save(&folder.join("disturbed.csv"))?;
+    table.save(&folder.join("disguised.csv"))?;
+    println!("{case}\n{:?}\n{:?}", case.machine, case.program.groups);
+    println!("disturbed.csv: {:?}\ndisguised.csv ({disguise:?}): {truth:?}", case.truth(true));
+    Ok(())
+}
+
+fn print_counts(trials: &[Trial]) {
+    let count = |outcome| trials.iter().filter(|trial| trial.outcome == outcome).count();
+    println!(
+        "\n{} programs: {} right, {} wrong rank, {} false healthy, {} cannot tell",
+        trials.len(),
+        count(Outcome::Right),
+        count(Outcome::WrongRank),
+        count(Outcome::FalseHealthy),
+        count(Outcome::CannotTell),
+    );
+    for disguise in Disguise::ALL {
+        let tried = trials.iter().filter_map(|trial| trial.disguise.filter(|it| it.0 == disguise));
+        let (changed, all) = (tried.clone().filter(|it| it.1).count(), tried.count());
+        if all > 0 {
+            println!("{disguise:?} changed an answer in {changed} of {all}");
+        }
+    }
+    let found: Vec<bool> = trials.iter().filter_map(|trial| trial.steps_found).collect();
+    if !found.is_empty() {
+        let right = found.iter().filter(|&&right| right).count();
+        println!("Hidden steps were found in {right} of {}", found.len());
+    }
+    let mut errors = BTreeMap::<&str, Vec<f64>>::new();
+    for prediction in trials.iter().flat_map(|trial| &trial.predictions) {
+        errors.entry(&prediction.flag).or_default().push(100.0 * prediction.error());
+    }
+    for (flag, mut errors) in errors {
+        errors.sort_by(f64::total_cmp);
+        let at = |percent: usize| errors[(errors.len() - 1) * percent / 100];
+        println!(
+            "{flag}: {} predictions, off by {:.2}% of the change at the median, {:.1}% at the 90th \
+             percentile and {:.0}% at most; {} by over 10%",
+            errors.len(),
+            at(50),
+            at(90),
+            at(100),
+            errors.iter().filter(|&&error| error > 10.0).count(),
+        );
+    }
+}

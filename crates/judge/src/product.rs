@@ -1,0 +1,71 @@
+//! The `ripplecast` binary, driven as a user drives it, on a cluster of its own.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::Table;
+
+pub struct Product {
+    binary: PathBuf,
+    folder: TempDir,
+    /// What `cluster up` printed.
+    cluster: Value,
+}
+
+impl Product {
+    pub fn start(binary: &Path) -> Result<Self> {
+        let binary = binary.canonicalize().with_context(|| format!("no {}", binary.display()))?;
+        let mut product = Self { binary, folder: TempDir::new()?, cluster: Value::Null };
+        product.cluster = product.ask(&["cluster", "up", "--servers", "3", "--dir", "cluster"])?;
+        Ok(product)
+    }
+
+    /// For scratch files. It goes when the product does.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    /// The command's JSON, and what it wrote to stderr.
+    pub(crate) fn run(&self, words: &[impl AsRef<str>]) -> Result<(Value, String)> {
+        let setting = |key: &str| self.cluster[key].as_str().unwrap_or("");
+        let output = Command::new(&self.binary)
+            .arg("--json")
+            .args(words.iter().map(AsRef::as_ref))
+            .current_dir(self.folder())
+            .env("RIPPLECAST_HOME", self.folder().join("home"))
+            .envs([("RIPPLECAST_URL", setting("url")), ("RIPPLECAST_TOKEN", setting("token"))])
+            .env_remove("RIPPLECAST_CA")
+            .stdin(Stdio::null())
+            .output()?;
+        let stderr = String::from_utf8_lossy(&output.stderr).into_owned();
+        let one_line = stderr.split_whitespace().collect::<Vec<_>>().join(" ");
+        ensure!(output.status.success(), "`{}` failed: {one_line}", words[0].as_ref());
+        Ok((serde_json::from_slice(&output.stdout)?, stderr))
+    }
+
+    pub fn ask(&self, words: &[&str]) -> Result<Value> {
+        Ok(self.run(words)?.0)
+    }
+
+    pub(crate) fn import(&self, table: &Table, name: &str) -> Result<Value> {
+        let file = tempfile::Builder::new().suffix(".csv").tempfile_in(self.folder())?;
+        table.save(file.path())?;
+        self.ask(&["import", &file.path().to_string_lossy(), "--name", name])
+    }
+
+    /// The change in a trace's total time that a scenario is said to make.
+    pub(crate) fn predict(&self, name: &str, scenario: &[String]) -> Result<i64> {
+        let (run, _) = self.run(&[&["run".to_owned(), name.to_owned()], scenario].concat())?;
+        run["against_recording"]["total"]["change_ns"].as_i64().context("a run with no total")
+    }
+}
+
+impl Drop for Product {
+    fn drop(&mut self) {
+        let _ = self.ask(&["cluster", "down", "--dir", "cluster"]);
+    }
+}

@@ -1,0 +1,296 @@
+//! Asks `stalls` and `why` about a trace, and holds each answer against the truth.
+//!
+//! docs/accuracy.md states these rules. A trace counts as its worst answer.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::Product;
+use crate::generate::START_UP;
+
+/// From best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    #[default]
+    Right,
+    /// It admits lost time and names no rank, or a command fails.
+    CannotTell,
+    /// It says that nothing unusual happened where the fault cost time.
+    FalseHealthy,
+    /// It blames a rank that is not to blame.
+    WrongRank,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    None,
+    /// Time is lost in some steps.
+    Stall,
+    /// Time is lost throughout.
+    Slow,
+    Network,
+}
+
+/// Which steps `why` is asked about.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ask {
+    Steps(Vec<u32>),
+    /// For each of these times, the step that covers most of it.
+    During(Vec<Range<i64>>),
+    /// Those that are a quarter, a half and three quarters through the list.
+    Middle,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Truth {
+    pub trouble: Trouble,
+    pub culprits: Vec<u32>,
+    pub ask: Ask,
+    /// Ranks that cause small delays by design, such as output servers. They may be listed after
+    /// the culprit.
+    #[serde(default)]
+    pub uneven: Vec<u32>,
+    /// Ranks that have more work by design. They may be called slow beside the culprit.
+    #[serde(default)]
+    pub busier: Vec<u32>,
+    /// A real machine adds delays of its own, so any rank may be listed after the culprit.
+    pub noisy: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    pub outcome: Outcome,
+    /// The answers that were not right.
+    pub complaints: Vec<String>,
+    /// The steps that `why` was asked about, and the gain of each answer's origin.
+    pub gains: Vec<(u32, Option<i64>)>,
+}
+
+impl Report {
+    pub(crate) fn add(&mut self, outcome: Outcome, answer: String) {
+        self.outcome = self.outcome.max(outcome);
+        if outcome != Outcome::Right {
+            self.complaints.push(format!("{outcome:?}: {answer}"));
+        }
+    }
+}
+
+pub fn examine(product: &Product, trace: &str, truth: &Truth) -> Report {
+    let mut report = Report::default();
+    if let Err(error) = ask(product, trace, truth, &mut report) {
+        report.add(Outcome::CannotTell, format!("{error:#}"));
+    }
+    report
+}
+
+fn ask(product: &Product, trace: &str, truth: &Truth, report: &mut Report) -> Result<()> {
+    let (outcome, answer) = truth.of_stalls(&product.ask(&["stalls", trace])?);
+    report.add(outcome, format!("stalls: {answer}"));
+    for step in truth.ask.steps(list(&product.ask(&["steps", trace])?["steps"])) {
+        let why = product.ask(&["why", trace, "--step", &step.to_string()])?;
+        if !blames_start_up(&why) {
+            report.add(truth.of_why(&why), format!("why --step {step}: {}", why["answer"]));
+        }
+        report.gains.push((step, why["origin"]["gain_ns"].as_i64()));
+    }
+    Ok(())
+}
+
+/// A generated program's start-up really holds the others up, so naming it is not scored.
+fn blames_start_up(answer: &Value) -> bool {
+    answer["origin"]["region"] == START_UP
+}
+
+pub(crate) fn list(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], Vec::as_slice)
+}
+
+/// A rank, given as a number or as an object that has one.
+fn rank(value: &Value) -> Option<u32> {
+    value.as_u64().or(value["rank"].as_u64()).map(|rank| rank as u32)
+}
+
+fn ranks(value: &Value) -> Vec<u32> {
+    list(value).iter().filter_map(rank).collect()
+}
+
+impl Ask {
+    fn steps(&self, steps: &[Value]) -> Vec<u32> {
+        let int = |step: &Value, key: &str| step[key].as_i64().unwrap_or(0);
+        let covering = |time: &Range<i64>| {
+            let covered = |step: &&Value| {
+                let start_ns = int(step, "start_ns");
+                time.end.min(start_ns + int(step, "duration_ns")) - time.start.max(start_ns)
+            };
+            steps.iter().max_by_key(covered).filter(|step| covered(step) > 0)
+        };
+        let found: Vec<_> = match self {
+            Self::Steps(numbers) => return numbers.clone(),
+            Self::During(times) => times.iter().filter_map(covering).collect(),
+            Self::Middle => {
+                (1..4).filter_map(|quarter| steps.get(steps.len() * quarter / 4)).collect()
+            }
+        };
+        let mut numbers: Vec<_> = found.into_iter().map(|step| int(step, "step") as u32).collect();
+        numbers.dedup();
+        numbers
+    }
+}
+
+impl Truth {
+    /// The outcome of an answer that finds no trouble.
+    fn all_clear(&self) -> Outcome {
+        if self.trouble == Trouble::None { Outcome::Right } else { Outcome::FalseHealthy }
+    }
+
+    /// The outcome of an answer that admits lost time and blames no rank.
+    fn nobody(&self) -> Outcome {
+        if self.culprits.is_empty() { Outcome::Right } else { Outcome::CannotTell }
+    }
+
+    fn is_planted(&self, origin: &Value) -> bool {
+        let others = origin["companions"].as_u64().unwrap_or(0) as usize;
+        let is_culprit = rank(origin).is_some_and(|rank| self.culprits.contains(&rank));
+        is_culprit && others < self.culprits.len()
+            || self.trouble == Trouble::Network && origin["kind"] == "transfer"
+    }
+
+    fn is_minor(&self, origin: &Value) -> bool {
+        self.noisy || rank(origin).is_some_and(|rank| self.uneven.contains(&rank))
+    }
+
+    /// For the origin that an answer leads with.
+    fn of_origin(&self, origin: &Value) -> Outcome {
+        let is_right =
+            self.is_planted(origin) || self.trouble == Trouble::None && self.is_minor(origin);
+        if is_right { Outcome::Right } else { Outcome::WrongRank }
+    }
+
+    /// For ranks that are called slow, slowest first. None if they are all slow by design.
+    fn of_slow(&self, slow: &[u32]) -> Option<Outcome> {
+        let mut blamed =
+            slow.iter().filter(|rank| self.culprits.contains(rank) || !self.busier.contains(rank));
+        let is_right = self.culprits.contains(blamed.next()?)
+            && (self.noisy || blamed.all(|rank| self.culprits.contains(rank)));
+        Some(if is_right { Outcome::Right } else { Outcome::WrongRank })
+    }
+
+    fn of_why(&self, why: &Value) -> Outcome {
+        let (causes, candidates) = (ranks(&why["causes"]), ranks(&why["candidates"]));
+        let has_culprit = |ranks: &[u32]| ranks.iter().any(|rank| self.culprits.contains(rank));
+        match why["verdict"].as_str().unwrap_or("") {
+            "origin" => self.of_origin(&why["origin"]),
+            "healthy" | "imbalance" => self.all_clear(),
+            "always_slow" => self.of_slow(&causes).unwrap_or(self.all_clear()),
+            "no_single_origin" if causes.is_empty() || self.culprits.is_empty() => self.nobody(),
+            "no_single_origin" if has_culprit(&causes[..1]) => Outcome::Right,
+            "no_single_origin" => Outcome::WrongRank,
+            _ if candidates.is_empty() || self.culprits.is_empty() || has_culprit(&candidates) => {
+                Outcome::CannotTell
+            }
+            _ => Outcome::WrongRank,
+        }
+    }
+
+    fn of_stalls(&self, reply: &Value) -> (Outcome, String) {
+        let stalls: Vec<_> =
+            list(&reply["stalls"]).iter().filter(|it| !blames_start_up(it)).collect();
+        let slow = ranks(&reply["slow_ranks"]);
+        let called_slow = match self.of_slow(&slow) {
+            Some(Outcome::WrongRank) if self.noisy && self.trouble != Trouble::Slow => None,
+            outcome => outcome,
+        };
+        let is_false = |origin: &Value| {
+            origin.is_object() && !self.is_planted(origin) && !self.is_minor(origin)
+        };
+        if let Some(stall) = stalls.iter().find(|stall| is_false(&stall["origin"])) {
+            return (Outcome::WrongRank, stall["answer"].to_string());
+        }
+        let leads = self.trouble == Trouble::Slow || stalls.is_empty();
+        match (called_slow, stalls.first()) {
+            (Some(outcome), _) if leads || outcome != Outcome::Right => {
+                (outcome, format!("slow ranks {slow:?}"))
+            }
+            (_, Some(worst)) if worst["origin"].is_object() => {
+                (self.of_origin(&worst["origin"]), worst["answer"].to_string())
+            }
+            (_, Some(worst)) => (self.nobody(), worst["answer"].to_string()),
+            (_, None) => (self.all_clear(), "none".to_owned()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::Outcome::*;
+    use super::*;
+
+    fn truth(trouble: Trouble, culprits: &[u32]) -> Truth {
+        let culprits = culprits.to_vec();
+        Truth {
+            trouble,
+            culprits,
+            ask: Ask::Middle,
+            uneven: vec![9],
+            busier: vec![9],
+            noisy: false,
+        }
+    }
+
+    fn origin(rank: u32) -> Value {
+        json!({"verdict": "origin", "origin": {"rank": rank, "kind": "compute", "companions": 0}})
+    }
+
+    #[test]
+    fn only_the_culprit_alone_is_a_right_answer_to_why() {
+        let (stall, control) = (truth(Trouble::Stall, &[3]), truth(Trouble::None, &[]));
+        for (why, of_stall, of_control) in [
+            (origin(3), Right, WrongRank),
+            (origin(9), WrongRank, Right),
+            (
+                json!({"verdict": "origin", "origin": {"rank": 3, "companions": 1}}),
+                WrongRank,
+                WrongRank,
+            ),
+            (json!({"verdict": "healthy"}), FalseHealthy, Right),
+            (json!({"verdict": "imbalance"}), FalseHealthy, Right),
+            (json!({"verdict": "always_slow", "causes": [{"rank": 9}]}), FalseHealthy, Right),
+            (
+                json!({"verdict": "always_slow", "causes": [{"rank": 3}, {"rank": 4}]}),
+                WrongRank,
+                WrongRank,
+            ),
+            (
+                json!({"verdict": "no_single_origin", "causes": [{"rank": 4}, {"rank": 3}]}),
+                WrongRank,
+                Right,
+            ),
+            (json!({"verdict": "undecided", "candidates": [2, 3]}), CannotTell, CannotTell),
+            (json!({"verdict": "undecided", "candidates": [2, 4]}), WrongRank, CannotTell),
+        ] {
+            assert_eq!((stall.of_why(&why), control.of_why(&why)), (of_stall, of_control), "{why}");
+        }
+    }
+
+    #[test]
+    fn stalls_must_lead_with_the_culprit_and_invent_nothing() {
+        let stall = truth(Trouble::Stall, &[3]);
+        for (listed, outcome) in [
+            (vec![origin(3), origin(9)], Right),
+            (vec![origin(9), origin(3)], WrongRank),
+            (vec![origin(3), origin(4)], WrongRank),
+            (vec![json!({"origin": null}), origin(3)], CannotTell),
+            (vec![], FalseHealthy),
+        ] {
+            assert_eq!(stall.of_stalls(&json!({"stalls": listed})).0, outcome, "{listed:?}");
+        }
+    }
+}

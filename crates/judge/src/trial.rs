@@ -1,0 +1,237 @@
+//! One seed from start to end: plant, trace, ask, and compare predictions with really running it.
+
+use std::fmt;
+
+use anyhow::{Context, Result};
+
+use crate::real::listing;
+use crate::score::{Ask, list};
+use crate::{
+    Case, Disguise, Fault, Interpreter, Outcome, Product, Report, Shape, examine, execute,
+};
+
+#[derive(Debug, Default)]
+pub struct Trial {
+    pub seed: u64,
+    pub case: String,
+    /// The worst of the answers.
+    pub outcome: Outcome,
+    pub complaints: Vec<String>,
+    /// The disguise that was tried, and whether it changed an answer.
+    pub disguise: Option<(Disguise, bool)>,
+    /// For the trace without marks, whether as many steps were found as there are, to within 2.
+    pub steps_found: Option<bool>,
+    pub predictions: Vec<Prediction>,
+}
+
+/// A change in the total time.
+#[derive(Debug)]
+pub struct Prediction {
+    pub flag: String,
+    pub predicted_ns: i64,
+    pub true_ns: i64,
+}
+
+impl Prediction {
+    /// As a share of the true change.
+    pub fn error(&self) -> f64 {
+        (self.predicted_ns - self.true_ns).abs() as f64 / self.true_ns.abs().max(1) as f64
+    }
+
+    pub fn is_miss(&self) -> bool {
+        self.error() > 0.1
+    }
+}
+
+impl Trial {
+    pub fn is_flawless(&self) -> bool {
+        self.complaints.is_empty() && !self.predictions.iter().any(Prediction::is_miss)
+    }
+
+    fn take(&mut self, label: &str, report: &Report) {
+        self.outcome = self.outcome.max(report.outcome);
+        self.complaints.extend(report.complaints.iter().map(|text| format!("{label}: {text}")));
+    }
+
+    /// Runs `work`, which may make traces with these names.
+    fn attempt(
+        seed: u64,
+        case: &Case,
+        product: &Product,
+        work: impl FnOnce(&mut Self, [&str; 3]) -> Result<()>,
+    ) -> Self {
+        let mut trial = Self { seed, case: case.to_string(), ..Self::default() };
+        let names = ["disturbed", "disguised", "undisturbed"].map(|name| format!("{name}-{seed}"));
+        if let Err(error) = work(&mut trial, names.each_ref().map(String::as_str)) {
+            trial.outcome = trial.outcome.max(Outcome::CannotTell);
+            trial.complaints.push(format!("failed: {error:#}"));
+        }
+        for name in &names {
+            let _ = product.ask(&["delete", name]);
+        }
+        trial
+    }
+
+    fn predict(
+        &mut self,
+        product: &Product,
+        name: &str,
+        scenario: &[String],
+        true_ns: i64,
+    ) -> Result<()> {
+        let predicted_ns = product.predict(name, scenario)?;
+        self.predictions.push(Prediction { flag: scenario[0].clone(), predicted_ns, true_ns });
+        Ok(())
+    }
+}
+
+impl fmt::Display for Trial {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {} {:?}: {}", self.seed, self.outcome, self.case)?;
+        self.complaints.iter().try_for_each(|complaint| write!(f, "\n    {complaint}"))?;
+        for Prediction { flag, predicted_ns, true_ns } in
+            self.predictions.iter().filter(|it| it.is_miss())
+        {
+            write!(
+                f,
+                "\n    prediction: {flag} is said to add {predicted_ns} ns, and adds {true_ns}"
+            )?;
+        }
+        Ok(())
+    }
+}
+
+pub fn disguise_of(seed: u64) -> Disguise {
+    Disguise::ALL[seed as usize % Disguise::ALL.len()]
+}
+
+/// The program under the executor: as it is, in one disguise, and predicted from its clean run.
+pub fn simulated(product: &Product, seed: u64) -> Trial {
+    let case = Case::simulated(seed);
+    Trial::attempt(seed, &case, product, |trial, [disturbed, disguised, undisturbed]| {
+        product.import(&case.disturbed.table, disturbed)?;
+        let plain = examine(product, disturbed, &case.truth(true));
+        trial.take("plain", &plain);
+        check_step_times(trial, product, &case, disturbed)?;
+        try_disguise(trial, product, &case, disguised, &plain)?;
+
+        // A farm deals its tasks anew, which a replay does not claim to predict.
+        let Some(fault) = case.fault.clone().filter(|_| case.program.shape != Shape::Farm) else {
+            return Ok(());
+        };
+        let clean_ns = case.undisturbed.total_ns();
+        if let (Fault::Stall { visits, .. }, [(step, Some(_))]) = (&fault, &plain.gains[..])
+            && visits.len() == 1
+        {
+            let removal = ["--remove-stall".to_owned(), format!("step={step}")];
+            trial.predict(product, disturbed, &removal, clean_ns - case.disturbed.total_ns())?;
+        }
+        let throughout = match fault {
+            Fault::Network { extra_latency_ns, bandwidth_percent, .. } => {
+                Fault::Network { extra_latency_ns, bandwidth_percent, steps: None }
+            }
+            fault => fault,
+        };
+        let true_ns =
+            execute(&case.program, &case.machine, Some(&throughout)).total_ns() - clean_ns;
+        product.import(&case.undisturbed.table, undisturbed)?;
+        trial.predict(product, undisturbed, &throughout.scenario(), true_ns)
+    })
+}
+
+fn check_step_times(trial: &mut Trial, product: &Product, case: &Case, name: &str) -> Result<()> {
+    let reply = product.ask(&["steps", name])?;
+    let seen = list(&reply["steps"]).iter().map(|step| step["duration_ns"].as_i64().unwrap_or(0));
+    let seen: Vec<_> = seen.skip(1).collect();
+    let is_true = |group: &crate::program::Group| {
+        let steps = case.disturbed.steps(&group.ranks);
+        steps.is_empty()
+            || steps[1..].iter().map(|step| step.end - step.start).eq(seen.iter().copied())
+    };
+    if !case.program.groups.iter().any(is_true) {
+        trial.complaints.push("steps: the times are those of no group".to_owned());
+    }
+    Ok(())
+}
+
+fn try_disguise(
+    trial: &mut Trial,
+    product: &Product,
+    case: &Case,
+    name: &str,
+    plain: &Report,
+) -> Result<()> {
+    let disguise = disguise_of(trial.seed);
+    let marked = disguise != Disguise::HiddenMarks;
+    let (mut table, mut truth) = (case.disturbed.table.clone(), case.truth(marked));
+    disguise.apply(trial.seed, &mut table, &mut truth);
+    let has_marks = marked && case.program.shape != Shape::Farm;
+    if has_marks {
+        truth.ask = Ask::Steps(plain.gains.iter().map(|&(step, _)| step).collect());
+    }
+    let found = product.import(&table, name)?["steps"].as_u64().unwrap_or(0) as u32;
+    if !marked && case.program.shape != Shape::Farm {
+        let is_right = case.program.groups.iter().any(|group| group.steps.abs_diff(found) <= 2);
+        trial.steps_found = Some(is_right);
+        if !is_right {
+            let steps = case.program.groups[0].steps;
+            trial.complaints.push(format!("steps: {found} are found, of {steps}"));
+        }
+    }
+    let report = examine(product, name, &truth);
+    trial.take(&format!("{disguise:?}"), &report);
+    let gain_moved = has_marks
+        && plain.gains.iter().zip(&report.gains).any(|(before, after)| match (before.1, after.1) {
+            (Some(before), Some(after)) => (before - after).abs() > before.abs() / 20,
+            (before, after) => before != after,
+        });
+    if gain_moved {
+        trial
+            .complaints
+            .push(format!("{disguise:?}: gains {:?} became {:?}", plain.gains, report.gains));
+    }
+    trial.disguise = Some((disguise, gain_moved || report.outcome != plain.outcome));
+    Ok(())
+}
+
+/// The program under a real MPI and `ripplecast record`. One seed in three marks nothing.
+pub fn real(product: &Product, interpreter: &Interpreter, seed: u64) -> Trial {
+    let (case, marked) = (Case::real(seed), !seed.is_multiple_of(3));
+    let record = |name: &str, fault: Option<&Fault>| -> Result<String> {
+        let file = product.folder().join(format!("{name}.listing"));
+        std::fs::write(&file, listing(&case.program, fault, marked))?;
+        let words = ["record", "--name", name, "--"].map(str::to_owned).into_iter();
+        let words: Vec<_> = words.chain(interpreter.command(case.program.ranks(), &file)).collect();
+        let (trace, printed) = product.run(&words)?;
+        anyhow::ensure!(trace["health"]["unmatched"] == 0, "unmatched: {}", trace["health"]);
+        Ok(printed)
+    };
+    let numbers = |printed: &str, label: &str| -> Vec<i64> {
+        printed.lines().filter_map(|line| line.strip_prefix(label)?.trim().parse().ok()).collect()
+    };
+    Trial::attempt(seed, &case, product, |trial, [disturbed, _, undisturbed]| {
+        let fault = case.fault.as_ref().context("a real case has a fault")?;
+        let printed = record(disturbed, Some(fault))?;
+        let mut truth = case.truth(marked);
+        truth.noisy = true;
+        if !matches!(truth.ask, Ask::Steps(_)) {
+            truth.ask = match *fault {
+                Fault::Stall { extra_ns, .. } => {
+                    let starts = numbers(&printed, "stall_ns");
+                    let middle = starts.get(starts.len() / 2).into_iter();
+                    Ask::During(middle.map(|&start_ns| start_ns..start_ns + extra_ns).collect())
+                }
+                _ => Ask::Middle,
+            };
+        }
+        trial
+            .take(if marked { "marked" } else { "unmarked" }, &examine(product, disturbed, &truth));
+        if marked && case.program.shape != Shape::Farm {
+            let elapsed =
+                |printed: &str| numbers(printed, "elapsed_ns").pop().context("no time printed");
+            let true_ns = elapsed(&printed)? - elapsed(&record(undisturbed, None)?)?;
+            trial.predict(product, undisturbed, &fault.scenario(), true_ns)?;
+        }
+        Ok(())
+    })
+}
