@@ -10,7 +10,7 @@ use crate::clock::{self, Clock, Evidence};
 use crate::health::{Findings, Tally};
 use crate::read::Reading;
 use crate::{BuildError, Recipe, Report, Seam, StretchReport, StretchSpec, Survey, SurveySpec};
-use crate::{defects, plan, steps, windows};
+use crate::{defects, plan, shards, steps, windows};
 
 /// About how many events are sampled, to fit costs and to notice wrong clocks.
 const SAMPLED_EVENTS: u64 = 1 << 16;
@@ -44,6 +44,8 @@ pub struct Tuning {
     pub window_events: Option<u64>,
     /// For a build in memory. It never changes the result.
     pub stretch_windows: Option<u32>,
+    /// Joins every so many shards into one.
+    pub joined_shards: Option<usize>,
 }
 
 /// Runs tasks, and keeps slices and tiles.
@@ -92,7 +94,11 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
     let halves = survey.ranks.iter().map(|rank| rank.halves).sum();
     let window_calls = window_calls(input, calls, halves);
     findings.read(&survey);
-    let recipe = Arc::new(workers.compute(move || plan::recipe(spec, &survey, window_calls)).await);
+    let mut recipe = workers.compute(move || plan::recipe(spec, &survey, window_calls)).await;
+    if let Some(count) = input.tuning.joined_shards {
+        recipe.plan.shards = recipe.plan.shards.chunks(count).map(shards::joined).collect();
+    }
+    let recipe = Arc::new(recipe);
     let stretches = workers.slice(&recipe).await?;
     let reports = run_stretches(workers, &recipe, stretches).await?;
 

@@ -25,6 +25,12 @@ pub(crate) fn shards(ranks: &[RankSurvey], rank_node: &[u32], nodes: usize) -> V
     if 2 * crossing(ranks, &by_rank) < crossing(ranks, &by_node) { by_rank } else { by_node }
 }
 
+pub(crate) fn joined(shards: &[Shard]) -> Shard {
+    let mut ranks: Vec<_> = shards.iter().flat_map(|shard| shard.ranks.clone()).collect();
+    ranks.sort_unstable();
+    Shard { ranks, events: shards.iter().map(|shard| shard.events).sum() }
+}
+
 /// How many messages go from one shard to another.
 fn crossing(ranks: &[RankSurvey], shards: &[Shard]) -> u64 {
     let mut shard_of = vec![0; ranks.len()];

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_trace::{ChunkBody, ClockSample, Collective, Op, RankId, RegionKey, Step};
+use ripplecast_trace::{ChunkBody, ClockSample, Collective, MAX_TIME, Op, RankId, RegionKey, Step};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::read::{Batch, Call, Reader, Reading, Role, Source, key};
+use crate::read::{Batch, Call, Reader, Reading, Role, Route, SPARSE, Source, key};
 use crate::steps::{Finder, Pace, PaceMeter, RankPattern, StepLists};
 use crate::table::mix;
 use crate::{BuildError, Chunks, clock};
@@ -216,8 +216,8 @@ impl Meeting {
 
 /// Whether every member of such a collective waits for every other.
 pub(crate) fn synchronises(kind: Collective) -> bool {
-    use Collective::{Allgather, Allreduce, Alltoall, Barrier};
-    matches!(kind, Barrier | Allreduce | Allgather | Alltoall)
+    use Collective::{Allgather, Allreduce, Alltoall, Barrier, Sync};
+    matches!(kind, Barrier | Allreduce | Allgather | Alltoall | Sync)
 }
 
 /// Whether leaving such a collective early proves a clock wrong. The others may have nothing to
@@ -333,16 +333,20 @@ impl<'a> Surveyor<'a> {
         let route = &batch.routes[half.route as usize];
         let balance = &mut self.found.balance;
         match route.role {
-            Role::Void => {}
-            Role::Send | Role::SyncSend => *balance = balance.wrapping_add(route.channel),
+            Role::Void | Role::From | Role::To => {}
+            Role::Send | Role::SyncSend | Role::BufferedSend => {
+                *balance = balance.wrapping_add(route.channel)
+            }
             Role::Recv => *balance = balance.wrapping_sub(route.channel),
-            Role::Collective(kind) if synchronises(kind) && is_lone_collective(call) => {
+            Role::Collective(kind) if synchronises(kind) && is_lone_collective(call, route) => {
+                // Other members may list a sparse all-to-all, so it is listed as one that is left early.
+                let is_sparse = route.peer == SPARSE;
                 let open = self.open_requests.wrapping_mul(OPEN_REQUEST_WEIGHT);
                 self.found.meetings.entry(route.comm).or_default().push(Meeting {
                     number: half.number,
                     first_entry_ns: call.start_ns,
                     last_entry_ns: call.start_ns,
-                    first_exit_ns: call.end_ns,
+                    first_exit_ns: if is_sparse { -MAX_TIME.0 } else { call.end_ns },
                     last_exit_ns: call.end_ns,
                     binds: binds(kind, route.bytes),
                     balance: balance.wrapping_add(open),
@@ -355,7 +359,7 @@ impl<'a> Surveyor<'a> {
         let key = key(route.channel, half.number);
         if key <= self.spec.sample_below
             && !half.detached
-            && !matches!(route.role, Role::Probe | Role::Void)
+            && !matches!(route.role, Role::Probe | Role::Void | Role::From | Role::To)
         {
             let sample = Sample {
                 key,
@@ -391,7 +395,7 @@ impl<'a> Surveyor<'a> {
                     self.rank.comms.extend((posted > 0).then_some((route.comm, posted)));
                     continue;
                 }
-                Role::Send | Role::SyncSend => {
+                role if role.sends() => {
                     self.found.sends += u64::from(posted);
                     *peers.entry(route.peer).or_default() += posted;
                     Channel { from: rank, to: route.peer, sends: posted, ..side }
@@ -420,6 +424,8 @@ impl<'a> Surveyor<'a> {
     }
 }
 
-fn is_lone_collective(call: &Call) -> bool {
-    matches!(call.op, Op::Collective(_)) && call.opens == 1 && call.closes == 1
+fn is_lone_collective(call: &Call, route: &Route) -> bool {
+    matches!(call.op, Op::Collective(_))
+        && call.opens == call.closes
+        && (call.opens == 1 || route.peer == SPARSE)
 }

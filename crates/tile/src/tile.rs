@@ -40,6 +40,9 @@ pub struct Action {
     pub resumes: bool,
     /// Whether the entry's start fills the next post slot.
     pub posts: bool,
+    /// Whether the call may have waited for something that has no edge: its partner is not in the
+    /// trace or came after it ended, or the call is not modelled.
+    pub unlinked: bool,
     pub edges: u32,
     /// Messages that the call starts, and how many of them, with how many bytes, leave the node.
     pub sends: u32,

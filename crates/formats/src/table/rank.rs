@@ -104,6 +104,9 @@ impl Checker {
         let (rank, has_peer) = (row.rank, part.peer != RankId::NONE);
         self.highest_peer = self.highest_peer.max(if has_peer { part.peer.0 } else { 0 });
         let Some(request) = part.request else { return Ok(true) };
+        if part.kind == PartKind::MatchedRecv {
+            self.open.remove(&request);
+        }
         if !calls::ends_request(part.kind) {
             let needs_peer = part.kind == PartKind::Recv && !has_peer;
             return match self.open.insert(request, (row.line, needs_peer)) {

@@ -4,6 +4,7 @@
 //! channel in posting order, which is MPI's matching order, so both sides of a message derive the
 //! same [`key`] without hearing from each other. Requests end here: later stages never see one.
 
+mod buffered;
 mod polling;
 mod requests;
 mod source;
@@ -30,18 +31,37 @@ pub(crate) enum Role {
     Void,
     Send,
     SyncSend,
+    /// It waits for its receive only if a detach closes it.
+    BufferedSend,
     Recv,
     Probe,
     Collective(Collective),
+    /// A peer that a sparse all-to-all receives from. It has that collective's key.
+    From,
+    /// The same for one that it sends to.
+    To,
 }
+
+/// In place of a root, marks an all-to-all that waits only for its [`Role::From`] and [`Role::To`].
+pub(crate) const SPARSE: u32 = u32::MAX - 1;
 
 impl Role {
     pub fn sends(self) -> bool {
-        matches!(self, Self::Send | Self::SyncSend)
+        matches!(self, Self::Send | Self::SyncSend | Self::BufferedSend)
+    }
+
+    /// The channel of such a half of `rank`.
+    #[inline]
+    pub fn channel(self, rank: u32, peer: u32, tag: i32, comm: u64) -> u64 {
+        match self {
+            Self::Collective(_) | Self::From | Self::To => collective_channel(comm),
+            _ if self.sends() => message_channel(rank, peer, tag, comm),
+            _ => message_channel(peer, rank, tag, comm),
+        }
     }
 }
 
-pub(crate) fn message_channel(from: u32, to: u32, tag: i32, comm: u64) -> u64 {
+fn message_channel(from: u32, to: u32, tag: i32, comm: u64) -> u64 {
     mix(mix(comm, tag as u64), u64::from(from) << 32 | u64::from(to))
 }
 
@@ -64,10 +84,20 @@ pub(crate) struct Route {
     pub bytes: u64,
     pub channel: u64,
     counter: u32,
+    /// For a matched probe or its receive, the rank's number for the message.
+    message: Option<u64>,
 }
 
-const VOID: Route =
-    Route { role: Role::Void, peer: 0, tag: 0, comm: 0, bytes: 0, channel: 0, counter: 0 };
+const VOID: Route = Route {
+    role: Role::Void,
+    peer: 0,
+    tag: 0,
+    comm: 0,
+    bytes: 0,
+    channel: 0,
+    counter: 0,
+    message: None,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Half {
@@ -77,6 +107,8 @@ pub(crate) struct Half {
     pub number: u32,
     /// No call waits for it: its request is cancelled, freed or never ended.
     pub detached: bool,
+    /// A matched probe whose message is received later. It takes that receive's place.
+    claimed: bool,
 }
 
 /// An event, or a polling loop.
@@ -89,6 +121,8 @@ pub(crate) struct Call {
     pub events: u32,
     pub opens: u32,
     pub closes: u32,
+    /// How long its parts say that the rank was not running.
+    pub off_cpu_us: u32,
     pub op: Op,
     /// Whether any half that it closes is not a send.
     pub receives: bool,
@@ -123,6 +157,10 @@ pub(crate) struct Reader<'a> {
     polling: Polling,
     pub counters: Vec<Counter>,
     counter_of: FxHashMap<(u64, bool), u32>,
+    /// By the rank's number for the message: the route and place that its matched probe took.
+    reserved: FxHashMap<u64, (Route, u32)>,
+    /// The events of earlier batches.
+    events: u64,
     /// The chunk behind `batch`, and the events of it that have been read.
     pub body: ChunkBody,
     read: Range<usize>,
@@ -136,7 +174,7 @@ pub(crate) struct Reader<'a> {
 impl<'a> Reader<'a> {
     pub fn new(source: Source<'a>) -> Self {
         let (ahead, requests, polling, counters, counter_of, body, batch) = Default::default();
-        let (read, forms, deeds, has_polls) = Default::default();
+        let (reserved, events, read, forms, deeds, has_polls) = Default::default();
         Self {
             source,
             ahead,
@@ -144,6 +182,8 @@ impl<'a> Reader<'a> {
             polling,
             counters,
             counter_of,
+            reserved,
+            events,
             body,
             read,
             forms,
@@ -190,18 +230,54 @@ impl<'a> Reader<'a> {
         self.deeds.clear();
         for &Shape { op, region, ref parts } in &body.shapes {
             let first = self.deeds.len() as u32;
-            for part in parts {
-                let route = self.route(part)?;
-                self.deeds.extend(Deed::of(part, route));
-            }
+            let off_cpu_us = self.add_deeds(parts)?;
+            self.deeds.extend((op == Op::BufferDetach).then_some(Deed::DETACH));
             let (start_ns, end_ns, step, opens, closes, receives) = Default::default();
-            let call =
-                Call { start_ns, end_ns, region, step, events: 1, opens, closes, op, receives };
+            let call = Call {
+                start_ns,
+                end_ns,
+                region,
+                step,
+                events: 1,
+                opens,
+                closes,
+                off_cpu_us,
+                op,
+                receives,
+            };
             self.forms.push((call, first..self.deeds.len() as u32));
         }
         self.has_polls = body.shapes.iter().any(|shape| polling::polls(shape.op));
+        self.polling.learn_regions(&body.notes.regions);
         self.body = body;
         Ok(true)
+    }
+
+    /// Adds the deeds of one shape, and gives its time off the CPU.
+    fn add_deeds(&mut self, parts: &[Part]) -> Result<u32, BuildError> {
+        let (mut off_cpu_us, mut sparse) = (0u64, None);
+        for part in parts {
+            match (part.kind, sparse) {
+                (PartKind::OffCpu(_), _) => {
+                    off_cpu_us = off_cpu_us.saturating_add(part.bytes / 1000)
+                }
+                (PartKind::From | PartKind::To, Some(comm)) => {
+                    if self.route(&Part { comm, ..*part })? != 0 {
+                        self.deeds.last_mut().expect("the all-to-all has a deed").halves += 1;
+                    }
+                }
+                (PartKind::From | PartKind::To, None) => {}
+                (kind, _) => {
+                    if kind == PartKind::BufferedSend {
+                        self.requests.buffered.find_detaches(&self.source)?;
+                    }
+                    sparse = (kind == PartKind::SparseAlltoall).then_some(part.comm);
+                    let route = self.route(part)?;
+                    self.deeds.extend(Deed::of(part, route));
+                }
+            }
+        }
+        Ok(off_cpu_us.try_into().unwrap_or(u32::MAX))
     }
 
     fn read_calls(&mut self) {
@@ -217,18 +293,19 @@ impl<'a> Reader<'a> {
                 ..forms[shape as usize].0
             },
         ));
-        for (call, &shape) in calls.iter_mut().zip(shapes) {
+        for (event, (call, &shape)) in (self.events..).zip(calls.iter_mut().zip(shapes)) {
             let Range { start, end } = forms[shape as usize].1;
             if start == end {
                 continue;
             }
             let (halves, closes) = (batch.halves.len(), batch.closes.len());
             for deed in &self.deeds[start as usize..end as usize] {
-                call.receives |= self.requests.apply(deed, batch);
+                call.receives |= self.requests.apply(deed, event, batch);
             }
             call.opens = (batch.halves.len() - halves) as u32;
             call.closes = (batch.closes.len() - closes) as u32;
         }
+        self.events += calls.len() as u64;
         batch.calls = calls;
     }
 
@@ -239,10 +316,10 @@ impl<'a> Reader<'a> {
         let numbers: Vec<_> = open.iter().map(|&(request, _)| request).collect();
         let endings =
             self.ahead.endings(&mut self.source, (&self.body, self.read.end), &numbers)?;
-        for ((request, ordinal), ending) in open.into_iter().zip(endings) {
+        for ((request, open), ending) in open.into_iter().zip(endings) {
             let route = ending.as_ref().map_or(Ok(0), |part| self.route(part))?;
-            let deed = ending.and_then(|part| Deed::of(&part, route));
-            self.batch.settle(ordinal, deed.map_or(Verb::Free, |deed| deed.verb), route);
+            let verb = ending.as_ref().and_then(Verb::of);
+            open.settle(&mut self.batch, verb.unwrap_or(Verb::Free), route);
             if ending.is_none() {
                 self.requests.take(request);
             }
@@ -254,10 +331,28 @@ impl<'a> Reader<'a> {
         for half in self.batch.halves.iter_mut().filter(|half| half.route != 0) {
             let route = &self.batch.routes[half.route as usize];
             let counter = &mut self.counters[route.counter as usize];
-            half.number = counter.posted;
-            counter.probed = route.role == Role::Probe;
-            counter.posted += u32::from(!counter.probed);
-            if half.number >= counter.limit {
+            let mut limit = counter.limit;
+            match (route.role, route.message) {
+                (Role::From | Role::To, _) => half.number = counter.posted.wrapping_sub(1),
+                (Role::Recv, Some(message))
+                    if let Some((probe, number)) = self.reserved.remove(&message) =>
+                {
+                    (half.number, limit) = (number, self.counters[probe.counter as usize].limit);
+                    if probe.channel != route.channel {
+                        half.route = self.batch.routes.len() as u32;
+                        self.batch.routes.push(Route { role: Role::Recv, ..probe });
+                    }
+                }
+                (role, message) => {
+                    half.number = counter.posted;
+                    counter.probed = role == Role::Probe && !half.claimed;
+                    counter.posted += u32::from(!counter.probed);
+                    if let Some(message) = message.filter(|_| half.claimed) {
+                        self.reserved.insert(message, (*route, half.number));
+                    }
+                }
+            }
+            if half.number >= limit {
                 half.route = 0;
             }
         }
@@ -269,12 +364,16 @@ impl<'a> Reader<'a> {
             PartKind::Collective(kind) => Role::Collective(kind),
             PartKind::SparseAlltoall => Role::Collective(Collective::Alltoall),
             _ if part.peer == RankId::NONE => return Ok(0),
-            PartKind::Send | PartKind::BufferedSend => Role::Send,
+            PartKind::Send => Role::Send,
+            PartKind::BufferedSend => Role::BufferedSend,
             PartKind::SyncSend => Role::SyncSend,
             PartKind::Recv | PartKind::Matched | PartKind::MatchedRecv => Role::Recv,
             PartKind::Probe | PartKind::MatchedProbe => Role::Probe,
-            PartKind::From | PartKind::To | PartKind::OffCpu(_) => return Ok(0),
-            PartKind::Complete | PartKind::Cancelled | PartKind::Freed => return Ok(0),
+            PartKind::From => Role::From,
+            PartKind::To => Role::To,
+            PartKind::Complete | PartKind::Cancelled | PartKind::Freed | PartKind::OffCpu(_) => {
+                return Ok(0);
+            }
         };
         let Part { peer: RankId(peer), tag, comm, bytes, .. } = *part;
         let reading = self.source.reading;
@@ -282,12 +381,13 @@ impl<'a> Reader<'a> {
             return if reading.partial { Ok(0) } else { Err(self.source.missing_peer(peer)) };
         }
         let (rank, comm) = (self.source.rank.0, comm.0);
-        let mut route = Route { role, peer, tag, comm, bytes, ..VOID };
-        route.channel = match route.role {
-            Role::Collective(_) => collective_channel(comm),
-            Role::Send | Role::SyncSend => message_channel(rank, peer, tag, comm),
-            _ => message_channel(peer, rank, tag, comm),
-        };
+        let channel = role.channel(rank, peer, tag, comm);
+        let mut route = Route { role, peer, tag, comm, bytes, channel, ..VOID };
+        match part.kind {
+            PartKind::SparseAlltoall => route.peer = SPARSE,
+            PartKind::MatchedProbe | PartKind::MatchedRecv => route.message = part.request,
+            _ => {}
+        }
         let side = (route.channel, route.role.sends());
         route.counter = *self.counter_of.entry(side).or_insert_with(|| {
             let limit = self.source.reading.limits.get(&route.channel).map_or(u32::MAX, |&n| n);
@@ -296,19 +396,5 @@ impl<'a> Reader<'a> {
         });
         self.batch.routes.push(route);
         Ok(self.batch.routes.len() as u32 - 1)
-    }
-}
-
-impl Batch {
-    /// Tells a half how its request ends, unless it is from an earlier batch and already knows.
-    fn settle(&mut self, ordinal: u32, ending: Verb, matched_route: u32) {
-        let Some(index) = ordinal.checked_sub(self.first_ordinal) else { return };
-        let half = &mut self.halves[index as usize];
-        match ending {
-            Verb::Match => half.route = matched_route,
-            Verb::Cancel => (half.route, half.detached) = (0, true),
-            Verb::Free => half.detached = true,
-            _ => {}
-        }
     }
 }

@@ -1,60 +1,65 @@
 //! Merges a polling loop into one call, so that its waiting depends on what it waited for.
 //!
-//! A loop is a run of tests or probes with nothing much between them, of which only the last
-//! succeeds. Tests with real work between them stay apart, and that work stays compute.
+//! A loop is a run of tests or probes of which only the last succeeds. A trace cannot tell a sleep
+//! from work, so a pause between two polls counts as waiting only if the run makes a habit of such
+//! pauses, or if the loop has already lasted long beside it. Any other pause is work: it stays
+//! compute, and the loop begins after it.
 
-use ripplecast_trace::Op;
+use ripplecast_trace::{Op, RegionKey};
+use rustc_hash::FxHashMap;
 
 use super::Call;
 
 /// Time between two polls that is only the loop's own bookkeeping.
 const TIGHT_NS: i64 = 10_000;
-/// The longest compute block in the loop's own region that still counts as backing off.
-const BACKOFF_NS: i64 = 200_000;
-/// The same for time that the trace has no event for.
-const SLEEP_NS: i64 = 2_000_000;
-/// A loop that is not tight must poll this often, since one stray test is no loop.
-const LOOSE_POLLS: u32 = 4;
-/// A loop that has polled this often is taken to be preempted, not working, during a long pause.
-const STEADY_POLLS: u32 = 16;
-/// Longer compute blocks, up to `SLEEP_NS`, are sleeps only in a loop that has this many of them.
-/// A tracer cannot tell a sleep from work, but work with tests in it seldom has so many pieces.
-const STEADY_SLEEPS: u32 = 64;
+/// Pauses of `n` times this length are a habit once the run has `n` squared of them.
+const HABIT_NS: i64 = 128_000;
+const FEWEST_PAUSES: i64 = 3;
+/// Work with tests in it can have any number of pieces that are longer than this.
+const LONGEST_HABIT_NS: i64 = 2_000_000;
+/// A back-off or an interruption may be this many times as long as the loop before it.
+const GROWTH: i64 = 4;
+const MAX_CALLS_IN_PAUSE: usize = 8;
 const MAX_HELD_CALLS: usize = 4096;
 
 pub(super) fn polls(op: Op) -> bool {
     matches!(op, Op::Test | Op::Probe)
 }
 
-fn failed(call: &Call) -> bool {
-    polls(call.op) && call.opens == 0 && call.closes == 0
-}
-
 /// What a rank did between two polls.
-enum Pause {
-    Idle,
-    /// Either a sleep or work, which only the rest of the loop can tell.
-    Doubtful,
-    Work,
+#[derive(Clone, Copy, Debug)]
+struct Pause {
+    /// The index among the held calls of the poll that ends it.
+    until: usize,
+    /// Less the time for which the rank is known not to have run. 0 if it is tight.
+    length_ns: i64,
+    /// Whether the trace shows compute in it.
+    computes: bool,
+    /// Whether that lies in a region that the loop has not been in.
+    strays: bool,
 }
 
 /// Calls that are held back until it is known whether they end in a success.
 #[derive(Debug, Default)]
 pub(super) struct Polling {
     held: Vec<Call>,
-    /// The index in `held` of the latest poll.
-    last_poll: usize,
-    last_poll_ns: i64,
-    /// Since the last doubtful pause, which ends at `held[since_doubt]`.
-    polls: u32,
-    loose: bool,
-    since_doubt: usize,
-    doubts: u32,
+    pauses: Vec<Pause>,
+    /// Where the latest tight pause computed.
+    loop_region: Option<RegionKey>,
+    /// For each region that the recorder calls "before X", X.
+    leads_to: FxHashMap<RegionKey, RegionKey>,
 }
 
 impl Polling {
     pub fn is_holding(&self) -> bool {
         !self.held.is_empty()
+    }
+
+    pub fn learn_regions(&mut self, paths: &[String]) {
+        let keys = |path: &String| {
+            Some((RegionKey::of(path), RegionKey::of(path.strip_prefix("before ")?)))
+        };
+        self.leads_to.extend(paths.iter().filter_map(keys));
     }
 
     pub fn merge(&mut self, calls: &mut Vec<Call>) {
@@ -65,72 +70,82 @@ impl Polling {
 
     pub fn flush(&mut self, out: &mut Vec<Call>) {
         out.append(&mut self.held);
-        (self.polls, self.loose, self.since_doubt, self.doubts) = (0, false, 0, 0);
+        self.pauses.clear();
+        self.loop_region = None;
+    }
+
+    fn last_poll(&self) -> usize {
+        self.pauses.last().map_or(0, |pause| pause.until)
     }
 
     fn push(&mut self, call: Call, out: &mut Vec<Call>) {
+        let is_empty = call.opens + call.closes == 0;
         if let Some(first) = self.held.first() {
             let goes_on = call.step == first.step && first.events < 1 << 30;
-            let between = matches!(call.op, Op::Compute | Op::Other)
-                && call.opens + call.closes == 0
-                && self.held.len() - self.last_poll <= 8;
-            if goes_on && between {
+            let pauses = matches!(call.op, Op::Compute | Op::Other | Op::OffCpu(_) | Op::Resume)
+                && is_empty
+                && self.held.len() - self.last_poll() <= MAX_CALLS_IN_PAUSE;
+            if goes_on && pauses {
                 return self.held.push(call);
             }
-            match if goes_on && polls(call.op) { self.pause_before(&call) } else { Pause::Work } {
-                Pause::Idle => {}
-                Pause::Doubtful => {
-                    (self.polls, self.loose, self.since_doubt) = (0, false, self.held.len());
-                    self.doubts += 1;
+            if goes_on && polls(call.op) {
+                self.end_pause(&call);
+                self.held.push(call);
+                if !is_empty || self.held.len() >= MAX_HELD_CALLS {
+                    self.merge_loop(out);
                 }
-                Pause::Work => self.flush(out),
+                if !is_empty {
+                    self.flush(out);
+                }
+                return;
             }
-            let sleeps = self.doubts >= STEADY_SLEEPS;
-            if !sleeps && (!failed(&call) || self.held.len() >= MAX_HELD_CALLS) {
-                out.extend(self.held.drain(..self.since_doubt));
-                (self.since_doubt, self.doubts) = (0, 0);
-            }
-            let is_loop = sleeps || !self.loose || self.polls >= LOOSE_POLLS;
-            if self.is_holding() && !failed(&call) && is_loop {
-                self.absorb_into(call);
-                return self.flush(out);
-            }
-        }
-        if !failed(&call) {
             self.flush(out);
-            return out.push(call);
         }
-        if self.held.len() < MAX_HELD_CALLS {
-            self.held.push(call);
-        } else {
-            self.absorb_into(call);
-        }
-        (self.last_poll, self.last_poll_ns) = (self.held.len() - 1, call.end_ns - call.start_ns);
-        self.polls += 1;
+        if polls(call.op) && is_empty { &mut self.held } else { out }.push(call);
     }
 
-    fn pause_before(&mut self, call: &Call) -> Pause {
-        let (last, between) = (&self.held[self.last_poll], &self.held[self.last_poll + 1..]);
-        let pause_ns = call.start_ns - last.end_ns;
-        if pause_ns <= TIGHT_NS + self.last_poll_ns {
-            return Pause::Idle;
+    fn end_pause(&mut self, poll: &Call) {
+        let (last, between) = self.held[self.last_poll()..].split_first().expect("a poll is held");
+        let blocks = || between.iter().filter(|call| call.op == Op::Compute);
+        let off_cpu_ns: i64 = blocks().map(|block| i64::from(block.off_cpu_us) * 1000).sum();
+        let mut length_ns = poll.start_ns - last.end_ns - off_cpu_ns;
+        let poll_ns = if last.events == 1 { last.end_ns - last.start_ns } else { 0 };
+        if length_ns <= TIGHT_NS + poll_ns {
+            length_ns = 0;
+            self.loop_region = blocks().next_back().map(|block| block.region).or(self.loop_region);
         }
-        let mut blocks = between.iter().filter(|between| between.op == Op::Compute).peekable();
-        let limit_ns = if blocks.peek().is_none() { SLEEP_NS } else { BACKOFF_NS };
-        let own_region = blocks.all(|block| block.region == last.region);
-        let preempted = self.polls >= STEADY_POLLS && !self.loose && pause_ns <= 5 * SLEEP_NS;
-        self.loose |= !preempted;
-        match own_region {
-            true if preempted || pause_ns <= limit_ns => Pause::Idle,
-            true if pause_ns <= SLEEP_NS => Pause::Doubtful,
-            _ => Pause::Work,
-        }
+        let strays = blocks().any(|block| {
+            let region = *self.leads_to.get(&block.region).unwrap_or(&block.region);
+            ![last.region, poll.region].contains(&region) && Some(block.region) != self.loop_region
+        });
+        let (until, computes) = (self.held.len(), blocks().next().is_some());
+        self.pauses.push(Pause { until, length_ns, computes, strays });
     }
 
-    /// Leaves one held call, which runs from the loop's start to the end of `last`.
-    fn absorb_into(&mut self, last: Call) {
-        let start_ns = self.held[0].start_ns;
-        let events = self.held.drain(..).map(|call| call.events).sum::<u32>() + last.events;
+    /// Leaves one held call: the loop that ends with the latest poll.
+    fn merge_loop(&mut self, out: &mut Vec<Call>) {
+        let class = |pause: &Pause| (pause.length_ns.max(2) as u64).ilog2() as usize;
+        let mut at_least = [0; 64];
+        for pause in self.pauses.iter().filter(|pause| pause.length_ns > 0) {
+            at_least[..=class(pause)].iter_mut().for_each(|count| *count += 1);
+        }
+        let is_habit = |pause: &Pause| {
+            let suspect_ns = if pause.computes { pause.length_ns } else { 0 };
+            pause.length_ns <= LONGEST_HABIT_NS
+                && at_least[class(pause) - 1]
+                    >= FEWEST_PAUSES.max(suspect_ns.pow(2) / HABIT_NS.pow(2))
+        };
+        let (mut first, mut last) = (0, 0);
+        for pause in &self.pauses {
+            let lasted_ns = self.held[last].end_ns - self.held[first].start_ns;
+            let waits = pause.length_ns == 0
+                || !pause.strays && (pause.length_ns / GROWTH <= lasted_ns || is_habit(pause));
+            (first, last) = (if waits { first } else { pause.until }, pause.until);
+        }
+        self.pauses.clear();
+        out.extend(self.held.drain(..first));
+        let (start_ns, last) = (self.held[0].start_ns, self.held[self.held.len() - 1]);
+        let events = self.held.drain(..).map(|call| call.events).sum();
         self.held.push(Call { start_ns, events, ..last });
     }
 }

@@ -5,16 +5,12 @@ use std::collections::VecDeque;
 use ripplecast_trace::{ChunkBody, Part, PartKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::buffered::Buffered;
 use super::{Batch, Half, Source};
 use crate::BuildError;
 
 /// Requests numbered below this, which is nearly all, are found without hashing.
 const DIRECT_REQUESTS: u64 = 4096;
-
-fn opens(part: &Part) -> bool {
-    use PartKind::{Collective, Probe, Recv, Send, SyncSend};
-    matches!(part.kind, Send | SyncSend | Recv | Probe | Collective(_))
-}
 
 /// What a part does, worked out once for each shape of a chunk.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +18,8 @@ pub(super) struct Deed {
     pub request: u64,
     pub route: u32,
     pub verb: Verb,
+    /// How many halves it opens, on consecutive routes. A sparse all-to-all adds one for each peer.
+    pub halves: u32,
     /// Whether a half that it opens is anything but a send.
     receives: bool,
 }
@@ -31,69 +29,129 @@ pub(super) enum Verb {
     /// Opens a half and closes it in the same call.
     Block,
     Open,
+    /// A buffered send. Its request, if it has one, waits for nothing.
+    Buffer {
+        has_request: bool,
+    },
+    /// Waits for buffered sends.
+    Detach,
+    /// A matched probe, whose request stands for its message.
+    Reserve,
+    /// Ends that request, and opens the receive of its message under the same number.
+    Claim,
     Complete,
     Match,
     Cancel,
     Free,
 }
 
+impl Verb {
+    /// `None` for a part that does nothing by itself.
+    pub fn of(part: &Part) -> Option<Self> {
+        let has_request = part.request.is_some();
+        Some(match part.kind {
+            PartKind::From | PartKind::To | PartKind::OffCpu(_) => return None,
+            PartKind::Complete => has_request.then_some(Self::Complete)?,
+            PartKind::Matched => has_request.then_some(Self::Match)?,
+            PartKind::Cancelled => has_request.then_some(Self::Cancel)?,
+            PartKind::Freed => has_request.then_some(Self::Free)?,
+            PartKind::BufferedSend => Self::Buffer { has_request },
+            kind if kind == PartKind::Probe || !has_request => Self::Block,
+            PartKind::MatchedProbe => Self::Reserve,
+            PartKind::MatchedRecv => Self::Claim,
+            _ => Self::Open,
+        })
+    }
+
+    /// Whether it is about a request that an earlier part opened.
+    fn ends(self) -> bool {
+        matches!(self, Self::Claim | Self::Complete | Self::Match | Self::Cancel | Self::Free)
+    }
+}
+
 impl Deed {
-    /// `None` for the ending of no request.
+    pub const DETACH: Self =
+        Self { request: 0, route: 0, verb: Verb::Detach, halves: 0, receives: false };
+
     pub fn of(part: &Part, route: u32) -> Option<Self> {
-        let verb = match part.kind {
-            PartKind::Complete => Verb::Complete,
-            PartKind::Matched => Verb::Match,
-            PartKind::Cancelled => Verb::Cancel,
-            PartKind::Freed => Verb::Free,
-            PartKind::OffCpu(_) => return None,
-            PartKind::Probe | PartKind::MatchedProbe => Verb::Block,
-            _ if part.request.is_none() => Verb::Block,
-            _ => Verb::Open,
-        };
-        let request = if verb == Verb::Block { 0 } else { part.request? };
+        let (verb, request) = (Verb::of(part)?, part.request.unwrap_or(0));
         let receives = !matches!(part.kind, PartKind::Send | PartKind::SyncSend);
-        Some(Self { request, route, verb, receives })
+        Some(Self { request, route, verb, halves: 1, receives })
     }
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Open {
     ordinal: u32,
+    halves: u32,
     receives: bool,
+    /// Whether its half is a matched probe, which its own call has closed.
+    reserves: bool,
+}
+
+impl Open {
+    /// Tells its halves how it ends, unless they are from an earlier batch and already know.
+    pub fn settle(self, batch: &mut Batch, ending: Verb, matched_route: u32) {
+        let Some(first) = self.ordinal.checked_sub(batch.first_ordinal) else { return };
+        let halves = &mut batch.halves[first as usize..][..self.halves as usize];
+        match ending {
+            _ if self.reserves => halves[0].claimed = ending == Verb::Claim,
+            Verb::Complete => {}
+            Verb::Match => halves[0].route = matched_route,
+            _ => halves.iter_mut().for_each(|half| {
+                half.detached = true;
+                half.route = if ending == Verb::Cancel { 0 } else { half.route };
+            }),
+        }
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Requests {
     direct: Vec<Option<Open>>,
     hashed: FxHashMap<u64, Open>,
+    pub buffered: Buffered,
 }
 
 impl Requests {
-    /// Adds a deed's half or close to `batch`, and says whether it closed anything but a send.
+    /// Adds what a deed of `event` opens and closes to `batch`, and says whether it closed anything
+    /// but a send.
     #[inline]
-    pub fn apply(&mut self, deed: &Deed, batch: &mut Batch) -> bool {
-        let Deed { request, route, verb, receives } = *deed;
-        if matches!(verb, Verb::Block | Verb::Open) {
-            let ordinal = batch.first_ordinal + batch.halves.len() as u32;
-            batch.halves.push(Half { route, number: 0, detached: false });
-            if verb == Verb::Block {
-                batch.closes.push(ordinal);
-                return receives;
-            }
-            if let Some(abandoned) = self.put(request, Open { ordinal, receives }) {
-                batch.settle(abandoned.ordinal, Verb::Free, 0);
-            }
-            return false;
+    pub fn apply(&mut self, deed: &Deed, event: u64, batch: &mut Batch) -> bool {
+        let Deed { request, route, verb, halves, receives } = *deed;
+        if verb.ends() && verb != Verb::Claim {
+            let Some(open) = self.take(request) else { return false };
+            open.settle(batch, verb, route);
+            let waits = matches!(verb, Verb::Complete | Verb::Match) && !open.reserves;
+            batch.closes.extend((open.ordinal..open.ordinal + open.halves).filter(|_| waits));
+            return waits && open.receives;
         }
-        let Some(open) = self.take(request) else { return false };
-        if verb != Verb::Complete {
-            batch.settle(open.ordinal, verb, route);
-            if verb != Verb::Match {
-                return false;
+        let ordinal = batch.first_ordinal + batch.halves.len() as u32;
+        let half = |route| Half { route, number: 0, detached: false, claimed: false };
+        batch.halves.extend((route..route + halves).map(half));
+        let (earlier, closes) = match verb {
+            Verb::Block => (None, true),
+            Verb::Detach => {
+                batch.closes.append(&mut self.buffered.awaited);
+                (None, false)
             }
+            Verb::Buffer { has_request } => {
+                let is_awaited = self.buffered.is_awaited(event);
+                self.buffered.awaited.extend(is_awaited.then_some(ordinal));
+                (has_request.then(|| self.take(request)).flatten(), !is_awaited)
+            }
+            _ => {
+                let reserves = verb == Verb::Reserve;
+                (self.put(request, Open { ordinal, halves, receives, reserves }), reserves)
+            }
+        };
+        if let Some(earlier) = earlier {
+            earlier.settle(batch, verb, 0);
         }
-        batch.closes.push(open.ordinal);
-        open.receives
+        if closes {
+            batch.closes.extend(ordinal..ordinal + halves);
+        }
+        closes && receives && !matches!(verb, Verb::Buffer { .. })
     }
 
     #[inline]
@@ -122,14 +180,13 @@ impl Requests {
         }
     }
 
-    /// The requests that are open, with their ordinals, from `first_ordinal` on.
-    pub fn opened_since(&self, first_ordinal: u32) -> Vec<(u64, u32)> {
+    /// The requests that are open, from `first_ordinal` on.
+    pub fn opened_since(&self, first_ordinal: u32) -> Vec<(u64, Open)> {
         let direct =
             (0..).zip(&self.direct).filter_map(|(request, open)| Some((request, (*open)?)));
         let all = direct.chain(self.hashed.iter().map(|(&request, &open)| (request, open)));
-        let mut open: Vec<_> = all.map(|(request, open)| (request, open.ordinal)).collect();
-        open.retain(|&(_, ordinal)| ordinal >= first_ordinal);
-        open.sort_unstable_by_key(|&(_, ordinal)| ordinal);
+        let mut open: Vec<_> = all.filter(|(_, open)| open.ordinal >= first_ordinal).collect();
+        open.sort_unstable_by_key(|(_, open)| open.ordinal);
         open
     }
 }
@@ -147,7 +204,12 @@ pub(super) struct Lookahead {
 fn parts(body: &ChunkBody, first_event: usize) -> impl Iterator<Item = (u64, &Part)> {
     let parts =
         body.shape[first_event..].iter().flat_map(|&shape| &body.shapes[shape as usize].parts);
-    parts.filter_map(|part| Some((part.request.filter(|_| part.kind != PartKind::Probe)?, part)))
+    let mentions = |part: &&Part| Verb::of(part).is_some_and(|verb| verb != Verb::Block);
+    parts.filter(mentions).filter_map(|part| Some((part.request?, part)))
+}
+
+fn ends(part: &Part) -> bool {
+    Verb::of(part).is_some_and(Verb::ends)
 }
 
 impl Lookahead {
@@ -172,7 +234,7 @@ impl Lookahead {
                 && let Some((request, part)) = parts.next()
             {
                 if let Some(index) = wanted.remove(&request) {
-                    endings[index] = (!opens(part)).then_some(*part);
+                    endings[index] = ends(part).then_some(*part);
                 }
             }
             wanted.is_empty()
@@ -208,7 +270,7 @@ fn far_endings(mut source: Source) -> Result<Mentions, BuildError> {
     while source.next(&mut body)? {
         mentioned.clear();
         for (request, part) in parts(&body, 0) {
-            if mentioned.insert(request) && !opens(part) {
+            if mentioned.insert(request) && ends(part) {
                 far.entry(request).or_default().push_back((source.next_chunk - 1, *part));
             }
         }

@@ -66,6 +66,11 @@ impl<'a> Source<'a> {
         }
     }
 
+    /// The same rank from its first chunk.
+    pub fn rewound(&self) -> Self {
+        Self::new(self.rank, self.reading, self.chunks)
+    }
+
     /// Fills `body` with the next chunk, and says whether there was one.
     pub fn next(&mut self, body: &mut ChunkBody) -> Result<bool, BuildError> {
         let bytes =

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::BuildError;
 use crate::read::Role;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Where one rank stands when the window begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub(crate) struct Head {
     pub first_event: u64,
     pub first_ordinal: u32,
     pub previous_end_ns: i64,
+    /// The end of its latest MPI call.
+    pub left_mpi_ns: i64,
     pub phase: Phase,
     /// An index into [`Tables::seen`]: what the rank has started within `phase`.
     pub seen: u32,
@@ -33,6 +35,8 @@ pub(crate) struct Kind {
     pub events: u32,
     pub opens: u32,
     pub closes: u32,
+    /// For an [`Op::OffCpu`], how much of the call before it stands for.
+    pub off_cpu_us: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -229,11 +233,19 @@ mod tests {
                 first_event: 9,
                 first_ordinal: 4,
                 previous_end_ns: 7,
+                left_mpi_ns: 5,
                 phase,
                 seen: 0,
                 calls: 200,
             }],
-            kinds: vec![Kind { op: Op::Send, region, events: 1, opens: 1, closes: 1 }],
+            kinds: vec![Kind {
+                op: Op::Send,
+                region,
+                events: 1,
+                opens: 1,
+                closes: 1,
+                off_cpu_us: 0,
+            }],
             labels: vec![Label { role: Role::Send, tag: 3, comm: 0, detached: false }],
             seen: vec![Arc::new([])],
             phase_changes: vec![(5, Phase(2))],

@@ -21,7 +21,7 @@ const MAX_LINGERING: usize = 256;
 
 /// Whether a rank can move messages during such an event.
 pub(crate) fn is_mpi(op: Op) -> bool {
-    !matches!(op, Op::Compute | Op::Flush)
+    !matches!(op, Op::Compute | Op::Flush | Op::OffCpu(_))
 }
 
 /// Slices a group, and hands `keep` each window's slice in turn.
@@ -44,17 +44,17 @@ pub fn slice(
 }
 
 /// A kind of call, before its region has a number.
-type RawKind = (Op, RegionKey, u32, u32, u32);
+type RawKind = (Op, RegionKey, u32, u32, u32, u32);
 
 impl Keyed for RawKind {
     #[inline]
     fn key(&self) -> u64 {
-        let &(op, region, events, opens, closes) = self;
+        let &(op, region, events, opens, closes, off_cpu_us) = self;
         region.0
             ^ op_key(op)
             ^ u64::from(closes) << 4
             ^ u64::from(opens) << 16
-            ^ u64::from(events) << 28
+            ^ u64::from(events ^ off_cpu_us) << 28
     }
 }
 
@@ -70,11 +70,13 @@ fn region_id(recipe: &Recipe, key: RegionKey) -> RegionId {
 }
 
 fn raw_kind(call: &Call) -> RawKind {
-    (call.op, call.region, call.events, call.opens, call.closes)
+    let is_mark = matches!(call.op, Op::OffCpu(_)) && call.start_ns == call.end_ns;
+    let off_cpu_us = if is_mark { call.off_cpu_us } else { 0 };
+    (call.op, call.region, call.events, call.opens, call.closes, off_cpu_us)
 }
 
-fn kind(recipe: &Recipe, (op, key, events, opens, closes): RawKind) -> Kind {
-    Kind { op, region: region_id(recipe, key), events, opens, closes }
+fn kind(recipe: &Recipe, (op, key, events, opens, closes, off_cpu_us): RawKind) -> Kind {
+    Kind { op, region: region_id(recipe, key), events, opens, closes, off_cpu_us }
 }
 
 #[inline]
@@ -125,6 +127,7 @@ struct Cursor<'a> {
     close: usize,
     events: u64,
     previous_end_ns: i64,
+    left_mpi_ns: i64,
     step: Step,
     phase: Phase,
     /// The kinds of event started in this phase, and for each region's two kinds whether they are.
@@ -152,6 +155,7 @@ impl<'a> Cursor<'a> {
             close,
             events,
             previous_end_ns,
+            left_mpi_ns: previous_end_ns,
             step,
             phase,
             seen,
@@ -168,6 +172,7 @@ impl<'a> Cursor<'a> {
             first_event: self.events,
             first_ordinal: self.reader.batch.first_ordinal + self.half as u32,
             previous_end_ns: self.previous_end_ns,
+            left_mpi_ns: self.left_mpi_ns,
             phase: self.phase,
             seen: draft.seen.number(self.seen.clone()),
             calls: 0,
@@ -241,6 +246,9 @@ impl<'a> Cursor<'a> {
         slice.gap_ns.push((call.start_ns - origin_ns - self.previous_end_ns) as u64);
         slice.took_ns.push((call.end_ns - call.start_ns) as u64);
         self.previous_end_ns = call.end_ns - origin_ns;
+        if is_mpi(call.op) {
+            self.left_mpi_ns = self.previous_end_ns;
+        }
         self.events += u64::from(call.events);
         self.call += 1;
     }

@@ -2,20 +2,20 @@
 //!
 //! An edge costs what the model says, capped at what the trace allows. The residual is the rest.
 
-use ripplecast_tile::{Action, Durations, Group, Link, LinkKind, Seen, Shard, Span, Tile};
-use ripplecast_trace::{Collective, Nanos};
+use ripplecast_tile::{Action, Durations, Link, Seen, Shard, Span, Tile};
+use ripplecast_trace::{Nanos, Op};
 
+use super::Matched;
 use super::collectives::Entry;
 use super::emit::{Layout, Slot};
+use super::ties::{Bans, Firmness, Tie};
 use super::track::{Call, Half, Track};
-use super::{Matched, Need};
+use super::wait::{Edges, Source, Wait};
 use crate::health::Tally;
-use crate::read::Role;
-use crate::survey::synchronises;
 use crate::table::Table;
 
-/// A call is over its modelled cost if it is longer by this much plus the cost of one message.
-pub(super) const FAR_OVER_NS: i64 = 4000;
+/// A wait that completes nothing and takes longer than this had a request that the trace lacks.
+const BLIND_WAIT_NS: i64 = 100_000;
 
 /// A tile whose slots have no numbers yet.
 #[derive(Default)]
@@ -25,13 +25,14 @@ pub(super) struct Draft {
     pub actions: Table<Action>,
     pub links: Table<Link>,
     pub edge_slot: Vec<Slot>,
+    pub ties: Vec<Tie>,
     pub tally: Tally,
     pub events: u64,
     link_cost_ns: Vec<i64>,
 }
 
 impl Draft {
-    pub fn of(window: &Matched, layout: &Layout, shard: &Shard) -> Self {
+    pub fn of(window: &Matched, layout: &Layout, bans: &Bans, shard: &Shard) -> Self {
         let tracks = shard.ranks.iter().map(|rank| (rank.0, &window.tracks[rank.index()]));
         let entries = tracks.clone().map(|(_, track)| track.calls.len()).sum();
         let (mut draft, mut seen) = (Self::default(), Table::<&[Seen]>::default());
@@ -39,7 +40,7 @@ impl Draft {
         draft.tile.gap = Durations::with_capacity(entries);
         draft.tile.residual = Durations::with_capacity(entries);
         for (rank, track) in tracks {
-            let spans = Anchor::add_track(window, layout, &mut draft, rank);
+            let spans = Anchor::add_track(window, layout, bans, &mut draft, rank);
             let same_phase = spans > 0 && track.calls[0].phase == track.seen.0;
             let seen = seen.number(if same_phase { &track.seen.1 } else { &[] });
             draft.tile.tracks.push(ripplecast_tile::Track {
@@ -57,25 +58,33 @@ impl Draft {
 }
 
 /// Anchors the calls of one rank.
-pub(super) struct Anchor<'a> {
-    pub window: &'a Matched<'a>,
-    pub layout: &'a Layout,
-    pub draft: &'a mut Draft,
-    pub rank: u32,
-    pub track: &'a Track,
-    /// The end of the current call, and the earliest that its start and edges so far allow.
-    pub end_ns: i64,
-    pub ready_ns: i64,
-    /// The cost of its dearest single message.
-    pub hop_ns: i64,
+struct Anchor<'a> {
+    window: &'a Matched<'a>,
+    layout: &'a Layout,
+    bans: &'a Bans,
+    draft: &'a mut Draft,
+    rank: u32,
+    track: &'a Track,
+    /// The current call, and its end.
+    index: usize,
+    end_ns: i64,
+    /// When the rank's latest call with a tie ended.
+    tied_ns: Option<i64>,
 }
 
 impl<'a> Anchor<'a> {
-    fn add_track(window: &'a Matched, layout: &'a Layout, draft: &'a mut Draft, rank: u32) -> u32 {
+    fn add_track(
+        window: &'a Matched,
+        layout: &'a Layout,
+        bans: &'a Bans,
+        draft: &'a mut Draft,
+        rank: u32,
+    ) -> u32 {
         let track = &window.tracks[rank as usize];
         let first_span = draft.tile.spans.len();
         let mut anchor =
-            Self { window, layout, draft, rank, track, end_ns: 0, ready_ns: 0, hop_ns: 0 };
+            Self { window, layout, bans, draft, rank, track, index: 0, end_ns: 0, tied_ns: None };
+        let mut handed_on_ns = 0;
         let (mut half, mut close, mut previous_end_ns) =
             (track.carried as usize, 0, track.previous_end_ns);
         let calls = if track.is_idle() { &[][..] } else { &track.calls };
@@ -83,7 +92,17 @@ impl<'a> Anchor<'a> {
             let (resumes, ends) = (index == 0 && track.resumed, index < track.done as usize);
             let mut action = anchor.action(call, &track.halves[half..half + call.opens as usize]);
             let first_edge = anchor.draft.edge_slot.len();
-            let residual_ns = if ends { anchor.close(call, close) } else { 0 };
+            let mut residual_ns = 0;
+            if ends {
+                if anchor.tied_ns == Some(call.end_ns) {
+                    anchor.tie(index, layout.call(rank, index), Firmness::Certain);
+                }
+                (residual_ns, action.unlinked) = anchor.close(index, close);
+                // Time off the CPU cost the rank only what is left once the call's causes had come.
+                residual_ns += handed_on_ns;
+                handed_on_ns = residual_ns.min(track.off_cpu_ns(index));
+                residual_ns -= handed_on_ns;
+            }
             let draft = &mut *anchor.draft;
             action.edges = (draft.edge_slot.len() - first_edge) as u32;
             (action.resumes, action.events) = (resumes, if ends { call.events } else { 0 });
@@ -107,137 +126,88 @@ impl<'a> Anchor<'a> {
         let (mut sends, mut off_node_sends, mut off_node_bytes) = (0, 0, 0u64);
         for half in halves.iter().filter(|half| half.role.sends()) {
             sends += 1;
-            if self.is_off_node(half.peer) {
+            if self.window.is_off_node(self.rank, half.peer) {
                 off_node_sends += 1;
                 off_node_bytes = off_node_bytes.saturating_add(half.bytes);
             }
         }
         let (op, region, events, resumes, posts, edges) =
             (call.op, call.region, 0, false, false, 0);
-        Action { op, region, events, resumes, posts, edges, sends, off_node_sends, off_node_bytes }
+        let unlinked = false;
+        Action {
+            op,
+            region,
+            events,
+            resumes,
+            posts,
+            unlinked,
+            edges,
+            sends,
+            off_node_sends,
+            off_node_bytes,
+        }
     }
 
-    #[inline]
-    pub fn is_off_node(&self, peer: u32) -> bool {
-        let nodes = &self.window.recipe.plan.rank_node;
-        nodes[peer as usize] != nodes[self.rank as usize]
+    /// Notes that the call at `index` ends at the instant which `cause` holds, and depends on it.
+    #[cold]
+    fn tie(&mut self, index: usize, cause: Slot, firmness: Firmness) {
+        let (rank, end_ns) = (self.rank, self.track.calls[index].end_ns);
+        if self.track.calls.get(index + 1).is_some_and(|next| next.start_ns == end_ns) {
+            let next = self.layout.call(rank, index + 1);
+            self.draft.ties.push(Tie { rank, index, next, cause, firmness });
+            self.tied_ns = Some(end_ns);
+        }
     }
 
+    /// Adds the edges into a call, and gives its residual and whether it may lack an edge.
     #[inline]
-    pub fn is_eager(&self, half: &Half) -> bool {
-        half.bytes <= self.window.recipe.plan.network.path(self.is_off_node(half.peer)).eager_bytes
-    }
-
-    /// Adds the edges into a call, and gives its residual.
-    #[inline]
-    fn close(&mut self, call: &Call, first_close: usize) -> i64 {
+    fn close(&mut self, index: usize, first_close: usize) -> (i64, bool) {
+        let call = &self.track.calls[index];
         if !call.may_wait() {
-            return call.end_ns - call.start_ns;
+            let length_ns = call.end_ns - call.start_ns;
+            let is_blind = matches!(call.op, Op::Unmodelled(_))
+                || call.op == Op::Wait && length_ns > BLIND_WAIT_NS;
+            return (length_ns, is_blind);
         }
-        (self.end_ns, self.ready_ns, self.hop_ns) = (call.end_ns, call.start_ns, 0);
-        let track = self.track;
-        let closes = first_close..first_close + call.closes as usize;
-        let closed = closes.filter_map(|close| track.closed_half(close));
-        for index in closed.clone() {
-            match track.halves[index].role {
-                Role::Void => {}
-                Role::Collective(kind) => self.close_collective(index, kind),
-                _ => self.close_message(index),
-            }
+        (self.index, self.end_ns) = (index, call.end_ns);
+        let banned = self.bans.of(self.rank, index);
+        let mut wait = Wait::new(self.window, self.rank, index, first_close, banned);
+        wait.add_edges(self);
+        let off_cpu_ns = self.track.off_cpu_ns(index);
+        if let Some((suspect, source)) = wait.suspect()
+            && suspect.explains_ns >= off_cpu_ns / 2
+        {
+            wait.edge(self, source, suspect.entry, suspect.link, Firmness::Guessed);
+            self.draft.tally.held += 1;
         }
-        if self.is_far_over() {
-            let posted_before =
-                |time_ns| track.halves.partition_point(|half| half.start_ns < time_ns);
-            let started = (posted_before(call.start_ns)..posted_before(call.start_ns + 1))
-                .filter(|&index| call.closes == 0 && track.halves[index].role.sends());
-            self.blame_partner(closed.chain(started));
-            if self.is_far_over() && call.closes > 0 {
-                self.draft.tally.unexplained += 1;
-                self.draft.tally.unexplained_ns += (self.end_ns - self.ready_ns) as u128;
-            }
+        let (tally, residual_ns) = (&mut self.draft.tally, wait.excess_ns());
+        tally.dropped += wait.dropped;
+        // Copying into a buffer, and writing a file, are no transfers between ranks.
+        let transfers =
+            !matches!(call.op, Op::Bsend | Op::Ibsend | Op::Named(_)) && call.closes > 0;
+        if transfers && wait.is_far_over() && off_cpu_ns < residual_ns / 2 {
+            tally.unexplained += 1;
+            tally.unexplained_ns += residual_ns as u128;
         }
-        self.end_ns - self.ready_ns
+        (residual_ns, wait.lacks_partner || wait.dropped > 0 && wait.is_far_over())
     }
+}
 
-    fn is_far_over(&self) -> bool {
-        self.end_ns - self.ready_ns > FAR_OVER_NS + self.hop_ns
-    }
-
+impl Edges for Anchor<'_> {
     #[inline]
-    fn close_message(&mut self, index: usize) {
-        let half = &self.track.halves[index];
-        let kind = match half.role {
-            Role::Recv => LinkKind::Message,
-            Role::Probe => LinkKind::Probe,
-            Role::SyncSend => LinkKind::Synchronous,
-            _ if self.is_eager(half) => return,
-            _ => LinkKind::Rendezvous,
-        };
-        let link = Link { kind, off_node: self.is_off_node(half.peer), bytes: half.bytes };
-        let peer = &self.window.tracks[half.peer as usize];
-        let cause = half.partner().filter(|&partner| {
-            let Half { start_ns, tight, .. } = peer.halves[partner];
-            kind != LinkKind::Rendezvous || Entry { start_ns, tight }.precedes(self.end_ns)
-        });
-        let Some(partner) = cause else { return self.draft.tally.dropped += 1 };
-        let slot = self.layout.half(half.peer, peer, partner);
-        let cost_ns = self.edge(slot, peer.halves[partner].start_ns, link);
-        self.hop_ns = self.hop_ns.max(cost_ns);
-        if kind != LinkKind::Probe && (half.role == Role::SyncSend || !self.is_eager(half)) {
-            let slot = self.layout.half(self.rank, self.track, index);
-            self.edge(slot, half.start_ns, Link { kind: LinkKind::Pull, ..link });
-        }
-    }
-
-    fn close_collective(&mut self, index: usize, kind: Collective) {
-        let half = &self.track.halves[index];
-        let comm = &self.window.recipe.communicators[half.comm as usize];
-        let group = Group { kind, members: comm.members, nodes: comm.nodes };
-        let link =
-            Link { kind: LinkKind::Collective(group), off_node: comm.nodes > 1, bytes: half.bytes };
-        let Some(number) = half.partner() else {
-            self.edge(self.layout.half(self.rank, self.track, index), half.start_ns, link);
-            return;
-        };
-        let instance = &self.window.collectives.all[number];
-        let is_root = half.peer == self.rank;
-        let cause = match kind {
-            Collective::Scan => match self.layout.prefix(number, self.rank) {
-                None => return,
-                prefix => prefix,
-            },
-            Collective::Bcast | Collective::Scatter if is_root => return,
-            Collective::Bcast | Collective::Scatter => instance.root.map(|root| {
-                let track = &self.window.tracks[root.rank as usize];
-                let Half { start_ns, tight, .. } = track.halves[root.half as usize];
-                (Entry { start_ns, tight }, self.layout.half(root.rank, track, root.half as usize))
-            }),
-            _ if synchronises(kind) || is_root => {
-                self.layout.join(number).map(|slot| (instance.last, slot))
-            }
-            _ => return,
-        };
-        let proven = !matches!(self.window.need(self.rank, half), Need::Nothing);
-        match cause.filter(|(entry, _)| proven || entry.precedes(self.end_ns)) {
-            Some((entry, slot)) => _ = self.edge(slot, entry.start_ns, link),
-            None => self.draft.tally.dropped += 1,
-        }
-    }
-
-    /// Adds an edge from `slot`, which holds `start_ns`, and gives its cost in the model.
-    #[inline]
-    pub fn edge(&mut self, slot: Slot, start_ns: i64, link: Link) -> i64 {
-        let draft = &mut *self.draft;
+    fn add(&mut self, source: Source, entry: Entry, link: Link, firmness: Firmness) -> i64 {
+        let (draft, slot) = (&mut *self.draft, self.layout.slot(self.window, source));
         let number = draft.links.number(link);
         if number as usize == draft.link_cost_ns.len() {
             draft.link_cost_ns.push(self.window.recipe.plan.network.cost_ns(&link));
         }
         let model_ns = draft.link_cost_ns[number as usize];
-        let cost_ns = model_ns.min(self.end_ns - start_ns);
         draft.edge_slot.push(slot);
         draft.tile.edge_link.push(number);
-        draft.tile.edge_cost.push(Nanos(cost_ns));
-        self.ready_ns = self.ready_ns.max(start_ns + cost_ns);
+        draft.tile.edge_cost.push(Nanos(model_ns.min(self.end_ns - entry.start_ns)));
+        if entry.tight && entry.start_ns == self.end_ns {
+            self.tie(self.index, slot, firmness);
+        }
         model_ns
     }
 }

@@ -7,8 +7,9 @@ use rayon::prelude::*;
 use ripplecast_tile::{Group, Shard};
 use rustc_hash::FxHashMap;
 
-use super::track::Track;
-use crate::read::Role;
+use super::track::{Half, Track};
+use super::wait::Source;
+use crate::read::{Role, SPARSE};
 use crate::table::Table;
 use crate::{BuildError, Recipe};
 
@@ -19,18 +20,17 @@ pub(super) struct Member {
     pub half: u32,
 }
 
+impl Member {
+    pub fn half(self, tracks: &[Track]) -> &Half {
+        &tracks[self.rank as usize].halves[self.half as usize]
+    }
+}
+
 /// The start of a call that others may depend on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Entry {
     pub start_ns: i64,
     pub tight: bool,
-}
-
-impl Entry {
-    /// Whether a call that ends at `end_ns` can depend on this without risk of a cycle.
-    pub fn precedes(self, end_ns: i64) -> bool {
-        self.start_ns + i64::from(self.tight) <= end_ns
-    }
 }
 
 #[derive(Debug)]
@@ -41,14 +41,16 @@ pub(super) struct Instance {
     pub entered: u32,
     /// Members that have closed it by the end of the window.
     pub closed: u32,
-    /// Whether any closes it in this window.
+    /// Whether any that depends on all members closes it in this window.
     pub closing: bool,
     pub first_start_ns: i64,
     pub last: Entry,
     /// For each shard with members, their range in [`Collectives::members`].
     pub parts: Vec<(u32, Range<usize>)>,
     /// When members entered MPI for it, in order. Only needed for calls that took too long.
-    pub entries: OnceLock<Vec<(Entry, u32, super::emit::Slot)>>,
+    pub entries: OnceLock<Vec<(Entry, u32, Source)>>,
+    /// For a scan, by rank: the last entry of the members before.
+    prefixes: OnceLock<FxHashMap<u32, Entry>>,
 }
 
 impl Instance {
@@ -87,7 +89,7 @@ impl Collectives {
             };
             indices.push(parts.into_iter().map(&mut add).collect::<Vec<_>>());
         }
-        let half = |member: Member| &tracks[member.rank as usize].halves[member.half as usize];
+        let half = |member: Member| member.half(tracks);
         let clash = indices.par_iter().find_map_first(|indices| {
             indices.iter().find_map(|&(index, part)| {
                 let instance = &this.all[index];
@@ -117,6 +119,27 @@ impl Collectives {
     pub fn members<'a>(&'a self, instance: &'a Instance) -> impl Iterator<Item = Member> + 'a {
         instance.parts.iter().flat_map(|part| self.part(part)).copied()
     }
+
+    /// A scan's members in the order of their places.
+    pub fn in_order(&self, scan: &Instance, tracks: &[Track]) -> Vec<Member> {
+        let mut members: Vec<_> = self.members(scan).collect();
+        members.sort_unstable_by_key(|member| (member.half(tracks).peer as i32, member.rank));
+        members
+    }
+
+    /// The last entry of the members of a scan that come before `rank`, if any do.
+    pub fn prefix(&self, scan: &Instance, rank: u32, tracks: &[Track]) -> Option<Entry> {
+        let prefixes = scan.prefixes.get_or_init(|| {
+            let mut last = None;
+            let prefix = |member: Member| {
+                let before = last;
+                last = last.max(Some(member.half(tracks).entry()));
+                Some((member.rank, before?))
+            };
+            self.in_order(scan, tracks).into_iter().filter_map(prefix).collect()
+        });
+        prefixes.get(&rank).copied()
+    }
 }
 
 impl Instance {
@@ -142,10 +165,11 @@ pub(super) fn in_shard(recipe: &Recipe, tracks: &[Track], id: u32, shard: &Shard
             let (Role::Collective(kind), false) = (half.role, half.joined) else { continue };
             let (number, member) =
                 (keys.number(half.key) as usize, Member { rank: rank.0, half: index });
-            let entry = Entry { start_ns: half.start_ns, tight: half.tight };
+            let entry = half.entry();
             if number == parts.len() {
                 let comm = &recipe.communicators[half.comm as usize];
-                let (root, entered, closed, closing, shares, entries) = Default::default();
+                let (root, entered, closed, closing, shares, entries, prefixes) =
+                    Default::default();
                 parts.push(Instance {
                     group: Group { kind, members: comm.members, nodes: comm.nodes },
                     off_node: comm.nodes > 1,
@@ -157,13 +181,14 @@ pub(super) fn in_shard(recipe: &Recipe, tracks: &[Track], id: u32, shard: &Shard
                     last: entry,
                     parts: shares,
                     entries,
+                    prefixes,
                 });
             }
             let part = &mut parts[number];
             part.root = part.root.or((half.peer == rank.0).then_some(member));
             part.entered += 1;
             part.closed += u32::from(track.has_closed(half));
-            part.closing |= half.closed_by > 0 && track.has_closed(half);
+            part.closing |= half.closed_by > 0 && track.has_closed(half) && half.peer != SPARSE;
             part.first_start_ns = part.first_start_ns.min(half.start_ns);
             part.last = part.last.max(entry);
             members.push((number as u32, member));

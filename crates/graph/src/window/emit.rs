@@ -10,8 +10,9 @@ use ripplecast_trace::Collective;
 use rustc_hash::FxHashMap;
 
 use super::anchor::Draft;
-use super::collectives::{Entry, Instance, Member};
+use super::collectives::{Instance, Member};
 use super::track::Track;
+use super::wait::Source;
 use super::{Carry, Matched};
 use crate::health::Tally;
 use crate::read::{collective_channel, key};
@@ -50,7 +51,7 @@ pub(super) struct Layout {
     /// By collective: the last entry, if it is needed.
     last_entries: Vec<Option<Slot>>,
     /// By scan and rank: the last entry of the members before.
-    prefixes: FxHashMap<(usize, u32), (Entry, Slot)>,
+    prefixes: FxHashMap<(usize, u32), Slot>,
 }
 
 impl Layout {
@@ -67,7 +68,7 @@ impl Layout {
             let after_cut = track.halves.first().is_some_and(|half| half.joined);
             let first_carried = if after_cut { 0 } else { *carried };
             let place = Place { shard, first_carried, first_entry: *entries };
-            *carried = first_carried + track.carried + u32::from(track.last_entry_ns.is_some());
+            *carried = first_carried + track.carried + u32::from(track.suspect.is_some());
             *entries += if track.is_idle() { 0 } else { track.calls.len() as u32 };
             place
         };
@@ -106,17 +107,11 @@ impl Layout {
     }
 
     fn chain(&mut self, window: &Matched, number: usize, instance: &Instance) {
-        let half =
-            |member: &Member| &window.tracks[member.rank as usize].halves[member.half as usize];
-        let mut members: Vec<_> = window.collectives.members(instance).collect();
-        members.sort_unstable_by_key(|member| (half(member).peer as i32, member.rank));
-        let mut before: Option<(Entry, Slot)> = None;
-        for pair in members.windows(2) {
-            let entry = Entry { start_ns: half(&pair[0]).start_ns, tight: half(&pair[0]).tight };
+        let mut before = None;
+        for pair in window.collectives.in_order(instance, window.tracks).windows(2) {
             let slot = self.member(window, pair[0]);
-            let prefix = before.map_or((entry, slot), |(last, lower)| {
-                (last.max(entry), self.add_join(slot.shard, Join::Slots(vec![lower, slot])))
-            });
+            let prefix = before
+                .map_or(slot, |lower| self.add_join(slot.shard, Join::Slots(vec![lower, slot])));
             self.prefixes.insert((number, pair[1].rank), prefix);
             before = Some(prefix);
         }
@@ -128,7 +123,7 @@ impl Layout {
 
     /// The start of a rank's half.
     #[inline]
-    pub fn half(&self, rank: u32, track: &Track, index: usize) -> Slot {
+    fn half(&self, rank: u32, track: &Track, index: usize) -> Slot {
         let Place { shard, first_carried, first_entry } = self.places[rank as usize];
         let carried = index < track.carried as usize;
         let id = if carried {
@@ -144,17 +139,33 @@ impl Layout {
         Slot { shard: place.shard, id: place.first_entry + index as u32 }
     }
 
-    pub fn last_entry(&self, rank: u32, track: &Track) -> Slot {
-        let place = self.places[rank as usize];
-        Slot { shard: place.shard, id: place.first_carried + track.carried }
+    #[inline]
+    pub fn slot(&self, window: &Matched, source: Source) -> Slot {
+        match source {
+            Source::Half(rank, index) => self.half(rank, &window.tracks[rank as usize], index),
+            Source::Call(rank, index) => self.call(rank, index),
+            Source::Last(collective) => self.last_entries[collective].expect("it is being closed"),
+            Source::Prefix(scan, rank) => self.prefixes[&(scan, rank)],
+            Source::Suspect(rank) => {
+                let Place { shard, first_carried, .. } = self.places[rank as usize];
+                Slot { shard, id: first_carried + window.tracks[rank as usize].carried }
+            }
+        }
     }
 
-    pub fn join(&self, collective: usize) -> Option<Slot> {
-        self.last_entries[collective]
-    }
-
-    pub fn prefix(&self, scan: usize, rank: u32) -> Option<(Entry, Slot)> {
-        self.prefixes.get(&(scan, rank)).copied()
+    /// The slots that `slot` is the latest of, if it is a join.
+    pub fn inputs(&self, window: &Matched, slot: Slot) -> Vec<Slot> {
+        if slot.id & JOIN == 0 {
+            return Vec::new();
+        }
+        match &self.joins[slot.shard as usize][(slot.id ^ JOIN) as usize] {
+            Join::Slots(slots) => slots.clone(),
+            &Join::Part(collective, part) => {
+                let part = &window.collectives.all[collective].parts[part];
+                let members = window.collectives.part(part).iter();
+                members.map(|&member| self.member(window, member)).collect()
+            }
+        }
     }
 }
 
@@ -206,27 +217,19 @@ pub(super) fn tiles(
 }
 
 fn name(window: &Matched, layout: &Layout, carry: &Carry, id: u32, mut draft: Draft) -> Named {
-    let mut carried = Vec::from_iter(carry.cut.and_then(|cut| layout.join(cut)));
+    let mut carried = Vec::from_iter(carry.cut.and_then(|cut| layout.last_entries[cut]));
     for rank in window.recipe.plan.shards[id as usize].ranks.iter().filter(|_| carry.cut.is_none())
     {
-        let (track, (live, last_entry)) =
-            (&window.tracks[rank.index()], &carry.ranks[rank.index()]);
+        let (track, (live, suspect)) = (&window.tracks[rank.index()], &carry.ranks[rank.index()]);
         carried.extend(live.iter().map(|&half| layout.half(rank.0, track, half as usize)));
-        carried.extend(last_entry.map(|index| layout.call(rank.0, index)));
+        carried.extend(suspect.map(|(_, source)| layout.slot(window, source)));
     }
     draft.tile.carried = layout.carried[id as usize];
     let mut join_slot = Vec::new();
-    for join in &layout.joins[id as usize] {
-        let before = join_slot.len();
-        match join {
-            Join::Slots(slots) => join_slot.extend(slots),
-            &Join::Part(collective, part) => {
-                let members =
-                    window.collectives.part(&window.collectives.all[collective].parts[part]);
-                join_slot.extend(members.iter().map(|&member| layout.member(window, member)));
-            }
-        }
-        draft.tile.join_inputs.push((join_slot.len() - before) as u32);
+    for join in 0..layout.joins[id as usize].len() as u32 {
+        let inputs = layout.inputs(window, Slot { shard: id, id: JOIN | join });
+        draft.tile.join_inputs.push(inputs.len() as u32);
+        join_slot.extend(inputs);
     }
     let all = draft.edge_slot.iter().chain(&join_slot).chain(&carried);
     let mut imports: Vec<_> = all.copied().filter(|slot| slot.shard != id).collect();

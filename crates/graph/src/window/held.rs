@@ -2,116 +2,182 @@
 //!
 //! Such a call depends on a partner's entry into MPI, if it ended soon after that entry and the
 //! partner still had its side to do. Otherwise the transfer itself was slow, and the time stays in
-//! the residual.
+//! the residual. A call that is open at a window's end takes its best suspect so far into the next,
+//! so the choice is the same wherever windows end.
 
 use ripplecast_tile::{Link, LinkKind};
+use ripplecast_trace::Op;
 
-use super::anchor::Anchor;
 use super::collectives::{Entry, Instance};
-use super::emit::Slot;
-use super::track::Half;
+use super::ties::Firmness;
+use super::track::{Half, Track};
+use super::wait::{Edges, Source, Wait};
+use super::{Matched, Need};
 use crate::read::Role;
+use crate::slice::is_mpi;
 
-/// How many of a partner's calls before the end are looked at.
-const RECENT_CALLS: usize = 32;
-
-struct Suspect {
-    start_ns: i64,
-    slot: Slot,
-    link: Link,
+/// A partner's entry into MPI that may be what a call waited for.
+#[derive(Clone, Copy, Debug, Hash)]
+pub(super) struct Suspect {
+    /// How much of the call's excess the partner was away for.
+    pub explains_ns: i64,
+    pub entry: Entry,
+    rank: u32,
+    pub link: Link,
 }
 
-impl Anchor<'_> {
-    /// Adds an edge from the latest partner that explains most of the call's excess, if any does.
-    pub fn blame_partner(&mut self, closed: impl Iterator<Item = usize>) {
-        let suspects = closed.map(|index| &self.track.halves[index]).filter_map(|half| match half
-            .role
-        {
-            Role::Void | Role::Probe => None,
-            Role::Collective(_) => self.relay(half, &self.window.collectives.all[half.partner()?]),
-            _ => self.peer_entry(half),
-        });
-        if let Some(Suspect { start_ns, slot, link }) = suspects.max_by_key(|s| s.start_ns) {
-            self.edge(slot, start_ns, link);
-            self.draft.tally.held += 1;
-        }
-    }
+/// A rank's entry into MPI.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Return {
+    call: usize,
+    absence_ns: i64,
+    /// The latest return before this one that ends a longer absence.
+    longer: Option<usize>,
+}
 
-    /// The earliest entry that could be the cause, if it takes `cost_ns` to have its effect.
-    fn earliest_ns(&self, cost_ns: i64) -> i64 {
-        (self.end_ns - cost_ns - (self.end_ns - self.ready_ns) / 4)
-            .max(self.ready_ns - self.hop_ns + 1)
+impl Track {
+    fn returns(&self) -> &[Return] {
+        self.returns.get_or_init(|| {
+            let (mut returns, mut left_ns) = (Vec::<Return>::new(), self.left_mpi_ns);
+            for (index, call) in self.calls.iter().enumerate().filter(|(_, call)| is_mpi(call.op)) {
+                if index > 0 || !self.resumed {
+                    let absence_ns = call.start_ns - left_ns;
+                    let mut longer = returns.len().checked_sub(1);
+                    while let Some(shorter) =
+                        longer.filter(|&at| returns[at].absence_ns <= absence_ns)
+                    {
+                        longer = returns[shorter].longer;
+                    }
+                    returns.push(Return { call: index, absence_ns, longer });
+                }
+                left_ns = call.end_ns - self.off_cpu_ns(index);
+            }
+            returns
+        })
     }
+}
 
-    fn peer_entry(&self, half: &Half) -> Option<Suspect> {
-        let buffered = half.role == Role::Send && self.is_eager(half);
-        let kind = if buffered { LinkKind::Buffers } else { LinkKind::Progress };
-        let peer = &self.window.tracks[half.peer as usize];
-        let open_calls =
-            half.partner().map_or(u32::MAX, |index| peer.halves[index].closed_by) as usize;
-        if half.peer == self.rank || open_calls == 0 {
+/// Prices edges without keeping them.
+impl Edges for &Matched<'_> {
+    fn add(&mut self, _: Source, _: Entry, link: Link, _: Firmness) -> i64 {
+        self.recipe.plan.network.cost_ns(&link)
+    }
+}
+
+impl Matched<'_> {
+    /// The best suspect for the call that `rank` is in when the window ends.
+    pub(super) fn suspect_so_far(&self, rank: u32) -> Option<(Suspect, Source)> {
+        let (track, mut prices) = (&self.tracks[rank as usize], self);
+        let call = track.calls.get(track.done as usize).filter(|call| call.may_wait())?;
+        let first_close = track.closes.len() - call.closes as usize;
+        let mut wait = Wait::new(self, rank, track.done as usize, first_close, None);
+        // A cause that is still to come will rule out every entry before it.
+        if wait.closed().any(|half| matches!(self.need(rank, half), Need::Missing)) {
             return None;
         }
-        let link = Link { kind, off_node: self.is_off_node(half.peer), bytes: half.bytes };
-        let earliest_ns = self.earliest_ns(self.window.recipe.plan.network.cost_ns(&link));
-        let calls = &peer.calls[..open_calls.min(peer.calls.len())];
-        let end = calls.partition_point(|call| call.start_ns <= self.end_ns);
-        let recent =
-            (0..end).rev().take(RECENT_CALLS).take_while(|&i| calls[i].start_ns >= earliest_ns);
-        let precedes = |&i: &usize| {
-            Entry { start_ns: calls[i].start_ns, tight: calls[i].tight }.precedes(self.end_ns)
-        };
-        let (start_ns, slot) = match peer.best_entry(recent.filter(precedes)) {
-            Some(index) => (calls[index].start_ns, self.layout.call(half.peer, index)),
-            None => {
-                let start_ns =
-                    peer.last_entry_ns.filter(|ns| (earliest_ns..=self.end_ns).contains(ns))?;
-                (start_ns, self.layout.last_entry(half.peer, peer))
-            }
-        };
-        Some(Suspect { start_ns, slot, link })
+        wait.add_edges(&mut prices);
+        let (suspect, source) = wait.suspect()?;
+        Some((Suspect { entry: Entry { tight: false, ..suspect.entry }, ..suspect }, source))
+    }
+}
+
+impl<'a> Wait<'a> {
+    fn closed(&self) -> impl Iterator<Item = &'a Half> + use<'a> {
+        let track = self.track;
+        self.closes.clone().filter_map(|close| Some(&track.halves[track.closed_half(close)?]))
+    }
+
+    /// The partner whose absence explains most of the call's excess, if it has any and any does.
+    #[inline]
+    pub fn suspect(&self) -> Option<(Suspect, Source)> {
+        if self.is_far_over() { self.best_suspect() } else { None }
+    }
+
+    fn best_suspect(&self) -> Option<(Suspect, Source)> {
+        let (halves, start_ns) = (&self.track.halves, self.call.start_ns);
+        let posted_before = |time_ns| halves.partition_point(|half| half.start_ns < time_ns);
+        let started = halves[posted_before(start_ns)..posted_before(start_ns + 1)].iter();
+        let started = started.filter(|half| self.call.closes == 0 && half.role.sends());
+        let found = self.closed().chain(started).filter_map(|half| match half.role {
+            Role::Void | Role::Probe | Role::From | Role::To => None,
+            Role::Collective(_) => self.relay(half, &self.window.collectives.all[half.partner()?]),
+            _ if self.only_buffers(half) => None,
+            _ => self.peer_entry(half),
+        });
+        let carried = (self.track.suspect)
+            .filter(|suspect| self.index == 0 && suspect.entry.start_ns > self.latest_ns)
+            .map(|suspect| (suspect, Source::Suspect(self.rank)));
+        found.chain(carried).max_by_key(|(s, _)| (s.explains_ns, s.entry.start_ns, s.rank))
+    }
+
+    /// The earliest entry that could be the cause, if it takes a `link` to have its effect.
+    fn earliest_ns(&self, link: &Link) -> i64 {
+        let cost_ns = self.window.recipe.plan.network.cost_ns(link);
+        (self.call.end_ns - cost_ns - self.excess_ns() / 4)
+            .max(self.latest_ns.max(self.ready_ns - self.hop_ns) + 1)
+    }
+
+    fn peer_entry(&self, half: &Half) -> Option<(Suspect, Source)> {
+        let (rank, peer) = (half.peer, &self.window.tracks[half.peer as usize]);
+        // The library moves a buffered message in any later call.
+        let partner = half.partner().map(|index| &peer.halves[index]);
+        let partner = partner.filter(|partner| partner.role != Role::BufferedSend);
+        let mut open_calls = partner.map_or(u32::MAX, |partner| partner.closed_by) as usize;
+        if rank == self.rank || open_calls == 0 {
+            return None;
+        }
+        if peer.calls.get(open_calls.saturating_add(1)).is_some_and(|call| call.op == Op::Resume) {
+            open_calls += 2;
+        }
+        let buffered = half.role.sends() && half.role != Role::SyncSend && self.is_eager(half);
+        let link = self.link(if buffered { LinkKind::Buffers } else { LinkKind::Progress }, half);
+        let (earliest_ns, until_ns) = (self.earliest_ns(&link), self.until_ns(Firmness::Guessed));
+        let returns = peer.returns();
+        let before = returns
+            .partition_point(|r| r.call < open_calls && peer.calls[r.call].start_ns <= until_ns);
+        let longer = std::iter::successors(before.checked_sub(1), |&at| returns[at].longer);
+        let suspects = longer.map_while(|at| {
+            let Return { call, absence_ns, .. } = returns[at];
+            let entry =
+                Entry { start_ns: peer.calls[call].start_ns, tight: peer.calls[call].tight };
+            let explains_ns = absence_ns.min(entry.start_ns - self.latest_ns);
+            let suspect = Suspect { explains_ns, entry, rank, link };
+            (entry.start_ns >= earliest_ns).then_some((suspect, Source::Call(rank, call)))
+        });
+        suspects.max_by_key(|(suspect, _)| (suspect.explains_ns, suspect.entry.start_ns))
     }
 
     /// The trace does not say who is whose parent in a tree, so any member may be the inner rank.
-    fn relay(&self, half: &Half, instance: &Instance) -> Option<Suspect> {
-        let link = Link {
-            kind: LinkKind::Relay(instance.group),
-            off_node: instance.off_node,
-            bytes: half.bytes,
-        };
-        let network = &self.window.recipe.plan.network;
-        let whole_ns =
-            network.cost_ns(&Link { kind: LinkKind::Collective(instance.group), ..link });
-        let earliest_ns = self.earliest_ns(whole_ns);
+    fn relay(&self, half: &Half, instance: &Instance) -> Option<(Suspect, Source)> {
+        let (group, off_node) = (instance.group, instance.off_node);
+        let link = Link { kind: LinkKind::Relay(group), off_node, bytes: half.bytes };
+        let earliest_ns = self.earliest_ns(&Link { kind: LinkKind::Collective(group), ..link });
+        let until_ns = self.until_ns(Firmness::Guessed);
         let entries = instance.entries.get_or_init(|| self.entries(instance));
-        let before = &entries[..entries.partition_point(|(entry, ..)| entry.precedes(self.end_ns))];
+        let before = &entries[..entries.partition_point(|(entry, ..)| entry.start_ns <= until_ns)];
         let mut recent =
             before.iter().rev().take_while(|(entry, ..)| entry.start_ns >= earliest_ns);
-        let &(Entry { start_ns, .. }, _, slot) = recent.find(|&&(_, rank, _)| rank != self.rank)?;
-        Some(Suspect { start_ns, slot, link })
+        let &(entry, rank, source) = recent.find(|&&(_, rank, _)| rank != self.rank)?;
+        Some((Suspect { explains_ns: entry.start_ns - self.latest_ns, entry, rank, link }, source))
     }
 
     /// Members' entries, and for a non-blocking collective the starts of their waits too.
-    fn entries(&self, instance: &Instance) -> Vec<(Entry, u32, Slot)> {
+    fn entries(&self, instance: &Instance) -> Vec<(Entry, u32, Source)> {
         let mut entries = Vec::new();
         for member in self.window.collectives.members(instance) {
-            let (rank, track) = (member.rank, &self.window.tracks[member.rank as usize]);
-            let Half { start_ns, tight, closed_by, .. } = track.halves[member.half as usize];
-            entries.push((
-                Entry { start_ns, tight },
-                rank,
-                self.layout.half(rank, track, member.half as usize),
-            ));
-            let index = (closed_by as usize).wrapping_sub(1);
+            let (rank, half) = (member.rank, member.half(self.window.tracks));
+            entries.push((half.entry(), rank, Source::Half(rank, member.half as usize)));
+            let track = &self.window.tracks[rank as usize];
+            let index = (half.closed_by as usize).wrapping_sub(1);
             if let Some(wait) = track.calls.get(index)
                 && wait.opens == 0
                 && (index > 0 || !track.resumed)
             {
                 let entry = Entry { start_ns: wait.start_ns, tight: wait.tight };
-                entries.push((entry, rank, self.layout.call(rank, index)));
+                entries.push((entry, rank, Source::Call(rank, index)));
             }
         }
-        entries.sort_unstable();
+        entries.sort_unstable_by_key(|&(entry, rank, source)| (entry.start_ns, rank, source));
         entries
     }
 }

@@ -5,10 +5,13 @@
 
 mod anchor;
 mod collectives;
+mod deal;
 mod emit;
 mod held;
 mod repair;
+mod ties;
 mod track;
+mod wait;
 
 use std::sync::Arc;
 
@@ -19,10 +22,14 @@ use ripplecast_trace::Collective;
 
 use self::anchor::Draft;
 use self::collectives::Collectives;
+use self::deal::Dealer;
 use self::emit::Layout;
-use self::track::{Call, Dealer, Half, Track};
+use self::held::Suspect;
+use self::ties::Bans;
+use self::track::{Call, Half, Track};
+use self::wait::Source;
 use crate::health::Tally;
-use crate::read::Role;
+use crate::read::{Role, SPARSE};
 use crate::slice::{Slice, is_mpi};
 use crate::survey::{binds, synchronises};
 use crate::windows::Boundary;
@@ -77,8 +84,8 @@ enum Need {
     Missing,
 }
 
-/// The indices of a rank's halves that are still needed, and of its last entry into MPI.
-type Live = (Vec<u32>, Option<usize>);
+/// The indices of a rank's halves that are still needed, and what may be holding its open call.
+type Live = (Vec<u32>, Option<(Suspect, Source)>);
 
 /// What is carried out of a window.
 struct Carry {
@@ -121,13 +128,14 @@ impl Frontier {
             let matched =
                 Matched { recipe: &recipe, tracks: &self.tracks, collectives: &collectives };
             let layout = with_tiles.then(|| Layout::new(&matched, &self.rank_shard, boundary));
+            let bans = Bans::default();
             // One shard goes through all of this while it is in the cache.
             let examine = |shard: &Shard| {
                 if !repaired && !shard.ranks.iter().all(|rank| matched.is_causal(rank.0)) {
                     return None;
                 }
                 let live = shard.ranks.iter().map(|rank| matched.live(rank.0, boundary, trust));
-                let draft = layout.as_ref().map(|layout| Draft::of(&matched, layout, shard));
+                let draft = layout.as_ref().map(|layout| Draft::of(&matched, layout, &bans, shard));
                 Some((live.collect::<Vec<_>>(), draft))
             };
             let examined: Option<Vec<_>> = recipe.plan.shards.par_iter().map(examine).collect();
@@ -135,7 +143,8 @@ impl Frontier {
                 let (live, drafts): (Vec<_>, Vec<_>) = examined.into_iter().unzip();
                 let carry = matched.carry(live, boundary);
                 let built = layout.map(|layout| {
-                    let drafts = drafts.into_iter().flatten().collect();
+                    let mut drafts: Vec<_> = drafts.into_iter().flatten().collect();
+                    ties::break_cycles(&matched, &layout, &mut drafts);
                     let (tiles, mut about) =
                         emit::tiles(&matched, &layout, drafts, &carry, &mut tally);
                     about.end.0 = matched.end_ns(boundary);
@@ -151,8 +160,8 @@ impl Frontier {
         };
         let last_entry_ns = carry.cut.map(|cut| collectives.all[cut].last.start_ns);
         let tracks = self.tracks.par_iter_mut().zip(carry.ranks).with_min_len(64);
-        tracks.for_each(|(track, (live, last_entry))| {
-            track.carry_over(&live, last_entry);
+        tracks.for_each(|(track, (live, suspect))| {
+            track.carry_over(&live, suspect.map(|(suspect, _)| suspect));
             if let Some(last_entry_ns) = last_entry_ns {
                 (track.halves[0].start_ns, track.halves[0].joined) = (last_entry_ns, true);
             }
@@ -200,7 +209,7 @@ impl Frontier {
 
 fn link_receives(tracks: &[Track], track: &Track) {
     for (index, half) in track.halves.iter().enumerate() {
-        if matches!(half.role, Role::Recv | Role::Probe) {
+        if matches!(half.role, Role::Recv | Role::Probe | Role::From | Role::To) {
             let peer = &tracks[half.peer as usize];
             let Some(send) = peer.find_send(half.key) else { continue };
             half.set_partner(send);
@@ -213,9 +222,17 @@ fn link_receives(tracks: &[Track], track: &Track) {
 
 impl Matched<'_> {
     #[inline]
+    fn is_off_node(&self, rank: u32, peer: u32) -> bool {
+        let nodes = &self.recipe.plan.rank_node;
+        nodes[peer as usize] != nodes[rank as usize]
+    }
+
+    #[inline]
     fn need(&self, rank: u32, half: &Half) -> Need {
         let kind = match half.role {
-            Role::Void | Role::Send => return Need::Nothing,
+            Role::Void | Role::Send | Role::BufferedSend | Role::From | Role::To => {
+                return Need::Nothing;
+            }
             Role::Recv | Role::Probe | Role::SyncSend => {
                 return half
                     .partner()
@@ -270,7 +287,7 @@ impl Matched<'_> {
         let is_live = |track: &Track, half: &Half| match (half.role, half.partner()) {
             (Role::Void, _) => false,
             _ if !track.has_closed(half) => true,
-            (Role::Probe, _) => false,
+            (Role::Probe | Role::From | Role::To, _) => false,
             (Role::Collective(_), None) => false,
             (Role::Collective(_), Some(index)) => {
                 let collective = &self.collectives.all[index];
@@ -284,11 +301,12 @@ impl Matched<'_> {
                 !peer.has_closed(&peer.halves[index])
             }
         };
-        let Some(boundary) = boundary else { return Live::default() };
+        if boundary.is_none() {
+            return Live::default();
+        }
         let track = &self.tracks[rank as usize];
         let live = (0..).zip(&track.halves).filter(|(_, half)| is_live(track, half));
-        let last_entry = if boundary.meeting.is_none() { track.last_entry() } else { None };
-        (live.map(|(index, _)| index).collect(), last_entry)
+        (live.map(|(index, _)| index).collect(), self.suspect_so_far(rank))
     }
 
     fn carry(&self, by_shard: Vec<Vec<Live>>, boundary: Option<&Boundary>) -> Carry {
@@ -303,7 +321,8 @@ impl Matched<'_> {
     /// The world collective that every rank has just entered, if nothing else is open.
     fn cut(&self, live: &[Live]) -> Option<usize> {
         let only = |rank: usize| {
-            let (track, &[index]) = (&self.tracks[rank], live[rank].0.as_slice()) else {
+            let (track, (halves, None)) = (&self.tracks[rank], &live[rank]) else { return None };
+            let &[index] = halves.as_slice() else {
                 return None;
             };
             let (half, call) =
@@ -311,8 +330,9 @@ impl Matched<'_> {
             let Role::Collective(kind) = half.role else { return None };
             let last_entry_ns = self.collectives.all[half.partner()?].last.start_ns;
             let opens_here = index >= track.carried && half.call == track.done && call.closes == 1;
-            let waits =
-                synchronises(kind) && (binds(kind, half.bytes) || call.end_ns >= last_entry_ns);
+            let waits = synchronises(kind)
+                && half.peer != SPARSE
+                && (binds(kind, half.bytes) || call.end_ns >= last_entry_ns);
             half.partner().filter(|_| {
                 opens_here && waits && half.closed_by == track.done + 1 && !track.has_backlog()
             })

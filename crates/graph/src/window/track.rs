@@ -3,21 +3,20 @@
 //! All that one window tells the next is in the tracks, and [`Track::hash`] covers all of it.
 
 use std::hash::{Hash, Hasher};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use ripplecast_tile::{Phase, RegionId, Seen};
-use ripplecast_trace::Op;
+use ripplecast_trace::{Collective, Op};
 
-use super::anchor::FAR_OVER_NS;
-use crate::read::{Role, collective_channel, key, message_channel};
-use crate::slice::{Head, Kind, OpenHalf, Side, Slice, is_mpi};
+use super::collectives::Entry;
+use super::held::{Return, Suspect};
+use super::wait::FAR_OVER_NS;
+use crate::read::Role;
+use crate::slice::is_mpi;
 use crate::table::mix;
-use crate::{BuildError, Recipe};
 
 pub(super) const NONE: u32 = u32::MAX;
-/// How many of a rank's last calls are considered for [`Track::last_entry_ns`].
-const LAST_CALLS: usize = 8;
 
 #[derive(Clone, Copy, Debug, Hash)]
 pub(super) struct Call {
@@ -28,6 +27,8 @@ pub(super) struct Call {
     pub events: u32,
     pub opens: u32,
     pub closes: u32,
+    /// For an [`Op::OffCpu`], how much of the call before it stands for.
+    pub off_cpu_us: u32,
     pub op: Op,
     /// Whether it starts the instant that a waiting call ends. Only such starts can be on a cycle.
     pub tight: bool,
@@ -64,6 +65,17 @@ pub(super) struct Half {
 }
 
 impl Half {
+    #[inline]
+    pub fn entry(&self) -> Entry {
+        Entry { start_ns: self.start_ns, tight: self.tight }
+    }
+
+    /// Whether a peer's half finds this one by its key.
+    #[inline]
+    fn is_sought(&self) -> bool {
+        self.role.sends() || self.role == Role::Collective(Collective::Alltoall)
+    }
+
     pub fn partner(&self) -> Option<usize> {
         Some(self.partner.load(Relaxed)).filter(|&partner| partner != NONE).map(|p| p as usize)
     }
@@ -75,10 +87,10 @@ impl Half {
 
 /// Calls that must wait for the next window, since a wrong clock put their causes there.
 #[derive(Debug, Default)]
-struct Backlog {
-    calls: Vec<Call>,
-    halves: Vec<Half>,
-    closes: Vec<u32>,
+pub(super) struct Backlog {
+    pub calls: Vec<Call>,
+    pub halves: Vec<Half>,
+    pub closes: Vec<u32>,
 }
 
 #[derive(Debug, Default)]
@@ -87,169 +99,26 @@ pub(super) struct Track {
     /// The carried ones first.
     pub halves: Vec<Half>,
     /// Ordinals, call after call.
-    closes: Vec<u32>,
-    backlog: Option<Box<Backlog>>,
-    /// Open addressing over the keys of sends.
+    pub closes: Vec<u32>,
+    pub backlog: Option<Box<Backlog>>,
+    /// Open addressing over the keys of the halves that peers look for.
     sends: Vec<u32>,
     pub carried: u32,
     /// Of the first half that is not carried.
-    first_ordinal: u32,
+    pub first_ordinal: u32,
     /// How many calls end in this window. At most one more starts in it.
     pub done: u32,
     /// Whether the first call started in an earlier window.
     pub resumed: bool,
     pub first_event: u64,
     pub previous_end_ns: i64,
-    /// The rank's last return to MPI in the window before, which may explain a wait in this one.
-    pub last_entry_ns: Option<i64>,
+    /// The end of its latest MPI call that started in an earlier window.
+    pub left_mpi_ns: i64,
+    /// The partner's entry, from an earlier window, that best explains the resumed call.
+    pub suspect: Option<Suspect>,
+    /// Only needed if another rank's call took too long.
+    pub returns: OnceLock<Vec<Return>>,
     pub seen: (Phase, Arc<[Seen]>),
-}
-
-/// A slice being dealt out to its tracks.
-pub(super) struct Dealer<'a> {
-    recipe: &'a Recipe,
-    slice: &'a Slice,
-    call: usize,
-    half: usize,
-    close: usize,
-    phase_change: usize,
-}
-
-impl<'a> Dealer<'a> {
-    pub fn new(recipe: &'a Recipe, slice: &'a Slice) -> Self {
-        Self { recipe, slice, call: 0, half: 0, close: 0, phase_change: 0 }
-    }
-
-    /// Appends the next rank's calls to its track. A `fresh` track knows nothing of the past.
-    pub fn deal(
-        &mut self,
-        rank: u32,
-        head: &Head,
-        track: &mut Track,
-        fresh: bool,
-    ) -> Result<(), BuildError> {
-        let (slice, tables) = (self.slice, &self.slice.tables);
-        if fresh {
-            self.begin(rank, head, track)?;
-        }
-        if let Some(backlog) = track.backlog.take() {
-            track.calls.extend(backlog.calls);
-            track.halves.extend(backlog.halves);
-            track.closes.extend(backlog.closes);
-        } else {
-            track.seen = (head.phase, tables.seen[head.seen as usize].clone());
-        }
-        let calls = self.call..self.call + head.calls as usize;
-        let kinds = || slice.kind[calls.clone()].iter().map(|&kind| &tables.kinds[kind as usize]);
-        let (opens, closes) =
-            kinds().fold((0, 0), |(o, c), kind| (o + kind.opens, c + kind.closes));
-        track.calls.reserve_exact(calls.len());
-        track.halves.reserve_exact(opens as usize);
-        track.closes.reserve_exact(closes as usize);
-
-        let (mut end_ns, mut phase, mut posted) =
-            (head.previous_end_ns, head.phase, head.first_ordinal);
-        for (index, kind) in calls.clone().zip(kinds()) {
-            if let Some(&(at, next)) = tables.phase_changes.get(self.phase_change)
-                && at as usize == index
-            {
-                (phase, self.phase_change) = (next, self.phase_change + 1);
-            }
-            let start_ns = end_ns + slice.gap_ns.get(index) as i64;
-            end_ns = start_ns + slice.took_ns.get(index) as i64;
-            let (region, events, opens, closes) =
-                (kind.region, kind.events, kind.opens, kind.closes);
-            let (op, tight) = (kind.op, false);
-            track.calls.push(Call {
-                start_ns,
-                end_ns,
-                region,
-                phase,
-                events,
-                opens,
-                closes,
-                op,
-                tight,
-            });
-            for half in self.half..self.half + opens as usize {
-                track.halves.push(self.half(rank, &slice.side(half, rank))?);
-            }
-            (self.half, posted) = (self.half + opens as usize, posted + opens);
-            let backs = &slice.close_back[self.close..self.close + closes as usize];
-            track.closes.extend(backs.iter().map(|&back| posted.wrapping_sub(back)));
-            self.close += closes as usize;
-        }
-        self.call = calls.end;
-        Ok(())
-    }
-
-    fn begin(&self, rank: u32, head: &Head, track: &mut Track) -> Result<(), BuildError> {
-        (track.first_event, track.first_ordinal) = (head.first_event, head.first_ordinal);
-        track.previous_end_ns = head.previous_end_ns;
-        let Some(open) = self.slice.tables.lingering.iter().find(|open| open.rank == rank) else {
-            return Ok(());
-        };
-        for &OpenHalf { side, ordinal, start_ns } in &open.halves {
-            track.halves.push(Half { start_ns, call: ordinal, ..self.half(rank, &side)? });
-        }
-        track.carried = open.halves.len() as u32;
-        if let &Some((Kind { op, region, events, closes, .. }, start_ns, ref ordinals)) = &open.call
-        {
-            let (end_ns, phase, opens, tight) = (head.previous_end_ns, head.phase, 0, false);
-            track.calls.push(Call {
-                start_ns,
-                end_ns,
-                region,
-                phase,
-                events,
-                opens,
-                closes,
-                op,
-                tight,
-            });
-            track.closes.clone_from(ordinals);
-            track.first_event -= u64::from(events);
-            (track.previous_end_ns, track.resumed) = (start_ns, true);
-        }
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn half(
-        &self,
-        rank: u32,
-        &Side { label, mut peer, bytes, number }: &Side,
-    ) -> Result<Half, BuildError> {
-        let (role, mut comm) = (label.role, 0);
-        let channel = match role {
-            Role::Send | Role::SyncSend => message_channel(rank, peer, label.tag, label.comm),
-            Role::Recv | Role::Probe | Role::Void => {
-                message_channel(peer, rank, label.tag, label.comm)
-            }
-            Role::Collective(kind) => {
-                let found = self.recipe.communicators.binary_search_by_key(&label.comm, |c| c.id);
-                comm =
-                    found.map_err(|_| BuildError::Failed("a slice is of another trace".into()))?;
-                if kind == ripplecast_trace::Collective::Scan {
-                    peer = label.tag as u32;
-                }
-                collective_channel(label.comm)
-            }
-        };
-        Ok(Half {
-            key: key(channel, number),
-            start_ns: 0,
-            bytes,
-            peer,
-            call: 0,
-            closed_by: if label.detached { 0 } else { NONE },
-            partner: NONE.into(),
-            comm: comm as u32,
-            role,
-            tight: false,
-            joined: false,
-        })
-    }
 }
 
 /// Moves what is carried over out of its window-sized block. Ranks need other sizes in the next
@@ -263,6 +132,7 @@ fn release<T>(items: &mut Vec<T>) {
 impl Track {
     /// Links halves to their calls and indexes the sends. Needed again after any change of times.
     pub fn index(&mut self) {
+        self.returns.take();
         let (mut half, mut close, mut wait_end_ns) = (self.carried as usize, 0, i64::MIN);
         for index in 0..self.calls.len() {
             let call = &mut self.calls[index];
@@ -282,12 +152,12 @@ impl Track {
             }
             close += closes as usize;
         }
-        let sends = self.halves.iter().filter(|half| half.role.sends()).count();
+        let sends = self.halves.iter().filter(|half| half.is_sought()).count();
         self.sends = vec![NONE; (2 * sends + 1).next_power_of_two()];
         let mask = self.sends.len() - 1;
         for (index, half) in (0..).zip(&mut self.halves) {
             *half.partner.get_mut() = NONE;
-            if half.role.sends() {
+            if half.is_sought() {
                 let mut at = half.key as usize & mask;
                 while self.sends[at] != NONE {
                     at = (at + 1) & mask;
@@ -331,20 +201,14 @@ impl Track {
         self.resumed && self.done == 0
     }
 
-    /// How long the rank was away from MPI before the call at `index`.
-    pub fn absence_ns(&self, index: usize) -> i64 {
-        let before = self.calls[..index].iter().rev().take(LAST_CALLS).find(|call| is_mpi(call.op));
-        self.calls[index].start_ns - before.map_or(self.previous_end_ns, |call| call.end_ns)
-    }
-
-    /// Of the calls at `indices`, the one that ends the rank's longest absence from MPI.
-    pub fn best_entry(&self, indices: impl Iterator<Item = usize>) -> Option<usize> {
-        let enters = |&index: &usize| is_mpi(self.calls[index].op) && (index > 0 || !self.resumed);
-        indices.filter(enters).max_by_key(|&index| (self.absence_ns(index), index))
-    }
-
-    pub fn last_entry(&self) -> Option<usize> {
-        self.best_entry(self.calls.len().saturating_sub(LAST_CALLS)..self.calls.len())
+    /// How long the rank was not running during the call at `index`, as far as the trace says.
+    #[inline]
+    pub fn off_cpu_ns(&self, index: usize) -> i64 {
+        let mark = self.calls.get(index + 1).filter(|mark| mark.off_cpu_us > 0);
+        let mark = mark.filter(|mark| {
+            mark.start_ns == self.calls[index].end_ns && index + 1 < self.done as usize
+        });
+        mark.map_or(0, |mark| i64::from(mark.off_cpu_us) * 1000)
     }
 
     /// Ends this window inside the call at `index`, and keeps all that follows for the next.
@@ -369,8 +233,10 @@ impl Track {
     }
 
     /// Drops what is finished. `live` are the indices of the halves that later windows need.
-    pub fn carry_over(&mut self, live: &[u32], last_entry: Option<usize>) {
-        self.last_entry_ns = last_entry.map(|index| self.calls[index].start_ns);
+    pub fn carry_over(&mut self, live: &[u32], suspect: Option<Suspect>) {
+        let last_call = self.calls.iter().rfind(|call| is_mpi(call.op));
+        self.left_mpi_ns = last_call.map_or(self.left_mpi_ns, |call| call.end_ns);
+        (self.suspect, self.returns) = (suspect, OnceLock::new());
         let (carried, done) = (self.carried, self.done);
         let posted = self.halves.len() as u32 - carried;
         for (to, &from) in live.iter().enumerate() {
@@ -418,7 +284,7 @@ impl Track {
     /// Of all that the track has carried over.
     pub fn hash(&self, rank: u32) -> u64 {
         let mut hash = Mixer(rank.into());
-        (self.first_event, self.previous_end_ns, self.last_entry_ns).hash(&mut hash);
+        (self.first_event, self.previous_end_ns, self.left_mpi_ns, self.suspect).hash(&mut hash);
         (&self.calls, &self.closes).hash(&mut hash);
         for half in &self.halves {
             (half.key, half.start_ns, half.closed_by, half.joined).hash(&mut hash);

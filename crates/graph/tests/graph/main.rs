@@ -2,7 +2,9 @@
 
 mod clocks;
 mod generated;
+mod layout;
 mod matching;
+mod meaning;
 mod random;
 mod real;
 mod replay;

@@ -2,7 +2,9 @@
 
 use ripplecast_graph::{MemoryGraph, Tuning, build_in_memory_with};
 use ripplecast_tile::{LinkKind, Phase, Seen, ShardId, Tile, WindowId};
-use ripplecast_trace::{ChunkBody, MemoryTrace, Op, RankId};
+use ripplecast_trace::{
+    Chunk, ChunkBody, ChunkHash, ChunkSink, MemoryTrace, Op, RankDeclaration, RankHasher, RankId,
+};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Entry {
@@ -13,6 +15,9 @@ pub struct Entry {
     pub end: i64,
     pub residual: i64,
     pub links: Vec<LinkKind>,
+    /// For each edge, when its cause started and what it costs.
+    pub causes: Vec<(i64, i64)>,
+    pub unlinked: bool,
 }
 
 /// By rank, on the trace's clock.
@@ -185,8 +190,10 @@ fn step(
     (cursor.entry, cursor.edge, cursor.post) =
         (cursor.entry + 1, edges.end, cursor.post + usize::from(action.posts));
     *moved = true;
+    let cause = |edge| (slots[tile.edge_slot[edge] as usize].unwrap(), tile.edge_cost.get_ns(edge));
+    let (causes, unlinked) = (edges.clone().map(cause).collect(), action.unlinked);
     let links = edges.map(|edge| tile.link_of(edge).kind).collect();
-    Some(Entry { event, events, phase, start, end, residual, links })
+    Some(Entry { event, events, phase, start, end, residual, links, causes, unlinked })
 }
 
 pub fn as_recorded(graph: &MemoryGraph) -> Timeline {
@@ -209,6 +216,24 @@ pub fn recorded(trace: &MemoryTrace) -> Vec<Vec<(i64, i64)>> {
     (0..trace.header().ranks).map(of_rank).collect()
 }
 
+/// The trace with every time changed.
+pub fn rewritten(trace: &MemoryTrace, time_ns: impl Fn(i64) -> i64) -> MemoryTrace {
+    let copy = MemoryTrace::default();
+    copy.begin(&trace.header()).unwrap();
+    for declaration in trace.declarations() {
+        let mut hasher = RankHasher::default();
+        for chunk in trace.chunks(declaration.rank) {
+            let mut body = ChunkBody::decode(&chunk.bytes).unwrap();
+            body.start.iter_mut().chain(&mut body.end).for_each(|time| time.0 = time_ns(time.0));
+            let bytes = body.encode();
+            hasher.push(ChunkHash::of(&bytes));
+            copy.chunk(Chunk { bytes, ..chunk }).unwrap();
+        }
+        copy.declare(RankDeclaration { hash: hasher.hash(), ..declaration }).unwrap();
+    }
+    copy
+}
+
 pub fn assert_gives_back(timeline: &Timeline, trace: &MemoryTrace) {
     for (rank, (entries, events)) in timeline.iter().zip(recorded(trace)).enumerate() {
         assert_eq!(entries.iter().map(|entry| entry.events as usize).sum::<usize>(), events.len());
@@ -227,7 +252,8 @@ pub fn assert_gives_back(timeline: &Timeline, trace: &MemoryTrace) {
 /// Builds with windows of this size, and checks that stretches make no difference.
 pub fn build(trace: &MemoryTrace, window_events: Option<u64>) -> MemoryGraph {
     let with = |stretch_windows| {
-        build_in_memory_with(trace, Tuning { window_events, stretch_windows }).unwrap()
+        build_in_memory_with(trace, Tuning { window_events, stretch_windows, ..Tuning::default() })
+            .unwrap()
     };
     let whole = with(Some(1 << 30));
     let windows = whole.plan.windows.len() as u32;

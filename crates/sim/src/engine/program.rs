@@ -210,8 +210,8 @@ impl<const L: usize> Program<L> {
         let network = &model.lanes[0].network;
         let residual = match action.op {
             Op::Compute => gap,
-            Op::Flush => Linear::SAME,
-            op if self.model_costs && op != Op::Other => {
+            Op::Flush | Op::OffCpu(_) => Linear::SAME,
+            op if self.model_costs && comm_kind(op).is_some() && !matches!(op, Op::Named(_)) => {
                 let ns = model_overhead_ns(network, action);
                 Linear { factor: [0; L], add: fixed(call).map(|factor| scale(ns, factor)) }
             }
@@ -312,8 +312,10 @@ impl Place<'_> {
 
 fn comm_kind(op: Op) -> Option<CommKind> {
     match op {
-        Op::Compute | Op::Flush | Op::Other => None,
-        Op::Collective(_) | Op::Icollective(_) => Some(CommKind::Collective),
+        Op::Compute | Op::Flush | Op::Other | Op::Unmodelled(_) | Op::OffCpu(_) | Op::Resume => {
+            None
+        }
+        Op::Collective(_) | Op::Icollective(_) | Op::Named(_) => Some(CommKind::Collective),
         _ => Some(CommKind::PointToPoint),
     }
 }

@@ -1,0 +1,104 @@
+//! Keeps edges of no length from closing a cycle.
+//!
+//! Under a coarse timer a call often ends in the tick in which its cause starts. Such a *tie* is a
+//! real dependency, and is kept. Only where ties form a cycle, which no run can have had, are the
+//! least firm of them dropped. All of a cycle lies in one instant, and so in one window.
+
+use petgraph::algo::kosaraju_scc;
+use petgraph::graph::{DiGraph, NodeIndex};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+
+use super::Matched;
+use super::anchor::Draft;
+use super::emit::{Layout, Slot};
+
+/// How sure it is that a call waited for an edge's cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Firmness {
+    /// A suspect.
+    Guessed,
+    /// It rests on the eager limit.
+    Likely,
+    /// A collective that MPI may let a member leave early.
+    Usual,
+    /// A cycle of these is refused before any edge is made.
+    Certain,
+}
+
+/// The call at `index` ends at the instant that `cause` holds, and so does `next`, its successor.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Tie {
+    pub rank: u32,
+    pub index: usize,
+    pub next: Slot,
+    pub cause: Slot,
+    pub firmness: Firmness,
+}
+
+/// By rank and call, the firmest ties that it must do without.
+#[derive(Default)]
+pub(super) struct Bans(FxHashMap<(u32, usize), Firmness>);
+
+impl Bans {
+    #[inline]
+    pub fn of(&self, rank: u32, index: usize) -> Option<Firmness> {
+        if self.0.is_empty() { None } else { self.0.get(&(rank, index)).copied() }
+    }
+}
+
+/// Drafts shards again until their ties have no cycle.
+pub(super) fn break_cycles(window: &Matched, layout: &Layout, drafts: &mut [Draft]) {
+    let mut bans = Bans::default();
+    loop {
+        let weakest = weakest_on_cycles(window, layout, drafts);
+        if weakest.is_empty() {
+            return;
+        }
+        let mut is_stale = vec![false; drafts.len()];
+        for (shard, tie) in weakest {
+            is_stale[shard] = true;
+            let banned = bans.0.entry((tie.rank, tie.index)).or_insert(tie.firmness);
+            *banned = tie.firmness.max(*banned);
+        }
+        let shards = drafts.par_iter_mut().zip(&window.recipe.plan.shards).zip(is_stale);
+        shards.filter(|&(_, is_stale)| is_stale).for_each(|((draft, shard), _)| {
+            *draft = Draft::of(window, layout, &bans, shard);
+        });
+    }
+}
+
+/// The least firm ties of each knot of cycles, with their shards.
+fn weakest_on_cycles(window: &Matched, layout: &Layout, drafts: &[Draft]) -> Vec<(usize, Tie)> {
+    let ties =
+        || drafts.iter().enumerate().flat_map(|(id, d)| d.ties.iter().map(move |&tie| (id, tie)));
+    let doubtful = || ties().filter(|(_, tie)| tie.firmness < Firmness::Certain);
+    if doubtful().next().is_none() {
+        return Vec::new();
+    }
+    let (mut graph, mut nodes) =
+        (DiGraph::<(), ()>::new(), FxHashMap::<Slot, NodeIndex>::default());
+    let mut edges: Vec<_> = ties().map(|(_, tie)| (tie.next, tie.cause)).collect();
+    while let Some((later, earlier)) = edges.pop() {
+        let [from, to] = [later, earlier].map(|slot| {
+            *nodes.entry(slot).or_insert_with(|| {
+                edges.extend(layout.inputs(window, slot).into_iter().map(|input| (slot, input)));
+                graph.add_node(())
+            })
+        });
+        graph.add_edge(from, to, ());
+    }
+    let mut knots = vec![0; nodes.len()];
+    for (knot, members) in kosaraju_scc(&graph).into_iter().enumerate() {
+        members.into_iter().for_each(|node| knots[node.index()] = knot);
+    }
+    let knot = |slot: Slot| knots[nodes[&slot].index()];
+    let mut cyclic: Vec<_> =
+        doubtful().filter(|(_, tie)| knot(tie.next) == knot(tie.cause)).collect();
+    let mut least = vec![Firmness::Certain; nodes.len()];
+    for (_, tie) in &cyclic {
+        least[knot(tie.next)] = least[knot(tie.next)].min(tie.firmness);
+    }
+    cyclic.retain(|(_, tie)| tie.firmness == least[knot(tie.next)]);
+    cyclic
+}

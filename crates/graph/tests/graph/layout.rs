@@ -1,0 +1,134 @@
+//! Edges, costs and residuals follow from the trace alone, wherever windows end and shards fall.
+
+use ripplecast_graph::{Tuning, build_in_memory_with};
+use ripplecast_judge::{Machine, Scale, execute, generate};
+use ripplecast_tile::LinkKind;
+use ripplecast_trace::{Collective, MemoryTrace, Op, TraceBuilder};
+
+use crate::replay::{Timeline, build, replay, rewritten};
+
+const US: i64 = 1000;
+
+/// The timeline after a small change to every event, which tells apart causes that start together.
+fn shaken(trace: &MemoryTrace, window_events: Option<u64>) -> Timeline {
+    replay(&build(trace, window_events), &|rank, event| {
+        (rank as i64 * 37 + event as i64 * 11) % 101
+    })
+}
+
+pub fn assert_same_in_any_windows(trace: &MemoryTrace, sizes: &[u64], label: &str) -> Timeline {
+    let whole = shaken(trace, Some(u64::from(u32::MAX)));
+    for &size in sizes {
+        let entries = shaken(trace, Some(size)).into_iter().zip(&whole).enumerate();
+        for (rank, (ours, theirs)) in entries {
+            assert_eq!(ours.len(), theirs.len(), "{label}");
+            for (ours, theirs) in ours.iter().zip(theirs) {
+                assert_eq!(ours, theirs, "{label}, rank {rank}, windows of {size}");
+            }
+        }
+    }
+    whole
+}
+
+fn seeds() -> u64 {
+    std::env::var("RIPPLECAST_TEST_SEEDS").map_or(24, |seeds| seeds.parse().unwrap())
+}
+
+#[test]
+fn random_programs_have_one_graph_whatever_the_windows_and_the_timer() {
+    let scale = Scale { ranks: 3..=12, steps: 3..=5, work_ns: 5_000..=300_000 };
+    for seed in 0..seeds() {
+        let program = generate(seed, scale.clone());
+        let exact = execute(&program, &Machine::draw(seed), None).table.import().unwrap();
+        let tick_ns = [1, US, 10 * US][seed as usize % 3];
+        let trace = rewritten(&exact, |ns| ns / tick_ns * tick_ns);
+        assert_same_in_any_windows(&trace, &[7, 40, 300], &format!("seed {seed}"));
+    }
+}
+
+/// Rank 0's send is held until rank 1 is back, and ends long after. Rank 2 ends many windows.
+#[test]
+fn a_held_call_finds_its_partner_across_many_windows() {
+    let mut trace = TraceBuilder::new(3);
+    trace.rank(0).compute(US).send(1, 1000 * US).compute(US);
+    trace.rank(1).compute(800 * US).call(Op::Other, &[], 801 * US).compute(300 * US);
+    trace.rank(1).recv(0, 1102 * US);
+    for _ in 0..200 {
+        let end_ns = trace.rank(2).now_ns() + 5 * US;
+        trace.rank(2).compute(4 * US).call(Op::Other, &[], end_ns);
+    }
+    let timeline = assert_same_in_any_windows(&trace.finish(), &[4, 9, 50], "held");
+    assert_eq!(timeline[0][1].links, [LinkKind::Buffers]);
+}
+
+/// Of two peers that return in time, the one that was away all along is the cause.
+#[test]
+fn a_partner_that_keeps_calling_does_not_hide_one_that_was_away() {
+    let mut trace = TraceBuilder::new(3);
+    trace.rank(0).isend(1, 0, US).isend(2, 1, 2 * US).wait(&[0, 1], 1000 * US);
+    trace.rank(1).compute(990 * US).recv(0, 1001 * US);
+    for _ in 0..111 {
+        let end_ns = trace.rank(2).now_ns() + 9 * US;
+        trace.rank(2).compute(8 * US).call(Op::Other, &[], end_ns);
+    }
+    trace.rank(2).recv(0, 1002 * US);
+    let trace = trace.finish();
+    assert_same_in_any_windows(&trace, &[4, 30], "two peers");
+    let sooner = |rank, event| if (rank, event) == (1, 0) { -900 * US } else { 0 };
+    assert_eq!(replay(&build(&trace, None), &sooner)[0][2].end, 100 * US);
+}
+
+#[test]
+fn shards_change_nothing() {
+    let scale = Scale { ranks: 70..=70, steps: 2..=2, work_ns: 5_000..=300_000 };
+    let exact = execute(&generate(1, scale), &Machine::draw(1), None).table.import().unwrap();
+    let trace = rewritten(&exact, |ns| ns / US * US);
+    let [few, many] = [30, 1].map(|count| {
+        let tuning = Tuning { joined_shards: Some(count), ..Tuning::default() };
+        build_in_memory_with(&trace, tuning).unwrap()
+    });
+    assert!(few.plan.shards.len() < many.plan.shards.len());
+    assert!(replay(&few, &|rank, _| rank as i64) == replay(&many, &|rank, _| rank as i64));
+}
+
+/// Every time of the wave that rank 2's stall sets off lies in one tick.
+#[test]
+fn a_wait_that_ends_in_the_tick_of_its_cause_keeps_its_edge() {
+    use Collective::{Allgather, Alltoall, Gather, Scan, Scatter, Sync};
+    const STALL: i64 = 50_000 * US;
+    for (kind, root) in [
+        (Allgather, None),
+        (Alltoall, None),
+        (Sync, None),
+        (Scan, None),
+        (Gather, Some(1)),
+        (Scatter, Some(0)),
+    ] {
+        let mut trace = TraceBuilder::new(3);
+        trace.rank(2).compute(STALL).bytes(1 << 20).recv(0, STALL);
+        trace.rank(0).compute(US).bytes(1 << 20).send(2, STALL);
+        trace.rank(1).compute(US);
+        for rank in 0..2 {
+            trace.rank(rank).comm(1).bytes(8).collective(kind, root, STALL).compute(US);
+        }
+        let graph = build(&trace.finish(), None);
+        assert_eq!(graph.report.count("edges_dropped"), 0, "{kind:?}");
+        let sooner = |rank, event| if (rank, event) == (2, 0) { -STALL } else { 0 };
+        assert!(replay(&graph, &sooner)[1][2].end < 300 * US, "{kind:?}");
+    }
+}
+
+/// Both sends were in fact buffered, and taking them for rendezvous would make each wait for the other.
+#[test]
+fn ties_that_form_a_cycle_lose_their_least_certain_edges() {
+    let mut trace = TraceBuilder::new(2);
+    for (rank, peer) in [(0, 1), (1, 0)] {
+        let rank =
+            trace.rank(rank).compute(US).bytes(1 << 20).send(peer, 2 * US).recv(peer, 2 * US);
+        rank.bytes(8).collective(Collective::Allgather, None, 2 * US);
+    }
+    let trace = trace.finish();
+    assert_eq!(build(&trace, None).report.count("edges_dropped"), 2);
+    let links: Vec<_> = shaken(&trace, None)[0].iter().map(|entry| entry.links.len()).collect();
+    assert_eq!(links, [0, 0, 2, 1]);
+}

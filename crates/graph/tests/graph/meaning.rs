@@ -1,0 +1,235 @@
+//! Calls that wait for more, or for less, than the plain call that they look like.
+
+use ripplecast_trace::{
+    Collective, Function, OffCpu, Op, Part, PartKind, RankBuilder, RankId, TraceBuilder, Unmodelled,
+};
+
+use crate::layout::assert_same_in_any_windows;
+use crate::replay::{as_recorded, build, replay};
+
+const US: i64 = 1000;
+const MS: i64 = 1_000_000;
+const NONE: u32 = RankId::NONE.0;
+
+/// By how many whole milliseconds each rank's end moves if one event takes `change_ms` longer.
+fn moved_ms(trace: &TraceBuilder, changed: (usize, u64), change_ms: i64) -> Vec<i64> {
+    let trace = trace.finish();
+    assert_same_in_any_windows(&trace, &[2, 3, 5], "meaning");
+    let graph = build(&trace, None);
+    assert_eq!((graph.report.unmatched, graph.report.repaired), (0, 0));
+    let after = replay(&graph, &|rank, event| i64::from((rank, event) == changed) * change_ms * MS);
+    let ends = after.iter().zip(as_recorded(&graph));
+    let moved_ns =
+        ends.map(|(after, before)| after.last().unwrap().end - before.last().unwrap().end);
+    moved_ns.map(|ns| (ns + MS / 2).div_euclid(MS)).collect()
+}
+
+fn bsend(rank: &mut RankBuilder, peer: u32, end_ns: i64) -> &mut RankBuilder {
+    rank.call(Op::Bsend, &[rank.part(PartKind::BufferedSend, peer, None)], end_ns)
+}
+
+#[test]
+fn a_large_buffered_send_does_not_wait_for_its_receive() {
+    let mut trace = TraceBuilder::new(2);
+    bsend(trace.rank(0).bytes(1 << 20).compute(MS), 1, MS + 200 * US);
+    trace.rank(1).bytes(1 << 20).compute(US).recv(0, MS + 300 * US);
+    assert_eq!(moved_ms(&trace, (1, 0), 100), [0, 99]);
+    assert_eq!(moved_ms(&trace, (0, 0), 100), [100, 100]);
+}
+
+#[test]
+fn a_detach_waits_for_the_buffered_sends_before_it() {
+    for (bytes, receiver_ms) in [(1 << 20, 200), (8, 200), (1 << 20, 0)] {
+        let mut trace = TraceBuilder::new(2);
+        let end_ns = (receiver_ms * MS).max(700 * US) + 120 * US;
+        let sender = bsend(trace.rank(0).bytes(bytes), 1, 100 * US);
+        (0..600).for_each(|_| _ = sender.compute(US));
+        sender.call(Op::BufferDetach, &[], end_ns);
+        trace.rank(1).bytes(bytes).compute(receiver_ms * MS).recv(0, end_ns);
+        let change_ms = if receiver_ms > 0 { -150 } else { 150 };
+        let moved = moved_ms(&trace, (1, 0), change_ms);
+        assert!((moved[0] - change_ms).abs() <= 1, "{bytes} bytes: {moved:?}");
+    }
+}
+
+#[test]
+fn buffered_sends_teach_nothing_about_the_eager_limit() {
+    let mut trace = TraceBuilder::new(2);
+    for turn in 0..40 {
+        bsend(trace.rank(0).bytes(1 << 20).compute_until(turn * MS), 1, turn * MS + 50 * US);
+        trace
+            .rank(1)
+            .bytes(1 << 20)
+            .compute_until(turn * MS + 500 * US)
+            .recv(0, turn * MS + 700 * US);
+    }
+    assert!(build(&trace.finish(), None).plan.network.off_node.eager_bytes < 1 << 20);
+}
+
+/// Two matched probes, a plain receive, and then the probes' messages in reverse.
+#[test]
+fn a_matched_probe_takes_its_messages_place_in_the_order() {
+    let mut trace = TraceBuilder::new(2);
+    trace
+        .rank(0)
+        .send(1, US)
+        .compute(200 * MS)
+        .send(1, 200 * MS + 2 * US)
+        .send(1, 200 * MS + 3 * US);
+    let receiver = trace.rank(1);
+    for (message, end_ns) in [(0, 5 * US), (1, 200 * MS + 5 * US)] {
+        receiver.call(
+            Op::Probe,
+            &[receiver.part(PartKind::MatchedProbe, 0, Some(message))],
+            end_ns,
+        );
+    }
+    receiver.recv(0, 200 * MS + 6 * US);
+    for message in [1, 0] {
+        let parts =
+            [receiver.part(PartKind::MatchedRecv, 0, Some(message)), Part::complete(message)];
+        receiver.call(Op::Recv, &parts, receiver.now_ns() + US);
+    }
+    assert_eq!(moved_ms(&trace, (0, 1), -200), [-200, -200]);
+    let sent = |event: usize| as_recorded(&build(&trace.finish(), None))[1][event].causes[0].0;
+    assert_eq!([sent(2), sent(3), sent(4)], [200 * MS + 2 * US, 200 * MS + US, 0]);
+}
+
+#[test]
+fn a_large_message_waits_for_its_matched_receive_and_not_for_the_probe() {
+    let mut trace = TraceBuilder::new(2);
+    trace.rank(0).bytes(1 << 20).send(1, 120 * US);
+    let receiver = trace.rank(1).bytes(1 << 20);
+    receiver.call(Op::Probe, &[receiver.part(PartKind::MatchedProbe, 0, Some(7))], 5 * US);
+    (0..600).for_each(|_| _ = receiver.compute(1));
+    receiver.call(Op::Irecv, &[receiver.part(PartKind::MatchedRecv, 0, Some(7))], 7 * US);
+    receiver.wait(&[7], 121 * US);
+    assert_eq!(moved_ms(&trace, (1, 1), 100), [100, 100]);
+}
+
+/// Rank 0 hears from all. Rank 1 hears from 2 and sends much to 3, and the others hear from nobody.
+#[test]
+fn a_sparse_all_to_all_waits_only_for_its_peers() {
+    for request in [None, Some(4)] {
+        let mut trace = TraceBuilder::new(5);
+        for rank in 0..5 {
+            let own = trace.rank(rank).compute(US);
+            let kind = if rank == 0 {
+                PartKind::Collective(Collective::Alltoall)
+            } else {
+                PartKind::SparseAlltoall
+            };
+            let mut parts = vec![own.part(kind, NONE, request)];
+            if rank == 1 {
+                let peers =
+                    [(PartKind::From, 2, 8), (PartKind::To, 3, 1 << 20), (PartKind::To, 4, 8)];
+                parts.extend(
+                    peers.map(|(kind, peer, bytes)| own.bytes(bytes).part(kind, peer, None)),
+                );
+            }
+            match request {
+                None => own.call(Op::Collective(Collective::Alltoall), &parts, 110 * US),
+                Some(_) => own
+                    .call(Op::Icollective(Collective::Alltoall), &parts, 2 * US)
+                    .compute(0)
+                    .wait(&[4], 110 * US),
+            };
+        }
+        assert_eq!(moved_ms(&trace, (2, 0), 100), [100, 100, 100, 0, 0]);
+        assert_eq!(moved_ms(&trace, (3, 0), 100), [100, 100, 0, 100, 0]);
+        assert_eq!(moved_ms(&trace, (4, 0), 100), [100, 0, 0, 0, 100]);
+    }
+}
+
+#[test]
+fn a_fence_waits_for_those_that_had_entered_and_never_moves_a_clock() {
+    let fence = |ends_ms: [i64; 3]| {
+        let mut trace = TraceBuilder::new(3);
+        for (rank, entry_ms) in [(0, 1), (1, 200), (2, 1)] {
+            let own = trace.rank(rank).comm(9).compute(entry_ms * MS);
+            let part = own.part(PartKind::Collective(Collective::Sync), NONE, None);
+            own.call(Op::Named(Function::WinFence), &[part], ends_ms[rank as usize] * MS + 9 * US);
+        }
+        moved_ms(&trace, (1, 0), -100)
+    };
+    assert_eq!(fence([200, 200, 200]), [-100, -100, -100]);
+    assert_eq!(fence([200, 200, 1]), [-100, -100, 0]);
+}
+
+#[test]
+fn time_off_the_cpu_counts_only_once_the_calls_cause_has_come() {
+    for (sent_ms, cost_ms) in [(1, 300), (101, 200), (301, 0)] {
+        let mut trace = TraceBuilder::new(2);
+        trace.rank(0).compute(sent_ms * MS).send(1, sent_ms * MS + US);
+        let (end_ns, reason) = (301 * MS + 9 * US, OffCpu::Stopped);
+        let lost = Part { bytes: 300 * MS as u64, ..Part::new(PartKind::OffCpu(reason)) };
+        trace.rank(1).recv(0, end_ns).call(Op::OffCpu(reason), &[lost], end_ns).call(
+            Op::Resume,
+            &[],
+            end_ns,
+        );
+        let timeline = assert_same_in_any_windows(&trace.finish(), &[2, 3], "off the CPU");
+        let residuals_ms: Vec<_> = timeline[1].iter().map(|entry| entry.residual / MS).collect();
+        assert_eq!(residuals_ms, [0, cost_ms, 0]);
+    }
+}
+
+#[test]
+fn calls_that_may_lack_an_edge_say_so() {
+    let mut trace = TraceBuilder::new(2);
+    trace.rank(0).send(1, US);
+    let rank = trace.rank(1).recv(0, MS).tag(1).recv(0, 2 * MS);
+    rank.call(Op::Unmodelled(Unmodelled::OneSided), &[], 3 * MS)
+        .wait(&[], 4 * MS)
+        .wait(&[], 4 * MS + US);
+    let timeline = assert_same_in_any_windows(&trace.finish(), &[2], "unlinked");
+    let unlinked: Vec<_> = timeline[1].iter().map(|entry| entry.unlinked).collect();
+    assert_eq!(unlinked, [false, true, true, true, false]);
+}
+
+/// How much of rank 1's polling, with these pauses in `region`, is compute.
+fn polling_kept_us(pauses_us: impl IntoIterator<Item = i64>, region: &str) -> i64 {
+    let mut trace = TraceBuilder::new(2);
+    let poller = trace.rank(1).region("halo");
+    poller.irecv(0, 0, 0);
+    for pause_us in pauses_us {
+        let end_ns = poller.now_ns() + 100;
+        poller.region("halo").test(&[], end_ns).region(region).compute(pause_us * US);
+    }
+    let sent_ns = poller.now_ns();
+    poller.region("halo").test(&[0], sent_ns + 100);
+    trace.rank(0).compute(sent_ns).send(1, sent_ns + 100);
+    let timeline = as_recorded(&build(&trace.finish(), None));
+    timeline[1].last().unwrap().start / US
+}
+
+#[test]
+fn a_polling_loop_survives_pauses_sleeps_and_back_offs() {
+    let tight = |polls| std::iter::repeat_n(1, polls);
+    for region in ["halo", "before halo"] {
+        for pause_us in [20, 3000, 30_000] {
+            let pauses = tight(9000).chain([pause_us]).chain(tight(5));
+            assert_eq!(polling_kept_us(pauses, region), 0, "one pause of {pause_us} us");
+        }
+        assert_eq!(polling_kept_us([75; 5], region), 0);
+        assert_eq!(polling_kept_us([1000, 1].repeat(100), region), 0);
+        for (first_us, most_us) in [(1, 1000), (60, 1000), (100, 50_000)] {
+            let back_off = (0..20).map(|turn| (first_us << turn).min(most_us));
+            assert_eq!(polling_kept_us(back_off, region), 0, "from {first_us} to {most_us} us");
+        }
+    }
+    assert_eq!(polling_kept_us(tight(900).chain([500, 1]), "a helper"), 0);
+}
+
+#[test]
+fn work_between_tests_is_no_polling_loop() {
+    for (pauses_us, region) in [
+        (vec![150], "halo"),
+        (vec![1000; 20], "before halo"),
+        ([1, 3000].repeat(900), "halo"),
+        (vec![50; 100], "solve"),
+    ] {
+        let work_us: i64 = pauses_us.iter().sum();
+        assert!(polling_kept_us(pauses_us, region) >= work_us, "{work_us} us in {region}");
+    }
+}
