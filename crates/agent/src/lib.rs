@@ -7,19 +7,27 @@
 //! Every chunk goes to the spool before it goes to a cluster, so an outage costs disk and never
 //! memory, and whatever was not acknowledged can be imported later.
 
+#[cfg(target_os = "linux")]
+mod affinity;
 mod calls;
 mod clock;
 mod communicators;
+mod linkage;
+mod lost;
 mod process;
 mod rank;
+mod requests;
 mod sites;
 pub mod spool;
+mod threads;
 mod timeline;
 mod upload;
+mod watch;
 #[allow(dead_code, reason = "each side uses a part")]
 #[path = "../../recorder/src/wire.rs"]
 mod wire;
 
+pub use linkage::Linkage;
 pub use process::run;
 
 /// Where in a spool the hosts of a job keep their clock comparisons.

@@ -20,7 +20,9 @@ use crate::upload::Upload;
 use crate::variable;
 use crate::wire::{RING_WORDS, Ring};
 
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A stop that is shorter than this may be taken for a sleep.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+const UPLOAD_EVERY: Duration = Duration::from_millis(250);
 /// An unfinished chunk is saved after an eighth of the job's age, within these limits.
 const SAVE_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 /// Events this young are not saved, since another call may yet change them.
@@ -73,9 +75,14 @@ fn detach() -> io::Result<(&'static Ring, UnixStream)> {
         for descriptor in inherited.into_iter().filter(|&descriptor| descriptor > 2) {
             libc::close(descriptor);
         }
-        // The rank's core is the worst one to run on. The kernel cuts this down to those allowed.
         #[cfg(target_os = "linux")]
-        libc::sched_setaffinity(0, 1024, [u64::MAX; 128].as_ptr().cast());
+        if let Some(launcher) = crate::affinity::launcher() {
+            let mut cores = [0u64; 128];
+            let (bytes, cores) = (size_of_val(&cores), cores.as_mut_ptr().cast());
+            if libc::sched_getaffinity(launcher as i32, bytes, cores) == 0 {
+                libc::sched_setaffinity(0, bytes, cores);
+            }
+        }
         match libc::fork() {
             -1 => return Err(io::Error::last_os_error()),
             0 => libc::setsid(),
@@ -137,8 +144,13 @@ fn serve(source: &mut Source) -> Result<(), Error> {
     let file = RankFile::create(&spool, hello.rank, &header)?;
     let upload = Upload::start(&file, hello.rank);
     let mut rank = Rank::new(&hello, &host, &file);
-    let (began, mut saved) = (Instant::now(), Instant::now());
+    let [began, mut saved, mut uploaded] = [Instant::now(); 3];
+    let mut next_thread_count = UPLOAD_EVERY / 2;
     loop {
+        // A rank that has just written was running.
+        if source.words.is_empty() {
+            rank.watch.look(now());
+        }
         let mut used = 0;
         for record in records(&source.words) {
             used += 1 + record.words.len();
@@ -153,10 +165,18 @@ fn serve(source: &mut Source) -> Result<(), Error> {
             rank.timeline.save(now() - UNSETTLED)?;
             saved = Instant::now();
         }
-        upload.iter().for_each(Upload::wake);
+        if began.elapsed() > next_thread_count {
+            rank.watch.look_at_threads();
+            next_thread_count += next_thread_count.min(SAVE_EVERY[1]);
+        }
+        if uploaded.elapsed() > UPLOAD_EVERY {
+            upload.iter().for_each(Upload::wake);
+            uploaded = Instant::now();
+        }
         source.receive();
     }
     clock.report(&mut rank.timeline.writer, true);
+    rank.count_untraced_threads();
     // A rank that was cut off stays undeclared, so that only `--partial` can seal its trace.
     let whole = rank.ended;
     match whole {

@@ -2,12 +2,17 @@
 //!
 //! The ring lies in the job's memory, where a stray write can reach it, so no word is trusted.
 
-use ripplecast_trace::{ChunkSink, MAX_RANKS, Nanos, Op, RankId, SinkError, Step, WriteError};
+use ripplecast_trace::{
+    ChunkSink, MAX_RANKS, Nanos, OffCpu, Op, RankId, SinkError, Step, WriteError,
+};
 
 use crate::calls::Calls;
+use crate::lost::Lost;
 use crate::sites::Sites;
+use crate::threads::{Role, Threads};
 use crate::timeline::Timeline;
-use crate::wire::{VERSION, mark, record};
+use crate::watch::Watch;
+use crate::wire::{Usage, VERSION, mark, record, verb};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -49,12 +54,40 @@ fn time(word: u64) -> Nanos {
     Nanos((word % (1 << 62)) as i64)
 }
 
+pub struct Call<'a> {
+    pub verb: u8,
+    pub mode: u8,
+    pub start: Nanos,
+    pub end: Nanos,
+    /// The request or message that it makes.
+    pub handle: u64,
+    pub parts: &'a [[u64; 3]],
+}
+
+#[derive(Clone, Copy)]
+pub struct RawPart {
+    pub kind: u8,
+    pub bytes: u64,
+    pub peer: i32,
+    pub tag: i32,
+    pub handle: u64,
+}
+
+impl From<&[u64; 3]> for RawPart {
+    fn from(&[first, address, handle]: &[u64; 3]) -> Self {
+        let (peer, tag) = (address as i32, (address >> 32) as i32);
+        Self { kind: first as u8, bytes: first >> 8, peer, tag, handle }
+    }
+}
+
 pub struct Hello {
     pub rank: RankId,
     pub ranks: u32,
     pub start: Nanos,
     pub world: u64,
     pub own: u64,
+    pub process: u32,
+    pub main_thread: u32,
     pub mpi: String,
 }
 
@@ -62,11 +95,21 @@ impl Hello {
     pub fn parse(record: &Record) -> Result<Self, Error> {
         match (record.kind, record.words) {
             (record::HELLO, _) if u64::from(record.aux) != VERSION => Err(Error::Version),
-            (record::HELLO, &[rank, ranks, start, world, own, ref mpi @ ..])
+            (record::HELLO, &[rank, ranks, start, world, own, process, thread, ref mpi @ ..])
                 if rank < ranks && ranks <= MAX_RANKS.into() =>
             {
                 let (rank, ranks) = (RankId(rank as u32), ranks as u32);
-                Ok(Self { rank, ranks, start: time(start), world, own, mpi: text(mpi) })
+                let (process, main_thread) = (process as u32, thread as u32);
+                Ok(Self {
+                    rank,
+                    ranks,
+                    start: time(start),
+                    world,
+                    own,
+                    process,
+                    main_thread,
+                    mpi: text(mpi),
+                })
             }
             _ => Err(Error::Damaged),
         }
@@ -77,6 +120,8 @@ pub struct Rank<'a> {
     pub timeline: Timeline<'a>,
     calls: Calls,
     sites: Sites,
+    threads: Threads,
+    pub watch: Watch,
     /// Whether the rank has reached `MPI_Finalize`.
     pub ended: bool,
 }
@@ -84,18 +129,42 @@ pub struct Rank<'a> {
 impl<'a> Rank<'a> {
     pub fn new(hello: &Hello, host: &str, sink: &'a dyn ChunkSink) -> Self {
         let timeline = Timeline::new(hello.rank, host, hello.start, sink);
-        Self { timeline, calls: Calls::new(hello), sites: Sites::default(), ended: false }
+        Self {
+            timeline,
+            calls: Calls::new(hello),
+            sites: Sites::default(),
+            threads: Threads::new(hello.main_thread),
+            watch: Watch::new(hello.process, hello.main_thread),
+            ended: false,
+        }
+    }
+
+    /// Counts the threads that computed and never called MPI. Only their rank's wait for them shows.
+    pub fn count_untraced_threads(&mut self) {
+        let untraced = self.watch.busy.iter().filter(|&&thread| !self.threads.has_called(thread));
+        match untraced.count() as u64 {
+            0 => {}
+            count => self.timeline.writer.count("threads that were not traced", count),
+        }
     }
 
     pub fn take(&mut self, record: &Record) -> Result<(), Error> {
-        let Self { timeline, calls, sites, ended } = self;
+        let Self { timeline, calls, sites, threads, watch, ended } = self;
         match (record.kind, record.words) {
             (record::CALL, &[how, start, end, handle, ref parts @ ..]) => {
                 let site = sites.get(record.aux).ok_or(Error::Damaged)?;
                 let (verb, mode) = (how as u8, (how >> 8) as u8);
-                (calls.start, calls.end) = (time(start), time(end));
-                let op = calls.translate(timeline, site, verb, mode, handle, parts.as_chunks().0);
-                timeline.call(op, site, time(start), time(end))?;
+                let (start, end, parts) = (time(start), time(end), parts.as_chunks().0);
+                let idle = parts.is_empty() && matches!(verb, verb::TEST | verb::PROBE);
+                let role = threads.call((how >> 32) as u32, idle);
+                if role != Role::Leading && idle {
+                    timeline.writer.count("empty polls of helper threads, left out", 1);
+                    return Ok(());
+                }
+                if role == Role::Helper {
+                    timeline.writer.count("not modelled: calls on helper threads", 1);
+                }
+                calls.add(timeline, site, &Call { verb, mode, start, end, handle, parts })?;
             }
             (record::SITE, &[offset, ref names @ ..]) => {
                 let names = text(names);
@@ -105,6 +174,19 @@ impl<'a> Rank<'a> {
             (record::COMM, &[handle, parent, ref ranks @ ..]) => {
                 let groups = ranks.split_at_checked(record.aux as usize).ok_or(Error::Damaged)?;
                 calls.communicators.create(handle, parent, groups.0, groups.1);
+            }
+            (record::USAGE, &[at, ref usage @ ..]) => {
+                let usage = Usage::from(<[u64; 9]>::try_from(usage).or(Err(Error::Damaged))?);
+                if record.aux == threads.leader() {
+                    // The agent watches only the main thread, but a stop is the whole process's.
+                    let main = record.aux == threads.main;
+                    let spells =
+                        watch.spells.iter().filter(|it| main || it.state == OffCpu::Stopped);
+                    timeline.lose(Lost::new(time(at), usage, spells));
+                }
+                watch
+                    .spells
+                    .retain(|spell| record.aux != threads.leader() || spell.last > time(at));
             }
             (record::COMM_FREE, &[handle]) => calls.communicators.free(handle),
             (record::MARK, &[at, number, ref name @ ..]) => {
@@ -138,7 +220,7 @@ mod tests {
     use super::*;
 
     fn word() -> impl Strategy<Value = u64> {
-        prop_oneof![6 => 0u64..4, 6 => 0u64..22, 3 => (0u64..4, 0u64..12).prop_map(|(a, b)| a << 8 | b), 1 => any::<u64>()]
+        prop_oneof![6 => 0u64..4, 6 => 0u64..28, 3 => (0u64..4, 0u64..13).prop_map(|(a, b)| a << 8 | b), 1 => any::<u64>()]
     }
 
     proptest! {
@@ -152,7 +234,7 @@ mod tests {
             ),
         ) {
             let trace = MemoryTrace::default();
-            let hello = Hello { rank: RankId(1), ranks: 3, start: Nanos(0), world: 0, own: 1, mpi: String::new() };
+            let hello = Hello { rank: RankId(1), ranks: 3, start: Nanos(0), world: 0, own: 1, process: 0, main_thread: 0, mpi: String::new() };
             let mut rank = Rank::new(&hello, "host", &trace);
             rank.sites.add("MPI_Send", "", 0, &mut rank.timeline.writer);
             for (kind, aux, words) in &input {

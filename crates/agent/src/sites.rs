@@ -7,12 +7,16 @@ use std::path::Path;
 
 use object::read::elf::ElfFile64;
 use object::{Endianness, Object, ObjectSymbol, ReadCache};
-use ripplecast_trace::{RankWriter, RegionKey};
+use ripplecast_trace::{Function, RankWriter, RegionKey, Unmodelled};
 use rustc_hash::FxHashMap;
 
 pub struct Site {
     /// Such as `MPI_Send`.
     pub call: String,
+    /// If events keep that name.
+    pub function: Option<Function>,
+    /// What the call is taken for if a trace cannot describe it.
+    pub family: Unmodelled,
     pub region: RegionKey,
     /// The region of the compute that leads up to the call.
     pub before: RegionKey,
@@ -42,7 +46,24 @@ impl Sites {
             function.unwrap_or_else(|| format!("{file_name}+{address:#x}"))
         };
         let (region, before) = (writer.region(&name), writer.region(&format!("before {name}")));
-        self.sites.push_mut(Site { call: call.to_owned(), region, before })
+        let (function, family) = (Function::named(call), family(call));
+        self.sites.push_mut(Site { call: call.to_owned(), function, family, region, before })
+    }
+}
+
+fn family(call: &str) -> Unmodelled {
+    let call = call.to_ascii_lowercase();
+    let has = |word| call.contains(word);
+    match () {
+        _ if has("_file_") => Unmodelled::FileIo,
+        _ if has("neighbor") => Unmodelled::Neighbourhood,
+        _ if ["_win_", "put", "_get", "_rget", "accumulate", "fetch", "swap"]
+            .into_iter()
+            .any(has) =>
+        {
+            Unmodelled::OneSided
+        }
+        _ => Unmodelled::Other,
     }
 }
 

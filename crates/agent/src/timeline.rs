@@ -11,6 +11,7 @@ use ripplecast_trace::{
 };
 use rustc_hash::FxHashMap;
 
+use crate::lost::Lost;
 use crate::sites::Site;
 
 const HELD_EVENTS: usize = 256;
@@ -29,6 +30,7 @@ struct Held {
     end: Nanos,
     /// The number of the part after its last.
     parts_end: u64,
+    lost: Option<Box<Lost>>,
 }
 
 pub struct Timeline<'a> {
@@ -40,6 +42,8 @@ pub struct Timeline<'a> {
     first_part: u64,
     /// Posts to put before the first event that ends after their time, in order of time.
     early: VecDeque<(Nanos, RegionKey, Vec<Part>)>,
+    /// Readings that no event has taken yet, in order of time.
+    lost: VecDeque<Lost>,
     fresh_requests: u64,
     hold_events: usize,
     now: Nanos,
@@ -61,6 +65,7 @@ impl<'a> Timeline<'a> {
             parts: Vec::new(),
             first_part: 0,
             early: VecDeque::new(),
+            lost: VecDeque::new(),
             fresh_requests: FRESH_REQUESTS,
             hold_events: HELD_EVENTS,
             now: start,
@@ -111,6 +116,15 @@ impl<'a> Timeline<'a> {
         start < self.now
     }
 
+    pub fn now(&self) -> Nanos {
+        self.now
+    }
+
+    /// Notes time that was lost in the event that reaches `lost.at`.
+    pub fn lose(&mut self, lost: Lost) {
+        self.lost.push_back(lost);
+    }
+
     pub fn has_threads(&self) -> bool {
         self.hold_events == HELD_EVENTS_WITH_THREADS
     }
@@ -126,17 +140,22 @@ impl<'a> Timeline<'a> {
     #[cold]
     fn post_early(&mut self, op: Op, site: &Site, start: Nanos) -> Op {
         self.writer.count("not modelled: calls that overlapped on several threads", 1);
-        use PartKind::{Collective, Recv, Send, SyncSend};
+        use PartKind::*;
         self.hold_events = HELD_EVENTS_WITH_THREADS;
         let (first, mut posts) = (self.held_parts_end(), Vec::new());
         for mut part in self.take_back(first) {
-            if !matches!(part.kind, Send | SyncSend | Recv | Collective(_)) {
-                self.part(part);
-                continue;
-            }
-            if part.request.is_none() {
-                let number = *part.request.insert(self.fresh_request());
-                self.part(Part::complete(number));
+            match part.kind {
+                Send | SyncSend | BufferedSend | Recv | Collective(_) | SparseAlltoall => {
+                    if part.request.is_none() {
+                        let number = *part.request.insert(self.fresh_request());
+                        self.part(Part::complete(number));
+                    }
+                }
+                MatchedRecv | From | To => {}
+                _ => {
+                    self.part(part);
+                    continue;
+                }
             }
             posts.push(part);
         }
@@ -168,7 +187,11 @@ impl<'a> Timeline<'a> {
     fn hold(&mut self, op: Op, region: RegionKey, end: Nanos, parts_end: u64) {
         let region = self.open.last().copied().unwrap_or(region);
         let (start, end) = (self.now, end.max(self.now));
-        self.held.push(Held { op, region, step: self.step, start, end, parts_end });
+        let mut lost = None;
+        while let Some(reading) = self.lost.pop_front_if(|lost| lost.at <= end) {
+            lost = (reading.at > start).then(|| Box::new(reading.within(end - start)));
+        }
+        self.held.push(Held { op, region, step: self.step, start, end, parts_end, lost });
         self.now = end;
     }
 
@@ -224,14 +247,27 @@ impl<'a> Timeline<'a> {
 
     fn release(&mut self, count: usize) -> Result<(), WriteError> {
         let mut used = 0;
-        for Held { op, region, step, start, end, parts_end } in self.held.drain(..count) {
+        for Held { op, region, step, start, end, parts_end, lost } in self.held.drain(..count) {
             while let Some((_, region, parts)) = self.early.pop_front_if(|early| early.0 < end) {
                 let event = Event { op: Op::Start, region, parts: &parts, step, start, end: start };
                 self.writer.push(event, self.sink)?;
             }
             let parts = &self.parts[used..(parts_end - self.first_part) as usize];
             used += parts.len();
-            self.writer.push(Event { op, region, parts, step, start, end }, self.sink)?;
+            let event = Event { op, region, parts, step, start, end };
+            match lost {
+                None => self.writer.push(event, self.sink)?,
+                Some(lost) if op == Op::Compute => {
+                    self.writer.push(Event { parts: &lost.parts(), ..event }, self.sink)?;
+                }
+                Some(lost) => {
+                    self.writer.push(event, self.sink)?;
+                    // The tracer's own wait for room is a sleep, and has its name already.
+                    if let Some((reason, lost)) = lost.freeze().filter(|_| op != Op::Flush) {
+                        self.writer.off_cpu(&event, reason, lost, self.sink)?;
+                    }
+                }
+            }
         }
         self.parts.drain(..used);
         self.first_part += used as u64;

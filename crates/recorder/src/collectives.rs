@@ -4,7 +4,7 @@
 
 use crate::entry::{Binding, Call};
 use crate::mpi::{Handle, Mpi, out};
-use crate::wire::{ANY, part, verb};
+use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, part, verb};
 
 /// The positions of the arguments that give the size of a block.
 #[derive(Clone, Copy)]
@@ -25,6 +25,8 @@ pub struct Layout {
     pub block: Block,
     /// The buffer that may be `MPI_IN_PLACE`, and the block that counts then.
     pub in_place: Option<(usize, Block)>,
+    /// For an all-to-all with a count for each peer, the blocks that it sends.
+    pub sent: Option<Block>,
 }
 
 pub struct NeighbourLayout {
@@ -50,7 +52,7 @@ unsafe fn block_bytes(call: &Call, block: Block, peer: usize) -> u64 {
     }
 }
 
-/// One rank's block: its own, or for an all-to-all the mean of those that it receives.
+/// This rank's own block.
 unsafe fn share_bytes(call: &Call, layout: &Layout, comm: Handle) -> u64 {
     let block = match layout.in_place {
         Some((buffer, block)) if call.arguments[buffer] == call.mpi.in_place => block,
@@ -59,15 +61,53 @@ unsafe fn share_bytes(call: &Call, layout: &Layout, comm: Handle) -> u64 {
     unsafe {
         match block {
             Block::Empty | Block::Same(..) => block_bytes(call, block, 0),
-            // Its arrays are as long as the other group.
-            _ if call.mpi.comm_is_inter.number(comm) != 0 => 0,
-            _ if layout.kind == part::ALLTOALL => {
-                let peers = call.mpi.comm_size.number(comm).max(1) as usize;
-                (0..peers).map(|peer| block_bytes(call, block, peer)).sum::<u64>() / peers as u64
-            }
             _ => block_bytes(call, block, call.mpi.comm_rank.number(comm) as usize),
         }
     }
+}
+
+/// An all-to-all with a count for each peer, whose size is the mean of the blocks that it receives.
+/// Unless those come from all, it names its peers.
+unsafe fn uneven_alltoall(call: &mut Call, received: Block, sent: Block, comm: Handle) {
+    unsafe {
+        let sent = if call.arguments[0] == call.mpi.in_place { received } else { sent };
+        let ranks = call.mpi.comm_size.number(comm).max(1);
+        let own = call.mpi.comm_rank.number(comm);
+        let (mut total, mut sparse) = (0u64, false);
+        for peer in 0..ranks {
+            let bytes = block_bytes(call, received, peer as usize);
+            total = total.saturating_add(bytes);
+            sparse |= bytes == 0 && peer != own;
+        }
+        let kind = if sparse { part::SPARSE_ALLTOALL } else { part::ALLTOALL };
+        call.part(kind, comm, ANY, 0, total / ranks as u64);
+        if !sparse {
+            return;
+        }
+        let mut listed = 0;
+        for (kind, block) in [(part::FROM, received), (part::TO, sent)] {
+            for peer in (0..ranks).filter(|&peer| peer != own) {
+                let bytes = block_bytes(call, block, peer as usize);
+                // One over the limit shows the agent that there are too many.
+                if bytes > 0 && listed <= MAX_SPARSE_PEERS {
+                    call.part(kind, comm, peer, 0, bytes);
+                    listed += 1;
+                }
+            }
+        }
+    }
+}
+
+/// On an inter-communicator, arrays of counts are as long as the other group, and are not read.
+unsafe fn between_groups(call: &mut Call, layout: &Layout, comm: Handle, root: Option<i32>) {
+    let (peer, block) = match root {
+        Some(root) if root == call.mpi.proc_null => (ANY, Block::Empty),
+        Some(..0) => (CALLER, layout.in_place.map_or(layout.block, |(_, at_root)| at_root)),
+        _ => (root.unwrap_or(ANY), layout.block),
+    };
+    let sized = matches!(block, Block::Same(..));
+    let bytes = if sized { unsafe { block_bytes(call, block, 0) } } else { 0 };
+    call.part(layout.kind, comm, peer, 0, bytes);
 }
 
 pub unsafe fn collective(call: &mut Call, layout: &Layout) {
@@ -76,9 +116,13 @@ pub unsafe fn collective(call: &mut Call, layout: &Layout) {
     let comm = call.handle(layout.comm);
     unsafe {
         if call.run() {
-            // A negative root is the root's own group on an inter-communicator.
-            let bytes = if rooted && root < 0 { 0 } else { share_bytes(call, layout, comm) };
-            call.part(layout.kind, comm, root, 0, bytes);
+            if comm != call.mpi.world && call.mpi.comm_is_inter.number(comm) != 0 {
+                between_groups(call, layout, comm, rooted.then_some(root));
+            } else if let Some(sent) = layout.sent {
+                uneven_alltoall(call, layout.block, sent, comm);
+            } else {
+                call.part(layout.kind, comm, root, 0, share_bytes(call, layout, comm));
+            }
         }
         call.emit_with_request(verb::COLLECTIVE, layout.comm + 1);
     }

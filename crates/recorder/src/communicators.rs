@@ -1,7 +1,8 @@
-//! Calls that make and free communicators.
+//! Calls that make and free communicators, and the collective calls of windows and files.
 //!
 //! The agent learns a new one's members before any call that uses it. Making one is itself an
-//! allreduce, since its members have to agree on it and so wait for each other.
+//! allreduce, since its members have to agree on it and so wait for each other. A window or a
+//! file counts as a copy of the communicator that it was opened on.
 
 use crate::entry::Call;
 use crate::mpi::{Handle, Mpi, Query, out};
@@ -71,4 +72,71 @@ pub unsafe fn free(call: &mut Call) {
         call.run();
     }
     call.emit(verb::LOCAL, mode::BLOCKING, 0);
+}
+
+#[derive(Clone, Copy)]
+pub enum Object {
+    Window,
+    /// Its handle is a pointer in every MPI.
+    File,
+}
+
+impl Object {
+    unsafe fn behind(self, call: &Call, position: usize) -> Handle {
+        match self {
+            Self::File if call.arguments[position] != 0 => unsafe {
+                (call.arguments[position] as *const Handle).read_unaligned()
+            },
+            _ => unsafe { call.handle_at(position, 0) },
+        }
+    }
+}
+
+/// `comm` and `new` are the positions of the communicator and of the result.
+pub unsafe fn open(call: &mut Call, object: Object, comm: usize, new: usize) {
+    unsafe {
+        if call.run() {
+            let new = object.behind(call, new);
+            session::write(record::COMM, 0, &[new, call.handle(comm)]);
+            call.part(part::SYNC, new, ANY, 0, 0);
+        }
+    }
+    call.emit(verb::COLLECTIVE, mode::BLOCKING, 0);
+}
+
+/// A file is the first argument, and a fence's window the second.
+pub unsafe fn sync(call: &mut Call, object: Object, request: usize) {
+    let handle = match object {
+        Object::Window => call.handle(1),
+        Object::File => call.arguments[0] as Handle,
+    };
+    unsafe {
+        if call.run() {
+            call.part(part::SYNC, handle, ANY, 0, 0);
+        }
+        call.emit_with_request(verb::COLLECTIVE, request);
+    }
+}
+
+/// A file has one split collective at a time, so its own handle serves as the request.
+pub unsafe fn split(call: &mut Call, begins: bool) {
+    let file = call.arguments[0] as Handle;
+    if unsafe { call.run() } {
+        call.part(if begins { part::SYNC } else { part::DONE }, file, ANY, 0, 0);
+    }
+    match begins {
+        true => call.emit(verb::COLLECTIVE, mode::IMMEDIATE, file),
+        false => call.emit(verb::WAIT, mode::BLOCKING, 0),
+    }
+}
+
+/// The agent forgets the handle when it is given out again.
+pub unsafe fn close(call: &mut Call, object: Object) {
+    unsafe {
+        let handle = object.behind(call, 0);
+        if call.run() {
+            call.part(part::SYNC, handle, ANY, 0, 0);
+        }
+    }
+    call.emit(verb::COLLECTIVE, mode::BLOCKING, 0);
 }

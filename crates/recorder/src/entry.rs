@@ -13,8 +13,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use crate::clock::Clock;
 use crate::mpi::{Handle, Mpi};
 use crate::table::Family;
+use crate::usage::Meter;
 use crate::wire::{mode, record, verb};
-use crate::{collectives, communicators, point, session, sys};
+use crate::{collectives, communicators, linker, point, session, sys};
 
 type Word = usize;
 /// As long as the longest argument list, Fortran's `MPI_Rget_accumulate`.
@@ -32,7 +33,7 @@ pub enum Binding {
     Fortran,
 }
 
-/// One exported symbol.
+/// One intercepted symbol.
 pub struct Entry {
     /// Ends in NUL.
     pub symbol: &'static str,
@@ -41,6 +42,8 @@ pub struct Entry {
     pub family: Family,
     pub mode: u8,
     pub real: AtomicUsize,
+    /// The code that stands in for MPI's.
+    pub stub: unsafe extern "C" fn(),
 }
 
 impl Entry {
@@ -60,7 +63,7 @@ impl Entry {
 
     #[cold]
     fn resolve(&self) -> usize {
-        let real = CStr::from_bytes_with_nul(self.symbol.as_bytes()).map_or(0, sys::function);
+        let real = CStr::from_bytes_with_nul(self.symbol.as_bytes()).map_or(0, linker::function);
         if real == 0 {
             sys::warn(&format!("the program called {}, which its MPI does not have", self.name));
         }
@@ -78,7 +81,7 @@ struct Frame {
     stacked: [Word; 8],
 }
 
-/// Every exported symbol jumps here, with its [`Entry`] in r11.
+/// Every stub jumps here, with its [`Entry`] in r11.
 #[unsafe(naked)]
 pub unsafe extern "C" fn enter() {
     std::arch::naked_asm!(
@@ -105,9 +108,34 @@ pub unsafe extern "C" fn enter() {
 /// A thread's clock and buffers, kept from call to call.
 pub struct Scratch {
     clock: Clock,
+    meter: Meter,
+    /// Known from the first reading of the meter.
+    thread: u32,
     record: Vec<u64>,
     pub requests: Vec<Handle>,
-    statuses: Vec<[u64; 3]>,
+    statuses: Vec<[u64; 4]>,
+}
+
+impl Scratch {
+    /// The time at which a call starts, or a mark is made. A reading counts as the compute before.
+    #[inline]
+    fn start_ns(&mut self) -> u64 {
+        let now_ns = self.clock.now_ns();
+        if self.read_meter(now_ns) { self.clock.now_ns() } else { now_ns }
+    }
+
+    /// Returns whether a reading was due.
+    #[inline]
+    fn read_meter(&mut self, now_ns: u64) -> bool {
+        let due = now_ns >= self.meter.due_ns;
+        if due {
+            if self.thread == 0 {
+                self.thread = sys::thread_id();
+            }
+            self.meter.read(self.thread, now_ns);
+        }
+        due
+    }
 }
 
 struct Thread {
@@ -121,6 +149,8 @@ thread_local! {
     static THREAD: Thread = const {
         let scratch = Scratch {
             clock: Clock::new(),
+            meter: Meter::new(),
+            thread: 0,
             record: Vec::new(),
             requests: Vec::new(),
             statuses: Vec::new(),
@@ -164,7 +194,11 @@ unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, frame: *const Frame)
         let _restore = Restore(&thread.inside, thread.inside.replace(true));
         let Some(mpi) = session::recording() else {
             return match entry.family {
-                Family::Init => session::init(entry, &arguments),
+                Family::Init => {
+                    let code = session::init(entry, &arguments);
+                    (*thread.scratch.get()).start_ns();
+                    code
+                }
                 _ => entry.call(&arguments),
             };
         };
@@ -204,18 +238,27 @@ impl Call<'_> {
                 Family::Neighbours(layout) => collectives::neighbours(self, layout),
                 Family::NewComm(origin, new) => communicators::create(self, origin, new),
                 Family::FreeComm => communicators::free(self),
+                Family::Open { object, comm, new } => communicators::open(self, object, comm, new),
+                Family::Sync { object, request } => communicators::sync(self, object, request),
+                Family::Close(object) => communicators::close(self, object),
+                Family::Begin => communicators::split(self, true),
+                Family::End => communicators::split(self, false),
+                Family::Detach => {
+                    self.run();
+                    self.emit(verb::DETACH, mode::BLOCKING, 0);
+                }
                 Family::Pcontrol => {
-                    let now_ns = self.scratch.clock.now_ns();
+                    let now_ns = self.scratch.start_ns();
                     self.code = session::pcontrol(self.entry, &self.arguments, now_ns);
                 }
                 Family::Finalize => {
-                    let now_ns = self.scratch.clock.now_ns();
+                    let now_ns = self.scratch.start_ns();
                     self.code = session::finalize(self.entry, &self.arguments, now_ns);
                 }
                 Family::Init => self.code = self.entry.call(&self.arguments),
-                Family::Unmodelled => {
+                Family::Unmodelled(request) => {
                     self.run();
-                    self.emit(verb::UNMODELLED, mode::BLOCKING, 0);
+                    self.emit_with_request(verb::UNMODELLED, request);
                 }
             }
         }
@@ -224,9 +267,11 @@ impl Call<'_> {
     /// Makes the call. If it fails, its arguments may be anything, and must not be looked at.
     #[inline]
     pub unsafe fn run(&mut self) -> bool {
-        self.scratch.record[2] = self.scratch.clock.now_ns();
+        self.scratch.record[2] = self.scratch.start_ns();
         self.code = unsafe { self.entry.call(&self.arguments) };
-        self.scratch.record[3] = self.scratch.clock.now_ns();
+        let end_ns = self.scratch.clock.now_ns();
+        self.scratch.record[3] = end_ns;
+        self.scratch.read_meter(end_ns);
         self.code == 0
     }
 
@@ -269,7 +314,7 @@ impl Call<'_> {
         if self.arguments[position] == self.mpi.status_ignore {
             let statuses = &mut self.scratch.statuses;
             if statuses.len() < count.max(1) {
-                statuses.resize(count.max(1), [0; 3]);
+                statuses.resize(count.max(1), [0; 4]);
             }
             self.arguments[position] = statuses.as_mut_ptr() as Word;
         }
@@ -299,7 +344,7 @@ impl Call<'_> {
         let (verb, mode) = if self.code == 0 { (verb, mode) } else { (verb::FAILED, 0) };
         let words = &mut self.scratch.record;
         words[0] = session::header(record::CALL, words.len() - 1, 0);
-        words[1] = u64::from(mode) << 8 | u64::from(verb);
+        words[1] = u64::from(self.scratch.thread) << 32 | u64::from(mode) << 8 | u64::from(verb);
         words[4] = handle;
         let idle = words.len() == 5 && matches!(verb, verb::TEST | verb::PROBE);
         session::call(self.entry, self.caller, words, idle);

@@ -1,4 +1,4 @@
-//! The two binary interfaces of MPI: Open MPI's, and MPICH's with its derivatives.
+//! The binary interfaces of MPI: Open MPI's, MPICH's with its derivatives, and MPI 5's standard.
 //!
 //! Nothing is compiled against mpi.h. The interface is recognised when the job starts, and only
 //! local queries are ever made of it: the recorder sends no message, so it cannot hang a job in
@@ -7,7 +7,7 @@
 use std::ffi::{CStr, c_int};
 use std::mem::transmute;
 
-use crate::sys;
+use crate::linker;
 
 /// A communicator, datatype, group, request or message: a pointer or a 32-bit number.
 pub type Handle = u64;
@@ -28,7 +28,7 @@ pub struct Query(unsafe extern "C" fn(usize, usize, usize, usize, usize, usize, 
 impl Query {
     fn named(name: &CStr) -> Option<Self> {
         // SAFETY: a function ignores the arguments that it does not declare.
-        unsafe { transmute::<usize, Option<_>>(sys::function(name)) }.map(Self)
+        unsafe { transmute::<usize, Option<_>>(linker::function(name)) }.map(Self)
     }
 
     /// The arguments must be those that the function declares.
@@ -51,8 +51,41 @@ pub fn out<T: ?Sized>(value: &mut T) -> usize {
     std::ptr::from_mut(value).cast::<u8>() as usize
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Abi {
+    OpenMpi,
+    /// Its handles have 32 bits, but for a file's.
+    Mpich,
+    Standard,
+}
+
+impl Abi {
+    /// Told by the handle that MPI gives for "no parent", which is the only one that can be had
+    /// without passing one in. A name would not do: MPICH calls itself the same in both of its own.
+    fn recognise() -> Option<(Self, Handle)> {
+        let mut none: Handle = 0;
+        // SAFETY: no handle is wider than 64 bits.
+        unsafe { Query::named(c"PMPI_Comm_get_parent")?.call([out(&mut none)]) };
+        let abi = match none {
+            0 => return None,
+            0x0400_0000 => Self::Mpich,
+            0x100 => {
+                let (mut major, mut minor) = (0i32, 0i32);
+                let version = Query::named(c"PMPI_Abi_get_version")?;
+                // SAFETY: it writes two numbers.
+                unsafe { version.call([out(&mut major), out(&mut minor)]) };
+                (major == 1).then_some(Self::Standard)?
+            }
+            _ => {
+                (none == linker::variable(c"ompi_mpi_comm_null") as u64).then_some(Self::OpenMpi)?
+            }
+        };
+        Some((abi, none))
+    }
+}
+
 pub struct Mpi {
-    open_mpi: bool,
+    abi: Abi,
     pub name: String,
     pub world: Handle,
     pub own: Handle,
@@ -65,10 +98,11 @@ pub struct Mpi {
     pub cartesian: i32,
     pub graph: i32,
     type_size: Query,
+    elements: Query,
+    cancelled: Query,
     pub comm_rank: Query,
     pub comm_size: Query,
     pub comm_is_inter: Query,
-    pub comm_parent: Query,
     pub comm_group: Query,
     pub comm_remote_group: Query,
     pub group_size: Query,
@@ -84,38 +118,40 @@ pub struct Mpi {
 }
 
 impl Mpi {
+    /// None also in a spawned job.
     pub fn recognise() -> Option<Self> {
+        let (abi, no_comm) = Abi::recognise()?;
         let (mut text, mut length) = (vec![0u8; 1 << 14], 0i32);
         let version = Query::named(c"PMPI_Get_library_version")?;
-        // SAFETY: the buffer is longer than either MPI's longest version string.
+        // SAFETY: the buffer is longer than any MPI's longest version string.
         unsafe { version.call([out(&mut text[..]), out(&mut length)]) };
         let text = CStr::from_bytes_until_nul(&text).ok()?.to_string_lossy();
         let name = text.split([',', '\n']).next()?.split_whitespace().collect::<Vec<_>>().join(" ");
-        let open_mpi = sys::variable(c"ompi_mpi_comm_world") != 0;
-        if !open_mpi && !["MPICH", "MVAPICH", "Intel(R) MPI"].iter().any(|&mpi| text.contains(mpi))
-        {
-            return None;
-        }
-        let handle = |symbol, number| if open_mpi { sys::variable(symbol) as u64 } else { number };
-        let pick = |open, mpich| if open_mpi { open } else { mpich };
+        let handle = |symbol, mpich, standard| match abi {
+            Abi::OpenMpi => linker::variable(symbol) as u64,
+            Abi::Mpich => mpich,
+            Abi::Standard => standard,
+        };
+        let pick = |values: [i32; 3]| values[abi as usize];
         Some(Self {
-            open_mpi,
+            abi,
             name,
-            world: handle(c"ompi_mpi_comm_world", 0x4400_0000),
-            own: handle(c"ompi_mpi_comm_self", 0x4400_0001),
-            no_comm: handle(c"ompi_mpi_comm_null", 0x0400_0000),
-            no_request: handle(c"ompi_request_null", 0x2c00_0000),
-            proc_null: pick(-2, -1),
-            any_source: pick(-1, -2),
-            in_place: pick(1, -1) as usize,
-            status_ignore: pick(0, 1) as usize,
-            cartesian: pick(1, 2),
-            graph: pick(2, 1),
+            world: handle(c"ompi_mpi_comm_world", 0x4400_0000, 0x101),
+            own: handle(c"ompi_mpi_comm_self", 0x4400_0001, 0x102),
+            no_comm,
+            no_request: handle(c"ompi_request_null", 0x2c00_0000, 0x180),
+            proc_null: pick([-2, -1, -3]),
+            any_source: pick([-1, -2, -1]),
+            in_place: pick([1, -1, 1]) as usize,
+            status_ignore: pick([0, 1, 0]) as usize,
+            cartesian: pick([1, 2, 211]),
+            graph: pick([2, 1, 212]),
             type_size: Query::named(c"PMPI_Type_size_x")?,
+            elements: Query::named(c"PMPI_Get_elements_x")?,
+            cancelled: Query::named(c"PMPI_Test_cancelled")?,
             comm_rank: Query::named(c"PMPI_Comm_rank")?,
             comm_size: Query::named(c"PMPI_Comm_size")?,
             comm_is_inter: Query::named(c"PMPI_Comm_test_inter")?,
-            comm_parent: Query::named(c"PMPI_Comm_get_parent")?,
             comm_group: Query::named(c"PMPI_Comm_group")?,
             comm_remote_group: Query::named(c"PMPI_Comm_remote_group")?,
             group_size: Query::named(c"PMPI_Group_size")?,
@@ -134,32 +170,43 @@ impl Mpi {
     /// A handle passed by value. Above a 32-bit one, the register holds anything.
     #[inline]
     pub fn handle(&self, argument: usize) -> Handle {
-        if self.open_mpi { argument as u64 } else { u64::from(argument as u32) }
+        if self.abi == Abi::Mpich { u64::from(argument as u32) } else { argument as u64 }
     }
 
     #[inline]
     pub unsafe fn handle_at(&self, array: usize, index: usize) -> Handle {
         unsafe {
-            match self.open_mpi {
-                true => (array as *const u64).add(index).read_unaligned(),
-                false => (array as *const u32).add(index).read_unaligned().into(),
+            match self.abi {
+                Abi::Mpich => (array as *const u32).add(index).read_unaligned().into(),
+                _ => (array as *const u64).add(index).read_unaligned(),
             }
         }
     }
 
-    /// Both keep the size and the cancelled flag in private fields, which their ABIs have fixed.
+    /// The size and the cancelled flag are in private fields, which only the standard leaves open.
     #[inline]
     pub unsafe fn status_at(&self, array: usize, index: usize) -> Status {
-        if self.open_mpi {
-            let [source, tag, _, cancelled, low, high] =
-                unsafe { (array as *const [i32; 6]).add(index).read_unaligned() };
-            let bytes = u64::from(high as u32) << 32 | u64::from(low as u32);
-            Status { source, tag, bytes, cancelled: cancelled != 0 }
-        } else {
-            let [low, high, source, tag, _] =
-                unsafe { (array as *const [i32; 5]).add(index).read_unaligned() };
-            let bytes = u64::from(high as u32 >> 1) << 32 | u64::from(low as u32);
-            Status { source, tag, bytes, cancelled: high & 1 != 0 }
+        match self.abi {
+            Abi::OpenMpi => {
+                let [source, tag, _, cancelled, low, high] =
+                    unsafe { (array as *const [i32; 6]).add(index).read_unaligned() };
+                let bytes = u64::from(high as u32) << 32 | u64::from(low as u32);
+                Status { source, tag, bytes, cancelled: cancelled != 0 }
+            }
+            Abi::Mpich => {
+                let [low, high, source, tag, _] =
+                    unsafe { (array as *const [i32; 5]).add(index).read_unaligned() };
+                let bytes = u64::from(high as u32 >> 1) << 32 | u64::from(low as u32);
+                Status { source, tag, bytes, cancelled: high & 1 != 0 }
+            }
+            Abi::Standard => unsafe {
+                const BYTE: usize = 0x247;
+                let mut status = (array as *const [i32; 8]).add(index).read_unaligned();
+                let (mut bytes, cancelled) = (0i64, self.cancelled.number(out(&mut status) as u64));
+                self.elements.call([out(&mut status), BYTE, out(&mut bytes)]);
+                let [source, tag, ..] = status;
+                Status { source, tag, bytes: bytes.max(0) as u64, cancelled: cancelled != 0 }
+            },
         }
     }
 

@@ -9,7 +9,8 @@ use crate::wire::{ANY, mode, part, verb};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Which {
     One,
-    /// `MPI_Request_get_status`, which takes its request by value and leaves it allocated.
+    /// `MPI_Request_get_status`, which takes its request by value and leaves it allocated. Its
+    /// relatives for several requests are like tests.
     Peeked,
     All,
     Any,
@@ -167,10 +168,16 @@ pub unsafe fn complete(call: &mut Call, which: Which, test: bool) {
 
 pub unsafe fn request(call: &mut Call, kind: u8, many: bool) {
     unsafe {
-        save_requests(call, many);
+        let array = save_requests(call, many);
         if call.run() {
             for index in 0..call.scratch.requests.len() {
-                call.part(kind, call.scratch.requests[index], ANY, ANY, 0);
+                let mut request = call.scratch.requests[index];
+                // Open MPI makes a new request if the old one's message has not left yet.
+                if kind == part::START && call.handle_at(array, index) != request {
+                    let old = std::mem::replace(&mut request, call.handle_at(array, index));
+                    call.part(part::REPLACED, request, ANY, ANY, old);
+                }
+                call.part(kind, request, ANY, ANY, 0);
             }
         }
     }

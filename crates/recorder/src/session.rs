@@ -11,9 +11,9 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use crate::clock::{self, Moment};
 use crate::entry::{Arguments, Entry};
 use crate::link::Link;
-use crate::mpi::{Mpi, out};
-use crate::sys;
+use crate::mpi::Mpi;
 use crate::wire::{VERSION, mark, record, verb};
+use crate::{linker, stubs, sys};
 
 /// Polls that find nothing are one event while they follow each other this closely.
 const POLL_GAP_NS: u64 = 500;
@@ -108,7 +108,11 @@ impl Session {
         words[0] |= u64::from(site) << 32;
         let (start, end) = (words[2], words[3]);
         let written = match &mut self.polls {
-            Some(polls) if idle && start.wrapping_sub(polls[3]) < POLL_GAP_NS => {
+            Some(polls)
+                if idle
+                    && polls[1] >> 32 == words[1] >> 32
+                    && start.wrapping_sub(polls[3]) < POLL_GAP_NS =>
+            {
                 polls[3] = end;
                 true
             }
@@ -122,7 +126,8 @@ impl Session {
             return written;
         }
         self.link.waited = false;
-        self.write(&[header(record::CALL, 4, site), verb::FLUSH.into(), end, sys::now_ns(), 0])
+        let how = words[1] >> 32 << 32 | u64::from(verb::FLUSH);
+        self.write(&[header(record::CALL, 4, site), how, end, sys::now_ns(), 0])
     }
 }
 
@@ -143,7 +148,7 @@ pub fn call(entry: &'static Entry, caller: usize, words: &mut [u64], idle: bool)
             return;
         }
         // Outside our lock, because this takes the linker's.
-        let place = sys::place(caller);
+        let place = linker::place(caller);
         with(|session| session.sites.contains_key(&key) || session.new_site(entry, key, place));
     }
 }
@@ -170,19 +175,18 @@ pub unsafe fn init(entry: &Entry, arguments: &Arguments) -> c_int {
 }
 
 unsafe fn begin(link: Link) -> Result<(), String> {
-    let mpi = Mpi::recognise().ok_or("its MPI is neither Open MPI nor of MPICH's family")?;
+    let mpi = Mpi::recognise()
+        .ok_or("it was started by MPI_Comm_spawn, or its MPI has an unknown binary interface")?;
     let mpi = MPI.get_or_init(|| mpi);
-    let mut parent = 0;
-    let (rank, ranks) = unsafe {
-        mpi.comm_parent.call([out(&mut parent)]);
-        (mpi.comm_rank.number(mpi.world), mpi.comm_size.number(mpi.world))
-    };
-    if parent != mpi.no_comm {
-        return Err("it was started by MPI_Comm_spawn".to_owned());
+    let (rank, ranks) =
+        unsafe { (mpi.comm_rank.number(mpi.world), mpi.comm_size.number(mpi.world)) };
+    if !stubs::intercept_newer() {
+        return Err("the system does not let it intercept the functions of MPI 4".to_owned());
     }
     *lock() = Some(Session { link, rank, sites: HashMap::default(), polls: None });
     RECORDING.store(true, Relaxed);
-    let numbers = [rank as u64, ranks as u64, sys::now_ns(), mpi.world, mpi.own];
+    let (process, thread) = (std::process::id().into(), sys::thread_id().into());
+    let numbers = [rank as u64, ranks as u64, sys::now_ns(), mpi.world, mpi.own, process, thread];
     let hello = compose(record::HELLO, VERSION as u32, &numbers, mpi.name.as_bytes());
     with(|session| session.write(&hello) && session.link.wake());
     Ok(())

@@ -1,15 +1,17 @@
 //! Every function that is intercepted, with the layout of its arguments.
 //!
-//! A row exports a function under its C, profiling and Fortran names. Local queries such as
+//! A row gives a function under its C, profiling and Fortran names. Local queries such as
 //! `MPI_Comm_rank` are not here, so their time counts as compute.
 
 use std::sync::atomic::AtomicUsize;
 
 use crate::collectives::Block::{self, Each, EachTyped, Empty, Same};
 use crate::collectives::{Layout, NeighbourLayout};
+use crate::communicators::Object::{self, File, Window};
 use crate::communicators::Origin;
 use crate::entry::{Binding, Entry, enter};
 use crate::point::Which;
+use crate::stubs::{entry, functions};
 use crate::wire::{mode, part};
 
 /// Functions that are recorded in the same way.
@@ -38,11 +40,26 @@ pub enum Family {
     Neighbours(&'static NeighbourLayout),
     NewComm(Origin, usize),
     FreeComm,
-    Unmodelled,
+    Open {
+        object: Object,
+        comm: usize,
+        new: usize,
+    },
+    Sync {
+        object: Object,
+        request: usize,
+    },
+    Close(Object),
+    /// The start and the end of a split collective on a file.
+    Begin,
+    End,
+    Detach,
+    /// With the position of its request, if it makes one.
+    Unmodelled(usize),
 }
 
 const fn layout(kind: u8, comm: usize, block: Block) -> Layout {
-    Layout { kind, comm, block, in_place: None }
+    Layout { kind, comm, block, in_place: None, sent: None }
 }
 
 const fn in_place(layout: Layout, buffer: usize, block: Block) -> Layout {
@@ -66,62 +83,25 @@ const SCATTERV: Layout = in_place(layout(part::SCATTER, 8, Same(5, 6)), 4, Each(
 const ALLGATHER: Layout = layout(part::ALLGATHER, 6, Same(4, 5));
 const ALLGATHERV: Layout = layout(part::ALLGATHER, 7, Each(4, 6));
 const ALLTOALL: Layout = layout(part::ALLTOALL, 6, Same(4, 5));
-const ALLTOALLV: Layout = layout(part::ALLTOALL, 8, Each(5, 7));
-const ALLTOALLW: Layout = layout(part::ALLTOALL, 8, EachTyped(5, 7));
+const ALLTOALLV: Layout =
+    Layout { sent: Some(Each(1, 3)), ..layout(part::ALLTOALL, 8, Each(5, 7)) };
+const ALLTOALLW: Layout =
+    Layout { sent: Some(EachTyped(1, 3)), ..layout(part::ALLTOALL, 8, EachTyped(5, 7)) };
 const N_ALLGATHER: NeighbourLayout = neighbours(6, Same(1, 2), Same(4, 5));
 const N_ALLGATHERV: NeighbourLayout = neighbours(7, Same(1, 2), Each(4, 6));
 const N_ALLTOALLV: NeighbourLayout = neighbours(8, Each(1, 3), Each(5, 7));
 const N_ALLTOALLW: NeighbourLayout = neighbours(8, EachTyped(1, 3), EachTyped(5, 7));
 
-macro_rules! export {
-    ($binding:ident, $name:ident, $mode:ident, $family:expr, $prefix:literal $stem:ident $suffix:literal) => {
-        const _: () = {
-            use Family::*;
-            static ENTRY: Entry = Entry {
-                symbol: concat!($prefix, stringify!($stem), $suffix, "\0"),
-                name: concat!("MPI_", stringify!($name)),
-                binding: Binding::$binding,
-                family: $family,
-                mode: mode::$mode,
-                real: AtomicUsize::new(0),
-            };
-            #[unsafe(naked)]
-            #[unsafe(export_name = concat!($prefix, stringify!($stem), $suffix))]
-            unsafe extern "C" fn exported() {
-        std::arch::naked_asm!("lea r11, [rip + {}]", "jmp {}", sym ENTRY, sym enter)
-            }
-        };
-    };
+const fn open(object: Object, comm: usize, new: usize) -> Family {
+    Family::Open { object, comm, new }
 }
 
-/// A row is the C name, the Fortran name, the mode, `large` if it takes counts, and the family.
-macro_rules! functions {
-    ($($name:ident $fortran:ident $mode:ident $($large:ident)? => $family:expr;)*) => {$(
-        export!(C, $name, $mode, $family, "MPI_" $name "");
-        export!(C, $name, $mode, $family, "PMPI_" $name "");
-        export!(Fortran, $name, $mode, $family, "mpi_" $fortran "_");
-        export!(Fortran, $name, $mode, $family, "mpi_" $fortran "_f08_");
-        functions!(@$($large)? $name $fortran $mode, $family);
-    )*};
-    (@large $name:ident $fortran:ident $mode:ident, $family:expr) => {
-        export!(LargeCount, $name, $mode, $family, "MPI_" $name "_c");
-        export!(LargeCount, $name, $mode, $family, "PMPI_" $name "_c");
-        export!(Fortran, $name, $mode, $family, "mpi_" $fortran "_f08ts_");
-        export!(Fortran, $name, $mode, $family, "mpi_" $fortran "_f08ts_large_");
-    };
-    (@$name:ident $fortran:ident $mode:ident, $family:expr) => {};
+const fn sync(object: Object, request: usize) -> Family {
+    Family::Sync { object, request }
 }
 
-macro_rules! unmodelled {
-    (large: $($name:ident $fortran:ident,)*) => {
-        functions! { $($name $fortran BLOCKING large => Unmodelled;)* }
-    };
-    ($($name:ident $fortran:ident,)*) => {
-        functions! { $($name $fortran BLOCKING => Unmodelled;)* }
-    };
-}
-
-functions! {
+pub static MPI_3: &[&[&Entry]] = functions! {
+    mpi3:
     Init init BLOCKING => Init;
     Init_thread init_thread BLOCKING => Init;
     Finalize finalize BLOCKING => Finalize;
@@ -130,9 +110,9 @@ functions! {
     Send send BLOCKING large => Send(part::SEND);
     Isend isend IMMEDIATE large => Send(part::SEND);
     Send_init send_init PERSISTENT large => Send(part::SEND);
-    Bsend bsend BLOCKING large => Send(part::SEND);
-    Ibsend ibsend IMMEDIATE large => Send(part::SEND);
-    Bsend_init bsend_init PERSISTENT large => Send(part::SEND);
+    Bsend bsend BLOCKING large => Send(part::BUFFERED_SEND);
+    Ibsend ibsend IMMEDIATE large => Send(part::BUFFERED_SEND);
+    Bsend_init bsend_init PERSISTENT large => Send(part::BUFFERED_SEND);
     Rsend rsend BLOCKING large => Send(part::SEND);
     Irsend irsend IMMEDIATE large => Send(part::SEND);
     Rsend_init rsend_init PERSISTENT large => Send(part::SEND);
@@ -143,9 +123,7 @@ functions! {
     Irecv irecv IMMEDIATE large => Recv;
     Recv_init recv_init PERSISTENT large => Recv;
     Sendrecv sendrecv BLOCKING large => Sendrecv { replace: false };
-    Isendrecv isendrecv IMMEDIATE large => Sendrecv { replace: false };
     Sendrecv_replace sendrecv_replace BLOCKING large => Sendrecv { replace: true };
-    Isendrecv_replace isendrecv_replace IMMEDIATE large => Sendrecv { replace: true };
     Probe probe BLOCKING => Probe { flag: false, message: false };
     Iprobe iprobe BLOCKING => Probe { flag: true, message: false };
     Mprobe mprobe BLOCKING => Probe { flag: false, message: true };
@@ -169,75 +147,52 @@ functions! {
 
     Barrier barrier BLOCKING => Collective(&BARRIER);
     Ibarrier ibarrier IMMEDIATE => Collective(&BARRIER);
-    Barrier_init barrier_init PERSISTENT => Collective(&BARRIER);
     Bcast bcast BLOCKING large => Collective(&BCAST);
     Ibcast ibcast IMMEDIATE large => Collective(&BCAST);
-    Bcast_init bcast_init PERSISTENT large => Collective(&BCAST);
     Reduce reduce BLOCKING large => Collective(&REDUCE);
     Ireduce ireduce IMMEDIATE large => Collective(&REDUCE);
-    Reduce_init reduce_init PERSISTENT large => Collective(&REDUCE);
     Allreduce allreduce BLOCKING large => Collective(&ALLREDUCE);
     Iallreduce iallreduce IMMEDIATE large => Collective(&ALLREDUCE);
-    Allreduce_init allreduce_init PERSISTENT large => Collective(&ALLREDUCE);
     Reduce_scatter reduce_scatter BLOCKING large => Collective(&REDUCE_SCATTER);
     Ireduce_scatter ireduce_scatter IMMEDIATE large => Collective(&REDUCE_SCATTER);
-    Reduce_scatter_init reduce_scatter_init PERSISTENT large => Collective(&REDUCE_SCATTER);
     Reduce_scatter_block reduce_scatter_block BLOCKING large => Collective(&ALLREDUCE);
     Ireduce_scatter_block ireduce_scatter_block IMMEDIATE large => Collective(&ALLREDUCE);
-    Reduce_scatter_block_init reduce_scatter_block_init PERSISTENT large => Collective(&ALLREDUCE);
     Scan scan BLOCKING large => Collective(&SCAN);
     Iscan iscan IMMEDIATE large => Collective(&SCAN);
-    Scan_init scan_init PERSISTENT large => Collective(&SCAN);
     Exscan exscan BLOCKING large => Collective(&SCAN);
     Iexscan iexscan IMMEDIATE large => Collective(&SCAN);
-    Exscan_init exscan_init PERSISTENT large => Collective(&SCAN);
     Gather gather BLOCKING large => Collective(&GATHER);
     Igather igather IMMEDIATE large => Collective(&GATHER);
-    Gather_init gather_init PERSISTENT large => Collective(&GATHER);
     Gatherv gatherv BLOCKING large => Collective(&GATHERV);
     Igatherv igatherv IMMEDIATE large => Collective(&GATHERV);
-    Gatherv_init gatherv_init PERSISTENT large => Collective(&GATHERV);
     Scatter scatter BLOCKING large => Collective(&SCATTER);
     Iscatter iscatter IMMEDIATE large => Collective(&SCATTER);
-    Scatter_init scatter_init PERSISTENT large => Collective(&SCATTER);
     Scatterv scatterv BLOCKING large => Collective(&SCATTERV);
     Iscatterv iscatterv IMMEDIATE large => Collective(&SCATTERV);
-    Scatterv_init scatterv_init PERSISTENT large => Collective(&SCATTERV);
     Allgather allgather BLOCKING large => Collective(&ALLGATHER);
     Iallgather iallgather IMMEDIATE large => Collective(&ALLGATHER);
-    Allgather_init allgather_init PERSISTENT large => Collective(&ALLGATHER);
     Allgatherv allgatherv BLOCKING large => Collective(&ALLGATHERV);
     Iallgatherv iallgatherv IMMEDIATE large => Collective(&ALLGATHERV);
-    Allgatherv_init allgatherv_init PERSISTENT large => Collective(&ALLGATHERV);
     Alltoall alltoall BLOCKING large => Collective(&ALLTOALL);
     Ialltoall ialltoall IMMEDIATE large => Collective(&ALLTOALL);
-    Alltoall_init alltoall_init PERSISTENT large => Collective(&ALLTOALL);
     Alltoallv alltoallv BLOCKING large => Collective(&ALLTOALLV);
     Ialltoallv ialltoallv IMMEDIATE large => Collective(&ALLTOALLV);
-    Alltoallv_init alltoallv_init PERSISTENT large => Collective(&ALLTOALLV);
     Alltoallw alltoallw BLOCKING large => Collective(&ALLTOALLW);
     Ialltoallw ialltoallw IMMEDIATE large => Collective(&ALLTOALLW);
-    Alltoallw_init alltoallw_init PERSISTENT large => Collective(&ALLTOALLW);
     Neighbor_allgather neighbor_allgather BLOCKING large => Neighbours(&N_ALLGATHER);
     Ineighbor_allgather ineighbor_allgather IMMEDIATE large => Neighbours(&N_ALLGATHER);
-    Neighbor_allgather_init neighbor_allgather_init PERSISTENT large => Neighbours(&N_ALLGATHER);
     Neighbor_allgatherv neighbor_allgatherv BLOCKING large => Neighbours(&N_ALLGATHERV);
     Ineighbor_allgatherv ineighbor_allgatherv IMMEDIATE large => Neighbours(&N_ALLGATHERV);
-    Neighbor_allgatherv_init neighbor_allgatherv_init PERSISTENT large => Neighbours(&N_ALLGATHERV);
     Neighbor_alltoall neighbor_alltoall BLOCKING large => Neighbours(&N_ALLGATHER);
     Ineighbor_alltoall ineighbor_alltoall IMMEDIATE large => Neighbours(&N_ALLGATHER);
-    Neighbor_alltoall_init neighbor_alltoall_init PERSISTENT large => Neighbours(&N_ALLGATHER);
     Neighbor_alltoallv neighbor_alltoallv BLOCKING large => Neighbours(&N_ALLTOALLV);
     Ineighbor_alltoallv ineighbor_alltoallv IMMEDIATE large => Neighbours(&N_ALLTOALLV);
-    Neighbor_alltoallv_init neighbor_alltoallv_init PERSISTENT large => Neighbours(&N_ALLTOALLV);
     Neighbor_alltoallw neighbor_alltoallw BLOCKING large => Neighbours(&N_ALLTOALLW);
     Ineighbor_alltoallw ineighbor_alltoallw IMMEDIATE large => Neighbours(&N_ALLTOALLW);
-    Neighbor_alltoallw_init neighbor_alltoallw_init PERSISTENT large => Neighbours(&N_ALLTOALLW);
 
     Comm_dup comm_dup BLOCKING => NewComm(Origin::Copy, 1);
     Comm_idup comm_idup IMMEDIATE => NewComm(Origin::Copy, 1);
     Comm_dup_with_info comm_dup_with_info BLOCKING => NewComm(Origin::Copy, 2);
-    Comm_idup_with_info comm_idup_with_info IMMEDIATE => NewComm(Origin::Copy, 2);
     Comm_create comm_create BLOCKING => NewComm(Origin::Parent, 2);
     Comm_split comm_split BLOCKING => NewComm(Origin::Parent, 3);
     Comm_split_type comm_split_type BLOCKING => NewComm(Origin::Parent, 4);
@@ -248,47 +203,133 @@ functions! {
     Dist_graph_create_adjacent dist_graph_create_adjacent BLOCKING => NewComm(Origin::Parent, 9);
     Intercomm_merge intercomm_merge BLOCKING => NewComm(Origin::Parent, 2);
     Comm_create_group comm_create_group BLOCKING => NewComm(Origin::Members, 3);
-    Comm_create_from_group comm_create_from_group BLOCKING => NewComm(Origin::Members, 4);
     Intercomm_create intercomm_create BLOCKING => NewComm(Origin::Members, 5);
-    Intercomm_create_from_groups intercomm_create_from_groups BLOCKING => NewComm(Origin::Members, 7);
     Comm_free comm_free BLOCKING => FreeComm;
     Comm_disconnect comm_disconnect BLOCKING => FreeComm;
-}
 
-unmodelled! {
-    large:
-    Put put, Get get, Accumulate accumulate, Get_accumulate get_accumulate, Rput rput,
-    Rget rget, Raccumulate raccumulate, Rget_accumulate rget_accumulate, Win_create win_create,
-    Win_allocate win_allocate, Win_allocate_shared win_allocate_shared, File_read file_read,
-    File_read_at file_read_at, File_read_all file_read_all, File_read_at_all file_read_at_all,
-    File_read_shared file_read_shared, File_read_ordered file_read_ordered,
-    File_iread file_iread, File_iread_at file_iread_at, File_iread_all file_iread_all,
-    File_iread_at_all file_iread_at_all, File_iread_shared file_iread_shared,
-    File_read_all_begin file_read_all_begin, File_read_at_all_begin file_read_at_all_begin,
-    File_read_ordered_begin file_read_ordered_begin, File_write file_write,
-    File_write_at file_write_at, File_write_all file_write_all,
-    File_write_at_all file_write_at_all, File_write_shared file_write_shared,
-    File_write_ordered file_write_ordered, File_iwrite file_iwrite,
-    File_iwrite_at file_iwrite_at, File_iwrite_all file_iwrite_all,
-    File_iwrite_at_all file_iwrite_at_all, File_iwrite_shared file_iwrite_shared,
-    File_write_all_begin file_write_all_begin, File_write_at_all_begin file_write_at_all_begin,
-    File_write_ordered_begin file_write_ordered_begin,
-}
+    Buffer_detach buffer_detach BLOCKING large => Detach;
 
-unmodelled! {
-    Fetch_and_op fetch_and_op, Compare_and_swap compare_and_swap,
-    Win_create_dynamic win_create_dynamic, Win_free win_free, Win_fence win_fence,
-    Win_start win_start, Win_complete win_complete, Win_post win_post, Win_wait win_wait,
-    Win_test win_test, Win_lock win_lock, Win_lock_all win_lock_all, Win_unlock win_unlock,
-    Win_unlock_all win_unlock_all, Win_flush win_flush, Win_flush_all win_flush_all,
-    Win_flush_local win_flush_local, Win_flush_local_all win_flush_local_all,
-    Comm_spawn comm_spawn, Comm_spawn_multiple comm_spawn_multiple, Comm_accept comm_accept,
-    Comm_connect comm_connect, Comm_join comm_join, Psend_init psend_init,
-    Precv_init precv_init, File_open file_open, File_close file_close, File_sync file_sync,
-    File_set_view file_set_view, File_set_size file_set_size, File_set_info file_set_info,
-    File_set_atomicity file_set_atomicity, File_preallocate file_preallocate,
-    File_seek_shared file_seek_shared, File_read_all_end file_read_all_end,
-    File_read_at_all_end file_read_at_all_end, File_read_ordered_end file_read_ordered_end,
-    File_write_all_end file_write_all_end, File_write_at_all_end file_write_at_all_end,
-    File_write_ordered_end file_write_ordered_end,
-}
+    Win_create win_create BLOCKING large => open(Window, 4, 5);
+    Win_allocate win_allocate BLOCKING large => open(Window, 3, 5);
+    Win_allocate_shared win_allocate_shared BLOCKING large => open(Window, 3, 5);
+    Win_create_dynamic win_create_dynamic BLOCKING => open(Window, 1, 2);
+    Win_fence win_fence BLOCKING => sync(Window, 0);
+    Win_free win_free BLOCKING => Close(Window);
+    File_open file_open BLOCKING => open(File, 0, 4);
+    File_close file_close BLOCKING => Close(File);
+    File_sync file_sync BLOCKING => sync(File, 0);
+    File_set_view file_set_view BLOCKING => sync(File, 0);
+    File_set_size file_set_size BLOCKING => sync(File, 0);
+    File_set_info file_set_info BLOCKING => sync(File, 0);
+    File_set_atomicity file_set_atomicity BLOCKING => sync(File, 0);
+    File_preallocate file_preallocate BLOCKING => sync(File, 0);
+    File_seek_shared file_seek_shared BLOCKING => sync(File, 0);
+    File_read_all file_read_all BLOCKING large => sync(File, 0);
+    File_read_all_begin file_read_all_begin BLOCKING large => Begin;
+    File_read_all_end file_read_all_end BLOCKING => End;
+    File_read_at_all file_read_at_all BLOCKING large => sync(File, 0);
+    File_read_at_all_begin file_read_at_all_begin BLOCKING large => Begin;
+    File_read_at_all_end file_read_at_all_end BLOCKING => End;
+    File_read_ordered file_read_ordered BLOCKING large => sync(File, 0);
+    File_read_ordered_begin file_read_ordered_begin BLOCKING large => Begin;
+    File_read_ordered_end file_read_ordered_end BLOCKING => End;
+    File_iread_all file_iread_all IMMEDIATE large => sync(File, 4);
+    File_iread_at_all file_iread_at_all IMMEDIATE large => sync(File, 5);
+    File_write_all file_write_all BLOCKING large => sync(File, 0);
+    File_write_all_begin file_write_all_begin BLOCKING large => Begin;
+    File_write_all_end file_write_all_end BLOCKING => End;
+    File_write_at_all file_write_at_all BLOCKING large => sync(File, 0);
+    File_write_at_all_begin file_write_at_all_begin BLOCKING large => Begin;
+    File_write_at_all_end file_write_at_all_end BLOCKING => End;
+    File_write_ordered file_write_ordered BLOCKING large => sync(File, 0);
+    File_write_ordered_begin file_write_ordered_begin BLOCKING large => Begin;
+    File_write_ordered_end file_write_ordered_end BLOCKING => End;
+    File_iwrite_all file_iwrite_all IMMEDIATE large => sync(File, 4);
+    File_iwrite_at_all file_iwrite_at_all IMMEDIATE large => sync(File, 5);
+
+    File_read file_read BLOCKING large => Unmodelled(0);
+    File_iread file_iread IMMEDIATE large => Unmodelled(4);
+    File_read_at file_read_at BLOCKING large => Unmodelled(0);
+    File_iread_at file_iread_at IMMEDIATE large => Unmodelled(5);
+    File_read_shared file_read_shared BLOCKING large => Unmodelled(0);
+    File_iread_shared file_iread_shared IMMEDIATE large => Unmodelled(4);
+    File_write file_write BLOCKING large => Unmodelled(0);
+    File_iwrite file_iwrite IMMEDIATE large => Unmodelled(4);
+    File_write_at file_write_at BLOCKING large => Unmodelled(0);
+    File_iwrite_at file_iwrite_at IMMEDIATE large => Unmodelled(5);
+    File_write_shared file_write_shared BLOCKING large => Unmodelled(0);
+    File_iwrite_shared file_iwrite_shared IMMEDIATE large => Unmodelled(4);
+    Put put BLOCKING large => Unmodelled(0);
+    Rput rput IMMEDIATE large => Unmodelled(8);
+    Get get BLOCKING large => Unmodelled(0);
+    Rget rget IMMEDIATE large => Unmodelled(8);
+    Accumulate accumulate BLOCKING large => Unmodelled(0);
+    Raccumulate raccumulate IMMEDIATE large => Unmodelled(9);
+    Get_accumulate get_accumulate BLOCKING large => Unmodelled(0);
+    Rget_accumulate rget_accumulate IMMEDIATE large => Unmodelled(12);
+    Fetch_and_op fetch_and_op BLOCKING => Unmodelled(0);
+    Compare_and_swap compare_and_swap BLOCKING => Unmodelled(0);
+    Win_start win_start BLOCKING => Unmodelled(0);
+    Win_complete win_complete BLOCKING => Unmodelled(0);
+    Win_post win_post BLOCKING => Unmodelled(0);
+    Win_wait win_wait BLOCKING => Unmodelled(0);
+    Win_test win_test BLOCKING => Unmodelled(0);
+    Win_lock win_lock BLOCKING => Unmodelled(0);
+    Win_lock_all win_lock_all BLOCKING => Unmodelled(0);
+    Win_unlock win_unlock BLOCKING => Unmodelled(0);
+    Win_unlock_all win_unlock_all BLOCKING => Unmodelled(0);
+    Win_flush win_flush BLOCKING => Unmodelled(0);
+    Win_flush_all win_flush_all BLOCKING => Unmodelled(0);
+    Win_flush_local win_flush_local BLOCKING => Unmodelled(0);
+    Win_flush_local_all win_flush_local_all BLOCKING => Unmodelled(0);
+    Comm_spawn comm_spawn BLOCKING => Unmodelled(0);
+    Comm_spawn_multiple comm_spawn_multiple BLOCKING => Unmodelled(0);
+    Comm_accept comm_accept BLOCKING => Unmodelled(0);
+    Comm_connect comm_connect BLOCKING => Unmodelled(0);
+    Comm_join comm_join BLOCKING => Unmodelled(0);
+};
+
+pub static MPI_4: &[&[&Entry]] = functions! {
+    mpi4:
+    Isendrecv isendrecv IMMEDIATE large => Sendrecv { replace: false };
+    Isendrecv_replace isendrecv_replace IMMEDIATE large => Sendrecv { replace: true };
+    Barrier_init barrier_init PERSISTENT => Collective(&BARRIER);
+    Bcast_init bcast_init PERSISTENT large => Collective(&BCAST);
+    Reduce_init reduce_init PERSISTENT large => Collective(&REDUCE);
+    Allreduce_init allreduce_init PERSISTENT large => Collective(&ALLREDUCE);
+    Reduce_scatter_init reduce_scatter_init PERSISTENT large => Collective(&REDUCE_SCATTER);
+    Reduce_scatter_block_init reduce_scatter_block_init PERSISTENT large => Collective(&ALLREDUCE);
+    Scan_init scan_init PERSISTENT large => Collective(&SCAN);
+    Exscan_init exscan_init PERSISTENT large => Collective(&SCAN);
+    Gather_init gather_init PERSISTENT large => Collective(&GATHER);
+    Gatherv_init gatherv_init PERSISTENT large => Collective(&GATHERV);
+    Scatter_init scatter_init PERSISTENT large => Collective(&SCATTER);
+    Scatterv_init scatterv_init PERSISTENT large => Collective(&SCATTERV);
+    Allgather_init allgather_init PERSISTENT large => Collective(&ALLGATHER);
+    Allgatherv_init allgatherv_init PERSISTENT large => Collective(&ALLGATHERV);
+    Alltoall_init alltoall_init PERSISTENT large => Collective(&ALLTOALL);
+    Alltoallv_init alltoallv_init PERSISTENT large => Collective(&ALLTOALLV);
+    Alltoallw_init alltoallw_init PERSISTENT large => Collective(&ALLTOALLW);
+    Neighbor_allgather_init neighbor_allgather_init PERSISTENT large => Neighbours(&N_ALLGATHER);
+    Neighbor_allgatherv_init neighbor_allgatherv_init PERSISTENT large => Neighbours(&N_ALLGATHERV);
+    Neighbor_alltoall_init neighbor_alltoall_init PERSISTENT large => Neighbours(&N_ALLGATHER);
+    Neighbor_alltoallv_init neighbor_alltoallv_init PERSISTENT large => Neighbours(&N_ALLTOALLV);
+    Neighbor_alltoallw_init neighbor_alltoallw_init PERSISTENT large => Neighbours(&N_ALLTOALLW);
+    Comm_idup_with_info comm_idup_with_info IMMEDIATE => NewComm(Origin::Copy, 2);
+    Comm_create_from_group comm_create_from_group BLOCKING => NewComm(Origin::Members, 4);
+    Intercomm_create_from_groups intercomm_create_from_groups BLOCKING => NewComm(Origin::Members, 7);
+
+    Request_get_status_all request_get_status_all BLOCKING => Complete(Which::All, true);
+    Request_get_status_any request_get_status_any BLOCKING => Complete(Which::Any, true);
+    Request_get_status_some request_get_status_some BLOCKING => Complete(Which::Some, true);
+    Buffer_flush buffer_flush BLOCKING => Detach;
+    Comm_detach_buffer comm_detach_buffer BLOCKING large => Detach;
+    Comm_flush_buffer comm_flush_buffer BLOCKING => Detach;
+    Comm_iflush_buffer comm_iflush_buffer IMMEDIATE => Unmodelled(1);
+    Session_detach_buffer session_detach_buffer BLOCKING large => Detach;
+    Session_flush_buffer session_flush_buffer BLOCKING => Detach;
+    Session_iflush_buffer session_iflush_buffer IMMEDIATE => Unmodelled(1);
+    Buffer_iflush buffer_iflush IMMEDIATE => Unmodelled(0);
+    Psend_init psend_init PERSISTENT => Unmodelled(7);
+    Precv_init precv_init PERSISTENT => Unmodelled(7);
+};

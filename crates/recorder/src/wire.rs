@@ -4,7 +4,7 @@
 
 use std::sync::atomic::AtomicU64;
 
-pub const VERSION: u64 = 1;
+pub const VERSION: u64 = 2;
 /// 4 MiB, or about 65,000 calls.
 pub const RING_WORDS: usize = 1 << 19;
 
@@ -25,11 +25,12 @@ pub struct Ring {
 /// A record is a header word (kind in 8 bits, length of the rest in 24, `aux` in 32) and the rest.
 pub mod record {
     /// `aux` is the version. Rank, ranks, the time, the handles of the world and of the rank's own
-    /// communicator, and MPI's name as text.
+    /// communicator, the process, the thread that started MPI, and MPI's name as text.
     pub const HELLO: u8 = 1;
     /// `aux` numbers the site. Its offset in its file, then "call\nfile" as text.
     pub const SITE: u8 = 2;
-    /// `aux` is the site. Verb and mode, start, end, a request or message handle, then parts.
+    /// `aux` is the site. Verb and mode under the thread, start, end, a request or message handle,
+    /// then parts.
     pub const CALL: u8 = 3;
     /// `aux` is the local group's size, or 0 for a copy of the parent. Handle, parent, then the
     /// world ranks of the local group and of any remote one.
@@ -40,6 +41,77 @@ pub mod record {
     pub const MARK: u8 = 6;
     /// The time of `MPI_Finalize`.
     pub const END: u8 = 7;
+    /// `aux` is the thread. The time, and a [`super::Usage`] that ends then. It comes before the
+    /// record of the call or mark at which it was read.
+    pub const USAGE: u8 = 8;
+}
+
+/// The least time between two readings of a thread's usage.
+pub const READ_EVERY_NS: u64 = 2_000_000;
+/// Less time than this off the processor is not worth a record.
+pub const LEAST_LOST_NS: u64 = 1_000_000;
+
+/// What the kernel counted for one thread over a stretch of time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub wall_ns: u64,
+    pub cpu_ns: u64,
+    /// The part of `cpu_ns` in the kernel, which is only known to a timer tick.
+    pub kernel_ns: u64,
+    /// Runnable, and waiting for a core.
+    pub queued_ns: u64,
+    /// The times that it gave up its core to wait for something, and that it lost it otherwise.
+    pub sleeps: u64,
+    pub preemptions: u64,
+    pub minor_faults: u64,
+    pub major_faults: u64,
+    /// Read from and written to disks.
+    pub blocks: u64,
+}
+
+impl From<[u64; 9]> for Usage {
+    fn from(words: [u64; 9]) -> Self {
+        let [wall_ns, cpu_ns, kernel_ns, queued_ns, sleeps, preemptions, ..] = words;
+        let [.., minor_faults, major_faults, blocks] = words;
+        Self {
+            wall_ns,
+            cpu_ns,
+            kernel_ns,
+            queued_ns,
+            sleeps,
+            preemptions,
+            minor_faults,
+            major_faults,
+            blocks,
+        }
+    }
+}
+
+impl Usage {
+    pub fn words(self) -> [u64; 9] {
+        [
+            self.wall_ns,
+            self.cpu_ns,
+            self.kernel_ns,
+            self.queued_ns,
+            self.sleeps,
+            self.preemptions,
+            self.minor_faults,
+            self.major_faults,
+            self.blocks,
+        ]
+    }
+
+    pub fn off_cpu_ns(&self) -> u64 {
+        self.wall_ns.saturating_sub(self.cpu_ns)
+    }
+
+    /// Its time in the kernel, as far as page faults can account for it.
+    pub fn faulting_ns(&self) -> u64 {
+        const SLOW_FAULT_NS: u64 = 20_000;
+        let faults = self.minor_faults.saturating_add(self.major_faults);
+        self.kernel_ns.min(self.cpu_ns).min(faults.saturating_mul(SLOW_FAULT_NS))
+    }
 }
 
 pub mod verb {
@@ -58,6 +130,8 @@ pub mod verb {
     pub const FAILED: u8 = 10;
     /// The library waited for room in the ring.
     pub const FLUSH: u8 = 11;
+    /// Waits until the buffered sends before it have left.
+    pub const DETACH: u8 = 12;
 }
 
 /// What a call does with its handle.
@@ -97,10 +171,25 @@ pub mod part {
     pub const START: u8 = 18;
     pub const FREE: u8 = 19;
     pub const CANCEL: u8 = 20;
+    /// The persistent request whose handle is in the place of the bytes now has this one.
+    pub const REPLACED: u8 = 21;
+    // The handle is a communicator again, or for `SYNC` also a window or a file.
+    pub const BUFFERED_SEND: u8 = 22;
+    /// A collective whose members need not wait for each other.
+    pub const SYNC: u8 = 23;
+    /// An all-to-all with only the peers of the `FROM` and `TO` parts after it.
+    pub const SPARSE_ALLTOALL: u8 = 24;
+    pub const FROM: u8 = 25;
+    pub const TO: u8 = 26;
 }
+
+/// The most `FROM` and `TO` parts that a trace keeps for one call.
+pub const MAX_SPARSE_PEERS: usize = 512;
 
 /// The peer or tag of a wildcard receive, and the peer of a collective with no root.
 pub const ANY: i32 = -1;
+/// The root of a collective between two groups, if it is the caller. Its companions have `ANY`.
+pub const CALLER: i32 = -2;
 
 /// Levels of `MPI_Pcontrol`, as in include/ripplecast.h. They are far from those of other tools,
 /// because some read a second argument.

@@ -3,9 +3,9 @@
 use std::ffi::{OsStr, OsString};
 use std::io::{IsTerminal, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Command, ExitStatus};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
@@ -13,10 +13,10 @@ use ripplecast_agent::{LIBRARY, variable};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
 
-const LIBRARY_FILE: &str = "libripplecast_recorder.so";
+use super::{exports, reach};
+
+pub const LIBRARY_FILE: &str = "libripplecast_recorder.so";
 const CLUSTER_VARIABLES: [&str; 3] = ["RIPPLECAST_URL", "RIPPLECAST_TOKEN", "RIPPLECAST_CA"];
-/// Open MPI's list of variables to pass on. It refuses `-x` beside it.
-const OPEN_MPI_LIST: &str = "OMPI_MCA_mca_base_env_list";
 
 pub type Variables = Vec<(&'static str, OsString)>;
 
@@ -54,7 +54,12 @@ pub fn prepare(spool: &Path, trace: Option<&str>) -> anyhow::Result<Variables> {
 
 /// `export` lines for a POSIX shell.
 pub fn script(variables: &Variables) -> String {
-    variables.iter().map(|(name, value)| format!("export {name}={}\n", quoted(value))).collect()
+    let lists = exports::lists(&names(variables));
+    variables
+        .iter()
+        .chain(&lists)
+        .map(|(name, value)| format!("export {name}={}\n", quoted(value)))
+        .collect()
 }
 
 /// One word of a POSIX shell.
@@ -66,49 +71,22 @@ pub fn quoted(word: &OsStr) -> String {
     }
 }
 
-fn is_open_mpi(program: &OsStr) -> bool {
-    let search = std::env::var_os("PATH").unwrap_or_default();
-    let candidates: Vec<PathBuf> = match program.as_bytes().contains(&b'/') {
-        true => vec![program.into()],
-        false => std::env::split_paths(&search).map(|folder| folder.join(program)).collect(),
-    };
-    candidates.iter().find_map(|path| path.canonicalize().ok()).is_some_and(|path| {
-        // From version 5 it is a program of its own, installed beside ompi_info.
-        path.ends_with("orterun")
-            || path.ends_with("mpirun") && path.with_file_name("ompi_info").exists()
-    })
-}
-
-/// MPICH and Slurm pass the environment on to other hosts. Open MPI has to be asked, for each of
-/// the programs between colons.
-fn with_exports(arguments: &[OsString], names: &[&str]) -> Vec<OsString> {
-    let exports = || names.iter().flat_map(|&name| ["-x".into(), name.into()]);
-    let mut all: Vec<OsString> = exports().collect();
-    for argument in arguments {
-        all.push(argument.clone());
-        all.extend(exports().filter(|_| argument == ":"));
-    }
-    all
+/// `variables`, and the cluster's as far as they are set.
+fn names(variables: &Variables) -> Vec<&'static str> {
+    let inherited = CLUSTER_VARIABLES.into_iter().filter(|name| std::env::var_os(name).is_some());
+    variables.iter().map(|&(name, _)| name).chain(inherited).collect()
 }
 
 pub fn command(words: &[OsString], variables: &Variables) -> Command {
-    let (program, arguments) = (&words[0], &words[1..]);
-    let mut command = Command::new(program);
-    command.envs(variables.iter().cloned());
-    let inherited = CLUSTER_VARIABLES.into_iter().filter(|name| std::env::var_os(name).is_some());
-    let names: Vec<&str> = variables.iter().map(|&(name, _)| name).chain(inherited).collect();
-    if let Ok(list) = std::env::var(OPEN_MPI_LIST) {
-        command.env(OPEN_MPI_LIST, format!("{list};{}", names.join(";"))).args(arguments);
-    } else if is_open_mpi(program) && !arguments.iter().any(|word| word == "mca_base_env_list") {
-        command.args(with_exports(arguments, &names));
-    } else {
-        command.args(arguments);
-    }
+    let words = exports::command(words, &names(variables));
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]).envs(variables.iter().cloned());
+    command.envs(exports::lists(&names(variables)));
     command
 }
 
 /// Runs the job to its end. A signal meanwhile is the job's, so that what it leaves can be saved.
-pub fn run(mut command: Command) -> anyhow::Result<ExitStatus> {
+pub fn run(mut command: Command, spool: &Path) -> anyhow::Result<ExitStatus> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listen = |kind| runtime.block_on(async { signal(kind) });
     let mut interrupt = listen(SignalKind::interrupt())?;
@@ -134,14 +112,10 @@ pub fn run(mut command: Command) -> anyhow::Result<ExitStatus> {
             }
         }
     });
+    let ((waiting, ended), (id, spool)) = (mpsc::channel(), (child.id(), spool.to_owned()));
+    std::thread::spawn(move || reach::watch(id, &spool, &ended));
     let status = child.wait();
+    drop(waiting);
     job.lock().take();
     Ok(status?)
-}
-
-#[test]
-fn every_program_of_an_open_mpi_job_gets_the_variables() {
-    let words = |line: &str| line.split(' ').map(OsString::from).collect::<Vec<_>>();
-    let exported = with_exports(&words("-n 2 ocean : -n 1 ice"), &["A"]);
-    assert_eq!(exported, words("-x A -n 2 ocean : -x A -n 1 ice"));
 }

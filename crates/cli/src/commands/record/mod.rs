@@ -2,7 +2,9 @@
 //!
 //! A spool is removed only once its trace is ready, and every failure says where it is.
 
+mod exports;
 mod launch;
+mod reach;
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
@@ -57,6 +59,7 @@ impl Record {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         let name = &self.name;
         check_trace_name(name)?;
+        reach::check_command(&self.command)?;
         let live = !self.offline && ClientConfig::from_env().is_some();
         if !self.offline {
             check_unused(name)?;
@@ -72,7 +75,7 @@ impl Record {
         }
         note(format!("Recording {name} through {}", spool.display()));
         let remove_spool = || drop(self.spool.is_none().then(|| std::fs::remove_dir_all(&spool)));
-        let status = launch::run(command).inspect_err(|_| remove_spool())?;
+        let status = launch::run(command, &spool).inspect_err(|_| remove_spool())?;
         if !Spool::is_at(&spool) {
             remove_spool();
             ensure!(status.success(), "the job failed ({status}) before any rank was recorded");

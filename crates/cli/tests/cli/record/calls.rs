@@ -1,76 +1,7 @@
 //! What each kind of call becomes in a trace, read back from the spool.
 
-use std::collections::BTreeMap;
-
-use ripplecast_agent::spool::{SendOptions, Spool};
-use ripplecast_trace::{ChunkBody, MemoryTrace, Op, Part, PartKind, RankId, RegionKey};
-
-use super::{MPIS, PROGRAMS, RECORDER, build, compile, installed, launcher};
-use crate::support::{Site, int};
-
-/// One rank's calls that have parts, and its counters.
-#[derive(Default)]
-struct Recorded {
-    calls: Vec<(String, Op, Vec<Part>)>,
-    counters: BTreeMap<String, u64>,
-}
-
-impl Recorded {
-    fn new(site: &Site, spool: &str, rank: u32) -> Self {
-        let trace = MemoryTrace::default();
-        let spool = Spool::open(&site.path(spool)).unwrap();
-        spool.send(SendOptions::default(), &trace, &|_, _| ()).unwrap();
-        let (mut recorded, mut paths) = (Self::default(), BTreeMap::new());
-        for chunk in trace.chunks(RankId(rank)) {
-            let body = ChunkBody::decode(&chunk.bytes).unwrap();
-            paths.extend(body.notes.regions.iter().map(|path| (RegionKey::of(path), path.clone())));
-            for (name, count) in &body.notes.counters {
-                *recorded.counters.entry(name.clone()).or_default() += count;
-            }
-            let calls = body.events().filter(|event| !event.parts.is_empty());
-            recorded
-                .calls
-                .extend(calls.map(|e| (paths[&e.region].clone(), e.op, e.parts.to_vec())));
-        }
-        recorded
-    }
-
-    fn parts(&self, region: &str) -> impl Iterator<Item = &Part> {
-        self.calls.iter().filter(move |call| call.0 == region).flat_map(|call| &call.2)
-    }
-
-    /// The parts other than plain completions, as "kind peer tag bytes".
-    fn listing(&self, region: &str) -> String {
-        let line = |part: &Part| {
-            let kind = format!("{:?}", part.kind).replace("Collective(", "").replace(')', "");
-            format!("{kind} {} {} {}", part.peer.0 as i32, part.tag, part.bytes)
-        };
-        let parts = self.parts(region).filter(|part| part.kind != PartKind::Complete);
-        parts.map(line).collect::<Vec<_>>().join(", ")
-    }
-
-    fn assert_every_request_ends_once(&self) {
-        let mut open = std::collections::BTreeSet::new();
-        for part in self.calls.iter().flat_map(|call| &call.2) {
-            use PartKind::{Cancelled, Complete, Freed, Matched};
-            match (part.request, part.kind) {
-                (None, _) => {}
-                (Some(number), Complete | Matched | Cancelled | Freed) => {
-                    assert!(open.remove(&number))
-                }
-                (Some(number), _) => assert!(open.insert(number)),
-            }
-        }
-        assert!(open.is_empty());
-    }
-}
-
-/// Records into a spool of the same name, imports that, and returns the count of messages.
-fn record(site: &Site, name: &str, job: &str) -> i64 {
-    let health = &site.json(&format!("record --name {name} --spool {name} -- {job}"))["health"];
-    assert_eq!(health["unmatched"], 0, "{health}");
-    int(&health["messages"])
-}
+use super::{MPIS, PROGRAMS, RECORDER, Recorded, build, compile, installed, launcher, record};
+use crate::support::Site;
 
 #[test]
 fn every_family_of_calls_is_recorded_as_it_happened() {
@@ -80,20 +11,20 @@ fn every_family_of_calls_is_recorded_as_it_happened() {
             continue;
         }
         let messages = record(&site, "t", &format!("{} ./calls", launcher(mpi, 4)));
-        // 25 on each rank and 3 down a line; 24 on communicators and 28 between neighbours.
-        assert_eq!(messages, 4 * 25 + 3 + 24 + 28 + if mpi == "mpich" { 4 } else { 0 });
+        // 28 on each rank and 3 down a line; 24 on communicators and 28 between neighbours.
+        assert_eq!(messages, 4 * 28 + 3 + 24 + 28 + if mpi == "mpich" { 4 } else { 0 });
         let rank = Recorded::new(&site, "t", 1);
         rank.assert_every_request_ends_once();
-        let sends = "Send 2 0 4, SyncSend 2 1 8, Send 2 2 12, Send 2 3 16, Send 2 4 20, \
-                     SyncSend 2 5 24, Send 2 6 28, Send 2 7 32";
+        let sends = "Send 2 0 4, SyncSend 2 1 8, BufferedSend 2 2 12, Send 2 3 16, Send 2 4 20, \
+                     SyncSend 2 5 24, BufferedSend 2 6 28, Send 2 7 32";
         assert!(rank.listing("modes").ends_with(sends));
         let expected = [
             ("persistent", &*["Recv 0 40 8, SyncSend 2 40 8"; 3].join(", ")),
             (
                 "probes",
                 "Send 2 30 12, Send 2 31 12, Send 2 32 12, Send 2 33 12, Probe 0 30 12, \
-                 Recv 0 30 12, Probe 0 31 12, Recv 0 31 12, Probe 0 32 12, Recv 0 32 12, \
-                 Probe 0 33 12, Recv 0 33 12, Barrier -1 0 0",
+                 Recv 0 30 12, Probe 0 31 12, Recv 0 31 12, MatchedProbe 0 32 12, \
+                 MatchedRecv 0 32 12, MatchedProbe 0 33 12, MatchedRecv 0 33 12, Barrier -1 0 0",
             ),
             (
                 "oddities",
@@ -112,6 +43,22 @@ fn every_family_of_calls_is_recorded_as_it_happened() {
                 "Allreduce -1 0 8, Gather 1 0 8, Scatter 1 0 8, Allgather -1 0 8, \
                  Alltoall -1 0 8, Alltoall -1 0 8",
             ),
+            (
+                "buffered",
+                &[["BufferedSend 2 70 65536"; 3], ["Recv 0 70 65536"; 3]].concat().join(", "),
+            ),
+            (
+                "sparse",
+                "SparseAlltoall -1 0 2, From 0 0 8, To 2 0 8, SparseAlltoall -1 0 2, From 0 0 8, \
+                 To 2 0 8, SparseAlltoall -1 0 1, From 0 0 4, To 0 0 4",
+            ),
+            (
+                "groups",
+                "Allreduce -1 0 0, Sync -1 0 0, Sync -1 0 8, Scatter 1 0 8, Gather 1 0 8, \
+                 Gather 0 0 8, Sync -1 0 0",
+            ),
+            ("one_sided", &["Sync -1 0 0"; 4].join(", ")),
+            ("files", &["Sync -1 0 0"; 5].join(", ")),
         ];
         for (region, expected) in expected {
             assert_eq!(rank.listing(region), expected, "{mpi} {region}");
@@ -119,7 +66,21 @@ fn every_family_of_calls_is_recorded_as_it_happened() {
         // The first communicator has the world's ranks in reverse.
         let reversed = "Allreduce -1 0 0, Send 0 0 4, Recv 2 0 4, Bcast 3 0 4";
         assert!(rank.listing("communicators").starts_with(reversed));
-        assert_eq!(rank.counters["not modelled: MPI_Win_fence calls"], 2);
+        assert!(rank.listing("newer").ends_with("Allreduce -1 0 8, Allreduce -1 0 8"));
+        for (region, expected) in [
+            ("one_sided", "win_allocate win_fence one_sided win_fence win_free"),
+            (
+                "files",
+                "file_open file_write_at_all file_read_all_begin file_read_all_end \
+                 file_iwrite_at_all wait file_io file_io file_close",
+            ),
+            ("groups", "comm_split intercomm_create allreduce bcast gather reduce allgather"),
+        ] {
+            assert_eq!(rank.ops(region), expected, "{mpi}");
+        }
+        assert!(rank.ops("buffered").ends_with("recv buffer_detach"));
+        assert!(rank.ops("oddities").ends_with("unmodelled"));
+        assert_eq!(rank.counters["not modelled: MPI_Put calls"], 1);
         assert_eq!(rank.counters["not modelled: MPI_Send calls that failed"], 1);
     }
 }
@@ -143,6 +104,30 @@ fn each_fortran_binding_is_recorded_once_and_names_its_caller() {
             assert_eq!(rank.listing("make_grid"), "Allreduce -1 0 0");
             assert_eq!(rank.parts("solver/global_sum").count(), 2 * 25);
             assert!(rank.listing("dynamics/halo").starts_with("Recv 0 2 64, Recv 0 1 64"));
+        }
+    }
+}
+
+#[test]
+fn each_fortran_binding_gives_calls_their_meaning() {
+    for mpi in MPIS {
+        for binding in ["-DF08", "-DOLD_MODULE", "-DINCLUDE_FILE"] {
+            let site = Site::embedded();
+            let arguments =
+                [binding, "-fallow-argument-mismatch", &format!("{PROGRAMS}/meaning.F90")];
+            if !compile(&site, &format!("/usr/bin/mpif90.{mpi}"), &arguments) {
+                continue;
+            }
+            assert_eq!(record(&site, "t", &format!("{} ./a.out", launcher(mpi, 2))), 4);
+            let rank = Recorded::new(&site, "t", 1);
+            rank.assert_every_request_ends_once();
+            let ops = "bsend probe recv other start wait recv buffer_detach alltoall win_create \
+                       win_fence win_free file_open file_write_all file_close comm_split \
+                       intercomm_create bcast";
+            assert_eq!(rank.ops("main"), ops, "{mpi} {binding}");
+            let parts = "BufferedSend 0 1 4, MatchedProbe 0 1 4, MatchedRecv 0 1 4, \
+                         BufferedSend 0 2 8, Recv 0 2 8, SparseAlltoall -1 0 0, To 0 0 4, Sync";
+            assert!(rank.listing("main").starts_with(parts), "{mpi} {binding}");
         }
     }
 }

@@ -124,3 +124,15 @@ fn a_command_without_mpi_is_named_as_the_cause() {
     assert!(site.error("record --name t -- false").contains("the job failed"));
     assert!(site.error("record --name t -- ./none").contains("cannot be started"));
 }
+
+#[test]
+fn a_spool_of_the_first_release_opens_whole() {
+    let site = Site::embedded();
+    // `steps 12 stall` on two ranks.
+    let spool = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/record/released-spool");
+    let trace = site.json(&format!("import {spool} --name t"));
+    assert_whole(&trace, 12);
+    assert_eq!(int(&trace["events"]), 126);
+    let origin = &site.json("why t --step 8")["origin"];
+    assert_eq!((int(&origin["rank"]), origin["region"].as_str()), (1, Some("before pass_on")));
+}

@@ -2,10 +2,14 @@
 
 mod calls;
 mod jobs;
+mod recorded;
+mod safety;
+mod time;
 
 use std::path::Path;
 use std::process::Command;
 
+use self::recorded::{Recorded, record};
 use crate::support::{Site, succeeded};
 
 const MPIS: [&str; 2] = ["openmpi", "mpich"];
@@ -24,7 +28,7 @@ fn installed(path: &str) -> bool {
 /// Builds one of `programs/` in the site's folder, unless the MPI is missing.
 fn build(site: &Site, mpi: &str, name: &str) -> bool {
     let (source, include) = (format!("{PROGRAMS}/{name}.c"), format!("-I{RECORDER}/include"));
-    compile(site, &format!("/usr/bin/mpicc.{mpi}"), &[&source, &include, "-o", name])
+    compile(site, &format!("/usr/bin/mpicc.{mpi}"), &[&source, &include, "-pthread", "-o", name])
 }
 
 fn compile(site: &Site, compiler: &str, arguments: &[&str]) -> bool {

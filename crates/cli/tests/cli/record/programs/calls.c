@@ -5,6 +5,11 @@
 
 #include "ripplecast.h"
 
+#if defined(OPEN_MPI) && OMPI_MAJOR_VERSION < 5
+#include <mpi-ext.h>
+#define MPI_Allreduce_init MPIX_Allreduce_init
+#endif
+
 #define W MPI_COMM_WORLD
 #define NO MPI_STATUS_IGNORE
 #define NONE MPI_STATUSES_IGNORE
@@ -193,14 +198,64 @@ static void one_sided(void) {
     MPI_Win_free(&window);
 }
 
+static void files(void) {
+    MPI_File file;
+    MPI_Request r;
+    MPI_File_open(W, "out", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+    MPI_File_write_at_all(file, 4 * rank, out, 1, MPI_INT, NO);
+    MPI_File_read_all_begin(file, in, 1, MPI_INT);
+    MPI_File_read_all_end(file, in, NO);
+    MPI_File_iwrite_at_all(file, 4 * rank, out, 1, MPI_INT, &r), MPI_Wait(&r, NO);
+    MPI_File_iread_at(file, 0, in, 1, MPI_INT, &r), MPI_Wait(&r, NO);
+    MPI_File_close(&file);
+}
+
+/* The messages are too large to leave before their receives, so Open MPI replaces the request. */
+static void buffered(void) {
+    static char large[1 << 16], pool[1 << 18];
+    MPI_Request r;
+    void *old;
+    int size;
+    MPI_Buffer_detach(&old, &size);
+    MPI_Buffer_attach(pool, sizeof pool);
+    MPI_Bsend_init(large, sizeof large, MPI_BYTE, next, 70, W, &r);
+    for (int i = 0; i < 3; i++) MPI_Start(&r), MPI_Wait(&r, NO);
+    MPI_Request_free(&r);
+    for (int i = 0; i < 3; i++) MPI_Recv(large, sizeof large, MPI_BYTE, previous, 70, W, NO);
+    MPI_Buffer_detach(&old, &size);
+}
+
+static void sparse(void) {
+    const MPI_Datatype types[4] = {MPI_INT, MPI_INT, MPI_INT, MPI_INT};
+    int sent[4] = {0}, taken[4] = {0}, pair[4] = {0};
+    MPI_Request r;
+    sent[next] = taken[previous] = 2, pair[rank ^ 1] = 1;
+    MPI_Alltoallv(out, sent, places, MPI_INT, in, taken, places, MPI_INT, W);
+    MPI_Ialltoallw(out, sent, places, types, in, taken, places, types, W, &r), MPI_Wait(&r, NO);
+    MPI_Alltoallv(MPI_IN_PLACE, NULL, NULL, MPI_DATATYPE_NULL, in, pair, places, MPI_INT, W);
+}
+
+/* Between the even ranks and the odd ones. */
+static void groups(void) {
+    MPI_Comm half, inter;
+    const int odd = rank % 2, roots[4] = {0, MPI_ROOT, 0, MPI_PROC_NULL};
+    MPI_Comm_split(W, odd, rank, &half);
+    MPI_Intercomm_create(half, 0, W, 1 - odd, 71, &inter);
+    MPI_Allreduce(out, in, 2, MPI_INT, MPI_SUM, inter);
+    MPI_Bcast(in, 2, MPI_INT, roots[rank], inter);
+    MPI_Gather(out, 2, MPI_INT, in, 2, MPI_INT, roots[rank], inter);
+    MPI_Reduce(out, in, 2, MPI_INT, MPI_SUM, roots[rank ^ 1], inter);
+    MPI_Allgatherv(out, 1, MPI_INT, in, (int[]){1, 1}, places, MPI_INT, inter);
+}
+
 static void newer(void) {
+    MPI_Request r;
 #if MPI_VERSION >= 4
-    MPI_Request r[2];
     MPI_Sendrecv_c(out, 2, MPI_INT, next, 80, in, 2, MPI_INT, previous, 80, W, NO);
-    MPI_Allreduce_init(out, in, 2, MPI_INT, MPI_SUM, W, MPI_INFO_NULL, r);
-    for (int i = 0; i < 2; i++) MPI_Start(r), MPI_Wait(r, NO);
-    MPI_Request_free(r);
 #endif
+    MPI_Allreduce_init(out, in, 2, MPI_INT, MPI_SUM, W, MPI_INFO_NULL, &r);
+    for (int i = 0; i < 2; i++) MPI_Start(&r), MPI_Wait(&r, NO);
+    MPI_Request_free(&r);
 }
 
 #define PART(name) ripplecast_next_step(), ripplecast_enter(#name), name(), ripplecast_leave()
@@ -212,7 +267,7 @@ int main(int argc, char **argv) {
     for (int i = 0; i < 64; i++) out[i] = rank;
     PART(modes), PART(completions), PART(probes), PART(persistent), PART(oddities);
     PART(long_open), PART(collectives), PART(communicators), PART(neighbours), PART(one_sided);
-    PART(newer);
+    PART(files), PART(buffered), PART(sparse), PART(groups), PART(newer);
     ripplecast_steps_end();
     return MPI_Finalize();
 }

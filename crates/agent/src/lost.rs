@@ -1,0 +1,127 @@
+//! Splits the time that a thread did not spend on its own work among the reasons for it.
+//!
+//! The amounts are the kernel's exact counts. The agent's looks only say which kind of sleep it was.
+
+use ripplecast_trace::{Nanos, OffCpu, Part, PartKind};
+
+use crate::watch::Spell;
+use crate::wire::{LEAST_LOST_NS, READ_EVERY_NS, Usage};
+
+/// A rank that waits by yielding or napping leaves its core again and again. A frozen one does not.
+const FEW_SWITCHES: u64 = 4;
+
+#[derive(Clone, Copy, Debug)]
+struct Share {
+    reason: OffCpu,
+    ns: u64,
+    switches: u64,
+    /// How much of it the thread could not have reacted to a message in.
+    frozen_ns: u64,
+}
+
+/// What was lost in a stretch that ends at `at`.
+#[derive(Clone, Debug)]
+pub struct Lost {
+    pub at: Nanos,
+    wall_ns: u64,
+    shares: Vec<Share>,
+}
+
+impl Lost {
+    pub fn new<'a>(at: Nanos, usage: Usage, spells: impl Iterator<Item = &'a Spell>) -> Self {
+        use OffCpu::{Io, PageFaults, Preempted, Sleeping, Stopped};
+        let from = at - Nanos(usage.wall_ns.min(1 << 60) as i64);
+        let spells: Vec<&Spell> = spells.filter(|it| it.last > from && it.first < at).collect();
+        let of = |state| spells.iter().filter(move |spell| spell.state == state);
+        let looks = |state| of(state).map(|spell| u128::from(spell.looks)).sum::<u128>();
+        // A thread that never slept was throttled, or its virtual machine was not running.
+        let off_ns = usage.off_cpu_ns();
+        let preempted = if usage.sleeps == 0 { off_ns } else { usage.queued_ns.min(off_ns) };
+        let asleep = off_ns - preempted;
+        let (stopped, disk) = match looks(Stopped) + looks(Io) + looks(Sleeping) {
+            0 => (0, if usage.blocks > 0 { asleep } else { 0 }),
+            all => [Stopped, Io].map(|it| (u128::from(asleep) * looks(it) / all) as u64).into(),
+        };
+        let paging = if usage.major_faults >= usage.sleeps.div_ceil(2) { disk } else { 0 };
+        let shares = [
+            (Stopped, stopped, usage.sleeps),
+            (Preempted, preempted, usage.preemptions),
+            (Sleeping, asleep - stopped - disk, usage.sleeps),
+            (Io, disk - paging, usage.sleeps),
+            (PageFaults, usage.faulting_ns() + paging, usage.major_faults),
+        ];
+        let share = |(reason, ns, switches): (OffCpu, u64, u64)| {
+            let length = |spell: &&Spell| (spell.last.min(at) - spell.first.max(from)).0 as u64;
+            let frozen_ns = match reason {
+                Preempted | Sleeping if switches > FEW_SWITCHES => {
+                    of(reason).map(length).max().unwrap_or(0).min(ns)
+                }
+                _ => ns,
+            };
+            Share { reason, ns, switches, frozen_ns }
+        };
+        Self { at, wall_ns: usage.wall_ns, shares: shares.map(share).to_vec() }
+    }
+
+    /// Keeps what belongs to the stretch's last event, which is `length` long. The stretch began
+    /// just before that event, unless another thread's call came between.
+    pub fn within(mut self, length: Nanos) -> Self {
+        let length = length.0 as u64;
+        let earlier = self.wall_ns.saturating_sub(length + READ_EVERY_NS);
+        for share in &mut self.shares {
+            share.ns = share.ns.saturating_sub(earlier).min(length);
+            share.frozen_ns = share.frozen_ns.min(share.ns);
+        }
+        self.shares.retain(|share| share.ns >= LEAST_LOST_NS);
+        self
+    }
+
+    /// For a compute block.
+    pub fn parts(&self) -> Vec<Part> {
+        let part = |share: &Share| Part {
+            bytes: share.ns,
+            tag: share.switches.try_into().unwrap_or(i32::MAX),
+            ..Part::new(PartKind::OffCpu(share.reason))
+        };
+        self.shares.iter().map(part).collect()
+    }
+
+    /// For a call: the main reason why it stood still, and for how long.
+    pub fn freeze(&self) -> Option<(OffCpu, Nanos)> {
+        let share = self.shares.iter().max_by_key(|share| share.frozen_ns)?;
+        (share.frozen_ns >= LEAST_LOST_NS).then_some((share.reason, Nanos(share.frozen_ns as i64)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use OffCpu::*;
+
+    use super::*;
+
+    const MS: u64 = 1_000_000;
+
+    /// The freeze in a call of 300 ms, given one spell from 100 ms to its end.
+    fn freeze(usage: Usage, state: Option<OffCpu>) -> Option<(OffCpu, u64)> {
+        let (first, last) = (Nanos(100 * MS as i64), Nanos(300 * MS as i64));
+        let spell = state.map(|state| Spell { state, first, last, looks: 10 });
+        let lost = Lost::new(last, Usage { wall_ns: 300 * MS, ..usage }, spell.iter());
+        lost.within(last).freeze().map(|(reason, lost)| (reason, lost.0 as u64 / MS))
+    }
+
+    #[test]
+    fn one_long_absence_is_a_freeze_and_many_short_ones_are_not() {
+        let slept = Usage { cpu_ns: 10 * MS, sleeps: 1, ..Usage::default() };
+        assert_eq!(freeze(slept, None), Some((Sleeping, 290)));
+        assert_eq!(freeze(slept, Some(Stopped)), Some((Stopped, 290)));
+        assert_eq!(freeze(slept, Some(Io)), Some((Io, 290)));
+        assert_eq!(freeze(Usage { major_faults: 1, ..slept }, Some(Io)), Some((PageFaults, 290)));
+        assert_eq!(freeze(Usage { sleeps: 0, ..slept }, None), Some((Preempted, 290)));
+        assert_eq!(freeze(Usage { sleeps: 3000, ..slept }, None), None);
+        let yielded = Usage { queued_ns: 290 * MS, sleeps: 0, preemptions: 90, ..slept };
+        assert_eq!(freeze(yielded, None), None);
+        assert_eq!(freeze(yielded, Some(Preempted)), Some((Preempted, 200)));
+        let both = Usage { queued_ns: 80 * MS, sleeps: 1, ..yielded };
+        assert_eq!(freeze(both, Some(Stopped)), Some((Stopped, 210)));
+    }
+}

@@ -1,0 +1,167 @@
+//! Follows requests from their start to their end, under numbers of the trace's own.
+//!
+//! A handle does not identify a request: both MPIs give one shared handle to all that are complete
+//! at once. So each handle has a queue, and a completion takes its oldest request, unless
+//! threads have raced for the handle.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use ripplecast_trace::{Nanos, Part, PartKind, RankId, Unmodelled};
+use rustc_hash::FxHashMap;
+
+use crate::communicators::Comm;
+use crate::rank::RawPart;
+use crate::timeline::{FRESH_REQUESTS, Timeline};
+use crate::wire::part;
+
+/// What a request's end needs to know besides its parts.
+#[derive(Clone, Default)]
+pub struct Purpose {
+    /// For a receive whose status will say what it matched: its communicator.
+    pub learns: Option<Rc<Comm>>,
+    pub unmodelled: Option<Unmodelled>,
+}
+
+/// One part of an open request.
+struct Open {
+    /// None for a request that moves nothing.
+    number: Option<u64>,
+    /// The part's place on the timeline.
+    posted: u64,
+    purpose: Purpose,
+    /// When the call that made it returned.
+    made: Nanos,
+    wildcard: bool,
+    /// Whether the next in the queue belongs to the same request.
+    more: bool,
+    cancelling: bool,
+}
+
+#[derive(Default)]
+pub struct Requests {
+    /// When the call at hand began and ended.
+    pub start: Nanos,
+    pub end: Nanos,
+    open: FxHashMap<u64, VecDeque<Open>>,
+    pub numbers: Numbers,
+}
+
+/// Request numbers. The lowest free one is used again, so that a loop's events repeat exactly.
+#[derive(Default)]
+pub struct Numbers {
+    taken: Vec<u64>,
+    /// No word before this has a free bit.
+    first_free: usize,
+}
+
+impl Numbers {
+    pub fn take(&mut self) -> u64 {
+        while self.taken.get(self.first_free) == Some(&u64::MAX) {
+            self.first_free += 1;
+        }
+        if self.first_free == self.taken.len() {
+            self.taken.push(0);
+        }
+        let bit = self.taken[self.first_free].trailing_ones();
+        self.taken[self.first_free] |= 1 << bit;
+        self.first_free as u64 * 64 + u64::from(bit)
+    }
+
+    pub fn free(&mut self, number: u64) {
+        if number >= FRESH_REQUESTS {
+            return;
+        }
+        self.taken[number as usize / 64] &= !(1 << (number % 64));
+        self.first_free = self.first_free.min(number as usize / 64);
+    }
+}
+
+impl Requests {
+    pub fn cancel(&mut self, handle: u64) {
+        self.open.get_mut(&handle).into_iter().flatten().for_each(|open| open.cancelling = true);
+    }
+
+    /// Opens a request for the parts from `first` on. Only the last can be a receive that learns.
+    pub fn begin(&mut self, timeline: &mut Timeline, handle: u64, first: u64, purpose: Purpose) {
+        // Empty queues stay for their handle's next use, but not without limit.
+        if self.open.len() > 4096 && self.open.len() == self.open.capacity() {
+            self.open.retain(|_, queue| !queue.is_empty());
+            self.open.reserve(self.open.len());
+        }
+        let queue = self.open.entry(handle).or_default();
+        // The timeline moves the parts of a call that overlapped, so they cannot be found again.
+        let (end, overlapped) = (timeline.parts_end(), timeline.overlaps(self.start));
+        let (made, count) = (self.end, queue.len());
+        let open = |number, posted, wildcard| Open {
+            number,
+            posted,
+            purpose: Purpose::default(),
+            made,
+            wildcard,
+            more: true,
+            cancelling: false,
+        };
+        for posted in first..end {
+            let fresh = overlapped.then(|| timeline.fresh_request());
+            let Some(part) = timeline.held_part(posted) else { continue };
+            if !matches!(part.kind, PartKind::From | PartKind::To) {
+                // A matched receive has its probe's number.
+                part.request = part.request.or(fresh).or_else(|| Some(self.numbers.take()));
+                let posted = if overlapped { u64::MAX } else { posted };
+                queue.push_back(open(part.request, posted, part.peer == RankId::NONE));
+            }
+        }
+        if queue.len() == count {
+            queue.push_back(open(None, u64::MAX, false));
+        }
+        if let Some(last) = queue.back_mut() {
+            (last.more, last.purpose) = (false, purpose);
+        }
+    }
+
+    /// Completes or frees the oldest request with this handle. An inactive one has none.
+    /// Returns the family of its call, if a trace cannot describe that.
+    pub fn end(&mut self, timeline: &mut Timeline, raw: RawPart) -> Option<Unmodelled> {
+        let queue = self.open.get_mut(&raw.handle)?;
+        // Between a wait's return and its record, another thread may use the handle from start to end.
+        let shareable = queue.front().is_none_or(|open| open.purpose.learns.is_none());
+        if queue.len() > 1
+            && (timeline.has_threads() || !shareable)
+            && !queue.iter().any(|open| open.more)
+        {
+            let own = queue.iter().rposition(|open| open.made <= self.start);
+            if let Some(own) = own.and_then(|own| queue.remove(own)) {
+                queue.push_front(own);
+            }
+        }
+        loop {
+            let open = queue.pop_front()?;
+            let Some(number) = open.number else { return open.purpose.unmodelled };
+            self.numbers.free(number);
+            let end = Part::complete(number);
+            let (tag, bytes) = (raw.tag, raw.bytes);
+            // A send's status is not filled in, so its flag counts only after `MPI_Cancel`.
+            if open.cancelling && raw.kind != part::DONE {
+                timeline.part(Part { kind: PartKind::Cancelled, ..end });
+            } else if raw.kind == part::FREE {
+                timeline.part(Part { kind: PartKind::Freed, ..end });
+            } else {
+                let matched = open.purpose.learns.and_then(|comm| comm.world_rank(raw.peer));
+                match (matched, timeline.held_part(open.posted)) {
+                    (Some(peer), Some(part)) => {
+                        (part.peer, part.tag, part.bytes) = (peer, tag, bytes);
+                        timeline.part(end);
+                    }
+                    (Some(peer), None) if open.wildcard => {
+                        timeline.part(Part { kind: PartKind::Matched, peer, tag, bytes, ..end });
+                    }
+                    _ => timeline.part(end),
+                }
+            }
+            if !open.more {
+                return None;
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Looks at the rank from outside, through files in /proc that need no privilege.
+//!
+//! The rank counts for itself how long it was off its core. Only another process can see in what
+//! state it was meanwhile, and whether that was one long absence or many short ones.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use ripplecast_trace::{Nanos, OffCpu};
+
+/// Enough for any stretch in which a rank's state keeps changing to be judged by its end.
+const MAX_SPELLS: usize = 1024;
+/// A thread counts as busy from this many ticks of 10 ms.
+const BUSY_TICKS: u64 = 5;
+
+/// Looks in a row that found the main thread in one state, and not on a core in between.
+#[derive(Clone, Copy, Debug)]
+pub struct Spell {
+    pub state: OffCpu,
+    pub first: Nanos,
+    pub last: Nanos,
+    pub looks: u32,
+}
+
+#[derive(Default)]
+pub struct Watch {
+    threads: PathBuf,
+    stat: Option<File>,
+    schedstat: Option<File>,
+    /// The main thread's time on a core and its turns there, at the last look.
+    progress: Option<(u64, u64)>,
+    pub spells: VecDeque<Spell>,
+    /// The threads that have been seen to compute.
+    pub busy: BTreeSet<u32>,
+}
+
+/// The fields of a stat file from the state on. The name before them may hold anything.
+fn after_name(stat: &[u8]) -> &str {
+    let start = stat.iter().rposition(|&byte| byte == b')').map_or(0, |end| end + 1);
+    str::from_utf8(&stat[start..]).unwrap_or_default().trim_start()
+}
+
+fn read<'a>(file: Option<&File>, buffer: &'a mut [u8]) -> &'a str {
+    let length = file.and_then(|file| file.read_at(buffer, 0).ok()).unwrap_or(0);
+    after_name(&buffer[..length])
+}
+
+impl Watch {
+    pub fn new(process: u32, main_thread: u32) -> Self {
+        let threads = PathBuf::from(format!("/proc/{process}/task"));
+        let open = |name| File::open(threads.join(format!("{main_thread}/{name}"))).ok();
+        Self { stat: open("stat"), schedstat: open("schedstat"), threads, ..Self::default() }
+    }
+
+    pub fn look(&mut self, now: Nanos) {
+        let mut buffer = [0; 128];
+        let state = match read(self.stat.as_ref(), &mut buffer).bytes().next() {
+            Some(b'R') => OffCpu::Preempted,
+            Some(b'T' | b't') => OffCpu::Stopped,
+            Some(b'D') => OffCpu::Io,
+            Some(b'S') => OffCpu::Sleeping,
+            _ => return,
+        };
+        let counts = read(self.schedstat.as_ref(), &mut buffer).split_whitespace();
+        let mut counts = counts.map(|count| count.parse::<u64>().ok());
+        let progress = counts.next().flatten().zip(counts.nth(1).flatten());
+        let still = std::mem::replace(&mut self.progress, progress) == progress;
+        match self.spells.back_mut() {
+            Some(spell) if still && progress.is_some() && spell.state == state => {
+                (spell.last, spell.looks) = (now, spell.looks.saturating_add(1));
+            }
+            last => {
+                // Runnable at one look and further on at the next: it was simply running.
+                if last.is_some_and(|last| last.state == OffCpu::Preempted && last.looks == 1) {
+                    self.spells.pop_back();
+                } else if self.spells.len() == MAX_SPELLS {
+                    self.spells.pop_front();
+                }
+                self.spells.push_back(Spell { state, first: now, last: now, looks: 1 });
+            }
+        }
+    }
+
+    pub fn look_at_threads(&mut self) {
+        for entry in fs::read_dir(&self.threads).into_iter().flatten().flatten() {
+            let thread = entry.file_name().to_str().and_then(|name| name.parse().ok());
+            let Some(thread) = thread.filter(|thread| !self.busy.contains(thread)) else {
+                continue;
+            };
+            let stat = fs::read(entry.path().join("stat")).unwrap_or_default();
+            let user_ticks = after_name(&stat).split(' ').nth(11).and_then(|n| n.parse().ok());
+            if user_ticks >= Some(BUSY_TICKS) {
+                self.busy.insert(thread);
+            }
+        }
+    }
+}

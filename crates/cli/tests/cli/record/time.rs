@@ -1,0 +1,62 @@
+//! Whose time is whose: ranks that are not running, and threads that only poll.
+
+use ripplecast_trace::{OffCpu, Op, PartKind};
+
+use super::{MPIS, Recorded, build, launcher, record};
+use crate::support::{Site, int};
+
+const MS: u64 = 1_000_000;
+
+/// Records `absent HOW` under each MPI, and checks rank 1 of it.
+fn each(how: &str, check: impl Fn(&Site, &Recorded)) {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "absent") {
+            record(&site, "t", &format!("{} ./absent {how}", launcher(mpi, 2)));
+            check(&site, &Recorded::new(&site, "t", 1));
+        }
+    }
+}
+
+/// The ops of the events that lost most of the 300 ms for `reason`.
+fn losers(rank: &Recorded, reason: OffCpu) -> Vec<Op> {
+    let lost = |part: &ripplecast_trace::Part| {
+        part.kind == PartKind::OffCpu(reason) && part.bytes > 250 * MS
+    };
+    rank.absences.iter().filter(|(_, part)| lost(part)).map(|&(op, _)| op).collect()
+}
+
+fn assert_rank_1_is_the_origin(site: &Site) {
+    let why = site.json("why t --step 8");
+    assert_eq!(why["origin"]["rank"], 1, "{}", why["answer"]);
+    assert!(int(&why["origin"]["gain_ns"]) > 200 * MS as i64, "{}", why["answer"]);
+}
+
+#[test]
+fn a_rank_that_is_frozen_inside_a_collective_is_the_origin() {
+    for (how, reason) in [("stopped", OffCpu::Stopped), ("sleeping", OffCpu::Sleeping)] {
+        each(how, |site, rank| {
+            assert_eq!(losers(rank, reason), [Op::OffCpu(reason)]);
+            assert_eq!(losers(&Recorded::new(site, "t", 0), reason), []);
+            assert_rank_1_is_the_origin(site);
+        });
+    }
+}
+
+#[test]
+fn a_helper_threads_polls_leave_the_main_threads_stall_whole() {
+    each("helper", |site, rank| {
+        assert!(rank.counters["empty polls of helper threads, left out"] > 10);
+        assert_eq!(losers(rank, OffCpu::Sleeping), [Op::Compute]);
+        assert_rank_1_is_the_origin(site);
+    });
+}
+
+#[test]
+fn a_thread_that_only_computes_is_counted() {
+    let site = Site::embedded();
+    if build(&site, "openmpi", "absent") {
+        record(&site, "t", &format!("{} ./absent untraced", launcher("openmpi", 1)));
+        assert_eq!(Recorded::new(&site, "t", 0).counters["threads that were not traced"], 1);
+    }
+}

@@ -1,0 +1,263 @@
+//! The loaded files: finding MPI's symbols in them, and putting ours in their place.
+//!
+//! Programs ask the linker whether MPI has a newer function, and call it if so. So the library
+//! exports only what every MPI has, and [`redirect`]s the rest once it has seen that they exist.
+
+use std::collections::HashMap;
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ptr;
+
+/// The first fields of `dl_phdr_info`.
+#[repr(C)]
+struct Object {
+    bias: usize,
+    name: *const c_char,
+    segments: *const Segment,
+    segment_count: u16,
+}
+
+#[repr(C)]
+struct Segment {
+    kind: u32,
+    flags: u32,
+    file_offset: usize,
+    address: usize,
+    physical: usize,
+    file_bytes: usize,
+    memory_bytes: usize,
+    alignment: usize,
+}
+
+#[repr(C)]
+struct Symbol {
+    name: u32,
+    info: u8,
+    other: u8,
+    section: u16,
+    value: usize,
+    size: usize,
+}
+
+#[repr(C)]
+struct Relocation {
+    place: usize,
+    kind: u32,
+    symbol: u32,
+    addend: isize,
+}
+
+type Visit = unsafe extern "C" fn(&Object, usize, *mut c_void) -> c_int;
+
+unsafe extern "C" {
+    fn dlsym(handle: isize, name: *const c_char) -> usize;
+    fn dlopen(path: *const c_char, flags: c_int) -> isize;
+    fn dlclose(handle: isize) -> c_int;
+    fn dl_iterate_phdr(visit: Visit, data: *mut c_void) -> c_int;
+    fn mprotect(page: usize, bytes: usize, protection: c_int) -> c_int;
+}
+
+const RTLD_DEFAULT: isize = 0;
+const RTLD_NEXT: isize = -1;
+const PAGE: usize = 4096;
+
+const PT_LOAD: u32 = 1;
+const PT_DYNAMIC: u32 = 2;
+const PT_GNU_RELRO: u32 = 0x6474_e552;
+
+const DT_PLTRELSZ: usize = 2;
+const DT_HASH: usize = 4;
+const DT_STRTAB: usize = 5;
+const DT_SYMTAB: usize = 6;
+const DT_RELA: usize = 7;
+const DT_RELASZ: usize = 8;
+const DT_JMPREL: usize = 23;
+const DT_GNU_HASH: usize = 0x6fff_fef5;
+
+/// MPI's definition of a function, or 0.
+pub fn function(name: &CStr) -> usize {
+    find(RTLD_NEXT, name)
+}
+
+/// The address of one of MPI's variables, or 0. The program's own copy of it counts first.
+pub fn variable(name: &CStr) -> usize {
+    find(RTLD_DEFAULT, name)
+}
+
+fn find(scope: isize, name: &CStr) -> usize {
+    const LAZY_IF_LOADED: c_int = 1 | 4;
+    // SAFETY: all strings end in NUL, and `dlopen` loads nothing new.
+    unsafe {
+        let found = dlsym(scope, name.as_ptr());
+        if found != 0 {
+            return found;
+        }
+        // Python loads MPI into a scope of its own, which has to be asked directly.
+        let mut paths = Vec::<CString>::new();
+        each_object(|object| {
+            if !object.path().is_empty() && object.segment(find as *const () as usize).is_none() {
+                paths.push(object.path().to_owned());
+            }
+        });
+        let handles = paths.iter().map(|path| dlopen(path.as_ptr(), LAZY_IF_LOADED));
+        let ask = |handle| (dlsym(handle, name.as_ptr()), dlclose(handle)).0;
+        handles.filter(|&handle| handle != 0).map(ask).find(|&found| found != 0).unwrap_or(0)
+    }
+}
+
+/// Shows `look` the program and each library. None is unloaded meanwhile.
+fn each_object<F: FnMut(&Object)>(mut look: F) {
+    unsafe extern "C" fn visit<F: FnMut(&Object)>(
+        object: &Object,
+        _: usize,
+        look: *mut c_void,
+    ) -> c_int {
+        // SAFETY: `look` is the closure below.
+        unsafe { (*look.cast::<F>())(object) };
+        0
+    }
+    // SAFETY: the closure outlives the call.
+    unsafe { dl_iterate_phdr(visit::<F>, ptr::from_mut(&mut look).cast()) };
+}
+
+/// The file that holds the code at `address`, and the address that the file's symbols give it.
+/// `dladdr` would also search all of the file's symbols, on the rank's time.
+pub fn place(address: usize) -> (String, u64) {
+    let mut place = (String::new(), 0);
+    each_object(|object| {
+        if object.segment(address).is_some() {
+            let path = match object.path().is_empty() {
+                true => std::env::current_exe().unwrap_or_default().to_string_lossy().into_owned(),
+                false => object.path().to_string_lossy().into_owned(),
+            };
+            place = (path, address.wrapping_sub(object.bias) as u64);
+        }
+    });
+    place
+}
+
+/// Replaces functions of the library that holds `library`, both where the linker has already put
+/// their addresses and where it will look them up. `stand_in` is given each one's name and address,
+/// and may return another address. Returns whether all of them could be replaced.
+pub unsafe fn redirect(
+    library: usize,
+    mut stand_in: impl FnMut(&CStr, usize) -> Option<usize>,
+) -> bool {
+    const FUNCTION: u8 = 2;
+    /// `R_X86_64_64`, `GLOB_DAT` and `JUMP_SLOT`.
+    const ADDRESSES: [u32; 3] = [1, 6, 7];
+    let (mut replaced, mut all) = (HashMap::new(), true);
+    each_object(|object| unsafe {
+        let (Some(_), Some(names)) = (object.segment(library), object.table(DT_STRTAB)) else {
+            return;
+        };
+        for symbol in object.symbols() {
+            let Symbol { name, info, section, value, .. } = symbol.read();
+            let (name, real) = (names + name as usize, object.bias.wrapping_add(value));
+            if section != 0
+                && info & 15 == FUNCTION
+                && let Some(ours) = stand_in(CStr::from_ptr(name as _), real)
+            {
+                replaced.insert(real, ours);
+                all &= object.overwrite(&raw mut (*symbol).value, ours.wrapping_sub(object.bias));
+            }
+        }
+    });
+    each_object(|object| unsafe {
+        for relocation in object.relocations().filter(|it| ADDRESSES.contains(&it.kind)) {
+            let slot = object.bias.wrapping_add(relocation.place) as *mut usize;
+            if slot.is_aligned()
+                && let Some(&ours) = replaced.get(&slot.read_volatile())
+            {
+                all &= object.overwrite(slot, ours);
+            }
+        }
+    });
+    all
+}
+
+impl Object {
+    /// The program's is empty.
+    fn path(&self) -> &CStr {
+        // SAFETY: the linker names every object.
+        unsafe { CStr::from_ptr(self.name) }
+    }
+
+    fn segments(&self, kind: u32) -> impl Iterator<Item = &Segment> {
+        // SAFETY: the linker gives the table and its length.
+        let all = unsafe { std::slice::from_raw_parts(self.segments, self.segment_count.into()) };
+        all.iter().filter(move |segment| segment.kind == kind)
+    }
+
+    /// The loaded segment that holds `address`.
+    fn segment(&self, address: usize) -> Option<&Segment> {
+        let own = address.wrapping_sub(self.bias);
+        self.segments(PT_LOAD).find(|it| own.wrapping_sub(it.address) < it.memory_bytes)
+    }
+
+    fn dynamic(&self, tag: usize) -> Option<usize> {
+        let section = self.segments(PT_DYNAMIC).next()?;
+        let first = self.bias.wrapping_add(section.address) as *const [usize; 2];
+        // SAFETY: the section is loaded, and consists of such pairs.
+        let entries = unsafe { std::slice::from_raw_parts(first, section.memory_bytes / 16) };
+        entries.iter().take_while(|it| it[0] != 0).find(|it| it[0] == tag).map(|it| it[1])
+    }
+
+    /// The linker makes these addresses absolute only if it can write to the section.
+    fn table(&self, tag: usize) -> Option<usize> {
+        let address = self.dynamic(tag)?;
+        [address, self.bias.wrapping_add(address)]
+            .into_iter()
+            .find(|&at| self.segment(at).is_some())
+    }
+
+    /// Only the hash tables tell how many there are.
+    unsafe fn symbols(&self) -> impl Iterator<Item = *mut Symbol> {
+        let word = |table, index| unsafe { (table as *const u32).add(index).read() as usize };
+        let count = match (self.table(DT_HASH), self.table(DT_GNU_HASH)) {
+            (Some(hash), _) => word(hash, 1),
+            (_, Some(hash)) => {
+                let (first, buckets) = (word(hash, 1), 4 + 2 * word(hash, 2));
+                let chains = buckets + word(hash, 0);
+                let last_chain = (buckets..chains).map(|index| word(hash, index)).max();
+                let ends_chain = |&symbol: &usize| word(hash, chains + symbol - first) & 1 == 1;
+                let last = last_chain.filter(|&it| it != 0).and_then(|it| (it..).find(ends_chain));
+                last.map_or(0, |last| last + 1)
+            }
+            _ => 0,
+        };
+        let table = self.table(DT_SYMTAB).map(|table| table as *mut Symbol);
+        table.into_iter().flat_map(move |table| (0..count).map(move |at| table.wrapping_add(at)))
+    }
+
+    fn relocations(&self) -> impl Iterator<Item = &Relocation> {
+        let tables = [(DT_RELA, DT_RELASZ), (DT_JMPREL, DT_PLTRELSZ)].into_iter();
+        let tables = tables.filter_map(|(at, size)| self.table(at).zip(self.dynamic(size)));
+        // SAFETY: the linker has read the same tables.
+        tables.flat_map(|(at, bytes)| unsafe {
+            std::slice::from_raw_parts(at as *const Relocation, bytes / size_of::<Relocation>())
+        })
+    }
+
+    /// Writes a word, and leaves its page protected as the linker left it.
+    unsafe fn overwrite(&self, place: *mut usize, value: usize) -> bool {
+        const READ: c_int = 1;
+        const WRITE: c_int = 2;
+        const EXECUTE: c_int = 4;
+        let Some(segment) = self.segment(place as usize) else { return false };
+        let page_of = |address: usize| self.bias.wrapping_add(address) & !(PAGE - 1);
+        let page = place as usize & !(PAGE - 1);
+        let sealed = self
+            .segments(PT_GNU_RELRO)
+            .any(|it| (page_of(it.address)..page_of(it.address + it.memory_bytes)).contains(&page));
+        let granted = |flag, right| if segment.flags & flag != 0 && !sealed { right } else { 0 };
+        let protection = READ | granted(2, WRITE) | granted(1, EXECUTE);
+        unsafe {
+            let writable = mprotect(page, PAGE, protection | WRITE) == 0;
+            if writable {
+                place.write_volatile(value);
+                mprotect(page, PAGE, protection);
+            }
+            writable
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What the kernel has counted for a thread, read around long calls and long stretches of compute.
+//!
+//! A reading is taken at a call's start or end if the last is [`READ_EVERY_NS`] old. So every event
+//! of that length has one at its very end, and one shortly before its start.
+
+use std::fs::File;
+use std::io::Read;
+
+use crate::wire::{LEAST_LOST_NS, READ_EVERY_NS, Usage, record};
+use crate::{session, sys};
+
+pub struct Meter {
+    pub due_ns: u64,
+    /// The thread's totals at the last reading.
+    last: Option<Usage>,
+}
+
+impl Meter {
+    pub const fn new() -> Self {
+        Self { due_ns: 0, last: None }
+    }
+
+    /// Tells the agent what has changed, unless the thread has simply been running.
+    #[cold]
+    pub fn read(&mut self, thread: u32, now_ns: u64) {
+        const RUSAGE_THREAD: i32 = 1;
+        let (cpu_ns, mut counts) = (sys::thread_cpu_ns(), [0; 18]);
+        // SAFETY: the array has the layout of an rusage.
+        unsafe { sys::getrusage(RUSAGE_THREAD, &mut counts) };
+        let [_, _, seconds, micros, _, _, _, _, minor_faults, major_faults, ..] = counts;
+        let [.., read, written, _, _, _, sleeps, preemptions] = counts;
+        let queued_ns = match self.last {
+            // It has not left its core, so it has not queued for one.
+            Some(last) if (last.sleeps, last.preemptions) == (sleeps, preemptions) => {
+                last.queued_ns
+            }
+            _ => queued_ns().unwrap_or(0),
+        };
+        let now = Usage {
+            wall_ns: now_ns,
+            cpu_ns,
+            kernel_ns: seconds * 1_000_000_000 + micros * 1_000,
+            queued_ns,
+            sleeps,
+            preemptions,
+            minor_faults,
+            major_faults,
+            blocks: read + written,
+        };
+        self.due_ns = now_ns + READ_EVERY_NS;
+        let Some(last) = self.last.replace(now) else { return };
+        let (now, last) = (now.words(), last.words());
+        let change = Usage::from(std::array::from_fn(|at| now[at].saturating_sub(last[at])));
+        if change.off_cpu_ns() + change.faulting_ns() >= LEAST_LOST_NS {
+            session::write(record::USAGE, thread, &[&[now_ns][..], &change.words()].concat());
+        }
+    }
+}
+
+/// How long the thread has been runnable without running. The file is not kept open, since the
+/// program may close descriptors that it does not know.
+fn queued_ns() -> Option<u64> {
+    let mut text = [0; 80];
+    let length = File::open("/proc/thread-self/schedstat").ok()?.read(&mut text).ok()?;
+    str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()
+}
