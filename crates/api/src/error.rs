@@ -8,6 +8,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+const MEMORY: &str = "bytes of memory on one server";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorKind {
@@ -101,6 +103,18 @@ impl ApiError {
         let cause =
             format!("{usage} of {limit} {resource} are in use, and this asks for {request} more");
         Self { refusal: Some(Box::new(refusal)), ..Self::new(ErrorKind::Full, cause) }
+    }
+
+    /// A refusal of work that needs more memory than one server has. Waiting does not help.
+    pub fn short_of_memory(cause: impl fmt::Display, request: u64, limit: u64) -> Self {
+        let refusal =
+            Refusal { resource: MEMORY.into(), usage: 0, limit, request, retry_after_ms: None };
+        Self { refusal: Some(Box::new(refusal)), ..Self::new(ErrorKind::Full, cause) }
+    }
+
+    /// Whether a disk is full, which deleting or waiting may cure.
+    pub fn waits_for_room(&self) -> bool {
+        self.kind == ErrorKind::Full && self.refusal.as_ref().is_none_or(|it| it.resource != MEMORY)
     }
 
     /// Adds what the user can do about it.

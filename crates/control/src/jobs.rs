@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use ripplecast_api::{ApiError, ErrorKind, Progress};
+use ripplecast_api::{ApiError, Progress};
 use ripplecast_net::Lane;
 use tokio::sync::watch;
 
@@ -56,7 +56,7 @@ impl Attempt {
                 // Gives the cluster time to notice what went wrong.
                 let pause_ms = (25 << fence.attempt.min(8)).min(MAX_RETRY_PAUSE_MS);
                 tokio::time::sleep(Duration::from_millis(pause_ms)).await;
-            } else if error.kind == ErrorKind::Full {
+            } else if error.waits_for_room() {
                 tokio::time::sleep(NO_ROOM_PAUSE).await;
             }
         }

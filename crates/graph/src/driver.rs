@@ -32,6 +32,17 @@ pub struct Input {
 }
 
 impl Input {
+    /// The least memory that the server that leads a build of so many ranks needs.
+    pub fn least_bytes(ranks: u32) -> u64 {
+        u64::from(ranks) * windows::RANK_BYTES
+    }
+
+    /// About the memory that each server of a build takes, as far as is known before reading.
+    pub fn likely_bytes(ranks: u32, events: u64) -> u64 {
+        let calls = events / 2;
+        windows::window_bytes(ranks, windows::window_calls(ranks, calls, calls), calls, calls)
+    }
+
     /// The value of `events` for a trace with so many `declared`, and so many bytes of chunks.
     pub fn events_of(declared: u64, bytes: u64, all_declared: bool) -> u64 {
         if all_declared { declared } else { declared.max(bytes / 2) }

@@ -13,6 +13,9 @@ pub enum BuildError {
     /// A disk has no room.
     #[error("{0}")]
     Full(String),
+    /// No server has the memory.
+    #[error("it needs {request_bytes} bytes of memory on one server, which has {limit_bytes}")]
+    Memory { request_bytes: u64, limit_bytes: u64 },
     /// The build cannot go on, for a reason outside the trace.
     #[error("{0}")]
     Failed(String),

@@ -33,7 +33,7 @@ pub use error::BuildError;
 pub use health::{Finding, Report};
 pub use memory::{MemoryGraph, build_in_memory, build_in_memory_with};
 pub use read::Chunks;
-pub use recipe::{CALLS_IN_MEMORY, Groups, Recipe};
+pub use recipe::{BUILD_BYTES, Groups, Recipe};
 pub use slice::slice;
 pub use stretch::{Seam, Stretch, StretchReport, StretchSpec, WindowTiles};
 pub use survey::{Survey, SurveySpec, survey};

@@ -97,8 +97,11 @@ impl Workers for Threads {
             Ok(slices)
         })?;
         let windows = recipe.windows();
-        let even =
-            windows.div_ceil(recipe.stretches_at_once(rayon::current_num_threads() as u32, 1));
+        let even = windows.div_ceil(recipe.stretches_at_once(
+            rayon::current_num_threads() as u32,
+            u64::MAX,
+            1,
+        ));
         let length = self.tuning.stretch_windows.unwrap_or(even);
         Ok((0..windows)
             .step_by(length as usize)

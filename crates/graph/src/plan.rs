@@ -14,6 +14,9 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
     let origin_ns = present.map(|rank| rank.start_ns).min().unwrap_or(0);
     let start =
         |rank: &RankSurvey| Nanos(if rank.events > 0 { rank.start_ns - origin_ns } else { 0 });
+    let calls = survey.ranks.iter().map(|rank| rank.calls).sum();
+    let halves = survey.ranks.iter().map(|rank| rank.halves).sum();
+    let window_bytes = windows::window_bytes(spec.reading.ranks, window_calls, calls, halves);
     let (nodes, rank_node) = nodes(&survey.ranks);
     let regions = survey.regions.iter().map(|(key, &has_compute)| RegionInfo {
         path: survey.paths.get(key).cloned().unwrap_or_default(),
@@ -45,7 +48,7 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
         communicators,
         meeting_comm,
         boundaries,
-        window_calls,
+        window_bytes,
         warm_up_windows,
     }
 }

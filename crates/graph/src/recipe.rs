@@ -11,8 +11,8 @@ use crate::windows::Boundary;
 
 /// The store keeps this many consecutive ranks together, so a group of them is read where it lies.
 const MAX_GROUP_RANKS: u32 = 16;
-/// How many calls a server holds for one build, at about 100 bytes each.
-pub const CALLS_IN_MEMORY: u64 = 4 << 20;
+/// More memory than this does not make one build faster on one server.
+pub const BUILD_BYTES: u64 = 640 << 20;
 /// A shorter stretch would spend too much on its warm-up.
 const MIN_STRETCH_WINDOWS: u32 = 4;
 
@@ -61,7 +61,7 @@ pub struct Recipe {
     pub(crate) meeting_comm: u64,
     /// Counted from the plan's origin.
     pub(crate) boundaries: Vec<Boundary>,
-    pub(crate) window_calls: u64,
+    pub(crate) window_bytes: u64,
     /// How far back a stretch must usually look, unless it follows a cut.
     pub(crate) warm_up_windows: u32,
 }
@@ -80,8 +80,9 @@ impl Recipe {
         &self.plan
     }
 
-    pub fn window_calls(&self) -> u64 {
-        self.window_calls
+    /// The memory that building one window takes. It never bears on the graph.
+    pub fn window_bytes(&self) -> u64 {
+        self.window_bytes
     }
 
     /// Cuts the shards into at most `parts` runs with similar numbers of events.
@@ -102,8 +103,9 @@ impl Recipe {
 
     /// How many stretches each of `servers` should run side by side. A large window keeps all its threads
     /// busy alone, and takes all the memory that a build may use.
-    pub fn stretches_at_once(&self, threads: u32, servers: usize) -> u32 {
-        let by_memory = (CALLS_IN_MEMORY / self.window_calls).min(threads.into()) as u32;
+    pub fn stretches_at_once(&self, threads: u32, memory_bytes: u64, servers: usize) -> u32 {
+        let by_memory =
+            (memory_bytes.min(BUILD_BYTES) / self.window_bytes.max(1)).min(threads.into()) as u32;
         by_memory.min(self.windows() / servers as u32 / MIN_STRETCH_WINDOWS).max(1)
     }
 }

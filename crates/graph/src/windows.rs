@@ -10,6 +10,9 @@ use crate::survey::{Meeting, Sample, Survey};
 const RANK_CALLS: u64 = 76;
 /// Bounds the memory that building one window takes. A half takes about twice as much as a call.
 const MAX_WINDOW_WEIGHT: u64 = 9_000_000;
+/// Measured, with some slack: for each unit of a window's weight, and for each rank.
+const WEIGHT_BYTES: u64 = 60;
+pub(crate) const RANK_BYTES: u64 = 1024;
 const TILE_CALLS: u64 = 4096;
 const MIN_WINDOWS: u64 = 16;
 const MAX_WARM_UP_WINDOWS: usize = 24;
@@ -31,6 +34,12 @@ pub(crate) fn window_calls(ranks: u32, calls: u64, halves: u64) -> u64 {
     let ranks = u64::from(ranks);
     let least = (ranks * RANK_CALLS).min(most.max(ranks * 8));
     (calls / MIN_WINDOWS).min(ranks.min(64) * TILE_CALLS).max(least)
+}
+
+/// The memory that building a window of so many calls takes.
+pub(crate) fn window_bytes(ranks: u32, window_calls: u64, calls: u64, halves: u64) -> u64 {
+    let weight = window_calls.min(calls) * (100 + 200 * halves / calls.max(1)) / 100;
+    weight * WEIGHT_BYTES + u64::from(ranks) * RANK_BYTES
 }
 
 /// The communicator of the meetings, and the end of every window but the last.

@@ -72,13 +72,8 @@ pub(crate) fn host_name() -> String {
 #[cfg(target_os = "linux")]
 fn machine_memory_bytes() -> u64 {
     let system = rustix::system::sysinfo();
-    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let group = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-    let limits = Path::new(group).ancestors().filter_map(|group| {
-        let file = Path::new("/sys/fs/cgroup").join(group).join("memory.max");
-        std::fs::read_to_string(file).ok()?.trim().parse().ok()
-    });
-    limits.fold(system.totalram as u64 * u64::from(system.mem_unit), u64::min)
+    let total_bytes = system.totalram as u64 * u64::from(system.mem_unit);
+    crate::memory::group_limit_bytes().map_or(total_bytes, |limit| limit.min(total_bytes))
 }
 
 #[cfg(not(target_os = "linux"))]

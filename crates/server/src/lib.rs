@@ -10,6 +10,7 @@ pub mod collect;
 mod config;
 mod context;
 pub mod http;
+mod memory;
 pub mod query;
 pub mod run;
 mod scheduler;
@@ -29,6 +30,7 @@ fn register(server: &Arc<Server>) {
     build::register(server);
     run::register(server);
     upgrade::register(server);
+    memory::crashes::register(server);
     // Last, since it may start a job at once.
     scheduler::register(server);
 }

@@ -118,6 +118,7 @@ impl Server {
     /// Ends the server's tasks and frees its port and folder. Its jobs go on elsewhere, or later.
     pub async fn stop(&self) {
         let Some(held) = self.held.lock().take() else { return };
+        crate::memory::crashes::stop(self);
         self.control.stop().await;
         drop(held.control_thread.stop);
         held.control_thread.stopped.await.ok();

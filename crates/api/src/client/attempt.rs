@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ureq::Agent;
 use ureq::http::{HeaderValue, Method, Request, header};
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 use crate::{ApiError, ClientConfig, ErrorKind};
 
@@ -59,7 +59,14 @@ impl Transport {
                     .cure("set RIPPLECAST_CA to the path of the cluster's ca.pem")
             };
             let pem = std::fs::read(path).map_err(|error| unreadable(&error))?;
-            roots.push(Certificate::from_pem(&pem).map_err(|error| unreadable(&error))?);
+            for item in parse_pem(&pem) {
+                if let PemItem::Certificate(root) = item.map_err(|error| unreadable(&error))? {
+                    roots.push(root);
+                }
+            }
+            if roots.is_empty() {
+                return Err(unreadable(&io::Error::other("it is no PEM file of certificates")));
+            }
         }
         #[allow(deprecated, reason = "ring builds with nothing but a C compiler")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());

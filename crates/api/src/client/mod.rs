@@ -152,17 +152,25 @@ impl Client {
         let path = with_query(path, query)?;
         let call = Call { method: Method::GET, path, content_type: JSON, body: Bytes::new() };
         let mut written = 0;
-        self.retry(|server| {
-            let mut seen = 0;
-            self.transport.attempt(server, &call, &mut |piece| {
-                let repeated = (written - seen).min(piece.len() as u64) as usize;
-                output.write_all(&piece[repeated..])?;
-                seen += piece.len() as u64;
-                written = written.max(seen);
-                Ok(())
-            })
-        })?;
-        Ok(written)
+        loop {
+            let (before, mut broke) = (written, false);
+            let outcome = self.retry(|server| {
+                let mut seen = 0;
+                let outcome = self.transport.attempt(server, &call, &mut |piece| {
+                    let repeated = (written - seen).min(piece.len() as u64) as usize;
+                    output.write_all(&piece[repeated..])?;
+                    seen += piece.len() as u64;
+                    written = written.max(seen);
+                    Ok(())
+                });
+                // Progress renews the patience, and the same server is asked why it broke off.
+                broke = written > before && matches!(outcome, Err(Failure::Silent { .. }));
+                if broke { Ok(()) } else { outcome }
+            });
+            if !broke {
+                return outcome.map(|()| written);
+            }
+        }
     }
 
     fn call(

@@ -7,7 +7,7 @@ use ripplecast_api::{ApiError, ErrorKind, Refusal, RunId, RunState, TraceId, Tra
 use ripplecast_trace::{ChunkHash, TraceHeader};
 
 use super::{
-    Caller, Catalogue, Change, Command, Fence, Finished, Job, JobId, MAX_CATALOGUE_BYTES,
+    Caller, Catalogue, Change, Command, Crashes, Fence, Finished, Job, JobId, MAX_CATALOGUE_BYTES,
     MAX_VALUE_BYTES, Needs, Outcome, Role, Run, Submission, Trace,
 };
 
@@ -112,7 +112,8 @@ impl Catalogue {
             }
             Command::Save { fence, saved } => {
                 check_size("the job's saved state", saved.len())?;
-                self.fenced(fence)?.saved = saved;
+                let job = self.fenced(fence)?;
+                (job.saved, job.crashes.weight) = (saved, 0);
             }
             Command::End { fence, ending } => self.end(fence, ending, unix_ms)?,
             Command::Join { profile, free_disk_bytes } => {
@@ -139,6 +140,9 @@ impl Catalogue {
             Command::RevokeTokens { by, user } => {
                 by.may_administer()?;
                 self.tokens.retain(|_, grant| grant.user != user);
+            }
+            Command::Crashed { server, jobs, resident_bytes, limit_bytes } => {
+                self.crashed(server, &jobs, resident_bytes, limit_bytes, unix_ms)
             }
             Command::Rebuild { trace, build_attempts, needs } => {
                 self.rebuild(trace, build_attempts, needs)?
@@ -333,6 +337,7 @@ impl Catalogue {
             leader: None,
             saved: Bytes::new(),
             setback: None,
+            crashes: Crashes::default(),
         };
         Arc::make_mut(self.jobs.entry(id).insert_entry(Arc::new(job)).into_mut())
     }
@@ -344,21 +349,31 @@ impl Catalogue {
         unix_ms: u64,
     ) -> Result<(), ApiError> {
         let trace = self.fenced(fence)?.trace;
-        let (generation, earlier) =
-            (self.traces[&trace].generation(), self.traces[&trace].build_attempts);
+        let earlier = self.traces[&trace].build_attempts;
         let job = self.fenced(fence)?;
         let ending = ending.and_then(|finished| {
             check_size("the job's result", finished.result.len()).map(|()| finished)
         });
-        let waits_for_room =
+        let may_wait =
             matches!(fence.job, JobId::Run(_)) || fence.attempt - earlier < MAX_BUILDS_WITHOUT_ROOM;
         if let Err(error) = &ending
-            && (error.is_transient() || error.kind == ErrorKind::Full && waits_for_room)
+            && (error.is_transient() || error.waits_for_room() && may_wait)
         {
             (job.leader, job.setback) = (None, Some(error.cause.clone()));
             return Ok(());
         }
-        self.jobs.remove(&fence.job);
+        self.end_job(fence, ending, unix_ms);
+        Ok(())
+    }
+
+    pub(super) fn end_job(
+        &mut self,
+        fence: Fence,
+        ending: Result<Finished, ApiError>,
+        unix_ms: u64,
+    ) {
+        let trace = self.jobs.remove(&fence.job).expect("the job was looked up").trace;
+        let generation = self.traces[&trace].generation();
         match (fence.job, ending) {
             (JobId::Build(_), ending) => self.end_build(trace, fence.attempt, ending, unix_ms),
             (JobId::Run(id), Ok(finished)) => {
@@ -371,6 +386,5 @@ impl Catalogue {
                 (run.state, run.error) = (RunState::Failed, Some(error));
             }
         }
-        Ok(())
     }
 }

@@ -9,7 +9,7 @@ use ripplecast_api::{ApiError, RunId, TraceId};
 use ripplecast_trace::{ServerId, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, Fence, Needs, Profile, TokenHash};
+use super::{Caller, Fence, JobId, Needs, Profile, TokenHash};
 
 /// A run as it was asked for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +127,14 @@ pub enum Command {
         trace: TraceId,
         build_attempts: u32,
         needs: Needs,
+    },
+    /// A server's report, after its restart, that it died while these jobs were going. Each comes
+    /// with its count of crashes at the time.
+    Crashed {
+        server: ServerId,
+        jobs: Vec<(JobId, u32)>,
+        resident_bytes: u64,
+        limit_bytes: u64,
     },
 }
 

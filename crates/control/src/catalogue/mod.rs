@@ -7,6 +7,7 @@ mod apply;
 mod builds;
 mod caller;
 mod command;
+mod crashes;
 mod members;
 mod queue;
 mod stored;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use caller::{Caller, Role, TokenHash};
 pub use command::{Change, Command, Finished, Outcome, Submission};
+pub use crashes::Crashes;
 pub use queue::{MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting};
 
 /// The most that one opaque value (a seal, a scenario, a result) may hold.
@@ -193,6 +195,7 @@ pub struct Job {
     pub saved: Bytes,
     /// Why the attempt before this one ended.
     pub setback: Option<String>,
+    pub crashes: Crashes,
 }
 
 impl Job {

@@ -121,12 +121,14 @@ impl Catalogue {
         let (mut starting, mut waiting) = (Vec::new(), Vec::new());
         let mut last_blocked: [Option<(JobId, u32)>; 2] = [None; 2];
         for job in queued {
-            let build = JobId::Build(job.trace);
-            if job.id != build && self.jobs.contains_key(&build) {
+            let build = Some(JobId::Build(job.trace));
+            let build = build.filter(|build| job.id != *build && self.jobs.contains_key(build));
+            let rival = held.iter().find(|it| it.crashes.is_suspect() && job.crashes.is_suspect());
+            if let Some(ahead) = build.or(rival.map(|rival| rival.id)) {
                 waiting.push(Waiting {
                     job: job.clone(),
                     position: 1,
-                    reason: Reason::Behind(build),
+                    reason: Reason::Behind(ahead),
                 });
                 continue;
             }

@@ -169,6 +169,7 @@ impl From<Job> for super::Job {
             leader: old.leader,
             saved: old.saved,
             setback: old.setback,
+            crashes: Default::default(),
         }
     }
 }

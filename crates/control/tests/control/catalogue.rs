@@ -225,3 +225,44 @@ fn a_rebuild_happens_once_and_unfinished_runs_wait_for_it_without_holding_a_slot
     assert_eq!(catalogue.traces[&TRACE].state, TraceState::Ready);
     assert_eq!(runs.map(|run| catalogue.runs[&run].attempt), [2, 2]);
 }
+
+/// Reports a death of `server` with all jobs that are going, `times` at once.
+fn crash(catalogue: &mut Catalogue, server: u64, resident_bytes: u64, times: usize) {
+    let going = catalogue.jobs.values().filter(|job| job.admitted);
+    let jobs = going.map(|job| (job.id, job.crashes.count)).collect();
+    let crashed =
+        Command::Crashed { server: ServerId(server), jobs, resident_bytes, limit_bytes: 1000 };
+    (0..times).for_each(|_| _ = apply(catalogue, crashed.clone()).unwrap());
+}
+
+#[test]
+fn a_job_that_keeps_killing_servers_fails_and_a_larger_one_beside_it_does_not() {
+    let mut catalogue = catalogue();
+    let needs = |memory_bytes| fresh(Needs { memory_bytes, ..Needs::default() });
+    let [innocent, killer] = [500, 10].map(|it| submit(&mut catalogue, "ana", needs(it)).unwrap());
+    for _ in 0..2 {
+        crash(&mut catalogue, 1, 2000, 5);
+    }
+    assert_eq!(catalogue.queue()[0].reason, Reason::Behind(JobId::Run(innocent)));
+    finish(&mut catalogue, JobId::Run(innocent));
+    assert_eq!(catalogue.runs[&killer].state, RunState::Running);
+    crash(&mut catalogue, 1, 2000, 1);
+    let error = catalogue.runs[&killer].error.clone().unwrap();
+    assert!(error.cause.contains("keeps killing servers") && error.cause.contains("3 times"));
+    assert_eq!(error.refusal.map(|it| (it.request, it.limit)), Some((2000, 1000)));
+}
+
+#[test]
+fn deaths_with_no_sign_of_a_cause_fail_a_job_only_if_they_recur_and_it_saves_nothing() {
+    let mut catalogue = catalogue();
+    let run = submit(&mut catalogue, "ana", fresh(LARGE)).unwrap();
+    (0..300).for_each(|server| crash(&mut catalogue, server, 10, 1));
+    let fence = catalogue.jobs[&JobId::Run(run)].fence();
+    for _ in 0..3 {
+        apply(&mut catalogue, Command::Save { fence, saved: "more".into() }).unwrap();
+        (0..11).for_each(|_| crash(&mut catalogue, 1, 10, 1));
+        assert_eq!(catalogue.runs[&run].state, RunState::Running);
+    }
+    crash(&mut catalogue, 1, 10, 1);
+    assert_eq!(catalogue.runs[&run].state, RunState::Failed);
+}

@@ -23,11 +23,12 @@ use super::progress::Stage;
 use super::ranks::SurveyGroups;
 use super::slices::{Basis, ForgetSlices, SliceGroups, Sliced};
 use super::stretches::RunStretch;
-use super::{Graph, Placement, Published, api_error, build_error, encode, find_trace, save};
+use super::{Graph, Placement, Published, api_error, build_error, encode, find_trace, room, save};
 use crate::Server;
+use crate::memory::room_bytes;
 
 /// Less work than this is not worth another server.
-const SERVER_EVENTS: u64 = 250_000;
+pub(super) const SERVER_EVENTS: u64 = 250_000;
 const FORGET_PATIENCE: Duration = Duration::from_secs(10);
 
 struct Leader {
@@ -44,6 +45,7 @@ struct Leader {
 
 pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finished, ApiError> {
     let trace = find_trace(&server, attempt.job.trace, |trace| !trace.seal.is_empty()).await?;
+    room::check(&server, Input::least_bytes(trace.header.ranks)).map_err(api_error)?;
     let sealed = server.open_trace(&trace).await?;
     let input = input(&sealed, trace.header.clone()).await?;
     let (placement, sliced, builders) = Default::default();
@@ -144,6 +146,17 @@ impl Leader {
         }
     }
 
+    /// The servers that are to build windows, all of which have the memory for one.
+    fn window_builders(&self, recipe: &Recipe) -> Result<Vec<Arc<Member>>, BuildError> {
+        let (mut servers, count) = self.servers()?;
+        servers.retain(|member| room::fits(member, recipe.window_bytes()));
+        servers.truncate(count);
+        if servers.is_empty() {
+            return Err(room::shortage(&self.server, recipe.window_bytes()));
+        }
+        Ok(servers)
+    }
+
     /// Deals the groups evenly, each to a server that holds its chunks if one has room.
     fn deal_groups(&self) -> Result<Vec<(ServerId, Vec<u32>)>, BuildError> {
         let ((servers, count), groups) = (self.servers()?, Groups::of(self.sealed.seal().ranks));
@@ -213,6 +226,7 @@ impl Workers for Leader {
     }
 
     async fn slice(&mut self, recipe: &Arc<Recipe>) -> Result<Vec<Range<u32>>, BuildError> {
+        self.window_builders(recipe)?;
         let saved = save(&self.server, self.trace, recipe.clone()).await.map_err(build_error)?;
         let (fence, basis) = (self.attempt.fence, Basis { trace: self.trace, recipe: saved });
         let task = |(id, groups)| (id, SliceGroups { fence, basis, groups });
@@ -226,10 +240,15 @@ impl Workers for Leader {
 
         let (servers, count) = self.servers()?;
         self.placement = Placement::new(recipe, &servers, count);
+        let builders = self.window_builders(recipe)?;
         let at_once = |member: &Arc<Member>| {
-            vec![member.id; recipe.stretches_at_once(member.cores, count) as usize]
+            let room_bytes = room_bytes(member.memory_bytes);
+            vec![
+                member.id;
+                recipe.stretches_at_once(member.cores, room_bytes, builders.len()) as usize
+            ]
         };
-        let seats: Vec<_> = servers[..count].iter().flat_map(at_once).collect();
+        let seats: Vec<_> = builders.iter().flat_map(at_once).collect();
         let stretches = seats.len().min(recipe.windows().div_ceil(2) as usize);
         let windows: Vec<_> =
             (0..stretches).map(|index| share(recipe.windows(), stretches, index)).collect();

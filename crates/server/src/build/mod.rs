@@ -9,6 +9,7 @@ mod placement;
 mod progress;
 mod ranks;
 mod rebuild;
+mod room;
 mod slices;
 mod stretches;
 mod tiles;
@@ -29,10 +30,11 @@ use tokio::sync::OnceCell;
 
 pub(crate) use self::placement::{CREW_SERVERS, SERVER_RANKS};
 pub use self::placement::{Cell, Placement, Row};
+pub(crate) use self::room::reserved_bytes;
 use self::slices::Sliced;
 pub(crate) use self::tiles::forget_tiles;
-use crate::Server;
 use crate::upgrade::{self, v1};
+use crate::{Server, memory};
 
 /// Goes up in any release whose graphs differ from the last one's, which are then built again.
 const FORMAT_VERSION: u8 = 2;
@@ -193,6 +195,9 @@ fn api_error(error: BuildError) -> ApiError {
         BuildError::Refused { cause, cure } => ApiError::invalid(cause).cure(cure),
         BuildError::Unavailable(cause) => ApiError::unavailable(cause),
         BuildError::Full(cause) => ApiError::new(ErrorKind::Full, cause),
+        BuildError::Memory { request_bytes, limit_bytes } => {
+            memory::refusal("building the trace's graph", request_bytes, limit_bytes)
+        }
         BuildError::Failed(cause) => ApiError::internal(cause),
     }
 }

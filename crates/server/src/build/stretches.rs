@@ -3,16 +3,13 @@
 use std::sync::Arc;
 
 use ripplecast_control::Fence;
-use ripplecast_graph::{
-    BuildError, CALLS_IN_MEMORY, Stretch, StretchReport, StretchSpec, WindowTiles,
-};
+use ripplecast_graph::{BuildError, Stretch, StretchReport, StretchSpec, WindowTiles};
 use ripplecast_net::Request;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 
 use super::slices::Sliced;
-use super::{Placement, progress, ranks, tiles};
+use super::{Placement, progress, ranks, room, tiles};
 use crate::Server;
 
 #[derive(Serialize, Deserialize)]
@@ -27,15 +24,6 @@ pub(super) struct RunStretch {
 impl Request for RunStretch {
     const NAME: &'static str = "build.stretch";
     type Reply = Result<StretchReport, BuildError>;
-}
-
-/// One permit for each call in memory. Beside the largest window there is room for small builds.
-struct Memory(Semaphore);
-
-impl Default for Memory {
-    fn default() -> Self {
-        Self(Semaphore::new(CALLS_IN_MEMORY as usize * 3 / 2))
-    }
 }
 
 pub(super) async fn run(
@@ -61,9 +49,8 @@ pub(super) async fn drive<F>(
 where
     F: Future<Output = Result<(), BuildError>>,
 {
-    let (recipe, memory) = (sliced.basis.recipe(server).await?, server.state::<Memory>());
-    let calls = recipe.window_calls().min(CALLS_IN_MEMORY) as u32;
-    let _room = memory.0.acquire_many(calls).await.expect("it is never closed");
+    let recipe = sliced.basis.recipe(server).await?;
+    let room = Arc::new(room::reserve(server, recipe.window_bytes()).await?);
     let input = spec.input();
     let gather = |window| {
         let slices = input.contains(&window).then(|| sliced.clone().gather(server.clone(), window));
@@ -80,7 +67,12 @@ where
             delivery.await?;
             return Ok(server.compute(|| stretch.finish()).await);
         };
-        let advance = server.compute(move || stretch.advance(&slices).map(|made| (stretch, made)));
+        // The work goes on if this is dropped, and so must its hold on the memory.
+        let room = room.clone();
+        let advance = server.compute(move || {
+            let _room = room;
+            stretch.advance(&slices).map(|made| (stretch, made))
+        });
         ((stretch, made), slices, ()) = tokio::try_join!(advance, gather(window + 1), delivery)?;
     }
 }

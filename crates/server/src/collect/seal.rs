@@ -11,7 +11,7 @@ use ripplecast_api::{ApiError, TraceState};
 use ripplecast_control::{Caller, Command, Needs, Trace};
 use ripplecast_store::{Owner, Seal, Sealing};
 
-use crate::Server;
+use crate::{Server, build};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(2);
 
@@ -37,7 +37,7 @@ pub(super) async fn seal(
             trace: trace.id,
             seal: postcard::to_stdvec(&seal).expect("a seal serialises").into(),
             stored_bytes: seal.bytes,
-            needs: build_needs(&seal),
+            needs: build_needs(server, &seal),
         };
         server.control.propose(command).await?;
     }
@@ -45,13 +45,13 @@ pub(super) async fn seal(
 }
 
 /// Tiles take about as much disk as one copy of the chunks.
-pub(crate) fn build_needs(seal: &Seal) -> Needs {
+pub(crate) fn build_needs(server: &Server, seal: &Seal) -> Needs {
     // Ranks that were cut off declared no events, and an event takes about 4 bytes.
     let events = seal.events.max(seal.bytes / 4);
     // Slices take about 6 bytes an event, and one copy of the tiles about 4.
     Needs {
         events,
-        memory_bytes: u64::from(seal.ranks) << 13,
+        memory_bytes: build::reserved_bytes(&server.control.catalogue(), seal.ranks, events),
         disk_bytes: events.saturating_mul(10),
     }
 }

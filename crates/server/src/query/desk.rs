@@ -1,8 +1,8 @@
 //! Admits the work that questions need, and keeps their answers.
 //!
-//! Work reserves its memory before it starts, and waits in a bounded queue until it can. Work over
-//! a wide range has a queue of its own and half the threads, so that it holds up neither quick
-//! questions nor runs. Identical questions share one computation, which stops if all of them leave.
+//! Work reserves its memory before it starts, or is refused if the server has too little. Exports
+//! and work over a wide range have queues of their own and half the threads, so that they hold up
+//! neither quick questions nor runs. Identical questions share one computation, which stops if all of them leave.
 
 use std::any::Any;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,24 +12,20 @@ use parking_lot::Mutex;
 use ripplecast_api::queries::{
     HeatMapQuery, Reply, StallsQuery, StepsQuery, TimelinesQuery, WaitsQuery,
 };
-use ripplecast_api::{ApiError, Refusal, RunId};
+use ripplecast_api::{ApiError, RunId};
 use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Memo, Run, Summary};
 use ripplecast_trace::{RankId, Step};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OnceCell;
 
 use super::opened::Opened;
-use crate::Server;
+use super::queue::{Queue, Ticket};
+use crate::{Server, memory};
 
 const MIB: u64 = 1 << 20;
 /// Work that re-simulates more events than this is wide.
 const QUICK_EVENTS: u64 = 32_000_000;
-/// How many pieces of work may run or wait in each queue.
-const QUEUE_LENGTH: usize = 128;
-/// How many may run at once in each, however little memory they take.
-const MOST_RUNNING: u64 = 8;
-const RETRY_AFTER_MS: u64 = 1_000;
 /// A thread is worth starting for this many events in a window.
 const THREAD_EVENTS: u64 = 100_000;
 /// Room for one of the largest windows with and without a stall, and for some tiles.
@@ -63,39 +59,6 @@ pub(super) type MaybeRun<'a> = Result<&'a Run, BlameError>;
 type Key = (RunId, Question);
 type Kept = Arc<dyn Any + Send + Sync>;
 
-struct Queue {
-    name: &'static str,
-    places: Arc<Semaphore>,
-    /// One permit for each MiB.
-    memory: Arc<Semaphore>,
-    memory_mib: u64,
-}
-
-/// A place in a queue and the memory that goes with it.
-pub(super) struct Ticket {
-    _permits: [OwnedSemaphorePermit; 2],
-    threads: usize,
-}
-
-impl Queue {
-    fn new(name: &'static str, memory_bytes: u64) -> Self {
-        let (places, memory_mib) = (Arc::new(Semaphore::new(QUEUE_LENGTH)), memory_bytes / MIB);
-        Self { name, places, memory: Arc::new(Semaphore::new(memory_mib as usize)), memory_mib }
-    }
-
-    /// Work that needs more than all the memory runs alone.
-    async fn admit(&self, bytes: u64, threads: usize) -> Result<Ticket, ApiError> {
-        let place = self.places.clone().try_acquire_owned().map_err(|_| {
-            let (resource, limit) = (self.name.to_owned(), QUEUE_LENGTH as u64);
-            let retry_after_ms = Some(RETRY_AFTER_MS);
-            ApiError::full(Refusal { resource, usage: limit, limit, request: 1, retry_after_ms })
-        })?;
-        let mib = bytes.div_ceil(MIB).clamp(self.memory_mib / MOST_RUNNING, self.memory_mib);
-        let memory = self.memory.clone().acquire_many_owned(mib as u32).await;
-        Ok(Ticket { _permits: [place, memory.expect("a queue never closes")], threads })
-    }
-}
-
 pub(super) struct Desk {
     pub summaries: Memo<RunId, Summary>,
     cache: Arc<Cache>,
@@ -103,12 +66,14 @@ pub(super) struct Desk {
     asked: Mutex<FxHashMap<Key, Weak<OnceCell<Kept>>>>,
     quick: Queue,
     wide: Queue,
+    pub exports: Queue,
 }
 
 impl Desk {
     pub fn of(server: &Server) -> Arc<Self> {
         let share = |part: u64, least_mib: u64| {
-            (server.config.memory_bytes / part).clamp(least_mib * MIB, 4_096 * MIB)
+            let least_bytes = (least_mib * MIB).min(server.config.memory_bytes / 4).max(MIB);
+            (server.config.memory_bytes / part).clamp(least_bytes, 4_096 * MIB)
         };
         let new = || {
             Arc::new(Self {
@@ -119,10 +84,8 @@ impl Desk {
                 answers: Memo::new(ANSWER_BYTES),
                 asked: Mutex::default(),
                 quick: Queue::new("places for questions", share(8, 256)),
-                wide: Queue::new(
-                    "places for exports and questions over many steps",
-                    share(16, 256),
-                ),
+                wide: Queue::new("places for questions over many steps", share(16, 256)),
+                exports: Queue::new("places for exports", share(16, 256)),
             })
         };
         server.state::<OnceLock<Arc<Self>>>().get_or_init(new).clone()
@@ -182,14 +145,19 @@ impl Opened {
         let threads = |most: usize| ((window_events / THREAD_EVENTS) as usize).min(most).max(1);
         let (all, half) =
             (threads(self.server.config.threads), threads(self.server.config.threads / 2));
-        let Desk { quick, wide, .. } = &*self.desk;
-        match work {
-            Work::Totals => quick.admit(0, 1).await,
+        let Desk { quick, wide, exports, .. } = &*self.desk;
+        let (queue, bytes, threads) = match work {
+            Work::Totals => (quick, 0, 1),
             // One window as it was, beside the same window without a stall.
-            Work::Detail { events: ..=QUICK_EVENTS } => quick.admit(2 * window_bytes, all).await,
-            Work::Detail { .. } => wide.admit(2 * window_bytes, half).await,
-            Work::Stream { bytes } => wide.admit(2 * window_bytes + bytes, half).await,
+            Work::Detail { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),
+            Work::Detail { .. } => (wide, 2 * window_bytes, half),
+            Work::Stream { bytes } => (exports, window_bytes + window_bytes.max(bytes), half),
+        };
+        let room_bytes = memory::room_bytes(self.server.config.memory_bytes);
+        if bytes > room_bytes {
+            return Err(memory::refusal("this question", bytes, room_bytes));
         }
+        queue.admit(bytes, threads).await
     }
 
     /// Starts admitted work on threads of its own, where it may block.

@@ -2,10 +2,9 @@
 //!
 //! It holds one batch of times and a few chunks, and goes no faster than its client reads.
 
-use std::io::{self, Write};
+use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
@@ -17,19 +16,13 @@ use ripplecast_store::SealedTrace;
 use ripplecast_tile::Phase;
 use ripplecast_trace::{ChunkBody, CommId, Event, Nanos, PartKind, RankId, RegionKey, Step};
 use rustc_hash::FxHashMap;
-use tokio::runtime::Handle;
-use tokio::sync::mpsc;
 
-use super::desk::Work;
 use super::opened::Opened;
 use crate::Server;
 
 const BATCH_ENTRIES: u64 = 6_000_000;
 /// How many ranks' first chunks, and how many of one rank's further chunks, are read ahead.
 const CHUNKS_AHEAD: u32 = 32;
-const PIECES_AHEAD: usize = 8;
-/// A client that reads nothing for this long loses its export, and frees its place.
-const CLIENT_PATIENCE: Duration = Duration::from_secs(120);
 
 /// A bad request fails at once. A later failure is the stream's last item.
 pub async fn export(
@@ -59,42 +52,18 @@ pub async fn export(
     let trace = server.open_trace(&opened.trace).await?;
     let events = summary.events_in(summary.windows_of_any(&phases));
     let bytes = events.min(BATCH_ENTRIES) * 2 * size_of::<Timed>() as u64;
-    let ticket = opened.admit(Work::Stream { bytes }).await?;
 
-    let (sender, mut pieces) = mpsc::channel(PIECES_AHEAD);
-    let (done, leaving) = opened.start(ticket, move |opened, run| {
-        let export = Export { opened, run: run.map_err(opened.failure())?, trace, phases, ranks };
-        let out = Box::new(Pipe { sender, runtime: opened.runtime.clone() });
+    let request = format!("{run} {query:?}");
+    let write = move |opened: &Opened, run: &Run, out| {
+        let export = Export { opened, run, trace, phases, ranks };
         let writer = writer(format, export.context(format, &query)?, out).map_err(unwritten)?;
         export.write(writer, format.needs_whole_ranks())
-    });
-    let failure = stream::once(async move {
-        let _leaving = leaving;
-        done.await.err().map(Err)
-    });
-    let pieces = stream::poll_fn(move |context| pieces.poll_recv(context));
-    Ok(pieces.map(Ok).chain(failure.filter_map(std::future::ready)))
+    };
+    opened.stream(request, bytes, write).await
 }
 
 fn unwritten(error: io::Error) -> ApiError {
     ApiError::internal(format!("the export stopped: {error}"))
-}
-
-struct Pipe {
-    sender: mpsc::Sender<Bytes>,
-    runtime: Handle,
-}
-
-impl Write for Pipe {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let send = self.sender.send_timeout(Bytes::copy_from_slice(bytes), CLIENT_PATIENCE);
-        self.runtime.block_on(send).map_err(|_| io::Error::other("its client stopped reading"))?;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }
 
 struct Export<'a> {

@@ -6,6 +6,8 @@
 mod desk;
 mod export;
 mod opened;
+mod pipe;
+mod queue;
 
 use std::sync::Arc;
 

@@ -67,7 +67,7 @@ pub(crate) async fn start(server: &Server, trace: &Trace) -> Result<(), ApiError
         && trace.error.as_ref().is_some_and(|error| error.kind != ErrorKind::Invalid);
     if retry || is_outdated(&server.control.catalogue(), trace) {
         let (needs, build_attempts) =
-            (collect::build_needs(&collect::seal_of(trace)?), trace.build_attempts);
+            (collect::build_needs(server, &collect::seal_of(trace)?), trace.build_attempts);
         server.control.propose(Command::Rebuild { trace: trace.id, build_attempts, needs }).await?;
     }
     Ok(())

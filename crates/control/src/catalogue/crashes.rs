@@ -1,0 +1,80 @@
+//! Fails a job that keeps killing servers, and spares those that only ran beside it.
+//!
+//! Machines also die by themselves, and that must never fail a job. So a death weighs little
+//! unless the server was over its memory, and nothing unless it is that server's second. Jobs
+//! under suspicion run one at a time, so the last deaths have only one job to blame.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ripplecast_api::{ApiError, RunState};
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::{Catalogue, JobId};
+
+const OVER_MEMORY_WEIGHT: u32 = 4;
+const SUSPECT_WEIGHT: u32 = 8;
+const FATAL_WEIGHT: u32 = 12;
+
+/// The servers that died while a job was going.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crashes {
+    /// Servers that die together count once.
+    pub count: u32,
+    /// Of those since the job last saved progress.
+    pub(super) weight: u32,
+    servers: BTreeSet<ServerId>,
+}
+
+impl Crashes {
+    pub(super) fn is_suspect(&self) -> bool {
+        self.weight >= SUSPECT_WEIGHT
+    }
+}
+
+impl Catalogue {
+    pub(super) fn crashed(
+        &mut self,
+        server: ServerId,
+        jobs: &[(JobId, u32)],
+        resident_bytes: u64,
+        limit_bytes: u64,
+        unix_ms: u64,
+    ) {
+        let is_over = resident_bytes > limit_bytes;
+        for (id, count) in jobs {
+            let Some(job) = self.jobs.get_mut(id).filter(|job| job.admitted) else { continue };
+            let crashes = &mut Arc::make_mut(job).crashes;
+            let is_second = !crashes.servers.insert(server);
+            if crashes.count == *count && (is_over || is_second) {
+                crashes.count += 1;
+                crashes.weight += if is_over { OVER_MEMORY_WEIGHT } else { 1 };
+            }
+        }
+        let going = self.jobs.values().filter(|job| job.admitted && job.crashes.is_suspect());
+        let mut suspects: Vec<_> = going.cloned().collect();
+        suspects.sort_by_key(|job| Reverse((job.crashes.weight, job.needs.memory_bytes)));
+        let Some((worst, others)) = suspects.split_first() else { return };
+        for other in others {
+            let job = Arc::make_mut(self.jobs.get_mut(&other.id).expect("it was just listed"));
+            (job.admitted, job.leader) = (false, None);
+            if let JobId::Run(run) = other.id {
+                self.run_mut(run).state = RunState::Queued;
+            }
+        }
+        if worst.crashes.weight >= FATAL_WEIGHT {
+            let cause = format!(
+                "it keeps killing servers: they died {} times while it ran, and the last, server \
+                 {server}, held {} MiB of the {} MiB that it may use",
+                worst.crashes.count,
+                resident_bytes >> 20,
+                limit_bytes >> 20
+            );
+            let error = ApiError::short_of_memory(cause, resident_bytes, limit_bytes)
+                .cure("give the servers more memory or see their logs, and then try again");
+            self.end_job(worst.fence(), Err(error), unix_ms);
+        }
+    }
+}

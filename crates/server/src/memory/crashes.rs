@@ -1,0 +1,83 @@
+//! Keeps a note of the jobs that are going and the memory in use, for a restart to report.
+//!
+//! The note is gone after an orderly stop, so finding one means that the server died. It is only
+//! evidence: it is never synced, and one that cannot be written or read is done without.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use ripplecast_control::{Catalogue, Command, JobId};
+
+use super::{group_limit_bytes, resident_bytes};
+use crate::Server;
+
+const FILE: &str = "working";
+const PERIOD: Duration = Duration::from_millis(25);
+
+/// The jobs with their counts of crashes, the MiB in use, and the bytes allowed.
+type Note = (Vec<(JobId, u32)>, u64, u64);
+
+/// Held over each write, so that none comes after the stop.
+#[derive(Default)]
+struct Stopped(Mutex<bool>);
+
+pub(crate) fn register(server: &Arc<Server>) {
+    let (own, stopped) = (server.clone(), server.state::<Stopped>());
+    server.spawn(async move {
+        own.ready().await;
+        report(&own).await;
+        keep_note(&own, &stopped).await;
+    });
+}
+
+pub(crate) fn stop(server: &Server) {
+    *server.state::<Stopped>().0.lock() = true;
+    std::fs::remove_file(server.config.data.join(FILE)).ok();
+}
+
+async fn report(server: &Server) {
+    let bytes = std::fs::read(server.config.data.join(FILE)).unwrap_or_default();
+    let Ok((jobs, resident_mib, limit_bytes)) = postcard::from_bytes::<Note>(&bytes) else {
+        return;
+    };
+    let resident_bytes = resident_mib << 20;
+    // Users kill commands for reasons of their own.
+    if !jobs.is_empty() && (resident_bytes > limit_bytes || !server.config.embedded) {
+        tracing::warn!(?jobs, resident_mib, "this server died while jobs were going");
+        let crashed = Command::Crashed { server: server.id, jobs, resident_bytes, limit_bytes };
+        while server.control.propose(crashed.clone()).await.is_err() {}
+    }
+}
+
+async fn keep_note(server: &Server, stopped: &Arc<Stopped>) {
+    // The last look before a kill is always somewhat below the system's limit.
+    let limit_bytes = group_limit_bytes().map_or(u64::MAX, |limit| limit / 4 * 3);
+    let limit_bytes = limit_bytes.min(server.config.memory_bytes);
+    let going = |catalogue: &Catalogue| -> Vec<_> {
+        let jobs = catalogue.jobs.values().filter(|job| job.admitted);
+        jobs.map(|job| (job.id, job.crashes.count)).collect()
+    };
+    let mut written = None;
+    loop {
+        let note: Note = (going(&server.control.catalogue()), resident_bytes() >> 20, limit_bytes);
+        if written.as_ref() != Some(&note) {
+            let bytes = postcard::to_stdvec(&note).expect("a note serialises");
+            let (path, stopped) = (server.config.data.join(FILE), stopped.clone());
+            let write = move || match *stopped.0.lock() {
+                true => Ok(()),
+                // In place, since a kill just after truncating would leave no note.
+                false => (File::options().write(true).create(true).truncate(false).open(path))?
+                    .write_all_at(&bytes, 0),
+            };
+            tokio::task::spawn_blocking(write).await.ok();
+        }
+        if written.insert(note).0.is_empty() {
+            server.control.until(|catalogue| going(catalogue).pop()).await;
+        } else {
+            tokio::time::sleep(PERIOD).await;
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! What one piece of work may take of a server's memory, and the refusal of any that needs more.
+//!
+//! Memory decides where and when work runs, and never what comes of it.
+
+pub(crate) mod crashes;
+
+use ripplecast_api::ApiError;
+
+/// What a server takes with no work: its threads, buffers and the allocator's spare pages.
+const IDLE_BYTES: u64 = 96 << 20;
+
+/// What is left for work on a server with this `--memory`.
+pub(crate) fn room_bytes(memory_bytes: u64) -> u64 {
+    memory_bytes - IDLE_BYTES.min(memory_bytes / 2)
+}
+
+pub(crate) fn refusal(what: &str, request_bytes: u64, room_bytes: u64) -> ApiError {
+    let (request, room) = (request_bytes.div_ceil(1 << 20), room_bytes >> 20);
+    let cause = format!(
+        "{what} needs {request} MiB of memory on one server, which has room for {room} MiB"
+    );
+    let enough = (request_bytes + IDLE_BYTES).div_ceil(1 << 20);
+    ApiError::short_of_memory(cause, request_bytes, room_bytes)
+        .cure(format!("start servers with --memory {enough}MiB or more, and try again"))
+}
+
+/// The limit that a batch system or a container has set, if any.
+pub(crate) fn group_limit_bytes() -> Option<u64> {
+    let groups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
+    let files =
+        groups.lines().filter_map(|line| match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", group] => Some(("/sys/fs/cgroup", group, "memory.max")),
+            [_, "memory", group] => Some(("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes")),
+            _ => None,
+        });
+    let limits = files.flat_map(|(root, group, file)| {
+        std::path::Path::new(group).ancestors().filter_map(move |group| {
+            let limit = std::fs::read_to_string(format!("{root}{}/{file}", group.display()));
+            limit.ok()?.trim().parse().ok()
+        })
+    });
+    limits.min()
+}
+
+/// The memory that this process holds now. Zero where the system does not say.
+fn resident_bytes() -> u64 {
+    let pages = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages = pages.split(' ').nth(1).and_then(|pages| pages.parse::<u64>().ok());
+    pages.unwrap_or(0) * rustix::param::page_size() as u64
+}

@@ -1,0 +1,112 @@
+//! Carries a long answer to its client, no faster than the client reads.
+//!
+//! A client that stops reading keeps its place only while nobody waits for it. A failure after the
+//! first byte can only break the connection, so it is kept and told to the retry.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use ripplecast_api::ApiError;
+use ripplecast_blame::Run;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::{self, error::SendTimeoutError};
+
+use super::desk::{Desk, Work};
+use super::opened::Opened;
+
+const PIECES_AHEAD: usize = 8;
+const PIECE_BYTES: usize = 256 << 10;
+/// How long a client may read nothing while others wait, and how long at all.
+const CROWDED_PATIENCE: Duration = Duration::from_secs(3);
+const CLIENT_PATIENCE: Duration = Duration::from_secs(120);
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+const FAILURE_KEPT: Duration = Duration::from_secs(10);
+
+/// The requests that have just failed in mid-stream.
+#[derive(Default)]
+struct Failures(Mutex<VecDeque<(String, Instant, ApiError)>>);
+
+impl Failures {
+    fn take(&self, request: &str) -> Option<ApiError> {
+        let mut failures = self.0.lock();
+        failures.retain(|(_, since, _)| since.elapsed() < FAILURE_KEPT);
+        let at = failures.iter().position(|(failed, ..)| failed == request)?;
+        failures.remove(at).map(|(.., error)| error)
+    }
+}
+
+impl Opened {
+    /// Streams what `write` writes. Equal `request`s give the same bytes.
+    pub async fn stream<F>(
+        self: Arc<Self>,
+        request: String,
+        memory_bytes: u64,
+        write: F,
+    ) -> Result<impl Stream<Item = Result<Bytes, ApiError>> + Send + use<F>, ApiError>
+    where
+        F: FnOnce(&Self, &Run, Box<dyn Write + Send>) -> Result<(), ApiError> + Send + 'static,
+    {
+        let failures = self.server.state::<Failures>();
+        failures.take(&request).map_or(Ok(()), Err)?;
+        let admitted = self.admit(Work::Stream { bytes: memory_bytes });
+        let ticket = tokio::time::timeout(LONGEST_WAIT, admitted).await;
+        let ticket = ticket.map_err(|_| self.desk.exports.busy())??;
+
+        let (sender, mut pieces) = mpsc::channel(PIECES_AHEAD);
+        let pipe = Pipe {
+            sender,
+            runtime: self.runtime.clone(),
+            desk: self.desk.clone(),
+            has_left: Arc::default(),
+        };
+        let has_left = pipe.has_left.clone();
+        let (done, leaving) = self.start(ticket, move |opened, run| {
+            write(opened, run.map_err(opened.failure())?, Box::new(pipe))
+        });
+        let Some(first) = pieces.recv().await else {
+            return done.await.map(|()| stream::empty().left_stream());
+        };
+        let failure = stream::once(async move {
+            let _leaving = leaving;
+            let error = done.await.err()?;
+            if !error.is_transient() && has_left.get().is_none() {
+                failures.0.lock().push_back((request, Instant::now(), error.clone()));
+            }
+            Some(Err(error))
+        });
+        let pieces = stream::iter([first]).chain(stream::poll_fn(move |it| pieces.poll_recv(it)));
+        Ok(pieces.map(Ok).chain(failure.filter_map(std::future::ready)).right_stream())
+    }
+}
+
+struct Pipe {
+    sender: mpsc::Sender<Bytes>,
+    runtime: Handle,
+    desk: Arc<Desk>,
+    has_left: Arc<OnceLock<()>>,
+}
+
+impl Write for Pipe {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let (since, length) = (Instant::now(), bytes.len().min(PIECE_BYTES));
+        let piece = Bytes::copy_from_slice(&bytes[..length]);
+        while self.has_left.get().is_none() {
+            match self.runtime.block_on(self.sender.send_timeout(piece.clone(), CROWDED_PATIENCE)) {
+                Ok(()) => return Ok(length),
+                Err(SendTimeoutError::Timeout(_))
+                    if since.elapsed() < CLIENT_PATIENCE && !self.desk.exports.has_waiting() => {}
+                Err(_) => _ = self.has_left.set(()),
+            }
+        }
+        Err(io::Error::other("its client stopped reading"))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
