@@ -87,3 +87,14 @@ fn generated_programs_end_under_any_eager_limit() {
         }
     }
 }
+
+#[test]
+fn the_tables_of_generated_programs_import() {
+    for seed in 0..60 {
+        let program = generate(seed, Scale { ranks: 4..=8, steps: 3..=3, ..Scale::SIMULATED });
+        let table = execute(&program, &Machine::draw(seed), None).table;
+        let trace = table.import().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        let events: u64 = trace.declarations().iter().map(|rank| rank.events).sum();
+        assert_eq!(events, table.events() as u64, "seed {seed}");
+    }
+}
