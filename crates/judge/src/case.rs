@@ -139,6 +139,10 @@ impl Case {
         (!hit.is_empty()).then_some(hit)
     }
 
+    pub(crate) fn oversleeps(&self) -> bool {
+        self.program.longest_pause_ns >= LONG_PAUSE_NS
+    }
+
     /// Whether the table's step numbers mean the same on all ranks.
     pub(crate) fn has_plain_steps(&self) -> bool {
         self.program.shape != Shape::Farm && self.program.groups.len() == 1
@@ -171,12 +175,11 @@ impl Case {
         };
         let all = 0..program.ranks();
         let serves = |rank: &u32| !program.groups.iter().any(|group| group.ranks.contains(rank));
-        let oversleeps = program.longest_pause_ns >= LONG_PAUSE_NS;
         Truth {
             trouble,
             culprits: self.fault.as_ref().map_or(Vec::new(), |fault| fault.culprits().to_vec()),
             ask,
-            uneven: all.clone().filter(|rank| oversleeps || serves(rank)).collect(),
+            uneven: all.clone().filter(|rank| self.oversleeps() || serves(rank)).collect(),
             busier: all.filter(serves).chain(self.busier_group()).collect(),
             noisy: false,
         }

@@ -108,8 +108,12 @@ fn print_counts(trials: &[Trial]) {
         println!("Hidden steps were found in {right} of {}", found.len());
     }
     let mut errors = BTreeMap::<&str, Vec<f64>>::new();
-    for prediction in trials.iter().flat_map(|trial| &trial.predictions) {
-        errors.entry(&prediction.flag).or_default().push(100.0 * prediction.error());
+    for trial in trials {
+        for prediction in &trial.predictions {
+            let row =
+                if trial.oversleeps { "With long pauses in polling" } else { &prediction.flag };
+            errors.entry(row).or_default().push(100.0 * prediction.error());
+        }
     }
     for (flag, mut errors) in errors {
         errors.sort_by(f64::total_cmp);

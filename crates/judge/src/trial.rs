@@ -22,6 +22,8 @@ pub struct Trial {
     /// For the trace without marks, whether as many steps were found as there are, to within 2.
     pub steps_found: Option<bool>,
     pub predictions: Vec<Prediction>,
+    /// Whether the program pauses so long between polls that their timing shows in its own.
+    pub oversleeps: bool,
 }
 
 /// A change in the total time.
@@ -60,7 +62,8 @@ impl Trial {
         product: &Product,
         work: impl FnOnce(&mut Self, [&str; 3]) -> Result<()>,
     ) -> Self {
-        let mut trial = Self { seed, case: case.to_string(), ..Self::default() };
+        let mut trial =
+            Self { seed, case: case.to_string(), oversleeps: case.oversleeps(), ..Self::default() };
         let names = ["disturbed", "disguised", "undisturbed"].map(|name| format!("{name}-{seed}"));
         if let Err(error) = work(&mut trial, names.each_ref().map(String::as_str)) {
             trial.outcome = trial.outcome.max(Outcome::CannotTell);
@@ -143,12 +146,16 @@ fn check_step_times(trial: &mut Trial, product: &Product, case: &Case, name: &st
     let reply = product.ask(&["steps", name])?;
     let seen = list(&reply["steps"]).iter().map(|step| step["duration_ns"].as_i64().unwrap_or(0));
     let seen: Vec<_> = seen.skip(1).collect();
-    let is_true = |group: &crate::program::Group| {
-        let steps = case.disturbed.steps(&group.ranks);
-        steps.is_empty()
-            || steps[1..].iter().map(|step| step.end - step.start).eq(seen.iter().copied())
+    let is_true = |ranks: &[u32]| {
+        let steps = case.disturbed.steps(ranks);
+        let lengths = steps.iter().skip(1).map(|step| step.end - step.start);
+        steps.is_empty() || lengths.eq(seen.iter().copied())
     };
-    if !case.program.groups.iter().any(is_true) {
+    let groups = &case.program.groups;
+    // Groups that take the same steps may be timed as one.
+    let alike = groups.iter().filter(|group| group.steps == groups[0].steps);
+    let together: Vec<_> = alike.flat_map(|group| group.ranks.clone()).collect();
+    if !is_true(&together) && !groups.iter().any(|group| is_true(&group.ranks)) {
         trial.complaints.push("steps: the times are those of no group".to_owned());
     }
     Ok(())
