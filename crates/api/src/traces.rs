@@ -1,5 +1,6 @@
 //! What the cluster says about a trace.
 
+use ripplecast_tile::Evidence;
 use ripplecast_trace::{Nanos, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -40,6 +41,8 @@ pub struct Health {
     /// Violations of causality that were repaired.
     pub repaired: u64,
     pub findings: Vec<Finding>,
+    /// The LogGPS parameters of each path that the job has, and what they rest on.
+    pub costs: Vec<Evidence>,
 }
 
 /// What building a trace's graph found out about it.

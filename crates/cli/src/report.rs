@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use ripplecast_api::{Change, Comparison, RunInfo, RunState, Spread, TraceInfo, TraceState};
+use ripplecast_tile::Evidence;
 
 use crate::output::units::{self, count, counted, signed_percent, signed_time, time};
 use crate::output::{Table, Text, sentence};
@@ -38,6 +39,10 @@ pub fn trace(text: &mut Text, trace: &TraceInfo) {
     ));
     text.gap();
     let health = &summary.health;
+    if !health.costs.is_empty() {
+        text.table(&costs(&health.costs));
+        text.gap();
+    }
     text.line(format!(
         "Health: {}, {} unmatched, {} repaired.",
         counted(health.messages, "message"),
@@ -59,6 +64,21 @@ pub fn trace(text: &mut Text, trace: &TraceInfo) {
         text.gap();
         text.line(format!("The as-recorded run is {run}. Next: ripplecast stalls {name}"));
     }
+}
+
+fn costs(all: &[Evidence]) -> Table {
+    let mut table = Table::new(&["Costs", "", ">value", "from", ">samples", ">error"]);
+    for one in all {
+        table.row(&[
+            &one.place(),
+            &one.parameter.name(),
+            &one.value_in_words(),
+            &if one.fitted { "the trace" } else { "a default" },
+            &count(one.samples),
+            &one.error_percent.map_or_else(String::new, |percent| format!("{percent}%")),
+        ]);
+    }
+    table
 }
 
 /// A run's state, with its place in the queue or its progress.

@@ -52,7 +52,9 @@ pub(crate) fn find(
     let counts = collective_counts(survey);
     let last_step = survey.ranks.iter().filter_map(|rank| rank.last_step).max();
     let mut lacks_messages = vec![false; survey.ranks.len()];
-    for channel in survey.channels.values().filter(|channel| channel.sends != channel.receives) {
+    for channel in
+        survey.counts.channels.values().filter(|channel| channel.sends != channel.receives)
+    {
         let short = if channel.sends < channel.receives { channel.from } else { channel.to };
         lacks_messages[short as usize] = true;
     }

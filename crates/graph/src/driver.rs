@@ -6,13 +6,16 @@ use std::sync::Arc;
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::{ChunkHash, RankId, TraceHeader};
 
+use crate::census::Census;
 use crate::clock::{self, Clock, Evidence};
+use crate::fit::Sampling;
 use crate::health::{Findings, Tally};
 use crate::read::Reading;
+use crate::survey::sample_below;
 use crate::{BuildError, Recipe, Report, Seam, StretchReport, StretchSpec, Survey, SurveySpec};
 use crate::{defects, plan, shards, steps, windows};
 
-/// About how many events are sampled, to fit costs and to notice wrong clocks.
+/// About how many events are sampled to notice wrong clocks.
 const SAMPLED_EVENTS: u64 = 1 << 16;
 /// The same to estimate clocks, for each rank and at least.
 const CLOCK_EVENTS: (u64, u64) = (64, 1 << 19);
@@ -140,10 +143,6 @@ fn window_calls(input: &Input, calls: u64, halves: u64) -> u64 {
         .max(1)
 }
 
-fn sample_below(sampled: u64, events: u64) -> u64 {
-    (u64::MAX / events.max(1)).saturating_mul(sampled)
-}
-
 /// Surveys the trace until its steps, its end, its partners and its clocks are settled. A whole
 /// trace with marked steps and one clock takes one survey.
 async fn settle_reading(
@@ -156,6 +155,7 @@ async fn settle_reading(
     let scale = |spec: &mut SurveySpec, events: u64| {
         let window_calls = window_calls(input, events, events / 2);
         spec.sample_below = sample_below(SAMPLED_EVENTS, events);
+        spec.sampling = Sampling::calls(ranks, events);
         spec.mark_calls = window_calls.div_ceil(MARKS_PER_WINDOW);
         spec.max_meetings =
             (events / u64::from(ranks.max(1)) / MEETING_CALLS).max(4 * events / window_calls + 64);
@@ -180,24 +180,18 @@ async fn settle_reading(
         findings.steps_from = Some(rule.describe());
         spec.reading.rule = Some(rule);
     }
-    spec.census = survey.balance != 0;
     spec.settled_steps = true;
-    if spec.census
-        || spec.reading.rule.is_some()
-        || !spec.reading.clocks.iter().all(Clock::is_exact)
-    {
-        survey = look(workers, &spec).await?;
-    }
+    let is_stale = spec.reading.rule.is_some() || !spec.reading.clocks.iter().all(Clock::is_exact);
+    survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
 
     if let Some(defect) = defects::find(&survey, input, spec.reading.rule.is_some())? {
         spec.reading.last_step = defect.last_step;
         findings.partial = Some(defect.label);
-        spec.census = true;
         scale(&mut spec, survey.events());
         survey = look(workers, &spec).await?;
+        survey = list_uneven_channels(workers, &spec, survey, false).await?;
     }
     spec.reading.limits = findings.count_unmatched(&survey)?;
-    spec.census = false;
 
     let mut stale = !spec.reading.limits.is_empty();
     if has_wrong_clocks(&survey) {
@@ -225,7 +219,26 @@ async fn settle_reading(
     if stale {
         survey = look(workers, &spec).await?;
     }
+    if let Some(sampling) = Sampling::partners(&survey.fit_samples) {
+        let of_partners = SurveySpec { sampling, sample_below: 0, ..spec.clone() };
+        survey.partners = look(workers, &of_partners).await?.fit_samples;
+    }
     Ok((spec, survey, findings))
+}
+
+/// Surveys until all uneven channels are listed, and at least once if `survey` is stale.
+async fn list_uneven_channels(
+    workers: &mut impl Workers,
+    spec: &SurveySpec,
+    mut survey: Survey,
+    mut is_stale: bool,
+) -> Result<Survey, BuildError> {
+    let mut census = Census::default();
+    while let Some(next) = census.next(&survey.counts)? {
+        survey = look(workers, &SurveySpec { census: next.clone(), ..spec.clone() }).await?;
+        (census, is_stale) = (next, false);
+    }
+    if is_stale { look(workers, spec).await } else { Ok(survey) }
 }
 
 async fn look(workers: &mut impl Workers, spec: &SurveySpec) -> Result<Survey, BuildError> {

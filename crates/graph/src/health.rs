@@ -1,6 +1,6 @@
 //! The health report: what was repaired, unmatched or not modelled, and whether it matters.
 
-use ripplecast_tile::GraphPlan;
+use ripplecast_tile::{Evidence, GraphPlan};
 use ripplecast_trace::{Nanos, words};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -84,7 +84,8 @@ impl Findings {
 
     /// Gives the number of halves that have partners, for each channel where some have none.
     pub fn count_unmatched(&mut self, survey: &Survey) -> Result<FxHashMap<u64, u32>, BuildError> {
-        let uneven = survey.channels.iter().filter(|(_, c)| c.sends != c.receives || c.probed);
+        let uneven =
+            survey.counts.channels.iter().filter(|(_, c)| c.sends != c.receives || c.probed);
         let mut limits: FxHashMap<_, _> =
             uneven.clone().map(|(&key, c)| (key, c.sends.min(c.receives))).collect();
         let sends: u64 =
@@ -209,6 +210,16 @@ impl Findings {
             permille % 10
         );
         self.add("unexplained_time", tally.unexplained, permille >= HARMLESS_PERCENT * 10, text);
+        if let Some(text) = Evidence::on_defaults(&plan.evidence) {
+            let count = plan.evidence.iter().filter(|one| one.is_default()).count() as u64;
+            let text = format!("{text} Only --network and --costs model rest on them.");
+            self.add("default_costs", count, false, text);
+        }
+        // Only between nodes does a run with anchored costs ever use the fit.
+        let is_off_node = plan.evidence.iter().any(|one| one.off_node && one.is_poor());
+        if let Some(text) = Evidence::on_poor_fit(&plan.evidence) {
+            self.add("poor_fit", 1, is_off_node, text);
+        }
         if let Some(label) = &self.partial {
             self.add("partial", 1, true, format!("The trace is partial: {label}."));
         }

@@ -9,6 +9,7 @@
 //! [`build`] orders them over any [`Workers`]. Who runs a task, how often, and how windows are
 //! dealt into stretches never changes a byte of the result.
 
+mod census;
 mod clock;
 mod defects;
 mod driver;

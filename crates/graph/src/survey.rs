@@ -10,6 +10,8 @@ use ripplecast_trace::{ChunkBody, ClockSample, Collective, MAX_TIME, Op, RankId,
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::census::{Census, Channel, Counts};
+use crate::fit::Sampling;
 use crate::read::{Batch, Call, Reader, Reading, Role, Route, SPARSE, Source, key};
 use crate::steps::{Finder, Pace, PaceMeter, RankPattern, StepLists};
 use crate::table::mix;
@@ -27,8 +29,8 @@ pub struct SurveySpec {
     /// One call in this many leaves a mark.
     pub(crate) mark_calls: u64,
     pub(crate) max_meetings: u64,
-    /// Whether to list every channel.
-    pub(crate) census: bool,
+    pub(crate) census: Census,
+    pub(crate) sampling: Sampling,
     /// Whether there is no need to look for steps.
     pub(crate) settled_steps: bool,
 }
@@ -65,11 +67,13 @@ pub(crate) struct Sample {
     pub key: u64,
     pub role: Role,
     pub rank: u32,
+    pub peer: u32,
     pub bytes: u64,
     pub posted_ns: i64,
     /// How long the posting call took, if it posted nothing else.
     pub post_took_ns: Option<i64>,
-    /// The call that closes it.
+    /// The call that closes it, by its number in the rank.
+    pub call: u64,
     pub start_ns: i64,
     pub end_ns: i64,
     pub closes: u32,
@@ -90,17 +94,6 @@ pub(crate) struct Meeting {
     pub calls_before: u64,
 }
 
-/// The length of each side of a channel.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Channel {
-    pub from: u32,
-    pub to: u32,
-    pub tag: i32,
-    pub sends: u32,
-    pub receives: u32,
-    pub probed: bool,
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Survey {
     pub(crate) ranks: Vec<RankSurvey>,
@@ -115,12 +108,21 @@ pub struct Survey {
     pub(crate) polling_loops: u64,
     /// The sum of the channels of all sends, less those of all receives. Zero if all match.
     pub(crate) balance: u64,
-    pub(crate) channels: FxHashMap<u64, Channel>,
+    pub(crate) counts: Counts,
     /// Start times of evenly spaced calls.
     pub(crate) marks: Vec<i64>,
     pub(crate) samples: Vec<Sample>,
+    /// The halves that the spec's `sampling` wants.
+    pub(crate) fit_samples: Vec<Sample>,
+    /// Their other sides, from a survey of their own.
+    pub(crate) partners: Vec<Sample>,
     /// For the communicators that hold every rank surveyed.
     pub(crate) meetings: BTreeMap<u64, Vec<Meeting>>,
+}
+
+/// The limit on a hash that so many of all `events` meet.
+pub(crate) fn sample_below(sampled: u64, events: u64) -> u64 {
+    (u64::MAX / events.max(1)).saturating_mul(sampled)
 }
 
 /// Surveys some ranks.
@@ -130,7 +132,7 @@ pub fn survey(
     chunks: &dyn Chunks,
 ) -> Result<Survey, BuildError> {
     let mut all = Survey::default();
-    for rank in ranks {
+    for rank in ranks.filter(|&rank| spec.sampling.reads(rank)) {
         let mut reader = Reader::new(Source::new(RankId(rank), &spec.reading, chunks));
         let mut surveyor = Surveyor::new(spec, rank);
         while reader.advance()? {
@@ -168,9 +170,10 @@ impl Survey {
         self.sends += other.sends;
         self.polling_loops += other.polling_loops;
         self.balance = self.balance.wrapping_add(other.balance);
-        other.channels.into_iter().for_each(|(key, channel)| self.add_channel(key, channel));
+        self.counts.merge(other.counts);
         self.marks.extend(other.marks);
         self.samples.extend(other.samples);
+        self.fit_samples.extend(other.fit_samples);
         self.meetings.retain(|comm, ours| {
             let Some(theirs) = other.meetings.get(comm) else { return false };
             ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.merge(theirs));
@@ -183,6 +186,7 @@ impl Survey {
         self.ranks.sort_unstable_by_key(|rank| rank.rank);
         self.marks.sort_unstable();
         self.samples.sort_unstable();
+        self.fit_samples.sort_unstable();
         self
     }
 
@@ -193,12 +197,6 @@ impl Survey {
     fn count(&mut self, name: String, amount: u64) {
         let total = self.counters.entry(name).or_default();
         *total = total.saturating_add(amount);
-    }
-
-    fn add_channel(&mut self, key: u64, side: Channel) {
-        let channel = self.channels.entry(key).or_default();
-        let (sends, receives) = (channel.sends + side.sends, channel.receives + side.receives);
-        *channel = Channel { sends, receives, probed: channel.probed | side.probed, ..side };
     }
 }
 
@@ -238,6 +236,8 @@ struct Surveyor<'a> {
     finder: Option<Finder>,
     next_mark: u64,
     open_requests: u64,
+    /// Whether the fit may want any of its halves.
+    followed: bool,
     /// By ordinal.
     open_samples: FxHashMap<u32, Sample>,
 }
@@ -250,7 +250,6 @@ impl<'a> Surveyor<'a> {
         let finder = (!spec.settled_steps).then(Finder::default);
         Self {
             spec,
-            rank,
             finder,
             found,
             step: Step::NONE,
@@ -258,7 +257,9 @@ impl<'a> Surveyor<'a> {
             end_ns,
             next_mark,
             open_requests,
+            followed: spec.sampling.follows(rank.rank),
             open_samples,
+            rank,
         }
     }
 
@@ -357,7 +358,7 @@ impl<'a> Surveyor<'a> {
         }
         self.open_requests = self.open_requests.wrapping_add(u64::from(!half.detached));
         let key = key(route.channel, half.number);
-        if key <= self.spec.sample_below
+        if (key <= self.spec.sample_below || self.followed)
             && !half.detached
             && !matches!(route.role, Role::Probe | Role::Void | Role::From | Role::To)
         {
@@ -365,6 +366,8 @@ impl<'a> Surveyor<'a> {
                 key,
                 role: route.role,
                 rank: self.rank.rank,
+                peer: route.peer,
+                call: 0,
                 bytes: route.bytes,
                 posted_ns: call.start_ns,
                 post_took_ns: (call.opens == 1).then_some(call.end_ns - call.start_ns),
@@ -380,8 +383,13 @@ impl<'a> Surveyor<'a> {
     fn close_samples(&mut self, ordinals: &[u32], call: &Call) {
         let Call { start_ns, end_ns, closes, receives, .. } = *call;
         let closed = ordinals.iter().filter_map(|ordinal| self.open_samples.remove(ordinal));
-        let closed = closed.map(|sample| Sample { start_ns, end_ns, closes, receives, ..sample });
-        self.found.samples.extend(closed);
+        for sample in closed {
+            let sample =
+                Sample { call: self.rank.calls, start_ns, end_ns, closes, receives, ..sample };
+            self.found.samples.extend((sample.key <= self.spec.sample_below).then_some(sample));
+            let is_wanted = self.followed && self.spec.sampling.wants(&sample);
+            self.found.fit_samples.extend(is_wanted.then_some(sample));
+        }
     }
 
     fn finish(mut self, reader: &Reader) -> Survey {
@@ -403,9 +411,7 @@ impl<'a> Surveyor<'a> {
                 _ => Channel { from: route.peer, to: rank, receives: posted, ..side },
             };
             unreceived_probes += u64::from(probed);
-            if self.spec.census {
-                self.found.add_channel(route.channel, side);
-            }
+            self.found.counts.count(&self.spec.census, route.channel, side);
         }
         self.found.balance = self.found.balance.wrapping_add(unreceived_probes);
         self.rank.peers = peers.into_iter().collect();

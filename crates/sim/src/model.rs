@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ripplecast_tile::{GraphPlan, Network, RegionId, ShardId, WindowId};
+use ripplecast_tile::{Evidence, GraphPlan, Network, Parameter, RegionId, ShardId, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::digest::draw;
@@ -121,6 +121,7 @@ impl Model {
         if changes.changes_off_node_path() && plan.nodes.len() == 1 {
             notes.push("The trace ran on one node, so --network changes nothing.".to_owned());
         }
+        notes.extend(fit_notes(&plan, &changes));
         let starts = segment_starts(&plan, &patterns);
         let network = changes.network(plan.network);
         let lanes = vec![Lane { rules, patterns, network, seed: changes.seed }];
@@ -195,6 +196,21 @@ impl Model {
             Some(Nanos(cursor.start_ns)..Nanos(cursor.end_ns))
         })
     }
+}
+
+/// What is doubtful about the fitted costs that the scenario rests on.
+fn fit_notes(plan: &GraphPlan, changes: &Changes) -> impl Iterator<Item = String> + use<> {
+    let [fitted, blank] = [plan.network, Network::default()].map(|base| changes.network(base));
+    let matters = |&&Evidence { off_node, parameter, .. }: &&Evidence| match changes.costs {
+        // What the scenario sets outright comes out the same from any fit.
+        Costs::Model => parameter.of(fitted.path(off_node)) != parameter.of(blank.path(off_node)),
+        Costs::Anchored => {
+            off_node && changes.changes_off_node_path() && parameter != Parameter::Overhead
+        }
+    };
+    let used: Vec<_> = plan.evidence.iter().filter(matters).copied().collect();
+    let defaults = Evidence::on_defaults(&used).map(|text| text + " This answer rests on them.");
+    defaults.into_iter().chain(Evidence::on_poor_fit(&used))
 }
 
 fn segment_starts(plan: &GraphPlan, patterns: &[Pattern]) -> Vec<u32> {

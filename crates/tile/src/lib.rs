@@ -7,12 +7,14 @@
 mod check;
 mod codec;
 pub mod column;
+mod evidence;
 mod loggps;
 mod plan;
 mod tile;
 
 pub use codec::TileError;
 pub use column::Durations;
+pub use evidence::{Evidence, Parameter};
 pub use loggps::{LogGps, Network};
 pub use plan::{
     GraphPlan, NodeInfo, Phase, RegionId, RegionInfo, Shard, ShardId, StepGroup, Window, WindowId,

@@ -31,6 +31,8 @@ pub struct LogGps {
     pub per_byte_fs: i64,
     /// S: the largest message that is sent without waiting for its receive.
     pub eager_bytes: u64,
+    /// Whether the trace shows larger ones to set out as soon as both sides are posted.
+    pub skips_handshake: bool,
 }
 
 impl LogGps {
@@ -73,6 +75,7 @@ impl LogGps {
     /// and then the data sets out. The sender is done when it has left.
     pub fn crossings(&self, kind: LinkKind, bytes: u64) -> i64 {
         match kind {
+            _ if self.skips_handshake => 1,
             LinkKind::Message if bytes > self.eager_bytes => 3,
             LinkKind::Pull => 2,
             _ => 1,

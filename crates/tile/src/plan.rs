@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use ripplecast_trace::{Nanos, NodeId, RankId, Step, words};
 use serde::{Deserialize, Serialize};
 
-use crate::Network;
+use crate::{Evidence, Network};
 
 macro_rules! index_type {
     ($(#[$doc:meta])* $name:ident) => {
@@ -150,6 +150,8 @@ pub struct GraphPlan {
     pub windows: Vec<Window>,
     /// The costs fitted from the trace.
     pub network: Network,
+    /// What each of them rests on, for the paths that the job has.
+    pub evidence: Vec<Evidence>,
 }
 
 impl GraphPlan {

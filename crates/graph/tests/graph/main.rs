@@ -1,6 +1,7 @@
 //! Tests of the build, through a plain replay of its tiles.
 
 mod clocks;
+mod costs;
 mod generated;
 mod layout;
 mod matching;

@@ -128,6 +128,7 @@ fn summarise(Built { plan, report, .. }: &Built) -> TraceSummary {
             unmatched: report.unmatched,
             repaired: report.repaired,
             findings: report.findings.iter().map(finding).collect(),
+            costs: plan.evidence.clone(),
         },
     }
 }

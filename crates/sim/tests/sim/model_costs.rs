@@ -1,6 +1,6 @@
 //! `--costs model` on programs small enough to work out by hand.
 
-use ripplecast_sim::{MemoryGraph, Protocol};
+use ripplecast_sim::{MemoryGraph, Model, Protocol};
 use ripplecast_trace::{ChunkSink, RankId, RankWriter, RegionKey, Step, TraceHeader};
 use ripplecast_trace::{Collective, CommId, Event, MemoryTrace, Nanos, Op, Part, PartKind};
 
@@ -148,4 +148,15 @@ fn a_rendezvous_pays_for_latency_alike_in_both_cost_modes() {
     assert_eq!(more_ns(&ping_pong), [6_000_000; 2]);
     let in_turn = [(0, vec![send(1), send(2)]), (1, vec![receive(0)]), (2, vec![receive(0)])];
     assert_eq!(more_ns(&in_turn), [5_000_000; 2]);
+}
+
+#[test]
+fn an_answer_names_the_defaults_that_it_rests_on() {
+    let graph = graph_of(&[(0, vec![message(Op::Send, 1, 8)]), (1, vec![message(Op::Recv, 0, 8)])]);
+    let notes = |flags| Model::new(graph.plan.clone(), &scenario(flags)).unwrap().notes().concat();
+    assert!(notes("--network bandwidth=50%").contains("time per byte G = 0.1 ns"));
+    let with_latency = notes("--costs model --loggp L=1us");
+    assert!(with_latency.contains("overhead o = 500 ns") && !with_latency.contains("latency L"));
+    assert_eq!(notes("--costs model --loggp L=1us,o=1us,G=1ns,S=100"), "");
+    assert_eq!(notes("--slow-comm by=20%"), "");
 }

@@ -31,6 +31,7 @@ const MODEL: LogGps = LogGps {
     gap_ns: 1000,
     per_byte_fs: 6_000_000,
     eager_bytes: 65535,
+    skips_handshake: false,
 };
 
 impl Case {

@@ -1,0 +1,196 @@
+//! Finds the message that each sampled call waited for, and so that message's time in flight.
+//!
+//! Which message came last depends on the costs, and the costs on which came last. So the two are
+//! improved in turn from a few starts, and the result that best predicts the calls' lengths wins.
+
+use ripplecast_tile::{LinkKind, LogGps};
+
+use super::line::{Line, Point};
+use super::sample::Message;
+use super::{misfit, quantile};
+use crate::read::Role;
+
+const ROUNDS: usize = 4;
+
+/// How the traced library does a rendezvous. Taking one way for another would count crossings of the
+/// wire as time for bytes.
+#[derive(Clone, Copy)]
+enum Protocol {
+    /// As the model has it.
+    Handshake,
+    /// The sender also waits until its data has arrived.
+    Acknowledged,
+    /// The data sets out as soon as both sides are posted.
+    Direct,
+}
+
+/// A post that a call's end depends on.
+struct Cause {
+    path: usize,
+    bytes: u64,
+    /// How long before the call's end it was.
+    age_ns: f64,
+    /// Crossings of the wire, in the model.
+    crossings: i64,
+    is_of_send: bool,
+}
+
+struct Wait {
+    length_ns: f64,
+    causes: Vec<Cause>,
+    /// How long before its end the last partner of a rendezvous came to wait for it too.
+    joined_ns: f64,
+}
+
+pub(super) struct Waits {
+    all: Vec<Wait>,
+    /// On a node and between nodes, with S and o fitted.
+    paths: [LogGps; 2],
+    /// What a call takes after its last message has arrived. It is no part of any edge.
+    own_ns: f64,
+}
+
+struct Fit {
+    lines: [Line; 2],
+    error: f64,
+}
+
+impl Fit {
+    /// Whether it is better than noise or rounding could make it.
+    fn beats(&self, other: &Self) -> bool {
+        self.error < 0.75 * other.error - 1e-5
+    }
+}
+
+impl Cause {
+    fn point(&self, protocol: Protocol, own_ns: f64) -> Point {
+        let crossings = match protocol {
+            Protocol::Handshake => self.crossings,
+            Protocol::Acknowledged => self.crossings + i64::from(self.is_of_send),
+            Protocol::Direct => 1,
+        };
+        Point { crossings, bytes: self.bytes, flight_ns: (self.age_ns - own_ns).max(0.) }
+    }
+}
+
+impl Wait {
+    fn of(call: &[Message], paths: &[LogGps; 2]) -> Option<Self> {
+        let (start_ns, end_ns) = (call[0].own.start_ns, call[0].own.end_ns);
+        let (mut causes, mut joined_ns) = (Vec::new(), i64::MAX);
+        for &Message { own, other, off_node } in call {
+            let (path, bytes, is_of_send) = (usize::from(off_node), own.bytes, own.role.sends());
+            let is_large = bytes > paths[path].eager_bytes;
+            let kind = match own.role {
+                Role::Recv => LinkKind::Message,
+                Role::SyncSend => LinkKind::Synchronous,
+                Role::Send if is_large && other.posted_ns <= end_ns => LinkKind::Rendezvous,
+                _ => continue,
+            };
+            let cause = |kind, posted_ns: i64| {
+                let (crossings, age_ns) = (paths[path].crossings(kind, bytes), end_ns - posted_ns);
+                Cause { path, bytes, age_ns: age_ns as f64, crossings, is_of_send }
+            };
+            causes.push(cause(kind, other.posted_ns));
+            causes.extend((is_large || is_of_send).then(|| cause(LinkKind::Pull, own.posted_ns)));
+            if is_large && other.start_ns <= end_ns {
+                joined_ns = joined_ns.min(end_ns - other.start_ns);
+            }
+        }
+        let is_causal = !causes.is_empty() && causes.iter().all(|cause| cause.age_ns >= 0.);
+        let (length_ns, joined_ns) = ((end_ns - start_ns) as f64, joined_ns as f64);
+        is_causal.then_some(Self { length_ns, causes, joined_ns })
+    }
+
+    /// The cause that takes effect last, and how long after the call's real end that would be.
+    fn last(&self, lines: &[Line; 2], protocol: Protocol) -> (&Cause, f64) {
+        let late =
+            |cause: &Cause| lines[cause.path].cost_ns(&cause.point(protocol, 0.)) - cause.age_ns;
+        let all = self.causes.iter().map(|cause| (cause, late(cause)));
+        all.max_by(|a, b| a.1.total_cmp(&b.1)).expect("a wait has a cause")
+    }
+}
+
+impl Waits {
+    pub fn of(calls: &[Vec<Message>], paths: [LogGps; 2]) -> Self {
+        let all: Vec<_> = calls.iter().filter_map(|call| Wait::of(call, &paths)).collect();
+        // Nearly every call may wait, so it is taken to be o, unless some call was quicker still.
+        let least = |wait: &Wait| wait.length_ns.min(paths[wait.causes[0].path].overhead_ns as f64);
+        let own_ns = all.iter().map(least).fold(f64::INFINITY, f64::min);
+        Self { all, paths, own_ns }
+    }
+
+    /// Each path's line, and whether the trace shows that a rendezvous has no handshake.
+    pub fn fit(&self) -> ([Line; 2], bool) {
+        let [handshake, acknowledged, direct] =
+            [Protocol::Handshake, Protocol::Acknowledged, Protocol::Direct]
+                .map(|protocol| self.fit_under(protocol));
+        if !acknowledged.beats(&handshake) && !direct.beats(&handshake) {
+            return (handshake.lines, false);
+        }
+        if direct.beats(&acknowledged) || acknowledged.beats(&direct) {
+            let is_direct = direct.error < acknowledged.error;
+            return (if is_direct { direct.lines } else { acknowledged.lines }, is_direct);
+        }
+        // Pairs that swap one large size look alike under both, so the defaults decide.
+        let oddness = |fit: &Fit| -> f64 {
+            let of = |(line, path): (&Line, &LogGps)| {
+                (line.per_byte_ns - Line::of(path).per_byte_ns).abs()
+            };
+            fit.lines.iter().zip(&self.paths).map(of).sum()
+        };
+        (if oddness(&direct) < oddness(&acknowledged) { direct } else { acknowledged }.lines, false)
+    }
+
+    /// For each path, the flights that the model is to explain.
+    pub fn points(&self, lines: &[Line; 2], skips_handshake: bool) -> [Vec<Point>; 2] {
+        self.points_under(
+            lines,
+            if skips_handshake { Protocol::Direct } else { Protocol::Handshake },
+        )
+    }
+
+    fn fit_under(&self, protocol: Protocol) -> Fit {
+        let defaults = self.paths.map(|path| Line::of(&path));
+        let starts = [[0, 1].map(|path| self.all_bytes(path, defaults[path])), defaults];
+        let [from_bytes, from_defaults] = starts.map(|mut lines| {
+            for _ in 0..ROUNDS {
+                let points = self.points_under(&lines, protocol);
+                lines = [0, 1].map(|path| lines[path].refit(&points[path], defaults[path]));
+            }
+            Fit { lines, error: self.mean_error(&lines, protocol) }
+        });
+        if from_defaults.error < from_bytes.error { from_defaults } else { from_bytes }
+    }
+
+    /// The slowest line that the quicker calls allow, if all their time went into bytes.
+    fn all_bytes(&self, path: usize, default: Line) -> Line {
+        let slowest = |wait: &Wait| {
+            let own = wait.causes.iter().filter(|cause| cause.path == path);
+            own.map(|cause| cause.age_ns / cause.bytes.max(1) as f64).min_by(f64::total_cmp)
+        };
+        let per_byte_ns =
+            quantile(&mut self.all.iter().filter_map(slowest).collect::<Vec<_>>(), 0.05);
+        per_byte_ns.map_or(default, |per_byte_ns| Line { latency_ns: 0., per_byte_ns, ..default })
+    }
+
+    /// A flight shows only if the call, and in a rendezvous its partner too, was there for most of it.
+    fn points_under(&self, lines: &[Line; 2], protocol: Protocol) -> [Vec<Point>; 2] {
+        let mut points = [Vec::new(), Vec::new()];
+        for wait in &self.all {
+            let (cause, _) = wait.last(lines, protocol);
+            let waited = cause.age_ns <= wait.length_ns || wait.length_ns > 2. * self.own_ns;
+            if waited && cause.age_ns <= 2. * wait.length_ns.min(wait.joined_ns) {
+                points[cause.path].push(cause.point(protocol, self.own_ns));
+            }
+        }
+        points
+    }
+
+    fn mean_error(&self, lines: &[Line; 2], protocol: Protocol) -> f64 {
+        let error = |wait: &Wait| {
+            let ready_ns = (wait.length_ns + wait.last(lines, protocol).1).max(0.);
+            misfit(ready_ns + self.own_ns, wait.length_ns)
+        };
+        self.all.iter().map(error).sum::<f64>() / self.all.len().max(1) as f64
+    }
+}

@@ -1,0 +1,95 @@
+//! Chooses the calls that costs are fitted to, and joins each of their messages to its other side.
+//!
+//! A wait-all ends with the last of its messages and says little about the others, so calls are
+//! sampled whole. They come from few ranks, so that finding their partners reads few more.
+
+use serde::{Deserialize, Serialize};
+
+use crate::read::Role;
+use crate::survey::{Sample, sample_below};
+use crate::table::mix;
+
+const SAMPLED_RANKS: u32 = 128;
+const SAMPLED_EVENTS: u64 = 1 << 16;
+
+/// Which halves a survey notes for the fit.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) enum Sampling {
+    #[default]
+    Nothing,
+    /// All that some calls close, on some of so many ranks.
+    Calls { ranks: u32, below: u64 },
+    /// Those with these keys. Only these ranks are read. Both are ascending.
+    Partners { ranks: Vec<u32>, keys: Vec<u64> },
+}
+
+impl Sampling {
+    pub fn calls(ranks: u32, events: u64) -> Self {
+        let own_events = events / u64::from(ranks.max(1)) * u64::from(ranks.min(SAMPLED_RANKS));
+        Self::Calls { ranks, below: sample_below(SAMPLED_EVENTS, own_events) }
+    }
+
+    /// The other sides that the sorted `halves` lack, if any.
+    pub fn partners(halves: &[Sample]) -> Option<Self> {
+        let lone = halves.chunk_by(|a, b| a.key == b.key).filter(|same| same.len() == 1);
+        let (mut ranks, keys): (Vec<_>, Vec<_>) = lone.map(|one| (one[0].peer, one[0].key)).unzip();
+        ranks.sort_unstable();
+        ranks.dedup();
+        (!keys.is_empty()).then_some(Self::Partners { ranks, keys })
+    }
+
+    pub fn reads(&self, rank: u32) -> bool {
+        matches!(self, Self::Nothing | Self::Calls { .. }) || self.follows(rank)
+    }
+
+    /// Whether any half of this rank may be wanted.
+    pub fn follows(&self, rank: u32) -> bool {
+        match self {
+            Self::Nothing => false,
+            Self::Calls { ranks, .. } => {
+                mix(rank.into(), 1) % u64::from(*ranks) < SAMPLED_RANKS.into()
+            }
+            Self::Partners { ranks, .. } => ranks.binary_search(&rank).is_ok(),
+        }
+    }
+
+    pub fn wants(&self, half: &Sample) -> bool {
+        match self {
+            _ if matches!(half.role, Role::Collective(_)) => false,
+            Self::Nothing => false,
+            Self::Calls { below, .. } => mix(half.rank.into(), half.call) <= *below,
+            Self::Partners { keys, .. } => keys.binary_search(&half.key).is_ok(),
+        }
+    }
+}
+
+/// A half that a sampled call closes, and the other side of its message.
+#[derive(Clone, Copy)]
+pub(super) struct Message<'a> {
+    pub own: &'a Sample,
+    pub other: &'a Sample,
+    pub off_node: bool,
+}
+
+/// For each call of which everything is known, its messages with other ranks. Both lists are sorted.
+pub(super) fn calls<'a>(
+    halves: &'a [Sample],
+    partners: &'a [Sample],
+    rank_node: &[u32],
+) -> Vec<Vec<Message<'a>>> {
+    let message = |own: &'a Sample| {
+        let other = [halves, partners].into_iter().find_map(|list| {
+            let from = &list[list.partition_point(|half| half.key < own.key)..];
+            from.iter().take(2).find(|half| half.key == own.key && half.role != own.role)
+        })?;
+        let off_node = rank_node[own.rank as usize] != rank_node[other.rank as usize];
+        Some(Message { own, other, off_node })
+    };
+    let mut messages: Vec<_> = halves.iter().filter_map(message).collect();
+    messages.sort_by_key(|message| (message.own.rank, message.own.call));
+    (messages.chunk_by(|a, b| (a.own.rank, a.own.call) == (b.own.rank, b.own.call)))
+        .filter(|call| call.len() == call[0].own.closes as usize)
+        .map(|call| call.iter().filter(|it| it.own.rank != it.other.rank).copied().collect())
+        .filter(|call: &Vec<_>| !call.is_empty())
+        .collect()
+}

@@ -1,0 +1,156 @@
+//! The cost fit, on programs that a small machine of known costs executes.
+
+use ripplecast_graph::MemoryGraph;
+use ripplecast_tile::{Evidence, Parameter};
+use ripplecast_trace::TraceBuilder;
+
+use crate::replay::build;
+
+const CALL_NS: i64 = 250;
+const EAGER_BYTES: u64 = 65_535;
+
+/// A sender, a receiver and a size.
+type Message = (u32, u32, u64);
+
+/// One rank a node.
+struct Job {
+    trace: TraceBuilder,
+    ranks: u32,
+    latency_ns: i64,
+    ns_per_byte: f64,
+    has_handshake: bool,
+    dice: fastrand::Rng,
+}
+
+impl Job {
+    fn new(ranks: u32, latency_ns: i64, ns_per_byte: f64) -> Self {
+        let (trace, dice) = (TraceBuilder::new(ranks), fastrand::Rng::with_seed(5));
+        Self { trace, ranks, latency_ns, ns_per_byte, has_handshake: true, dice }
+    }
+
+    fn step(&mut self, step: u32) {
+        let last_ns = (0..self.ranks).map(|rank| self.trace.rank(rank).now_ns()).max().unwrap();
+        for rank in 0..self.ranks {
+            let end_ns = last_ns + 1_000_000 + self.dice.i64(0..20_000);
+            self.trace.rank(rank).step(step).compute_until(end_ns);
+        }
+    }
+
+    /// When a message has left, and when it has arrived.
+    fn flight(&self, sent_ns: i64, posted_ns: i64, bytes: u64) -> (i64, i64) {
+        let (latency_ns, transfer_ns) = (self.latency_ns, (bytes as f64 * self.ns_per_byte) as i64);
+        let fixed_ns = CALL_NS + latency_ns + transfer_ns;
+        if bytes <= EAGER_BYTES {
+            return (sent_ns, sent_ns + fixed_ns);
+        }
+        let way_ns = latency_ns * i64::from(self.has_handshake);
+        let left_ns = (sent_ns + way_ns).max(posted_ns) + fixed_ns;
+        (left_ns, left_ns + way_ns)
+    }
+
+    /// Each rank posts its receives and then its sends, and waits for all.
+    fn exchange(&mut self, messages: &[Message]) {
+        let mut open = vec![(Vec::new(), 0); self.ranks as usize];
+        let mut post = |job: &mut Self, rank: u32, peer, bytes, sends| {
+            let (own, requests) = (job.trace.rank(rank), &mut open[rank as usize].0);
+            let (now_ns, request) = (own.now_ns(), requests.len() as u64);
+            requests.push(request);
+            match sends {
+                true => own.bytes(bytes).isend(peer, request, now_ns + CALL_NS),
+                false => own.bytes(bytes).irecv(peer, request, now_ns + CALL_NS),
+            };
+            now_ns
+        };
+        let posted: Vec<_> = messages.iter().map(|m| post(self, m.1, m.0, m.2, false)).collect();
+        let sent: Vec<_> = messages.iter().map(|m| post(self, m.0, m.1, m.2, true)).collect();
+        for (index, &(from, to, bytes)) in messages.iter().enumerate() {
+            let (left_ns, arrived_ns) = self.flight(sent[index], posted[index], bytes);
+            for (rank, done_ns) in [(from, left_ns), (to, arrived_ns)] {
+                open[rank as usize].1 = done_ns.max(open[rank as usize].1);
+            }
+        }
+        for (rank, (requests, done_ns)) in (0..).zip(open).filter(|(_, own)| !own.0.is_empty()) {
+            let own = self.trace.rank(rank);
+            own.wait(&requests, own.now_ns().max(done_ns) + CALL_NS);
+        }
+    }
+
+    fn ring(&mut self, ranks: u32, sizes: &[u64]) {
+        let pairs =
+            (0..ranks).flat_map(|rank| [1, ranks - 1].map(|far| (rank, (rank + far) % ranks)));
+        let messages = pairs.flat_map(|(from, to)| sizes.iter().map(move |&size| (from, to, size)));
+        self.exchange(&messages.collect::<Vec<_>>());
+    }
+
+    fn graph(self) -> MemoryGraph {
+        build(&self.trace.finish(), None)
+    }
+}
+
+fn evidence(graph: &MemoryGraph, parameter: Parameter) -> Evidence {
+    *graph.plan.evidence.iter().find(|one| one.off_node && one.parameter == parameter).unwrap()
+}
+
+fn assert_fitted(graph: &MemoryGraph, parameter: Parameter, truth: f64) {
+    let found = evidence(graph, parameter);
+    let is_near = (found.value as f64 / truth - 1.).abs() < 0.01;
+    assert!(found.fitted && is_near && found.error_percent <= Some(1), "{found:?} for {truth}");
+}
+
+/// With 300 ranks only some are sampled, and their partners are looked up.
+#[test]
+fn wait_alls_of_mixed_sizes_at_an_output_server_give_the_true_costs() {
+    for (ranks, latency_ns, ns_per_byte, has_handshake) in
+        [(24, 2000, 0.1, false), (12, 900, 0.7, true), (300, 7000, 0.03, true)]
+    {
+        let mut job = Job { has_handshake, ..Job::new(ranks + 1, latency_ns, ns_per_byte) };
+        for step in 0..24 {
+            job.step(step);
+            job.ring(ranks, &[24_576, 64]);
+            if step % 2 == 1 {
+                job.trace.rank(ranks).compute(if step % 4 == 1 { 9_000_000 } else { 1 });
+                let output = |rank| [400_000, 200_000, 6000].map(|bytes| (rank, ranks, bytes));
+                job.exchange(&(0..ranks).flat_map(output).collect::<Vec<_>>());
+            }
+        }
+        let graph = job.graph();
+        assert_fitted(&graph, Parameter::Latency, latency_ns as f64);
+        assert_fitted(&graph, Parameter::Overhead, CALL_NS as f64);
+        assert_fitted(&graph, Parameter::PerByte, ns_per_byte * 1e6);
+        let path = graph.plan.network.off_node;
+        assert_eq!((path.eager_bytes, path.skips_handshake), (EAGER_BYTES, !has_handshake));
+        assert_eq!(graph.report.count("unexplained_time"), 0);
+    }
+}
+
+#[test]
+fn a_blocking_rendezvous_is_no_overhead_and_one_size_cannot_tell_the_latency() {
+    let mut job = Job::new(2, 1500, 0.4);
+    for step in 0..40 {
+        job.step(step);
+        let [sent_ns, posted_ns] = [0, 1].map(|rank| job.trace.rank(rank).now_ns());
+        let (left_ns, arrived_ns) = job.flight(sent_ns, posted_ns, 1 << 20);
+        job.trace.rank(0).bytes(1 << 20).send(1, left_ns + CALL_NS);
+        job.trace.rank(1).bytes(1 << 20).recv(0, arrived_ns + CALL_NS);
+    }
+    let graph = job.graph();
+    assert_fitted(&graph, Parameter::PerByte, 0.4e6);
+    let defaults = graph.plan.evidence.iter().filter(|one| one.is_default());
+    let defaults: Vec<_> = defaults.map(|one| (one.parameter, one.value)).collect();
+    assert_eq!(defaults, [(Parameter::Latency, 1500), (Parameter::Overhead, 500)]);
+    assert_eq!(graph.report.count("default_costs"), 2);
+}
+
+#[test]
+fn transfers_that_no_one_bandwidth_describes_are_reported() {
+    let mut job = Job::new(8, 2000, 0.1);
+    for step in 0..60 {
+        job.step(step);
+        job.ns_per_byte = if step % 2 == 0 { 0.1 } else { 3. };
+        job.ring(8, &[1 << 20]);
+    }
+    let graph = job.graph();
+    let per_byte = evidence(&graph, Parameter::PerByte);
+    assert!(per_byte.value.abs_diff(100_000) < 2000 && per_byte.is_poor(), "{per_byte:?}");
+    assert!(graph.report.findings.iter().any(|it| it.name == "poor_fit" && it.affects_answers));
+}

@@ -1,0 +1,112 @@
+//! What each fitted LogGPS parameter rests on, and the sentences that answers use to say so.
+
+use ripplecast_trace::{Nanos, words};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::LogGps;
+
+/// A fit that misses a quarter of its calls by more than this does not describe the trace.
+const POOR_PERCENT: u32 = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub enum Parameter {
+    #[serde(rename = "L")]
+    Latency,
+    #[serde(rename = "o")]
+    Overhead,
+    #[serde(rename = "G")]
+    PerByte,
+    #[serde(rename = "S")]
+    EagerLimit,
+}
+
+impl Parameter {
+    pub fn of(self, path: &LogGps) -> u64 {
+        match self {
+            Self::Latency => path.latency_ns as u64,
+            Self::Overhead => path.overhead_ns as u64,
+            Self::PerByte => path.per_byte_fs as u64,
+            Self::EagerLimit => path.eager_bytes,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Latency => "latency L",
+            Self::Overhead => "overhead o",
+            Self::PerByte => "time per byte G",
+            Self::EagerLimit => "eager limit S",
+        }
+    }
+}
+
+/// One parameter of one path, checked against the trace that it came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Evidence {
+    pub off_node: bool,
+    pub parameter: Parameter,
+    /// Nanoseconds for L and o, femtoseconds a byte for G, and bytes for S.
+    pub value: u64,
+    /// If not, the trace cannot tell, and the value is a default.
+    pub fitted: bool,
+    /// How many sampled calls bear on it.
+    pub samples: u32,
+    /// The model is within this of three in four of those calls. For S, the share that contradict
+    /// it. Null if there are none.
+    pub error_percent: Option<u32>,
+}
+
+impl Evidence {
+    pub fn place(&self) -> &'static str {
+        if self.off_node { "between nodes" } else { "on a node" }
+    }
+
+    pub fn value_in_words(&self) -> String {
+        match self.parameter {
+            Parameter::Latency | Parameter::Overhead => words::time(Nanos(self.value as i64)),
+            Parameter::PerByte => format!("{} ns", (self.value as f64 / 100.).round() / 1e4),
+            Parameter::EagerLimit => words::counted(self.value, "byte"),
+        }
+    }
+
+    pub fn is_default(&self) -> bool {
+        !self.fitted
+    }
+
+    /// Whether transfers take other times than the model says, beyond what noise explains.
+    pub fn is_poor(&self) -> bool {
+        self.parameter == Parameter::PerByte && self.error_percent > Some(POOR_PERCENT)
+    }
+
+    /// A sentence on the defaults among these, if there are any.
+    pub fn on_defaults(all: &[Self]) -> Option<String> {
+        let defaults: Vec<_> = all.iter().filter(|one| one.is_default()).collect();
+        let of_path = |same: &[&Self]| {
+            let name = |one: &&Self| format!("{} = {}", one.parameter.name(), one.value_in_words());
+            format!("{}, {}", same[0].place(), same.iter().map(name).collect::<Vec<_>>().join(", "))
+        };
+        let paths: Vec<_> =
+            defaults.chunk_by(|a, b| a.off_node == b.off_node).map(of_path).collect();
+        (!paths.is_empty()).then(|| {
+            format!(
+                "The trace cannot tell these costs, so the others were fitted around defaults: {}.",
+                paths.join("; ")
+            )
+        })
+    }
+
+    /// A sentence on the worst fit among these, if it is poor.
+    pub fn on_poor_fit(all: &[Self]) -> Option<String> {
+        let worst = all.iter().filter(|one| one.is_poor()).max_by_key(|one| one.error_percent)?;
+        Some(format!(
+            "One bandwidth does not describe the transfers {}: the fit of {} a byte follows the \
+             quicker ones, and misses a quarter of them by {}% or more, as when messages compete \
+             for the network. --network and --costs model leave that time out of their change; \
+             --slow-comm scales all of it.",
+            worst.place(),
+            worst.value_in_words(),
+            worst.error_percent?,
+        ))
+    }
+}
