@@ -253,7 +253,7 @@ impl Control {
 
     /// Commits a command. After a transient error it may still be committed.
     pub async fn propose(&self, command: Command) -> Result<Outcome, ApiError> {
-        self.0.ask_leader(Some(command)).await
+        self.0.ask_leader(Some(command.with_token())).await
     }
 
     /// Waits until `look` finds something in the local copy.

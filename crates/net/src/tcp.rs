@@ -3,6 +3,7 @@
 //! A peer opens with one byte that names its lane, and that neither HTTP nor TLS starts with.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,7 +40,9 @@ impl Tls {
             #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
             let provider = Arc::new(crypto::ring::default_provider());
             let mut roots = RootCertStore::empty();
-            roots.add(CertificateDer::from_pem_slice(authority)?)?;
+            for root in CertificateDer::pem_slice_iter(authority) {
+                roots.add(root?)?;
+            }
             let client = ClientConfig::builder_with_provider(provider.clone())
                 .with_safe_default_protocol_versions()?
                 .with_root_certificates(roots)
@@ -58,6 +61,9 @@ impl Tls {
 #[derive(Clone, Default)]
 pub struct Tcp {
     pub tls: Option<Tls>,
+    /// Stands in for a secret: says whether the caller at the first address, which has reached the
+    /// second, is trusted. Only those may be peers. It may block.
+    pub vouch: Option<fn(SocketAddr, SocketAddr) -> bool>,
 }
 
 fn tune(socket: &TcpStream) -> io::Result<()> {
@@ -83,15 +89,15 @@ impl Dialer for Tcp {
 }
 
 impl Tcp {
-    /// Serves peers until the network is closed, and gives every other connection to `client`.
+    /// Serves peers until the network is closed, and gives every other connection to `client`,
+    /// with whether it was vouched for.
     pub fn listen(
         &self,
         net: &Net,
         listener: std::net::TcpListener,
-        client: impl Fn(Stream) + Send + Sync + 'static,
+        client: impl Fn(Stream, bool) + Send + Sync + 'static,
     ) {
-        let door =
-            Arc::new(Door { tls: self.tls.clone(), net: net.clone(), client: Box::new(client) });
+        let door = Arc::new(Door { tcp: self.clone(), net: net.clone(), client: Box::new(client) });
         net.spawn(Lane::Control, async move {
             let listener =
                 listener.set_nonblocking(true).and_then(|()| TcpListener::from_std(listener));
@@ -119,9 +125,9 @@ async fn logged(connection: impl Future<Output = io::Result<()>>) {
 }
 
 struct Door {
-    tls: Option<Tls>,
+    tcp: Tcp,
     net: Net,
-    client: Box<dyn Fn(Stream) + Send + Sync>,
+    client: Box<dyn Fn(Stream, bool) + Send + Sync>,
 }
 
 impl Door {
@@ -145,12 +151,20 @@ impl Door {
         lane: Option<Lane>,
     ) -> io::Result<()> {
         let socket = TcpStream::from_std(socket)?;
-        let stream: Stream = match &self.tls {
+        let (from, to) = (socket.peer_addr()?, socket.local_addr()?);
+        let vouched = match self.tcp.vouch {
+            Some(vouch) => Some(tokio::task::spawn_blocking(move || vouch(from, to)).await?),
+            None => None,
+        };
+        if lane.is_some() && vouched == Some(false) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        let stream: Stream = match &self.tcp.tls {
             Some(tls) => Box::new(timeout(OPENING_TIMEOUT, tls.acceptor.accept(socket)).await??),
             None => Box::new(socket),
         };
         let Some(lane) = lane else {
-            (self.client)(stream);
+            (self.client)(stream, vouched == Some(true));
             return Ok(());
         };
         self.net.serve(stream, lane).await

@@ -44,7 +44,7 @@ async fn a_call_reaches_only_the_server_that_it_names() {
     let address = listener.local_addr().unwrap().to_string();
     let [a, b] = [A, B].map(|id| Net::new(id, Tcp::default(), NetOptions::default()));
     answer(&b);
-    Tcp::default().listen(&b, listener, drop);
+    Tcp::default().listen(&b, listener, |_, _| {});
     a.set_address(B, &address);
 
     let parts: Vec<Payload> = vec![vec![7; 5 << 20].into(), "".into(), "end".into()];

@@ -50,6 +50,10 @@ impl Access {
                     "make them with `ripplecast access setup`, and pass their folder as --access",
                 ));
             }
+            if !cfg!(target_os = "linux") && !config.embedded {
+                return Err(ApiError::invalid("this system cannot tell which user is calling")
+                    .cure("give --access a folder from `ripplecast access setup`"));
+            }
             // Other users of the machine can reach an embedded server's port too.
             let secret = if config.embedded { random_text() } else { String::new() };
             return Ok(Self { secret, tls: None });
@@ -113,12 +117,22 @@ fn write(folder: &Path, name: &str, text: &str) -> io::Result<()> {
 pub fn set_up(folder: &Path, hosts: &[String]) -> Result<String, ApiError> {
     let is_name = |host: &str| {
         let name = host.strip_prefix("*.").unwrap_or(host);
-        !name.is_empty() && name.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it))
+        let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_".contains(letter);
+        name.split('.').all(|label| !label.is_empty() && label.chars().all(is_plain))
     };
     if let Some(host) = hosts.iter().find(|host| !is_name(host) && host.parse::<IpAddr>().is_err())
     {
         return Err(ApiError::invalid(format!("{host:?} is no host name or IP address"))
             .cure("give each host in full and without a port"));
+    }
+    // TLS clients match a wildcard only in front of two labels or more.
+    let is_too_wide =
+        |host: &&String| host.strip_prefix("*.").is_some_and(|domain| !domain.contains('.'));
+    if let Some(host) = hosts.iter().find(is_too_wide) {
+        return Err(ApiError::invalid(format!(
+            "{host:?} would match no host, since a wildcard needs a domain with a dot"
+        ))
+        .cure("list the hosts one by one"));
     }
     let make = || -> Result<String, Box<dyn std::error::Error>> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;

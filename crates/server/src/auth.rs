@@ -1,38 +1,82 @@
 //! Finds out who sent an HTTP request. What they may do is for [`Caller`] to say.
 //!
-//! No request gets a caller from a server that has not caught up.
+//! No request gets a caller from a server that has not caught up. A change is checked against its
+//! token once more where it commits.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Uri};
-use ripplecast_api::{ApiError, ErrorKind};
+use ripplecast_api::ApiError;
+use ripplecast_control::TokenHash;
 pub use ripplecast_control::{Caller, Role};
-use ripplecast_control::{Catalogue, TokenHash};
 
 use crate::Server;
 use crate::http::Failure;
 
-/// Extracts the caller of a request, or refuses it.
+/// Extracts the caller of a request, or refuses it. It knows of every revocation before the request.
 pub struct Auth(pub Caller);
+
+/// The same by this server's own copy of the catalogue, for calls that must not need the leader.
+pub struct LocalAuth(pub Caller);
+
+/// Marks the requests that a server with no secret gets from its own user.
+#[derive(Clone, Copy)]
+pub(crate) struct OwnUser;
 
 impl FromRequestParts<Arc<Server>> for Auth {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> Result<Self, Failure> {
-        let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let bearer = header
-            .and_then(|value| value.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-        if server.access.is_open() && !is_local(&parts.headers) {
-            return Err(ApiError::forbidden("a server with no secret answers only as localhost")
-                .cure("use its own address, or start it with --access")
-                .into());
-        }
-        Ok(Self(server.authenticate(bearer.map(|(_, token)| token.trim())).await?))
+        let LocalAuth(caller) = LocalAuth::from_request_parts(parts, server).await?;
+        let Some(hash) = caller.token else { return Ok(Self(caller)) };
+        Ok(Self(server.control.read().await?.caller(hash)?))
+    }
+}
+
+impl FromRequestParts<Arc<Server>> for LocalAuth {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> Result<Self, Failure> {
+        Ok(Self(authenticate(server, parts).await?))
+    }
+}
+
+async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError> {
+    let is_open = server.access.is_open();
+    if is_open && !is_local(&parts.headers) {
+        return Err(ApiError::forbidden("a server with no secret answers only as localhost")
+            .cure("use its own address, or start it with --access"));
+    }
+    if !server.control.is_ready() {
+        return Err(ApiError::unavailable("this server has not caught up with its cluster yet"));
+    }
+    let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let bearer = header
+        .and_then(|value| value.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    let is_own_user = parts.extensions.get::<OwnUser>().is_some();
+    let Some(hash) = bearer.map(|(_, token)| hash_token(token.trim())) else {
+        return match (is_own_user, is_open) {
+            (true, _) => Ok(Caller::admin()),
+            (_, true) => {
+                Err(Caller::unknown("only the server's own user may call without a token"))
+            }
+            _ => Err(Caller::unknown("no token was given")),
+        };
+    };
+    // Hashes are compared, so the time taken says nothing about a token. With no secret, anyone
+    // can work out the first token.
+    if hash == hash_token(&server.admin_token()) && (is_own_user || !is_open) {
+        return Ok(Caller::admin());
+    }
+    match server.control.catalogue().caller(hash) {
+        Ok(caller) => Ok(caller),
+        // It may have been made a moment ago, through another server.
+        Err(_) => server.control.read().await?.caller(hash),
     }
 }
 
@@ -50,35 +94,49 @@ pub(crate) fn hash_token(token: &str) -> TokenHash {
     blake3::derive_key("ripplecast token", token.as_bytes())
 }
 
-impl Server {
-    pub async fn authenticate(&self, token: Option<&str>) -> Result<Caller, ApiError> {
-        if !self.control.is_ready() {
-            return Err(ApiError::unavailable(
-                "this server has not caught up with its cluster yet",
-            ));
-        }
-        let refusal = |cause: &str| {
-            Err(ApiError::new(ErrorKind::Unauthenticated, cause)
-                .cure("set RIPPLECAST_TOKEN to a token from `ripplecast access token`"))
-        };
-        let Some(hash) = token.map(hash_token) else {
-            return if self.access.is_open() {
-                Ok(Caller::admin())
-            } else {
-                refusal("no token was given")
-            };
-        };
-        // Hashes are compared, so the time taken says nothing about a token.
-        if hash == hash_token(&self.admin_token()) {
-            return Ok(Caller::admin());
-        }
-        let find = |catalogue: Arc<Catalogue>| {
-            catalogue.tokens.get(&hash).map(|grant| Caller::clone(grant))
-        };
-        if let Some(caller) = find(self.control.catalogue()) {
-            return Ok(caller);
-        }
-        // It may have been made a moment ago, through another server.
-        find(self.control.read().await?).map_or_else(|| refusal("the token is not known"), Ok)
+/// Whether a loopback connection was opened by this process's user, by the kernel's socket tables.
+pub(crate) fn is_own_user(from: SocketAddr, to: SocketAddr) -> bool {
+    let own = rustix::process::geteuid().as_raw();
+    // A line can be skipped while other sockets come and go.
+    let tables = ["/proc/net/tcp", "/proc/net/tcp6"].into_iter().cycle().take(6);
+    let mut tables = tables.filter_map(|path| std::fs::read_to_string(path).ok());
+    tables.find_map(|table| socket_owner(&table, from, to)) == Some(own)
+}
+
+fn socket_owner(table: &str, from: SocketAddr, to: SocketAddr) -> Option<u32> {
+    let plain = |address: SocketAddr| Some((address.ip().to_canonical(), address.port()));
+    table.lines().find_map(|line| {
+        let fields: Vec<_> = line.split_whitespace().collect();
+        let [_, local, remote, _, _, _, _, user, _, inode, ..] = fields[..] else { return None };
+        // A socket that its process has closed has no inode, and is listed as root's.
+        let is_it = inode != "0" && endpoint(local) == plain(from) && endpoint(remote) == plain(to);
+        user.parse().ok().filter(|_| is_it)
+    })
+}
+
+/// Reads `ADDRESS:PORT` in hexadecimal, where the address is in words of the machine's byte order.
+fn endpoint(text: &str) -> Option<(IpAddr, u16)> {
+    let (words, port) = text.split_once(':')?;
+    let word = |at| Some(u32::from_str_radix(words.get(at..at + 8)?, 16).ok()?.to_ne_bytes());
+    let ip = match (0..words.len()).step_by(8).map(word).collect::<Option<Vec<_>>>()?[..] {
+        [word] => IpAddr::from(word),
+        ref words => IpAddr::from(<[u8; 16]>::try_from(words.as_flattened()).ok()?),
+    };
+    Some((ip.to_canonical(), u16::from_str_radix(port, 16).ok()?))
+}
+
+#[cfg(all(test, target_endian = "little"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_belongs_to_whoever_holds_its_calling_end_open() {
+        let table = "0: 0100007F:1CFC 0100007F:9000 01 0:0 0:0 0 500 0 71\n\
+            1: 0100007F:9000 0100007F:1CFC 01 0:0 0:0 0 600 0 72\n\
+            2: 0100007F:9001 0100007F:1CFC 05 0:0 0:0 0 0 0 0\n\
+            3: 0000000000000000FFFF00000100007F:9002 0000000000000000FFFF00000100007F:1CFC 01 0:0 0:0 0 700 0 73";
+        let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let owners = [0x9000, 0x9001, 0x9002].map(|port| socket_owner(table, at(port), at(7420)));
+        assert_eq!(owners, [Some(600), None, Some(700)]);
     }
 }

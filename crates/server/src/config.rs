@@ -26,7 +26,7 @@ pub struct Config {
     pub threads: usize,
     /// What admission may reserve on it.
     pub memory_bytes: u64,
-    /// A folder made by [`crate::access::set_up`]. Without one, anyone on loopback is an admin.
+    /// A folder made by [`crate::access::set_up`]. Without one, the server's own user is the admin.
     pub access: Option<PathBuf>,
     /// Whether it serves one user from inside a command, with one copy of everything.
     pub embedded: bool,

@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::access::Access;
+use crate::auth::{OwnUser, is_own_user};
 use crate::config::{CONTROL_FOLDER, host_name};
 use crate::{Config, Server};
 
@@ -77,7 +78,7 @@ impl Server {
         let (listener, address) = bind(socket, &config)?;
 
         let control_thread = ControlThread::start().map_err(cannot("start a thread"))?;
-        let tcp = Tcp { tls: access.tls.clone() };
+        let tcp = Tcp { tls: access.tls.clone(), vouch: access.is_open().then_some(is_own_user) };
         let options = NetOptions {
             secret: access.secret.clone(),
             delay: config.delay,
@@ -104,8 +105,10 @@ impl Server {
 
         crate::register(&server);
         let (router, net) = (crate::http::router(server.clone()), server.net.clone());
-        tcp.listen(&server.net, listener, move |client| {
-            net.spawn(ripplecast_net::Lane::Bulk, serve_client(client, router.clone()));
+        let own_router = router.clone().layer(axum::Extension(OwnUser));
+        tcp.listen(&server.net, listener, move |client, is_own_user| {
+            let router = if is_own_user { own_router.clone() } else { router.clone() };
+            net.spawn(ripplecast_net::Lane::Bulk, serve_client(client, router));
         });
         let opening = server.clone();
         server.spawn(async move {

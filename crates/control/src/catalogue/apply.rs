@@ -141,8 +141,12 @@ impl Catalogue {
                 by.may_administer()?;
                 self.tokens.retain(|_, grant| grant.user != user);
             }
-            Command::Crashed { server, jobs, resident_bytes, limit_bytes } => {
-                self.crashed(server, &jobs, resident_bytes, limit_bytes, unix_ms)
+            Command::Crashed { server, jobs, memory } => {
+                self.crashed(server, &jobs, memory, unix_ms)
+            }
+            Command::WithToken { hash, command } => {
+                self.caller(hash)?;
+                return self.execute(*command, unix_ms);
             }
             Command::Rebuild { trace, build_attempts, needs } => {
                 self.rebuild(trace, build_attempts, needs)?

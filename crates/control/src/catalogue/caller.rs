@@ -1,9 +1,9 @@
 //! Who is asking, and what each role allows.
 
-use ripplecast_api::ApiError;
+use ripplecast_api::{ApiError, ErrorKind};
 use serde::{Deserialize, Serialize};
 
-use super::Trace;
+use super::{Catalogue, Trace};
 
 /// The catalogue holds only this of a token, so a copy of its disk grants nothing.
 pub type TokenHash = [u8; 32];
@@ -23,11 +23,33 @@ pub enum Role {
 pub struct Caller {
     pub user: String,
     pub role: Role,
+    /// The token that the caller gave, unless it is the first one, which cannot be revoked.
+    #[serde(skip)]
+    pub token: Option<TokenHash>,
+}
+
+impl Catalogue {
+    /// Who holds a token.
+    pub fn caller(&self, hash: TokenHash) -> Result<Caller, ApiError> {
+        let grant =
+            self.tokens.get(&hash).ok_or_else(|| Caller::unknown("the token is not known"))?;
+        Ok(Caller { token: Some(hash), ..Caller::clone(grant) })
+    }
 }
 
 impl Caller {
+    pub fn new(user: &str, role: Role) -> Self {
+        Self { user: user.to_owned(), role, token: None }
+    }
+
     pub fn admin() -> Self {
-        Self { user: "admin".into(), role: Role::Admin }
+        Self::new("admin", Role::Admin)
+    }
+
+    /// The refusal of a request that names no caller.
+    pub fn unknown(cause: &str) -> ApiError {
+        ApiError::new(ErrorKind::Unauthenticated, cause)
+            .cure("set RIPPLECAST_TOKEN to a token from `ripplecast access token`")
     }
 
     /// Whether the caller may list, query and run traces.

@@ -9,7 +9,7 @@ use ripplecast_api::{ApiError, RunId, TraceId};
 use ripplecast_trace::{ServerId, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, Fence, JobId, Needs, Profile, TokenHash};
+use super::{Caller, Fence, JobId, LastMemory, Needs, Profile, TokenHash};
 
 /// A run as it was asked for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,9 +133,46 @@ pub enum Command {
     Crashed {
         server: ServerId,
         jobs: Vec<(JobId, u32)>,
-        resident_bytes: u64,
-        limit_bytes: u64,
+        memory: LastMemory,
     },
+    /// A command that stands only if this token has not been revoked by the time that it commits.
+    WithToken {
+        hash: TokenHash,
+        command: Box<Command>,
+    },
+}
+
+impl Command {
+    /// Ties the command to the token that its caller gave, if there is one.
+    pub(crate) fn with_token(self) -> Self {
+        let by = match &self {
+            Self::CreateTrace { by, .. }
+            | Self::SealTrace { by, .. }
+            | Self::DeleteTrace { by, .. }
+            | Self::Submit { by, .. }
+            | Self::CancelRun { by, .. }
+            | Self::DeleteRun { by, .. }
+            | Self::Drain { by, .. }
+            | Self::AddToken { by, .. }
+            | Self::RevokeTokens { by, .. } => by,
+            // No catch-all, so that a new command must be put on one side.
+            Self::Save { .. }
+            | Self::End { .. }
+            | Self::Join { .. }
+            | Self::SetAlive { .. }
+            | Self::SetFreeDisk { .. }
+            | Self::Retire { .. }
+            | Self::Forget { .. }
+            | Self::SetVoters(_)
+            | Self::Rebuild { .. }
+            | Self::Crashed { .. }
+            | Self::WithToken { .. } => return self,
+        };
+        match by.token {
+            Some(hash) => Self::WithToken { hash, command: Box::new(self) },
+            None => self,
+        }
+    }
 }
 
 /// A command with the time that the leader gave it.

@@ -17,6 +17,17 @@ use super::{Catalogue, JobId};
 const OVER_MEMORY_WEIGHT: u32 = 4;
 const SUSPECT_WEIGHT: u32 = 8;
 const FATAL_WEIGHT: u32 = 12;
+/// Servers that keep dying as they grow past one size have met a limit that they were not told of.
+const LOWEST_CEILING_BYTES: u64 = 192 << 20;
+
+/// A server's memory just before it died.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastMemory {
+    pub resident_bytes: u64,
+    pub limit_bytes: u64,
+    /// Whether it had just passed its earlier peak.
+    pub growing: bool,
+}
 
 /// The servers that died while a job was going.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +37,8 @@ pub struct Crashes {
     /// Of those since the job last saved progress.
     pub(super) weight: u32,
     servers: BTreeSet<ServerId>,
+    /// What the last of them held.
+    resident_bytes: u64,
 }
 
 impl Crashes {
@@ -39,14 +52,18 @@ impl Catalogue {
         &mut self,
         server: ServerId,
         jobs: &[(JobId, u32)],
-        resident_bytes: u64,
-        limit_bytes: u64,
+        memory: LastMemory,
         unix_ms: u64,
     ) {
-        let is_over = resident_bytes > limit_bytes;
+        let LastMemory { resident_bytes, limit_bytes, growing } = memory;
         for (id, count) in jobs {
             let Some(job) = self.jobs.get_mut(id).filter(|job| job.admitted) else { continue };
             let crashes = &mut Arc::make_mut(job).crashes;
+            let before = std::mem::replace(&mut crashes.resident_bytes, resident_bytes);
+            let is_at_ceiling = growing
+                && resident_bytes >= LOWEST_CEILING_BYTES
+                && resident_bytes.abs_diff(before) <= before / 8;
+            let is_over = resident_bytes > limit_bytes || is_at_ceiling;
             let is_second = !crashes.servers.insert(server);
             if crashes.count == *count && (is_over || is_second) {
                 crashes.count += 1;
@@ -67,7 +84,7 @@ impl Catalogue {
         if worst.crashes.weight >= FATAL_WEIGHT {
             let cause = format!(
                 "it keeps killing servers: they died {} times while it ran, and the last, server \
-                 {server}, held {} MiB of the {} MiB that it may use",
+                 {server}, held {} MiB and took its limit to be {} MiB",
                 worst.crashes.count,
                 resident_bytes >> 20,
                 limit_bytes >> 20

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use caller::{Caller, Role, TokenHash};
 pub use command::{Change, Command, Finished, Outcome, Submission};
-pub use crashes::Crashes;
+pub use crashes::{Crashes, LastMemory};
 pub use queue::{MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting};
 
 /// The most that one opaque value (a seal, a scenario, a result) may hold.

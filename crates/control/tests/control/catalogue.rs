@@ -15,7 +15,7 @@ fn apply(catalogue: &mut Catalogue, command: Command) -> Result<Outcome, ApiErro
 }
 
 fn user(name: &str) -> Caller {
-    Caller { user: name.into(), role: Role::User }
+    Caller::new(name, Role::User)
 }
 
 /// One server with 1,000 bytes of memory and of disk, and one trace that is ready.
@@ -230,8 +230,8 @@ fn a_rebuild_happens_once_and_unfinished_runs_wait_for_it_without_holding_a_slot
 fn crash(catalogue: &mut Catalogue, server: u64, resident_bytes: u64, times: usize) {
     let going = catalogue.jobs.values().filter(|job| job.admitted);
     let jobs = going.map(|job| (job.id, job.crashes.count)).collect();
-    let crashed =
-        Command::Crashed { server: ServerId(server), jobs, resident_bytes, limit_bytes: 1000 };
+    let memory = LastMemory { resident_bytes, limit_bytes: 1000, growing: false };
+    let crashed = Command::Crashed { server: ServerId(server), jobs, memory };
     (0..times).for_each(|_| _ = apply(catalogue, crashed.clone()).unwrap());
 }
 

@@ -63,7 +63,7 @@ impl Load {
             let usable = |control: &Control| control.is_ready() && !world.is_astray(index, control);
             let Some(control) = world.get(index).filter(usable) else { continue };
             let (name, before) = (format!("{user}-{count}"), self.confirmed.lock().clone());
-            let by = Caller { user: user.clone(), role: Role::User };
+            let by = Caller::new(&user, Role::User);
             let submission =
                 Submission { key: Some(name.clone()), fresh: true, ..Submission::default() };
             let request = async {

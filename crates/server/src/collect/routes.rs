@@ -25,7 +25,7 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use crate::Server;
-use crate::auth::{Auth, Caller};
+use crate::auth::{Auth, Caller, LocalAuth};
 use crate::http::{Answer, Failure, Routes};
 
 const COLLECTORS: usize = 8;
@@ -88,13 +88,13 @@ async fn create_upload(
     responses((status = 200, body = Acknowledgement)))]
 async fn upload_chunks(
     State(server): State<Arc<Server>>,
-    by: Result<Auth, Failure>,
+    by: Result<LocalAuth, Failure>,
     Path(id): Path<u64>,
     body: Body,
 ) -> Answer<Acknowledgement> {
     let size_bytes = body.size_hint().exact().map_or(MAX_BATCH_BYTES, |size| size as usize);
     let admitted = async {
-        let Auth(by) = by.map_err(|failure| failure.0)?;
+        let LocalAuth(by) = by.map_err(|failure| failure.0)?;
         let trace = uploadable(&server, &by, id).await?;
         Ok::<_, ApiError>((trace, admit(&server, size_bytes).await?))
     };

@@ -15,7 +15,7 @@ use utoipa_axum::routes;
 
 use super::{Answer, Routes, describe, hold};
 use crate::Server;
-use crate::auth::Auth;
+use crate::auth::{Auth, LocalAuth};
 
 /// How many machines hold each chunk, if there are that many.
 const COPIES: usize = 3;
@@ -70,7 +70,7 @@ struct Freshness {
 )]
 async fn status(
     State(server): State<Arc<Server>>,
-    Auth(caller): Auth,
+    LocalAuth(caller): LocalAuth,
     Query(Freshness { stale }): Query<Freshness>,
 ) -> Answer<ClusterStatus> {
     caller.may_read()?;
@@ -79,6 +79,7 @@ async fn status(
         return Err(ApiError::unavailable(NO_MAJORITY).into());
     }
     let catalogue = server.control.catalogue();
+    caller.token.map(|hash| catalogue.caller(hash)).transpose()?;
     let stored = server.store.health().await;
     let missing_copies = stored.under_replicated;
     let missing_voters = catalogue.missing_voters() as u64;

@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 
 use super::{Failure, Routes};
 use crate::Server;
-use crate::auth::Auth;
+use crate::auth::LocalAuth;
 
 const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -29,7 +29,7 @@ pub(super) fn routes() -> Routes {
 )]
 async fn metrics(
     State(server): State<Arc<Server>>,
-    Auth(caller): Auth,
+    LocalAuth(caller): LocalAuth,
 ) -> Result<impl IntoResponse, Failure> {
     caller.may_read()?;
     let mut text = String::new();

@@ -44,12 +44,14 @@ async fn make(
         (false, None) => Role::User,
         (false, Some(trace)) => check_trace_name(&trace).map(|()| Role::Upload { trace })?,
     };
-    let (token, grant) = (random_text(), Caller { user: user.clone(), role });
+    let (token, grant) = (random_text(), Caller::new(&user, role));
     server.control.propose(Command::AddToken { by, hash: hash_token(&token), grant }).await?;
     Ok(Json(Token { token, user }))
 }
 
 /// Revokes all of a user's tokens. Their traces and runs stay.
+///
+/// For `admin` it then fails, since only a new secret ends the first token.
 #[utoipa::path(
     delete, path = "/v1/tokens/{user}", tag = "cluster",
     params(("user" = String, Path, description = "The user's name")),
@@ -64,5 +66,13 @@ async fn revoke(
     let catalogue = server.control.read().await?;
     let tokens = catalogue.tokens.values().filter(|grant| grant.user == user).count() as u64;
     server.control.propose(Command::RevokeTokens { by, user: user.clone() }).await?;
+    if user == Caller::admin().user {
+        let cause = format!(
+            "the first token cannot be revoked, since it follows from the cluster's secret, and it \
+             still works; the {tokens} others of {user} are revoked"
+        );
+        let cure = "stop every server, remove cluster.secret, run `ripplecast access setup` and start them";
+        return Err(ApiError::conflict(cause).cure(cure).into());
+    }
     Ok(Json(Revoked { user, tokens }))
 }

@@ -6,19 +6,20 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use ripplecast_control::{Catalogue, Command, JobId};
+use ripplecast_control::{Catalogue, Command, JobId, LastMemory};
 
 use super::{group_limit_bytes, resident_bytes};
 use crate::Server;
 
 const FILE: &str = "working";
 const PERIOD: Duration = Duration::from_millis(25);
+const GROWING_FOR: Duration = Duration::from_millis(200);
 
-/// The jobs with their counts of crashes, the MiB in use, and the bytes allowed.
-type Note = (Vec<(JobId, u32)>, u64, u64);
+/// The jobs with their counts of crashes.
+type Note = (Vec<(JobId, u32)>, LastMemory);
 
 /// Held over each write, so that none comes after the stop.
 #[derive(Default)]
@@ -40,14 +41,13 @@ pub(crate) fn stop(server: &Server) {
 
 async fn report(server: &Server) {
     let bytes = std::fs::read(server.config.data.join(FILE)).unwrap_or_default();
-    let Ok((jobs, resident_mib, limit_bytes)) = postcard::from_bytes::<Note>(&bytes) else {
+    let Ok((jobs, memory)) = postcard::from_bytes::<Note>(&bytes) else {
         return;
     };
-    let resident_bytes = resident_mib << 20;
     // Users kill commands for reasons of their own.
-    if !jobs.is_empty() && (resident_bytes > limit_bytes || !server.config.embedded) {
-        tracing::warn!(?jobs, resident_mib, "this server died while jobs were going");
-        let crashed = Command::Crashed { server: server.id, jobs, resident_bytes, limit_bytes };
+    if !jobs.is_empty() && (memory.resident_bytes > memory.limit_bytes || !server.config.embedded) {
+        tracing::warn!(?jobs, ?memory, "this server died while jobs were going");
+        let crashed = Command::Crashed { server: server.id, jobs, memory };
         while server.control.propose(crashed.clone()).await.is_err() {}
     }
 }
@@ -60,9 +60,16 @@ async fn keep_note(server: &Server, stopped: &Arc<Stopped>) {
         let jobs = catalogue.jobs.values().filter(|job| job.admitted);
         jobs.map(|job| (job.id, job.crashes.count)).collect()
     };
-    let mut written = None;
+    let (mut written, mut peak) = (None, (0, Instant::now()));
     loop {
-        let note: Note = (going(&server.control.catalogue()), resident_bytes() >> 20, limit_bytes);
+        // In whole MiB, so that most looks find nothing to write.
+        let resident_bytes = resident_bytes() >> 20 << 20;
+        if resident_bytes > peak.0 {
+            peak = (resident_bytes, Instant::now());
+        }
+        let memory =
+            LastMemory { resident_bytes, limit_bytes, growing: peak.1.elapsed() < GROWING_FOR };
+        let note: Note = (going(&server.control.catalogue()), memory);
         if written.as_ref() != Some(&note) {
             let bytes = postcard::to_stdvec(&note).expect("a note serialises");
             let (path, stopped) = (server.config.data.join(FILE), stopped.clone());

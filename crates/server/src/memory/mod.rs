@@ -7,7 +7,7 @@ pub(crate) mod crashes;
 use ripplecast_api::ApiError;
 
 /// What a server takes with no work: its threads, buffers and the allocator's spare pages.
-const IDLE_BYTES: u64 = 96 << 20;
+const IDLE_BYTES: u64 = 128 << 20;
 
 /// What is left for work on a server with this `--memory`.
 pub(crate) fn room_bytes(memory_bytes: u64) -> u64 {

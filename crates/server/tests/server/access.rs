@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::time::Duration;
 
 use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind, Revoked, Token, TokenRequest};
+use ripplecast_control::{Caller, Command, Role};
 use ripplecast_net::NetError;
 use ripplecast_server::{Config, Server, access};
 use tokio::task::block_in_place;
@@ -26,9 +27,15 @@ async fn each_token_allows_only_its_role_over_tls() {
     let second = start(secure(member(folder.path(), 1, Some(&first)))).await;
     assert!(second.url().starts_with("https://"));
 
+    // A site's bundle, in which the cluster's authority is not the first.
+    access::set_up(&folder.path().join("other"), &["hpc-z".into()]).unwrap();
+    let authority = |name| std::fs::read(folder.path().join(name).join(access::AUTHORITY_FILE));
+    let bundle = folder.path().join("bundle.pem");
+    std::fs::write(&bundle, ["other", "access"].map(|it| authority(it).unwrap()).concat()).unwrap();
+
     block_in_place(|| {
         let client = |server: &Server, token: Option<&str>| {
-            let ca_file = Some(keys.join(access::AUTHORITY_FILE));
+            let ca_file = Some(bundle.clone());
             Client::new(&ClientConfig {
                 ca_file,
                 ..ClientConfig::new(server.url(), token.map(Into::into))
@@ -97,6 +104,76 @@ async fn a_server_without_a_secret_stays_on_loopback() {
     block_in_place(|| {
         assert!(get_metrics(&server.address).contains("\nripplecast_servers 1\n"));
         assert!(get_metrics("elsewhere.invalid").starts_with("HTTP/1.1 403"));
+    });
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_is_refused_if_its_token_is_revoked_before_it_commits() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = start(member(folder.path(), 0, None)).await;
+    let grant = |by, hash| Command::AddToken { by, hash, grant: Caller::new("bo", Role::Admin) };
+    server.control.propose(grant(Caller::admin(), [1; 32])).await.unwrap();
+    // What a server that is cut off goes on believing.
+    let bo = server.control.catalogue().caller([1; 32]).unwrap();
+    server.control.propose(grant(bo.clone(), [2; 32])).await.unwrap();
+
+    let revoke = Command::RevokeTokens { by: Caller::admin(), user: "bo".into() };
+    server.control.propose(revoke).await.unwrap();
+    server.control.propose(grant(Caller::admin(), [3; 32])).await.unwrap();
+    let refused = server.control.propose(grant(bo, [4; 32])).await.unwrap_err();
+    assert_eq!(refused.kind, ErrorKind::Unauthenticated);
+    assert!(server.control.catalogue().tokens.keys().eq([&[3; 32]]));
+
+    let client = Client::new(&ClientConfig::new(server.url(), None)).unwrap();
+    let refused = block_in_place(|| client.delete::<Revoked>("/v1/tokens/admin")).unwrap_err();
+    assert!(refused.cause.contains("cannot be revoked"), "{refused}");
+    server.stop().await;
+}
+
+#[test]
+fn a_wildcard_that_would_match_nothing_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let set_up = |host: &str| access::set_up(folder.path(), &[host.into()]).is_ok();
+    assert_eq!(
+        ["*.cluster", "*.cluster.", "a..b", "*.lab.org"].map(set_up),
+        [false, false, false, true]
+    );
+}
+
+/// Needs root, to call as someone else.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_user_of_the_machine_needs_a_token_and_cannot_be_a_peer() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can act as another user");
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let server = start(member(folder.path(), 0, None)).await;
+    let as_nobody = |request: &str| {
+        let address = server.address.parse::<std::net::SocketAddr>().unwrap();
+        let connect = move || {
+            // On Linux this changes one thread alone.
+            rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534)).unwrap();
+            std::net::TcpStream::connect(address).unwrap()
+        };
+        let mut socket = std::thread::spawn(connect).join().unwrap();
+        socket.write_all(&request.chars().map(|it| it as u8).collect::<Vec<_>>()).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(4))).unwrap();
+        let mut reply = String::new();
+        socket.read_to_string(&mut reply).map(|_| reply)
+    };
+    let status = |header: String| {
+        let request = format!("GET /v1/traces HTTP/1.0\r\n{header}\r\n");
+        as_nobody(&request).unwrap()[9..12].to_owned()
+    };
+    block_in_place(|| {
+        let owner = Client::new(&ClientConfig::new(server.url(), None)).unwrap();
+        let ana = make(&owner, TokenRequest { user: Some("ana".into()), ..Default::default() });
+        let bearer = |token| format!("Authorization: Bearer {token}\r\n");
+        let headers = [String::new(), bearer(server.admin_token()), bearer(ana.unwrap())];
+        assert_eq!(headers.map(status), ["401", "401", "200"]);
+        // A peer that is let in is waited for.
+        assert_eq!(as_nobody("\u{f0}").unwrap(), "");
     });
     server.stop().await;
 }
