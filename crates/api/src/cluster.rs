@@ -14,6 +14,9 @@ pub struct ServerInfo {
     pub cores: u32,
     pub memory_bytes: u64,
     pub alive: bool,
+    /// Whether it is down and may hold the only copy of some data.
+    #[serde(default)]
+    pub needed: bool,
     pub draining: bool,
     /// Whether it votes on the catalogue.
     pub voter: bool,
@@ -29,8 +32,11 @@ pub struct ClusterStatus {
     pub leader: Option<ServerId>,
     /// How many copies of each chunk are kept.
     pub copies: u32,
-    /// Copies still to be made, of chunks or of the Raft log.
+    /// Copies still to be made, of chunks or of the Raft log, those that cannot be reached included.
     pub under_replicated: u64,
+    /// Chunks of sealed traces that are only on servers that are down.
+    #[serde(default)]
+    pub unreachable_chunks: u64,
     pub servers: Vec<ServerInfo>,
     /// The runs that are going, and then those that are queued.
     pub queue: Vec<RunInfo>,

@@ -18,7 +18,9 @@ impl Host {
     /// Returns once the server listens. It may still have to catch up.
     pub fn start(config: Config) -> anyhow::Result<Self> {
         raise_file_limit();
+        let has_peers = !config.embedded;
         let runtime = tokio::runtime::Builder::new_multi_thread()
+            .on_thread_start(move || _ = has_peers.then(ripplecast_server::yield_to_control))
             .worker_threads(config.threads.clamp(2, MAX_IO_THREADS))
             .enable_all()
             .build()

@@ -10,11 +10,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use ripplecast_api::ApiError;
 use ripplecast_net::memory::Dice;
-use ripplecast_net::{Lane, Net, NetError, Request};
+use ripplecast_net::{Coalescer, Lane, Net, NetError, Request};
 use ripplecast_store::disk::Disk;
 use ripplecast_trace::ServerId;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::discovery::{self, Known, Lead};
 use crate::identity::{Contact, Identity};
@@ -25,6 +25,7 @@ use crate::{Catalogue, Command, Fence, Outcome, Profile, life};
 
 /// How long a read or a proposal looks for a leader. It outlasts an election or two.
 const LEADER_PATIENCE: Duration = Duration::from_secs(8);
+const UNPACED_MEMBERS: usize = 16;
 
 /// What a server does if its disk is empty and it has no address to join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +83,10 @@ pub(crate) struct Node {
     /// Servers that the leader should probe out of turn.
     pub suspects: Mutex<Vec<ServerId>>,
     pub suspected: Notify,
+    pub confirmations: Coalescer<bool>,
+    pub reads: Coalescer<Result<(), ApiError>>,
+    /// When the next of those may begin.
+    pub next_read: Mutex<Instant>,
     pub raft_wanted: Notify,
     pub lost_touch: Notify,
     pub offered: Notify,
@@ -136,13 +141,13 @@ impl Node {
                 pause_ms = (2 * pause_ms).min(250);
             }
         };
-        timeout(LEADER_PATIENCE, tries).await.unwrap_or_else(|_| {
-            Err(ApiError::unavailable(
-                "this server cannot reach a majority of the cluster's voters",
-            )
-            .cure("check that the other servers are up and reachable"))
-        })
+        timeout(LEADER_PATIENCE, tries).await.unwrap_or_else(|_| Err(no_majority()))
     }
+}
+
+fn no_majority() -> ApiError {
+    ApiError::unavailable("this server cannot reach a majority of the cluster's voters")
+        .cure("check that the other servers are up and reachable")
 }
 
 /// One server's handle on the control plane. Cheap to clone.
@@ -163,7 +168,12 @@ impl Control {
             started: Instant::now(),
             log: Log::open(&*disk)?,
             replica: Arc::new(Replica::new(net.clone())),
-            known: Mutex::new(Known { identity, callers: BTreeMap::new(), offer: None }),
+            known: Mutex::new(Known {
+                identity,
+                callers: BTreeMap::new(),
+                hints: BTreeMap::new(),
+                offer: None,
+            }),
             leader: watch::Sender::default(),
             ousted: Mutex::default(),
             raft: watch::Sender::default(),
@@ -172,6 +182,9 @@ impl Control {
             last_trouble: Mutex::default(),
             suspects: Mutex::default(),
             suspected: Notify::new(),
+            confirmations: Coalescer::default(),
+            reads: Coalescer::default(),
+            next_read: Mutex::new(Instant::now()),
             raft_wanted: Notify::new(),
             lost_touch: Notify::new(),
             offered: Notify::new(),
@@ -238,6 +251,32 @@ impl Control {
     pub async fn read(&self) -> Result<Arc<Catalogue>, ApiError> {
         self.0.ask_leader(None).await?;
         Ok(self.catalogue())
+    }
+
+    /// As [`Self::read`], for what every server does all the time. Calls share their questions to
+    /// the leader, which gets about a thousand a second from a large cluster.
+    pub async fn read_paced(&self) -> Result<Arc<Catalogue>, ApiError> {
+        let read = async {
+            let due = *self.0.next_read.lock();
+            if due > Instant::now() {
+                sleep_until(due).await;
+            }
+            let pause_ms = self.catalogue().members.len().saturating_sub(UNPACED_MEMBERS);
+            *self.0.next_read.lock() = Instant::now() + Duration::from_millis(pause_ms as u64);
+            self.0.ask_leader(None).await.map(drop)
+        };
+        timeout(LEADER_PATIENCE, self.0.reads.run(read)).await.map_err(|_| no_majority())??;
+        Ok(self.catalogue())
+    }
+
+    /// Resolves once this server finds that it cannot reach a majority. It first looks after 3 s.
+    pub async fn cut_off(&self) -> ApiError {
+        loop {
+            sleep(Duration::from_secs(3)).await;
+            if let Err(error) = self.read_paced().await {
+                return error;
+            }
+        }
     }
 
     /// A copy at this version or later, for a version that some server has seen.

@@ -22,6 +22,7 @@ pub(crate) const CLAIM_WAIT: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How many contacts one round asks.
 const FAN_OUT: usize = 5;
+const MAX_BACKOFF: u64 = 8;
 
 /// A leader that was elected. It may have been replaced since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +35,8 @@ pub(crate) struct Known {
     pub identity: Identity,
     /// Servers that called, or were named, before this one had caught up.
     pub callers: BTreeMap<ServerId, Contact>,
+    /// Where others say that voters are now. Each is believed only once it has answered there.
+    pub hints: BTreeMap<ServerId, Contact>,
     /// A cluster that this server should belong to, and does not yet.
     pub offer: Option<ServerId>,
 }
@@ -83,8 +86,10 @@ pub(crate) fn register(node: &Arc<Node>) {
         }
         let standing =
             if same && greeting.wants_standing { Some(node.log.standing().await) } else { None };
-        let (leader, voters) =
-            (node.leader.borrow().clone(), node.known.lock().identity.voters.clone());
+        let leader = node.leader.borrow().clone();
+        let leader = leader.map(|lead| Lead { contact: node.latest(lead.contact), ..lead });
+        let voters = node.known.lock().identity.voters.clone();
+        let voters = voters.into_iter().map(|voter| node.latest(voter)).collect();
         let version = if same { catalogue.version } else { 0 };
         let seats = if same && node.replica.is_current() {
             catalogue.voters.clone()
@@ -142,6 +147,7 @@ impl Node {
         let known = self.known.lock();
         let named = known.identity.voters.iter().chain(known.callers.values()).cloned();
         let mut contacts: Vec<_> = named.map(|contact| self.latest(contact)).collect();
+        contacts.extend(known.hints.values().cloned());
         contacts.retain(|contact| contact.id != self.contact.id);
         for join in joins {
             if contacts.iter().all(|contact| contact.address != join.address) {
@@ -159,6 +165,7 @@ impl Node {
             place: to.place,
             wants_standing,
         };
+        self.known.lock().hints.retain(|_, hint| hint != to);
         let view = match self.net.call_address(&to.address, &greeting, PATIENCE).await {
             Ok(view) => view,
             Err(error) => {
@@ -176,6 +183,10 @@ impl Node {
                 let strangers =
                     view.voters.iter().filter(|_| view.version > self.replica.version());
                 self.known.lock().callers.extend(strangers.map(|voter| (voter.id, voter.clone())));
+                let named = view.voters.iter().chain(view.leader.iter().map(|lead| &lead.contact));
+                let moved =
+                    named.filter(|it| self.net.address(it.id).as_ref() != Some(&it.address));
+                self.known.lock().hints.extend(moved.map(|it| (it.id, it.clone())));
                 view.leader.clone().into_iter().for_each(|lead| self.hear_of_leader(lead));
             }
             _ => {}
@@ -185,8 +196,11 @@ impl Node {
 
     /// Whenever someone has lost touch with the leader, asks around.
     pub async fn ask_around(self: Arc<Self>) {
+        let mut backoff = 1;
         loop {
+            let idle = tokio::time::Instant::now();
             self.lost_touch.notified().await;
+            backoff = if idle.elapsed() > PATIENCE { 1 } else { (2 * backoff).min(MAX_BACKOFF) };
             let mut contacts = self.contacts();
             while contacts.len() > FAN_OUT {
                 contacts.swap_remove(self.dice.below(contacts.len() as u64) as usize);
@@ -198,7 +212,7 @@ impl Node {
             }
             // A thousand servers must not bury the voters while those elect a leader.
             let members = self.replica.get().members.len() as u64;
-            let pause_ms = if self.cluster().is_some() { 50 + members } else { 20 };
+            let pause_ms = if self.cluster().is_some() { 50 + members * backoff } else { 20 };
             tokio::time::sleep(Duration::from_millis(pause_ms)).await;
         }
     }

@@ -14,6 +14,7 @@ mod life;
 mod raft;
 mod records;
 mod replica;
+mod storage;
 
 pub use catalogue::*;
 pub use control::{Control, Ended, Founding, Settings};

@@ -61,8 +61,8 @@ pub(crate) struct Connection {
     queued_bytes: AtomicUsize,
     next_call: AtomicU64,
     calls: Mutex<std::collections::BTreeMap<u64, Waiter>>,
-    /// Counts packets from the peer, to tell a slow handler from a dead link.
-    pub heard: AtomicU64,
+    /// When the peer was last heard. None while the connection is being opened.
+    heard: Mutex<Option<Instant>>,
     failure: OnceLock<NetError>,
     pub closed: CancellationToken,
 }
@@ -75,7 +75,7 @@ impl Connection {
             queued_bytes: AtomicUsize::new(0),
             next_call: AtomicU64::new(0),
             calls: Mutex::default(),
-            heard: AtomicU64::new(0),
+            heard: Mutex::default(),
             failure: OnceLock::new(),
             closed,
         };
@@ -91,6 +91,15 @@ impl Connection {
         self.failure.get().cloned().unwrap_or(NetError::NotReady)
     }
 
+    pub fn note_heard(&self) {
+        *self.heard.lock() = Some(Instant::now());
+    }
+
+    /// For how long an open connection has brought nothing.
+    pub fn silence(&self) -> Duration {
+        self.heard.lock().map_or(Duration::ZERO, |heard| heard.elapsed())
+    }
+
     pub fn send(&self, packet: Packet) -> Result<(), NetError> {
         let size = packet.size_bytes();
         if self.queued_bytes.fetch_add(size, Relaxed) + size > MAX_QUEUED_BYTES {
@@ -102,18 +111,29 @@ impl Connection {
         self.queue.send((Instant::now(), packet)).map_err(|_| self.failure())
     }
 
-    pub async fn call(&self, method: u64, message: Message) -> Result<Message, NetError> {
-        struct Forget<'a>(&'a Connection, u64);
+    pub async fn call(
+        &self,
+        kind: Kind,
+        method: u64,
+        message: Message,
+    ) -> Result<Message, NetError> {
+        struct Forget<'a>(&'a Connection, Kind, u64);
         impl Drop for Forget<'_> {
             fn drop(&mut self) {
-                self.0.calls.lock().remove(&self.1);
+                let Self(connection, kind, call) = *self;
+                let unanswered = connection.calls.lock().remove(&call).is_some();
+                if unanswered && kind == Kind::CancellableRequest {
+                    // If the connection has failed, that ends the handler too.
+                    let message = Message::default();
+                    connection.send(Packet { kind: Kind::Cancel, method: 0, call, message }).ok();
+                }
             }
         }
         let call = self.next_call.fetch_add(1, Relaxed);
         let (waiter, reply) = oneshot::channel();
         self.calls.lock().insert(call, waiter);
-        let _forget = Forget(self, call);
-        self.send(Packet { kind: Kind::Request, method, call, message })?;
+        let _forget = Forget(self, kind, call);
+        self.send(Packet { kind, method, call, message })?;
         match self.closed.run_until_cancelled(reply).await {
             Some(Ok(reply)) => reply,
             _ => Err(self.failure()),
@@ -121,7 +141,7 @@ impl Connection {
     }
 
     pub fn answer(&self, packet: Packet) {
-        self.heard.fetch_add(1, Relaxed);
+        self.note_heard();
         let Some(waiter) = self.calls.lock().remove(&packet.call) else { return };
         let reply = match packet.kind {
             Kind::Reply => Ok(packet.message),

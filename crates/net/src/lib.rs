@@ -5,6 +5,7 @@
 //! [`memory`] for seeded simulation. A message addressed to a [`ServerId`] reaches that server or
 //! none, even when another has taken over its address.
 
+mod coalesce;
 mod connection;
 pub mod memory;
 mod net;
@@ -20,6 +21,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use coalesce::Coalescer;
 pub use net::{Net, NetOptions, Outlet, Traffic};
 pub use wire::{MAX_FRAME_BYTES, Payload};
 
@@ -43,6 +45,8 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Unique among requests and frames, such as `store.put`.
     const NAME: &'static str;
     const LANE: Lane = Lane::Fast;
+    /// Whether the handler is dropped once its caller has left. Otherwise it runs to its end.
+    const CANCELLABLE: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 

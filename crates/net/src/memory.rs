@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -49,6 +50,7 @@ struct State {
     /// Cancelled to reset every connection of an address.
     resets: BTreeMap<String, CancellationToken>,
     max_delay_ms: u64,
+    opening_delay_ms: Range<u64>,
 }
 
 #[derive(Clone)]
@@ -99,6 +101,11 @@ impl MemoryNetwork {
         self.state.lock().max_delay_ms = max_delay_ms;
     }
 
+    /// Each new connection takes a random time in this range, as a handshake on a busy core does.
+    pub fn set_opening_delay_ms(&self, range: Range<u64>) {
+        self.state.lock().opening_delay_ms = range;
+    }
+
     async fn cross(&self, link: &(String, String)) {
         let delay_ms = self.dice.below(self.state.lock().max_delay_ms + 1);
         if delay_ms > 0 {
@@ -143,6 +150,11 @@ impl Dialer for Port {
         let out = (self.address.clone(), address.to_owned());
         let back = (out.1.clone(), out.0.clone());
         Box::pin(async move {
+            let Range { start, end } = network.state.lock().opening_delay_ms;
+            if start < end {
+                let delay_ms = start + network.dice.below(end - start);
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            }
             network.cross(&out).await;
             network.cross(&back).await;
             let (host, [ours, theirs]) = {

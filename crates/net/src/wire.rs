@@ -104,6 +104,9 @@ pub(crate) enum Kind {
     Reply,
     Failure,
     Frame,
+    /// A request whose handler ends with a [`Kind::Cancel`], or with its connection.
+    CancellableRequest,
+    Cancel,
 }
 
 #[derive(Debug)]
@@ -143,8 +146,15 @@ impl Packet {
     }
 
     pub async fn read(from: &mut (impl AsyncRead + Unpin), limit_bytes: usize) -> io::Result<Self> {
-        const KINDS: [Kind; 5] =
-            [Kind::Greeting, Kind::Request, Kind::Reply, Kind::Failure, Kind::Frame];
+        const KINDS: [Kind; 7] = [
+            Kind::Greeting,
+            Kind::Request,
+            Kind::Reply,
+            Kind::Failure,
+            Kind::Frame,
+            Kind::CancellableRequest,
+            Kind::Cancel,
+        ];
         let mut header = [0; HEADER_BYTES];
         from.read_exact(&mut header).await?;
         let mut rest = &header[..];

@@ -1,14 +1,17 @@
 //! Calls and frames, over real sockets and over the network in memory.
 
 use std::net::TcpListener;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ripplecast_net::memory::MemoryNetwork;
 use ripplecast_net::tcp::Tcp;
 use ripplecast_net::*;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
 const A: ServerId = ServerId(1);
 const B: ServerId = ServerId(2);
@@ -84,4 +87,56 @@ async fn frames_arrive_in_order_and_none_after_a_lost_one() {
     assert!(outlet.send(&Count(1001)).is_err());
     a.outlet(B).unwrap().send(&Count(5000)).unwrap();
     assert_eq!(received.recv().await, Some(5000));
+}
+
+#[derive(Serialize, Deserialize)]
+struct Work;
+
+impl Request for Work {
+    const NAME: &'static str = "test.work";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+    type Reply = ();
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancellable_work_ends_when_its_caller_leaves_or_dies() {
+    let network = MemoryNetwork::new(1);
+    let (a, b) = (network.attach(A, "a"), network.attach(B, "b"));
+    let working = Arc::new(());
+    let handlers = Arc::downgrade(&working);
+    b.handle(move |_, Work| {
+        let working = handlers.upgrade();
+        async move { std::future::pending::<()>().map(|()| drop(working)).await }
+    });
+    a.set_address(B, "b");
+    let handlers = async || {
+        sleep(Duration::from_millis(10)).await;
+        Arc::strong_count(&working) - 1
+    };
+
+    for caller in [&a, &b] {
+        let mut call = Box::pin(caller.call(B, &Work, PATIENCE));
+        assert_eq!(tokio::select! { _ = &mut call => 0, count = handlers() => count }, 1);
+        drop(call);
+        assert_eq!(handlers().await, 0);
+    }
+    tokio::spawn(async move { a.call(B, &Work, PATIENCE).await });
+    assert_eq!(handlers().await, 1);
+    network.detach("a");
+    assert_eq!(handlers().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn impatient_calls_still_open_a_connection_that_is_slow_to_open() {
+    let network = MemoryNetwork::new(1);
+    let (a, b) = (network.attach(A, "a"), network.attach(B, "b"));
+    b.handle(|_, Work| async {});
+    a.set_address(B, "b");
+    network.set_opening_delay_ms(3000..3001);
+    let mut replies = Vec::new();
+    for _ in 0..4 {
+        replies.push(a.call(B, &Work, Duration::from_millis(900)).await.is_ok());
+    }
+    assert_eq!(replies, [false, false, false, true]);
 }

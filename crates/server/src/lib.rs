@@ -23,6 +23,7 @@ use std::sync::Arc;
 pub use config::Config;
 pub use context::Server;
 pub use ripplecast_control::{Ended, Founding};
+pub use start::yield_to_control;
 
 /// Each driver adds its handlers, job runners and background tasks, before any request is served.
 fn register(server: &Arc<Server>) {

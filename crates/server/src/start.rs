@@ -84,7 +84,7 @@ impl Server {
             delay: config.delay,
             control_runtime: Some(control_thread.handle.clone()),
         };
-        let (id, compute) = (identity.id, worker_pool("compute", config.threads)?);
+        let (id, compute) = (identity.id, worker_pool("compute", &config)?);
         let net = Net::new(id, tcp.clone(), options);
         let store = crate::collect::open_store(&config, net.clone()).map_err(unreadable)?;
         let settings = settings(&config, &identity, &address);
@@ -190,6 +190,16 @@ fn settings(config: &Config, identity: &Identity, address: &str) -> Settings {
     }
 }
 
+/// Puts the calling thread behind the control plane's, however many such threads share its core.
+pub fn yield_to_control() {
+    // A thread starts at its maker's priority, which may have been lowered already.
+    let own = rustix::process::getpriority_process(None);
+    let first = rustix::process::getpriority_process(Some(rustix::process::getpid()));
+    if let (Ok(own), Ok(first)) = (own, first) {
+        lower_priority((first + 3 - own).max(0));
+    }
+}
+
 /// Linux gives each thread its own priority. Failing to lower it only costs latency.
 pub(crate) fn lower_priority(by: i32) {
     if cfg!(target_os = "linux") {
@@ -199,12 +209,16 @@ pub(crate) fn lower_priority(by: i32) {
 
 pub(crate) fn worker_pool(
     name: &'static str,
-    threads: usize,
+    config: &Config,
 ) -> Result<rayon::ThreadPool, ApiError> {
+    let (threads, has_peers) = (config.threads, !config.embedded);
     rayon::ThreadPoolBuilder::new()
         .num_threads(threads.max(1))
         .thread_name(move |index| format!("{name}-{index}"))
-        .start_handler(|_| lower_priority(3))
+        .start_handler(move |_| {
+            has_peers.then(yield_to_control);
+            lower_priority(3);
+        })
         .panic_handler(|_| tracing::error!("work on the compute pool hit a bug"))
         .build()
         .map_err(cannot("start the compute threads"))

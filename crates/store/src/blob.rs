@@ -56,7 +56,7 @@ impl Store {
             .into_iter()
             .map(|batch| persist(move || self.replicate(owner, batch.to_vec(), Ballot::None, None)))
             .collect();
-        stream::iter(saves).buffer_unordered(TRANSFERS).try_collect::<()>().await?;
+        stream::iter(saves).buffer_unordered(TRANSFERS).map_ok(drop).try_collect::<()>().await?;
         Ok(references)
     }
 

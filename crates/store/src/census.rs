@@ -2,7 +2,8 @@
 //!
 //! Only a census may conclude that something is absent. It hears from every member, or from all
 //! but one machine if none of the others is in doubt about its own disk. Since two machines
-//! fsynced whatever was acknowledged, it then hears of all of it.
+//! fsynced whatever was acknowledged, it then hears of all of it. A member that is down counts,
+//! for however long, until it is covered.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -88,7 +89,7 @@ impl Sightings {
     }
 }
 
-fn changing() -> StoreError {
+pub(crate) fn changing() -> StoreError {
     StoreError::Unavailable("the cluster's membership is changing".into())
 }
 
@@ -100,9 +101,23 @@ impl Store {
             Held { epoch, in_doubt, groups: groups.unwrap_or_default() }
         });
         self.handle(|store, List { group, only }| async move {
-            let entries = store.0.packs.entries(group, only);
+            // A seal may count on what a listing of the whole group shows.
+            let entries = match only {
+                None => store.0.packs.rely_on(group),
+                Some(_) => store.0.packs.entries(group, only),
+            };
             (store.layout().epoch, entries)
         });
+    }
+
+    /// Whether so many silent machines may have the only copies of something acknowledged.
+    pub(crate) fn may_hide_data(&self, silent_machines: usize, others_in_doubt: bool) -> bool {
+        silent_machines > if others_in_doubt { 0 } else { self.quorum() - 1 }
+    }
+
+    /// Succeeds if enough servers answer to tell all that was acknowledged of `owner`.
+    pub async fn check_reachable(&self, owner: Owner) -> Result<(), StoreError> {
+        self.census(owner, Vec::new()).await.map(drop)
     }
 
     /// The sources of each of the groups `numbers`.
@@ -127,12 +142,8 @@ impl Store {
         if layout.epoch == 0 {
             return Err(changing());
         }
-        let spare_machines = if in_doubt { 0 } else { self.quorum() - 1 };
-        if layout.machines(silent.iter().copied()) > spare_machines {
-            return Err(StoreError::Unavailable(format!(
-                "server {} does not answer, and may hold data that the others lack",
-                silent[0]
-            )));
+        if self.may_hide_data(layout.machines(silent.iter().copied()), in_doubt) {
+            return Err(StoreError::Away(silent[0]));
         }
         let sources = numbers.into_iter().map(|number| {
             let holders = layout.holders(Group { owner, number });

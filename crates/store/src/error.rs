@@ -3,7 +3,7 @@
 use std::io;
 
 use ripplecast_api::{ApiError, ErrorKind, Refusal};
-use ripplecast_trace::RankId;
+use ripplecast_trace::{RankId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::Owner;
@@ -37,12 +37,17 @@ pub enum StoreError {
     Invalid(String),
     #[error("a server's disk failed: {0}")]
     Disk(String),
+    #[error(
+        "server {0} cannot be reached, and may hold data that the others lack; \
+         start it, or if its disk is gone for good run `ripplecast cluster forget {0}`"
+    )]
+    Away(ServerId),
 }
 
 impl StoreError {
     /// Whether the same request may succeed later without anyone's help.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unavailable(_) | Self::Busy { .. } | Self::Disk(_))
+        matches!(self, Self::Unavailable(_) | Self::Away(_) | Self::Busy { .. } | Self::Disk(_))
     }
 }
 
@@ -72,7 +77,9 @@ impl From<StoreError> for ApiError {
                 ErrorKind::Full,
                 refusal("bytes of disk", used_bytes, limit_bytes, request_bytes, None),
             ),
-            StoreError::Unavailable(_) | StoreError::Disk(_) => (ErrorKind::Unavailable, None),
+            StoreError::Unavailable(_) | StoreError::Away(_) | StoreError::Disk(_) => {
+                (ErrorKind::Unavailable, None)
+            }
             StoreError::Conflict { .. } => (ErrorKind::Conflict, None),
             StoreError::Deleted(_) => (ErrorKind::NotFound, None),
             StoreError::Invalid(_) => (ErrorKind::Invalid, None),

@@ -1,8 +1,8 @@
 //! How many copies are still to be made, counted afresh by every server when someone asks.
 //!
 //! The count also ends a server's *doubt*. A server that has started, or found damage, may lack
-//! records that it once acknowledged, and stays in doubt until a count that every member took
-//! part in has come to zero.
+//! records that it once acknowledged. It stays in doubt until the damaged records are back, or a
+//! count that every member took part in has found everything on its holders.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,10 +13,10 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::Store;
-use crate::record::{Group, mix};
+use crate::record::{Group, Id, mix};
 use crate::repair::Difference;
 use crate::store::ASK_PATIENCE;
+use crate::{Owner, Standing, Store};
 
 const COMPARE_PATIENCE: Duration = Duration::from_millis(1500);
 const SURVEY_PATIENCE: Duration = Duration::from_millis(2500);
@@ -28,16 +28,24 @@ pub struct Health {
     pub under_replicated: u64,
     /// Those servers.
     pub silent: Vec<ServerId>,
+    /// The membership that was counted under.
+    pub epoch: u64,
+    /// Every live server answered, and all that they have is on all of its holders.
+    pub complete: bool,
+    /// The live servers that may have lost something.
+    pub in_doubt: Vec<ServerId>,
+    /// How many chunks of each owner can be reached, if the servers that are down may hide others.
+    pub reachable_chunks: Option<BTreeMap<Owner, u64>>,
 }
 
 pub(crate) struct Doubt {
-    since: Option<Instant>,
-    damaged_records: u64,
+    since_start: Option<Instant>,
+    damaged: Vec<(Owner, Id, Instant)>,
 }
 
 impl Doubt {
     pub fn new() -> Self {
-        Self { since: Some(Instant::now()), damaged_records: 0 }
+        Self { since_start: Some(Instant::now()), damaged: Vec::new() }
     }
 }
 
@@ -50,10 +58,13 @@ struct Findings {
     doubt_age: Option<Duration>,
     /// The records that a holder lacks. No holder stands for the copies that have no machine.
     missing: Vec<((Group, Option<ServerId>), u64)>,
+    /// Empty unless a server is down.
+    chunks: Vec<(Group, u64)>,
 }
 
 impl Request for Survey {
     const NAME: &'static str = "store.survey";
+    const CANCELLABLE: bool = true;
     type Reply = Findings;
 }
 
@@ -69,18 +80,17 @@ impl Request for Settle {
 impl Store {
     /// For how long this server has been in doubt.
     pub(crate) fn doubt(&self) -> Option<Duration> {
-        let (mut doubt, damaged_records) = (self.0.doubt.lock(), self.0.packs.damaged_records());
-        if damaged_records > doubt.damaged_records {
-            *doubt = Doubt { damaged_records, ..Doubt::new() };
-        }
-        doubt.since.map(|since| since.elapsed())
+        let (Doubt { since_start, damaged }, packs) = (&mut *self.0.doubt.lock(), &self.0.packs);
+        damaged.extend(packs.take_damaged().into_iter().map(|it| (it.0, it.1, Instant::now())));
+        damaged.retain(|&(owner, id, _)| !packs.has(owner, id) && !self.is_deleted(owner));
+        damaged.last().map(|latest| latest.2).or(*since_start).map(|since| since.elapsed())
     }
 
     pub(crate) fn serve_health(&self) {
         self.handle(|store, Survey| async move { store.survey().await });
         self.handle(|store, Settle(age)| async move {
             if store.doubt().is_some_and(|own| own >= age) {
-                store.0.doubt.lock().since = None;
+                *store.0.doubt.lock() = Doubt { since_start: None, damaged: Vec::new() };
             }
         });
     }
@@ -115,11 +125,17 @@ impl Store {
             self.0.repair_wanted.notify_one();
         }
         missing.retain(|(_, records)| *records > 0);
-        Findings { epoch: layout.epoch, doubt_age: self.doubt(), missing }
+        let counted = if layout.down().is_empty() { &[] } else { &held[..] };
+        let chunks = counted.iter().map(|it| (it.group, self.0.packs.chunks(it.group))).collect();
+        Findings { epoch: layout.epoch, doubt_age: self.doubt(), missing, chunks }
     }
 
     /// Has every server compare its groups with their holders, and adds up what is missing.
     pub async fn health(&self) -> Health {
+        self.0.counts.run(self.count_at_one_epoch()).await
+    }
+
+    async fn count_at_one_epoch(&self) -> Health {
         // A change of membership takes a moment to reach every server.
         for pause_ms in [20, 100, 400] {
             match self.count().await {
@@ -136,14 +152,18 @@ impl Store {
         let replies = self.ask_all(layout.live(), &Survey, SURVEY_PATIENCE).await;
         let took = begun.elapsed();
         let (mut missing, mut silent, mut doubters) = (BTreeMap::new(), Vec::new(), Vec::new());
-        let mut agreed = layout.epoch > 0;
+        let (mut agreed, mut chunks) = (layout.epoch > 0, BTreeMap::new());
         for (server, reply) in replies {
             let Ok(findings) = reply else {
                 silent.push(server);
                 continue;
             };
             agreed &= findings.epoch == layout.epoch;
-            doubters.extend(findings.doubt_age.filter(|age| *age > took).map(|age| (server, age)));
+            doubters.extend(findings.doubt_age.map(|age| (server, age)));
+            for (group, count) in findings.chunks {
+                let most = chunks.entry(group).or_insert(0);
+                *most = count.max(*most);
+            }
             for (copy, records) in findings.missing {
                 let most = missing.entry(copy).or_insert(0);
                 *most = records.max(*most);
@@ -152,14 +172,28 @@ impl Store {
         silent.sort_unstable();
         let unknown = !agreed || !silent.is_empty();
         let under_replicated = missing.values().sum::<u64>().max(unknown.into());
-        if under_replicated == 0 && layout.down().is_empty() {
-            for (server, age) in doubters {
+        let complete = !unknown
+            && missing.keys().all(|(_, holder)| holder.is_none())
+            && layout.machines(layout.with(|it| it == Standing::Up)) >= self.quorum();
+        let mut in_doubt: Vec<_> = doubters.iter().map(|(server, _)| *server).collect();
+        in_doubt.sort_unstable();
+        let hidden = self.may_hide_data(layout.machines(layout.down()), !in_doubt.is_empty());
+        let reachable_chunks = hidden.then(|| {
+            let mut owners = BTreeMap::new();
+            chunks
+                .into_iter()
+                .for_each(|(group, count)| *owners.entry(group.owner).or_default() += count);
+            owners
+        });
+        if complete && layout.down().is_empty() {
+            for (server, age) in doubters.into_iter().filter(|(_, age)| *age > took) {
                 let store = self.clone();
                 // If this is lost, the server stays in doubt and counts for itself.
                 tokio::spawn(async move { store.call(server, &Settle(age), ASK_PATIENCE).await });
             }
         }
-        (Health { under_replicated, silent }, agreed)
+        let epoch = layout.epoch;
+        (Health { under_replicated, silent, epoch, complete, in_doubt, reachable_chunks }, agreed)
     }
 
     /// Whether this server is draining and has handed over all that it had.

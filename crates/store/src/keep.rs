@@ -13,6 +13,13 @@ use crate::{Owner, Store, StoreError};
 /// How many servers are assumed to be filling one file system at the same pace.
 const SHARERS: u64 = 8;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Write,
+    /// It stops at twice the reserve, and so never takes the last room for uploads or tiles.
+    Repair,
+}
+
 /// Disk space for one write, until this is dropped.
 pub(crate) struct Room {
     store: Store,
@@ -39,7 +46,7 @@ impl Store {
                 return Err(StoreError::Unavailable("data was damaged between two servers".into()));
             }
             let new = store.0.packs.lacking(owner, records.iter().map(Record::entry).collect());
-            Ok((store.find_room(&new)?, records))
+            Ok((store.find_room(&new, Purpose::Write)?, records))
         };
         let (_room, records) = self.offload(check).await?;
         // Taking nothing new lets a draining server come to hold nothing.
@@ -50,20 +57,30 @@ impl Store {
     }
 
     /// Promises space for records, evicting cached data if that is needed. It blocks.
-    pub(crate) fn find_room(&self, entries: &[Entry]) -> Result<Room, StoreError> {
+    pub(crate) fn find_room(
+        &self,
+        entries: &[Entry],
+        purpose: Purpose,
+    ) -> Result<Room, StoreError> {
         let request_bytes = entries.iter().map(|entry| entry.weight_bytes() as u64).sum();
         let others_bytes = self.0.promised_bytes.fetch_add(request_bytes, Relaxed);
         let room = Room { store: self.clone(), bytes: request_bytes };
         let mut space = self.0.disk.space()?;
         // Results may use half of the reserve, so that runs still finish when uploads are refused.
         let has_chunks = entries.iter().any(|entry| matches!(entry.id.key, Key::Chunk { .. }));
-        let reserve_bytes = reserve_bytes(space) / if has_chunks { 1 } else { 2 };
+        let cache_reserve_bytes = reserve_bytes(space);
+        let reserve_bytes = match (purpose, has_chunks) {
+            (Purpose::Repair, _) => 2 * cache_reserve_bytes,
+            (Purpose::Write, true) => cache_reserve_bytes,
+            (Purpose::Write, false) => cache_reserve_bytes / 2,
+        };
         let needed_bytes = reserve_bytes + request_bytes;
         if entries.is_empty() {
             return Ok(room);
         }
         if space.free_bytes < needed_bytes + others_bytes {
-            self.0.cache.make_room(request_bytes + others_bytes, None)?;
+            let margin_bytes = reserve_bytes.saturating_sub(cache_reserve_bytes);
+            self.0.cache.make_room(margin_bytes + request_bytes + others_bytes, None)?;
             space = self.0.disk.space()?;
         }
         if space.free_bytes < needed_bytes {

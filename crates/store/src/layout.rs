@@ -4,20 +4,36 @@
 //! arrival of a server moves only that server's share. A group's holders are on different machines.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ripplecast_trace::ServerId;
+use tokio::time::Instant;
 
 use crate::Owner;
 use crate::record::{Group, mix};
 
-pub(crate) const COPIES: usize = 3;
+/// How many machines hold each record, if there are that many.
+pub const COPIES: usize = 3;
+/// How long a server that is down is waited for, for each machine that has lately gone down. Many
+/// at once are more likely a cut or a mistake than a loss, and making up for them costs the most.
+const GRACE_PER_MACHINE: Duration = Duration::from_secs(5);
+const MAX_GRACE: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     Up,
     /// Still answers, but is handing over what it holds.
     Draining,
+    /// It cannot be reached, and may hold the only copy of something.
     Down,
+    /// It is down, and all that it held has been counted on other machines since.
+    Covered,
+}
+
+impl Standing {
+    fn is_live(self) -> bool {
+        matches!(self, Self::Up | Self::Draining)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +43,7 @@ pub struct Member {
     pub standing: Standing,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Layout {
     /// Servers with the same epoch have the same members.
     pub epoch: u64,
@@ -35,6 +51,8 @@ pub(crate) struct Layout {
     members: BTreeMap<ServerId, (usize, Standing)>,
     /// The members that are up: id, hashed id and machine.
     candidates: Vec<(ServerId, u64, usize)>,
+    /// When this server heard of each member that is [`Standing::Down`].
+    down_since: BTreeMap<ServerId, Instant>,
     /// How many copies a group ought to have. It stays 3 while the third machine is away.
     pub wanted_copies: usize,
 }
@@ -49,6 +67,9 @@ impl Layout {
             layout.members.insert(*id, (machine, *standing));
             if *standing == Standing::Up {
                 layout.candidates.push((*id, mix(id.0), machine));
+            } else if *standing == Standing::Down {
+                let since = earlier.down_since.get(id).copied().unwrap_or_else(Instant::now);
+                layout.down_since.insert(*id, since);
             }
         }
         let staying = layout.machines(layout.with(|standing| standing != Standing::Draining));
@@ -60,11 +81,7 @@ impl Layout {
 
     /// The servers that should hold `group`, best first. Fewer than three if machines are short.
     pub fn holders(&self, group: Group) -> Vec<ServerId> {
-        let owner = match group.owner {
-            Owner::Trace(id) => id << 1,
-            Owner::Run(id) => id << 1 | 1,
-        };
-        let seed = mix(mix(owner).wrapping_add(group.number.into()));
+        let seed = seed(group);
         let mut best = Vec::<(u64, ServerId, usize)>::with_capacity(COPIES + 1);
         for &(id, hashed, machine) in &self.candidates {
             let score = mix(seed ^ hashed);
@@ -79,15 +96,41 @@ impl Layout {
         best.into_iter().map(|(_, id, _)| id).collect()
     }
 
+    /// All members, those first that are likeliest to have held `group` under other memberships.
+    pub fn ranking(&self, group: Group) -> Vec<ServerId> {
+        let (seed, mut all) = (seed(group), self.with(|_| true));
+        all.sort_by_cached_key(|id| std::cmp::Reverse(mix(seed ^ mix(id.0))));
+        all
+    }
+
+    /// The servers that are down and still within their grace period.
+    pub fn awaited(&self) -> Vec<ServerId> {
+        let within = |limit| {
+            self.down_since.iter().filter(move |it| it.1.elapsed() < limit).map(|(id, _)| *id)
+        };
+        within(MAX_GRACE.min(GRACE_PER_MACHINE * self.machines(within(MAX_GRACE)) as u32)).collect()
+    }
+
+    /// This layout as it would be with these servers up again.
+    pub fn with_return_of(&self, servers: &[ServerId]) -> Self {
+        let back = servers.iter().map(|id| (*id, mix(id.0), self.members[id].0));
+        Self { candidates: self.candidates.iter().copied().chain(back).collect(), ..self.clone() }
+    }
+
     pub fn with(&self, wanted: impl Fn(Standing) -> bool) -> Vec<ServerId> {
         self.members.iter().filter(|(_, member)| wanted(member.1)).map(|(id, _)| *id).collect()
     }
 
     /// The members that are worth calling.
     pub fn live(&self) -> Vec<ServerId> {
-        self.with(|standing| standing != Standing::Down)
+        self.with(Standing::is_live)
     }
 
+    pub fn is_live(&self, server: ServerId) -> bool {
+        self.members.get(&server).is_some_and(|member| member.1.is_live())
+    }
+
+    /// The members that are down and not covered.
     pub fn down(&self) -> Vec<ServerId> {
         self.with(|standing| standing == Standing::Down)
     }
@@ -104,6 +147,14 @@ impl Layout {
         machines.dedup();
         machines.len()
     }
+}
+
+fn seed(group: Group) -> u64 {
+    let owner = match group.owner {
+        Owner::Trace(id) => id << 1,
+        Owner::Run(id) => id << 1 | 1,
+    };
+    mix(mix(owner).wrapping_add(group.number.into()))
 }
 
 #[cfg(test)]

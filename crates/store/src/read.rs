@@ -1,19 +1,26 @@
 //! Reading records whose ids are known: this server's copy, then the holders', then anyone's.
 //!
-//! Whatever is returned matches its hash. A server that lacks a record only sends the search on.
+//! Whatever is returned matches its hash. A server that lacks a record only sends the search on,
+//! and one that counts as down is asked all the same.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
+use crate::census::changing;
 use crate::record::{Group, Id};
 use crate::store::{ASK_PATIENCE, BULK_PATIENCE, persist};
 use crate::write::SMALL_BYTES;
 use crate::{Owner, Store, StoreError};
+
+pub(crate) const WIDE_SEARCHES: usize = 16;
+const ASKED_AT_ONCE: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Fetch<const SMALL: bool> {
@@ -24,6 +31,7 @@ struct Fetch<const SMALL: bool> {
 impl<const SMALL: bool> Request for Fetch<SMALL> {
     const NAME: &'static str = if SMALL { "store.fetch.small" } else { "store.fetch" };
     const LANE: Lane = if SMALL { Lane::Fast } else { Lane::Bulk };
+    const CANCELLABLE: bool = true;
     type Reply = Result<Vec<Option<Payload>>, StoreError>;
 }
 
@@ -47,7 +55,7 @@ pub(crate) async fn hedge<T, F: Future<Output = T>>(
     let (mut rest, mut asked) = (servers.into_iter(), FuturesUnordered::new());
     loop {
         asked.extend(rest.next().map(&ask));
-        match tokio::time::timeout(delay, asked.next()).await.map(|reply| reply.map(&mut take)) {
+        match timeout(delay, asked.next()).await.map(|reply| reply.map(&mut take)) {
             Ok(Some(true)) => return true,
             Ok(None) => return false,
             Ok(Some(false)) | Err(_) => {}
@@ -113,7 +121,8 @@ impl Store {
     ) -> Result<Option<Vec<Bytes>>, StoreError> {
         let Some(first) = wanted.ids.first() else { return Ok(Some(Vec::new())) };
         let layout = self.layout();
-        let mut near = layout.holders(Group { owner: wanted.owner, number: first.group() });
+        let group = Group { owner: wanted.owner, number: first.group() };
+        let mut near = layout.holders(group);
         // Readers start at different holders, since all of them may want the same blob.
         let start = self.id().0 as usize % near.len().max(1);
         near.rotate_left(start);
@@ -133,9 +142,15 @@ impl Store {
         let ask = |server| self.read_from(server, wanted);
         let delay = Duration::from_millis(150 + wanted.size_bytes as u64 / 8_000);
         if !hedge(near.clone(), delay, ask, &mut take).await {
-            let mut others = layout.live();
+            let _turn = self.0.wide_searches.acquire().await;
+            let mut others = layout.ranking(group);
             others.retain(|server| !near.contains(server));
-            let mut replies = stream::iter(others).map(ask).buffer_unordered(64);
+            let ask = |server| {
+                let limit = if layout.is_live(server) { Duration::MAX } else { ASK_PATIENCE };
+                timeout(limit, ask(server))
+                    .map(move |it| it.unwrap_or_else(|_| Err(StoreError::Away(server))))
+            };
+            let mut replies = stream::iter(others).map(ask).buffer_unordered(ASKED_AT_ONCE);
             while replies.next().await.is_some_and(|reply| !take(reply)) {}
         }
         if let Some(all) = found.into_iter().collect() {
@@ -145,9 +160,9 @@ impl Store {
             return Err(StoreError::Deleted(wanted.owner));
         }
         let in_flux = layout.epoch == 0 || layout.epoch != self.layout().epoch;
-        let hidden = (in_flux || !layout.down().is_empty())
-            .then(|| StoreError::Unavailable("no server that is up has the data".into()));
-        failure.or(hidden).map_or(Ok(None), Err)
+        let failure =
+            failure.map(|error| layout.down().first().map_or(error, |&it| StoreError::Away(it)));
+        failure.or(in_flux.then(changing)).map_or(Ok(None), Err)
     }
 
     /// Records that are known to have been saved.

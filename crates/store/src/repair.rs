@@ -3,27 +3,28 @@
 //! The one rule covers a lost machine, an old or empty disk, a damaged copy, a join and a drain.
 //! A server that is no holder forgets a record only after every holder, at its own epoch, has
 //! said that it has it. Epochs only grow, so two servers never each rely on the other.
+//!
+//! Nothing is copied in place of a server that is down until its grace period is over. A change of
+//! membership drops the round, and with it the transfers that it had asked for.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_net::{Lane, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::layout::Layout;
-use crate::read::Wanted;
-use crate::record::{Digest, Entry, Group, Record, batches};
+use crate::pull::{Pull, RIVAL_DELAY};
+use crate::record::{Digest, Entry, Group, batches, mix};
 use crate::store::{ASK_PATIENCE, BULK_PATIENCE};
-use crate::vote::Ballot;
 use crate::{Owner, Store, StoreError};
 
 const GROUPS_PER_PEER: usize = 8;
-const TRANSFERS: usize = 16;
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const TRANSFERS: usize = 8;
 
 /// Asks which of these digests differ from the server's own, by position and with its count.
 #[derive(Serialize, Deserialize)]
@@ -42,19 +43,6 @@ impl Request for Lacks {
     const NAME: &'static str = "store.lacks";
     const LANE: Lane = Lane::Bulk;
     type Reply = (u64, Vec<Entry>);
-}
-
-/// Tells a holder to fetch these records, unless it has had them from another server meanwhile.
-#[derive(Serialize, Deserialize)]
-struct Pull {
-    from: ServerId,
-    group: Group,
-    entries: Vec<Entry>,
-}
-
-impl Request for Pull {
-    const NAME: &'static str = "store.pull";
-    type Reply = Result<(), StoreError>;
 }
 
 /// A group that this server has records of.
@@ -82,7 +70,6 @@ impl Store {
             let epoch = store.layout().epoch;
             (epoch, store.0.packs.lacking(owner, entries))
         });
-        self.handle(|store, request: Pull| async move { store.pull(request).await });
     }
 
     pub(crate) fn held(&self, layout: &Layout) -> Vec<Held> {
@@ -132,10 +119,14 @@ impl Store {
         loop {
             let layout = layouts.borrow_and_update().clone();
             let round = async {
+                // A round calls most peers, so in a large cluster rounds are rare and spread out.
+                let servers = layout.live().len() as u64;
+                let spread_ms = mix(mix(self.id().0) ^ layout.epoch) % (1 + 10 * servers);
+                sleep(Duration::from_millis(spread_ms)).await;
                 let finished = self.repair(&layout).await;
-                sleep(RETRY_PAUSE).await;
+                sleep(Duration::from_millis(1000 + 10 * servers)).await;
                 if finished {
-                    let period = Duration::from_millis(5000 + 25 * layout.live().len() as u64);
+                    let period = Duration::from_millis(5000 + 25 * servers);
                     timeout(period, self.0.repair_wanted.notified()).await.ok();
                 }
             };
@@ -151,21 +142,29 @@ impl Store {
     /// One round over all groups. Says whether nothing is left to do.
     async fn repair(&self, layout: &Layout) -> bool {
         let (held, transfers) = (self.held(layout), Semaphore::new(TRANSFERS));
-        let (own, strays): (Vec<_>, Vec<_>) =
-            held.iter().partition(|held| held.holders.contains(&self.id()));
+        let (mut own, mut strays): (Vec<_>, Vec<_>) =
+            held.into_iter().partition(|held| held.holders.contains(&self.id()));
+        let awaited = layout.awaited();
+        if !awaited.is_empty() {
+            let before = layout.with_return_of(&awaited);
+            for held in own.iter_mut().chain(&mut strays) {
+                let lasting = before.holders(held.group);
+                held.holders.retain(|holder| lasting.contains(holder));
+            }
+        }
         let mends: Vec<_> = self
-            .peers(own.into_iter())
+            .peers(own.iter())
             .into_iter()
             .map(|(peer, shared)| self.mend(peer, shared, &transfers))
             .collect();
         let hand_overs: Vec<_> =
-            strays.into_iter().map(|held| self.hand_over(held, layout, &transfers)).collect();
+            strays.iter().map(|held| self.hand_over(held, layout, &transfers)).collect();
         let (mended, handed_over) = tokio::join!(
             biased;
             all(mends, 64),
             all(hand_overs, GROUPS_PER_PEER),
         );
-        mended && handed_over
+        mended && handed_over && awaited.is_empty()
     }
 
     async fn mend(&self, peer: ServerId, shared: Vec<&Held>, transfers: &Semaphore) -> bool {
@@ -189,6 +188,10 @@ impl Store {
         transfers: &Semaphore,
     ) -> Result<u64, StoreError> {
         let (epoch, lacking) = self.call(peer, &Lacks(group.owner, entries), BULK_PATIENCE).await?;
+        if self.0.packs.any_unwanted(group.owner, &lacking) {
+            // Once it has spread, it no longer gives way to other bytes that are on their way.
+            sleep(RIVAL_DELAY).await;
+        }
         for batch in batches(&lacking, Entry::weight_bytes) {
             let _turn = transfers.acquire().await;
             let pull = Pull { from: self.id(), group, entries: batch.to_vec() };
@@ -213,33 +216,6 @@ impl Store {
         let mut index = log.index.write();
         entries.iter().for_each(|entry| index.remove(entry.id));
         true
-    }
-
-    async fn pull(&self, Pull { from, group, entries }: Pull) -> Result<(), StoreError> {
-        let _alone =
-            self.0.pull_locks[group.number as usize % self.0.pull_locks.len()].lock().await;
-        let entries = self.0.packs.lacking(group.owner, entries);
-        if entries.is_empty() {
-            return Ok(());
-        }
-        // A full disk is offered the same records every second, and should not fetch them.
-        let (store, wanted) = (self.clone(), entries.clone());
-        self.offload(move || store.find_room(&wanted).map(drop)).await?;
-        let ids: Vec<_> = entries.iter().map(|entry| entry.id).collect();
-        let size_bytes = entries.iter().map(|entry| entry.bytes as usize).sum();
-        let found =
-            self.read_from(from, Wanted { owner: group.owner, ids: &ids, size_bytes }).await?;
-        // A vote that was copied would count twice, and could give a race's loser the majority.
-        let records = entries.iter().zip(found).filter_map(|(&Entry { id, .. }, bytes)| {
-            Some(Record { id, voteless: true, payload: Payload(bytes?) })
-        });
-        let records: Vec<_> = records.collect();
-        let count = records.len();
-        self.keep(group.owner, records, Ballot::None).await?;
-        if count < ids.len() {
-            return Err(StoreError::Unavailable(format!("server {from} has a damaged copy")));
-        }
-        Ok(())
     }
 }
 

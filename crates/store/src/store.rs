@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
-use ripplecast_net::{Lane, Net, Request};
+use ripplecast_net::{Coalescer, Lane, Net, Request};
 use ripplecast_trace::ServerId;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -19,7 +19,7 @@ use crate::pack::Packs;
 use crate::seal::Progress;
 use crate::sweep::Leases;
 use crate::write::Gate;
-use crate::{Cache, Owner, StoreError};
+use crate::{Cache, Health, Owner, StoreError};
 
 /// How long a server may take over a question that needs no fsync.
 pub(crate) const ASK_PATIENCE: Duration = Duration::from_secs(5);
@@ -73,7 +73,12 @@ pub(crate) struct Shared {
     pub repair_wanted: Notify,
     /// Shared out by group, so that two servers that offer the same records send them once.
     pub pull_locks: [tokio::sync::Mutex<()>; 16],
+    /// Bytes of repair on their way here, or being rested from.
+    pub repairs: Arc<Semaphore>,
+    /// One permit for each read that may be asking the whole cluster.
+    pub wide_searches: Semaphore,
     pub doubt: Mutex<Doubt>,
+    pub counts: Coalescer<Health>,
     pub seals: Mutex<BTreeMap<Owner, Arc<Progress>>>,
     pub leases: Mutex<Leases>,
 }
@@ -98,7 +103,10 @@ impl Store {
             promised_bytes: 0.into(),
             repair_wanted: Notify::new(),
             pull_locks: Default::default(),
+            repairs: Arc::new(Semaphore::new(crate::pull::IN_FLIGHT_BYTES)),
+            wide_searches: Semaphore::new(crate::read::WIDE_SEARCHES),
             doubt: Mutex::new(Doubt::new()),
+            counts: Coalescer::default(),
             seals: Mutex::default(),
             leases: Mutex::default(),
             net,
@@ -111,6 +119,7 @@ impl Store {
         store.serve_census();
         store.serve_seals();
         store.serve_repair();
+        store.serve_pulls();
         store.serve_health();
         store.serve_holds();
         let net = &store.0.net;
@@ -136,6 +145,15 @@ impl Store {
     /// Says, once, how to tell that an owner is gone for good. Its data is then freed.
     pub fn free_when(&self, is_deleted: impl Fn(Owner) -> bool + Send + Sync + 'static) {
         self.0.is_deleted.get_or_init(|| Box::new(is_deleted));
+    }
+
+    pub fn is_live(&self, server: ServerId) -> bool {
+        self.layout().is_live(server)
+    }
+
+    /// Whether a server is down, but so lately that nothing of its should be made again yet.
+    pub fn is_awaited(&self, server: ServerId) -> bool {
+        self.layout().awaited().contains(&server)
     }
 
     pub fn cache(&self) -> &Cache {

@@ -1,9 +1,9 @@
 //! Which of several uploads of different bytes to one key is acknowledged.
 //!
-//! A holder votes for the first bytes that a client gives it, and two votes win. But holders change,
-//! and one that comes empty may vote for latecomers. So a holder's earlier vote also suffices, and
-//! losers' votes are taken back. If that message is lost, both variants may be acknowledged, which
-//! costs nothing since the seal chooses. Refusing the acknowledged one would block its import.
+//! A holder votes for the first bytes that a client gives it and refuses others, and two votes win.
+//! Holders change, so votes cannot tell what was acknowledged earlier. Copies can: the loser of a
+//! race withdraws its copy, and bytes of which any copy remains are always taken again. Taking two
+//! variants costs nothing, since the seal chooses. Refusing acknowledged ones would block an import.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,18 +12,24 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum Ballot {
     /// To keep them whatever else it has.
     None,
-    /// To refuse one whose key has other bytes, unless it has both and has not voted for the others.
+    /// To refuse one that it lacks, if its key has other bytes.
     Open,
-    /// To move its vote to them, since they were acknowledged.
-    Won,
-    /// To take back its vote for them.
-    Lost,
 }
 
 /// How a holder voted on a write's records, by their positions in ascending order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Votes {
     pub refused: Vec<u32>,
-    /// It had voted for these before this write.
+    /// It had these before this write.
     pub upheld: Vec<u32>,
+}
+
+/// Who may be counting on a copy. It is not stored, so after a restart anyone may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reliance {
+    /// Only the upload that brought it, which may still withdraw it.
+    Uploader,
+    /// Nobody, since that upload failed. It gives way to other bytes.
+    Nobody,
+    Anyone,
 }

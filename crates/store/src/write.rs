@@ -3,9 +3,8 @@
 //! Memory is bounded three times: by the uploads that a server admits, by the copies that it
 //! accepts, and by what it has on its way to any one server, so a stuck one cannot take it all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::record::{Group, Key, Record};
+use crate::record::{Group, Id, Key, Record};
 use crate::store::{ASK_PATIENCE, BULK_PATIENCE};
 use crate::vote::{Ballot, Votes};
 use crate::{Owner, SealedTrace, Store, StoreError};
@@ -44,9 +43,22 @@ impl<const SMALL: bool> Request for Write<SMALL> {
     type Reply = Result<Votes, StoreError>;
 }
 
+/// Takes back the copies that an upload brought, since it was refused or has failed.
+#[derive(Serialize, Deserialize)]
+struct Withdraw {
+    owner: Owner,
+    ids: Vec<Id>,
+    lost: bool,
+}
+
+impl Request for Withdraw {
+    const NAME: &'static str = "store.withdraw";
+    type Reply = ();
+}
+
 /// Memory set aside for one upload, until all its copies have been sent.
-#[derive(Debug)]
-pub struct Admission(#[expect(dead_code, reason = "held for its drop")] OwnedSemaphorePermit);
+#[derive(Clone, Debug)]
+pub struct Admission(#[expect(dead_code, reason = "held for its drop")] Arc<OwnedSemaphorePermit>);
 
 /// Part of a trace, as a client sends it.
 #[derive(Clone, Debug, Default)]
@@ -67,8 +79,8 @@ struct Tally {
     stored: usize,
     refused: usize,
     awaited: usize,
-    failed: bool,
     upheld: bool,
+    /// A holder that did not have it before.
     last_voter: Option<ServerId>,
 }
 
@@ -103,7 +115,7 @@ impl Store {
         let (budget, limit_bytes) = (&self.0.uploads, u64::from(self.0.settings.admitted_bytes));
         let turn = budget.clone().acquire_many_owned(bytes.min(limit_bytes) as u32);
         let permit = tokio::time::timeout(ADMISSION_PATIENCE, turn).await.ok().and_then(Result::ok);
-        permit.map(Admission).ok_or_else(|| self.busy(budget, bytes))
+        permit.map(Arc::new).map(Admission).ok_or_else(|| self.busy(budget, bytes))
     }
 
     fn busy(&self, budget: &Semaphore, request_bytes: u64) -> StoreError {
@@ -112,14 +124,15 @@ impl Store {
         StoreError::Busy { used_bytes, limit_bytes, request_bytes }
     }
 
-    /// Saves part of an open trace of `ranks` ranks. Success is the acknowledgement.
+    /// Saves part of an open trace of `ranks` ranks. Gives servers among which it is now
+    /// on two machines.
     pub async fn upload(
         &self,
         owner: Owner,
         ranks: u32,
         upload: Upload,
         admission: Admission,
-    ) -> Result<(), StoreError> {
+    ) -> Result<BTreeSet<ServerId>, StoreError> {
         let records = self.offload(move || upload.into_records(ranks)).await?;
         self.replicate(owner, records, Ballot::Open, Some(admission)).await
     }
@@ -141,17 +154,17 @@ impl Store {
                 return Err(conflict);
             }
         }
-        self.replicate(owner, records, Ballot::None, Some(admission)).await
+        self.replicate(owner, records, Ballot::None, Some(admission)).await.map(drop)
     }
 
-    /// Makes one attempt to get every record onto a quorum of its holders.
+    /// Makes one attempt to get every record onto a quorum of its holders, and gives those.
     pub(crate) async fn replicate(
         &self,
         owner: Owner,
         records: Vec<Record>,
         ballot: Ballot,
         admission: Option<Admission>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<BTreeSet<ServerId>, StoreError> {
         let (layout, quorum) = (self.layout(), self.quorum());
         let mut holders = BTreeMap::new();
         let mut shares = BTreeMap::<ServerId, Vec<usize>>::new();
@@ -172,32 +185,16 @@ impl Store {
 
         // Any share keeps the whole request's buffer alive, so each is charged for all of it.
         let charge_bytes = records.iter().map(Record::weight_bytes).sum();
-        let (admission, decided) = (Arc::new(admission), CancellationToken::new());
-        let saved = Arc::new(AtomicBool::new(false));
+        let decided = CancellationToken::new();
         let _decide = decided.clone().drop_guard();
         let mut replies = FuturesUnordered::new();
         for (holder, positions) in shares {
             let records: Vec<_> = positions.iter().map(|&at| records[at].clone()).collect();
-            let (sent, saved) = (records.clone(), saved.clone());
             let (store, admission, decided) = (self.clone(), admission.clone(), decided.clone());
             let write = Write { owner, records, ballot };
             // A task of its own, since the third copy outlives this call.
             replies.push(tokio::spawn(async move {
-                let reply = store.send(holder, write, charge_bytes, decided.clone()).await;
-                if let Ok(Votes { refused, .. }) = &reply
-                    && !refused.is_empty()
-                {
-                    let records = refused.iter().filter_map(|&at| sent.get(at as usize).cloned());
-                    let write = Write { owner, records: records.collect(), ballot: Ballot::Won };
-                    let (store, admission) = (store.clone(), admission.clone());
-                    tokio::spawn(async move {
-                        decided.cancelled().await;
-                        if saved.load(SeqCst) {
-                            store.send(holder, write, charge_bytes, decided).await.ok();
-                        }
-                        drop(admission);
-                    });
-                }
+                let reply = store.send(holder, write, charge_bytes, decided).await;
                 drop(admission);
                 if !reply.as_ref().is_ok_and(|votes| votes.refused.is_empty()) {
                     store.0.repair_wanted.notify_one();
@@ -207,14 +204,19 @@ impl Store {
         }
 
         let (mut unsaved, mut failure) = (records.len(), None::<StoreError>);
+        let (mut keepers, mut is_doomed) = (BTreeSet::new(), false);
         while unsaved > 0
+            && !is_doomed
             && let Some(reply) = replies.next().await
         {
             let (holder, positions, reply) =
                 reply.map_err(|_| StoreError::Unavailable("the server is stopping".into()))?;
-            if let Err(error) = &reply {
+            match &reply {
+                Ok(_) => _ = keepers.insert(holder),
                 // One full disk does not doom a retry if the other failure was of a passing kind.
-                failure = failure.filter(StoreError::is_transient).or(Some(error.clone()));
+                Err(error) => {
+                    failure = failure.filter(StoreError::is_transient).or(Some(error.clone()))
+                }
             }
             for (sent, position) in (0..).zip(positions) {
                 let tally = &mut tallies[position];
@@ -222,51 +224,65 @@ impl Store {
                 match &reply {
                     Ok(votes) if votes.refused.binary_search(&sent).is_ok() => tally.refused += 1,
                     Ok(votes) => {
-                        tally.upheld |= votes.upheld.binary_search(&sent).is_ok();
+                        match votes.upheld.binary_search(&sent) {
+                            Ok(_) => tally.upheld = true,
+                            Err(_) => tally.last_voter = Some(holder),
+                        }
                         tally.stored += 1;
-                        tally.last_voter = Some(holder);
                         unsaved -= usize::from(tally.stored == quorum);
                     }
-                    Err(_) => tally.failed = true,
+                    Err(_) => {}
                 }
-                if tally.refused == 0 && tally.stored + tally.awaited < quorum {
-                    return Err(failure.expect("a holder failed"));
-                }
+                is_doomed |= tally.refused == 0 && tally.stored + tally.awaited < quorum;
             }
         }
-        if unsaved == 0 {
-            saved.store(true, SeqCst);
-            return Ok(());
+        let short: Vec<_> =
+            records.into_iter().zip(tallies).filter(|(_, it)| it.stored < quorum).collect();
+        if ballot == Ballot::Open {
+            self.withdraw(owner, &short, !is_doomed).await;
         }
-        let disputed = records.into_iter().zip(tallies).filter(|(_, it)| it.stored < quorum);
-        self.settle_dispute(owner, disputed.collect(), failure).await
+        if is_doomed {
+            return Err(failure.expect("a holder failed"));
+        }
+        if !short.is_empty() {
+            keepers.extend(self.settle_dispute(owner, short).await?);
+        }
+        Ok(keepers)
     }
 
-    /// Decides on records that some holder refused, once all their holders have answered or failed.
+    async fn withdraw(&self, owner: Owner, short: &[(Record, Tally)], lost: bool) {
+        let mut voters = BTreeMap::<ServerId, Vec<Id>>::new();
+        for (record, tally) in short.iter().filter(|(_, tally)| !tally.upheld) {
+            tally.last_voter.inspect(|&voter| voters.entry(voter).or_default().push(record.id));
+        }
+        // A copy that stays only lets these bytes be taken as well.
+        let ask = |(voter, ids)| async move {
+            self.call(voter, &Withdraw { owner, ids, lost }, ASK_PATIENCE).await
+        };
+        join_all(voters.into_iter().map(ask)).await;
+    }
+
+    /// Saves records that holders have refused, if each may have been acknowledged before.
     async fn settle_dispute(
         &self,
         owner: Owner,
         disputed: Vec<(Record, Tally)>,
-        failure: Option<StoreError>,
-    ) -> Result<(), StoreError> {
-        let (upheld, lost): (Vec<_>, Vec<_>) = disputed.into_iter().partition(|it| it.1.upheld);
-        if lost.is_empty() {
-            let records = upheld.into_iter().map(|(record, _)| record).collect();
-            return Box::pin(self.replicate(owner, records, Ballot::None, None)).await;
+    ) -> Result<BTreeSet<ServerId>, StoreError> {
+        let unseen = disputed.iter().filter(|(_, tally)| !tally.upheld).map(|(it, _)| it.id);
+        let mut groups = BTreeMap::<u32, Vec<Id>>::new();
+        unseen.for_each(|id| groups.entry(id.group()).or_default().push(id));
+        if !groups.is_empty() {
+            for (number, sources) in self.census(owner, groups.keys().copied().collect()).await? {
+                for id in &groups[&number] {
+                    let seen = self.list_all(Group { owner, number }, Some(id.key), &sources);
+                    if !seen.await?.0.contains_key(id) {
+                        return Err(id.key.conflict().expect("only such keys are refused"));
+                    }
+                }
+            }
         }
-        let mut voters = BTreeMap::<ServerId, Vec<Record>>::new();
-        for (record, tally) in &lost {
-            tally.last_voter.inspect(|&it| voters.entry(it).or_default().push(record.clone()));
-        }
-        let take_back = |(voter, records)| async move {
-            let write = Write::<false> { owner, records, ballot: Ballot::Lost };
-            self.call(voter, &write, ASK_PATIENCE).await
-        };
-        join_all(voters.into_iter().map(take_back)).await;
-        // A holder that failed might have upheld the record.
-        let certain = lost.iter().find(|(_, tally)| !tally.failed);
-        let conflict = certain.and_then(|(record, _)| record.id.key.conflict());
-        Err(conflict.or(failure).expect("a holder refused or failed"))
+        let records = disputed.into_iter().map(|(record, _)| record).collect();
+        Box::pin(self.replicate(owner, records, Ballot::None, None)).await
     }
 
     async fn send(
@@ -320,6 +336,10 @@ impl Store {
     }
 
     pub(crate) fn serve_writes(&self) {
+        self.handle(|store, Withdraw { owner, ids, lost }| async move {
+            let Some(log) = store.0.packs.log(owner) else { return };
+            store.offload(move || log.withdraw(&ids, lost)).await;
+        });
         self.handle(|store, Write::<true> { owner, records, ballot }| async move {
             store.keep(owner, records, ballot).await
         });

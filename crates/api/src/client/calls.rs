@@ -28,6 +28,11 @@ impl Client {
         self.post(&format!("/v1/servers/{}/drain", segment(server)), &())
     }
 
+    /// Declares lost whatever only this server held. `server` is an id or an address.
+    pub fn forget(&self, server: &str) -> Result<ServerInfo, ApiError> {
+        self.post(&format!("/v1/servers/{}/forget", segment(server)), &())
+    }
+
     pub fn traces(&self) -> Result<TraceList, ApiError> {
         self.get("/v1/traces", &())
     }

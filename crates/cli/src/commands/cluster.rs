@@ -1,4 +1,4 @@
-//! `cluster up`, `status`, `drain` and `down`.
+//! `cluster up`, `status`, `drain`, `forget` and `down`.
 
 use std::path::PathBuf;
 
@@ -56,6 +56,12 @@ enum Action {
         /// The server's id or address, as `cluster status` shows it
         server: String,
     },
+    /// Give up servers that are down for good, with any data that only they held
+    Forget {
+        /// Their ids or addresses, as `cluster status` shows them
+        #[arg(required = true, value_name = "SERVER")]
+        servers: Vec<String>,
+    },
     /// Stop the servers of `cluster up`, keeping their data
     Down {
         /// The folder given to `cluster up`
@@ -93,7 +99,21 @@ impl Cluster {
             Action::Drain { server } => {
                 output.show(&Session::open()?.client.drain(&server)?, |text, server| {
                     text.line(format!("Draining server {} at {}.", server.id, server.address));
-                    text.line("It stops by itself once its data is safe on the others.");
+                    text.line(match server.alive {
+                        true => "It stops by itself once its data is safe on the others.",
+                        false => "It leaves the list once its data is safe on the others.",
+                    });
+                })
+            }
+            Action::Forget { servers } => {
+                let session = Session::open()?;
+                let forgotten = servers.iter().map(|server| session.client.forget(server));
+                let forgotten = forgotten.collect::<Result<Vec<_>, _>>()?;
+                output.show(&json!({ "servers": forgotten }), |text, _| {
+                    for server in &forgotten {
+                        text.line(format!("Forgot server {} at {}.", server.id, server.address));
+                    }
+                    text.line("One that starts again joins with whatever its disk holds.");
                 })
             }
             Action::Down { dir } => {
@@ -132,6 +152,7 @@ fn describe(text: &mut Text, status: &ClusterStatus, all: bool) {
             continue;
         }
         let state = match (server.alive, server.draining) {
+            (false, _) if server.needed => "down, needed",
             (false, _) => "down",
             (true, true) => "draining",
             (true, false) => "up",

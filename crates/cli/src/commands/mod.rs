@@ -6,6 +6,7 @@ mod cluster;
 mod compare;
 mod demo;
 mod export;
+mod rebuild;
 mod record;
 mod run;
 mod scenario;
@@ -62,6 +63,7 @@ pub enum Command {
     Ui(ui::Ui),
     Traces(catalogue::Traces),
     Runs(catalogue::Runs),
+    Rebuild(rebuild::Rebuild),
     Wait(run::Wait),
     Cancel(catalogue::Cancel),
     Delete(catalogue::Delete),
@@ -97,6 +99,7 @@ impl Command {
             Self::Ui(command) => command.execute(output),
             Self::Traces(command) => command.execute(output),
             Self::Runs(command) => command.execute(output),
+            Self::Rebuild(command) => command.execute(output),
             Self::Wait(command) => command.execute(output),
             Self::Cancel(command) => command.execute(output),
             Self::Delete(command) => command.execute(output),

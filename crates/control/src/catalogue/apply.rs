@@ -52,7 +52,7 @@ impl Submission {
 
 impl Trace {
     /// Whether its build failed for lack of disk space. Sealing it again then queues another.
-    pub fn found_no_room(&self) -> bool {
+    fn found_no_room(&self) -> bool {
         self.error.as_ref().is_some_and(|error| error.kind == ErrorKind::Full)
     }
 }
@@ -151,6 +151,12 @@ impl Catalogue {
             Command::Rebuild { trace, build_attempts, needs } => {
                 self.rebuild(trace, build_attempts, needs)?
             }
+            Command::CloseTrace { by, trace } => {
+                by.may_upload(self.trace(trace)?)?;
+                self.trace_mut(trace).closed = true;
+            }
+            Command::Cover { members_version } => self.cover(members_version),
+            Command::DeclareLost { by, server } => self.declare_lost(&by, server)?,
         }
         Ok(Outcome::Done)
     }
@@ -225,6 +231,7 @@ impl Catalogue {
             header,
             created_unix_ms: unix_ms,
             state: TraceState::Uploading,
+            closed: false,
             seal: Bytes::new(),
             stored_bytes: 0,
             graph: Bytes::new(),

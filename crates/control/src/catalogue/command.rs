@@ -93,7 +93,7 @@ pub enum Command {
         server: ServerId,
         free_disk_bytes: u64,
     },
-    /// A server that is down leaves at once, and any other when it is retired.
+    /// A server that is down leaves once it is covered, and any other when it is retired.
     Drain {
         by: Caller,
         server: ServerId,
@@ -104,7 +104,7 @@ pub enum Command {
     Retire {
         server: ServerId,
     },
-    /// Removes a server if it is down. It joins again if it returns.
+    /// Removes a server if it is covered. It joins again if it returns.
     Forget {
         server: ServerId,
     },
@@ -140,6 +140,22 @@ pub enum Command {
         hash: TokenHash,
         command: Box<Command>,
     },
+
+    /// Stops acknowledging uploads, so that a seal with ranks missing can list all that were.
+    CloseTrace {
+        by: Caller,
+        trace: TraceId,
+    },
+    /// Notes that what the servers that are down held is safe elsewhere. Ignored if the members
+    /// have changed since that was counted.
+    Cover {
+        members_version: u64,
+    },
+    /// Removes a server that is down, and gives up whatever only it held.
+    DeclareLost {
+        by: Caller,
+        server: ServerId,
+    },
 }
 
 impl Command {
@@ -153,6 +169,8 @@ impl Command {
             | Self::CancelRun { by, .. }
             | Self::DeleteRun { by, .. }
             | Self::Drain { by, .. }
+            | Self::CloseTrace { by, .. }
+            | Self::DeclareLost { by, .. }
             | Self::AddToken { by, .. }
             | Self::RevokeTokens { by, .. } => by,
             // No catch-all, so that a new command must be put on one side.
@@ -166,6 +184,7 @@ impl Command {
             | Self::SetVoters(_)
             | Self::Rebuild { .. }
             | Self::Crashed { .. }
+            | Self::Cover { .. }
             | Self::WithToken { .. } => return self,
         };
         match by.token {

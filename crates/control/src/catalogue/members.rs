@@ -1,4 +1,6 @@
 //! What the commands about servers do. No job is ever led by a server that is down or gone.
+//!
+//! A server that may hold the only copy of something leaves the list only on an operator's word.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,8 +26,11 @@ impl Catalogue {
         }
         let draining = earlier.is_some_and(|member| member.draining);
         self.retired.remove(&id);
-        // A server that lost its disk returns under a new id, usually at its old address.
-        self.members.retain(|_, member| member.address != profile.address);
+        if self.upgraded {
+            self.displace(&profile, unix_ms);
+        } else {
+            self.members.retain(|_, member| member.address != profile.address);
+        }
         // The version never repeats, even for a server that was forgotten in between.
         let starts = self.version;
         let member = Member {
@@ -35,10 +40,28 @@ impl Catalogue {
             draining,
             since_unix_ms: unix_ms,
             free_disk_bytes,
+            covered: false,
+            replaced: false,
         };
         self.members.insert(id, Arc::new(member));
         self.unseat(|leader| leader == id, "restarted");
         self.members_changed();
+    }
+
+    /// Servers may come back on each other's addresses, and one that lost its disk has a new id.
+    fn displace(&mut self, by: &Profile, unix_ms: u64) {
+        let is_new = !self.members.contains_key(&by.id);
+        for member in self.members.values_mut().filter(|member| member.id != by.id) {
+            let same_address = member.address == by.address;
+            let same_folder = (&member.machine, &member.home) == (&by.machine, &by.home);
+            if same_address && member.alive {
+                let member = Arc::make_mut(member);
+                (member.alive, member.since_unix_ms) = (false, unix_ms);
+            }
+            if is_new && (same_address || same_folder) {
+                Arc::make_mut(member).replaced = true;
+            }
+        }
     }
 
     pub(super) fn set_alive(
@@ -51,6 +74,7 @@ impl Catalogue {
         let member = self.member_mut(server)?;
         if member.boot == boot && member.alive != alive {
             (member.alive, member.since_unix_ms) = (alive, unix_ms);
+            (member.covered, member.replaced) = (false, member.replaced && !alive);
             self.members_changed();
         }
         Ok(())
@@ -92,15 +116,39 @@ impl Catalogue {
     }
 
     pub(super) fn forget(&mut self, server: ServerId) {
-        if !self.is_alive(server) && self.members.remove(&server).is_some() {
+        let may_go = |member: &Arc<Member>| member.covered || !member.alive && !self.upgraded;
+        if self.members.get(&server).is_some_and(may_go) {
+            self.members.remove(&server);
             self.members_changed();
         }
     }
 
+    pub(super) fn cover(&mut self, members_version: u64) {
+        if members_version == self.members_version {
+            let down = self.members.values_mut().filter(|member| !member.alive);
+            down.for_each(|member| Arc::make_mut(member).covered = true);
+            self.members_changed();
+        }
+    }
+
+    pub(super) fn declare_lost(&mut self, by: &Caller, server: ServerId) -> Result<(), ApiError> {
+        by.may_administer()?;
+        if self.is_alive(server) {
+            return Err(ApiError::conflict(format!("server {server} is up")).cure(format!(
+                "`ripplecast cluster drain {server}` removes it and loses nothing"
+            )));
+        }
+        if self.members.remove(&server).is_some() {
+            self.members_changed();
+        }
+        Ok(())
+    }
+
     fn members_changed(&mut self) {
         self.members_version = self.version;
-        // Or it returns at another address, in its old folder.
-        if self.members.values().any(|member| !member.alive) {
+        if self.upgraded {
+            self.members.retain(|_, it| !(it.covered && (it.replaced || it.draining)));
+        } else if self.members.values().any(|member| !member.alive) {
             let place = |member: &Member| (member.machine.clone(), member.home.clone());
             let taken: BTreeSet<_> =
                 self.members.values().filter(|m| m.alive).map(|m| place(m)).collect();

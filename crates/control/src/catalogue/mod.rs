@@ -61,6 +61,10 @@ pub struct Member {
     pub since_unix_ms: u64,
     /// Roughly: it is updated when it has changed by a quarter.
     pub free_disk_bytes: u64,
+    /// It is down, and all that it held has been counted on other machines since.
+    pub covered: bool,
+    /// A new server has taken its folder or its address, so its disk is probably gone.
+    pub replaced: bool,
 }
 
 impl std::ops::Deref for Member {
@@ -78,6 +82,8 @@ pub struct Trace {
     pub header: TraceHeader,
     pub created_unix_ms: u64,
     pub state: TraceState,
+    /// It is being sealed with ranks missing, so no more uploads are acknowledged.
+    pub closed: bool,
     /// What sealing fixed, in the store's terms. Empty before.
     pub seal: Bytes,
     pub stored_bytes: u64,
@@ -235,6 +241,16 @@ impl Catalogue {
     /// The members that take new work and data, in the order of their ids.
     pub fn workers(&self) -> impl Iterator<Item = &Arc<Member>> + Clone {
         self.members.values().filter(|member| member.alive && !member.draining)
+    }
+
+    /// How many machines take new work and data.
+    pub fn machines_up(&self) -> usize {
+        self.workers().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+    }
+
+    /// The members that are down, and may hold the only copy of something.
+    pub fn needed(&self) -> impl Iterator<Item = &Arc<Member>> + Clone {
+        self.members.values().filter(|member| !member.alive && !member.covered)
     }
 
     pub fn is_alive(&self, server: ServerId) -> bool {

@@ -115,6 +115,8 @@ impl From<Member> for super::Member {
             draining: old.draining,
             since_unix_ms: old.since_unix_ms,
             free_disk_bytes: old.free_disk_bytes,
+            covered: false,
+            replaced: false,
         }
     }
 }
@@ -128,6 +130,7 @@ impl From<Trace> for super::Trace {
             header: old.header,
             created_unix_ms: old.created_unix_ms,
             state: old.state,
+            closed: false,
             seal: old.seal,
             stored_bytes: old.stored_bytes,
             graph: old.graph,

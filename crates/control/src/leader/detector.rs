@@ -1,8 +1,9 @@
 //! The leader's probes, which decide who is up.
 //!
 //! A server is marked down only if two probes fail with a majority confirming the leader between
-//! them, so a leader that is itself paused or cut off blames nobody. A wrong verdict costs time
-//! and never an answer, and makes the next verdict on that server slower.
+//! them, so a leader that is itself paused or cut off blames nobody. While many machines miss
+//! probes, verdicts wait. A wrong one costs time and never an answer, and makes the next verdict on
+//! that server slower.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,11 +11,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use ripplecast_net::{Lane, NetError, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
+use super::suspicion::Suspicion;
 use super::{commit, confirm};
 use crate::control::Node;
 use crate::discovery::Lead;
@@ -31,6 +34,9 @@ const SECOND_PATIENCE: Duration = Duration::from_millis(600);
 const FALSE_ALARM: Duration = Duration::from_secs(3);
 const MAX_SLACK_S: u64 = 8;
 const SLACK_LASTS: Duration = Duration::from_secs(30);
+/// Longer probes would keep a connection that has gone stale.
+const LONGEST_PROBE: Duration = Duration::from_secs(5);
+/// A server that is covered leaves the list after this long, if others make up for it.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +91,7 @@ struct History {
 pub(super) async fn run(node: &Node, raft: &Raft, lead: &Lead) {
     // None while a probe is out.
     let mut histories: BTreeMap<ServerId, Option<History>> = BTreeMap::new();
+    let prober = &Prober { node, raft, lead, suspicion: Mutex::default() };
     let mut probes = FuturesUnordered::new();
     let (mut ticker, mut ticks) = (interval(TICK), 0);
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -101,12 +108,7 @@ pub(super) async fn run(node: &Node, raft: &Raft, lead: &Lead) {
         let catalogue = node.replica.get();
         let mut due = std::mem::take(&mut *node.suspects.lock());
         if ticked {
-            // The first tick reaches everyone, which tells them who leads.
-            let turns = if ticks == 0 {
-                1
-            } else {
-                (catalogue.members.len() as u64).div_ceil(PROBES_PER_TICK)
-            };
+            let turns = (catalogue.members.len() as u64).div_ceil(PROBES_PER_TICK).max(1);
             due.extend(catalogue.members.keys().filter(|id| id.0 % turns == ticks % turns));
             due.extend(
                 catalogue
@@ -122,59 +124,103 @@ pub(super) async fn run(node: &Node, raft: &Raft, lead: &Lead) {
             let slot = histories.entry(member.id).or_insert_with(|| Some(History::default()));
             let Some(mut history) = slot.take() else { continue };
             probes.push(async move {
-                check(node, raft, lead, &member, &mut history).await;
+                prober.check(&member, &mut history).await;
                 (member.id, history)
             });
         }
     }
 }
 
-async fn check(node: &Node, raft: &Raft, lead: &Lead, member: &Member, history: &mut History) {
-    let (server, boot) = (member.id, member.boot);
-    let answers = async |patience| {
-        let reply = node
-            .net
-            .call(server, &Probe { lead: lead.clone(), version: node.replica.version() }, patience)
-            .await;
-        if matches!(reply, Err(NetError::Replaced(_))) {
-            node.greet(&member.contact(), false).await;
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reply {
+    Answered,
+    /// Its machine says that the server is not there.
+    Gone,
+    Silent,
+}
+
+struct Prober<'a> {
+    node: &'a Node,
+    raft: &'a Raft,
+    lead: &'a Lead,
+    suspicion: Mutex<Suspicion>,
+}
+
+impl Prober<'_> {
+    async fn probe(&self, member: &Member, timeout: Duration) -> Reply {
+        let probe = Probe { lead: self.lead.clone(), version: self.node.replica.version() };
+        match self.node.net.call(member.id, &probe, timeout).await {
+            Ok(boot) if boot == member.boot => Reply::Answered,
+            Err(NetError::Replaced(_)) => {
+                self.node.greet(&member.contact(), false).await;
+                Reply::Gone
+            }
+            Ok(_) | Err(NetError::Refused(_)) => Reply::Gone,
+            Err(_) => {
+                if member.alive {
+                    self.suspicion.lock().note_miss(&member.machine, Instant::now());
+                }
+                Reply::Silent
+            }
         }
-        reply == Ok(boot)
-    };
-    if history.last_false_alarm.is_some_and(|at| at.elapsed() > SLACK_LASTS) {
-        (history.slack_s, history.last_false_alarm) = (0, None);
     }
-    let slack = Duration::from_secs(history.slack_s);
-    // The last leader's silence has already lasted through an election.
-    let ousted = node.ousted.lock().take_if(|ousted| *ousted == server).is_some();
-    let answered = answers(if ousted { TICK } else { FIRST_PATIENCE + slack }).await;
-    let command = match (member.alive, answered) {
-        (true, true) => {
-            history.down_since = None;
-            return;
+
+    /// Whether a server that counts as up should be marked down.
+    async fn has_failed(&self, member: &Member, slack: Duration) -> bool {
+        let begun = Instant::now();
+        // The last leader's silence has already lasted through an election.
+        let ousted = self.node.ousted.lock().take_if(|ousted| *ousted == member.id).is_some();
+        let mut timeout = if ousted { TICK } else { FIRST_PATIENCE + slack };
+        loop {
+            let asked = Instant::now();
+            if self.probe(member, timeout).await == Reply::Answered
+                || !confirm(self.node, self.raft).await
+            {
+                return false;
+            }
+            match self.probe(member, SECOND_PATIENCE + slack).await {
+                Reply::Silent => {}
+                reply => return reply == Reply::Gone,
+            }
+            let delay = self.suspicion.lock().delay(Instant::now());
+            let left = (FIRST_PATIENCE + delay).saturating_sub(begun.elapsed());
+            if delay.is_zero() || left.is_zero() {
+                return true;
+            }
+            timeout = left.min(LONGEST_PROBE);
+            sleep_until(asked + SECOND_PATIENCE).await;
         }
-        (true, false) => {
-            if !confirm(raft).await || answers(SECOND_PATIENCE + slack).await {
+    }
+
+    async fn check(&self, member: &Member, history: &mut History) {
+        let (server, boot) = (member.id, member.boot);
+        if history.last_false_alarm.is_some_and(|at| at.elapsed() > SLACK_LASTS) {
+            (history.slack_s, history.last_false_alarm) = (0, None);
+        }
+        let slack = Duration::from_secs(history.slack_s);
+        let command = if member.alive {
+            history.down_since = None;
+            if !self.has_failed(member, slack).await {
                 return;
             }
             tracing::warn!(%server, address = member.address, "a server is down");
             history.down_since = Some(Instant::now());
             Command::SetAlive { server, boot, alive: false }
-        }
-        (false, true) => {
+        } else if self.probe(member, LONGEST_PROBE).await == Reply::Answered {
             if history.down_since.take().is_some_and(|since| since.elapsed() < FALSE_ALARM) {
                 history.slack_s = (history.slack_s + 1).min(MAX_SLACK_S);
                 history.last_false_alarm = Some(Instant::now());
             }
             tracing::info!(%server, address = member.address, "a server is up again");
             Command::SetAlive { server, boot, alive: true }
-        }
-        (false, false) => {
-            if history.down_since.get_or_insert_with(Instant::now).elapsed() < FORGET_AFTER {
+        } else {
+            let down_for = history.down_since.get_or_insert_with(Instant::now).elapsed();
+            let is_spare = || self.node.replica.get().machines_up() >= ripplecast_store::COPIES;
+            if down_for < FORGET_AFTER || !member.covered || !is_spare() {
                 return;
             }
             Command::Forget { server }
-        }
-    };
-    commit(node, raft, node.dice.roll(), command).await;
+        };
+        commit(self.node, self.raft, self.node.dice.roll(), command).await;
+    }
 }

@@ -3,6 +3,7 @@
 //! A deposed leader may go on for a while, but it can commit and confirm nothing.
 
 mod detector;
+mod suspicion;
 mod voters;
 
 use std::sync::Arc;
@@ -43,7 +44,7 @@ pub(crate) fn register(node: &Arc<Node>) {
         let raft = node.raft().filter(|_| ask.cluster == node.cluster())?;
         let outcome = match ask.command {
             Some(command) => commit(&node, &raft, ask.id, command).await?,
-            None => confirm(&raft).await.then_some(Ok(Outcome::Done))?,
+            None => confirm(&node, &raft).await.then_some(Ok(Outcome::Done))?,
         };
         Some((outcome, node.replica.since(ask.have)))
     });
@@ -64,8 +65,9 @@ async fn commit(
 }
 
 /// Whether a majority still follows this server. If so, its catalogue is up to date.
-async fn confirm(raft: &Raft) -> bool {
-    raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
+async fn confirm(node: &Node, raft: &Raft) -> bool {
+    let round = async { raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok() };
+    node.confirmations.run(round).await
 }
 
 pub(crate) async fn lead_when_elected(node: &Arc<Node>) {
@@ -90,7 +92,7 @@ pub(crate) async fn lead_when_elected(node: &Arc<Node>) {
             tracing::info!(term, "elected leader");
             let lead = Lead { term, contact: node.contact.clone() };
             node.hear_of_leader(lead.clone());
-            while !confirm(&raft).await {
+            while !confirm(node, &raft).await {
                 tokio::time::sleep(std::time::Duration::from_millis(20)).await;
             }
             futures::future::join(detector::run(node, &raft, &lead), voters::run(node, &raft))

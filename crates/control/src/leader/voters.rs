@@ -96,8 +96,10 @@ fn choose(
     if !catalogue.members.contains_key(&leader) || catalogue.workers().next().is_none() {
         return current.clone();
     }
-    let eligible =
-        catalogue.members.values().filter(|m| !m.draining && (m.alive || current.contains(&m.id)));
+    let eligible = catalogue
+        .members
+        .values()
+        .filter(|m| !m.draining && (m.alive || current.contains(&m.id) && !m.replaced));
     let mut ranked: Vec<_> = eligible.collect();
     ranked.sort_by_key(|m| {
         (overdue(m.id), m.id != leader, !current.contains(&m.id), failures.get(&m.id))

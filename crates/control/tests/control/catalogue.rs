@@ -184,13 +184,22 @@ fn damaged_commands_are_refused_or_applied_without_a_panic() {
 }
 
 #[test]
-fn a_folder_in_use_again_removes_only_a_dead_server() {
+fn a_folder_in_use_again_removes_only_a_server_that_is_down_and_covered() {
     let mut catalogue = catalogue();
     let profile = Profile { id: ServerId(2), address: "elsewhere".into(), ..Profile::default() };
     apply(&mut catalogue, Command::Join { profile, free_disk_bytes: 0 }).unwrap();
     assert_eq!(catalogue.members.len(), 2);
     apply(&mut catalogue, Command::SetAlive { server: ServerId(1), boot: 0, alive: false })
         .unwrap();
+    let (server, by) = (ServerId(1), Caller::admin());
+    apply(&mut catalogue, Command::Forget { server }).unwrap();
+    apply(&mut catalogue, Command::Drain { by, server, draining: true }).unwrap();
+    apply(&mut catalogue, Command::Cover { members_version: 1 }).unwrap();
+    let refusal = apply(&mut catalogue, Command::DeclareLost { by: user("ana"), server });
+    assert_eq!(refusal.unwrap_err().kind, ErrorKind::Forbidden);
+    assert!(catalogue.needed().map(|member| member.id).eq([server]));
+    let members_version = catalogue.members_version;
+    apply(&mut catalogue, Command::Cover { members_version }).unwrap();
     assert!(catalogue.members.keys().eq([&ServerId(2)]));
 }
 

@@ -212,3 +212,18 @@ fn taking_over_is_ignored_while_a_majority_answers() {
         assert!(has(world, 0, "kept").await);
     });
 }
+
+#[test]
+fn voters_find_each_other_when_all_servers_have_changed_places() {
+    on_each_seed(&Vec::from_iter(0..12), async |world| {
+        world.get(0).unwrap().propose(create("kept")).await.unwrap();
+        for by in [6, 1, 4] {
+            (0..12).for_each(|index| world.kill(index, SimDisk::restart));
+            world.rotate_addresses(by);
+            world.start_all();
+            world.settle().await;
+            assert!(has(world, 3, "kept").await);
+            assert_eq!(world.newest().members.len(), 12);
+        }
+    });
+}

@@ -12,6 +12,7 @@ use ripplecast_api::{ApiError, RunState, TraceId};
 use ripplecast_control::*;
 use ripplecast_net::memory::{Dice, MemoryNetwork};
 use ripplecast_net::{Lane, Net};
+use ripplecast_store::Store;
 use ripplecast_store::disk::{Disk, DiskFile, SimDisk, Space};
 use tokio::time::{sleep, timeout};
 
@@ -81,6 +82,10 @@ struct Slot {
     machine: usize,
     disk: SimDisk,
     running: Option<(Control, Net)>,
+    folder: usize,
+    /// The disk of its store, if servers have one.
+    packs: Option<SimDisk>,
+    store: Option<Store>,
 }
 
 pub struct World {
@@ -102,11 +107,27 @@ pub fn address(index: usize) -> String {
 impl World {
     /// Starts a server on each of these machines, and waits for them.
     pub async fn new(seed: u64, machines: &[usize]) -> Arc<Self> {
+        Self::build(seed, machines, false).await
+    }
+
+    /// So many servers, each with a store and on a machine of its own.
+    pub async fn with_stores(seed: u64, servers: usize) -> Arc<Self> {
+        Self::build(seed, &Vec::from_iter(0..servers), true).await
+    }
+
+    async fn build(seed: u64, machines: &[usize], stores: bool) -> Arc<Self> {
         let dice = Dice::new(seed);
-        let slot = |&machine| Slot { machine, disk: SimDisk::new(dice.roll()), running: None };
+        let slot = |(folder, &machine)| Slot {
+            machine,
+            disk: SimDisk::new(dice.roll()),
+            running: None,
+            folder,
+            packs: stores.then(|| SimDisk::new(dice.roll())),
+            store: None,
+        };
         let world = Arc::new(Self {
             network: MemoryNetwork::new(dice.roll()),
-            slots: Mutex::new(machines.iter().map(slot).collect()),
+            slots: Mutex::new(machines.iter().enumerate().map(slot).collect()),
             disk_delay_ms: Arc::default(),
             versions: Mutex::default(),
             violations: Mutex::default(),
@@ -176,7 +197,7 @@ impl World {
             boot: self.dice.roll(),
             address: address(index),
             machine: format!("machine-{}", slot.machine),
-            home: format!("/data/{index}"),
+            home: format!("/data/{}", slot.folder),
             cores: 1,
             memory_bytes: 1 << 30,
         };
@@ -200,6 +221,18 @@ impl World {
             settings,
         )
         .unwrap();
+        slot.store = slot.packs.as_mut().map(|packs| {
+            *packs = packs.restart();
+            let (packs, cache) = (Arc::new(packs.clone()), Arc::new(SimDisk::new(0)));
+            let store = Store::open(packs, cache, net.clone(), Default::default()).unwrap();
+            control.govern(&store);
+            let (control, opening) = (control.clone(), net.clone());
+            net.spawn(Lane::Fast, async move {
+                control.ready().await;
+                opening.open();
+            });
+            store
+        });
         let world = self.clone();
         control.lead_jobs(move |attempt| work(attempt, world.dice.roll()));
         net.spawn(Lane::Fast, self.clone().observe(index, control.clone()));
@@ -210,10 +243,25 @@ impl World {
     pub fn kill(&self, index: usize, then: impl FnOnce(&SimDisk) -> SimDisk) {
         self.network.detach(&address(index));
         let slot = &mut self.slots.lock()[index];
-        slot.disk = then(&slot.disk);
+        (slot.disk, slot.store) = (then(&slot.disk), None);
         if let Some((control, _)) = slot.running.take() {
             tokio::spawn(async move { control.stop().await });
         }
+    }
+
+    /// Stops a server, and empties both of its disks.
+    pub fn wipe(&self, index: usize) {
+        self.kill(index, |_| SimDisk::new(0));
+        self.slots.lock()[index].packs = Some(SimDisk::new(0));
+    }
+
+    /// Gives each stopped server the address of the one that is `by` places before it.
+    pub fn rotate_addresses(&self, by: usize) {
+        self.slots.lock().rotate_left(by);
+    }
+
+    pub fn store(&self, index: usize) -> Option<Store> {
+        self.slots.lock()[index].store.clone()
     }
 
     pub fn isolate(&self, index: usize) {

@@ -3,6 +3,7 @@
 //! Only the plan and the recipe are durable. Slices and tiles live in servers' caches, and whoever
 //! misses one makes it again, to the same bytes.
 
+mod holders;
 mod leader;
 mod peers;
 mod placement;

@@ -69,13 +69,18 @@ where
             Err(BuildError::Unavailable(format!("server {id} went down")))
         }
     };
-    reply.inspect_err(|_| {
+    reply.inspect_err(|_| shun(server, id))?
+}
+
+/// Notes that a call to a server failed, and tells the Raft leader if that is news.
+pub(super) fn shun(server: &Server, id: ServerId) {
+    if is_usable(server, id) {
         let shunned = server.state::<Shunned>();
         let mut shunned = shunned.0.lock();
         shunned.retain(|_, since| since.elapsed() < SHUNNED_FOR);
         shunned.insert(id, Instant::now());
         server.control.suspect(id);
-    })?
+    }
 }
 
 /// Has `wanted` or a stand-in do a task, and says who did it. A refusal of the trace is final.

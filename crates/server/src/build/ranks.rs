@@ -101,7 +101,7 @@ pub(super) async fn read<T: Send + 'static>(
 ) -> Result<T, BuildError> {
     let readers = server.state::<Readers>();
     let start = || async {
-        let pool = worker_pool("reader", server.config.threads).map_err(build_error)?;
+        let pool = worker_pool("reader", &server.config).map_err(build_error)?;
         Ok((pool, Semaphore::new(groups_at_once(server))))
     };
     let (pool, room) = readers.0.get_or_try_init(start).await?;

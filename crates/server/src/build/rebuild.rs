@@ -2,9 +2,11 @@
 //!
 //! Windows are rebuilt in fixed blocks, each by the server that is first in line for it, which
 //! keeps them for whoever asks next. The graph's stored hashes prove that they are the same.
+//!
+//! A server gives half of its threads to this at most, and stops when nobody waits for the block.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use ripplecast_api::TraceId;
@@ -13,6 +15,8 @@ use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_tile::WindowId;
 use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 
 use super::peers::{self, TASK_PATIENCE};
 use super::slices::Turns;
@@ -35,6 +39,7 @@ pub(super) struct Rebuild {
 impl Request for Rebuild {
     const NAME: &'static str = "build.rebuild";
     const LANE: Lane = Lane::Bulk;
+    const CANCELLABLE: bool = true;
     type Reply = Result<Vec<Payload>, BuildError>;
 }
 
@@ -49,20 +54,29 @@ pub(super) async fn fetch(
     window: WindowId,
     shards: Range<u32>,
 ) -> Result<Vec<Payload>, BuildError> {
-    let trace = graph.trace;
+    let (trace, wanted) = (graph.trace, CancellationToken::new());
+    let until_fetched = wanted.clone().drop_guard();
     if window.0.is_multiple_of(BLOCK_WINDOWS) {
         let later =
             (window.0..graph.placement.row(window).windows.end).step_by(BLOCK_WINDOWS as usize);
         let others = server.control.catalogue().workers().count().saturating_sub(1);
         for window in later.skip(1).take(BLOCKS_AHEAD.min(others)).map(WindowId) {
-            let asker = server.clone();
-            server.spawn(
-                async move { _ = ask(&asker, Rebuild { trace, window, shards: 0..0 }).await },
-            );
+            let (asker, wanted) = (server.clone(), wanted.clone());
+            server.spawn(async move {
+                let ahead = ask(&asker, Rebuild { trace, window, shards: 0..0 });
+                wanted.run_until_cancelled(ahead).await;
+            });
         }
     }
-    ask(server, Rebuild { trace, window, shards }).await
+    let tiles = ask(server, Rebuild { trace, window, shards }).await?;
+    // This block was needed, so the later ones will be.
+    until_fetched.disarm();
+    Ok(tiles)
 }
+
+/// One permit for each block that may be rebuilt here at once.
+#[derive(Default)]
+struct Budget(OnceLock<Semaphore>);
 
 pub(super) async fn serve(
     server: Arc<Server>,
@@ -80,6 +94,9 @@ pub(super) async fn serve(
         return Ok(tiles);
     }
 
+    let budget = server.state::<Budget>();
+    let budget = budget.0.get_or_init(|| Semaphore::new(server.config.threads.div_ceil(2).max(1)));
+    let _share = budget.acquire().await;
     tracing::info!(%trace, window = window.0, "rebuilding tiles");
     let windows = first..(first + BLOCK_WINDOWS).min(graph.seams.len() as u32);
     let mut spec = StretchSpec::new(&*shelf.basis.recipe(&server).await?, windows);

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -17,12 +16,11 @@ use ripplecast_trace::ServerId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{blocking, build_error, load, peers, progress, ranks, unwritable};
+use super::peers::{self, TASK_PATIENCE};
+use super::{blocking, build_error, load, progress, ranks, unwritable};
 use crate::Server;
 
 const SLICE_KIND: u32 = u32::from_be_bytes(*b"slic");
-/// A server may first have to slice its groups again, and that goes on if the caller gives up.
-const SLICES_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Names what is made from one recipe.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -76,6 +74,7 @@ pub(super) struct GetSlices {
 impl Request for GetSlices {
     const NAME: &'static str = "build.get_slices";
     const LANE: Lane = Lane::Bulk;
+    const CANCELLABLE: bool = true;
     type Reply = Result<Vec<Payload>, BuildError>;
 }
 
@@ -118,10 +117,7 @@ pub(super) async fn serve(
             return Ok(slices);
         }
         let tasks = groups.iter().map(|&group| ensure(server.clone(), basis, window, group));
-        let (sender, done) = tokio::sync::oneshot::channel();
-        let all = try_join_all(tasks);
-        server.spawn(async move { _ = sender.send(all.await) });
-        done.await.map_err(|_| BuildError::Unavailable("the server is stopping".into()))??;
+        try_join_all(tasks).await?;
     }
     Err(BuildError::Unavailable(format!("server {} keeps losing its slices", server.id)))
 }
@@ -194,14 +190,14 @@ impl Sliced {
         let from_slicer = |(id, groups): (ServerId, Vec<u32>)| async move {
             let request = GetSlices { basis, window, groups };
             if peers::is_usable(server, id)
-                && let Ok(slices) = peers::call(server, id, &request, SLICES_PATIENCE).await
+                && let Ok(slices) = peers::call(server, id, &request, TASK_PATIENCE).await
             {
                 return Ok(request.groups.into_iter().zip(slices).collect::<Vec<_>>());
             }
             let from_any = |group| async move {
                 let request = GetSlices { basis, window, groups: vec![group] };
                 let (_, mut slices) =
-                    peers::call_any(server, None, group.into(), &request, SLICES_PATIENCE).await?;
+                    peers::call_any(server, None, group.into(), &request, TASK_PATIENCE).await?;
                 Ok::<_, BuildError>((group, slices.swap_remove(0)))
             };
             try_join_all(request.groups.into_iter().map(from_any)).await

@@ -19,12 +19,11 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::slices::Basis;
-use super::{Cell, Graph, Placement, api_error, blocking, peers, rebuild, unwritable};
+use super::{Cell, Graph, Placement, api_error, blocking, holders, peers, rebuild, unwritable};
 use crate::Server;
 
 const TILE_KIND: u32 = u32::from_be_bytes(*b"tile");
 const KEEP_PATIENCE: Duration = Duration::from_secs(30);
-const GET_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Names the tiles of one window.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -76,6 +75,7 @@ pub(super) struct GetTiles {
 impl Request for GetTiles {
     const NAME: &'static str = "build.get_tiles";
     const LANE: Lane = Lane::Bulk;
+    const CANCELLABLE: bool = true;
     type Reply = Result<Option<Vec<Payload>>, BuildError>;
 }
 
@@ -153,7 +153,12 @@ impl Graph {
             let part = cell.shards.start.max(shards.start)..cell.shards.end.min(shards.end);
             (!part.is_empty()).then(|| self.fetch_from(server, window, cell, part))
         });
-        let parts = try_join_all(parts.collect::<Vec<_>>()).await.map_err(api_error)?;
+        let parts = tokio::select! {
+            biased;
+            parts = try_join_all(parts.collect::<Vec<_>>()) => parts.map_err(api_error)?,
+            // Every holder would seem lost from here, and another server can answer at once.
+            error = server.control.cut_off() => return Err(error),
+        };
         Ok(parts.into_iter().flatten().map(|tile| tile.0).collect())
     }
 
@@ -171,16 +176,9 @@ impl Graph {
             return Ok(tiles);
         }
         let request = GetTiles { shelf, shards: shards.clone() };
-        let mut found = None;
-        for &holder in cell.holders.iter().filter(|&&holder| holder != server.id) {
-            if found.is_none() && peers::is_usable(server, holder) {
-                found = peers::call(server, holder, &request, GET_PATIENCE).await.ok().flatten();
-            }
-        }
-        let tiles = match found {
-            Some(tiles) => tiles,
-            None => rebuild::fetch(server, self, window, shards.clone()).await?,
-        };
+        let holders = cell.holders.iter().copied().filter(|&holder| holder != server.id);
+        let rebuild = rebuild::fetch(server, self, window, shards.clone());
+        let tiles = holders::ask_or(server, holders.collect(), &request, rebuild).await?;
         if cell.holders.contains(&server.id) {
             let own = KeepTiles::new(shelf, shards.start, tiles.iter().map(|tile| tile.0.clone()));
             keep(server.clone(), own).await.ok();

@@ -1,11 +1,13 @@
 //! Collecting traces: it ties the store to the catalogue, and serves uploads.
 //!
-//! The catalogue sees a trace twice, when it is created and when it is sealed. Chunks and
-//! declarations go to the store alone.
+//! The catalogue changes when a trace is created, closed and sealed. Chunks and declarations go to
+//! the store alone.
 
 mod routes;
+mod save;
 mod seal;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use ripplecast_api::{ApiError, RunId, TraceId};
 use ripplecast_control::{Catalogue, Command, Trace};
 use ripplecast_net::Net;
 use ripplecast_store::disk::RealDisk;
-use ripplecast_store::{Member, Owner, Seal, SealedTrace, Settings, Standing, Store};
+use ripplecast_store::{Health, Owner, Seal, SealedTrace, Settings, Store};
 
 pub use self::routes::routes;
 pub(crate) use self::seal::build_needs;
@@ -39,7 +41,7 @@ pub(crate) fn register(server: &Arc<Server>) {
         Owner::Trace(id) => catalogue.borrow().trace_is_deleted(TraceId(id)),
         Owner::Run(id) => catalogue.borrow().run_is_deleted(RunId(id)),
     });
-    server.spawn(follow_members(server.clone()));
+    server.control.govern(&server.store);
     server.spawn(retire_when_drained(server.clone()));
     server.spawn(seal::seal_whole_traces(server.clone()));
 }
@@ -52,6 +54,29 @@ pub fn seal_of(trace: &Trace) -> Result<Seal, ApiError> {
     })
 }
 
+/// What may be only on servers that are down.
+#[derive(Default)]
+pub(crate) struct Unreachable {
+    /// Of sealed traces.
+    pub chunks: u64,
+    /// Nothing says how many chunks these have.
+    pub open_traces: u64,
+}
+
+pub(crate) fn unreachable(catalogue: &Catalogue, health: &Health) -> Unreachable {
+    let Some(reachable) = &health.reachable_chunks else { return Unreachable::default() };
+    let (mut sealed, mut open_traces) = (BTreeMap::new(), 0);
+    for trace in catalogue.traces.values() {
+        match seal_of(trace) {
+            Ok(seal) => _ = sealed.insert(seal.root.owner, seal.chunks),
+            Err(_) => open_traces += 1,
+        }
+    }
+    let missing =
+        |(owner, chunks): (_, u64)| chunks.saturating_sub(*reachable.get(&owner).unwrap_or(&0));
+    Unreachable { chunks: sealed.into_iter().map(missing).sum(), open_traces }
+}
+
 impl Server {
     /// A reader for a sealed trace's chunks.
     pub async fn open_trace(&self, trace: &Trace) -> Result<SealedTrace, ApiError> {
@@ -61,30 +86,6 @@ impl Server {
         }
         let opened = self.store.open_trace(&seal).await?;
         Ok(last.0.lock().insert(opened).clone())
-    }
-}
-
-fn members(catalogue: &Catalogue) -> Vec<Member> {
-    let members = catalogue.members.values().map(|member| {
-        let standing = match (member.alive, member.draining) {
-            (false, _) => Standing::Down,
-            (true, true) => Standing::Draining,
-            (true, false) => Standing::Up,
-        };
-        Member { id: member.id, machine: member.machine.clone(), standing }
-    });
-    members.collect()
-}
-
-async fn follow_members(server: Arc<Server>) {
-    // Until then, the catalogue may be one from an old disk.
-    server.ready().await;
-    let mut epoch = 0;
-    loop {
-        let changed = |c: &Arc<Catalogue>| (c.members_version > epoch).then(|| c.clone());
-        let catalogue = server.control.until(changed).await;
-        epoch = catalogue.members_version;
-        server.store.set_members(epoch, &members(&catalogue));
     }
 }
 

@@ -113,16 +113,8 @@ async fn upload_chunks(
         Acknowledgement { chunks: chunks.len() as u32, declarations: declarations.len() as u32 };
     let ranks = chunks.iter().map(|it| it.rank).chain(declarations.iter().map(|it| it.rank));
     let ranks: Vec<_> = ranks.collect();
-    let (store, owner, upload) = (&server.store, Owner::Trace(id), Upload { chunks, declarations });
-    let save = async {
-        let saved = if trace.state == TraceState::Uploading {
-            store.upload(owner, trace.header.ranks, upload, admission).await
-        } else {
-            store.upload_again(&server.open_trace(&trace).await?, upload, admission).await
-        };
-        saved.map_err(ApiError::from)
-    };
-    store.unless_cut_off(owner, ranks, save).await?;
+    let save = super::save::save(&server, &trace, Upload { chunks, declarations }, admission);
+    server.store.unless_cut_off(Owner::Trace(id), ranks, save).await?;
     Ok(Json(reply))
 }
 
@@ -178,7 +170,11 @@ async fn read_chunk(
     by.may_read()?;
 
     let hash = variant.hash.as_deref().map(parse_hash).transpose()?;
-    let trace = find(&server, id).await?;
+    let mut trace = find(&server, id).await?;
+    if trace.state == TraceState::Uploading {
+        // It may have been sealed, and only the seal says which bytes a key has then.
+        trace = server.control.read_paced().await?.trace(trace.id)?.clone();
+    }
     let read = stored_chunk(&server, &trace, RankId(rank), number, hash);
     let found = server.store.unless_cut_off(Owner::Trace(id), [RankId(rank)], read).await?;
     let absent = || ApiError::not_found(format!("rank {rank} has no such chunk {number}"));
@@ -210,6 +206,8 @@ fn parse_hash(text: &str) -> Result<ChunkHash, ApiError> {
 }
 
 /// Seals the trace if every rank is whole, which queues its build.
+///
+/// If it is sealed and its build has failed, that is tried again.
 #[utoipa::path(post, path = "/v1/uploads/{id}/seal", tag = "uploads", request_body = SealRequest,
     params(("id" = u64, Path, description = "The trace's id")),
     responses((status = 200, body = SealReply)))]
@@ -219,10 +217,8 @@ async fn seal_trace(
     Path(id): Path<u64>,
     Json(SealRequest { cut }): Json<SealRequest>,
 ) -> Answer<SealReply> {
-    if cut {
-        // Another server may have just marked the trace as partial.
-        server.control.read().await?;
-    }
+    // Its build may have just failed, or another server have just marked it as partial.
+    server.control.read_paced().await?;
     let trace = uploadable(&server, &by, id).await?;
     if cut && !trace.header.partial {
         let cause = format!("the trace {:?} is not marked as partial", trace.name);
@@ -237,7 +233,7 @@ async fn uploadable(server: &Server, by: &Caller, id: u64) -> Result<Arc<Trace>,
     Ok(trace)
 }
 
-/// From the local catalogue if possible, so that uploads go on during an election.
+/// From the local catalogue if possible, which may be old.
 async fn find(server: &Server, id: u64) -> Result<Arc<Trace>, ApiError> {
     let mut catalogue = server.control.catalogue();
     if !catalogue.traces.contains_key(&TraceId(id)) {

@@ -1,7 +1,8 @@
 //! Sealing a trace in the catalogue, which queues its build.
 //!
 //! Clients ask for it, to be quick. Each trace's steward also keeps trying, so a trace whose last
-//! client died after its last chunk is sealed all the same.
+//! client died after its last chunk is sealed all the same. A trace with ranks missing is closed
+//! first, so that nothing is acknowledged which its seal has not seen.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,12 +22,18 @@ pub(super) async fn seal(
     trace: &Trace,
     cut: bool,
 ) -> Result<SealReply, ApiError> {
-    if trace.state == TraceState::Uploading || trace.found_no_room() {
-        let sealing = match super::seal_of(trace) {
-            Ok(seal) => Sealing::Sealed(seal),
-            Err(_) => server.store.seal(Owner::Trace(trace.id.0), trace.header.ranks, cut).await?,
-        };
-        let seal = match sealing {
+    if trace.state == TraceState::Failed {
+        let (needs, build_attempts) =
+            (build_needs(server, &super::seal_of(trace)?), trace.build_attempts);
+        server.control.propose(Command::Rebuild { trace: trace.id, build_attempts, needs }).await?;
+    } else if trace.state == TraceState::Uploading {
+        let owner = Owner::Trace(trace.id.0);
+        if cut && !trace.closed {
+            // A closed trace takes no uploads, so it stays open if the seal would have to wait.
+            server.store.check_reachable(owner).await?;
+            server.control.propose(Command::CloseTrace { by: by.clone(), trace: trace.id }).await?;
+        }
+        let seal = match server.store.seal(owner, trace.header.ranks, cut || trace.closed).await? {
             Sealing::Sealed(seal) => seal,
             Sealing::Waiting(reason) => {
                 return Ok(SealReply { sealed: false, waiting: Some(reason) });

@@ -1,6 +1,5 @@
-//! Whether a server lives, how the cluster fares, and draining.
+//! Whether a server lives, how the cluster fares, and removing servers.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +7,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Wait};
 use ripplecast_control::{Catalogue, Command, Member};
+use ripplecast_store::COPIES;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -16,11 +16,12 @@ use utoipa_axum::routes;
 use super::{Answer, Routes, describe, hold};
 use crate::Server;
 use crate::auth::{Auth, LocalAuth};
+use crate::collect::{Unreachable, unreachable};
 
-/// How many machines hold each chunk, if there are that many.
-const COPIES: usize = 3;
 const MAJORITY_PATIENCE: Duration = Duration::from_secs(2);
 const NO_MAJORITY: &str = "this server cannot reach a majority of the cluster's voters";
+const NEEDED: &str = "the servers that are down may hold the only copy of some data, so start them; \
+    `ripplecast cluster forget SERVER` gives up one whose disk is gone for good";
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -28,6 +29,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(ready))
         .routes(routes!(status))
         .routes(routes!(drain))
+        .routes(routes!(forget))
 }
 
 /// Answers as long as the process runs.
@@ -78,12 +80,16 @@ async fn status(
     if !confirmed && !stale {
         return Err(ApiError::unavailable(NO_MAJORITY).into());
     }
+    let stored = match confirmed {
+        true => server.control.count_copies(&server.store).await,
+        false => server.store.health().await,
+    };
     let catalogue = server.control.catalogue();
     caller.token.map(|hash| catalogue.caller(hash)).transpose()?;
-    let stored = server.store.health().await;
+    let Unreachable { chunks, open_traces } = unreachable(&catalogue, &stored);
     let missing_copies = stored.under_replicated;
     let missing_voters = catalogue.missing_voters() as u64;
-    let machines = catalogue.workers().map(|member| &member.machine).collect::<BTreeSet<_>>().len();
+    let machines = catalogue.machines_up();
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let problems = [
         (!confirmed)
@@ -93,6 +99,11 @@ async fn status(
         (down > 0).then(|| {
             format!("{down} of the {} servers cannot be reached", catalogue.members.len())
         }),
+        (chunks > 0).then(|| format!("chunks that no server that is up has: {chunks}")),
+        (open_traces > 0).then(|| {
+            format!("open traces that may have chunks only on servers that are down: {open_traces}")
+        }),
+        stored.reachable_chunks.is_some().then(|| NEEDED.into()),
         (!stored.silent.is_empty()).then(|| {
             format!("servers that count as up but do not answer: {}", stored.silent.len())
         }),
@@ -114,7 +125,9 @@ async fn status(
         problems,
         leader: server.control.leader().filter(|_| confirmed).map(|(leader, _)| leader),
         copies: machines.clamp(1, COPIES) as u32,
-        under_replicated: (missing_copies + missing_voters).max(u64::from(!confirmed)),
+        under_replicated: (missing_copies + missing_voters + COPIES as u64 * chunks + open_traces)
+            .max(u64::from(!confirmed)),
+        unreachable_chunks: chunks,
         servers,
         queue,
     }))
@@ -128,6 +141,7 @@ fn server_info(catalogue: &Catalogue, member: &Member) -> ServerInfo {
         cores: member.cores,
         memory_bytes: member.memory_bytes,
         alive: member.alive,
+        needed: !member.alive && !member.covered,
         draining: member.draining,
         voter: catalogue.voters.contains(&member.id),
     }
@@ -146,16 +160,44 @@ async fn drain(
 ) -> Answer<ServerInfo> {
     by.may_administer()?;
     let catalogue = server.control.read().await?;
-    let named = |member: &&Arc<Member>| {
-        name == member.id.to_string()
-            || name == member.address
-            || name == server.url_of(&member.address)
-    };
-    let member = catalogue.members.values().find(named).ok_or_else(|| {
-        ApiError::not_found(format!("the cluster has no server {name:?}"))
-            .cure("`ripplecast cluster status` lists their ids and addresses")
-    })?;
+    let member = find_member(&server, &catalogue, &name, true)?;
     let info = ServerInfo { draining: true, ..server_info(&catalogue, member) };
     server.control.propose(Command::Drain { by, server: info.id, draining: true }).await?;
     Ok(Json(info))
+}
+
+/// Takes a server that is down off the list, and declares lost whatever only it held.
+#[utoipa::path(
+    post, path = "/v1/servers/{server}/forget", tag = "cluster",
+    params(("server" = String, Path, description = "The server's id or address")),
+    responses((status = OK, description = "The server, as it was listed", body = ServerInfo))
+)]
+async fn forget(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    Path(name): Path<String>,
+) -> Answer<ServerInfo> {
+    by.may_administer()?;
+    let catalogue = server.control.read().await?;
+    let info = server_info(&catalogue, find_member(&server, &catalogue, &name, false)?);
+    server.control.propose(Command::DeclareLost { by, server: info.id }).await?;
+    Ok(Json(info))
+}
+
+/// A server that is down may share its address with another. `alive` says which is meant then.
+fn find_member<'a>(
+    server: &Server,
+    catalogue: &'a Catalogue,
+    name: &str,
+    alive: bool,
+) -> Result<&'a Arc<Member>, ApiError> {
+    let named = catalogue.members.values().filter(|member| {
+        name == member.id.to_string()
+            || name == member.address
+            || name == server.url_of(&member.address)
+    });
+    named.min_by_key(|member| member.alive != alive).ok_or_else(|| {
+        ApiError::not_found(format!("the cluster has no server {name:?}"))
+            .cure("`ripplecast cluster status` lists their ids and addresses")
+    })
 }

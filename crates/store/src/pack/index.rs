@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use crate::record::{Digest, Entry, Id, Key};
+use crate::vote::Reliance;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
@@ -12,6 +13,7 @@ pub struct Place {
     pub offset: u32,
     pub bytes: u32,
     pub voteless: bool,
+    pub reliance: Reliance,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,6 +63,32 @@ impl Index {
             self.groups.remove(&id.group());
         }
         self.release(place);
+    }
+
+    pub fn set_reliance(&mut self, id: Id, reliance: Reliance) {
+        let place = self.groups.get_mut(&id.group()).and_then(|group| group.places.get_mut(&id));
+        place.into_iter().for_each(|place| place.reliance = reliance);
+    }
+
+    /// The other variants of a record's key, if that admits only one.
+    pub fn rivals(&self, id: Id) -> impl Iterator<Item = (Id, Reliance)> {
+        let group = self.groups.get(&id.group()).filter(|_| id.key.conflict().is_some());
+        let variants = group.into_iter().flat_map(move |it| it.places.range(Id::variants(id.key)));
+        variants.filter(move |it| *it.0 != id).map(|(id, place)| (*id, place.reliance))
+    }
+
+    /// Drops the rivals of a record that nobody counts on, and says whether any is left.
+    pub fn keeps_rival(&mut self, id: Id) -> bool {
+        let (unwanted, kept): (Vec<_>, Vec<_>) =
+            self.rivals(id).partition(|rival| rival.1 == Reliance::Nobody);
+        unwanted.into_iter().for_each(|(rival, _)| self.remove(rival));
+        !kept.is_empty()
+    }
+
+    pub fn chunks(&self, group: u32) -> u64 {
+        let Some(GroupIndex { places, .. }) = self.groups.get(&group) else { return 0 };
+        let others = places.keys().rev().take_while(|id| !matches!(id.key, Key::Chunk { .. }));
+        (places.len() - others.count()) as u64
     }
 
     fn release(&mut self, place: Place) {

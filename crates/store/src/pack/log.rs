@@ -3,7 +3,7 @@
 //! Every call here blocks. A pack is never appended to after an error or a restart, so damage
 //! from a crash is confined to its last frame.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,7 +17,7 @@ use super::{EXTENSION, Folder, Queue};
 use crate::Owner;
 use crate::disk::DiskFile;
 use crate::record::{Entry, Id, Record};
-use crate::vote::{Ballot, Votes};
+use crate::vote::{Ballot, Reliance, Votes};
 
 const PACK_BYTES: u64 = 64 << 20;
 
@@ -70,7 +70,8 @@ impl Log {
             contents.records.into_iter().enumerate()
         {
             if position < confirmed || id.names(&file.read_at(offset, bytes as usize)?) {
-                index.insert(id, Place { pack, offset: offset as u32, bytes, voteless });
+                let reliance = Reliance::Anyone;
+                index.insert(id, Place { pack, offset: offset as u32, bytes, voteless, reliance });
             }
         }
         index.packs.entry(pack).or_default().size_bytes = size_bytes;
@@ -108,6 +109,7 @@ impl Log {
                 tracing::warn!(file = self.name(place.pack), key = ?id.key, "a copy is damaged");
                 index.remove(id);
                 self.folder.damaged_records.fetch_add(1, Relaxed);
+                self.folder.newly_damaged.lock().push((self.owner, id));
             }
         }
     }
@@ -117,62 +119,69 @@ impl Log {
     /// Returns this server's votes for each caller.
     pub(super) fn commit(&self, writes: &[(Vec<Record>, Ballot)]) -> io::Result<Vec<Votes>> {
         let mut tail = self.tail.lock();
-        let (mut fresh, mut records) = (BTreeMap::<Id, bool>::new(), Vec::new());
+        // The records of this frame, and those of earlier ones that it touches.
+        let (mut touched, mut records) = (BTreeMap::<Id, Reliance>::new(), Vec::new());
         let (mut open, mut all_votes) = (None, Vec::new());
         for (write, ballot) in writes {
-            let mut votes = Votes::default();
+            let (mut votes, is_open) = (Votes::default(), *ballot == Ballot::Open);
+            let first = if is_open { Reliance::Uploader } else { Reliance::Anyone };
             for (position, record) in (0..).zip(write) {
                 let id = record.id;
                 // Reading the old copy keeps a damaged one from standing in for this one.
-                let stored = fresh.contains_key(&id) || self.read_one(id, &mut open)?.is_some();
-                let mut variants = Vec::new();
-                if id.key.conflict().is_some() {
-                    let old = self.index.read().entries(id.group(), Some(id.key));
-                    let old = old.iter().filter(|entry| !fresh.contains_key(&entry.id));
-                    variants.extend(old.map(|entry| (entry.id, entry.voteless)));
-                    variants.extend(fresh.range(Id::variants(id.key)).map(|(id, r)| (*id, *r)));
+                let stored = touched.contains_key(&id) || self.read_one(id, &mut open)?.is_some();
+                let before = self.index.read().get(id).map(|place| place.reliance);
+                let before = touched.get(&id).copied().or(before).filter(|_| stored);
+                if before.is_some_and(|before| before != Reliance::Nobody) {
+                    touched.insert(id, Reliance::Anyone);
+                    votes.upheld.extend(is_open.then_some(position));
+                    continue;
                 }
-                let contested = variants.iter().any(|(other, _)| *other != id);
-                let vote = variants.iter().find(|(_, voteless)| !voteless).map(|(voted, _)| *voted);
-                let disputed = contested && vote != Some(id);
-                if stored && vote == Some(id) && *ballot == Ballot::Open {
-                    votes.upheld.push(position);
-                } else if *ballot == Ballot::Lost {
-                    if vote == Some(id) {
-                        fresh.insert(id, true);
-                        records.push(Record { voteless: true, ..record.clone() });
-                    }
-                } else if disputed && *ballot == Ballot::Open && (vote.is_some() || !stored) {
+                let contested = id.key.conflict().is_some()
+                    && (touched.range(Id::variants(id.key)).next().is_some()
+                        || self.index.write().keeps_rival(id));
+                if is_open && contested {
                     votes.refused.push(position);
-                } else if disputed && *ballot != Ballot::None {
-                    for (loser, _) in variants.into_iter().filter(|(_, voteless)| !voteless) {
-                        let unwritten = records.iter().find(|it: &&Record| it.id == loser);
-                        let unwritten = unwritten.map(|it| it.bytes().clone());
-                        if let Some(bytes) = unwritten.or(self.read_one(loser, &mut open)?) {
-                            fresh.insert(loser, true);
-                            records.push(Record {
-                                id: loser,
-                                voteless: true,
-                                payload: bytes.into(),
-                            });
-                        }
-                    }
-                    fresh.insert(id, false);
-                    records.push(Record { voteless: false, ..record.clone() });
-                } else if !stored {
-                    let voteless = record.voteless || vote.is_some();
-                    fresh.insert(id, voteless);
+                    continue;
+                }
+                touched.insert(id, first);
+                if !stored {
+                    let voteless = record.voteless || contested;
                     records.push(Record { voteless, ..record.clone() });
                 }
             }
             all_votes.push(votes);
         }
-        self.append(&mut tail, &records)?;
+        self.append(&mut tail, &records, |id| touched[&id])?;
+        let written: BTreeSet<_> = records.iter().map(|record| record.id).collect();
+        let mut index = self.index.write();
+        for (id, reliance) in touched.into_iter().filter(|(id, _)| !written.contains(id)) {
+            let was_given_up = index.get(id).is_some_and(|it| it.reliance == Reliance::Nobody);
+            index.set_reliance(id, if was_given_up { reliance } else { Reliance::Anyone });
+        }
         Ok(all_votes)
     }
 
+    /// Takes back the copies that an upload brought, unless anyone else may count on them by now.
+    /// They go at once if it `lost`, and otherwise when other bytes come.
+    pub(crate) fn withdraw(&self, ids: &[Id], lost: bool) {
+        let _no_commit = self.tail.lock();
+        let mut index = self.index.write();
+        for &id in ids {
+            match index.get(id).map(|place| place.reliance) {
+                Some(Reliance::Uploader) if lost => index.remove(id),
+                Some(Reliance::Uploader) => index.set_reliance(id, Reliance::Nobody),
+                _ => {}
+            }
+        }
+    }
+
     /// Writes one frame, makes it durable, and only then indexes it.
-    pub(super) fn append(&self, tail: &mut Tail, records: &[Record]) -> io::Result<()> {
+    pub(super) fn append(
+        &self,
+        tail: &mut Tail,
+        records: &[Record],
+        reliance: impl Fn(Id) -> Reliance,
+    ) -> io::Result<()> {
         if tail.freed {
             return Err(io::Error::other(format!("{} has been freed", self.owner)));
         }
@@ -205,7 +214,8 @@ impl Log {
         let mut offset = start + head.len() as u64;
         let mut index = self.index.write();
         for Entry { id, bytes, voteless } in entries {
-            index.insert(id, Place { pack, offset: offset as u32, bytes, voteless });
+            let reliance = reliance(id);
+            index.insert(id, Place { pack, offset: offset as u32, bytes, voteless, reliance });
             offset += u64::from(bytes);
         }
         index.packs.entry(pack).or_default().size_bytes = offset;

@@ -13,13 +13,13 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
 pub use self::log::Log;
 use crate::disk::{Disk, offload};
-use crate::record::{Digest, Entry, Group, Key, Record};
-use crate::vote::{Ballot, Votes};
+use crate::record::{Digest, Entry, Group, Id, Key, Record};
+use crate::vote::{Ballot, Reliance, Votes};
 use crate::{Owner, StoreError};
 
 const EXTENSION: &str = "pack";
@@ -28,6 +28,7 @@ struct Folder {
     disk: Arc<dyn Disk>,
     next_pack: AtomicU32,
     damaged_records: AtomicU64,
+    newly_damaged: Mutex<Vec<(Owner, Id)>>,
 }
 
 #[derive(Default)]
@@ -49,7 +50,8 @@ impl Packs {
             disk.list()?.iter().filter_map(|name| Owner::of_file(name, EXTENSION)).collect();
         files.sort_unstable();
         let next_pack = files.iter().map(|(_, pack)| pack + 1).max().unwrap_or(0).into();
-        let folder = Arc::new(Folder { disk, next_pack, damaged_records: 0.into() });
+        let (damaged_records, newly_damaged) = Default::default();
+        let folder = Arc::new(Folder { disk, next_pack, damaged_records, newly_damaged });
         let packs = Self { folder, logs: RwLock::default() };
         for (owner, pack) in files {
             match packs.log_or_new(owner).recover(pack) {
@@ -82,6 +84,37 @@ impl Packs {
         log.map(|log| log.index.read().entries(group.number, only)).unwrap_or_default()
     }
 
+    /// All of a group's entries, none of which can be withdrawn from now on.
+    pub fn rely_on(&self, group: Group) -> Vec<Entry> {
+        let Some(log) = self.log(group.owner) else { return Vec::new() };
+        let mut index = log.index.write();
+        let entries = index.entries(group.number, None);
+        entries.iter().for_each(|entry| index.set_reliance(entry.id, Reliance::Anyone));
+        entries
+    }
+
+    pub fn has(&self, owner: Owner, id: Id) -> bool {
+        self.log(owner).is_some_and(|log| log.index.read().get(id).is_some())
+    }
+
+    /// Whether the key of any of `entries` has other bytes here.
+    pub fn has_rival(&self, owner: Owner, entries: &[Entry]) -> bool {
+        let Some(log) = self.log(owner) else { return false };
+        let index = log.index.read();
+        entries.iter().any(|entry| index.rivals(entry.id).next().is_some())
+    }
+
+    /// Whether any of `entries` is only what a failed upload left.
+    pub fn any_unwanted(&self, owner: Owner, entries: &[Entry]) -> bool {
+        let Some(log) = self.log(owner) else { return false };
+        let index = log.index.read();
+        entries.iter().filter_map(|it| index.get(it.id)).any(|it| it.reliance == Reliance::Nobody)
+    }
+
+    pub fn chunks(&self, group: Group) -> u64 {
+        self.log(group.owner).map_or(0, |log| log.index.read().chunks(group.number))
+    }
+
     pub fn digest(&self, group: Group) -> Digest {
         self.log(group.owner).map(|log| log.index.read().digest(group.number)).unwrap_or_default()
     }
@@ -98,6 +131,11 @@ impl Packs {
     /// How many damaged copies have been found since the start.
     pub fn damaged_records(&self) -> u64 {
         self.folder.damaged_records.load(Relaxed)
+    }
+
+    /// The records whose copies have been found damaged since the last call.
+    pub fn take_damaged(&self) -> Vec<(Owner, Id)> {
+        std::mem::take(&mut self.folder.newly_damaged.lock())
     }
 
     /// Returns once the records are durable.

@@ -9,6 +9,7 @@ use ripplecast_net::Payload;
 use super::format::scan;
 use super::log::{Log, is_damage};
 use crate::record::{Record, batches};
+use crate::vote::Reliance;
 
 impl Log {
     pub fn packs(&self) -> Vec<u32> {
@@ -72,7 +73,7 @@ impl Log {
             let found = batch.iter().zip(self.read(&ids)?).filter_map(|(&(id, place), bytes)| {
                 Some(Record { id, voteless: place.voteless, payload: Payload(bytes?) })
             });
-            self.append(&mut self.tail.lock(), &found.collect::<Vec<_>>())?;
+            self.append(&mut self.tail.lock(), &found.collect::<Vec<_>>(), |_| Reliance::Anyone)?;
         }
         self.remove(pack)?;
         self.index.write().packs.remove(&pack);

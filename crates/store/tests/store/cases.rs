@@ -15,7 +15,7 @@ const TRACE: Owner = Owner::Trace(1);
 
 async fn upload_at(store: &Store, variant: u32) -> Result<(), StoreError> {
     let admission = store.admit(100).await?;
-    store.upload(TRACE, RANKS, single(chunk(TRACE, 1, 0, variant)), admission).await
+    store.upload(TRACE, RANKS, single(chunk(TRACE, 1, 0, variant)), admission).await.map(drop)
 }
 
 fn isolate(world: &World, one: u64, others: [u64; 2]) {
@@ -106,7 +106,7 @@ fn other_bytes_on_an_empty_holder_do_not_shut_out_the_acknowledged_ones() {
 }
 
 #[test]
-fn acknowledged_bytes_are_kept_and_sealed_when_other_bytes_take_their_votes() {
+fn acknowledged_bytes_are_taken_again_and_sealed_when_other_bytes_were_taken_too() {
     simulate(async {
         let world = World::start(1, &[1, 2, 3]).await;
         isolate(&world, 3, [1, 2]);
@@ -121,10 +121,9 @@ fn acknowledged_bytes_are_kept_and_sealed_when_other_bytes_take_their_votes() {
         upload_at(&world.store(3), 1).await.unwrap();
         pause_ms(1000).await;
 
-        // The limit that docs/promises.md states under "Sending again".
         let (store, first) = (world.store(1), chunk(TRACE, 1, 0, 0));
-        let again = upload_at(&store, 0).await;
-        assert!(matches!(again, Err(StoreError::Conflict { .. })), "{again:?}");
+        assert_eq!(upload_at(&store, 0).await, Ok(()));
+        assert!(matches!(upload_at(&store, 2).await, Err(StoreError::Conflict { .. })));
         let mut rest = whole(TRACE, 0..RANKS);
         rest.chunks.retain(|chunk| *chunk != first);
         world.upload(TRACE, RANKS, rest).await.unwrap();

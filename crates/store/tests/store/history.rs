@@ -134,7 +134,8 @@ impl Clients {
         assert_eq!(self.read_sealed(seal).await, kept, "a cut keeps all that was acknowledged");
     }
 
-    /// Sends two variants of the same keys at once. Whichever is acknowledged must be kept.
+    /// Sends two variants of the same keys at once. Whichever is acknowledged must be kept, and
+    /// taken again whatever else is sent.
     pub async fn race(self, owner: Owner) {
         self.raced.lock().insert(owner);
         for rank in [0, 17, 33] {
@@ -145,6 +146,14 @@ impl Clients {
                     "{outcome:?}"
                 );
             }
+        }
+        for _ in 0..8 {
+            let mut own = self.told.lock().chunks.clone();
+            own.retain(|it| it.0 == owner);
+            let Some((_, saved)) = self.world.pick(&own) else { return };
+            let rival = chunk(owner, saved.rank.0, 0, self.world.dice.below(3) as u32);
+            self.send(owner, single(rival)).await.ok();
+            assert_eq!(self.send(owner, single(saved)).await, Ok(()), "a resend is always taken");
         }
     }
 

@@ -176,6 +176,7 @@ impl World {
             store
                 .unless_cut_off(owner, touched, store.upload(owner, ranks, upload, admission))
                 .await
+                .map(drop)
         })
         .await
     }

@@ -3,6 +3,8 @@
 //! Until [`Net::open`], only the control lane is served, so a server that has not caught up
 //! answers nothing else.
 
+mod serve;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::panic::AssertUnwindSafe;
@@ -17,7 +19,6 @@ use ripplecast_trace::ServerId;
 use rustc_hash::FxHashMap;
 use tokio::io::BufReader;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -30,8 +31,9 @@ use crate::{Dialer, Frame, Lane, MAX_FRAME_BYTES, NetError, Request, Stream};
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Calls by address only introduce servers to each other, so their connections are not kept.
 const BY_ADDRESS_LIFETIME: Duration = Duration::from_secs(20);
-/// Beyond this many unanswered calls from one connection, it is not read.
-const MAX_CALLS_IN_FLIGHT: usize = 1024;
+/// TCP backs off for up to minutes during a cut, and a new connection sees it heal at once. But
+/// opening one costs both ends more than any call, so a control connection gets this long first.
+const STALE_AFTER: Duration = Duration::from_secs(4);
 
 type Answer = BoxFuture<'static, Result<Message, NetError>>;
 type CallHandler = Arc<dyn Fn(ServerId, Message) -> Answer + Send + Sync>;
@@ -151,7 +153,7 @@ impl Net {
         }
     }
 
-    /// Answers requests of type `R`. Each runs as its own task, to its end even if the caller leaves.
+    /// Answers requests of type `R`. Each runs as its own task.
     pub fn handle<R: Request, F>(&self, handler: impl Fn(ServerId, R) -> F + Send + Sync + 'static)
     where
         F: Future<Output = R::Reply> + Send + 'static,
@@ -183,8 +185,9 @@ impl Net {
             return self.call_target(Target::Server(to), request, patience).await;
         }
         let answer = self.dispatch(to, method_of(R::NAME), Message::encode(request)?);
-        let task =
-            self.runtime(R::LANE).spawn(self.0.closed.clone().run_until_cancelled_owned(answer));
+        let wanted = self.0.closed.child_token();
+        let _leave = R::CANCELLABLE.then(|| wanted.clone().drop_guard());
+        let task = self.runtime(R::LANE).spawn(wanted.run_until_cancelled_owned(answer));
         let ended = timeout(patience, task).await.map_err(|_| NetError::TimedOut)?;
         ended.ok().flatten().ok_or(NetError::NotReady)??.decode()
     }
@@ -207,11 +210,10 @@ impl Net {
     ) -> Result<R::Reply, NetError> {
         let message = Message::encode(request)?;
         let connection = self.connection(target, R::LANE)?;
-        let heard = connection.heard.load(Relaxed);
-        let Ok(reply) = timeout(patience, connection.call(method_of(R::NAME), message)).await
+        let kind = if R::CANCELLABLE { Kind::CancellableRequest } else { Kind::Request };
+        let Ok(reply) = timeout(patience, connection.call(kind, method_of(R::NAME), message)).await
         else {
-            // TCP backs off for up to minutes during a cut; a new connection sees it heal at once.
-            if R::LANE == Lane::Control && connection.heard.load(Relaxed) == heard {
+            if R::LANE == Lane::Control && connection.silence() >= STALE_AFTER.max(patience) {
                 connection.fail(NetError::TimedOut);
             }
             return Err(NetError::TimedOut);
@@ -272,6 +274,7 @@ impl Net {
             Ok(Ok((Welcome::Denied, _))) => return NetError::Denied(address),
             Ok(Err(error)) => error,
             Ok(Ok((Welcome::Accepted, stream))) => {
+                connection.note_heard();
                 let answer = |packet| {
                     connection.answer(packet);
                     std::future::ready(Ok(()))
@@ -307,48 +310,6 @@ impl Net {
         let ended: io::Result<()> =
             tokio::select! { biased; end = write => end, end = read => end };
         ended.err().unwrap_or_else(|| io::ErrorKind::BrokenPipe.into())
-    }
-
-    /// Runs the answering end of a connection that a peer opened, until it ends.
-    pub async fn serve(&self, mut stream: Stream, lane: Lane) -> io::Result<()> {
-        let hello: Hello = timeout(GREETING_TIMEOUT, greeting(&mut stream)).await??;
-        // Hashes compare in constant time.
-        let trusted = blake3::Hash::from(hello.secret) == self.secret();
-        if !trusted || hello.version != PROTOCOL_VERSION {
-            return greet(&mut stream, &Welcome::Denied).await;
-        }
-        if hello.to.is_some_and(|to| to != self.0.id) {
-            return greet(&mut stream, &Welcome::Replaced).await;
-        }
-        if lane != Lane::Control {
-            timeout(GREETING_TIMEOUT, self.0.opened.cancelled()).await?;
-        }
-        greet(&mut stream, &Welcome::Accepted).await?;
-
-        let (connection, queue) = Connection::new(self.0.closed.child_token());
-        let slots = Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT));
-        let take = |Packet { kind, method, call, message }| {
-            let (slots, connection) = (slots.clone(), connection.clone());
-            async move {
-                if kind == Kind::Frame {
-                    return self.deliver(hello.from, method, message).map_err(io::Error::other);
-                }
-                let slot = slots.acquire_owned().await.map_err(io::Error::other)?;
-                let answer = self.dispatch(hello.from, method, message);
-                self.spawn(lane, async move {
-                    let (kind, message) = match answer.await {
-                        Ok(reply) => (Kind::Reply, reply),
-                        Err(error) => (Kind::Failure, Message::encode(&error).unwrap_or_default()),
-                    };
-                    // A broken connection has already failed the call at the other end.
-                    connection.send(Packet { kind, method, call, message }).ok();
-                    drop(slot);
-                });
-                Ok(())
-            }
-        };
-        let pump = self.pump(&connection, queue, stream, take);
-        connection.closed.run_until_cancelled(pump).await.map_or(Ok(()), Err)
     }
 
     fn secret(&self) -> [u8; 32] {

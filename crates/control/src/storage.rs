@@ -1,0 +1,101 @@
+//! Ties a server's store to the membership, and finds out when a server that is down is covered.
+//!
+//! Two machines had whatever was acknowledged. So if only one is away and no other may have lost
+//! anything, the live servers have it all, and once that is on its holders the one is not needed.
+//! With two away nobody can tell, and both stay needed until one returns or an operator gives it up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ripplecast_net::Lane;
+use ripplecast_store::{Health, Member, Standing, Store};
+use ripplecast_trace::ServerId;
+use tokio::time::sleep;
+
+use crate::{Catalogue, Command, Control};
+
+const MAX_BACKOFF: u32 = 8;
+
+impl Control {
+    /// Keeps `store` told of the members, until this server stops.
+    pub fn govern(&self, store: &Store) {
+        self.0.net.spawn(Lane::Fast, self.clone().follow_members(store.clone()));
+        self.0.net.spawn(Lane::Fast, self.clone().count_after_changes(store.clone()));
+    }
+
+    /// Counts the missing copies, and commits it if that shows servers to be covered.
+    pub async fn count_copies(&self, store: &Store) -> Health {
+        let health = store.health().await;
+        let catalogue = self.catalogue();
+        if health.complete
+            && health.epoch == catalogue.members_version
+            && catalogue.needed().next().is_some()
+            && can_cover(&catalogue, &health.in_doubt)
+        {
+            // If this fails, the next count tries again.
+            self.propose(Command::Cover { members_version: health.epoch }).await.ok();
+        }
+        health
+    }
+
+    async fn follow_members(self, store: Store) {
+        // Until then, the catalogue may be one from an old disk.
+        self.ready().await;
+        let mut epoch = 0;
+        loop {
+            let changed = |c: &Arc<Catalogue>| (c.members_version > epoch).then(|| c.clone());
+            let catalogue = self.until(changed).await;
+            epoch = catalogue.members_version;
+            store.set_members(epoch, &members(&catalogue));
+        }
+    }
+
+    /// The leader counts until no server is needed or in doubt, so that the next loss is a first.
+    async fn count_after_changes(self, store: Store) {
+        self.ready().await;
+        let (mut settled, mut counted, mut backoff) = (0, 0, 1);
+        loop {
+            let pause_ms = 500 + 20 * self.catalogue().members.len() as u64;
+            sleep(Duration::from_millis(pause_ms) * backoff).await;
+            let catalogue = self.catalogue();
+            let version = catalogue.members_version;
+            let leads = self.leader().is_some_and(|(leader, _)| leader == self.id());
+            if !leads || version == settled || !can_cover(&catalogue, &[]) {
+                backoff = 1;
+                continue;
+            }
+            let health = self.count_copies(&store).await;
+            if health.complete && health.in_doubt.is_empty() && catalogue.needed().next().is_none()
+            {
+                settled = health.epoch;
+            }
+            let waits = catalogue.needed().any(|member| store.is_awaited(member.id));
+            backoff = if version != counted || waits { 1 } else { (2 * backoff).min(MAX_BACKOFF) };
+            counted = version;
+        }
+    }
+}
+
+/// Whether the live servers must have a copy of all that the needed ones hold.
+fn can_cover(catalogue: &Catalogue, in_doubt: &[ServerId]) -> bool {
+    let Some(machine) = catalogue.needed().next().map(|first| &first.machine) else { return true };
+    let is_there = |id| catalogue.members.get(id).is_some_and(|it| &it.machine == machine);
+    // Disks are lost one at a time. If that machine's is, the others' are whole.
+    let others_are_whole =
+        in_doubt.iter().all(is_there) || catalogue.needed().all(|member| member.replaced);
+    catalogue.traces.is_empty()
+        || others_are_whole && catalogue.needed().all(|member| &member.machine == machine)
+}
+
+fn members(catalogue: &Catalogue) -> Vec<Member> {
+    let members = catalogue.members.values().map(|member| {
+        let standing = match (member.alive, member.draining) {
+            (false, _) if member.covered => Standing::Covered,
+            (false, _) => Standing::Down,
+            (true, true) => Standing::Draining,
+            (true, false) => Standing::Up,
+        };
+        Member { id: member.id, machine: member.machine.clone(), standing }
+    });
+    members.collect()
+}

@@ -1,0 +1,216 @@
+//! The control plane and the stores together, when many servers are away or only seem to be.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use ripplecast_api::RunState;
+use ripplecast_control::*;
+use ripplecast_store::disk::SimDisk;
+use ripplecast_store::{GROUP_RANKS, Owner, Sealing, StoreError, Upload};
+use ripplecast_trace::{Chunk, RankId};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::world::{World, address, create, ms, on_virtual_clock, seal};
+
+const TRACE: Owner = Owner::Trace(1);
+
+/// A cluster with an open trace that has one chunk in each of its groups.
+struct Loaded {
+    world: Arc<World>,
+    groups: u32,
+}
+
+fn chunk(group: u32) -> Chunk {
+    Chunk { rank: RankId(group * GROUP_RANKS), number: 0, bytes: format!("<{group}>").into() }
+}
+
+impl Loaded {
+    async fn new(seed: u64, servers: usize, groups: u32) -> Self {
+        let world = World::with_stores(seed, servers).await;
+        world.get(0).unwrap().propose(create("t")).await.unwrap();
+        let store = world.store(0).unwrap();
+        let upload = Upload { chunks: (0..groups).map(chunk).collect(), ..Upload::default() };
+        let admission = store.admit(1).await.unwrap();
+        store.upload(TRACE, groups * GROUP_RANKS, upload, admission).await.unwrap();
+        let loaded = Self { world, groups };
+        loaded.repaired().await;
+        loaded
+    }
+
+    /// Running servers without a vote.
+    fn workers(&self) -> Vec<usize> {
+        let voters = self.world.newest().voters.clone();
+        let is_worker =
+            |&index: &usize| self.world.get(index).is_some_and(|it| !voters.contains(&it.id()));
+        (0..self.world.size()).filter(is_worker).collect()
+    }
+
+    fn leader(&self) -> usize {
+        self.world.leader().unwrap()
+    }
+
+    fn records(&self) -> u64 {
+        (0..self.world.size()).filter_map(|it| Some(self.world.store(it)?.usage().records)).sum()
+    }
+
+    async fn repaired(&self) {
+        let repaired = async {
+            while self.world.store(self.leader()).unwrap().health().await.under_replicated > 0 {
+                sleep(ms(3000)).await;
+            }
+        };
+        timeout(ms(120_000), repaired).await.expect("every copy is made again");
+    }
+
+    async fn read(&self, group: u32, number: u32) -> Result<Option<Bytes>, StoreError> {
+        let store = self.world.store(self.leader()).unwrap();
+        store.read_back(TRACE, chunk(group).rank, number, None).await
+    }
+
+    /// How many chunks the seal has.
+    async fn cut(&self) -> Result<u64, StoreError> {
+        let store = self.world.store(self.leader()).unwrap();
+        match store.seal(TRACE, self.groups * GROUP_RANKS, true).await? {
+            Sealing::Sealed(seal) => Ok(seal.chunks),
+            Sealing::Waiting(reason) => panic!("{reason}"),
+        }
+    }
+
+    /// Requires that some chunks cannot be reached, and that nothing calls them absent.
+    async fn assert_unreachable_but_not_absent(&self) {
+        assert_eq!(self.world.newest().members.len(), self.world.size(), "no server vanishes");
+        let reads = futures::future::join_all((0..self.groups).map(|it| self.read(it, 0))).await;
+        assert!(!reads.contains(&Ok(None)), "an acknowledged chunk is called absent");
+        assert!(reads.iter().any(Result::is_err), "the fault hid nothing");
+        assert!(self.cut().await.unwrap_err().is_transient());
+    }
+}
+
+#[test]
+fn servers_that_return_late_on_each_others_addresses_lose_nothing() {
+    for seed in 0..4 {
+        on_virtual_clock(seed, async {
+            let cluster = Loaded::new(seed, 8, 256).await;
+            let (world, by) = (&cluster.world, 1 + seed as usize);
+            let late: Vec<_> = cluster.workers().iter().map(|it| (it + 8 - by) % 8).collect();
+            (0..8).for_each(|index| world.kill(index, SimDisk::power_loss));
+            world.rotate_addresses(by);
+            (0..8).filter(|it| !late.contains(it)).for_each(|index| world.start(index, false));
+            sleep(ms(15_000)).await;
+            cluster.assert_unreachable_but_not_absent().await;
+
+            world.start_all();
+            world.settle().await;
+            assert_eq!(cluster.cut().await, Ok(256));
+        });
+    }
+}
+
+#[test]
+fn servers_that_are_off_stay_needed_until_they_return_or_an_operator_gives_them_up() {
+    on_virtual_clock(1, async {
+        let cluster = Loaded::new(1, 8, 256).await;
+        let (world, off) = (&cluster.world, cluster.workers());
+        let ids: Vec<_> = off.iter().map(|&index| world.get(index).unwrap().id()).collect();
+        off.iter().for_each(|&index| world.kill(index, SimDisk::restart));
+        sleep(ms(13 * 60_000)).await;
+        cluster.assert_unreachable_but_not_absent().await;
+        let health = world.store(cluster.leader()).unwrap().health().await;
+        let reachable = health.reachable_chunks.unwrap()[&TRACE];
+        assert!(reachable < 256);
+
+        let leader = world.get(cluster.leader()).unwrap();
+        for server in ids {
+            leader.propose(Command::DeclareLost { by: Caller::admin(), server }).await.unwrap();
+        }
+        sleep(ms(1000)).await;
+        assert_eq!(cluster.cut().await, Ok(reachable));
+        world.start_all();
+        world.settle().await;
+        assert_eq!(cluster.cut().await, Ok(256));
+    });
+}
+
+#[test]
+fn machines_that_are_lost_one_at_a_time_need_no_operator() {
+    on_virtual_clock(2, async {
+        let cluster = Loaded::new(2, 8, 64).await;
+        let (world, workers) = (&cluster.world, cluster.workers());
+        // One comes back empty while all the others restart, and two never come back.
+        (0..8).for_each(|index| world.kill(index, SimDisk::power_loss));
+        world.wipe(workers[0]);
+        world.start_all();
+        sleep(ms(30_000)).await;
+        for &index in &workers[1..] {
+            world.kill(index, SimDisk::restart);
+            sleep(ms(30_000)).await;
+        }
+        assert_eq!((world.newest().members.len(), world.newest().needed().count()), (8, 0));
+        assert_eq!(cluster.read(5, 1).await, Ok(None));
+        assert_eq!(cluster.cut().await, Ok(64));
+        sleep(ms(11 * 60_000)).await;
+        assert_eq!(world.newest().members.len(), 6);
+    });
+}
+
+#[test]
+fn three_hundred_servers_outlast_their_leader_and_a_cut_through_the_middle() {
+    on_virtual_clock(3, async {
+        let cluster = Loaded::new(3, 300, 300).await;
+        let (world, whole) = (&cluster.world, cluster.records());
+        let destroyed = cluster.workers()[7];
+        world.isolate(destroyed);
+        world.kill(destroyed, SimDisk::restart);
+        sleep(ms(45_000)).await;
+        assert_eq!(cluster.records(), whole, "its copies are made again");
+
+        // The next leader has to reach everyone afresh, and that takes seconds.
+        let (fallen, witness) = (cluster.leader(), cluster.workers()[0]);
+        let (witness, ever_down) =
+            (world.get(witness).unwrap(), Arc::new(Mutex::new(BTreeSet::new())));
+        let (watcher, seen) = (witness.clone(), ever_down.clone());
+        let note = move |catalogue: &Arc<Catalogue>| {
+            seen.lock().extend(catalogue.members.values().filter(|it| !it.alive).map(|it| it.id));
+            None::<()>
+        };
+        tokio::spawn(async move { watcher.until(note).await });
+        let job = witness.propose(create("job")).await.unwrap().trace();
+        witness.propose(seal(job)).await.unwrap();
+        world.network.set_opening_delay_ms(0..5000);
+        world.kill(fallen, SimDisk::power_loss);
+        let lost = Instant::now();
+        let published =
+            witness.until(|c| c.runs.values().find(|it| it.state == RunState::Published).map(drop));
+        let published = timeout(ms(60_000), published).await.map(|()| lost.elapsed());
+        sleep(ms(60_000).saturating_sub(lost.elapsed())).await;
+        let (down, copies) = (ever_down.lock().len(), cluster.records());
+        println!("{down} marked down, {copies} copies for {whole}, published after {published:?}");
+        assert!(down == 2 && copies == whole && published.is_ok());
+        world.start(fallen, false);
+        world.settle().await;
+        sleep(ms(30_000)).await;
+        cluster.repaired().await;
+        assert_eq!(cluster.records(), whole);
+
+        // These are marked down in the end, but nothing is copied for so many so soon.
+        let far = &cluster.workers()[150..];
+        for (near, far) in (0..300)
+            .filter(|it| !far.contains(it))
+            .flat_map(|near| far.iter().map(move |far| (near, *far)))
+        {
+            world.network.cut(&address(near), &address(far));
+            world.network.cut(&address(far), &address(near));
+        }
+        sleep(ms(60_000)).await;
+        assert_eq!(world.newest().needed().count(), far.len());
+        assert_eq!(cluster.records(), whole);
+        world.network.heal();
+        let healed = Instant::now();
+        world.settle().await;
+        cluster.repaired().await;
+        println!("whole {:?} after the cut", healed.elapsed());
+        assert!(healed.elapsed() < ms(30_000) && cluster.records() == whole);
+    });
+}

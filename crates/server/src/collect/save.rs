@@ -1,0 +1,46 @@
+//! Decides whether an upload is acknowledged.
+//!
+//! This server's catalogue may be old: it may be cut off, or have just woken. So an upload counts as
+//! one to an open trace only if the leader confirms, *after* it is stored, that the trace is still
+//! open and that the servers which stored it count as up. Whoever closes the trace or covers one of
+//! those servers later then finds it.
+
+use ripplecast_api::{ApiError, TraceState};
+use ripplecast_control::Trace;
+use ripplecast_store::{Admission, Owner, StoreError, Upload};
+
+use crate::Server;
+
+pub(super) async fn save(
+    server: &Server,
+    trace: &Trace,
+    upload: Upload,
+    admission: Admission,
+) -> Result<(), ApiError> {
+    let store = &server.store;
+    if trace.state != TraceState::Uploading {
+        return Ok(store.upload_again(&server.open_trace(trace).await?, upload, admission).await?);
+    }
+    let stored = store.upload(
+        Owner::Trace(trace.id.0),
+        trace.header.ranks,
+        upload.clone(),
+        admission.clone(),
+    );
+    let keepers = match stored.await {
+        Err(error) if !matches!(error, StoreError::Conflict { .. }) => return Err(error.into()),
+        keepers => keepers,
+    };
+    let catalogue = server.control.read_paced().await?;
+    let trace = catalogue.trace(trace.id)?;
+    if trace.state != TraceState::Uploading {
+        return Ok(store.upload_again(&server.open_trace(trace).await?, upload, admission).await?);
+    }
+    if trace.closed {
+        return Err(ApiError::unavailable(format!("the trace {:?} is being sealed", trace.name)));
+    }
+    match keepers?.into_iter().find(|&keeper| !catalogue.is_alive(keeper)) {
+        Some(keeper) => Err(ApiError::unavailable(format!("server {keeper} has gone down"))),
+        None => Ok(()),
+    }
+}
