@@ -7,12 +7,12 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use ripplecast_trace::{Nanos, Part, PartKind, RankId, Unmodelled};
+use ripplecast_trace::{Nanos, Part, PartKind, RankId, RequestNumbers, Unmodelled};
 use rustc_hash::FxHashMap;
 
 use crate::communicators::Comm;
 use crate::rank::RawPart;
-use crate::timeline::{FRESH_REQUESTS, Timeline};
+use crate::timeline::Timeline;
 use crate::wire::part;
 
 /// What a request's end needs to know besides its parts.
@@ -44,37 +44,7 @@ pub struct Requests {
     pub start: Nanos,
     pub end: Nanos,
     open: FxHashMap<u64, VecDeque<Open>>,
-    pub numbers: Numbers,
-}
-
-/// Request numbers. The lowest free one is used again, so that a loop's events repeat exactly.
-#[derive(Default)]
-pub struct Numbers {
-    taken: Vec<u64>,
-    /// No word before this has a free bit.
-    first_free: usize,
-}
-
-impl Numbers {
-    pub fn take(&mut self) -> u64 {
-        while self.taken.get(self.first_free) == Some(&u64::MAX) {
-            self.first_free += 1;
-        }
-        if self.first_free == self.taken.len() {
-            self.taken.push(0);
-        }
-        let bit = self.taken[self.first_free].trailing_ones();
-        self.taken[self.first_free] |= 1 << bit;
-        self.first_free as u64 * 64 + u64::from(bit)
-    }
-
-    pub fn free(&mut self, number: u64) {
-        if number >= FRESH_REQUESTS {
-            return;
-        }
-        self.taken[number as usize / 64] &= !(1 << (number % 64));
-        self.first_free = self.first_free.min(number as usize / 64);
-    }
+    pub numbers: RequestNumbers,
 }
 
 impl Requests {

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use ripplecast_formats::export::{self, Context, Format};
 use ripplecast_formats::{ImportOptions, import};
-use ripplecast_trace::{ChunkBody, MemoryTrace, PartKind, RankId, RegionKey};
+use ripplecast_trace::{ChunkBody, MemoryTrace, RankId, RegionKey};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();
@@ -29,15 +29,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (mut counters, mut hosts) = (BTreeMap::<String, u64>::new(), Vec::new());
     for rank in (0..read.ranks).map(RankId) {
         for chunk in trace.chunks(rank) {
-            let ChunkBody { notes, shapes, .. } = ChunkBody::decode(&chunk.bytes)?;
+            let body = ChunkBody::decode(&chunk.bytes)?;
+            context.learn_communicators(rank, &body);
+            let notes = body.notes;
             hosts.extend(notes.host);
             context.regions.extend(notes.regions.into_iter().map(|r| (RegionKey::of(&r), r)));
             notes.counters.into_iter().for_each(|(k, n)| *counters.entry(k).or_default() += n);
-            let parts = shapes.iter().flat_map(|shape| &shape.parts);
-            for part in parts.filter(|part| matches!(part.kind, PartKind::Collective(_))) {
-                let members = context.communicators.entry(part.comm).or_default();
-                members.extend((members.last() != Some(&rank)).then_some(rank));
-            }
         }
     }
     counters.iter().for_each(|(name, total)| eprintln!("{total:>10}  {name}"));

@@ -1,6 +1,7 @@
 """Writes OTF2 archives with the format's own library, for the reader's tests.
 
 write_archives.py odd FOLDER     what tests/data/odd holds: one of every unusual thing
+write_archives.py eight FOLDER   what tests/data/eight holds: calls as Score-P 8.1 records them
 write_archives.py long FOLDER    files of many chunks, and a receive that stays open for long
 """
 
@@ -102,6 +103,63 @@ def odd(job: Job) -> None:
     three.mpi_collective_end(15, otf2.CollectiveOp.SCAN, backwards, NO_ROOT, 8, 8)
 
 
+def eight(job: Job) -> None:
+    raw.Archive_SetCreator(job.trace.handle, "Score-P 8.1")
+    world, ops, now = job.world, otf2.CollectiveOp, 0
+    definitions = raw.Archive_GetGlobalDefWriter(job.trace.handle)
+    bridge, sides = 99, (job.group([0, 1])._ref, job.group([2])._ref)
+    raw.GlobalDefWriter_WriteInterComm(definitions, bridge, 0, *sides, world._ref, 0)
+    raw.GlobalDefWriter_WriteRmaWin(definitions, 0, 0, world._ref, 0)
+    raw.GlobalDefWriter_WriteIoHandle(definitions, 0, 0, 0, 0, 0, world._ref, NO_ROOT)
+
+    def calls(name: str, ranks: int = 3) -> Iterator[tuple[int, Any]]:
+        nonlocal now
+        now += 1
+        for rank, thread in enumerate(job.ranks[:ranks]):
+            with job.visit(thread, name, now, now + 1):
+                yield rank, thread
+
+    def collective(name: str, op: Any, comm: int, *records: tuple[int, int, int]) -> None:
+        """Each rank's record is its root, and its bytes sent and received."""
+        for rank, thread in calls(name, len(records)):
+            thread.mpi_collective_begin(now)
+            raw.EvtWriter_MpiCollectiveEnd(thread.handle, None, now, op, comm, *records[rank])
+
+    nothing, own = (NO_ROOT, 0, 0), raw.COLLECTIVE_ROOT_SELF.value
+    collective("MPI_Init", ops.CREATE_HANDLE, world._ref, *[nothing] * 3)
+    collective("MPI_Comm_split", ops.CREATE_HANDLE, world._ref, *[nothing] * 3)
+    collective("MPI_Comm_create_group", ops.CREATE_HANDLE, world._ref, *[nothing] * 2)
+    collective("MPI_Reduce", ops.REDUCE, world._ref, (0, 0, 2000), (0, 1000, 0), (0, 1000, 0))
+    collective("MPI_Allreduce", ops.ALLREDUCE, world._ref, *[(NO_ROOT, 16, 16)] * 3)
+    collective("MPI_Alltoallv", ops.ALLTOALLV, world._ref, nothing, (NO_ROOT, 90, 0), (NO_ROOT, 0, 90))
+    collective("MPI_Bcast", ops.BCAST, bridge, (own, 40, 0), (own - 1, 0, 0), (0, 0, 40))
+    collective("MPI_Barrier", ops.BARRIER, bridge, *[nothing] * 3)
+    for _, thread in calls("MPI_Win_fence"):
+        raw.EvtWriter_RmaCollectiveEnd(thread.handle, None, now, ops.BARRIER, 3, 0, *nothing)
+    for _, thread in calls("MPI_File_write_at_all"):
+        raw.EvtWriter_IoOperationBegin(thread.handle, None, now, 0, 1, 2, 8, 1)
+    for _, thread in calls("MPI_File_write_at", 1):
+        raw.EvtWriter_IoOperationBegin(thread.handle, None, now, 0, 1, 0, 8, 2)
+    for _, thread in calls("MPI_Bsend", 1):
+        thread.mpi_send(now, 1, world, 0, 8)
+    list(calls("MPI_Bsend_init", 1))
+    for _, thread in calls("MPI_Start", 1):
+        thread.mpi_isend(now, 1, world, 0, 8, 5)
+    for _, thread in calls("MPI_Wait", 1):
+        thread.mpi_isend_complete(now, 5)
+    for name in ("Buffer_detach", "Mrecv", "Allreduce_init", "Start", "Wait"):
+        list(calls(f"MPI_{name}", 1))
+
+    # A helper thread that polls, and then waits for a message, while the main thread computes.
+    helper = job.trace.event_writer("helper", group=job.processes[1])
+    with job.visit(helper, "MPI_Iprobe", 20, 21):
+        pass
+    with job.visit(helper, "MPI_Mprobe", 22, 30):
+        helper.mpi_probe(30, 0, world, 0, 4)
+    with job.visit(helper, "MPI_Mrecv", 30, 31):
+        helper.mpi_mrecv(31, 4, 8)
+
+
 def long(job: Job) -> None:
     rank, polls, test = job.ranks[0], 270_000, job.region("MPI_Test")
     with job.visit(rank, "MPI_Irecv", 0, 1):
@@ -116,7 +174,7 @@ def long(job: Job) -> None:
 
 
 def main() -> None:
-    write, ranks = {"odd": (odd, 4), "long": (long, 2)}[sys.argv[1]]
+    write, ranks = {"odd": (odd, 4), "eight": (eight, 3), "long": (long, 2)}[sys.argv[1]]
     with otf2.writer.open(sys.argv[2], archive_name="job", timer_resolution=10**6) as trace:
         write(Job(trace, ranks))
 

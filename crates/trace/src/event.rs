@@ -126,6 +126,17 @@ pub enum PartKind {
     OffCpu(OffCpu),
 }
 
+impl PartKind {
+    /// Whether it ends the request that it names.
+    pub fn ends_request(self) -> bool {
+        matches!(self, Self::Complete | Self::Matched | Self::Cancelled | Self::Freed)
+    }
+
+    pub fn sends(self) -> bool {
+        matches!(self, Self::Send | Self::SyncSend | Self::BufferedSend)
+    }
+}
+
 /// One message, collective or completion within a call. Fields that do not apply are as in
 /// [`Part::new`]. Traffic with `MPI_PROC_NULL` has no part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -7,8 +7,10 @@ mod perfetto;
 
 use std::io::{self, BufWriter, Write};
 
-use ripplecast_trace::{CommId, Event, Nanos, RankId, RegionKey};
+use ripplecast_trace::{ChunkBody, Collective, CommId, Event, Nanos, PartKind, RankId, RegionKey};
 use rustc_hash::FxHashMap;
+
+use crate::calls::has_root;
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -50,13 +52,40 @@ pub struct Context {
     /// Ranks of the whole trace.
     pub ranks: u32,
     pub regions: FxHashMap<RegionKey, String>,
-    /// Members in ascending order, for GOAL. The world communicator may be left out.
-    pub communicators: FxHashMap<CommId, Vec<RankId>>,
+    /// For GOAL, from [`Context::learn_communicators`].
+    pub communicators: FxHashMap<CommId, Communicator>,
     /// Drawn as flow arrows by Perfetto.
     pub chain: Vec<Arrow>,
 }
 
+#[derive(Clone, Debug, Default)]
+pub struct Communicator {
+    /// The ranks that take part in its collectives, in ascending order.
+    members: Vec<RankId>,
+    /// Whether any member of an all-to-all does not list its peers.
+    has_dense_alltoalls: bool,
+    /// Whether any member of a collective with a root is not told it.
+    hides_roots: bool,
+}
+
 impl Context {
+    /// Takes each chunk of the trace, rank after rank.
+    pub fn learn_communicators(&mut self, rank: RankId, body: &ChunkBody) {
+        for part in body.shapes.iter().flat_map(|shape| &shape.parts) {
+            let kind = match part.kind {
+                PartKind::Collective(kind) => Some(kind),
+                PartKind::SparseAlltoall => None,
+                _ => continue,
+            };
+            let comm = self.communicators.entry(part.comm).or_default();
+            if comm.members.last() != Some(&rank) {
+                comm.members.push(rank);
+            }
+            comm.has_dense_alltoalls |= kind == Some(Collective::Alltoall);
+            comm.hides_roots |= kind.is_some_and(has_root) && part.peer == RankId::NONE;
+        }
+    }
+
     fn region(&self, key: RegionKey) -> &str {
         self.regions.get(&key).map_or("", String::as_str)
     }

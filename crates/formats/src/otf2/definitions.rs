@@ -29,6 +29,15 @@ pub(super) struct Definitions {
     /// The region of each calling context, which archives with stack unwinding enter instead.
     pub contexts: FxHashMap<u32, u32>,
     pub communicators: FxHashMap<u32, Communicator>,
+    /// The communicator of each window and open file.
+    pub handle_comms: FxHashMap<Handle, u32>,
+}
+
+/// An object that has collective calls of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Handle {
+    Window(u32),
+    File(u32),
 }
 
 pub(super) struct Process {
@@ -108,6 +117,7 @@ struct Raw {
     world: Option<(Vec<u64>, bool)>,
     groups: FxHashMap<u32, Members>,
     comms: Vec<RawComm>,
+    handle_comms: FxHashMap<Handle, u32>,
 }
 
 impl Definitions {
@@ -141,6 +151,7 @@ impl Definitions {
             region_index: raw.regions.iter().zip(0..).map(|(r, index)| (r.id, index)).collect(),
             communicators: raw.communicators(world.len()),
             contexts: raw.contexts,
+            handle_comms: raw.handle_comms,
         })
     }
 }
@@ -174,6 +185,15 @@ impl Raw {
             22 => {
                 let (id, name, group, parent) = (f.id()?, f.id()?, f.id()?, f.id()?);
                 self.comms.push(RawComm { id, name, group, remote: None, parent });
+            }
+            24 => {
+                let (id, _name, comm) = (f.id()?, f.id()?, f.id()?);
+                self.handle_comms.insert(Handle::Window(id), comm);
+            }
+            40 => {
+                let (id, _name, _file, _paradigm) = (f.id()?, f.id()?, f.id()?, f.byte()?);
+                let (_flags, comm) = (f.id()?, f.id()?);
+                self.handle_comms.insert(Handle::File(id), comm);
             }
             27 => {
                 if let (node, 1) = (f.id()?, f.byte()?) {

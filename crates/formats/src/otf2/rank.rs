@@ -3,7 +3,7 @@
 //! The main thread gives the regions and steps. MPI calls of other threads join its line in the
 //! order in which they end, so that none waits for a call that it let happen.
 
-use ripplecast_trace::{Nanos, Op, RankId, RankWriter, RegionKey, Step};
+use ripplecast_trace::{Nanos, Op, RankId, RankWriter, RegionKey, Step, Unmodelled};
 use rustc_hash::FxHashMap;
 
 use super::Archive;
@@ -73,7 +73,10 @@ pub(super) fn convert(
     let mut workers = Vec::new();
     for &location in &process.workers {
         if archive.event_bytes(location.id).is_none() {
-            line.stream.counters.add("threads with no event file");
+            line.stream.counters.add(match location.stated_records {
+                0 => "threads with no event file",
+                _ => "defect: threads whose event file is missing",
+            });
             continue;
         }
         let mut worker = Thread::open(archive, rank, location)?;
@@ -96,7 +99,7 @@ pub(super) fn convert(
                 break;
             }
             line.stream.counters.add("calls on other threads, merged into their rank");
-            line.call(&worker.call)?;
+            line.worker_call(&mut worker.call, (item == Item::Call).then_some(&main.call))?;
             if !next_call(worker, &mut line.stream.counters) {
                 close(workers.remove(index), &mut line.stream.counters)?;
             }
@@ -135,6 +138,9 @@ fn next_call(worker: &mut Thread<'_>, counters: &mut Counters) -> bool {
     loop {
         match worker.next(counters) {
             Item::Call if !worker.call.acts.is_empty() => return true,
+            Item::Call if matches!(worker.call.function.op, Op::Test | Op::Probe) => {
+                counters.add("polls on other threads that found nothing, left out");
+            }
             Item::End => return false,
             _ => {}
         }
@@ -195,6 +201,20 @@ impl Line<'_> {
         }
         let span = self.advance(end);
         self.stream.plain(op, span)
+    }
+
+    /// Puts another thread's call on the line, before the main thread's next `call`, if it has one.
+    fn worker_call(&mut self, own: &mut Call, call: Option<&Call>) -> Result<(), ImportError> {
+        // However long it looked for a message, the main thread went on meanwhile.
+        if matches!(own.function.op, Op::Test | Op::Probe) {
+            own.start = own.end;
+        }
+        // The main thread's time in a call is no compute, though it can no longer be that call's.
+        if let Some(call) = call.filter(|call| call.start < own.start) {
+            self.emit(Op::Compute, call.start)?;
+            self.emit(Op::Unmodelled(Unmodelled::Other), own.start)?;
+        }
+        self.call(own)
     }
 
     fn call(&mut self, call: &Call) -> Result<(), ImportError> {

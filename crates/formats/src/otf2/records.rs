@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::Archive;
 use super::clock::Clock;
-use super::definitions::Definitions;
+use super::definitions::{Definitions, Handle};
 use super::file::{ChunkedFile, Damage, Fields};
 use crate::ImportError;
 
@@ -69,11 +69,13 @@ pub(super) enum Record {
     },
     RecordingOn,
     RecordingOff,
+    /// A collective call on a window or a file.
+    Collective(Handle),
     /// One-sided, of MPI or of another model.
     RemoteAccess,
     /// Of a version of the format that is newer than this reader.
     Unknown,
-    /// Counters, samples, I/O and threading: nothing that ties one rank to another.
+    /// Counters, samples and threading: nothing that ties one rank to another.
     Other,
 }
 
@@ -83,6 +85,8 @@ struct Mappings {
     regions: FxHashMap<u32, u32>,
     comms: FxHashMap<u32, u32>,
     contexts: FxHashMap<u32, u32>,
+    windows: FxHashMap<u32, u32>,
+    files: FxHashMap<u32, u32>,
     /// The indices of the regions with the lowest local numbers, which saves two look-ups a record.
     low_regions: Vec<Option<u32>>,
 }
@@ -96,7 +100,9 @@ impl Mappings {
         let table = match f.byte()? {
             3 => &mut self.regions,
             6 => &mut self.comms,
+            8 => &mut self.windows,
             10 => &mut self.contexts,
+            13 => &mut self.files,
             _ => return Ok(()),
         };
         let (count, sparse) = (f.id()?, f.byte()? == 1);
@@ -218,6 +224,14 @@ fn decode(
         19 => Mpi::Recv(message(f)?, Some(f.number()?)),
         22 => Mpi::CollectiveBegin,
         23 => Mpi::Collective(collective(f)?, None),
+        38 => {
+            let (_op, _level, window) = (f.byte()?, f.id()?, f.id()?);
+            return Ok(Record::Collective(Handle::Window(mapped(&mappings.windows, window))));
+        }
+        // Opening, closing, and the start of an operation. The call's name says if it is collective.
+        69 | 70 | 75 => {
+            return Ok(Record::Collective(Handle::File(mapped(&mappings.files, f.id()?))));
+        }
         46..=48 => return Ok(Record::RemoteAccess),
         66 => return Ok(context(f.id()?).map_or(Record::UndefinedRegion, Record::Enter)),
         67 => return Ok(context(f.id()?).map_or(Record::UndefinedRegion, Record::Leave)),

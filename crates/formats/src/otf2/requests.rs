@@ -4,18 +4,18 @@
 //! are held back from the oldest such start on, up to a limit. Requests get the smallest free
 //! number, so that a loop's calls have the same shapes every time round.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 
 use ripplecast_trace::{
-    ChunkSink, Event, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey, Step,
+    ChunkSink, Event, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey, RequestNumbers,
+    Step,
 };
 use rustc_hash::FxHashMap;
 
 use super::acts::Act;
 use super::thread::Call;
 use crate::ImportError;
-use crate::calls::{Function, Quirk, ends_request};
+use crate::calls::{Function, Quirk};
 use crate::import::Counters;
 
 const MAX_HELD_EVENTS: usize = 1 << 19;
@@ -69,8 +69,9 @@ pub(super) struct Stream<'a> {
     written: u64,
     /// By the tracer's number.
     open: FxHashMap<u64, Open>,
-    free: BinaryHeap<Reverse<u64>>,
-    numbers: u64,
+    /// The numbers of messages that matched probes took, by their handles.
+    messages: FxHashMap<u64, u64>,
+    numbers: RequestNumbers,
     probing: Option<u64>,
     /// The request that the previous call opened, if that was one send.
     last_send: Option<u64>,
@@ -80,7 +81,7 @@ pub(super) struct Stream<'a> {
 
 impl<'a> Stream<'a> {
     pub fn new(writer: RankWriter, sink: &'a dyn ChunkSink) -> Self {
-        let (counters, held, slots, open, free, parts) = Default::default();
+        let (counters, held, slots, open, messages, parts) = Default::default();
         let (written, numbers, events, probing, last_send) = Default::default();
         Self {
             writer,
@@ -90,7 +91,7 @@ impl<'a> Stream<'a> {
             slots,
             written,
             open,
-            free,
+            messages,
             numbers,
             probing,
             last_send,
@@ -119,7 +120,7 @@ impl<'a> Stream<'a> {
         }
         call.acts.iter().for_each(|&act| self.act(act));
         match (call.function.quirk, &call.acts[..]) {
-            (Quirk::BlockingProbe, []) => {
+            (Quirk::Probe { blocks: true, .. }, []) => {
                 self.settle_probe(None);
                 self.probing = Some(self.written + before as u64);
                 self.slots.push_back(Slot::Probing);
@@ -128,7 +129,7 @@ impl<'a> Stream<'a> {
             (Quirk::RequestFree, []) if last_send.is_some() => {
                 self.act(Act::Part(Part { request: last_send, ..Part::new(PartKind::Freed) }));
             }
-            (_, [Act::Part(part)]) if call.function.op == Op::Isend => {
+            (_, [Act::Part(part)]) if matches!(call.function.op, Op::Isend | Op::Ibsend) => {
                 self.last_send = part.request
             }
             _ => {}
@@ -175,26 +176,47 @@ impl<'a> Stream<'a> {
         let slot = match act {
             Act::Part(part @ Part { request: None, .. }) => Slot::Known(part),
             Act::Part(part @ Part { request: Some(request), .. }) => match part.kind {
-                PartKind::Send | PartKind::SyncSend => {
-                    Slot::Known(Part { request: Some(self.start(request, None)), ..part })
+                kind if kind.sends() => {
+                    Slot::Known(Part { request: Some(self.start(request, None, None)), ..part })
                 }
                 kind => self.end(request, kind),
             },
             Act::Post { request, collective } => {
                 let at = self.written + self.slots.len() as u64;
-                Slot::Posted { number: self.start(request, Some((at, collective))), collective }
+                Slot::Posted {
+                    number: self.start(request, Some((at, collective)), None),
+                    collective,
+                }
+            }
+            Act::Reserve { handle, part } => {
+                let number = self.numbers.take();
+                self.messages.insert(handle, number);
+                Slot::Known(Part { request: Some(number), ..part })
+            }
+            Act::Claim { handle, part } => {
+                let number = self.messages.remove(&handle).unwrap_or_else(|| self.numbers.take());
+                self.slots.push_back(Slot::Known(Part { request: Some(number), ..part }));
+                self.numbers.free(number);
+                Slot::Known(Part::complete(number))
+            }
+            Act::PostMatched { request, handle } => {
+                let (at, number) =
+                    (self.written + self.slots.len() as u64, self.messages.remove(&handle));
+                Slot::Posted {
+                    number: self.start(request, Some((at, false)), number),
+                    collective: false,
+                }
             }
             Act::Resolve { request, part } => self.resolve(request, part),
         };
         self.slots.push_back(slot);
     }
 
-    fn start(&mut self, request: u64, posted: Option<(u64, bool)>) -> u64 {
+    fn start(&mut self, request: u64, posted: Option<(u64, bool)>, number: Option<u64>) -> u64 {
         if self.open.len() == MAX_OPEN_REQUESTS {
             self.abandon_all();
         }
-        let number = self.free.pop().map_or(self.numbers, |Reverse(number)| number);
-        self.numbers = self.numbers.max(number + 1);
+        let number = number.unwrap_or_else(|| self.numbers.take());
         if let Some(earlier) = self.open.insert(request, Open { number, posted }) {
             self.abandon(earlier);
         }
@@ -215,7 +237,7 @@ impl<'a> Stream<'a> {
             Some(posted) => return self.withdraw(number, posted),
             None => {}
         }
-        self.free.push(Reverse(number));
+        self.numbers.free(number);
         Slot::Known(Part { request: Some(number), ..Part::new(kind) })
     }
 
@@ -223,15 +245,15 @@ impl<'a> Stream<'a> {
         let Some(Open { number, posted: Some(posted) }) = self.open.remove(&request) else {
             // With no start in the trace, all of it happens here.
             self.counters.add("completions of requests that no recorded call started");
-            let received = part.filter(|part| part.kind == PartKind::Recv);
+            let received = part.filter(receives);
             return received.map_or(Slot::Dropped, Slot::Known);
         };
         let (at, collective) = posted;
-        let Some(part) = part.filter(|part| collective != (part.kind == PartKind::Recv)) else {
+        let Some(part) = part.filter(|part| collective != receives(part)) else {
             return self.withdraw(number, posted);
         };
         let part = Part { request: Some(number), ..part };
-        self.free.push(Reverse(number));
+        self.numbers.free(number);
         match self.fill(at, Slot::Known(part)) {
             true => Slot::Known(Part::complete(number)),
             false if collective => Slot::Dropped,
@@ -241,7 +263,7 @@ impl<'a> Stream<'a> {
 
     /// Takes back a posted request that turned out to move nothing.
     fn withdraw(&mut self, number: u64, (at, collective): (u64, bool)) -> Slot {
-        self.free.push(Reverse(number));
+        self.numbers.free(number);
         if self.fill(at, Slot::Dropped) || collective {
             return Slot::Dropped;
         }
@@ -255,7 +277,7 @@ impl<'a> Stream<'a> {
         };
         self.counters.add(NEVER_COMPLETED);
         if self.fill(at, Slot::Dropped) {
-            self.free.push(Reverse(number));
+            self.numbers.free(number);
         }
     }
 
@@ -310,6 +332,10 @@ impl<'a> Stream<'a> {
     }
 }
 
+fn receives(part: &Part) -> bool {
+    matches!(part.kind, PartKind::Recv | PartKind::MatchedRecv)
+}
+
 /// A receive whose peer is not known at its start.
 fn wildcard(number: u64) -> Part {
     Part { peer: RankId::NONE, request: Some(number), ..Part::new(PartKind::Recv) }
@@ -319,19 +345,29 @@ fn wildcard(number: u64) -> Part {
 #[inline(always)]
 fn op_of(function: Function, parts: &[Part]) -> Op {
     use PartKind::*;
-    let ends = |part: &Part| ends_request(part.kind);
+    let ends = |part: &Part| part.kind.ends_request();
     match (function.op, parts) {
         (Op::Collective(_) | Op::Icollective(_), []) => Op::Other,
         (op, []) | (op @ (Op::Sendrecv | Op::Start | Op::Wait | Op::Test), _) => op,
+        (
+            op @ (Op::Named(_) | Op::Collective(_)),
+            [Part { kind: Collective(_), request: None, .. }],
+        )
+        | (op @ Op::Icollective(_), [Part { kind: Collective(_), request: Some(_), .. }]) => op,
+        (_, [Part { kind: MatchedRecv, .. }, Part { kind: Complete, .. }]) => Op::Recv,
         (_, [Part { kind: Freed, .. }]) => Op::Other,
         (_, [part]) => match (part.kind, part.request.is_some()) {
             (Send, false) => Op::Send,
             (Send, true) => Op::Isend,
             (SyncSend, false) => Op::Ssend,
             (SyncSend, true) => Op::Issend,
-            (Recv, false) => Op::Recv,
-            (Recv, true) => Op::Irecv,
-            (Probe, _) => Op::Probe,
+            (BufferedSend, false) => Op::Bsend,
+            (BufferedSend, true) => Op::Ibsend,
+            (Recv | MatchedRecv, false) => Op::Recv,
+            (Recv | MatchedRecv, true) => Op::Irecv,
+            (Probe | MatchedProbe, _) => Op::Probe,
+            (SparseAlltoall, false) => Op::Collective(ripplecast_trace::Collective::Alltoall),
+            (SparseAlltoall, true) => Op::Icollective(ripplecast_trace::Collective::Alltoall),
             (Collective(collective), false) => Op::Collective(collective),
             (Collective(collective), true) => Op::Icollective(collective),
             _ => Op::Wait,

@@ -2,7 +2,7 @@
 //!
 //! Items come in the order of their times, which never go back.
 
-use ripplecast_trace::{Nanos, Op, RankId};
+use ripplecast_trace::{Nanos, Op, RankId, Unmodelled};
 
 use super::Archive;
 use super::acts::{Act, Translator};
@@ -10,7 +10,7 @@ use super::definitions::{Location, Region};
 use super::file::Damage;
 use super::records::{Mpi, Record, Records};
 use crate::ImportError;
-use crate::calls::{Function, NEIGHBOURHOOD, Quirk};
+use crate::calls::{self, Function, Quirk};
 use crate::import::Counters;
 
 pub(super) const UNBALANCED: &str = "regions not entered and left in order";
@@ -71,6 +71,8 @@ pub(super) struct Thread<'a> {
     /// A call that has to be begun once the finished one has been taken.
     resume: bool,
     off: bool,
+    /// Whether it has made a request of which the tracer records neither start nor end.
+    has_blind_requests: bool,
 }
 
 impl<'a> Thread<'a> {
@@ -92,6 +94,7 @@ impl<'a> Thread<'a> {
             again: None,
             resume: false,
             off: false,
+            has_blind_requests: false,
         })
     }
 
@@ -184,6 +187,13 @@ impl<'a> Thread<'a> {
                 self.call.end = stop.max(self.now);
                 return Some(Item::Call);
             }
+            Record::Collective(handle) => {
+                let is_collective =
+                    matches!(self.call.function.op, Op::Named(f) if calls::is_blocking(f));
+                if in_call && is_collective && self.call.acts.is_empty() {
+                    self.call.acts.extend(self.translator.synchronise(handle));
+                }
+            }
             Record::RecordingOff => self.off = true,
             Record::RecordingOn if std::mem::take(&mut self.off) => {
                 counters.add("not modelled: stretches with recording switched off");
@@ -230,13 +240,39 @@ impl<'a> Thread<'a> {
     fn finish(&mut self, counters: &mut Counters) -> Item {
         let call = &mut self.call;
         call.end = self.now;
-        match (call.function.op, call.function.quirk) {
-            (_, Quirk::Unmodelled(counter)) => counters.add(counter),
-            (_, Quirk::Neighbourhood) if call.acts.is_empty() => counters.add(NEIGHBOURHOOD),
-            (Op::Collective(_) | Op::Icollective(_), _) if !call.recorded => {
-                counters.add("not modelled: collectives that the tracer wrote no record of");
+        let Function { op, quirk } = &mut call.function;
+        if !call.acts.is_empty()
+            && !matches!(op, Op::Unmodelled(Unmodelled::OneSided | Unmodelled::FileIo))
+        {
+            return Item::Call;
+        }
+        const BLIND: Op = Op::Unmodelled(Unmodelled::Other);
+        let counter = match (*op, *quirk) {
+            (_, Quirk::SendInit(mode)) => {
+                self.translator.note_send_init(mode, counters);
+                None
             }
-            _ => {}
+            (_, Quirk::BlindInit) => {
+                Some("not modelled: persistent collectives and partitioned messages")
+            }
+            (Op::Collective(_) | Op::Icollective(_), _) if !call.recorded => {
+                Some("not modelled: collectives that the tracer wrote no record of")
+            }
+            (_, Quirk::MatchedRecv) if !call.recorded => {
+                Some("defect: matched receives with no record, as before Score-P 9")
+            }
+            _ => None,
+        };
+        if let Some(counter) = counter {
+            counters.add(counter);
+            self.has_blind_requests |=
+                *quirk == Quirk::BlindInit || matches!(op, Op::Icollective(_) | Op::Irecv);
+            *op = BLIND;
+        } else if *op == Op::Wait && self.has_blind_requests && !call.recorded {
+            *op = BLIND;
+        } else {
+            *op = calls::without_members(*op);
+            calls::counter(*op).into_iter().for_each(|counter| counters.add(counter));
         }
         Item::Call
     }

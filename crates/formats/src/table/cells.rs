@@ -8,6 +8,8 @@ use std::fmt::Write;
 
 use ripplecast_trace::{Collective, Op, Part, PartKind, RankId};
 
+use crate::calls;
+
 pub(crate) const COLUMNS: [&str; 12] = [
     "rank", "node", "step", "op", "region", "start_ns", "end_ns", "peer", "tag", "comm", "bytes",
     "request",
@@ -85,6 +87,9 @@ pub(super) fn implied(op: Op) -> Option<Implied> {
         Op::Icollective(collective) => (PartKind::Collective(collective), true),
         Op::Bsend => (PartKind::BufferedSend, false),
         Op::Ibsend => (PartKind::BufferedSend, true),
+        Op::Named(function) if calls::is_blocking(function) => {
+            (PartKind::Collective(Collective::Sync), false)
+        }
         _ => return None,
     };
     Some(Implied { kind, has_request })
@@ -116,7 +121,8 @@ impl Envelope {
 pub(crate) fn spell(op: Op, parts: &[Part], request: &mut String) -> Envelope {
     request.clear();
     let fits = |part: &Part, own: Implied| {
-        let has_peer = part.peer != RankId::NONE || matches!(part.kind, PartKind::Collective(_));
+        let is_rootless = matches!(part.kind, PartKind::Collective(kind) if !calls::has_root(kind));
+        let has_peer = part.peer != RankId::NONE || is_rootless;
         part.kind == own.kind && part.request.is_some() == own.has_request && has_peer
     };
     let (envelope, rest) = match (implied(op), parts) {

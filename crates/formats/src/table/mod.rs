@@ -7,6 +7,7 @@
 pub(crate) mod cells;
 mod header;
 mod number;
+mod probes;
 mod rank;
 mod row;
 mod spill;

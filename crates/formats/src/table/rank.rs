@@ -10,11 +10,12 @@ use ripplecast_trace::{Event, Nanos, Part, PartKind, RankId, RankWriter, RegionK
 use rustc_hash::FxHashMap;
 
 use super::cells::Column;
+use super::probes::Probes;
 use super::row::Row;
 use super::spill::BINS;
 use super::{Fault, Table};
 use crate::import::{Job, MISSING_RANKS, RANKS_CUT_OFF, TRY_PARTIAL, ranks_have, refuse};
-use crate::{ImportError, Imported, calls};
+use crate::{ImportError, Imported};
 
 const MAX_OPEN_REQUESTS: usize = 1 << 20;
 
@@ -30,6 +31,7 @@ struct Checker {
     after_steps: Option<u64>,
     /// The line that opened each request, and whether its peer is still to be given.
     open: FxHashMap<u64, (u64, bool)>,
+    probes: Probes,
     unopened: u64,
     highest_peer: u32,
     /// Visits to the step region, and whether the previous row was in it.
@@ -71,6 +73,7 @@ impl Checker {
             }
             None => self.check_step(row)?,
         }
+        self.probes.number(parts);
         let mut fault = None;
         parts.retain(|part| {
             self.check_part(part, row, context.job.options.partial).unwrap_or_else(|cause| {
@@ -107,7 +110,7 @@ impl Checker {
         if part.kind == PartKind::MatchedRecv {
             self.open.remove(&request);
         }
-        if !calls::ends_request(part.kind) {
+        if !part.kind.ends_request() {
             let needs_peer = part.kind == PartKind::Recv && !has_peer;
             return match self.open.insert(request, (row.line, needs_peer)) {
                 Some((line, _)) => Err(format!(
@@ -155,7 +158,9 @@ impl Context<'_> {
             checked.map_err(|cause| Fault { line: row.line, cause }.of(self.table.path))?;
             visit(row, parts, checker)
         })?;
-        checkers.values_mut().for_each(|checker| checker.open = FxHashMap::default());
+        checkers
+            .values_mut()
+            .for_each(|checker| (checker.open, checker.probes) = Default::default());
         Ok(checkers)
     }
 

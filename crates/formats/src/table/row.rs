@@ -124,7 +124,7 @@ struct Parser<'a> {
     /// What each spelling met in this block stands for.
     nodes: FxHashMap<Vec<u8>, u32>,
     regions: FxHashMap<Vec<u8>, u32>,
-    ops: FxHashMap<Vec<u8>, (Op, u32)>,
+    ops: FxHashMap<Vec<u8>, (Function, u32)>,
     parts: Vec<Part>,
 }
 
@@ -187,8 +187,15 @@ impl Parser<'_> {
         }
         // -1 is how a column of integers says "none".
         let step = self.number(Column::Step, -1, i32::MAX.into())?.unwrap_or(-1);
-        let (op, counter) = self.op()?;
-        self.read_parts(op)?;
+        let (Function { mut op, quirk }, mut counter) = self.op()?;
+        // A fence or a file has members of its own, so an empty `comm` does not mean the world.
+        let names_members =
+            !number::is_missing(self.cell(Column::Comm)) && cells::implied(op).is_some();
+        match op {
+            Op::Named(_) if names_members || self.items().any(is_spelt) => counter = 0,
+            _ => op = calls::without_members(op),
+        }
+        self.read_parts(op, quirk)?;
         Ok(Some(Row {
             line,
             rank: RankId(rank as u32),
@@ -225,7 +232,7 @@ impl Parser<'_> {
         Ok(index)
     }
 
-    fn op(&mut self) -> Result<(Op, u32), String> {
+    fn op(&mut self) -> Result<(Function, u32), String> {
         let cell = self.cell(Column::Op);
         if let Some(&known) = self.ops.get(cell) {
             return Ok(known);
@@ -234,28 +241,27 @@ impl Parser<'_> {
         let is_mpi = name.to_ascii_lowercase().starts_with("mpi_");
         // Without the prefix, a word such as `initial` is more likely a mistake than a function.
         let is_plain = ["other", "init", "finalize"].iter().any(|w| name.eq_ignore_ascii_case(w));
-        let function = Function::named(&name).filter(|f| f.op != Op::Other || is_mpi || is_plain);
+        let is_meant = |Function { op, .. }: &Function| {
+            let is_guess = matches!(op, Op::Other | Op::Unmodelled(_));
+            !is_guess || is_mpi || is_plain || name.eq_ignore_ascii_case(op.word())
+        };
+        let function = Function::named(&name).filter(is_meant);
         let Some(function) = function else {
             let bare = if is_mpi { &name[4..] } else { &name };
             let near = near_names(bare, Op::all().map(Op::word));
             return Err(wrong(Column::Op, cell, &format!("is not known; the nearest are {near}")));
         };
-        let counter = match function.quirk {
-            Quirk::Unmodelled(counter) => counter,
-            Quirk::Neighbourhood => calls::NEIGHBOURHOOD,
-            _ => "",
-        };
-        let known = (function.op, self.names.index(counter)?);
+        let counter = calls::counter(calls::without_members(function.op));
+        let known = (function, self.names.index(counter.unwrap_or(""))?);
         self.ops.insert(cell.to_vec(), known);
         Ok(known)
     }
 
-    fn read_parts(&mut self, op: Op) -> Result<(), String> {
+    fn read_parts(&mut self, op: Op, quirk: Quirk) -> Result<(), String> {
         let mut parts = std::mem::take(&mut self.parts);
         parts.clear();
         let mut items = self.items();
         let list = self.cell(Column::Request);
-        let is_spelt = |item: &[u8]| item.contains(&b':') || item == NO_MESSAGE.as_bytes();
         if let Some(own) = cells::implied(op) {
             let cells =
                 [Column::Peer, Column::Tag, Column::Comm, Column::Bytes].map(|c| self.cell(c));
@@ -265,7 +271,12 @@ impl Parser<'_> {
             let is_null =
                 cells[0].len() > 8 && cells[0].to_ascii_lowercase().ends_with(b"proc_null");
             if !(found_nothing || is_elsewhere || is_null) {
-                let mut part = self.part(own.kind, cells, false)?;
+                let kind = match quirk {
+                    Quirk::Probe { matches: true, .. } => PartKind::MatchedProbe,
+                    Quirk::MatchedRecv => PartKind::MatchedRecv,
+                    _ => own.kind,
+                };
+                let mut part = self.part(kind, cells, false)?;
                 if own.has_request {
                     part.request = self.request(items.next().unwrap_or_default())?;
                     if part.request.is_none() || items.clone().any(|item| !is_spelt(item)) {
@@ -321,8 +332,10 @@ impl Parser<'_> {
             PartKind::SparseAlltoall | PartKind::OffCpu(_) => (false, true),
             _ => (true, true),
         };
-        // Only a spelt receive may leave its peer to a later `matched`.
-        if needs_peer && !(is_spelt && kind == PartKind::Recv && peer.is_empty()) {
+        // A spelt receive may leave its peer to a later `matched`, and across two groups the root's
+        // companions are not told it.
+        let may_lack_peer = matches!(kind, PartKind::Recv | PartKind::Collective(_));
+        if needs_peer && !(is_spelt && may_lack_peer && peer.is_empty()) {
             let rank = self.number_in(peer, Column::Peer, 0, i128::from(MAX_RANKS) - 1);
             let cure = "give the world rank that took part (for a collective, the root)";
             let rank = rank.map_err(|cause| format!("{cause}; {cure}"))?;
@@ -360,7 +373,7 @@ impl Parser<'_> {
         let part = self.part(kind, [peer, tag, comm, bytes], true)?;
         let part = Part { request: self.request(request)?, ..part };
         let is_open = part.peer == RankId::NONE && kind == PartKind::Recv;
-        if part.request.is_none() && (is_open || calls::ends_request(kind)) {
+        if part.request.is_none() && (is_open || kind.ends_request()) {
             return Err(wrong(Column::Request, item, "needs a request=N"));
         }
         Ok(part)
@@ -370,4 +383,8 @@ impl Parser<'_> {
 #[cold]
 fn wrong(column: Column, cell: &[u8], how: &str) -> String {
     format!("`{}` {:?} {how}", COLUMNS[column as usize], shorten(&String::from_utf8_lossy(cell)))
+}
+
+fn is_spelt(item: &[u8]) -> bool {
+    item.contains(&b':') || item == NO_MESSAGE.as_bytes()
 }

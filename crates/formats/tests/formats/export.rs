@@ -98,3 +98,41 @@ fn goal_collectives_carry_every_dependency() {
         }
     }
 }
+
+fn goal_of(rows: &str) -> String {
+    table(format!("rank,start_ns,end_ns,op,peer,tag,bytes,request\n{rows}"))
+        .unwrap()
+        .text(Format::Goal)
+}
+
+/// With many sends, the receives stay open for longer than their text can be held back.
+#[test]
+fn goal_leaves_out_cancelled_receives() {
+    for sends in [1, 400_000] {
+        let goal = goal_of(&format!(
+            "0,0,0,irecv,1,1,111,0\n0,0,0,irecv,1,2,222,1\n{}0,0,0,wait,,,,cancelled:request=0 1\n1,0,0,send,0,2,222,\n",
+            "0,0,0,send,1,3,8,\n".repeat(sends)
+        ));
+        assert_eq!((goal.matches("recv 111b").count(), goal.matches("recv 222b").count()), (0, 1));
+        assert!(goal.contains("l1: calc 0\nl2: ") && goal.contains("l2 irequires l1\n"));
+        assert_eq!(goal.contains("l2: recv 222b"), sends == 1);
+    }
+}
+
+#[test]
+fn goal_gives_sparse_and_buffered_calls_only_their_own_dependencies() {
+    let goal = goal_of(
+        "0,0,0,alltoall,,,,sparse_alltoall:comm=0 to:peer=1:bytes=8\n\
+         1,0,0,alltoall,,,,sparse_alltoall:comm=0 from:peer=0:bytes=8\n\
+         2,0,0,alltoall,,,,sparse_alltoall:comm=0\n",
+    );
+    assert_eq!(run_goal(&goal), [[0].into(), [0, 1].into(), [2].into()]);
+
+    let goal = goal_of(
+        "0,0,0,bsend,1,0,9,\n0,0,5,compute,,,,\n0,5,5,buffer_detach,,,,\n1,0,0,recv,0,0,9,\n",
+    );
+    assert!(
+        goal.contains("l2: calc 5\nl2 irequires l1\nl3: calc 0\nl3 requires l2\nl3 requires l1\n"),
+        "{goal}"
+    );
+}

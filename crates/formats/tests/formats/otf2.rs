@@ -48,6 +48,24 @@ fn unusual_records_become_the_right_events() {
 }
 
 #[test]
+fn the_calls_of_score_p_8_are_read_rightly_or_reported() {
+    let expected = fs::read_to_string(own("data/eight.csv")).unwrap();
+    let trace = read(&own("data/eight"), &ImportOptions::default()).unwrap();
+    assert_eq!(trace.csv(), expected);
+    assert_eq!(table(&expected).unwrap().csv(), expected);
+    let counters = trace.counters();
+    for (name, count) in [
+        ("not modelled: communicators made by a subgroup", 2),
+        ("not modelled: MPI-IO calls", 1),
+        ("not modelled: persistent collectives and partitioned messages", 1),
+        ("defect: matched receives with no record, as before Score-P 9", 1),
+        ("polls on other threads that found nothing, left out", 1),
+    ] {
+        assert_eq!(counters.get(name), Some(&count), "{name}: {counters:?}");
+    }
+}
+
+#[test]
 fn a_receive_that_stays_open_for_long_is_matched_at_its_end() {
     let dir = TempDir::new().unwrap();
     let path = dir.path().join("long");

@@ -8,7 +8,7 @@ use std::process::Command;
 use proptest::test_runner::{Config, RngSeed};
 use ripplecast_formats::export::{self, Arrow, Context, Format};
 use ripplecast_formats::{ImportOptions, import};
-use ripplecast_trace::{ChunkBody, MemoryTrace, PartKind, RankId, RegionKey};
+use ripplecast_trace::{ChunkBody, MemoryTrace, RankId, RegionKey};
 use tempfile::NamedTempFile;
 
 pub struct Trace(pub MemoryTrace);
@@ -69,13 +69,8 @@ impl Trace {
     pub fn export(&self, format: Format, chain: Vec<Arrow>) -> NamedTempFile {
         let mut context = Context { ranks: self.0.header().ranks, chain, ..Context::default() };
         for (rank, body) in self.all() {
+            context.learn_communicators(RankId(rank), &body);
             context.regions.extend(body.notes.regions.into_iter().map(|r| (RegionKey::of(&r), r)));
-            let parts = body.shapes.iter().flat_map(|shape| &shape.parts);
-            for part in parts.filter(|part| matches!(part.kind, PartKind::Collective(_))) {
-                let members = context.communicators.entry(part.comm).or_default();
-                members.push(RankId(rank));
-                members.dedup();
-            }
         }
         let file = NamedTempFile::new().unwrap();
         let out = Box::new(File::create(&file).unwrap());

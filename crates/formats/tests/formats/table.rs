@@ -196,3 +196,33 @@ proptest! {
         }).collect::<Vec<_>>());
     }
 }
+
+#[test]
+fn mpis_own_names_keep_their_meaning() {
+    let rows = [
+        ("MPI_Mprobe,1,0,", "probe,,0,0,,,,,mprobe:peer=1:tag=0:comm=0:bytes=0:request=A"),
+        ("MPI_Improbe,1,0,", "probe,,0,0,,,,,mprobe:peer=1:tag=0:comm=0:bytes=0:request=B"),
+        ("MPI_Imrecv,1,0,7", "irecv,,0,0,,,,,mrecv:peer=1:tag=0:comm=0:bytes=0:request=A"),
+        (
+            "MPI_Mrecv,1,0,",
+            "recv,,0,0,,,,,mrecv:peer=1:tag=0:comm=0:bytes=0:request=B complete:request=B",
+        ),
+        ("MPI_Wait,,,7", "wait,,0,0,,,,,A"),
+        ("MPI_Bsend,1,0,", "bsend,,0,0,1,0,0,0,"),
+        ("MPI_Buffer_detach,,,", "buffer_detach,,0,0,,,,,"),
+        ("MPI_Win_fence,,5,", "win_fence,,0,0,,,5,0,"),
+        ("MPI_File_write_all,,,", "file_io,,0,0,,,,,"),
+        ("MPI_Put,1,0,", "one_sided,,0,0,,,,,"),
+    ];
+    let given: String = rows.iter().map(|(row, _)| format!("0,0,0,{row}\n")).collect();
+    let trace =
+        table(format!("rank,start_ns,end_ns,op,peer,comm,request\n{given}1,0,0,other,,,\n"))
+            .unwrap();
+    let [a, b] = [0, 1].map(|number: u64| ((0xfe << 56) + number).to_string());
+    let csv = trace.csv();
+    for ((_, expected), row) in rows.iter().zip(csv.lines().skip(1)) {
+        assert_eq!(row, format!("0,0,,{}", expected.replace('A', &a).replace('B', &b)));
+    }
+    assert_eq!(trace.counters()["not modelled: MPI-IO calls"], 1);
+    assert_eq!(table(&csv).unwrap().csv(), csv);
+}

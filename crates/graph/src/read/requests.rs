@@ -75,7 +75,7 @@ impl Deed {
 
     pub fn of(part: &Part, route: u32) -> Option<Self> {
         let (verb, request) = (Verb::of(part)?, part.request.unwrap_or(0));
-        let receives = !matches!(part.kind, PartKind::Send | PartKind::SyncSend);
+        let receives = !part.kind.sends();
         Some(Self { request, route, verb, halves: 1, receives })
     }
 }
@@ -151,7 +151,7 @@ impl Requests {
         if closes {
             batch.closes.extend(ordinal..ordinal + halves);
         }
-        closes && receives && !matches!(verb, Verb::Buffer { .. })
+        closes && receives
     }
 
     #[inline]

@@ -14,8 +14,7 @@ use ripplecast_blame::{BlameError, Retimed, Run, Timed};
 use ripplecast_formats::export::{Arrow, Context, Format, TimelineWriter, writer};
 use ripplecast_store::SealedTrace;
 use ripplecast_tile::Phase;
-use ripplecast_trace::{ChunkBody, CommId, Event, Nanos, PartKind, RankId, RegionKey, Step};
-use rustc_hash::FxHashMap;
+use ripplecast_trace::{ChunkBody, Event, Nanos, RankId, RegionKey, Step};
 
 use super::opened::Opened;
 use crate::Server;
@@ -82,7 +81,7 @@ impl Export<'_> {
         let mut context =
             Context { ranks: plan.ranks(), regions: regions.collect(), ..Context::default() };
         match format {
-            Format::Goal => context.communicators = self.communicators()?,
+            Format::Goal => self.learn_communicators(&mut context)?,
             Format::Perfetto => context.chain = self.chain(query).map_err(self.opened.failure())?,
             Format::Csv | Format::Parquet => {}
         }
@@ -105,21 +104,13 @@ impl Export<'_> {
         Ok(arrows.rev().collect())
     }
 
-    /// A communicator's members are the ranks that take part in its collectives.
-    fn communicators(&self) -> Result<FxHashMap<CommId, Vec<RankId>>, ApiError> {
-        let (mut members, mut body) = (FxHashMap::<_, Vec<_>>::default(), ChunkBody::default());
-        let mut chunks = self.trace.stream(self.ranks.clone());
+    fn learn_communicators(&self, context: &mut Context) -> Result<(), ApiError> {
+        let (mut chunks, mut body) = (self.trace.stream(self.ranks.clone()), ChunkBody::default());
         while let Some(chunk) = self.opened.runtime.block_on(chunks.next()).transpose()? {
             body.decode_from(&chunk.bytes).map_err(ApiError::internal)?;
-            let parts = body.shapes.iter().flat_map(|shape| &shape.parts);
-            for part in parts.filter(|part| matches!(part.kind, PartKind::Collective(_))) {
-                let own = members.entry(part.comm).or_default();
-                if own.last() != Some(&chunk.rank) {
-                    own.push(chunk.rank);
-                }
-            }
+            context.learn_communicators(chunk.rank, &body);
         }
-        Ok(members)
+        Ok(())
     }
 
     fn write(
