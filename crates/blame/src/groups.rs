@@ -7,7 +7,7 @@ use ripplecast_trace::words::counted;
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::GroupSteps;
-use crate::rhythm::median;
+use crate::norm::median;
 use crate::{BlameError, Result, Summary};
 
 impl Summary {

@@ -35,11 +35,22 @@ pub(crate) struct Piece {
     pub start_ns: i64,
     pub end_ns: i64,
     pub hop: Option<Hop>,
+    /// Of a call: its part that no message's cost explains, and whether it lacks an edge.
+    pub residual_ns: i64,
+    pub unlinked: bool,
 }
 
 impl Piece {
     pub fn gap_before(call: &Call) -> Self {
-        Self { gap: true, start_ns: call.before_ns, end_ns: call.start_ns, ..Self::of(call, None) }
+        let (start_ns, end_ns) = (call.before_ns, call.start_ns);
+        Self {
+            gap: true,
+            start_ns,
+            end_ns,
+            residual_ns: 0,
+            unlinked: false,
+            ..Self::of(call, None)
+        }
     }
 
     /// The part of a call after `need` arrived, or all of it.
@@ -59,7 +70,15 @@ impl Piece {
                 kind: call.kind_of(need),
                 entered_ns: call.start_ns,
             }),
+            residual_ns: call.end_ns
+                - need.map_or(call.start_ns, |need| need.arrival.time.0 + need.cost_ns),
+            unlinked: call.action.unlinked,
         }
+    }
+
+    /// Stands for another rank's work at the same time, of which only the phase is known.
+    pub fn on(&self, rank: RankId) -> Self {
+        Self { place: Place { rank, ..self.place }, ..*self }
     }
 
     pub fn rank(&self) -> RankId {
@@ -183,17 +202,14 @@ impl<'a> Path<'a> {
             At::End(place) | At::Wait(place) => {
                 let view = self.enter(place.window)?;
                 let call = view.call(place);
-                let need = match self.at {
-                    // The piece that closes a cut needs only the cut, where its rank's clock stood.
-                    _ if call.first && summary.follows_cut(place.window) => None,
-                    At::Wait(_) => call.awaited(),
-                    _ => call.binding(),
+                let (piece, need) = match (self.at, call.awaited()) {
+                    (At::Wait(_), need @ Some(_)) => (Piece::of(&call, need.as_ref()), need),
+                    _ => view.own_part(&call),
                 };
                 self.at = match need {
                     Some(need) => At::Slot(place.window, summary.place_of(place.rank).0, need.slot),
                     None => At::Start(place),
                 };
-                let piece = Piece::of(&call, need.as_ref());
                 Ok(Some(piece).filter(|piece| piece.length_ns() > 0 || piece.hop.is_some()))
             }
             At::Start(place) => {

@@ -1,46 +1,23 @@
 //! What is usual for a series with one value a step, such as the steps' lengths.
 //!
-//! Usual is the median of the steps around, so that a slow drift is not a stall. A long step that
-//! recurs at a fixed period, such as one that writes output, is compared with its own kind.
+//! A step is long if it stands out from the steps around it or from the whole run's usual level.
+//! Being frequent or regular never makes it usual: long steps that are alike only form a [`Kind`],
+//! so that one of them can be explained for all.
 
-use std::cmp::Reverse;
-use std::ops::Range;
+use crate::norm::{Norm, median};
 
 /// Steps share a median in blocks of this many, taken over the block and both its neighbours.
 const BLOCK: usize = 64;
 /// Fewer steps than this say little about what is usual.
 pub const FEW_STEPS: usize = 12;
-const LONGEST_PERIOD: usize = 1_000;
-/// A period needs this many other long steps, and is checked on at most `SIBLINGS`.
-const LEAST_SIBLINGS: usize = 3;
-const SIBLINGS: usize = 8;
-/// How many standard deviations make a value unusual.
-const DEVIATIONS: i64 = 4;
+/// A kind has at least this many steps.
+const KIND_STEPS: usize = 3;
+/// Losses that are too small to be notable count if this many steps have them, each loses one part
+/// in `FAINT_PARTS` of its length, and together they make 1% of the run.
+const FAINT_STEPS: usize = 8;
+const FAINT_PARTS: i64 = 20;
 
-/// The lower median, which sides with the healthy half of a very short series.
-pub fn median(values: impl IntoIterator<Item = i64>) -> Option<i64> {
-    let mut values: Vec<i64> = values.into_iter().collect();
-    let middle = values.len().checked_sub(1)? / 2;
-    Some(*values.select_nth_unstable(middle).1)
-}
-
-/// The middle of some values, and how far above it they reach in the normal course of things.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Norm {
-    pub usual_ns: i64,
-    pub scatter_ns: i64,
-}
-
-impl Norm {
-    pub fn of(values: &[i64]) -> Option<Self> {
-        let usual_ns = median(values.iter().copied())?;
-        let deviation_ns = median(values.iter().map(|value| (value - usual_ns).abs()))?;
-        // A normal distribution's standard deviation is 1.5 times its median absolute one.
-        Some(Self { usual_ns, scatter_ns: deviation_ns * 3 / 2 * DEVIATIONS })
-    }
-}
-
-/// The least lost time worth a word in a step of this usual length.
+/// The least lost time worth a word in one step of this usual length.
 ///
 /// That is 1% of a long step. Short steps feel every interrupt, so it is never under 1 ms, or the
 /// step's own length if that is less.
@@ -48,159 +25,260 @@ pub fn notable_ns(usual_step_ns: i64) -> i64 {
     (usual_step_ns / 100).max(usual_step_ns.min(1_000_000)).max(1)
 }
 
+/// Long steps of about the same length.
+#[derive(Clone, Debug)]
+pub struct Kind {
+    pub usual_ns: i64,
+    /// Ascending.
+    pub steps: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Mark {
+    norm: Norm,
+    /// The least loss that counts in this step.
+    floor_ns: i64,
+    long: bool,
+    kind: Option<u32>,
+    catching_up: bool,
+}
+
 #[derive(Clone, Debug)]
 pub struct Rhythm {
     values: Vec<i64>,
-    norms: Vec<Norm>,
-    floors: Vec<i64>,
+    marks: Vec<Mark>,
+    /// Shortest first.
+    pub kinds: Vec<Kind>,
 }
 
 impl Rhythm {
     /// For the lengths of steps.
     pub fn of_steps(values: Vec<i64>) -> Self {
-        let mut norms = block_norms(&values);
-        if values.len() < FEW_STEPS {
-            // Start-up and two stalls may be most of a short trace, and must not set its norm.
-            let near = |ns: i64, factor: f64| {
-                let bounds = ns as f64 / factor..=ns as f64 * factor;
-                values.iter().copied().filter(move |&other| bounds.contains(&(other as f64)))
-            };
-            let commonest = values
-                .iter()
-                .filter(|&&ns| ns > 0)
-                .min_by_key(|&&ns| (Reverse(near(ns, 1.25).count()), ns));
-            if let Some(&ns) = commonest {
-                norms = Norm::of(&near(ns, 3.).collect::<Vec<_>>()).into_iter().collect();
-            }
-        }
-        let floors = norms.iter().map(|norm| notable_ns(norm.usual_ns)).collect();
-        Self { values, norms, floors }
+        let catching_up = catching_up(&values);
+        let mut rhythm = Self::new(values, &catching_up, |_, usual_ns| notable_ns(usual_ns));
+        rhythm.mark_faint();
+        rhythm.sort_into_kinds();
+        rhythm
     }
 
-    /// For another series over the same steps, which must also double to be unusual.
+    /// For another series over the same steps, which must also double to be long.
     pub fn beside(&self, values: Vec<i64>) -> Self {
-        let norms = block_norms(&values);
-        let floors = norms.iter().zip(&self.floors).map(|(norm, &floor)| floor.max(norm.usual_ns));
-        Self { floors: floors.collect(), values, norms }
+        let catching_up: Vec<_> = self.marks.iter().map(|mark| mark.catching_up).collect();
+        let floor_ns = |step, usual_ns: i64| notable_ns(self.usual_ns(step)).max(usual_ns);
+        let mut rhythm = Self::new(values, &catching_up, floor_ns);
+        rhythm.sort_into_kinds();
+        rhythm
+    }
+
+    fn new(values: Vec<i64>, catching_up: &[bool], floor_ns: impl Fn(usize, i64) -> i64) -> Self {
+        let steady = values.iter().zip(catching_up).filter(|(_, hurried)| !**hurried);
+        let whole = Norm::of_lowest(steady.map(|(&ns, _)| ns).collect()).unwrap_or_default();
+        let around = |block: usize| {
+            let span = block.saturating_sub(1) * BLOCK..((block + 2) * BLOCK).min(values.len());
+            Norm::of(&values[span]).filter(|_| values.len() > 2 * BLOCK).unwrap_or(whole)
+        };
+        let blocks: Vec<_> = (0..values.len().div_ceil(BLOCK)).map(around).collect();
+        let mark = |(step, &value_ns): (usize, &i64)| {
+            let over = |norm: Norm, ns: i64| {
+                ns - norm.usual_ns >= norm.scatter_ns.max(floor_ns(step, norm.usual_ns))
+            };
+            // The steps around follow a drift, but must not make a lasting slowdown the usual thing.
+            let near = blocks[step / BLOCK];
+            let raised = near.usual_ns - whole.usual_ns > whole.scatter_ns;
+            let norm =
+                if raised || over(whole, value_ns) && !over(near, value_ns) { whole } else { near };
+            let (floor_ns, long) = (floor_ns(step, norm.usual_ns), over(norm, value_ns));
+            Mark { norm, floor_ns, long, kind: None, catching_up: catching_up[step] }
+        };
+        Self { marks: values.iter().enumerate().map(mark).collect(), values, kinds: Vec::new() }
+    }
+
+    fn mark_faint(&mut self) {
+        let is_faint = |&step: &usize| {
+            let Mark { norm, long, .. } = self.marks[step];
+            !long && self.excess_ns(step) > (2 * norm.scatter_ns).max(norm.usual_ns / FAINT_PARTS)
+        };
+        let faint: Vec<_> = (0..self.values.len()).filter(is_faint).collect();
+        let lost_ns: i64 = faint.iter().map(|&step| self.excess_ns(step)).sum();
+        if faint.len() >= FAINT_STEPS && lost_ns >= self.values.iter().sum::<i64>() / 100 {
+            for step in faint {
+                (self.marks[step].floor_ns, self.marks[step].long) =
+                    (self.excess_ns(step) / 2, true);
+            }
+        }
+    }
+
+    fn sort_into_kinds(&mut self) {
+        let mut long: Vec<_> = (0..self.values.len()).filter(|&step| self.is_long(step)).collect();
+        long.sort_by_key(|&step| self.values[step]);
+        let sorted: Vec<_> = long.iter().map(|&step| self.values[step]).collect();
+        let mut first = 0;
+        while first + KIND_STEPS <= long.len() {
+            let (excess_ns, mark) = (self.excess_ns(long[first]), self.marks[long[first]]);
+            if sorted[first + KIND_STEPS - 1] - sorted[first] > excess_ns / 4 {
+                first += 1;
+                continue;
+            }
+            let reach_ns = mark.floor_ns.min(excess_ns / 8).max(mark.norm.scatter_ns);
+            let (norm, count) = Norm::grown(&sorted[first..], KIND_STEPS, |_| reach_ns);
+            if count < KIND_STEPS {
+                first += 1;
+                continue;
+            }
+            let mut steps = long[first..first + count].to_vec();
+            steps.sort_unstable();
+            steps.iter().for_each(|&step| self.marks[step].kind = Some(self.kinds.len() as u32));
+            self.kinds.push(Kind { usual_ns: norm.usual_ns, steps });
+            first += count;
+        }
     }
 
     pub fn value_ns(&self, step: usize) -> i64 {
         self.values[step]
     }
 
-    /// The median of the steps around, whatever their period.
-    pub fn plain_ns(&self, step: usize) -> i64 {
-        self.norms[step / BLOCK].usual_ns
+    pub fn usual_ns(&self, step: usize) -> i64 {
+        self.marks[step].norm.usual_ns
+    }
+
+    pub fn excess_ns(&self, step: usize) -> i64 {
+        self.value_ns(step) - self.usual_ns(step)
     }
 
     pub fn scatter_ns(&self, step: usize) -> i64 {
-        self.norms[step / BLOCK].scatter_ns
+        self.marks[step].norm.scatter_ns
     }
 
-    /// Whether a step stands out from those around, even if it does so regularly.
+    /// The least lost time worth a word in the step.
+    pub fn notable_ns(&self, step: usize) -> i64 {
+        self.marks[step].floor_ns
+    }
+
     pub fn is_long(&self, step: usize) -> bool {
-        let limit = self.norms[step / BLOCK].scatter_ns.max(self.floors[step / BLOCK]);
-        self.values[step] - self.plain_ns(step) >= limit
+        self.marks[step].long
     }
 
-    /// The shortest period at which steps are about as long as this long one, or as it would be
-    /// without a stall of its own.
-    pub fn period(&self, step: usize) -> Option<usize> {
-        if !self.is_long(step) {
-            return None;
-        }
-        (2..=LONGEST_PERIOD.min(self.values.len() / LEAST_SIBLINGS)).find(|&period| {
-            let kin = || self.around(step, period).take(SIBLINGS);
-            let count = kin().count();
-            let most = |hits: usize| hits * 4 >= count * 3 && hits >= LEAST_SIBLINGS;
-            if !most(kin().filter(|&other| self.is_long(other)).count()) {
-                return false;
-            }
-            let excess = |other: usize| self.values[other] - self.plain_ns(other);
-            let typical = median(kin().map(excess)).unwrap_or(0);
-            most(kin().filter(|&other| (excess(other) - typical).abs() <= typical / 2).count())
-        })
+    /// Whether the step's loss counts only because many steps have one like it.
+    pub fn is_faint(&self, step: usize) -> bool {
+        self.notable_ns(step) < notable_ns(self.usual_ns(step))
     }
 
-    /// The usual value for steps of this one's kind, and whether this one is unusual among them.
+    /// Whether the step is short because some ranks began it while others sat in a stall.
+    pub fn is_catching_up(&self, step: usize) -> bool {
+        self.marks[step].catching_up
+    }
+
+    /// The usual value, and whether the step's is unusual.
     pub fn judge(&self, step: usize) -> (i64, bool) {
-        let Some(period) = self.period(step) else {
-            return (self.plain_ns(step), self.is_long(step));
-        };
-        let kin: Vec<_> =
-            self.around(step, period).take(SIBLINGS).map(|s| self.values[s]).collect();
-        let Norm { usual_ns, scatter_ns } = Norm::of(&kin).unwrap_or_default();
-        let regular_ns = usual_ns - self.plain_ns(step);
-        let limit = scatter_ns.max(self.floors[step / BLOCK]).max(regular_ns / 2);
-        (usual_ns, self.values[step] - usual_ns >= limit)
+        (self.usual_ns(step), self.is_long(step))
     }
 
-    /// Up to `count` other steps to compare this one with, nearest first.
-    pub fn like(&self, step: usize, count: usize) -> Vec<usize> {
-        if let Some(period) = self.period(step) {
-            return self.around(step, period).take(count).collect();
-        }
-        let mut near: Vec<_> = self.around(step, 1).take(2 * BLOCK).collect();
-        near.sort_by_key(|&other| self.is_long(other));
-        near.truncate(count);
-        near
+    pub fn kind(&self, step: usize) -> Option<&Kind> {
+        self.marks[step].kind.map(|kind| &self.kinds[kind as usize])
     }
 
-    /// The other step of this one's kind whose value is nearest to the usual one.
-    pub fn model(&self, step: usize) -> Option<usize> {
-        let (usual_ns, _) = self.judge(step);
-        let like = self.like(step, 2 * BLOCK);
-        like.into_iter().min_by_key(|&other| (self.values[other] - usual_ns).abs())
+    /// What a long step would take without a stall of its own: if it is of no kind, that is the
+    /// length of the longest kind that is shorter.
+    pub fn base_ns(&self, step: usize) -> i64 {
+        let shorter = self.kinds.iter().rfind(|kind| kind.usual_ns < self.value_ns(step));
+        let shorter = shorter.filter(|_| self.kind(step).is_none());
+        shorter.map_or(0, |kind| kind.usual_ns).max(self.usual_ns(step))
     }
 
-    /// The steps at multiples of `period` from `step`, nearest first.
-    fn around(&self, step: usize, period: usize) -> impl Iterator<Item = usize> + use<> {
+    /// The other steps, nearest first.
+    pub fn around(&self, step: usize) -> impl Iterator<Item = usize> + use<> {
         let steps = self.values.len();
-        (1..=steps / period)
-            .flat_map(move |count| [step.checked_sub(count * period), Some(step + count * period)])
+        (1..steps)
+            .flat_map(move |distance| [step.checked_sub(distance), Some(step + distance)])
             .flatten()
             .filter(move |&other| other < steps)
     }
 }
 
-fn block_norms(values: &[i64]) -> Vec<Norm> {
-    let span = |block: usize| -> Range<usize> {
-        block.saturating_sub(1) * BLOCK..((block + 2) * BLOCK).min(values.len())
+/// Marks the short steps that follow a long one, for as long as they only make up for it.
+fn catching_up(values: &[i64]) -> Vec<bool> {
+    let middle_ns = median(values.iter().copied()).unwrap_or(0);
+    // A median that few steps are near is one of many stalls, and no pace to catch up with.
+    let near = values.iter().filter(|&&ns| (ns - middle_ns).abs() <= middle_ns / 8).count();
+    let middle_ns = if 3 * near >= values.len() { middle_ns } else { 0 };
+    let (margin_ns, mut owed_ns) = (notable_ns(middle_ns).min(middle_ns / 2), 0);
+    let mark = |&ns: &i64| {
+        let (short_ns, hurried) = (middle_ns - ns, ns + margin_ns < middle_ns);
+        let hurried = hurried && 2 * owed_ns >= short_ns;
+        owed_ns = if hurried { owed_ns - short_ns } else { -short_ns };
+        hurried
     };
-    (0..values.len().div_ceil(BLOCK)).filter_map(|block| Norm::of(&values[span(block)])).collect()
+    values.iter().map(mark).collect()
+}
+
+/// The one distance between all of some ascending steps, if there are enough of them to tell.
+pub fn period(steps: &[u32]) -> Option<u32> {
+    let mut distances = steps.windows(2).map(|pair| pair[1] - pair[0]);
+    let first = distances.next().filter(|&first| first > 1 && steps.len() > KIND_STEPS)?;
+    distances.all(|distance| distance == first).then_some(first)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Rhythm;
+    use super::{Rhythm, period};
 
     const MS: i64 = 1_000_000;
 
-    #[test]
-    fn a_regular_long_step_is_usual_until_it_stalls() {
-        let mut lengths: Vec<i64> =
-            (0..60).map(|step| if step % 10 == 9 { 40 * MS } else { 10 * MS }).collect();
-        lengths[29] += 300 * MS;
-        lengths[33] += 30 * MS;
-        let rhythm = Rhythm::of_steps(lengths);
-        let unusual: Vec<_> = (0..60).filter(|&step| rhythm.judge(step).1).collect();
-        assert_eq!(unusual, [29, 33]);
-        assert_eq!(rhythm.judge(29).0, 40 * MS);
-        assert_eq!(rhythm.like(29, 2), [19, 39]);
+    fn long_steps(steps: usize, length_ns: impl Fn(usize) -> i64) -> Vec<usize> {
+        let scattered = |step: usize| length_ns(step) + (step as i64 * 7_919 % 101) * 100;
+        let rhythm = Rhythm::of_steps((0..steps).map(scattered).collect());
+        (0..steps).filter(|&step| rhythm.is_long(step)).collect()
     }
 
     #[test]
-    fn a_short_trace_goes_by_its_commonest_step() {
+    fn lost_time_stays_unusual_however_often_or_long_it_comes() {
+        type Hit = fn(usize) -> bool;
+        let hits: [(Hit, i64); 6] = [
+            (|step| step % 10 == 9, 30 * MS),
+            (|step| step * 7 % 10 < 4, 4 * MS),
+            (|step| step * 7 % 10 < 8, 4 * MS),
+            (|step| (200..260).contains(&step), 20 * MS),
+            (|step| step >= 100, 20 * MS),
+            (|step| step >= 300, MS / 4),
+        ];
+        for (hit, lost_ns) in hits {
+            let long = long_steps(600, |step| 2 * MS + lost_ns * i64::from(hit(step)));
+            assert_eq!(long, (0..600).filter(|&step| hit(step)).collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
+    fn a_stall_in_a_long_step_that_recurs_is_measured_from_that_kind() {
+        let mut lengths: Vec<i64> =
+            (0..60).map(|step| if step % 10 == 9 { 400 * MS } else { 10 * MS }).collect();
+        lengths[29] += 20 * MS;
+        let rhythm = Rhythm::of_steps(lengths);
+        assert_eq!(rhythm.kind(9).unwrap().steps, [9, 19, 39, 49, 59]);
+        assert_eq!([9, 29].map(|step| rhythm.base_ns(step)), [10 * MS, 400 * MS]);
+    }
+
+    #[test]
+    fn neither_stalls_nor_catching_up_set_the_norm_of_a_short_trace() {
         let usual_ms = |lengths: &[i64]| {
-            Rhythm::of_steps(lengths.iter().map(|ms| ms * MS).collect()).plain_ns(0) / MS
+            Rhythm::of_steps(lengths.iter().map(|ms| ms * MS).collect()).usual_ns(0) / MS
         };
         assert_eq!(usual_ms(&[5_000, 10, 900, 10, 310]), 10);
         assert_eq!(usual_ms(&[600, 20, 20, 96, 125, 96, 96]), 96);
     }
 
     #[test]
-    fn a_slow_drift_is_no_stall() {
-        let rhythm = Rhythm::of_steps((0..2_000).map(|step| 100 * MS + step * MS / 10).collect());
-        assert!((0..2_000).all(|step| !rhythm.judge(step).1));
+    fn a_slow_drift_is_no_stall_and_hides_none() {
+        let drifting = |step: usize| 100 * MS + step as i64 * MS / 10;
+        assert_eq!(
+            long_steps(2_000, |step| drifting(step) + 50 * MS * i64::from(step == 700)),
+            [700]
+        );
+    }
+
+    #[test]
+    fn only_even_distances_make_a_period() {
+        let periods =
+            [&[5, 15, 25, 35][..], &[5, 15, 25], &[5, 15, 25, 36], &[5, 6, 7, 8]].map(period);
+        assert_eq!(periods, [Some(10), None, None, None]);
     }
 }

@@ -5,20 +5,19 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use ripplecast_sim::{Priced, Replayer, Shorten, SimError, Walk, Walked};
-use ripplecast_tile::{ShardId, Tile, WindowId};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_sim::{Priced, Replayer, SimError, Walk, Walked};
+use ripplecast_tile::{Phase, ShardId, Tile, WindowId};
 
-use crate::view::View;
-use crate::{BlameError, Memo, Result, Summary};
+use crate::load::SlowRank;
+use crate::view::{Row, View, track_rows};
+use crate::{BlameError, Memo, Removal, Result, Summary};
 
 /// About what a window in detail takes for each of its events.
 pub const DETAIL_BYTES_PER_EVENT: u64 = 48;
 const SHEET_BYTES_PER_ENTRY: usize = 36;
 const PLACE_BYTES_PER_RANK: usize = 64;
 const PLACES_BYTES: usize = 64 << 20;
-
-type Removal = (RankId, u64, bool, Nanos);
+const SLOW_RANKS_BYTES: usize = 4 << 20;
 
 /// One tile with the run's scenario applied.
 #[derive(Debug)]
@@ -27,16 +26,34 @@ pub(crate) struct Sheet {
     pub priced: Priced,
 }
 
+impl Sheet {
+    /// One track's entries in a phase.
+    pub fn rows(&self, track: usize, phase: Phase) -> impl Iterator<Item = Row<'_>> {
+        let rows = track_rows(&self.tile, track).skip_while(move |row| row.phase < phase);
+        rows.take_while(move |row| row.phase == phase)
+    }
+
+    pub fn last_phase(&self, track: usize) -> Option<Phase> {
+        Some(self.tile.track_spans().nth(track)?.0.last()?.phase)
+    }
+}
+
 /// Recently used windows and tiles, of any number of runs.
 pub struct Cache {
     /// By run, window, and what was taken out of it.
     views: Memo<(u64, WindowId, Vec<Removal>), View>,
     sheets: Memo<(u64, WindowId, ShardId), Sheet>,
+    /// By run and group of steps.
+    slow_ranks: Memo<(u64, usize), Vec<SlowRank>>,
 }
 
 impl Cache {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { views: Memo::new(limit_bytes / 8 * 7), sheets: Memo::new(limit_bytes / 8) }
+        Self {
+            views: Memo::new(limit_bytes / 8 * 7),
+            sheets: Memo::new(limit_bytes / 8),
+            slow_ranks: Memo::new(SLOW_RANKS_BYTES),
+        }
     }
 }
 
@@ -74,15 +91,10 @@ impl Run {
         self.view_without(window, &[])
     }
 
-    /// A window in a run where some events, none of them before it, are shorter.
-    pub(crate) fn view_without(&self, window: WindowId, removed: &[Shorten]) -> Result<Arc<View>> {
-        let removals =
-            removed.iter().map(|&Shorten { rank, event, gap, by }| (rank, event, gap, by));
-        self.cache.views.get(&(self.key, window, removals.collect()), || {
-            let mut walk = self.walk(window)?;
-            if !removed.is_empty() {
-                walk = walk.without(removed)?;
-            }
+    /// A window in a run where some work, none of it before the window, is shorter.
+    pub(crate) fn view_without(&self, window: WindowId, removed: &[Removal]) -> Result<Arc<View>> {
+        self.cache.views.get(&(self.key, window, removed.to_vec()), || {
+            let mut walk = self.walk_without(window, removed)?;
             let view = self.step_in_detail(&mut walk)?.0;
             if removed.is_empty() {
                 self.remember(&walk);
@@ -95,12 +107,36 @@ impl Run {
 
     pub(crate) fn sheet(&self, window: WindowId, shard: ShardId) -> Result<Arc<Sheet>> {
         self.cache.sheets.get(&(self.key, window, shard), || {
-            self.go_on()?;
-            let tile = self.replayer.tile(window, shard)?;
-            let priced = Priced::new(self.replayer.model(), shard, &tile);
-            let bytes = (tile.entries() + tile.tracks.len()) * SHEET_BYTES_PER_ENTRY;
-            Ok((Sheet { tile, priced }, bytes))
+            let sheet = self.read_sheet(window, shard)?;
+            let bytes = (sheet.tile.entries() + sheet.tile.tracks.len()) * SHEET_BYTES_PER_ENTRY;
+            Ok((sheet, bytes))
         })
+    }
+
+    /// The same past the cache, for a sweep that would empty it.
+    pub(crate) fn read_sheet(&self, window: WindowId, shard: ShardId) -> Result<Sheet> {
+        self.go_on()?;
+        let tile = self.replayer.tile(window, shard)?;
+        Ok(Sheet { priced: Priced::new(self.replayer.model(), shard, &tile), tile })
+    }
+
+    pub(crate) fn kept_slow_ranks(
+        &self,
+        find: impl FnOnce() -> Result<Vec<SlowRank>>,
+    ) -> Result<Arc<Vec<SlowRank>>> {
+        self.cache.slow_ranks.get(&(self.key, self.summary.group_index), || {
+            find().map(|slow| (size_of_val(&*slow) + 64, slow)).map(|(bytes, slow)| (slow, bytes))
+        })
+    }
+
+    /// The run just before `window`, going on without some work.
+    pub(crate) fn walk_without(&self, window: WindowId, removed: &[Removal]) -> Result<Walk> {
+        if removed.is_empty() {
+            return self.walk(window);
+        }
+        let mut scenario = self.replayer.scenario().clone();
+        removed.iter().for_each(|removal| removal.add_to(&mut scenario));
+        Ok(self.walk(window)?.under(&scenario)?)
     }
 
     /// The run as it was, just before `window`.

@@ -1,98 +1,243 @@
 //! Unusual steps and waits, found from a run's outline and explained by `why`.
+//!
+//! Long steps that are alike are judged by one of them. If nothing overran in it, they are the
+//! program's own heavier steps or a loss that all ranks share, and must not bury the stalls.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use ripplecast_trace::{Nanos, RankId};
+use rustc_hash::FxHashMap;
 
-use crate::answer::{Stall, Stalls, StallsQuery};
-use crate::rhythm::median;
-use crate::{BlameError, Result, Run, Summary};
+use crate::answer::{CauseKind, Stall, StallKind, Stalls, StallsQuery, Verdict, Why};
+use crate::norm::median;
+use crate::rhythm::{Kind, period};
+use crate::why::Overrun;
+use crate::{BlameError, Result, Run, Summary, words};
 
 const DEFAULT_STALLS: u32 = 10;
 const MAX_STALLS: u32 = 100;
+/// How many kinds of long step, and of long wait, are judged. The steps of others are all listed.
+const JUDGED_KINDS: usize = 3;
+/// Up to this many steps are no comparison for each other.
+const INCOMPARABLE_STEPS: usize = 2;
+
+/// Something to list.
+struct Entry {
+    step: usize,
+    /// The rank that waited, if it is a wait.
+    rank: Option<RankId>,
+    overrun: Option<Overrun>,
+    duration_ns: i64,
+    excess_ns: i64,
+    /// Whether it goes after all the others.
+    last: bool,
+}
 
 impl Summary {
-    /// The stalls without their origins. With `regular`, long steps that recur count too.
-    fn find_stalls(&self, query: &StallsQuery, regular: bool) -> Result<Stalls> {
-        let limit = query.limit.unwrap_or(DEFAULT_STALLS);
-        if limit > MAX_STALLS {
-            let cause =
-                format!("at most {MAX_STALLS} stalls are explained at once; page with offset");
-            return Err(BlameError::Invalid(cause));
-        }
-        let (steps, lengths, waits) =
-            (self.step_indices(query.steps)?, &self.lengths, &self.longest_waits);
-        let mut stalls = Vec::new();
-        for step in steps.clone() {
-            let stall = |rank: Option<RankId>, duration_ns: i64, usual_ns: i64| Stall {
-                step: self.group().steps[step],
-                rank,
-                duration_ns: Nanos(duration_ns),
-                usual_ns: Nanos(usual_ns),
-                excess_ns: Nanos(duration_ns - usual_ns),
-                origin: None,
-                answer: String::new(),
+    fn entries(&self, steps: Range<usize>) -> Vec<Entry> {
+        let (lengths, waits) = (&self.lengths, &self.longest_waits);
+        let entry = |step: usize| {
+            let (rank, series) = if lengths.is_long(step) {
+                (None, lengths)
+            } else if waits.is_long(step) && !self.goes_on(step) {
+                (Some(self.outline.phases[self.group().phase_at(step).index()].longest.rank), waits)
+            } else {
+                return None;
             };
-            let (usual_ns, unusual) = match regular {
-                true => (lengths.plain_ns(step), lengths.is_long(step)),
-                false => lengths.judge(step),
-            };
-            if unusual {
-                stalls.push(stall(None, lengths.value_ns(step), usual_ns));
-            } else if let (usual_ns, true) = waits.judge(step)
-                && !lengths.is_long(step)
-                && !self.goes_on(step)
-            {
-                let rank = self.outline.phases[self.group().phase_at(step).index()].longest.rank;
-                stalls.push(stall(Some(rank), waits.value_ns(step), usual_ns));
-            }
-        }
-        stalls.sort_by_key(|stall| Reverse(stall.excess_ns));
-        let found = stalls.len() as u32;
-        let page = stalls.into_iter().skip(query.offset.unwrap_or(0) as usize).take(limit as usize);
-        let median_ns = median(steps.map(|step| lengths.value_ns(step))).unwrap_or(0);
-        Ok(Stalls { stalls: page.collect(), found, median_step_ns: Nanos(median_ns) })
+            let (duration_ns, excess_ns) = (series.value_ns(step), series.excess_ns(step));
+            Some(Entry { step, rank, overrun: None, duration_ns, excess_ns, last: false })
+        };
+        steps.filter_map(entry).collect()
     }
 
     /// Whether a step's long wait is only a wave from the step before, travelling on.
     fn goes_on(&self, step: usize) -> bool {
         let (lengths, waits) = (&self.lengths, &self.longest_waits);
         step.checked_sub(1).is_some_and(|before| {
-            let lost_ns = lengths.value_ns(before) - lengths.plain_ns(before);
-            let carried_ns = (waits.value_ns(before) - waits.plain_ns(before)).max(lost_ns);
-            4 * (waits.value_ns(step) - waits.plain_ns(step)) <= 5 * carried_ns
+            4 * waits.excess_ns(step) <= 5 * waits.excess_ns(before).max(lengths.excess_ns(before))
+        })
+    }
+
+    /// Ranks the entries, and gives the page that was asked for with what `explain` says of each.
+    fn list(
+        &self,
+        query: &StallsQuery,
+        mut entries: Vec<Entry>,
+        mut explain: impl FnMut(&Entry) -> Result<Why>,
+    ) -> Result<Stalls> {
+        entries.sort_by_key(|entry| (entry.last, Reverse(entry.excess_ns)));
+        let page = entries.iter().skip(query.offset.unwrap_or(0) as usize);
+        let stall = |entry: &Entry| {
+            let Why { verdict, origin, candidates, answer, .. } = explain(entry)?;
+            Ok(Stall {
+                step: self.group().steps[entry.step],
+                kind: match (&entry.overrun, entry.rank) {
+                    (Some(_), _) => StallKind::Work,
+                    (None, Some(_)) => StallKind::Wait,
+                    (None, None) => StallKind::Step,
+                },
+                rank: entry.rank,
+                duration_ns: Nanos(entry.duration_ns),
+                usual_ns: Nanos(entry.duration_ns - entry.excess_ns),
+                excess_ns: Nanos(entry.excess_ns),
+                verdict,
+                origin,
+                candidates,
+                answer,
+            })
+        };
+        let lengths = self.step_indices(query.steps)?.map(|step| self.lengths.value_ns(step));
+        Ok(Stalls {
+            stalls: page.take(limit(query)?).map(stall).collect::<Result<_>>()?,
+            found: entries.len() as u32,
+            median_step_ns: Nanos(median(lengths).unwrap_or(0)),
+            slow_ranks: Vec::new(),
+            notes: Vec::new(),
         })
     }
 
     /// The stalls of a run that cannot be re-simulated. `reason` stands in for each answer.
     pub fn stalls(&self, query: &StallsQuery, reason: &str) -> Result<Stalls> {
-        let mut found = self.find_stalls(query, false)?;
-        found.stalls.iter_mut().for_each(|stall| reason.clone_into(&mut stall.answer));
-        Ok(found)
+        let why = Why { verdict: Verdict::Undecided, answer: reason.to_owned(), ..Why::default() };
+        self.list(query, self.entries(self.step_indices(query.steps)?), |_| Ok(why.clone()))
     }
+}
+
+fn limit(query: &StallsQuery) -> Result<usize> {
+    match query.limit.unwrap_or(DEFAULT_STALLS) {
+        limit @ ..=MAX_STALLS => Ok(limit as usize),
+        _ => Err(BlameError::Invalid(format!(
+            "at most {MAX_STALLS} stalls are explained at once; page with offset"
+        ))),
+    }
+}
+
+/// The entries of one question, with the answers found so far.
+struct Listing<'a> {
+    run: &'a Run,
+    entries: Vec<Entry>,
+    answers: FxHashMap<(usize, Option<RankId>), Why>,
+    notes: Vec<String>,
 }
 
 impl Run {
     pub fn stalls(&self, query: &StallsQuery) -> Result<Stalls> {
-        let (summary, lengths) = (&self.summary, &self.summary.lengths);
-        // Stalls can come at even intervals by chance. Regular work is the same each time.
-        let long = summary
-            .step_indices(query.steps)?
-            .filter(|&step| !lengths.judge(step).1 && lengths.is_long(step));
-        let regular = match long.min_by_key(|&step| Reverse(lengths.value_ns(step))) {
-            Some(step) => self
-                .explain(summary.group().steps[step], None, false)?
-                .origin
-                .is_some_and(|origin| {
-                    2 * origin.gain_ns.0 >= lengths.value_ns(step) - lengths.plain_ns(step)
-                }),
-            None => false,
-        };
-        let mut found = summary.find_stalls(query, regular)?;
-        for stall in &mut found.stalls {
-            let why = self.explain(stall.step, stall.rank, false)?;
-            (stall.origin, stall.answer) = (why.origin, why.answer);
+        limit(query)?;
+        let (summary, steps) = (&*self.summary, self.summary.step_indices(query.steps)?);
+        let (entries, (answers, notes)) = (summary.entries(steps.clone()), Default::default());
+        let mut listing = Listing { run: self, entries, answers, notes };
+        listing.judge_first_step()?;
+        for (series, waits) in [(&summary.lengths, false), (&summary.longest_waits, true)] {
+            let mut kinds: Vec<_> = series.kinds.iter().collect();
+            kinds.sort_by_key(|kind| {
+                Reverse(kind.steps.len() as i64 * series.excess_ns(kind.steps[0]))
+            });
+            for kind in kinds.into_iter().take(JUDGED_KINDS) {
+                listing.judge(kind, waits)?;
+            }
         }
-        Ok(found)
+        if summary.group().steps.len() <= INCOMPARABLE_STEPS {
+            listing.add_overruns(steps)?;
+        }
+        let entries = std::mem::take(&mut listing.entries);
+        let found = summary.list(query, entries, |entry| match &entry.overrun {
+            Some(overrun) => self.explain_overrun(overrun),
+            None => listing.explain(entry.step, entry.rank),
+        })?;
+        let slow_ranks = self.always_slow()?;
+        let notes =
+            words::always_slow(&slow_ranks).map(|text| format!("Throughout the run, {text}."));
+        Ok(Stalls { notes: notes.into_iter().chain(listing.notes).collect(), slow_ranks, ..found })
+    }
+}
+
+impl Listing<'_> {
+    fn explain(&mut self, step: usize, rank: Option<RankId>) -> Result<Why> {
+        if let Some(known) = self.answers.get(&(step, rank)) {
+            return Ok(known.clone());
+        }
+        let why = self.run.explain(self.run.summary.group().steps[step], rank, false)?;
+        Ok(self.answers.entry((step, rank)).or_insert(why).clone())
+    }
+
+    /// The first step also holds the time in which a pipeline fills, which is no stall.
+    fn judge_first_step(&mut self) -> Result<()> {
+        let Some(&Entry { step: 0, rank: None, .. }) = self.entries.first() else { return Ok(()) };
+        let why = self.explain(0, None)?;
+        if why.is_mostly(CauseKind::OneAfterAnother) {
+            self.entries.remove(0);
+        } else if why.verdict == Verdict::Origin {
+            self.entries[0].excess_ns = why.excess_ns.0;
+        }
+        Ok(())
+    }
+
+    /// Sets aside the steps, or waits, of a kind in whose typical member nothing overran.
+    fn judge(&mut self, kind: &Kind, of_waits: bool) -> Result<()> {
+        let summary = &*self.run.summary;
+        let (lengths, waits) = (&summary.lengths, &summary.longest_waits);
+        let is_member = |entry: &Entry| {
+            entry.rank.is_some() == of_waits && kind.steps.binary_search(&entry.step).is_ok()
+        };
+        let mut members: Vec<_> = self.entries.iter().filter(|entry| is_member(entry)).collect();
+        members.sort_by_key(|entry| (waits.value_ns(entry.step), entry.step));
+        let Some(&&Entry { step, rank, excess_ns, .. }) =
+            members.get(members.len().saturating_sub(1) / 2)
+        else {
+            return Ok(());
+        };
+        let why = self.explain(step, rank)?;
+        if matches!(why.verdict, Verdict::Origin | Verdict::Undecided) {
+            return Ok(());
+        }
+        // A stall can be as long as the kind by chance, but then someone waits for it.
+        let is_aside = |entry: &Entry| {
+            is_member(entry)
+                && entry.excess_ns < 2 * excess_ns
+                && 2 * (waits.value_ns(entry.step) - waits.value_ns(step)) < entry.excess_ns
+        };
+        let aside = self.entries.iter().filter(|entry| is_aside(entry));
+        let numbers: Vec<_> = aside.map(|entry| summary.group().steps[entry.step].0).collect();
+        let lost = !of_waits
+            && !lengths.is_faint(step)
+            && ![CauseKind::MoreWork, CauseKind::OneAfterAnother]
+                .iter()
+                .any(|&own| why.is_mostly(own));
+        if !of_waits && why.verdict != Verdict::Healthy {
+            self.notes.push(words::alike_steps(&numbers, period(&numbers), &why, lost));
+        }
+        self.entries.retain(|entry| lost || !is_aside(entry));
+        self.entries.iter_mut().filter(|entry| is_aside(entry)).for_each(|entry| entry.last = true);
+        Ok(())
+    }
+
+    fn add_overruns(&mut self, steps: Range<usize>) -> Result<()> {
+        let (mut overruns, whole) = self.run.overruns(steps.clone())?;
+        for step in steps {
+            let why = self.explain(step, None)?;
+            let listed = self.entries.iter().any(|entry| (entry.step, entry.rank) == (step, None));
+            if listed || why.origin.as_ref().is_some_and(|origin| origin.pieces > 1) {
+                overruns.retain(|overrun| !listed || !overrun.is_in(&why));
+                let (duration_ns, excess_ns) = (why.duration_ns.0, why.excess_ns.0);
+                let entry =
+                    Entry { step, rank: None, overrun: None, duration_ns, excess_ns, last: false };
+                self.entries.extend((!listed).then_some(entry));
+            }
+        }
+        self.entries.extend(overruns.into_iter().map(|overrun| Entry {
+            step: overrun.step(),
+            rank: None,
+            duration_ns: overrun.length_ns(),
+            excess_ns: overrun.excess_ns(),
+            overrun: Some(overrun),
+            last: false,
+        }));
+        if !whole {
+            let note = "The trace has too few steps to compare, so only its slowest stretches were \
+                        searched. Mark or choose its steps to have all of it judged.";
+            self.notes.push(note.to_owned());
+        }
+        Ok(())
     }
 }

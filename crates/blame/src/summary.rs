@@ -11,7 +11,7 @@ use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId, StepGroup, WindowId};
 use ripplecast_trace::{Nanos, RankId, Step};
 
 use crate::answer::Interval;
-use crate::rhythm::{Rhythm, notable_ns};
+use crate::rhythm::Rhythm;
 use crate::{BlameError, Result};
 
 #[derive(Debug)]
@@ -23,6 +23,8 @@ pub struct Summary {
     /// The lengths and the longest waits of the group's steps, indexed like them.
     pub(crate) lengths: Rhythm,
     pub(crate) longest_waits: Rhythm,
+    /// Of the whole run.
+    pub(crate) events: u64,
     phase_windows: Arc<[Range<u32>]>,
     places: Arc<[(ShardId, u32)]>,
     /// The summaries of the other groups, made when first asked for.
@@ -57,7 +59,17 @@ impl Summary {
         let steps = outline.phases_of(group).iter().skip(1).take(group.steps.len());
         let longest_waits = lengths.beside(steps.map(|phase| phase.longest.length.0).collect());
         let others = vec![OnceLock::new(); plan.groups.len()];
-        Self { plan, outline, group_index, lengths, longest_waits, phase_windows, places, others }
+        Self {
+            events: plan.events(),
+            plan,
+            outline,
+            group_index,
+            lengths,
+            longest_waits,
+            phase_windows,
+            places,
+            others,
+        }
     }
 
     /// The same run, by the steps of the group at an index into the plan's.
@@ -209,8 +221,8 @@ impl Summary {
         (0..window).rfind(|&at| self.ends_at_cut(at)).map_or(0, |at| self.window_end_ns(at))
     }
 
-    /// The least lost time worth a word in a step.
-    pub(crate) fn notable_ns(&self, step: usize) -> i64 {
-        notable_ns(self.lengths.plain_ns(step))
+    /// About how many events one shard has in a step of the group.
+    pub(crate) fn shard_step_events(&self) -> u64 {
+        (self.events / (self.plan.shards.len() * self.group().steps.len()).max(1) as u64).max(1)
     }
 }

@@ -12,6 +12,7 @@ use ripplecast_trace::{Nanos, RankId};
 
 use crate::Summary;
 use crate::answer::WaitKind;
+use crate::path::Piece;
 
 /// Where an entry is. It is the same in every re-simulation of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -130,6 +131,12 @@ impl Call<'_> {
         self.needs().filter(alike).map(|other| other.kind()).min().unwrap_or(need.kind())
     }
 
+    /// The ranks whose messages, or receives, it needed.
+    pub fn senders(&self) -> impl Iterator<Item = RankId> {
+        let direct = self.needs().filter(|need| need.kind() < WaitKind::Collective);
+        direct.map(|need| need.arrival.rank)
+    }
+
     pub fn waited_ns(&self) -> i64 {
         self.awaited().map_or(0, |need| need.arrival.time.0 - self.start_ns)
     }
@@ -195,6 +202,21 @@ impl View {
             next_edge += row.action.edges as usize;
             self.call_of(rank, own, (track, start), row, first_edge)
         })
+    }
+
+    /// A rank's pieces of at least this length: its gaps, and its entries after their last arrival.
+    pub fn long_pieces(&self, rank: RankId, least_ns: i64) -> impl Iterator<Item = Piece> {
+        let long = self.calls(rank).filter(move |call| call.end_ns - call.before_ns >= least_ns);
+        let pieces = long.flat_map(|call| [Piece::gap_before(&call), self.own_part(&call).0]);
+        pieces.filter(move |piece| piece.length_ns() >= least_ns.max(1))
+    }
+
+    /// The part of a call that comes after the arrival which set its end, and that arrival.
+    pub fn own_part(&self, call: &Call) -> (Piece, Option<Need>) {
+        // The piece that closes a cut needs only the cut, where its rank's clock stood.
+        let closes_cut = call.first && self.summary.follows_cut(self.window());
+        let need = call.binding().filter(|_| !closes_cut);
+        (Piece::of(call, need.as_ref()), need)
     }
 
     /// Every rank's entries.

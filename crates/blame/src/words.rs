@@ -1,13 +1,18 @@
 //! Answers as sentences. Every figure in one is also a field of its answer.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use ripplecast_trace::words::{count, counted, time};
-use ripplecast_trace::{Nanos, Op, Step};
+use ripplecast_trace::{Nanos, Op, RankId, Step};
 
 use crate::answer::{
-    Cause, CauseKind, ChainEntry, Origin, OriginKind, Reach, Verdict, WaitKind, Why,
+    Cause, CauseKind, ChainEntry, OffCpuCause, Origin, OriginKind, Reach, Recurrence, Unexplained,
+    Verdict, WaitKind, Why,
 };
+
+/// The most ranks that a sentence names.
+const NAMED_RANKS: usize = 8;
 
 /// An op's word in an event table.
 pub(crate) fn op(op: Op) -> String {
@@ -22,46 +27,119 @@ fn in_region(region: &str) -> String {
     if region.is_empty() { String::new() } else { format!(" in {region}") }
 }
 
-/// `period` is how often steps as long as this one recur, if they do.
-pub(crate) fn answer(why: &Why, period: Option<usize>) -> String {
+/// "rank 3", or "ranks 3, 5 and 9".
+fn ranks(named: impl Iterator<Item = RankId>, all: u32) -> String {
+    let mut words: Vec<_> = named.take(NAMED_RANKS).map(|rank| rank.to_string()).collect();
+    if all as usize > words.len() {
+        words.push(format!("{} more", count(all - words.len() as u32)));
+    }
+    match words.pop() {
+        Some(last) if !words.is_empty() => format!("ranks {} and {last}", words.join(", ")),
+        only => format!("rank {}", only.unwrap_or_default()),
+    }
+}
+
+pub(crate) fn answer(why: &Why) -> String {
     let (duration, usual) = (time(why.duration_ns), time(why.usual_ns));
-    let subject = match why.rank {
-        Some(rank) if why.duration_ns.0 == 0 => {
+    let subject = match (why.rank, why.verdict) {
+        (Some(rank), _) if why.duration_ns.0 == 0 => {
             return format!("Rank {rank} waited for nobody in step {}.", why.step);
         }
-        Some(rank) => format!("Rank {rank} waited {duration} in step {}", why.step),
-        None if why.verdict == Verdict::AlwaysSlow => format!("Step {} took {duration}", why.step),
-        None if why.origin.is_some() => {
+        (Some(rank), _) => format!("Rank {rank} waited {duration} in step {}", why.step),
+        (None, Verdict::AlwaysSlow | Verdict::Imbalance) => {
+            format!("Step {} took {duration}", why.step)
+        }
+        (None, Verdict::Origin | Verdict::Undecided) => {
             format!("Step {} took {duration} instead of {usual}", why.step)
         }
-        None => format!("Step {} took {duration} against the usual {usual}", why.step),
+        (None, _) => format!("Step {} took {duration} against the usual {usual}", why.step),
     };
-    match (why.verdict, &why.origin, &why.causes[..]) {
-        (_, Some(origin), _) => format!("{subject} because {}.", blame(origin, why.step)),
-        (Verdict::AlwaysSlow, _, [Cause { rank, node, region, excess_ns, .. }, others @ ..]) => {
-            let others: String =
-                others.iter().map(|other| format!(", as is rank {}", other.rank)).collect();
-            let mostly = if region.is_empty() { "" } else { ", mostly" };
-            format!(
-                "{subject} with no stall, but rank {rank} on node {node} is always slow{others}: it \
-                 computes {} a step longer than its peers{mostly}{}.",
-                time(*excess_ns),
-                in_region(region)
-            )
-        }
-        (Verdict::NoSingleOrigin, _, causes) => {
-            let parts: Vec<_> = causes.iter().take(2).map(cause).collect();
-            let colon = if parts.is_empty() { "" } else { ": " };
-            format!("{subject}, with no single origin{colon}{}.", parts.join(", and "))
-        }
-        _ => match period.filter(|_| why.rank.is_none()) {
-            Some(period) => {
-                format!("{subject}, and is healthy: such a step comes every {period} steps.")
-            }
-            None if why.rank.is_none() => format!("{subject}, and is healthy."),
-            None => format!("{subject}, and nothing that it waited for ran unusually long."),
-        },
+    if let Some(origin) = &why.origin {
+        let again =
+            origin.recurrence.map(|again| format!(" It happens {again}.")).unwrap_or_default();
+        return format!("{subject} because {}.{again}", blame(origin, why.step));
+    } else if let Some(lost) = &why.unexplained {
+        return format!("{subject}: {}.", undecided(lost, &why.candidates));
     }
+    match (why.verdict, &why.causes[..]) {
+        (Verdict::AlwaysSlow, slow) => {
+            format!("{subject} with no stall, but {}.", always_slow(slow).unwrap_or_default())
+        }
+        (Verdict::Imbalance, [uneven, ..]) => {
+            format!("{subject} with no stall, but the work is uneven: {}.", cause(uneven))
+        }
+        (Verdict::NoSingleOrigin, _) => format!("{subject}, with no single origin{}.", causes(why)),
+        _ if why.rank.is_none() => format!("{subject}, and is healthy."),
+        _ => format!("{subject}, and nothing that it waited for ran unusually long."),
+    }
+}
+
+/// The answer for one piece of work, whether or not its step was long.
+pub(crate) fn overrun(why: &Why) -> String {
+    let what = why.origin.as_ref().map(|origin| blame(origin, why.step));
+    let what = what.or(why.unexplained.as_ref().map(|lost| undecided(lost, &why.candidates)));
+    format!("In step {}, {}.", why.step, what.unwrap_or_default())
+}
+
+pub(crate) fn always_slow(slow: &[Cause]) -> Option<String> {
+    let Cause { rank, node, region, excess_ns, ranks: all, .. } = slow.first()?;
+    let mostly = if region.is_empty() { "" } else { ", mostly" };
+    let who = match all {
+        1 => format!("rank {rank} on node {node} is always slow: it"),
+        _ => {
+            let all = ranks(slow.iter().map(|own| own.rank), *all);
+            format!("{all} are always slow: rank {rank} on node {node}")
+        }
+    };
+    let (excess, region) = (time(*excess_ns), in_region(region));
+    Some(format!("{who} computes {excess} a step longer than its peers{mostly}{region}"))
+}
+
+/// What became of some long steps of one kind, of which `why` explains one.
+pub(crate) fn alike_steps(steps: &[u32], period: Option<u32>, why: &Why, listed: bool) -> String {
+    let number = counted(steps.len() as u64, "long step");
+    let when =
+        spread(steps.first().copied().unwrap_or(0), steps.last().copied().unwrap_or(0), period);
+    let fate = if listed { "are listed last" } else { "are not listed" };
+    format!(
+        "{number} {when} {fate}, since no rank stalled in them. Step {} took {} more than usual{}.",
+        why.step,
+        time(why.excess_ns),
+        causes(why)
+    )
+}
+
+fn spread(first: u32, last: u32, period: Option<u32>) -> String {
+    let every =
+        period.map(|period| format!(", one in every {},", count(period))).unwrap_or_default();
+    format!("from step {first} to {last}{every}")
+}
+
+/// "in 6 steps from step 5 to 55, one in every 10, for 180 ms in all".
+impl fmt::Display for Recurrence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let &Self { steps, first_step, last_step, period, excess_ns, estimated } = self;
+        let about = if estimated { "about " } else { "" };
+        let all = if steps == last_step.0 - first_step.0 + 1 { "all " } else { about };
+        let (steps, when) = (counted(steps, "step"), spread(first_step.0, last_step.0, period));
+        write!(f, "in {all}{steps} {when} for {about}{} in all", time(excess_ns))
+    }
+}
+
+fn undecided(lost: &Unexplained, candidates: &[RankId]) -> String {
+    let (excess, op, region) = (time(lost.excess_ns), &lost.op, in_region(&lost.region));
+    let who = ranks(candidates.iter().copied(), lost.candidates);
+    let one_of = if candidates.len() > 1 { "one of " } else { "" };
+    format!(
+        "{} lost {excess} inside {op}{region}, and the trace cannot tell whether {one_of}{who} began \
+         it, or something that it does not show, such as the network",
+        counted(lost.ranks, "rank")
+    )
+}
+
+fn causes(why: &Why) -> String {
+    let parts: Vec<_> = why.causes.iter().take(2).map(cause).collect();
+    if parts.is_empty() { String::new() } else { format!(": {}", parts.join(", and ")) }
 }
 
 fn blame(origin: &Origin, asked: Step) -> String {
@@ -77,6 +155,22 @@ fn blame(origin: &Origin, asked: Step) -> String {
             format!("the tracer, not the program, took {excess} to flush its buffer on {who}")
         }
         OriginKind::Noise => format!("{who} lost {excess} to the scenario's jitter"),
+        OriginKind::OffCpu => {
+            let state = match origin.cause {
+                Some(OffCpuCause::Preempted) => "preempted",
+                Some(OffCpuCause::Stopped) => "stopped",
+                Some(OffCpuCause::Sleeping) => "asleep",
+                Some(OffCpuCause::PageFaults) => "taking page faults",
+                Some(OffCpuCause::Io) => "waiting for I/O",
+                None => "not running",
+            };
+            format!("{who} was {state} for {excess} inside an MPI call")
+        }
+    };
+    let over = match origin.pieces {
+        1 => String::new(),
+        _ if origin.region.is_empty() => format!(" over {}", counted(origin.pieces, "piece")),
+        _ => format!(" over {}, most", counted(origin.pieces, "piece")),
     };
     let when = match origin.step {
         Some(own) if own == asked => String::new(),
@@ -87,7 +181,10 @@ fn blame(origin: &Origin, asked: Step) -> String {
         others => (format!(", along with {}", counted(others, "other rank")), "them all"),
     };
     let gain = time(origin.gain_ns);
-    format!("{what}{}{when}{with}; removing {it} gives back {gain}", in_region(&origin.region))
+    format!(
+        "{what}{over}{}{when}{with}; removing {it} gives back {gain}",
+        in_region(&origin.region)
+    )
 }
 
 fn cause(cause: &Cause) -> String {
@@ -103,7 +200,15 @@ fn cause(cause: &Cause) -> String {
             count(cause.usual_events)
         ),
         CauseKind::SeveralDelays => format!("{excess} went to several delays{region} {ranks}"),
-        CauseKind::ManySmallDelays | CauseKind::AlwaysSlow => {
+        CauseKind::AllRanks => format!("{excess} was lost{region} on most ranks alike"),
+        CauseKind::OneAfterAnother => format!(
+            "{excess} went to {} working one after another{region}, as while a pipeline fills",
+            counted(cause.ranks, "rank")
+        ),
+        CauseKind::Imbalance | CauseKind::AlwaysSlow => {
+            format!("rank {} computes {excess} longer than its peers{region}", cause.rank)
+        }
+        CauseKind::ManySmallDelays => {
             format!("{excess} went to many small delays{region} {ranks}")
         }
     }
@@ -129,6 +234,7 @@ pub(crate) fn chain(chain: &[ChainEntry]) -> String {
             WaitKind::NoProgress => counted(number, "transfer") + " that needed a peer in MPI",
             WaitKind::Collective => counted(number, "collective"),
             WaitKind::CollectiveRelay => counted(number, "inner rank") + " of a collective's tree",
+            WaitKind::Unlinked => counted(number, "call") + " that the trace does not link",
         })
         .collect();
     let steps = match last.step == victim.step {

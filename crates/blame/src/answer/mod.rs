@@ -17,6 +17,6 @@ pub use waits::{
     Waits, WaitsQuery,
 };
 pub use why::{
-    Cause, CauseKind, ChainEntry, Origin, OriginKind, Reach, Stall, Stalls, StallsQuery, Verdict,
-    WaitKind, Why, WhyQuery,
+    Cause, CauseKind, ChainEntry, OffCpuCause, Origin, OriginKind, Reach, Recurrence, Stall,
+    StallKind, Stalls, StallsQuery, Unexplained, Verdict, WaitKind, Why, WhyQuery,
 };

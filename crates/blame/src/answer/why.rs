@@ -1,11 +1,11 @@
 //! `why` and `stalls`: where lost time began, and which waits carried it.
 
-use ripplecast_sim::Shorten;
-use ripplecast_trace::{Nanos, NodeId, RankId, Step};
+use ripplecast_trace::{Nanos, NodeId, OffCpu, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Interval;
+use crate::Removal;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -25,15 +25,19 @@ pub struct WhyQuery {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// Nothing unusual happened.
+    /// No time was lost, and no rank holds the others up.
     #[default]
     Healthy,
-    /// One piece of work explains the lost time. See the origin.
+    /// One rank's work explains the lost time. See the origin.
     Origin,
     /// Time was lost, but no one piece explains it. See the causes.
     NoSingleOrigin,
     /// The step or wait is as long as usual, because the same ranks hold it up every time.
     AlwaysSlow,
+    /// It is as long as usual, but one rank has much more to do in it than its peers.
+    Imbalance,
+    /// Time was lost inside calls, and the trace cannot tell by whom. See the candidates.
+    Undecided,
 }
 
 #[derive(
@@ -48,9 +52,65 @@ pub enum OriginKind {
     Tracer,
     /// A detour of the scenario's noise.
     Noise,
+    /// The rank was not running, inside an MPI call. See the cause.
+    OffCpu,
 }
 
-/// A piece of one rank's work that ran long.
+/// Why a rank was not running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum OffCpuCause {
+    Preempted,
+    Stopped,
+    Sleeping,
+    PageFaults,
+    Io,
+}
+
+impl From<OffCpu> for OffCpuCause {
+    fn from(reason: OffCpu) -> Self {
+        match reason {
+            OffCpu::Preempted => Self::Preempted,
+            OffCpu::Stopped => Self::Stopped,
+            OffCpu::Sleeping => Self::Sleeping,
+            OffCpu::PageFaults => Self::PageFaults,
+            OffCpu::Io => Self::Io,
+        }
+    }
+}
+
+/// All the steps in which the same work of the same rank overran.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Recurrence {
+    /// How many they are: at least three.
+    pub steps: u32,
+    pub first_step: Step,
+    pub last_step: Step,
+    /// Null unless they are all exactly this many steps apart.
+    pub period: Option<u32>,
+    /// The overruns, summed.
+    pub excess_ns: Nanos,
+    /// Whether the steps were too many to look at each, so that this comes from a sample.
+    pub estimated: bool,
+}
+
+/// Time that calls lost together, where the trace cannot tell which rank began it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unexplained {
+    pub op: String,
+    pub region: String,
+    pub region_path: String,
+    pub excess_ns: Nanos,
+    /// What shortening all those calls gives back. Null if they are too many to shorten.
+    pub gain_ns: Option<Nanos>,
+    /// How many ranks made them, and how many ranks may have begun it.
+    pub ranks: u32,
+    pub candidates: u32,
+    pub start_ns: Nanos,
+    pub end_ns: Nanos,
+}
+
+/// Work of one rank that ran long: one piece, or several in one step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Origin {
     pub rank: RankId,
@@ -62,12 +122,18 @@ pub struct Origin {
     /// All the regions around it, such as `step/dynamics/halo`.
     pub region_path: String,
     pub kind: OriginKind,
+    /// Null unless the trace shows that the rank was not running.
+    pub cause: Option<OffCpuCause>,
     /// How much longer it took than usual.
     pub excess_ns: Nanos,
     /// How much its removal gives back to the step or wait asked about, by re-simulation.
     pub gain_ns: Nanos,
     /// Other ranks that stalled in the same way at the same time. `gain_ns` is for removing all.
     pub companions: u32,
+    /// How many pieces the excess is spread over. The fields below describe the longest.
+    pub pieces: u32,
+    /// Null if it happened only once or twice, and in a runner-up.
+    pub recurrence: Option<Recurrence>,
     pub start_ns: Nanos,
     pub end_ns: Nanos,
     /// The event's number within its rank, from 0.
@@ -94,6 +160,8 @@ pub enum WaitKind {
     Collective,
     /// A rooted collective waited for an inner rank of its tree.
     CollectiveRelay,
+    /// The trace shows no dependency, but the call overran with the origin and ended with it.
+    Unlinked,
 }
 
 /// One rank that the delay passed through.
@@ -102,7 +170,7 @@ pub struct ChainEntry {
     pub rank: RankId,
     pub node: NodeId,
     pub step: Option<Step>,
-    /// The call that waited, or in the last entry the origin.
+    /// The call that waited, or in the last entry the work that it all waited for.
     pub op: String,
     pub region: String,
     pub event: u64,
@@ -114,6 +182,8 @@ pub struct ChainEntry {
     pub wait: Option<WaitKind>,
     /// When this rank started the call that the previous entry waited for. Null in the first entry.
     pub released_ns: Option<Nanos>,
+    /// True in the last entry, if the answer has an origin.
+    pub is_origin: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -125,8 +195,14 @@ pub enum CauseKind {
     ManySmallDelays,
     /// A few pieces took much longer, but none explains the whole.
     SeveralDelays,
-    /// The rank takes longer than its peers in every step.
+    /// The rank takes longer than its peers throughout the run.
     AlwaysSlow,
+    /// The rank has more to do than its peers in this step.
+    Imbalance,
+    /// The same work took longer on most ranks alike.
+    AllRanks,
+    /// Ranks did their usual work in turn rather than side by side, as while a pipeline fills.
+    OneAfterAnother,
 }
 
 /// A part of the lost time, when no one piece explains it.
@@ -184,9 +260,12 @@ pub struct Why {
     pub usual_ns: Nanos,
     pub excess_ns: Nanos,
     pub origin: Option<Origin>,
+    /// If the verdict is `undecided`: the ranks that may have begun it, up to 129, and the calls.
+    pub candidates: Vec<RankId>,
+    pub unexplained: Option<Unexplained>,
     /// What takes the origin and its companions out of a run. Empty if nothing can.
     #[serde(skip)]
-    pub removal: Vec<Shorten>,
+    pub removal: Vec<Removal>,
     /// Other pieces that ran long but whose removal gives less back, best first.
     pub runners_up: Vec<Origin>,
     /// Largest first.
@@ -199,7 +278,7 @@ pub struct Why {
     /// The whole chain in a sentence. Empty if there is none.
     pub chain_summary: String,
     pub reach: Option<Reach>,
-    /// Sentences on any limit that the search met.
+    /// Sentences on any limit that the search met, and on what the path crosses that is not modelled.
     pub notes: Vec<String>,
 }
 
@@ -217,16 +296,30 @@ pub struct StallsQuery {
     pub limit: Option<u32>,
 }
 
-/// An unusual step, or an unusual wait in a step of usual length.
+/// What took too long in a stall.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StallKind {
+    Step,
+    /// One rank's wait, in a step of usual length.
+    Wait,
+    /// One piece of work, in a trace with too few steps to compare.
+    Work,
+}
+
+/// An unusual step, wait or piece of work.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Stall {
     pub step: Step,
-    /// The rank that waited. Null if the step as a whole was long.
+    pub kind: StallKind,
+    /// The rank that waited. Null unless it is a wait.
     pub rank: Option<RankId>,
     pub duration_ns: Nanos,
     pub usual_ns: Nanos,
     pub excess_ns: Nanos,
+    pub verdict: Verdict,
     pub origin: Option<Origin>,
+    pub candidates: Vec<RankId>,
     /// What `why` says of it, in one sentence.
     pub answer: String,
 }
@@ -238,4 +331,8 @@ pub struct Stalls {
     /// How many there are, with those that `offset` and `limit` leave out.
     pub found: u32,
     pub median_step_ns: Nanos,
+    /// The ranks that are always slow, slowest first.
+    pub slow_ranks: Vec<Cause>,
+    /// Sentences on those, and on long steps that are listed last or not at all.
+    pub notes: Vec<String>,
 }

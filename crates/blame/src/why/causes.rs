@@ -10,36 +10,126 @@ use ripplecast_tile::RegionId;
 use ripplecast_trace::{Nanos, RankId};
 
 use super::search::Search;
-use crate::Result;
-use crate::answer::{Cause, CauseKind};
-use crate::history::Profile;
-use crate::path::Leg;
-use crate::rhythm::median;
+use crate::answer::{Cause, CauseKind, Verdict, Why};
+use crate::path::{Leg, Piece};
+use crate::{Result, Run};
 
 /// The most events to re-simulate for one step's path. The last leg followed stands for the rest.
 const SAMPLE_EVENTS: u64 = 8_000_000;
 const MAX_CAUSES: usize = 8;
-/// How many of the ranks that hold the path longest are compared with their peers.
-const SLOW_SUSPECTS: usize = 3;
-/// A slow rank takes this much longer than its peers, in percent, and this much of the step.
-const SLOW_PERCENT: i64 = 12;
-const SLOW_STEP_PERCENT: i64 = 4;
+/// The most slow ranks that an answer lists.
+const MAX_SLOW_RANKS: usize = 1_024;
+/// A rank holds a path if it has one part in so many of it. Its work is uneven if it has as much
+/// of the step more than its peers do.
+const HOLDS_PARTS: i64 = 5;
 
 /// One region's part of a path.
 #[derive(Clone, Debug, Default)]
 struct Share {
     time_ns: f64,
     events: f64,
+    /// The sum of its pieces' squared lengths.
+    squares: f64,
     ranks_ns: BTreeMap<RankId, f64>,
+    longest: Option<Piece>,
+}
+
+impl Share {
+    /// How many pieces its time is in, where those that are much shorter than the rest hardly count.
+    fn pieces(&self) -> f64 {
+        self.time_ns.powi(2) / self.squares.max(1.)
+    }
 }
 
 type Makeup = BTreeMap<RegionId, Share>;
 
+impl Run {
+    /// Slowest first.
+    pub(crate) fn always_slow(&self) -> Result<Vec<Cause>> {
+        let slow = self.slow_ranks()?;
+        let listed = slow.iter().take(MAX_SLOW_RANKS).map(|own| Cause {
+            ranks: slow.len() as u32,
+            ..self.cause(CauseKind::AlwaysSlow, own.rank, own.region, own.excess_ns)
+        });
+        Ok(listed.collect())
+    }
+
+    fn cause(&self, kind: CauseKind, rank: RankId, region: RegionId, excess_ns: i64) -> Cause {
+        let summary = &self.summary;
+        Cause {
+            kind,
+            region: summary.region_name(region).to_owned(),
+            region_path: summary.region_path(region).to_owned(),
+            rank,
+            node: summary.plan.node_of(rank).id,
+            ranks: 1,
+            excess_ns: Nanos(excess_ns),
+            events: 0,
+            usual_events: 0,
+        }
+    }
+}
+
 impl Search<'_> {
+    /// Gives the verdict on a step or wait that has no origin. If unusual, it has its causes.
+    pub fn judge_without_origin(&mut self, why: &mut Why) -> Result<()> {
+        let (summary, target) = (&*self.run.summary, self.target);
+        let mut unusual = target.unusual;
+        // Where most steps have more work than the shortest ones, that is no loss.
+        if let Some(kind) = summary.lengths.kind(target.step).filter(|_| target.wait.is_none())
+            && 2 * kind.steps.len() > summary.group().steps.len()
+            && why.is_mostly(CauseKind::MoreWork)
+        {
+            (unusual, why.usual_ns, why.causes) = (false, Nanos(kind.usual_ns), Vec::new());
+        }
+        if unusual && target.wait.is_none() {
+            why.verdict = Verdict::NoSingleOrigin;
+            return Ok(());
+        }
+        let (holders, mut slow) = (self.holders()?, self.run.always_slow()?);
+        // A wait for a slow rank is long in every step. A wait for another is not about it.
+        let is_awaited = |cause: &Cause| holders.iter().any(|piece| piece.rank() == cause.rank);
+        if target.wait.is_some() && !slow.iter().any(is_awaited) {
+            slow.clear();
+        }
+        if !slow.is_empty() {
+            (why.verdict, why.causes) = (Verdict::AlwaysSlow, slow);
+        } else if unusual {
+            why.verdict = Verdict::NoSingleOrigin;
+            why.usual_ns = why.usual_ns.min(Nanos(summary.longest_waits.usual_ns(target.step)));
+        } else if let Some(piece) = holders.first() {
+            let excess_ns = self.history.over_peers_ns(piece)?;
+            let step_ns = summary.lengths.value_ns(target.step);
+            if excess_ns >= target.notable_ns.max(step_ns / HOLDS_PARTS) {
+                let cause =
+                    self.run.cause(CauseKind::Imbalance, piece.rank(), piece.region, excess_ns);
+                (why.verdict, why.causes) = (Verdict::Imbalance, vec![cause]);
+            }
+        }
+        Ok(())
+    }
+
+    /// For each rank whose compute holds the path, its longest piece there. Longest held first.
+    fn holders(&mut self) -> Result<Vec<Piece>> {
+        let (pieces, span_ns) = (self.glance()?, &self.target.span_ns);
+        let seen_ns: i64 = pieces.iter().map(|piece| piece.within_ns(span_ns)).sum();
+        let mut held = BTreeMap::<RankId, (i64, Piece)>::new();
+        for piece in pieces.iter().filter(|piece| piece.is_compute()) {
+            let (held_ns, longest) = held.entry(piece.rank()).or_insert((0, *piece));
+            *held_ns += piece.within_ns(span_ns);
+            *longest = std::cmp::max_by_key(*piece, *longest, Piece::length_ns);
+        }
+        let mut held: Vec<_> =
+            held.into_values().filter(|own| HOLDS_PARTS * own.0 >= seen_ns).collect();
+        held.sort_by_key(|&(held_ns, _)| Reverse(held_ns));
+        Ok(held.into_iter().map(|(_, longest)| longest).collect())
+    }
+
     /// What made an unusual step or wait long, largest first.
     pub fn spread_causes(&mut self) -> Result<Vec<Cause>> {
         let (summary, target) = (&*self.run.summary, self.target);
-        let model = summary.lengths.model(target.step).map(|step| summary.group().phase_at(step));
+        let off_ns = |&phase: &_| summary.lengths.excess_ns(summary.step_index(phase)).abs();
+        let model = self.history.quiet_phases(target.phase).into_iter().min_by_key(off_ns);
         let usual = match model.filter(|_| target.wait.is_none()) {
             Some(phase) => self.makeup(&Leg::of_phases(summary, &(phase..=phase)))?,
             None => Makeup::new(),
@@ -52,73 +142,39 @@ impl Search<'_> {
             if excess_ns < (target.lost_ns() / 20).max(1) {
                 continue;
             }
-            let long = self.tried.iter().filter(|suspect| {
+            let long = self.tried.iter().map(|finding| &finding.main).filter(|suspect| {
                 suspect.piece.region == region && suspect.piece.within_ns(&target.span_ns) > 0
             });
-            let (long_ns, companions) = long.fold((0, 0), |(sum_ns, most), suspect| {
-                (sum_ns + suspect.excess_ns, suspect.companions.max(most))
-            });
-            let more_ns = share.time_ns * (1. - usual.events / share.events.max(1.));
-            let kind = if 2 * long_ns >= excess_ns {
-                CauseKind::SeveralDelays
-            } else if target.wait.is_none() && 2. * more_ns >= excess_ns as f64 {
-                CauseKind::MoreWork
-            } else {
-                CauseKind::ManySmallDelays
-            };
+            let long_ns: i64 = long.map(|suspect| suspect.excess_ns).sum();
+            let more_ns = share.time_ns * (1. - usual.pieces() / share.pieces());
             let most = share.ranks_ns.iter().min_by(|a, b| b.1.total_cmp(a.1));
-            let Some((&rank, _)) = most else { continue };
+            let (Some((&rank, _)), Some(longest)) = (most, share.longest) else { continue };
+            let (mut ranks, mut kind) = (share.ranks_ns.len() as u32, CauseKind::ManySmallDelays);
+            if 2 * long_ns >= excess_ns {
+                kind = CauseKind::SeveralDelays;
+            } else if target.wait.is_none() && 2. * more_ns >= excess_ns as f64 {
+                let own = self.history.profile(rank, target.phase, longest.place.window)?;
+                let model = self.history.model(rank, target.phase, longest.place.window)?;
+                let same = (1..=model.events_in(region)).contains(&own.events_in(region));
+                kind = if same && ranks > 1 {
+                    CauseKind::OneAfterAnother
+                } else {
+                    CauseKind::MoreWork
+                };
+            } else if target.wait.is_none() && self.history.is_shared(&longest, excess_ns)? {
+                let group = summary.plan.rank_group[rank.index()];
+                ranks = summary.plan.rank_group.iter().filter(|&&own| own == group).count() as u32;
+                kind = CauseKind::AllRanks;
+            }
             causes.push(Cause {
-                ranks: (share.ranks_ns.len() as u32).max(companions + 1).min(summary.plan.ranks()),
+                ranks,
                 events: share.events.round() as u64,
                 usual_events: usual.events.round() as u64,
-                ..self.cause(kind, rank, region, excess_ns)
+                ..self.run.cause(kind, rank, region, excess_ns)
             });
         }
         causes.sort_by_key(|cause| Reverse(cause.excess_ns));
         causes.truncate(MAX_CAUSES);
-        Ok(causes)
-    }
-
-    /// Ranks on the path that compute longer than their peers, in this step and in others.
-    pub fn slow_ranks(&mut self) -> Result<Vec<Cause>> {
-        let (summary, target) = (&*self.run.summary, self.target);
-        let step_ns = summary.lengths.plain_ns(target.step);
-        // What a rank does only every so many steps does not make it always slow.
-        let regular = summary.lengths.period(target.step).is_some();
-        let Some(leg) = target.legs.iter().max_by_key(|leg| leg.length_ns()).filter(|_| !regular)
-        else {
-            return Ok(Vec::new());
-        };
-        let mut held_ns = BTreeMap::<RankId, i64>::new();
-        let pieces = self.glance(leg)?;
-        let seen_ns: i64 = pieces.iter().map(|piece| piece.within_ns(&leg.span_ns)).sum();
-        for piece in pieces.iter().filter(|piece| piece.is_compute()) {
-            *held_ns.entry(piece.rank()).or_default() += piece.within_ns(&leg.span_ns);
-        }
-        let mut held: Vec<_> = held_ns.into_iter().filter(|&(_, ns)| 5 * ns >= seen_ns).collect();
-        held.sort_by_key(|&(_, ns)| Reverse(ns));
-
-        let mut causes = Vec::new();
-        for (rank, _) in held.into_iter().take(SLOW_SUSPECTS) {
-            let mut over = Vec::new();
-            for phase in
-                [target.phase].into_iter().chain(self.history.other_phases(target.phase, 3))
-            {
-                let peers = self.history.peers(rank).into_iter();
-                let peers: Result<Vec<_>> =
-                    peers.map(|peer| self.history.profile(peer, phase)).collect();
-                let found = over_peers(&*self.history.profile(rank, phase)?, &peers?, step_ns);
-                over.push(found);
-                if found.is_none() {
-                    break;
-                }
-            }
-            if let (Some((region, excess_ns)), true) = (over[0], over.iter().all(Option::is_some)) {
-                causes.push(self.cause(CauseKind::AlwaysSlow, rank, region, excess_ns));
-            }
-        }
-        causes.sort_by_key(|cause| Reverse(cause.excess_ns));
         Ok(causes)
     }
 
@@ -138,6 +194,9 @@ impl Search<'_> {
                 if time_ns > 0. {
                     let share = makeup.entry(piece.region).or_default();
                     share.time_ns += time_ns;
+                    share.squares += time_ns.powi(2) / weight;
+                    share.longest =
+                        share.longest.into_iter().chain([*piece]).max_by_key(Piece::length_ns);
                     share.events += if piece.gap { 0. } else { weight };
                     *share.ranks_ns.entry(piece.rank()).or_default() += time_ns;
                 }
@@ -153,39 +212,15 @@ impl Search<'_> {
         }
         Ok(makeup)
     }
-
-    fn cause(&self, kind: CauseKind, rank: RankId, region: RegionId, excess_ns: i64) -> Cause {
-        let summary = &self.run.summary;
-        Cause {
-            kind,
-            region: summary.region_name(region).to_owned(),
-            region_path: summary.region_path(region).to_owned(),
-            rank,
-            node: summary.plan.node_of(rank).id,
-            ranks: 1,
-            excess_ns: Nanos(excess_ns),
-            events: 0,
-            usual_events: 0,
-        }
-    }
 }
 
-/// If a rank is slow beside its peers: the region where it is most so, and by how much in all.
-fn over_peers(
-    own: &Profile,
-    peers: &[std::rc::Rc<Profile>],
-    step_ns: i64,
-) -> Option<(RegionId, i64)> {
-    let (mut over, mut usual_ns) = (Vec::new(), 0);
-    for (region, own_ns) in &own.compute_ns {
-        if let Some(peer_ns) =
-            median(peers.iter().filter_map(|peer| peer.compute_ns.get(region).copied()))
-        {
-            usual_ns += peer_ns;
-            over.push((own_ns - peer_ns, *region));
-        }
+impl Why {
+    /// Whether causes of this kind make up most of them.
+    pub(crate) fn is_mostly(&self, kind: CauseKind) -> bool {
+        let own = self.causes.iter().filter(|cause| cause.kind == kind);
+        let sum_ns = |causes: &mut dyn Iterator<Item = &Cause>| {
+            causes.map(|own| own.excess_ns.0).sum::<i64>()
+        };
+        2 * sum_ns(&mut { own }) > sum_ns(&mut self.causes.iter())
     }
-    let excess_ns: i64 = over.iter().map(|&(ns, _)| ns).sum();
-    let least_ns = (usual_ns * SLOW_PERCENT).max(step_ns * SLOW_STEP_PERCENT) / 100;
-    over.into_iter().max().filter(|_| excess_ns > least_ns).map(|(_, region)| (region, excess_ns))
 }

@@ -6,12 +6,63 @@
 use ripplecast_trace::{Nanos, RankId};
 use rustc_hash::FxHashMap;
 
-use crate::answer::ChainEntry;
-use crate::path::{Anchor, Path, Piece};
+use super::suspect::Finding;
+use super::target::Target;
+use super::wave::Wave;
+use crate::answer::{ChainEntry, Why};
+use crate::path::{Anchor, Leg, Path, Piece};
 use crate::{Result, Run, words};
 
+/// Adds a finding's chain and, if it is the origin, its reach.
+pub(super) fn trace(run: &Run, why: &mut Why, target: &Target, finding: &Finding) -> Result<()> {
+    let (mut victim, mut hops) = (None, None);
+    if let Some(place) = target.wait {
+        let view = run.view(place.window)?;
+        let call = view.call(place);
+        victim = Some(Piece::of(&call, call.awaited().as_ref()));
+    }
+    if finding.is_removable() && !finding.undecided {
+        let wave = Wave::follow(run, target, finding)?;
+        victim = victim.or(wave.victim());
+        hops = victim.map_or(Some(Vec::new()), |victim| wave.hops_from(victim));
+        why.reach = Some(wave.reach());
+    }
+    let on_path = &finding.on_path;
+    let last = if finding.undecided { on_path } else { &finding.main.piece };
+    let around = |leg: &&Leg| leg.span_ns.end >= on_path.end_ns;
+    let leg = target.legs.iter().find(around).map(|leg| leg.anchor);
+    for anchor in victim.map(|victim| Anchor::Wait(victim.place)).into_iter().chain(leg) {
+        if hops.is_none() {
+            hops = hops_to(run, anchor, on_path)?;
+            if let Some(hops) = hops.as_mut().filter(|_| !on_path.is(last)) {
+                hops.push(finding.hop_to(on_path));
+            }
+        }
+    }
+    let hops = hops.unwrap_or_default();
+    if !finding.undecided || !hops.is_empty() {
+        why.chain = chain(run, &hops, last, !finding.undecided);
+    }
+    Ok(())
+}
+
+/// The chain of a wait that has no origin ends at the rank that held it up longest.
+pub(super) fn trace_without_origin(run: &Run, why: &mut Why, pieces: &[Piece], victim: RankId) {
+    let on_path = |rank: &RankId| pieces.iter().skip(1).any(|piece| piece.rank() == *rank);
+    let blamed = why.causes.iter().map(|cause| cause.rank).find(on_path);
+    let held = pieces.iter().enumerate().skip(1).filter(|(_, piece)| match blamed {
+        Some(rank) => piece.rank() == rank,
+        None => piece.rank() != victim,
+    });
+    if let Some((index, last)) = held.max_by_key(|(_, piece)| piece.length_ns()) {
+        let hops: Vec<_> =
+            pieces[..index].iter().filter(|piece| piece.hop.is_some()).copied().collect();
+        why.chain = chain(run, &hops, last, false);
+    }
+}
+
 /// The hops from `anchor` back to `origin`, or `None` if the path misses it.
-pub(super) fn hops_to(run: &Run, anchor: Anchor, origin: &Piece) -> Result<Option<Vec<Piece>>> {
+fn hops_to(run: &Run, anchor: Anchor, origin: &Piece) -> Result<Option<Vec<Piece>>> {
     let (mut path, mut hops) = (Path::new(run, anchor)?, Vec::new());
     while let Some(piece) = path.back_to(origin.start_ns)? {
         if piece.is(origin) {
@@ -23,7 +74,7 @@ pub(super) fn hops_to(run: &Run, anchor: Anchor, origin: &Piece) -> Result<Optio
 }
 
 /// `hops` are latest first. The first is the victim's, and is always kept.
-pub(super) fn chain(run: &Run, hops: &[Piece], origin: &Piece) -> Vec<ChainEntry> {
+fn chain(run: &Run, hops: &[Piece], origin: &Piece, is_origin: bool) -> Vec<ChainEntry> {
     let earliest: FxHashMap<RankId, usize> =
         hops.iter().enumerate().map(|(index, piece)| (piece.rank(), index)).collect();
     let (mut chain, mut released_ns, mut next) = (Vec::new(), None, 0);
@@ -40,7 +91,7 @@ pub(super) fn chain(run: &Run, hops: &[Piece], origin: &Piece) -> Vec<ChainEntry
             _ => break,
         }
     }
-    chain.push(entry(run, origin, released_ns));
+    chain.push(ChainEntry { is_origin, ..entry(run, origin, released_ns) });
     chain
 }
 
@@ -58,5 +109,6 @@ fn entry(run: &Run, piece: &Piece, released_ns: Option<Nanos>) -> ChainEntry {
         waited_ns: Nanos::ZERO,
         wait: None,
         released_ns,
+        is_origin: false,
     }
 }

@@ -1,22 +1,28 @@
 //! Why a step or a wait was long.
 //!
 //! [`search`] finds the origin, [`wave`] its victims and [`chain`] the waits between them. Where
-//! there is no origin, [`causes`] says what there is instead.
+//! there is no origin, [`causes`] says what there is instead. Only a step in which no time was
+//! lost, and which no rank holds up, is healthy.
 
 mod causes;
 mod chain;
+mod company;
+mod doubts;
+mod recurrence;
+mod scan;
 mod search;
+mod suspect;
 mod target;
 mod trial;
 mod wave;
 
-use ripplecast_trace::{Nanos, RankId, Step};
+use ripplecast_trace::{Nanos, Op, RankId, Step};
 
-use self::search::{Search, Suspect};
+pub(crate) use self::scan::Overrun;
+use self::search::Search;
+use self::suspect::Finding;
 use self::target::Target;
-use self::wave::Wave;
-use crate::answer::{Origin, OriginKind, Verdict, Why};
-use crate::path::{Anchor, Leg, Piece};
+use crate::answer::{CauseKind, Origin, OriginKind, Unexplained, Verdict, Why};
 use crate::{Result, Run, words};
 
 const MAX_RUNNERS_UP: usize = 4;
@@ -38,126 +44,135 @@ impl Run {
         if let Some(target) = &target {
             self.fill(&mut why, target, whole)?;
         }
+        if let Some(rank) = rank {
+            self.note_own_calls(&mut why, phase, rank)?;
+        }
         why.excess_ns = (why.duration_ns - why.usual_ns).max(Nanos::ZERO);
         why.chain_length = why.chain.len() as u32;
         why.chain_summary = words::chain(&why.chain);
-        let period = self.summary.lengths.period(self.summary.step_index(phase));
-        why.answer = words::answer(&why, period);
+        why.answer = words::answer(&why);
         Ok(why)
     }
 
     fn fill(&self, why: &mut Why, target: &Target, whole: bool) -> Result<()> {
-        let mut search = Search::new(self, target);
-        let found = search.origin()?;
-        let others = search.tried.iter().skip(usize::from(found.is_some()));
-        let others = others.filter(|other| other.gain_ns > 0).take(MAX_RUNNERS_UP);
-        why.runners_up = others.map(|other| self.origin(other)).collect();
+        let (mut search, lengths) = (Search::new(self, target), &self.summary.lengths);
+        search.search()?;
         why.duration_ns = Nanos(target.duration_ns());
         // A wait, or the only step, has no usual length but what it would be without its causes.
-        let no_history = target.wait.is_some() || self.summary.group().steps.len() == 1;
+        let no_history = target.wait.is_some() || target.alone;
         why.usual_ns = if no_history { why.duration_ns } else { Nanos(target.usual_ns) };
 
-        if let Some(origin) = found {
-            why.verdict = Verdict::Origin;
-            why.origin = Some(self.origin(&origin));
-            if no_history || !target.unusual {
-                why.usual_ns = why.usual_ns.min(Nanos(target.duration_ns() - origin.gain_ns));
-            }
-            if origin.kind == OriginKind::Noise {
-                let note = "A detour cannot be taken out of a run, so its gain is an estimate.";
-                search.notes.push(note.to_owned());
-            }
-            let removed = if origin.companions > 0 { &search.together[..] } else { &[origin] };
-            // Neither a detour nor a large crowd can be taken out of a run.
-            if origin.kind != OriginKind::Noise && removed.len() > origin.companions as usize {
-                why.removal = removed.iter().map(Suspect::removal).collect();
-            }
-            if whole {
-                self.trace(why, target, &origin, removed)?;
-            }
-        } else {
-            // A wait for a slow rank is long in every step, so that is checked first.
-            if target.wait.is_some() || !target.unusual {
-                why.causes = search.slow_ranks()?;
-            }
-            if !why.causes.is_empty() {
-                why.verdict = Verdict::AlwaysSlow;
-            } else if target.unusual {
-                why.verdict = Verdict::NoSingleOrigin;
+        let mut found = search.answer(target.own_lost_ns);
+        if found.is_none() && target.unusual {
+            why.causes = search.spread_causes()?;
+            // The time in which a pipeline fills is not lost, so an origin need not explain it.
+            let serial = why.causes.iter().filter(|cause| cause.kind == CauseKind::OneAfterAnother);
+            found =
+                search.answer(target.own_lost_ns - serial.map(|own| own.excess_ns.0).sum::<i64>());
+        }
+        let mut recurrence = None;
+        if let Some(finding) = found.as_ref().filter(|finding| !finding.undecided) {
+            recurrence = search.recurrence(finding)?;
+        }
+        // One slight overrun is an interrupt like any other, unless it keeps coming.
+        if target.wait.is_none() && lengths.is_faint(target.step) {
+            let alike = lengths.kind(target.step).map_or(0, |kind| kind.steps.len());
+            if recurrence.as_ref().is_none_or(|own| 3 * (own.steps as usize) < alike.max(24))
+                && found.take().is_some()
+            {
                 why.causes = search.spread_causes()?;
-                if target.wait.is_some() {
-                    let usual_ns = self.summary.longest_waits.plain_ns(target.step);
-                    why.usual_ns = why.usual_ns.min(Nanos(usual_ns));
-                }
-            }
-            if let (Some(wait), true) = (target.wait, whole) {
-                self.trace_without_origin(why, &search.follow(&target.legs[0])?, wait.rank);
             }
         }
+
+        if let Some(finding) = &found {
+            why.causes.clear();
+            self.name(why, finding);
+            why.origin.iter_mut().for_each(|origin| origin.recurrence = recurrence);
+            if no_history || !target.unusual || finding.excess_ns() < target.lost_ns() / 4 {
+                why.usual_ns = Nanos(target.duration_ns() - finding.gain_ns);
+            }
+            if whole {
+                chain::trace(self, why, target, finding)?;
+            }
+            search.note_finding(finding);
+        } else {
+            search.judge_without_origin(why)?;
+            if let (Some(wait), true) = (target.wait, whole) {
+                chain::trace_without_origin(self, why, &search.follow(&target.legs[0])?, wait.rank);
+            }
+        }
+        let is_other = |other: &&Finding| {
+            let named = found.as_ref().map(|finding| finding.main.rank());
+            let part = found.as_ref().is_some_and(|own| own.own().any(|own| own.pieces > 1))
+                || other.main.pieces > 1
+                || found.as_ref().is_some_and(|own| own.covers(&other.main.piece));
+            other.gain_ns > 0 && !other.undecided && !(part && named == Some(other.main.rank()))
+        };
+        let others = search.tried.iter().filter(is_other).take(MAX_RUNNERS_UP);
+        why.runners_up = others.map(|other| self.origin(other)).collect();
+        search.note_path(found.as_ref());
         why.notes = search.notes;
         Ok(())
     }
 
-    /// Adds an origin's chain and reach.
-    fn trace(
-        &self,
-        why: &mut Why,
-        target: &Target,
-        origin: &Suspect,
-        removed: &[Suspect],
-    ) -> Result<()> {
-        let (mut victim, mut hops) = (target.wait, None);
-        if !why.removal.is_empty() {
-            let wave = Wave::follow(self, target, origin, removed)?;
-            victim = victim.or(wave.victim());
-            hops = match victim {
-                Some(place) => {
-                    let view = self.view(place.window)?;
-                    let call = view.call(place);
-                    wave.hops_from(Piece::of(&call, call.awaited().as_ref()))
-                }
-                None => Some(Vec::new()),
-            };
-            why.reach = Some(wave.reach());
+    /// Gives the finding as the answer's origin, or its ranks as the candidates.
+    fn name(&self, why: &mut Why, finding: &Finding) {
+        if finding.is_removable() {
+            why.removal = finding.removed().map(|own| own.removal.clone()).collect();
         }
-        let around = |leg: &&Leg| leg.span_ns.end >= origin.piece.end_ns;
-        let leg = target.legs.iter().find(around).map(|leg| leg.anchor);
-        for anchor in victim.map(Anchor::Wait).into_iter().chain(leg) {
-            if hops.is_none() {
-                hops = chain::hops_to(self, anchor, &origin.piece)?;
-            }
+        if !finding.undecided {
+            (why.verdict, why.origin) = (Verdict::Origin, Some(self.origin(finding)));
+            return;
         }
-        why.chain = chain::chain(self, &hops.unwrap_or_default(), &origin.piece);
-        Ok(())
-    }
-
-    /// The chain of a wait that has no origin ends at the rank that held it up longest.
-    fn trace_without_origin(&self, why: &mut Why, pieces: &[Piece], victim: RankId) {
-        let blamed = why.causes.first().map(|cause| cause.rank);
-        let held = pieces.iter().enumerate().skip(1).filter(|(_, piece)| match blamed {
-            Some(rank) => piece.rank() == rank,
-            None => piece.rank() != victim,
+        let (main, call) = (&finding.main, finding.held.first().unwrap_or(&finding.main));
+        let call = if main.kind == OriginKind::Transfer { main } else { call };
+        why.verdict = Verdict::Undecided;
+        why.candidates = match main.kind {
+            OriginKind::Transfer => finding.removed().map(|own| own.rank()).collect(),
+            _ => std::iter::once(main).chain(&finding.companions).map(|own| own.rank()).collect(),
+        };
+        why.candidates.sort_unstable();
+        why.candidates.dedup();
+        let calls = finding.held.len() as u32 + u32::from(main.kind == OriginKind::Transfer);
+        why.unexplained = Some(Unexplained {
+            op: words::op(call.piece.op),
+            region: self.summary.region_name(call.region).to_owned(),
+            region_path: self.summary.region_path(call.region).to_owned(),
+            excess_ns: Nanos(call.excess_ns),
+            gain_ns: finding.is_removable().then_some(Nanos(finding.gain_ns)),
+            ranks: calls + finding.more_held,
+            candidates: why.candidates.len() as u32
+                + if main.kind == OriginKind::Transfer {
+                    finding.more_held
+                } else {
+                    finding.more_companions
+                },
+            start_ns: Nanos(call.piece.start_ns),
+            end_ns: Nanos(call.piece.end_ns),
         });
-        if let Some((index, last)) = held.max_by_key(|(_, piece)| piece.length_ns()) {
-            let hops: Vec<_> =
-                pieces[..index].iter().filter(|piece| piece.hop.is_some()).copied().collect();
-            why.chain = chain::chain(self, &hops, last);
-        }
     }
 
-    fn origin(&self, &Suspect { piece, kind, excess_ns, gain_ns, companions }: &Suspect) -> Origin {
-        let (summary, node) = (&self.summary, self.summary.plan.node_of(piece.rank()));
+    fn origin(&self, finding: &Finding) -> Origin {
+        let (main, piece) = (&finding.main, &finding.main.piece);
+        let (summary, node) = (&self.summary, self.summary.plan.node_of(main.rank()));
         Origin {
-            rank: piece.rank(),
+            rank: main.rank(),
             node: node.id,
             host: node.host.clone(),
             step: summary.plan.step_of(piece.phase),
-            region: summary.region_name(piece.region).to_owned(),
-            region_path: summary.region_path(piece.region).to_owned(),
-            kind,
-            excess_ns: Nanos(excess_ns),
-            gain_ns: Nanos(gain_ns),
-            companions,
+            region: summary.region_name(main.region).to_owned(),
+            region_path: summary.region_path(main.region).to_owned(),
+            kind: main.kind,
+            cause: if let (Op::OffCpu(why), false) = (piece.op, piece.gap) {
+                Some(why.into())
+            } else {
+                None
+            },
+            excess_ns: Nanos(finding.excess_ns()),
+            gain_ns: Nanos(finding.gain_ns),
+            companions: finding.companions.len() as u32 + finding.more_companions,
+            pieces: finding.own().map(|own| own.pieces).sum(),
+            recurrence: None,
             start_ns: Nanos(piece.start_ns),
             end_ns: Nanos(piece.end_ns),
             event: piece.event,

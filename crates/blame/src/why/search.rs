@@ -1,16 +1,16 @@
-//! Finds the origin: the piece of the critical path whose removal gives the most time back.
+//! Finds the origin: the overrun on the critical path whose removal gives the most time back.
 //!
 //! A piece gives back no more than its excess, and that is no more than its length. So the longest
 //! legs and pieces go first, and the search stops when no other could win.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use ripplecast_sim::Shorten;
-use ripplecast_tile::WindowId;
-use ripplecast_trace::{Nanos, Op};
+use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 
+use super::suspect::{Finding, Suspect};
 use super::target::{LARGE_EVENTS, Target};
 use super::trial;
 use crate::answer::OriginKind;
@@ -23,53 +23,32 @@ use crate::{Result, Run};
 const DEEP_EVENTS: u64 = 400_000_000;
 /// The same for a wait that looks ordinary, and for a step, whose origin is rarely far back.
 const QUICK_EVENTS: u64 = 12_000_000;
-/// How many steps after a long one may still be catching up.
-const CATCH_UP_STEPS: usize = 4;
 /// The most suspects to try, each at the price of a simulation.
 const MAX_TRIALS: usize = 48;
-/// The most pieces that are removed at once.
-const MAX_COMPANIONS: usize = 64;
-
-/// A piece that ran long.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Suspect {
-    pub piece: Piece,
-    pub kind: OriginKind,
-    pub excess_ns: i64,
-    pub gain_ns: i64,
-    /// Other ranks that stalled in the same way at the same time, and were removed with it.
-    pub companions: u32,
-}
-
-impl Suspect {
-    pub fn removal(&self) -> Shorten {
-        let Piece { event, gap, .. } = self.piece;
-        Shorten { rank: self.piece.rank(), event, gap, by: Nanos(self.excess_ns) }
-    }
-}
+/// How many of the ranks that hold the path longest are tried as a whole, and with how many pieces.
+const HOLDERS: usize = 3;
+const MAX_REPEATS: usize = 64;
 
 pub(super) struct Search<'a> {
     pub run: &'a Run,
     pub target: &'a Target,
     pub history: History<'a>,
-    /// Every suspect that was tried, best first once the search is over.
-    pub tried: Vec<Suspect>,
-    /// The suspect that has companions, and those of them that were removed with it.
-    pub together: Vec<Suspect>,
+    /// All that was tried, best first once the search is over.
+    pub tried: Vec<Finding>,
     pub notes: Vec<String>,
-    followed: FxHashMap<Leg, Rc<[Piece]>>,
+    pub followed: FxHashMap<Leg, Rc<[Piece]>>,
 }
 
 impl<'a> Search<'a> {
     pub fn new(run: &'a Run, target: &'a Target) -> Self {
-        let (tried, together, notes, followed) = Default::default();
-        Self { run, target, history: History::new(run), tried, together, notes, followed }
+        let (tried, notes, followed) = Default::default();
+        Self { run, target, history: History::new(run), tried, notes, followed }
     }
 
-    pub fn origin(&mut self) -> Result<Option<Suspect>> {
+    pub fn search(&mut self) -> Result<()> {
         let target = self.target;
-        if target.is_large() && !target.unusual && !self.shows_elsewhere() {
-            return Ok(None);
+        if target.is_large() && !target.shows {
+            return Ok(());
         } else if target.is_large() {
             self.search_longest_wait()?;
         }
@@ -81,20 +60,52 @@ impl<'a> Search<'a> {
             }
         }
         // Stalls that hide each other must be seen before an earlier one is blamed for their time.
-        self.try_together()?;
-        let within = self.tried.len();
+        self.try_together(0)?;
         if let Some(first) = target.legs.first() {
+            self.search_ranks(first)?;
+            let within = self.tried.len();
             self.search_before(first)?;
-            self.search_head_start(first)?;
+            self.try_together(within)?;
         }
-        if self.tried.len() > within && self.together.is_empty() {
-            self.try_together()?;
-        }
-        self.tried.sort_by_key(|suspect| Reverse((suspect.gain_ns, suspect.excess_ns)));
+        self.tried.sort_by_key(|finding| Reverse((finding.gain_ns, finding.excess_ns())));
         if self.tried.len() >= MAX_TRIALS {
             self.notes.push(format!("Only {MAX_TRIALS} pieces that ran long were tried."));
         }
-        Ok(self.tried.first().copied().filter(|best| self.explains(best)))
+        Ok(())
+    }
+
+    /// Takes out the best finding that accounts for `lost_ns`, and is no bystander or one of many.
+    pub fn answer(&mut self, lost_ns: i64) -> Option<Finding> {
+        let best = self.tried.iter().position(|finding| self.explains(finding, lost_ns))?;
+        Some(self.tried.remove(best))
+    }
+
+    fn explains(&self, finding: &Finding, lost_ns: i64) -> bool {
+        let (target, summary) = (self.target, &self.run.summary);
+        let (kind, excess_ns, gain_ns) = (finding.main.kind, finding.excess_ns(), finding.gain_ns);
+        if gain_ns < target.notable_ns / 2 {
+            return false;
+        } else if target.wait.is_some() {
+            return kind != OriginKind::Noise || 2 * gain_ns >= lost_ns;
+        } else if target.unusual {
+            let others = self.tried.iter().filter(|other| other.main.rank() != finding.main.rank());
+            let all_ns = excess_ns + others.map(Finding::excess_ns).max().unwrap_or(0);
+            return all_ns >= lost_ns / 4 && excess_ns >= lost_ns / 8 && gain_ns >= lost_ns / 20;
+        } else if kind == OriginKind::Tracer || kind == OriginKind::Noise {
+            return kind == OriginKind::Tracer;
+        } else if target.catching_up && finding.main.piece.start_ns < target.span_ns.start {
+            // The head start hides the loss from the step's length, so the piece must be plain.
+            if 4 * excess_ns >= target.usual_ns {
+                return true;
+            }
+        }
+        // The step is no longer than others are. Where steps vary by nature that can hide a stall,
+        // which then shows as a wait. Where heavy work moves between ranks it only looks like one.
+        let (step, steps) = (target.step, summary.group().steps.len());
+        let shortest_ns = summary.lengths.usual_ns(step) - summary.lengths.scatter_ns(step);
+        let fits = target.alone || target.duration_ns() - gain_ns / 2 >= shortest_ns;
+        let plain = steps < FEW_STEPS || 4 * gain_ns >= target.duration_ns();
+        summary.longest_waits.is_long(step) || fits && plain
     }
 
     /// A leg's pieces, latest first.
@@ -109,8 +120,11 @@ impl<'a> Search<'a> {
         Ok(self.followed.entry(leg.clone()).or_insert(pieces.into()).clone())
     }
 
-    /// The first pieces of a leg, as many as a few windows hold.
-    pub fn glance(&mut self, leg: &Leg) -> Result<Rc<[Piece]>> {
+    /// The last pieces of the longest leg, as many as a few windows hold.
+    pub fn glance(&mut self) -> Result<Rc<[Piece]>> {
+        let Some(leg) = self.target.legs.iter().max_by_key(|leg| leg.length_ns()) else {
+            return Ok(Rc::default());
+        };
         if leg.events <= LARGE_EVENTS || self.followed.contains_key(leg) {
             return self.follow(leg);
         }
@@ -123,38 +137,11 @@ impl<'a> Search<'a> {
         Ok(pieces.into())
     }
 
-    /// Whether a suspect is the answer, and not a bystander or one of many.
-    fn explains(&self, suspect: &Suspect) -> bool {
-        let (target, summary) = (self.target, &self.run.summary);
-        let &Suspect { kind, excess_ns, gain_ns, .. } = suspect;
-        if gain_ns < target.notable_ns / 2 || self.is_everyone(suspect) {
-            return false;
-        } else if target.wait.is_some() {
-            return kind != OriginKind::Noise || 2 * gain_ns >= target.lost_ns();
-        } else if target.unusual {
-            return excess_ns >= target.lost_ns() / 8 && gain_ns >= target.lost_ns() / 20;
-        } else if kind == OriginKind::Tracer || kind == OriginKind::Noise {
-            return kind == OriginKind::Tracer;
-        } else if self.is_catching_up() && suspect.piece.start_ns < target.span_ns.start {
-            // The head start hides the loss from the step's length, so the piece must be plain.
-            if 4 * excess_ns >= target.usual_ns {
-                return true;
-            }
-        }
-        // The step is no longer than others are. Where steps vary by nature that can hide a stall,
-        // which then shows as a wait. Where heavy work moves between ranks it only looks like one.
-        let (step, steps) = (target.step, summary.group().steps.len());
-        let shortest_ns = summary.lengths.plain_ns(step) - summary.lengths.scatter_ns(step);
-        let fits = steps == 1 || target.duration_ns() - gain_ns / 2 >= shortest_ns;
-        summary.longest_waits.is_long(step) || fits && (steps < FEW_STEPS || self.shows_elsewhere())
-    }
-
-    /// Whether the outline hints at a stall in a step that is not unusual among its kind.
-    fn shows_elsewhere(&self) -> bool {
-        let (summary, step) = (&self.run.summary, self.target.step);
-        summary.group().steps.len() == 1
-            || summary.lengths.is_long(step)
-            || summary.longest_waits.is_long(step)
+    /// The pieces of the path that have been followed within the step or wait, latest first.
+    pub fn seen(&self) -> impl Iterator<Item = &Piece> {
+        let legs = self.target.legs.iter().rev().filter_map(|leg| self.followed.get(leg));
+        legs.flat_map(|pieces| pieces.iter())
+            .filter(|piece| piece.within_ns(&self.target.span_ns) > 0)
     }
 
     /// Whether so much of a large step's lost time is explained that no other piece could win.
@@ -176,14 +163,8 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Whether most ranks computed too long at once, so that no one of them is to blame.
-    fn is_everyone(&self, suspect: &Suspect) -> bool {
-        let most = (self.run.summary.plan.ranks() / 2).max(2);
-        suspect.kind == OriginKind::Compute && suspect.companions >= most
-    }
-
     fn best_gain_ns(&self) -> i64 {
-        self.tried.iter().map(|suspect| suspect.gain_ns).max().unwrap_or(0)
+        self.tried.iter().map(|finding| finding.gain_ns).max().unwrap_or(0)
     }
 
     /// The least length with which a piece could still win.
@@ -192,41 +173,118 @@ impl<'a> Search<'a> {
     }
 
     fn search_leg(&mut self, leg: &Leg) -> Result<()> {
-        let (pieces, least_ns) = (self.follow(leg)?, self.least_ns());
-        let within = |piece: &&Piece| piece.start_ns < leg.span_ns.end;
-        let mut long: Vec<_> =
-            pieces.iter().filter(within).filter(|piece| piece.length_ns() >= least_ns).collect();
+        let pieces = self.follow(leg)?;
+        self.try_longest_first(pieces.iter().filter(|piece| piece.start_ns < leg.span_ns.end))
+    }
+
+    fn try_longest_first<'p>(&mut self, pieces: impl Iterator<Item = &'p Piece>) -> Result<()> {
+        let least_ns = self.least_ns();
+        let mut long: Vec<_> = pieces.filter(|piece| piece.length_ns() >= least_ns).collect();
         long.sort_by_key(|piece| Reverse(piece.length_ns()));
         long.into_iter().try_for_each(|piece| self.try_piece(piece))
+    }
+
+    /// Whether half of the lost time is still to be accounted for.
+    fn is_open(&self) -> bool {
+        2 * self.best_gain_ns() < self.target.lost_ns()
+    }
+
+    /// Tries the step's own work that was done before the step before it had ended, as in a
+    /// pipeline. Then tries the ranks that hold the path longest, each with all that it lost.
+    fn search_ranks(&mut self, first: &Leg) -> Result<()> {
+        let target = self.target;
+        let open = |search: &Self| target.shows && 4 * search.best_gain_ns() < 3 * target.sought_ns;
+        if !open(self) && !target.catching_up {
+            return Ok(());
+        }
+        let mut pieces: Vec<_> = self.seen().copied().collect();
+        if target.wait.is_none() {
+            let (mut path, within) = (self.path_before(first)?, pieces.len());
+            let most_events = path.events + QUICK_EVENTS;
+            let earlier = self.run.summary.group().start_up..target.phase;
+            while let Some(piece) = path.back_to(i64::MIN)?
+                && !earlier.contains(&piece.phase)
+                && path.events <= most_events
+            {
+                pieces.push(piece);
+            }
+            let before = self.tried.len();
+            self.try_longest_first(pieces[within..].iter())?;
+            self.try_together(before)?;
+        }
+        let mut held = BTreeMap::<RankId, Vec<Piece>>::new();
+        for piece in pieces.into_iter().filter(|piece| piece.phase == target.phase) {
+            held.entry(piece.rank()).or_default().push(piece);
+        }
+        let mut held: Vec<_> = held.into_values().collect();
+        held.sort_by_cached_key(|own| Reverse(own.iter().map(Piece::length_ns).sum::<i64>()));
+        for mut own in held.into_iter().take(HOLDERS) {
+            own.sort_by_key(|piece| Reverse(piece.length_ns()));
+            if open(self) {
+                self.try_rank(&own)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tries one rank's overruns as one: those that stand out singly, and else its whole step.
+    fn try_rank(&mut self, longest_first: &[Piece]) -> Result<()> {
+        let mut overruns = Vec::new();
+        for piece in longest_first.iter().take(MAX_REPEATS) {
+            if let Some(own) = self.suspect(piece)?.filter(|own| own.kind != OriginKind::Noise) {
+                let found = self.with_held_calls(own)?;
+                overruns.extend((!found.undecided && found.main.piece.is(piece)).then_some(found));
+            }
+        }
+        let singly_ns: i64 = overruns.iter().map(Finding::excess_ns).sum();
+        let before = self.tried.len();
+        if overruns.len() > 1 {
+            let mut joint = overruns.remove(0);
+            for own in overruns {
+                if joint.removed().count() + own.held.len() < 2 * MAX_REPEATS {
+                    joint.repeats.push(own.main);
+                    joint.held.extend(own.held);
+                }
+            }
+            self.weigh(joint)?;
+        }
+        if let Some(piece) = longest_first.iter().find(|piece| piece.is_compute())
+            && let Some(whole) = self.step_suspect(piece)?
+            && 4 * whole.excess_ns > 5 * singly_ns
+        {
+            let within = |piece: &&Piece| piece.is_compute() && piece.region == whole.region;
+            let piece = *longest_first.iter().find(within).unwrap_or(piece);
+            self.weigh(Finding::alone(Suspect { piece, ..whole }))?;
+        }
+        self.try_together(before)
+    }
+
+    /// The path from where a leg begins.
+    fn path_before(&self, leg: &Leg) -> Result<Path<'a>> {
+        let mut path = Path::new(self.run, leg.anchor)?;
+        while path.back_to(leg.span_ns.start)?.is_some() {}
+        Ok(path)
     }
 
     /// Goes on before the step or wait began, nearest first, until the lost time is accounted for.
     fn search_before(&mut self, first: &Leg) -> Result<()> {
         let (target, summary) = (self.target, &*self.run.summary);
-        let open = |search: &Self| 2 * search.best_gain_ns() < target.lost_ns();
-        let window = target.wait.map_or_else(
-            || {
-                summary
-                    .outline
-                    .windows
-                    .partition_point(|window| window.end.0 <= target.span_ns.start)
-            },
-            |wait| wait.window.index(),
-        );
+        let ended =
+            summary.outline.windows.partition_point(|own| own.end.0 <= target.span_ns.start);
+        let window = target.wait.map_or(ended, |wait| wait.window.index());
         let before_ns = target.span_ns.start - summary.cut_before_ns(window as u32);
         let least_ns = (target.lost_ns() / 4).max(target.notable_ns);
-        if !open(self) || before_ns < least_ns || target.wait.is_none() && !target.unusual {
+        if !self.is_open() || before_ns < least_ns || target.wait.is_none() && !target.unusual {
             return Ok(());
         }
-        let mut path = Path::new(self.run, first.anchor)?;
-        while path.back_to(first.span_ns.start)?.is_some() {}
+        let mut path = self.path_before(first)?;
         let deep = target.unusual && target.wait.is_some();
         let most_events = path.events + if deep { DEEP_EVENTS } else { QUICK_EVENTS };
         while let Some(piece) = path.back_to(i64::MIN)? {
             if piece.length_ns() >= least_ns {
                 self.try_piece(&piece)?;
             }
-            if !open(self) || self.tried.len() >= MAX_TRIALS {
+            if !self.is_open() || self.tried.len() >= MAX_TRIALS {
                 break;
             }
             if path.events > most_events {
@@ -238,151 +296,60 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    /// Tries the work that a step which is catching up did before the step before it had ended.
-    fn search_head_start(&mut self, first: &Leg) -> Result<()> {
-        if !self.is_catching_up() {
-            return Ok(());
-        }
-        let mut path = Path::new(self.run, first.anchor)?;
-        while path.back_to(first.span_ns.start)?.is_some() {}
-        let most_events = path.events + QUICK_EVENTS;
-        while let Some(piece) = path.back_to(i64::MIN)?
-            && !(self.run.summary.group().start_up..self.target.phase).contains(&piece.phase)
-            && path.events <= most_events
-        {
-            self.try_piece(&piece)?;
-        }
-        Ok(())
-    }
-
-    /// Whether the step is short because some ranks began it while others sat in a recent stall.
-    fn is_catching_up(&self) -> bool {
-        let (target, lengths) = (self.target, &self.run.summary.lengths);
-        let step = target.step;
-        target.wait.is_none()
-            && !target.unusual
-            && target.duration_ns() + target.notable_ns < target.usual_ns
-            && (step.saturating_sub(CATCH_UP_STEPS)..step).any(|before| lengths.is_long(before))
-    }
-
     fn try_piece(&mut self, piece: &Piece) -> Result<()> {
-        let known = self.tried.iter().any(|suspect| suspect.piece.is(piece));
+        let known = self.tried.iter().any(|finding| finding.covers(piece));
         if known || piece.length_ns() < self.least_ns() || self.tried.len() >= MAX_TRIALS {
             return Ok(());
         }
-        let Some(mut suspect) = self.suspect(piece)? else { return Ok(()) };
-        if suspect.excess_ns >= self.least_ns() {
-            suspect.gain_ns = match suspect.kind {
-                // Detours lie on the clock, so taking time out of a piece would only move them.
-                OriginKind::Noise => suspect.excess_ns.min(self.target.lost_ns()),
-                _ => trial::gain_ns(self.run, self.target, &[suspect])?,
-            };
-            self.tried.push(suspect);
+        match self.suspect(piece)? {
+            Some(suspect) if suspect.excess_ns >= self.least_ns() => self.try_suspect(suspect),
+            _ => Ok(()),
         }
+    }
+
+    pub fn try_suspect(&mut self, suspect: Suspect) -> Result<()> {
+        let finding = self.with_held_calls(suspect)?;
+        self.weigh(finding)
+    }
+
+    fn weigh(&mut self, finding: Finding) -> Result<()> {
+        let gain_ns = self.gain_ns(&finding)?;
+        self.tried.push(Finding { gain_ns, ..finding });
         Ok(())
     }
 
-    /// The piece as a suspect, if it ran long.
-    fn suspect(&mut self, piece: &Piece) -> Result<Option<Suspect>> {
-        let priced_ns = self.history.priced_ns(piece)?;
-        let found = |kind, excess_ns| {
-            Some(Suspect { piece: *piece, kind, excess_ns, gain_ns: 0, companions: 0 })
-        };
-        let kind = kind_of(piece);
-        if kind == OriginKind::Tracer {
-            return Ok(found(kind, priced_ns));
+    /// By simulation, or else as an estimate.
+    fn gain_ns(&self, finding: &Finding) -> Result<i64> {
+        match finding.is_removable() {
+            true => trial::gain_ns(self.run, self.target, finding),
+            false => Ok(finding.excess_ns().min(self.target.sought_ns)),
         }
-        let (notable_ns, mut excess_ns) = (self.target.notable_ns, 0);
-        if priced_ns >= notable_ns {
-            let norm = self.history.norm(piece)?;
-            let least_ns = notable_ns.max(norm.scatter_ns).max(norm.usual_ns / 4);
-            excess_ns = Some(priced_ns - norm.usual_ns).filter(|&ns| ns >= least_ns).unwrap_or(0);
-        }
-        let noisy = !self.run.replayer.scenario().jitter.is_empty();
-        let noise_ns = if noisy { piece.length_ns() - priced_ns } else { 0 };
-        Ok(match excess_ns {
-            _ if noise_ns >= notable_ns && noise_ns > excess_ns => {
-                found(OriginKind::Noise, noise_ns)
-            }
-            0 => None,
-            _ => found(kind, excess_ns),
-        })
     }
 
-    /// When ranks stall side by side, removing one gives nothing back. Tries them as one stall.
-    fn try_together(&mut self) -> Result<()> {
-        let (summary, target) = (&*self.run.summary, self.target);
+    /// When ranks stall side by side, removing one gives nothing back. Of the findings from the
+    /// `first`th on, tries the largest that may be so hidden together with what hides it.
+    pub fn try_together(&mut self, first: usize) -> Result<()> {
+        let (target, best_ns) = (self.target, self.best_gain_ns());
         // A delay that others hid never beats one whose removal alone gives a fair part back.
-        let best_ns = self.best_gain_ns();
-        let open = best_ns < (target.lost_ns() / 10).max(target.notable_ns / 2);
-        let hidden = (0..self.tried.len()).filter(|&index| {
-            let Suspect { piece, kind, excess_ns, gain_ns, .. } = self.tried[index];
-            (open || gain_ns == best_ns)
-                && kind != OriginKind::Noise
-                && piece.within_ns(&target.span_ns).max(gain_ns) > 0
-                && gain_ns < excess_ns.min(target.lost_ns()) / 2
+        let open = best_ns < (target.sought_ns / 10).max(target.notable_ns / 2);
+        let hidden = (first..self.tried.len()).filter(|&index| {
+            let Finding { main, gain_ns, .. } = &self.tried[index];
+            (open || *gain_ns == best_ns)
+                && ![OriginKind::Noise, OriginKind::Transfer].contains(&main.kind)
+                && (main.piece.phase == target.phase
+                    || main.piece.within_ns(&target.span_ns).max(*gain_ns) > 0)
+                && *gain_ns < self.tried[index].excess_ns().min(target.sought_ns) / 2
         });
-        let Some(index) = hidden.max_by_key(|&index| self.tried[index].excess_ns) else {
+        let Some(index) = hidden.max_by_key(|&index| self.tried[index].excess_ns()) else {
             return Ok(());
         };
-        let main = self.tried[index];
-        let (span_ns, window) = (main.piece.start_ns..main.piece.end_ns, main.piece.place.window);
-        let mut windows = vec![window];
-        // A companion that ended a little earlier or later may lie in the window beside.
-        if window.0 > 0 && !summary.follows_cut(window) {
-            windows.push(WindowId(window.0 - 1));
-        }
-        if !summary.ends_at_cut(window.0) && window.index() + 1 < summary.plan.windows.len() {
-            windows.push(WindowId(window.0 + 1));
-        }
-        let mut alike = Vec::new();
-        for window in windows {
-            let view = self.run.view(window)?;
-            let long = view.all_calls().filter(|call| {
-                call.place.rank != main.piece.rank()
-                    && call.end_ns - call.before_ns >= main.excess_ns / 2
-            });
-            let pieces = long.flat_map(|call| {
-                [Piece::gap_before(&call), Piece::of(&call, call.binding().as_ref())]
-            });
-            alike.extend(pieces.filter(|piece| {
-                kind_of(piece) == main.kind
-                    && piece.length_ns() >= main.piece.length_ns() - main.excess_ns / 2
-                    && piece.within_ns(&span_ns) > 0
-            }));
-        }
-        alike.sort_by_key(|piece| piece.region != main.piece.region);
-        let mut together = vec![main];
-        for piece in alike.iter().take(MAX_COMPANIONS) {
-            together.extend(self.suspect(piece)?.filter(|suspect| suspect.kind == main.kind));
-        }
-        let mut companions = together.len() - 1;
-        let gain_ns = if companions == 0 {
-            return Ok(());
-        } else if alike.len() <= MAX_COMPANIONS {
-            trial::gain_ns(self.run, self.target, &together)?
-        } else {
-            companions = companions * alike.len() / MAX_COMPANIONS;
-            self.notes.push(format!(
-                "Over {MAX_COMPANIONS} ranks stalled together, so their number and the time that \
-                 they cost are estimates."
-            ));
-            main.excess_ns.min(self.target.lost_ns())
-        };
-        let joint = Suspect { gain_ns, companions: companions as u32, ..main };
-        let stands_out = self.is_everyone(&joint) && 10 * main.gain_ns >= 3 * target.lost_ns();
-        if gain_ns > 2 * main.gain_ns && !stands_out {
-            self.tried[index] = joint;
-            self.together = together;
+        let alone = self.tried[index].clone();
+        if let Some(joint) = self.with_companions(&alone)? {
+            let gain_ns = self.gain_ns(&joint)?;
+            if gain_ns > 2 * alone.gain_ns {
+                self.tried[index] = Finding { gain_ns, ..joint };
+            }
         }
         Ok(())
-    }
-}
-
-fn kind_of(piece: &Piece) -> OriginKind {
-    match piece.op {
-        _ if piece.is_compute() => OriginKind::Compute,
-        Op::Flush => OriginKind::Tracer,
-        _ => OriginKind::Transfer,
     }
 }

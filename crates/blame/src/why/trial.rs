@@ -1,31 +1,31 @@
 //! How much time a removal gives back, by simulating the run again without it.
 //!
-//! The simulation stops at the first cut, since every later time then moves by the same amount.
+//! The simulation stops at the first cut after the removal, since every later time then moves by
+//! the same amount.
 
 use std::sync::Arc;
 
-use ripplecast_sim::{Shorten, Walk};
+use ripplecast_sim::Walk;
 use ripplecast_tile::{Phase, WindowId};
 
-use super::search::Suspect;
+use super::suspect::Finding;
 use super::target::Target;
 use crate::view::View;
-use crate::{Result, Run};
+use crate::{Removal, Result, Run};
 
-/// The run without some suspects' excess, from the first window that differs.
+/// The run without a finding's excess, from the first window that differs.
 pub(super) struct Trial<'a> {
     run: &'a Run,
-    removed: Vec<Shorten>,
+    removed: Vec<Removal>,
     pub first: WindowId,
     walk: Walk,
 }
 
 impl<'a> Trial<'a> {
-    pub fn new(run: &'a Run, suspects: &[Suspect]) -> Result<Self> {
-        let first = suspects.iter().map(|suspect| suspect.piece.place.window).min();
-        let first = first.expect("something is removed");
-        let removed: Vec<_> = suspects.iter().map(Suspect::removal).collect();
-        Ok(Self { run, walk: run.walk(first)?.without(&removed)?, removed, first })
+    pub fn new(run: &'a Run, finding: &Finding) -> Result<Self> {
+        let first = WindowId(finding.windows().start);
+        let removed: Vec<_> = finding.removed().map(|own| own.removal.clone()).collect();
+        Ok(Self { run, walk: run.walk_without(first, &removed)?, removed, first })
     }
 
     /// Windows must be asked for in ascending order.
@@ -41,16 +41,16 @@ impl<'a> Trial<'a> {
     }
 }
 
-pub(super) fn gain_ns(run: &Run, target: &Target, suspects: &[Suspect]) -> Result<i64> {
-    let mut trial = Trial::new(run, suspects)?;
+pub(super) fn gain_ns(run: &Run, target: &Target, finding: &Finding) -> Result<i64> {
+    let mut trial = Trial::new(run, finding)?;
     match target.wait {
-        None => step_gain_ns(run, target.phase, trial.walk),
+        None => step_gain_ns(run, target.phase, trial.walk, finding.windows().end - 1),
         Some(wait) if wait.window < trial.first => Ok(0),
         Some(wait) => Ok(target.duration_ns() - trial.view(wait.window)?.call(wait).waited_ns()),
     }
 }
 
-fn step_gain_ns(run: &Run, phase: Phase, mut walk: Walk) -> Result<i64> {
+fn step_gain_ns(run: &Run, phase: Phase, mut walk: Walk, last: u32) -> Result<i64> {
     let (summary, start_up) = (&*run.summary, run.summary.group().start_up);
     let span_ns = summary.span_ns(&(phase..=phase));
     let (first, windows) = (walk.next_window().0, summary.windows_of(&(start_up..=phase)));
@@ -64,7 +64,7 @@ fn step_gain_ns(run: &Run, phase: Phase, mut walk: Walk) -> Result<i64> {
             let later = lasts.iter().zip(&mut ends_ns).filter(|(last, _)| own <= last);
             later.for_each(|(_, end_ns)| *end_ns = part.end.0.max(*end_ns));
         }
-        if summary.ends_at_cut(window) {
+        if window >= last && summary.ends_at_cut(window) {
             let cut_ns = summary.window_end_ns(window);
             for (was_ns, end_ns) in [span_ns.start, span_ns.end].into_iter().zip(&mut ends_ns) {
                 if was_ns >= cut_ns {

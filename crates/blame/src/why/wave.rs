@@ -6,12 +6,12 @@ use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::search::Suspect;
+use super::suspect::Finding;
 use super::target::Target;
 use super::trial::Trial;
 use crate::answer::Reach;
 use crate::path::Piece;
-use crate::view::{Call, Place, View};
+use crate::view::{Call, View};
 use crate::{Result, Run, words};
 
 /// The most events to follow a wave through, unless the chain needs more.
@@ -31,51 +31,45 @@ type Rating = (bool, i64, i64, Reverse<RankId>);
 pub(super) struct Wave<'a> {
     run: &'a Run,
     target: &'a Target,
-    origin: &'a Suspect,
+    origin: &'a Finding,
     /// A rank counts as hit once it is this late.
     least_ns: i64,
     latest_ns: Vec<i64>,
     hits: Vec<Hit>,
     stalled: usize,
-    victim: Option<(Rating, Place)>,
-    /// Within the summary's group, the last phase in which any rank was late, and the one that the slowest has come to.
+    victim: Option<(Rating, Piece)>,
+    /// The last of the group's phases in which any rank was late, and the slowest rank's.
     late_phase: Phase,
     seen_phase: Phase,
     died: bool,
 }
 
 impl<'a> Wave<'a> {
-    /// `removed` is the origin and its companions.
-    pub fn follow(
-        run: &'a Run,
-        target: &'a Target,
-        origin: &'a Suspect,
-        removed: &[Suspect],
-    ) -> Result<Self> {
-        let (summary, phase) = (&*run.summary, origin.piece.phase);
+    pub fn follow(run: &'a Run, target: &'a Target, origin: &'a Finding) -> Result<Self> {
+        let (summary, phase) = (&*run.summary, origin.main.piece.phase);
         let own_phase =
             if summary.group().phases().contains(&phase) { phase } else { target.phase };
         let mut wave = Self {
             run,
             target,
             origin,
-            least_ns: (origin.excess_ns / 10).min(origin.gain_ns / 2).max(1),
+            least_ns: (origin.excess_ns() / 10).min(origin.gain_ns / 2).max(1),
             latest_ns: vec![0; summary.plan.ranks() as usize],
             hits: Vec::new(),
-            stalled: removed.len(),
+            stalled: 1 + origin.companions.len(),
             victim: None,
             late_phase: own_phase,
             seen_phase: own_phase,
             died: false,
         };
-        for suspect in removed {
-            wave.latest_ns[suspect.piece.rank().index()] = i64::MAX;
+        for suspect in origin.own().chain(&origin.companions) {
+            wave.latest_ns[suspect.rank().index()] = i64::MAX;
         }
         let last = match target.wait {
             Some(wait) => wait.window.0,
             None => summary.windows_of(&(target.phase..=target.phase)).end - 1,
         };
-        let (mut trial, mut events) = (Trial::new(run, removed)?, 0);
+        let (mut trial, mut events) = (Trial::new(run, origin)?, 0);
         for (window, planned) in (0..).zip(&summary.plan.windows).skip(trial.first.index()) {
             // A chain needs the wait that was asked about, or else any victim.
             let needed = window <= last && (target.wait.is_some() || wave.victim.is_none());
@@ -84,7 +78,7 @@ impl<'a> Wave<'a> {
                 break;
             }
             wave.compare(&*run.view(WindowId(window))?, &*trial.view(WindowId(window))?);
-            if wave.died || planned.cut {
+            if window + 1 >= origin.windows().end && (wave.died || planned.cut) {
                 break;
             }
         }
@@ -92,8 +86,8 @@ impl<'a> Wave<'a> {
     }
 
     /// The last wait of the step that the delay made longer, or failing that one of a later step.
-    pub fn victim(&self) -> Option<Place> {
-        self.victim.map(|(_, place)| place)
+    pub fn victim(&self) -> Option<Piece> {
+        self.victim.map(|(_, wait)| wait)
     }
 
     /// The hops from a wait back to the origin's rank, each the first that made its rank late.
@@ -102,7 +96,7 @@ impl<'a> Wave<'a> {
         let first: FxHashMap<_, _> =
             self.hits.iter().map(|hit| (hit.piece.rank(), &hit.piece)).collect();
         let (mut hops, mut cause) = (vec![wait], wait.hop?.cause);
-        while cause != self.origin.piece.rank() {
+        while cause != self.origin.main.rank() {
             let piece =
                 first.get(&cause).filter(|_| cause != wait.rank() && hops.len() <= first.len())?;
             hops.push(**piece);
@@ -163,16 +157,26 @@ impl<'a> Wave<'a> {
             return;
         }
         let need = call.binding().filter(|need| need.arrival.rank != RankId::NONE);
-        let piece = Piece::of(call, need.as_ref());
+        let held = self.origin.held.iter().find(|held| held.piece.place == call.place);
+        let piece = match held {
+            Some(held) => self.origin.hop_to(&held.piece),
+            None => Piece::of(call, need.as_ref()),
+        };
         let released_ns = piece.start_ns;
         if before_ns == 0 {
-            let from = need.map_or(self.origin.piece.rank(), |need| need.arrival.rank);
+            let from = piece.hop.map_or(self.origin.main.rank(), |hop| hop.cause);
             self.hits.push(Hit { piece, from });
         }
         if grew && released_ns > call.start_ns && call.start_ns < self.target.span_ns.end {
             let within = (*own.start()..=self.target.phase).contains(&call.phase);
             let rating = (within, released_ns, released_ns - call.start_ns, Reverse(rank));
-            self.victim = self.victim.max(Some((rating, call.place)));
+            let wait = match held {
+                Some(_) => piece,
+                None => Piece::of(call, call.awaited().as_ref()),
+            };
+            if self.victim.is_none_or(|(best, _)| rating > best) {
+                self.victim = Some((rating, wait));
+            }
         }
     }
 
@@ -211,7 +215,7 @@ impl<'a> Wave<'a> {
             time_lost_ns: Nanos(lost_ns.fold(0, i64::saturating_add)),
             hops: front.0,
             spread_ns: Nanos(
-                last.map_or(0, |hit| hit.piece.start_ns - self.origin.piece.end_ns).max(0),
+                last.map_or(0, |hit| hit.piece.start_ns - self.origin.main.piece.end_ns).max(0),
             ),
             hops_per_second: per_second(front.0.saturating_sub(1) as usize, front.1),
             ranks_per_second: last.and_then(|hit| per_second(later, hit.piece.start_ns)),

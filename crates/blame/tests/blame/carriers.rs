@@ -179,23 +179,6 @@ fn a_slow_transfer_is_not_compute() {
 }
 
 #[test]
-fn a_slow_collective_is_one_transfer() {
-    let trace = Job::run(4, 9, |job| {
-        job.work("work", &[]);
-        let end = job.now(0) + FLIGHT + if job.step == STEP { STALL } else { 0 };
-        (0..4).for_each(|rank| _ = job.rank(rank).allreduce(end));
-    });
-    for built in Built::variants(&trace) {
-        let origin = built.why(STEP).origin.unwrap();
-        assert_eq!(
-            (origin.kind, &*origin.op, origin.companions),
-            (OriginKind::Transfer, "allreduce", 3)
-        );
-        assert_near(origin.gain_ns.0, STALL, MS);
-    }
-}
-
-#[test]
 fn a_stall_in_a_gap_is_compute() {
     let trace = Job::run(3, 9, |job| {
         let extra = if job.step == STEP { STALL } else { 0 };

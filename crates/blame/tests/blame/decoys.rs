@@ -85,7 +85,7 @@ fn ranks_that_stall_side_by_side_are_one_origin_unless_all_do() {
     for built in Built::variants(&meeting(9, &[0, 1, 2, 3].map(|rank| (rank, 5, 300 * MS)))) {
         let why = built.why(5);
         assert_eq!((why.verdict, &why.origin), (Verdict::NoSingleOrigin, &None));
-        assert_eq!((why.causes[0].kind, why.causes[0].ranks), (CauseKind::SeveralDelays, 4));
+        assert_eq!((why.causes[0].kind, why.causes[0].ranks), (CauseKind::AllRanks, 4));
     }
 }
 
@@ -128,29 +128,19 @@ fn a_rank_that_is_always_slow_is_named_as_that() {
 #[test]
 fn heavy_work_that_moves_between_ranks_is_no_stall() {
     let extras: Vec<_> = (0..12).map(|step| (step % 4, step, 30 * MS)).collect();
-    assert_eq!(Built::new(&meeting(12, &extras)).why(6).verdict, Verdict::Healthy);
+    let built = Built::new(&meeting(12, &extras));
+    let why = built.why(6);
+    assert_eq!((why.verdict, why.origin, why.causes[0].rank.0), (Verdict::Imbalance, None, 2));
+    assert_eq!(built.stalls().found, 0);
 }
 
 #[test]
-fn regular_output_is_no_stall_but_regular_stalls_are() {
-    let output: Vec<_> = (0..6).map(|count| (0, 4 + 5 * count, 80 * MS)).collect();
-    let built = Built::new(&meeting(30, &output));
-    assert!(built.why(14).answer.contains("every 5 steps"), "{}", built.why(14).answer);
-    assert_eq!(built.run.stalls(&StallsQuery::default()).unwrap().found, 0);
-
-    let moving: Vec<_> = (0..4).map(|rank| (rank, 4 + 5 * rank, 80 * MS)).collect();
-    let built = Built::new(&meeting(20, &moving));
-    assert_eq!(place(&built.why(14)), Some((2, 14)));
-    assert_eq!(built.run.stalls(&StallsQuery::default()).unwrap().found, 4);
-}
-
-#[test]
-fn more_iterations_and_many_small_delays_have_no_single_origin() {
+fn more_iterations_and_small_delays_all_over_have_no_single_origin() {
     let trace = Job::run(4, 9, |job| {
         job.work("physics", &[]);
-        for _ in 0..if job.step == 3 { 90 } else { 30 } {
+        for round in 0..if job.step == 3 { 90 } else { 30 } {
             for rank in 0..4 {
-                let extra = if (job.step, rank) == (6, 1) { 500 * US } else { 0 };
+                let extra = if (job.step, rank) == (6, round % 4) { 500 * US } else { 0 };
                 job.rank(rank).region("solver").compute(400 * US + extra);
             }
             job.allreduce();
@@ -164,7 +154,7 @@ fn more_iterations_and_many_small_delays_have_no_single_origin() {
             assert_near(why.causes[0].excess_ns.0, why.excess_ns.0, why.excess_ns.0 / 20);
         }
         assert_eq!(more.causes[0].kind, CauseKind::MoreWork);
-        assert_eq!((small.causes[0].kind, small.causes[0].rank.0), (CauseKind::ManySmallDelays, 1));
+        assert_eq!((small.causes[0].kind, small.causes[0].ranks), (CauseKind::ManySmallDelays, 4));
     }
 }
 

@@ -2,9 +2,12 @@
 
 mod carriers;
 mod decoys;
+mod frequent;
 mod job;
 mod real;
 mod seeded;
+mod shapes;
 mod sums;
 mod support;
+mod unlinked;
 mod waves;

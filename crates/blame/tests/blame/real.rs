@@ -14,9 +14,14 @@ fn the_stall_in_mitgcm_is_found() {
         assert_near(origin.excess_ns.0, 300 * MS, 2 * MS);
         assert_near(origin.gain_ns.0, 300 * MS, 2 * MS);
         assert!(why.chain.len() > 1 && chain(&why).ends_with(&[7]));
+        assert!(why.chain.last().unwrap().is_origin);
         assert_eq!(why.reach.unwrap().ranks_hit, 11);
     }
-    assert_eq!(built.run.stalls(&StallsQuery::default()).unwrap().stalls[0].step.0, 8);
+    assert_eq!(built.stalls().stalls[0].step.0, 8);
+    // The rank that stalled waited only briefly itself, and nobody is the origin of that.
+    let own = built.why_rank(8, 7);
+    assert!(own.origin.is_none() && own.chain.len() > 1);
+    assert!(own.chain.iter().all(|entry| !entry.is_origin));
 }
 
 #[test]

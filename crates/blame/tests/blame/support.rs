@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use ripplecast_blame::Run;
-use ripplecast_blame::answer::{Origin, Why};
+use ripplecast_blame::answer::{Origin, Stalls, StallsQuery, Why};
 use ripplecast_formats::ImportOptions;
 use ripplecast_graph::{Tuning, build_in_memory_with};
 use ripplecast_sim::{LocalRun, MemoryGraph, Protocol, Scenario, Shorten};
@@ -52,6 +52,17 @@ impl Built {
         let Origin { rank, event, before_event: gap, excess_ns: by, .. } = *origin;
         scenario.add_shorten(Shorten { rank, event, gap, by });
         Self::of(self.graph.clone(), &scenario)
+    }
+
+    /// As `--remove-stall` makes it.
+    pub fn gain_of(&self, why: &Why) -> i64 {
+        let mut scenario = Scenario::default();
+        why.removal.iter().for_each(|removal| removal.add_to(&mut scenario));
+        self.total_ns() - Self::of(self.graph.clone(), &scenario).total_ns()
+    }
+
+    pub fn stalls(&self) -> Stalls {
+        self.run.stalls(&StallsQuery::default()).unwrap()
     }
 
     pub fn total_ns(&self) -> i64 {

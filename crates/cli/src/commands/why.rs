@@ -1,9 +1,11 @@
 //! `stalls` and `why`: where lost time began, and which waits carried it.
 
+use std::collections::BTreeSet;
+
 use clap::Args;
 use ripplecast_api::queries::{
-    self, CauseKind, ChainEntry, Interval, Origin, OriginKind, Reply, StallsQuery, WaitKind,
-    WhyQuery,
+    self, CauseKind, ChainEntry, Interval, Origin, OriginKind, Reply, StallKind, StallsQuery,
+    Verdict, WaitKind, WhyQuery,
 };
 use ripplecast_trace::{RankId, Step};
 
@@ -14,6 +16,8 @@ use crate::session::Session;
 /// How much of a long chain people are shown: the victim's end, and the origin's.
 const CHAIN_HEAD: usize = 10;
 const CHAIN_TAIL: usize = 5;
+/// Slow ranks can be hundreds, and the sentence counts them.
+const MOST_CAUSES: usize = 32;
 
 /// Find the unusual steps and waits, worst first, with their origins
 #[derive(Debug, Args)]
@@ -48,15 +52,22 @@ impl Stalls {
 }
 
 pub fn describe_stalls(text: &mut Text, reply: &Reply<queries::Stalls>, run: &str, offset: u32) {
-    let queries::Stalls { stalls, found, median_step_ns } = &reply.body;
+    let queries::Stalls { stalls, found, median_step_ns, notes, .. } = &reply.body;
     let how_many = if *found == 0 { "No stalls".into() } else { counted(*found, "stall") };
     text.line(format!("{how_many}. The median step takes {}.", time(*median_step_ns)));
     if let Some(worst) = stalls.first() {
         let mut table = Table::new(&[">step", "what", ">took", ">excess", "origin"]);
         for stall in stalls {
-            let what =
-                stall.rank.map_or("the step".into(), |rank| format!("a wait of rank {rank}"));
-            let origin = stall.origin.as_ref().map_or("no single one".into(), place);
+            let what = match (stall.kind, stall.rank) {
+                (_, Some(rank)) => format!("a wait of rank {rank}"),
+                (StallKind::Work, _) => "one piece".into(),
+                _ => "the step".into(),
+            };
+            let origin = match (&stall.origin, stall.verdict) {
+                (Some(origin), _) => place(origin),
+                (None, Verdict::Undecided) => "the trace cannot tell".into(),
+                (None, _) => "no single one".into(),
+            };
             table.row(&[
                 &stall.step,
                 &what,
@@ -66,6 +77,14 @@ pub fn describe_stalls(text: &mut Text, reply: &Reply<queries::Stalls>, run: &st
             ]);
         }
         text.table(&table);
+        let mut told = BTreeSet::new();
+        for origin in stalls.iter().filter_map(|stall| stall.origin.as_ref()) {
+            if let Some(again) =
+                origin.recurrence.filter(|_| told.insert((origin.rank, &origin.region_path)))
+            {
+                text.line(format!("Rank {} does so {again}.", origin.rank));
+            }
+        }
         let shown = offset.saturating_add(stalls.len() as u32);
         if shown < *found {
             text.line(format!("{} more with --offset {shown}.", count(found - shown)));
@@ -76,6 +95,7 @@ pub fn describe_stalls(text: &mut Text, reply: &Reply<queries::Stalls>, run: &st
             worst.step
         ));
     }
+    notes.iter().for_each(|note| text.paragraph(note));
     text.source(reply.run, &reply.trace, reply.partial.as_deref());
 }
 
@@ -131,12 +151,15 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
     if !why.causes.is_empty() {
         let mut table =
             Table::new(&[">excess", "cause", "region", ">ranks", "most on", ">events", ">usually"]);
-        for cause in &why.causes {
+        for cause in why.causes.iter().take(MOST_CAUSES) {
             let kind = match cause.kind {
                 CauseKind::MoreWork => "more work",
                 CauseKind::ManySmallDelays => "many small delays",
                 CauseKind::SeveralDelays => "several delays",
                 CauseKind::AlwaysSlow => "always slow",
+                CauseKind::Imbalance => "uneven work",
+                CauseKind::AllRanks => "slower on most ranks",
+                CauseKind::OneAfterAnother => "one after another",
             };
             let most_on = format!("rank {} (node {})", cause.rank, cause.node);
             let (events, usually) = (count(cause.events), count(cause.usual_events));
@@ -213,7 +236,10 @@ fn chain(text: &mut Text, why: &queries::Why, shorten: bool) {
 }
 
 fn reason(entry: &ChainEntry, next: Option<&ChainEntry>) -> String {
-    let Some(wait) = entry.wait else { return "<- the origin".into() };
+    let Some(wait) = entry.wait else {
+        return if entry.is_origin { "<- the origin" } else { "nobody: the chain ends here" }
+            .into();
+    };
     let other = next.map_or("the next rank".into(), |next| format!("rank {}", next.rank));
     match wait {
         WaitKind::LateSender => format!("{other} to send"),
@@ -222,6 +248,7 @@ fn reason(entry: &ChainEntry, next: Option<&ChainEntry>) -> String {
         WaitKind::NoProgress => format!("{other} to call MPI"),
         WaitKind::Collective => format!("{other} to enter"),
         WaitKind::CollectiveRelay => format!("{other} to pass it on"),
+        WaitKind::Unlinked => format!("{other}, going by the times"),
     }
 }
 
@@ -238,6 +265,7 @@ fn place(origin: &Origin) -> String {
         OriginKind::Transfer => format!("a slow {op}"),
         OriginKind::Tracer => "the tracer's buffer flush".into(),
         OriginKind::Noise => "a detour of the noise".into(),
+        OriginKind::OffCpu => "not running inside a call".into(),
     };
     let within = if region_path.is_empty() { String::new() } else { format!(" in {region_path}") };
     let others = match origin.companions {

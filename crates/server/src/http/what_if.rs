@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use ripplecast_api::queries::{Reply, WhyQuery};
+use ripplecast_api::queries::{Reply, Verdict, WhyQuery};
 use ripplecast_api::{
     ApiError, Change, LatencyPoint, RunId, RunInfo, RunRequest, StallAt, Tolerance,
     ToleranceRequest, Wait,
 };
+use ripplecast_blame::Removal;
 use ripplecast_control::Trace;
-use ripplecast_sim::{Shorten, Sweep};
+use ripplecast_sim::Sweep;
 use ripplecast_trace::Nanos;
 use utoipa_axum::routes;
 
@@ -60,8 +61,8 @@ async fn submit_run(
     for stall in stalls {
         for removal in removal(&server, find_run(&catalogue, &request.trace)?, stall).await? {
             // One origin may lie behind several stalls, and must be taken out only once.
-            if removed.insert((removal.rank, removal.event, removal.gap)) {
-                request.scenario.add_shorten(removal);
+            if removed.insert(removal.place()) {
+                removal.add_to(&mut request.scenario);
             }
         }
     }
@@ -73,7 +74,7 @@ async fn removal(
     server: &Arc<Server>,
     recorded: RunId,
     stall: StallAt,
-) -> Result<Vec<Shorten>, ApiError> {
+) -> Result<Vec<Removal>, ApiError> {
     let question = WhyQuery {
         step: stall.step,
         rank: stall.rank,
@@ -82,17 +83,15 @@ async fn removal(
         limit: Some(1),
     };
     let why = query::why(server, recorded, question).await?.body;
-    match why.origin {
-        None => {
-            Err(ApiError::invalid(format!("step {} has no single origin to remove", stall.step))
-                .cure("`ripplecast stalls` lists the stalls that have one"))
-        }
-        Some(_) if why.removal.is_empty() => Err(ApiError::invalid(format!(
+    match why.verdict {
+        _ if !why.removal.is_empty() => Ok(why.removal),
+        Verdict::Origin | Verdict::Undecided => Err(ApiError::invalid(format!(
             "too many ranks stalled in step {} to remove them all",
             stall.step
         ))
         .cure("try --slow-comm or --slow-compute with that step and a negative share")),
-        Some(_) => Ok(why.removal),
+        _ => Err(ApiError::invalid(format!("step {} has no single origin to remove", stall.step))
+            .cure("`ripplecast stalls` lists the stalls that have one")),
     }
 }
 

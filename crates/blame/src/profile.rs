@@ -1,0 +1,109 @@
+//! What one rank did in one phase, piece by piece.
+//!
+//! It is read from tiles and simulates nothing, so its times hold no waiting and no noise.
+
+use std::ops::Range;
+
+use ripplecast_tile::{Phase, RegionId, WindowId};
+use ripplecast_trace::{Op, RankId};
+use rustc_hash::FxHashMap;
+
+use crate::run::Sheet;
+use crate::{Result, Run};
+
+/// Pieces that may stand for each other: their region, their op, and whether they are gaps.
+pub(crate) type Sort = (RegionId, Op, bool);
+
+/// One rank's pieces of one sort.
+#[derive(Debug, Default)]
+pub(crate) struct Alike {
+    /// The event and length of each, in order.
+    pub pieces: Vec<(u64, i64)>,
+    pub longest_ns: i64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Profile {
+    pub sorts: FxHashMap<Sort, Alike>,
+    pub compute_ns: FxHashMap<RegionId, i64>,
+    pub pieces: usize,
+    pub compute_pieces: u32,
+}
+
+impl Profile {
+    /// One for each of some ascending phases, from one pass over `windows`.
+    pub fn read(
+        run: &Run,
+        rank: RankId,
+        phases: &[Phase],
+        windows: Range<u32>,
+    ) -> Result<Vec<Self>> {
+        let (shard, track) = run.summary.place_of(rank);
+        let mut profiles: Vec<_> = phases.iter().map(|_| Self::default()).collect();
+        let mut window = windows.start;
+        for (&phase, profile) in phases.iter().zip(&mut profiles) {
+            let held = run.summary.windows_of(&(phase..=phase));
+            window = window.max(held.start);
+            while window < held.end.min(windows.end) {
+                let sheet = run.sheet(WindowId(window), shard)?;
+                profile.add(&sheet, track, phase);
+                // The next phase may begin in the window where this one ends.
+                if sheet.last_phase(track) > Some(phase) {
+                    break;
+                }
+                window += 1;
+            }
+            window = window.min(held.end.saturating_sub(1));
+        }
+        Ok(profiles)
+    }
+
+    fn add(&mut self, sheet: &Sheet, track: usize, phase: Phase) {
+        for row in sheet.rows(track, phase) {
+            let (action, priced) = (row.action, &sheet.priced);
+            let gap = (!action.resumes).then_some((true, priced.gap_ns[row.entry]));
+            let body = (action.events > 0).then_some((false, priced.body_ns[row.entry]));
+            for (gap, length_ns) in gap.into_iter().chain(body) {
+                let alike = self.sorts.entry((action.region, action.op, gap)).or_default();
+                alike.pieces.push((row.event, length_ns));
+                alike.longest_ns = alike.longest_ns.max(length_ns);
+                self.pieces += 1;
+                if length_ns > 0 && (gap || action.op == Op::Compute) {
+                    *self.compute_ns.entry(action.region).or_default() += length_ns;
+                    self.compute_pieces += 1;
+                }
+            }
+        }
+    }
+
+    pub fn total_compute_ns(&self) -> i64 {
+        self.compute_ns.values().sum()
+    }
+
+    /// How many entries lie in a region.
+    pub fn events_in(&self, region: RegionId) -> usize {
+        let own = self.sorts.iter().filter(|((own, _, gap), _)| *own == region && !gap);
+        own.map(|(_, alike)| alike.pieces.len()).sum()
+    }
+
+    /// All its time in a region, apart from waiting.
+    pub fn time_in_ns(&self, region: RegionId) -> i64 {
+        let own = self.sorts.iter().filter(|((own, ..), _)| *own == region);
+        own.flat_map(|(_, alike)| &alike.pieces).map(|&(_, length_ns)| length_ns).sum()
+    }
+
+    /// Whether another rank has the same role: it computes where this one mostly does.
+    pub fn is_like(&self, other: &Self) -> bool {
+        2 * self.compute_outside_ns(other) <= self.total_compute_ns()
+    }
+
+    /// Whether another step computes wherever this one does to speak of.
+    pub fn is_within(&self, other: &Self) -> bool {
+        20 * self.compute_outside_ns(other) <= self.total_compute_ns()
+    }
+
+    fn compute_outside_ns(&self, other: &Self) -> i64 {
+        let outside = self.compute_ns.iter().filter(|own| !other.compute_ns.contains_key(own.0));
+        outside.map(|(_, ns)| ns).sum()
+    }
+}

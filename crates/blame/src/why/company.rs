@@ -1,0 +1,157 @@
+//! Delays that happen side by side, and which of them began it.
+//!
+//! Removing one of several gives nothing back, so they are weighed as one. Calls that overran
+//! together were held up by one thing that the trace does not link them to. That is a rank that
+//! overran outside MPI at the same time, if there is one, and otherwise one of them or the network.
+
+use std::cmp::Reverse;
+
+use rayon::prelude::*;
+use ripplecast_tile::WindowId;
+use ripplecast_trace::{Op, RankId, Unmodelled};
+
+use super::search::Search;
+use super::suspect::{Finding, Suspect, kind_of};
+use crate::Result;
+use crate::answer::OriginKind;
+use crate::path::Piece;
+
+/// The most ranks that are removed along with one. A scenario takes 256 clauses.
+pub(super) const MAX_COMPANY: usize = 128;
+
+impl Search<'_> {
+    /// A suspect with the calls that overran beside it, under the one that most likely began it.
+    pub fn with_held_calls(&mut self, suspect: Suspect) -> Result<Finding> {
+        let mut finding = Finding::alone(suspect);
+        let Suspect { piece, kind, excess_ns, .. } = finding.main;
+        if kind == OriginKind::Noise {
+            return Ok(finding);
+        }
+        let (mut calls, mut sources): (Vec<_>, Vec<_>) =
+            (self.beside(&piece, excess_ns)?.into_iter())
+                .filter(|other| other.within_ns(&(piece.start_ns..piece.end_ns)) >= excess_ns / 2)
+                .filter(|other| (other.end_ns - piece.end_ns).abs() <= excess_ns / 2)
+                .partition(|other| kind_of(other) == OriginKind::Transfer);
+        // What holds a call up ends before it, as far as clocks and schedulers let one tell.
+        if kind != OriginKind::Transfer {
+            calls.retain(|call| call.end_ns >= piece.end_ns - excess_ns / 8);
+        }
+        (finding.held, finding.more_held) = self.confirm(calls, excess_ns / 2, Self::suspect)?;
+        if kind != OriginKind::Transfer {
+            finding.undecided = finding.more_held > 0;
+            return Ok(finding);
+        }
+        sources.retain(|source| source.end_ns <= piece.end_ns + excess_ns / 8);
+        let (mut sources, more) = self.confirm(sources, excess_ns / 2, Self::suspect)?;
+        sources.sort_by_key(|source| Reverse(source.excess_ns));
+        let mut late = std::mem::take(&mut finding.held);
+        late.insert(0, finding.main.clone());
+        if let Some(longest_ns) = sources.first().map(|source| source.excess_ns) {
+            sources.retain(|source| 4 * source.excess_ns >= 3 * longest_ns);
+            late.truncate(MAX_COMPANY);
+            finding.main = sources.remove(0);
+            (finding.companions, finding.more_companions) = (sources, more);
+            finding.undecided = finding.more_held > 0;
+        } else {
+            let culprit = self.culprit(&late)?.filter(|_| finding.more_held == 0);
+            finding.undecided = culprit.is_none();
+            finding.main = late.remove(culprit.unwrap_or(0));
+        }
+        finding.held = late;
+        Ok(finding)
+    }
+
+    /// Of calls that ended late together, the only one that can have held up the others.
+    fn culprit(&self, late: &[Suspect]) -> Result<Option<usize>> {
+        let only = |is_it: &dyn Fn(usize) -> bool| {
+            let mut found = (0..late.len()).filter(|&index| is_it(index));
+            found.next().filter(|_| found.next().is_none())
+        };
+        if let [alone] = late {
+            let own = !alone.piece.unlinked || alone.piece.op == Op::Unmodelled(Unmodelled::FileIo);
+            return Ok(own.then_some(0));
+        }
+        let mut partners = Vec::new();
+        for Suspect { piece, .. } in late {
+            let view = self.run.view(piece.place.window)?;
+            partners.push(view.call(piece.place).senders().collect::<Vec<RankId>>());
+        }
+        let is_local = |index: usize| {
+            let Piece { op, unlinked, .. } = late[index].piece;
+            !unlinked && matches!(op, Op::Isend | Op::Issend | Op::Irecv | Op::Start | Op::Bsend)
+        };
+        // Of two partners either may have held up the other, but many have only one in common.
+        let is_hub = |index: usize| {
+            let mut others = partners.iter().enumerate().filter(|&(other, _)| other != index);
+            late.len() > 2 && others.all(|(_, partners)| partners.contains(&late[index].rank()))
+        };
+        Ok(only(&is_local).or_else(|| only(&is_hub)))
+    }
+
+    /// The finding with the ranks that overran in the same way at the same time, if there are any.
+    pub fn with_companions(&mut self, finding: &Finding) -> Result<Option<Finding>> {
+        let Suspect { piece, kind, excess_ns, pieces, .. } = finding.main;
+        let (companions, more_companions) = if pieces > 1 {
+            let loads = self.run.loads(&self.run.all_shards(), &[piece.phase])?;
+            let own = loads.iter().find(|(rank, _)| *rank == piece.rank());
+            let least_ns = (own.map_or(0, |own| own.1[0].excess_ns) - excess_ns / 2).max(1);
+            let mut alike: Vec<_> =
+                loads.iter().filter(|(_, own)| own[0].excess_ns >= least_ns).collect();
+            alike.sort_by_key(|(_, own)| Reverse(own[0].excess_ns));
+            let others = alike.iter().filter(|(rank, _)| *rank != piece.rank());
+            let others = others.map(|&&(rank, _)| piece.on(rank)).collect();
+            self.confirm(others, excess_ns / 2, Self::step_suspect)?
+        } else {
+            let mut alike = self.beside(&piece, excess_ns)?;
+            alike.retain(|other| {
+                kind_of(other) == kind && other.length_ns() >= piece.length_ns() - excess_ns / 2
+            });
+            alike.sort_by_key(|other| other.region != piece.region);
+            self.confirm(alike, 0, Self::suspect)?
+        };
+        let found = !companions.is_empty();
+        Ok(found.then(|| Finding { companions, more_companions, ..finding.clone() }))
+    }
+
+    /// Those of some pieces that overran, and how many more there would be among those not tried.
+    fn confirm(
+        &mut self,
+        pieces: Vec<Piece>,
+        least_ns: i64,
+        suspect: fn(&mut Self, &Piece) -> Result<Option<Suspect>>,
+    ) -> Result<(Vec<Suspect>, u32)> {
+        let mut found = Vec::new();
+        for piece in pieces.iter().take(MAX_COMPANY) {
+            let own = suspect(self, piece)?.filter(|own| own.kind != OriginKind::Noise);
+            found.extend(own.filter(|own| own.excess_ns >= least_ns));
+        }
+        let more = pieces.len().saturating_sub(MAX_COMPANY) * found.len() / MAX_COMPANY;
+        Ok((found, more as u32))
+    }
+
+    /// Other ranks' pieces that overlap this one, and are at least half as long as its excess.
+    fn beside(&self, piece: &Piece, excess_ns: i64) -> Result<Vec<Piece>> {
+        let (summary, window) = (&*self.run.summary, piece.place.window);
+        let mut windows = vec![window];
+        // One that ended a little earlier or later may lie in the window beside.
+        let before = window.0.checked_sub(1).filter(|_| !summary.follows_cut(window));
+        windows
+            .extend(before.filter(|&at| summary.window_end_ns(at) > piece.start_ns).map(WindowId));
+        if !summary.ends_at_cut(window.0)
+            && window.index() + 1 < summary.plan.windows.len()
+            && summary.window_end_ns(window.0) < piece.end_ns + excess_ns
+        {
+            windows.push(WindowId(window.0 + 1));
+        }
+        let mut found = Vec::new();
+        for window in windows {
+            let view = self.run.view(window)?;
+            found.par_extend(summary.plan.shards.par_iter().flat_map_iter(|shard| {
+                let others = shard.ranks.iter().filter(|&&rank| rank != piece.rank());
+                let pieces = others.flat_map(|&rank| view.long_pieces(rank, excess_ns / 2));
+                pieces.filter(|other| other.within_ns(&(piece.start_ns..piece.end_ns)) > 0)
+            }));
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,161 @@
+//! Time that is lost often, for a while, or throughout.
+
+use ripplecast_blame::answer::{CauseKind, Verdict};
+use ripplecast_trace::MemoryTrace;
+
+use crate::job::Job;
+use crate::support::{Built, MS, US, assert_near, place};
+
+/// A number from 0 to 999 that looks random.
+pub fn scatter(rank: u32, step: u32) -> i64 {
+    let mixed = (u64::from(rank) << 32 | u64::from(step)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    ((mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 40) as i64 % 1_000
+}
+
+/// In each step, ranks compute `work_ns` and up to 1% more, and then meet.
+fn job(ranks: u32, steps: u32, work_ns: impl Fn(u32, u32) -> i64) -> MemoryTrace {
+    Job::run(ranks, steps, |job| {
+        for (rank, step) in (0..ranks).zip(std::iter::repeat(job.step)) {
+            let length_ns = work_ns(rank, step);
+            job.rank(rank)
+                .region("work")
+                .compute(length_ns + length_ns * scatter(rank, step) / 100_000);
+        }
+        job.allreduce();
+    })
+}
+
+/// Rank 2 of 4 loses `lost_ns` in some of 300 steps of 2 ms.
+#[track_caller]
+fn is_found(hit: impl Fn(u32) -> bool, lost_ns: i64, period: Option<u32>) {
+    let built =
+        Built::new(&job(4, 300, |rank, step| 2 * MS + lost_ns * i64::from(rank == 2 && hit(step))));
+    let (steps, stalls): (Vec<_>, _) =
+        ((0..300).filter(|&step| hit(step)).collect(), built.stalls());
+    assert_eq!(stalls.found as usize, steps.len());
+    assert!(stalls.stalls.iter().all(|stall| stall.origin.as_ref().unwrap().rank.0 == 2));
+    for step in [steps[0], steps[steps.len() / 2], steps[steps.len() - 1]] {
+        let why = built.why(step);
+        assert_eq!(place(&why), Some((2, step)), "{}", why.answer);
+        let origin = why.origin.as_ref().unwrap();
+        assert_near(origin.gain_ns.0, lost_ns, lost_ns / 10);
+        assert_eq!(built.gain_of(&why), origin.gain_ns.0);
+        let again = origin.recurrence.unwrap();
+        assert_eq!((again.steps as usize, again.period), (steps.len(), period));
+        assert_eq!([again.first_step.0, again.last_step.0], [steps[0], steps[steps.len() - 1]]);
+    }
+}
+
+#[test]
+fn a_stall_that_recurs_is_one_and_has_its_period() {
+    is_found(|step| step % 10 == 5, 30 * MS, Some(10));
+    is_found(|step| step % 2 == 1, 3 * MS, Some(2));
+}
+
+#[test]
+fn a_stall_in_many_or_most_steps_is_one_and_has_no_period() {
+    for share in [400, 700] {
+        is_found(|step| scatter(9, step) < share, 4 * MS, None);
+    }
+}
+
+#[test]
+fn a_slowdown_that_lasts_is_a_stall_even_if_it_is_slight() {
+    is_found(|step| (200..260).contains(&step), 4 * MS, None);
+    is_found(|step| step >= 100, 400 * US, None);
+}
+
+#[test]
+fn a_rank_that_is_slow_all_through_a_step_is_its_origin() {
+    let program = |slow: &'static [u32]| {
+        Job::run(8, 20, move |job| {
+            for (region, rounds) in [("physics", 1), ("solver", 30)] {
+                for _ in 0..rounds {
+                    for rank in 0..8 {
+                        let slowed = region == "solver" && job.step >= 12 && slow.contains(&rank);
+                        job.rank(rank)
+                            .region(region)
+                            .compute(400 * US + 500 * US * i64::from(slowed));
+                    }
+                    job.allreduce();
+                }
+            }
+        })
+    };
+    for slow in [&[5][..], &[4, 5]] {
+        for built in Built::variants(&program(slow)) {
+            let why = built.why(15);
+            let origin = why.origin.as_ref().unwrap();
+            assert!(slow.contains(&origin.rank.0));
+            assert_eq!((&*origin.region, origin.companions as usize + 1), ("solver", slow.len()));
+            assert_near(origin.gain_ns.0, 15 * MS, 10 * US);
+            assert_eq!(built.gain_of(&why), origin.gain_ns.0);
+            assert_eq!(origin.recurrence.unwrap().steps, 8);
+        }
+    }
+}
+
+#[test]
+fn a_loss_that_all_ranks_share_is_not_healthy_and_buries_no_stall() {
+    let built = Built::new(&job(4, 300, |rank, step| {
+        2 * MS + 20 * MS * i64::from(step >= 200) + 5 * MS * i64::from((rank, step) == (1, 50))
+    }));
+    let (why, stalls) = (built.why(250), built.stalls());
+    assert_eq!((why.verdict, why.causes[0].kind), (Verdict::NoSingleOrigin, CauseKind::AllRanks));
+    assert_eq!((stalls.found, stalls.stalls[0].step.0), (101, 50));
+    assert!(stalls.notes[0].starts_with("100 long steps from step 200 to 299"), "{stalls:?}");
+}
+
+#[test]
+fn work_that_all_ranks_do_in_some_steps_is_no_stall_and_hides_none() {
+    let built = Built::new(&Job::run(4, 60, |job| {
+        job.work("work", &[(3, 29, 20 * MS)]);
+        job.allreduce();
+        if job.step % 10 == 9 {
+            job.work("radiation", &[0, 1, 2, 3].map(|rank| (rank, job.step, 300 * MS)));
+            job.allreduce();
+        }
+    }));
+    assert_eq!(built.why(19).causes[0].kind, CauseKind::MoreWork);
+    assert_eq!((place(&built.why(29)), built.stalls().found), (Some((3, 29)), 1));
+}
+
+#[track_caller]
+fn always_slow(trace: &MemoryTrace, slow: &[u32]) {
+    let built = Built::new(trace);
+    let sorted = |causes: &[ripplecast_blame::answer::Cause]| {
+        let named = causes.iter().filter(|cause| cause.kind == CauseKind::AlwaysSlow);
+        let mut ranks: Vec<_> = named.map(|cause| cause.rank.0).collect();
+        ranks.sort_unstable();
+        ranks
+    };
+    assert_eq!(sorted(&built.stalls().slow_ranks), slow);
+    for why in (3..100).step_by(11).map(|step| built.why(step)) {
+        assert_eq!(
+            (why.verdict == Verdict::AlwaysSlow, sorted(&why.causes)),
+            (!slow.is_empty(), slow.to_vec())
+        );
+    }
+}
+
+#[test]
+fn all_ranks_that_are_a_tenth_slower_are_named_in_every_step() {
+    for (ranks, slow) in [(2, &[1][..]), (16, &[11]), (16, &[3, 4, 12])] {
+        let work_ns = |rank, step| {
+            (2 * MS + scatter(step, rank) * 200) * if slow.contains(&rank) { 11 } else { 10 } / 10
+        };
+        always_slow(&job(ranks, 100, work_ns), slow);
+    }
+}
+
+#[test]
+fn nobody_is_always_slow_where_all_take_turns() {
+    for ranks in [2, 4, 64] {
+        let heavy = |rank, step| step / 5 % ranks == rank;
+        always_slow(
+            &job(ranks, 100, |rank, step| 2 * MS + 800 * US * i64::from(heavy(rank, step))),
+            &[],
+        );
+        always_slow(&job(ranks, 100, |rank, step| 2 * MS + scatter(step, rank) * US), &[]);
+    }
+}

@@ -1,0 +1,81 @@
+//! Programs whose steps do not show a stall in the plain way.
+
+use ripplecast_blame::answer::{CauseKind, StallKind};
+
+use crate::frequent::scatter;
+use crate::job::Job;
+use crate::support::{Built, MS, US, assert_near, place};
+
+/// The rank of each listed origin, worst first.
+fn origins(built: &Built) -> Vec<u32> {
+    built.stalls().stalls.iter().map(|stall| stall.origin.as_ref().unwrap().rank.0).collect()
+}
+
+#[test]
+fn the_stalls_in_a_trace_of_one_step_are_listed() {
+    let program = |stalls: &'static [(u32, u32, i64)]| {
+        Job::run(8, 1, move |job| {
+            for round in 0..40 {
+                let now = stalls.iter().filter(|stall| stall.1 == round);
+                job.work("work", &now.map(|&(rank, _, ns)| (rank, 0, ns)).collect::<Vec<_>>());
+                job.shift();
+                job.allreduce();
+            }
+        })
+    };
+    for built in Built::variants(&program(&[(6, 9, 30 * MS), (3, 25, 50 * MS)])) {
+        let worst = &built.stalls().stalls[0];
+        assert_eq!((origins(&built), worst.kind), (vec![3, 6], StallKind::Work));
+        assert_near(worst.origin.as_ref().unwrap().gain_ns.0, 50 * MS, 10 * US);
+    }
+    assert_eq!(Built::new(&program(&[])).stalls().found, 0);
+}
+
+#[test]
+fn a_stall_in_a_task_farm_is_listed_though_other_workers_make_up_for_it() {
+    let farm = |stall_ns: i64| {
+        Job::run(6, 1, |job| {
+            let mut results = [0; 6];
+            for task in 0..200 {
+                let worker = (1..6).min_by_key(|&worker| results[worker as usize]).unwrap();
+                if results[worker as usize] > 0 {
+                    job.recv(0, worker, results[worker as usize]);
+                }
+                job.message(0, worker);
+                let stalled = task >= 60 && worker == 4 && job.now(4) < 100 * MS;
+                let length_ns = 2 * MS + scatter(0, task) * 6 * US + stall_ns * i64::from(stalled);
+                job.rank(worker).region("task").compute(length_ns).region("talk");
+                results[worker as usize] = job.send(worker, 0);
+            }
+            (1..6).for_each(|worker| job.recv(0, worker, results[worker as usize]));
+        })
+    };
+    assert_eq!(origins(&Built::new(&farm(80 * MS))), [4]);
+    assert_eq!(Built::new(&farm(0)).stalls().found, 0);
+}
+
+#[test]
+fn the_fill_of_a_pipeline_is_no_stall() {
+    let pipeline = |stalls: &'static [(u32, u32, i64)]| {
+        Job::run(24, 20, move |job| {
+            let mut arrival = 0;
+            for rank in 0..24 {
+                if rank > 0 {
+                    job.recv(rank, rank - 1, arrival);
+                }
+                let own = stalls.iter().filter(|stall| (stall.0, stall.1) == (rank, job.step));
+                let length_ns = 10 * MS + own.map(|stall| stall.2).sum::<i64>();
+                job.rank(rank).region("work").compute(length_ns).region("talk");
+                if rank < 23 {
+                    arrival = job.send(rank, rank + 1);
+                }
+            }
+        })
+    };
+    for built in Built::variants(&pipeline(&[(7, 12, 30 * MS)])) {
+        assert_eq!(origins(&built), [7]);
+        assert_eq!(built.why(0).causes[0].kind, CauseKind::OneAfterAnother);
+    }
+    let built = Built::new(&pipeline(&[(7, 12, 50 * MS), (15, 0, 20 * MS)]));
+    assert_eq!((origins(&built), place(&built.why(0))), (vec![7, 15], Some((15, 0))));
+}

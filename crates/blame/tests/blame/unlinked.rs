@@ -1,0 +1,109 @@
+//! Time lost inside calls, where the graph does not show who they waited for.
+
+use ripplecast_blame::answer::{OriginKind, Verdict, WaitKind, Why};
+use ripplecast_trace::{Op, Unmodelled};
+
+use crate::job::{CALL, FLIGHT, Job};
+use crate::support::{Built, MS, US, assert_near, chain, place};
+
+const STALL: i64 = 300 * MS;
+const STEP: u32 = 5;
+
+fn candidates(why: &Why) -> Vec<u32> {
+    why.candidates.iter().map(|rank| rank.0).collect()
+}
+
+/// These ranks leave one allreduce late.
+fn leaving_late(late: &'static [u32]) -> [Built; 3] {
+    Built::variants(&Job::run(4, 9, |job| {
+        job.work("work", &[]);
+        let entered = (0..4).map(|rank| job.now(rank)).max().unwrap();
+        for rank in 0..4 {
+            let lost_ns = STALL * i64::from(job.step == STEP && late.contains(&rank));
+            job.rank(rank).allreduce(entered + FLIGHT + lost_ns);
+        }
+        job.allreduce();
+    }))
+}
+
+#[test]
+fn the_only_rank_that_leaves_a_collective_late_is_the_origin() {
+    for built in leaving_late(&[2]) {
+        let why = built.why(STEP);
+        assert_eq!(
+            (place(&why), why.origin.unwrap().kind),
+            (Some((2, STEP)), OriginKind::Transfer)
+        );
+        assert!(why.notes[0].starts_with("No late partner explains"), "{:?}", why.notes);
+        assert!(built.why_rank(STEP, 2).notes[0].contains("300.0 ms in allreduce"));
+    }
+}
+
+#[test]
+fn ranks_that_leave_a_collective_late_together_are_only_candidates() {
+    for late in [&[1, 3][..], &[0, 1, 2, 3]] {
+        for built in leaving_late(late) {
+            let why = built.why(STEP);
+            assert_eq!(
+                (why.verdict, &why.origin, &candidates(&why)[..]),
+                (Verdict::Undecided, &None, late)
+            );
+            assert!(why.chain.iter().all(|entry| !entry.is_origin));
+            assert_eq!(why.unexplained.as_ref().unwrap().gain_ns.unwrap().0, built.gain_of(&why));
+            assert_near(built.gain_of(&why), STALL, 10 * US);
+            assert_eq!(built.stalls().stalls[0].verdict, Verdict::Undecided);
+        }
+    }
+}
+
+#[test]
+fn of_partners_that_end_late_together_the_one_that_they_share_is_the_origin() {
+    let trace = Job::run(6, 9, |job| {
+        job.work("work", &[]);
+        for (rank, side) in (0..6).flat_map(|rank| [(rank, 1), (rank, 5)]) {
+            let (now, peer) = (job.now(rank), (rank + side) % 6);
+            job.rank(rank).irecv(peer, side.into(), now + CALL).send(peer, now + 2 * CALL);
+        }
+        for rank in 0..6 {
+            let lost_ns = STALL * i64::from(job.step == STEP && (2..=4).contains(&rank));
+            let end = job.now(rank) + FLIGHT + lost_ns;
+            job.rank(rank).wait(&[1, 5], end).compute(MS);
+        }
+        job.allreduce();
+    });
+    for built in Built::variants(&trace) {
+        assert_eq!(place(&built.why(STEP)), Some((3, STEP)));
+        assert_near(built.gain_of(&built.why(STEP)), STALL, 10 * US);
+    }
+}
+
+#[test]
+fn calls_without_records_count_as_waiting_for_the_rank_that_overran_beside_them() {
+    let trace = Job::run(4, 9, |job| {
+        job.work("work", &[(2, STEP, STALL)]);
+        let end = (0..4).map(|rank| job.now(rank)).max().unwrap() + FLIGHT;
+        (0..4).for_each(|rank| _ = job.rank(rank).call(Op::Other, &[], end));
+    });
+    for built in Built::variants(&trace) {
+        let why = built.why(STEP);
+        let origin = why.origin.as_ref().unwrap();
+        assert_eq!((origin.rank.0, origin.kind, origin.companions), (2, OriginKind::Compute, 0));
+        assert_near(origin.gain_ns.0, STALL, US);
+        assert_eq!(built.gain_of(&why), origin.gain_ns.0);
+        assert_eq!((chain(&why).len(), why.chain[0].wait), (2, Some(WaitKind::Unlinked)));
+        assert!(why.notes[0].starts_with("The trace does not link 3 calls"), "{:?}", why.notes);
+    }
+}
+
+#[test]
+fn a_path_through_calls_that_are_not_modelled_says_so() {
+    let built = Built::new(&Job::run(3, 9, |job| {
+        job.work("work", &[]);
+        let end = job.now(1) + 5 * MS + STALL * i64::from(job.step == STEP);
+        job.rank(1).call(Op::Unmodelled(Unmodelled::OneSided), &[], end);
+        job.allreduce();
+    }));
+    let (stalled, usual) = (built.why(STEP), built.why(2));
+    assert_eq!((stalled.verdict, candidates(&stalled)), (Verdict::Undecided, vec![1]));
+    assert!(usual.notes[0].starts_with("5.000 ms of the critical path"), "{:?}", usual.notes);
+}
