@@ -3,22 +3,21 @@
 //! Whichever command holds the home's lock runs the server, and the others are its clients. When it
 //! ends or dies, one of them takes the lock and starts the server again. To the rest that is a
 //! server's restart, which every call and job survives. So no command waits for another, and no
-//! process outlives the last.
+//! process outlives the last. Other hosts are kept out by the server itself.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use ripplecast_api::{Client, ClientConfig};
-use ripplecast_server::Config;
+use ripplecast_api::{ApiError, Client, ClientConfig};
+use ripplecast_server::{Config, Ended, access, is_full};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot::{self, Sender, error::TryRecvError};
 
 use crate::files;
 use crate::host::Host;
-use crate::output::note;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 const START_PATIENCE: Duration = Duration::from_secs(60);
@@ -52,23 +51,32 @@ impl Embedded {
         let client = Client::new(&config)?;
         // Even the first call must wait out a handover, as if the server had answered before.
         client.move_to([&address.url])?;
-        let (stop, stopped) = channel();
+        let (stop, mut stopped) = oneshot::channel::<()>();
         let followed = client.clone();
         let keeper = std::thread::spawn(move || {
-            while keeper.hosting.is_none()
-                && stopped.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout)
-            {
-                match keeper.look() {
-                    Ok(Some(next)) if next != address => {
-                        address = next;
-                        followed.move_to([&address.url]).expect("a server's own URL is valid");
+            let mut keep = || -> anyhow::Result<()> {
+                while keeper.hosting.is_none() {
+                    std::thread::sleep(LOOK_EVERY);
+                    if stopped.try_recv() == Err(TryRecvError::Closed) {
+                        return Ok(());
                     }
-                    Ok(_) => {}
-                    Err(error) => return note(format!("warning: {error:#}")),
+                    if let Some(next) = keeper.look()?.filter(|next| *next != address) {
+                        address = next;
+                        followed.move_to([&address.url])?;
+                    }
                 }
+                let Some((host, _)) = &keeper.hosting else { return Ok(()) };
+                host.block_on(async {
+                    tokio::select! {
+                        _ = &mut stopped => Ok(()),
+                        Ended::Failed(error) = host.server.ended() => Err(error.into()),
+                    }
+                })
+            };
+            if let Err(error) = keep() {
+                let text = format!("{error:#}");
+                followed.give_up(error.downcast().unwrap_or_else(|_| ApiError::invalid(text)));
             }
-            // Returns when the sender is dropped.
-            let _ = stopped.recv();
             keeper.stop();
         });
         Ok((Self { stop: Some(stop), keeper: Some(keeper) }, client))
@@ -104,31 +112,50 @@ impl Keeper {
 
     /// Starts the server if nobody runs it. Gives nothing while another command is starting it.
     fn look(&mut self) -> anyhow::Result<Option<Address>> {
-        let address_file = self.address_file();
         let Some(lock) = files::try_lock(&self.home.join("server.lock"))? else {
-            return files::read_json(&address_file);
+            return files::read_json(&self.address_file());
         };
         // A command that was killed leaves its address behind.
-        let _ = std::fs::remove_file(&address_file);
+        self.remove_address();
         // The token must outlast one server, since other commands go on using it.
         let access = self.home.join("access");
-        if files::read_token(&access).is_err() {
-            ripplecast_server::access::set_up(&access, &[])?;
+        if access::read_secret(&access).is_err() {
+            // Nothing that is stored depends on the secret.
+            let _ = std::fs::remove_file(access.join(access::SECRET_FILE));
+            access::set_up(&access, &[])?;
         }
         let config = Config { access: Some(access), ..Config::embedded(self.home.join("data")) };
         let host = Host::start(config)
             .with_context(|| format!("the server on {} cannot start", self.home.display()))?;
-        host.ready()?;
-        let (url, token) = (host.server.url(), host.server.admin_token());
-        let address = Address { url, token, machine: machine() };
-        files::write_json(&address_file, &address)?;
+        let served = self.announce(&host);
         self.hosting = Some((host, lock));
-        Ok(Some(address))
+        served.inspect_err(|_| self.stop()).map(Some)
     }
 
-    fn stop(mut self) {
-        if let Some((host, lock)) = self.hosting.take() {
+    fn announce(&self, host: &Host) -> anyhow::Result<Address> {
+        host.ready()?;
+        let folder = &host.server.folder;
+        folder.check_catalogue(&host.server.control.catalogue())?;
+        let (url, token) = (host.server.url(), host.server.admin_token());
+        let address = Address { url, token, machine: machine() };
+        let found_no_room =
+            |error: &anyhow::Error| error.chain().any(|it| it.downcast_ref().is_some_and(is_full));
+        folder.reserve.lend(found_no_room, || files::write_json(&self.address_file(), &address))?;
+        folder.reserve.fill(0);
+        Ok(address)
+    }
+
+    /// Spares another host's, since the lock may not reach that far.
+    fn remove_address(&self) {
+        let address = files::read_json::<Address>(&self.address_file());
+        if !matches!(address, Ok(Some(address)) if address.machine != machine()) {
             let _ = std::fs::remove_file(self.address_file());
+        }
+    }
+
+    fn stop(&mut self) {
+        if let Some((host, lock)) = self.hosting.take() {
+            self.remove_address();
             host.stop();
             // Threads of the old server may write until the process ends, so the lock goes with it.
             std::mem::forget(lock);

@@ -36,6 +36,8 @@ pub enum Founding {
     Now,
     /// Founds a cluster at once, and trusts its disk after a restart, since no peer ever joins.
     Alone,
+    /// Only waits to be claimed, since its folder holds data of some cluster.
+    Never,
 }
 
 #[derive(Clone, Debug)]

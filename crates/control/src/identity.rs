@@ -9,6 +9,7 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::Profile;
+use crate::raft::{LOG_FILE, Log};
 use crate::records::{self, RecordFile};
 
 /// Ids stay exact as JSON numbers.
@@ -41,14 +42,35 @@ pub struct Identity {
 impl Identity {
     pub const FILE: &str = "identity";
 
-    /// Reads the disk's identity. An empty disk gets one from `random`, saved once it has a cluster.
+    /// Reads the disk's identity. A disk without one gets one from `random`, saved once it has a
+    /// cluster.
     pub fn load(disk: &dyn Disk, random: u64) -> io::Result<Self> {
-        let Some(contents) = records::read(disk, Self::FILE)? else {
-            let id = ServerId(random >> (64 - ID_BITS));
-            return Ok(Self { id, cluster: None, voters: Vec::new() });
-        };
-        let damaged = || io::Error::new(io::ErrorKind::InvalidData, "its identity is damaged");
-        records::decode(contents.records.first().ok_or_else(damaged)?)
+        match records::read(disk, Self::FILE)?.unwrap_or_default().records.first() {
+            Some(record) => records::decode(record),
+            None => {
+                let id = ServerId(random >> (64 - ID_BITS));
+                Ok(Self { id, cluster: None, voters: Vec::new() })
+            }
+        }
+    }
+
+    pub fn has_cluster(&self) -> bool {
+        self.cluster.is_some()
+    }
+
+    /// Whether a Raft log lies on the disk.
+    pub fn has_log(disk: &dyn Disk) -> io::Result<bool> {
+        Ok(disk.list()?.iter().any(|name| name == LOG_FILE))
+    }
+
+    /// Makes a lost identity again from the log, if that has one voter and it is known to be this
+    /// server: because it never has peers, or by its place.
+    pub fn recover(disk: &dyn Disk, profile: &Profile, is_alone: bool) -> io::Result<Option<Self>> {
+        let voter = Log::open(disk)?.only_voter();
+        let own = voter.filter(|voter| is_alone || voter.place == profile.contact().place);
+        let Some(own) = own else { return Ok(None) };
+        let identity = Self { id: own.id, cluster: Some(own.id), voters: vec![own] };
+        identity.save(disk).map(|()| Some(identity))
     }
 
     pub(crate) fn save(&self, disk: &dyn Disk) -> io::Result<()> {

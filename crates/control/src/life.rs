@@ -45,7 +45,12 @@ pub(crate) fn start(node: &Arc<Node>) {
     node.net.spawn(Lane::Control, node.clone().ask_around());
     let living = node.clone();
     node.net.spawn(Lane::Control, async move {
-        let ended = live(&living).await.unwrap_or_else(Ended::Failed);
+        let ended = tokio::select! {
+            biased;
+            ended = live(&living) => ended.unwrap_or_else(Ended::Failed),
+            // Any other server leaves the work to its peers until its disk is better.
+            error = living.log.unwritable(), if living.settings.founding == Founding::Alone => Ended::Failed(error),
+        };
         living.ended.send_replace(Some(ended));
     });
 }
@@ -53,7 +58,7 @@ pub(crate) fn start(node: &Arc<Node>) {
 async fn live(node: &Arc<Node>) -> Result<Ended, ApiError> {
     let mut new_disk = node.cluster().is_none();
     if new_disk {
-        let cluster = find_cluster(node).await;
+        let cluster = find_cluster(node).await?;
         enter(node, cluster).await?;
     }
     loop {
@@ -87,21 +92,27 @@ async fn offer(node: &Node) -> ServerId {
     }
 }
 
-async fn find_cluster(node: &Node) -> ServerId {
+async fn find_cluster(node: &Node) -> Result<ServerId, ApiError> {
     let own = node.contact.id;
     if !node.settings.join.is_empty() {
         let mut pause_ms = 20;
         loop {
             node.lost_touch.notify_one();
             if let Ok(cluster) = timeout(Duration::from_millis(pause_ms), offer(node)).await {
-                return cluster;
+                return Ok(cluster);
             }
             pause_ms = (2 * pause_ms).min(500);
         }
     }
     match node.settings.founding {
-        Founding::UnlessClaimed => timeout(CLAIM_WAIT, offer(node)).await.unwrap_or(own),
-        Founding::Now | Founding::Alone => own,
+        Founding::UnlessClaimed => Ok(timeout(CLAIM_WAIT, offer(node)).await.unwrap_or(own)),
+        Founding::Now | Founding::Alone => Ok(own),
+        Founding::Never => timeout(CLAIM_WAIT, offer(node)).await.map_err(|_| {
+            ApiError::conflict(
+                "the data folder holds data, but its control/ files are missing or damaged",
+            )
+            .cure("restore them, give --join if it is part of a cluster, or use an empty folder")
+        }),
     }
 }
 

@@ -21,7 +21,7 @@ pub const ADMIN_TOKEN_FILE: &str = "admin.token";
 const AUTHORITY_KEY_FILE: &str = "ca.key";
 const CERTIFICATE_FILE: &str = "server.pem";
 const KEY_FILE: &str = "server.key";
-const SECRET_FILE: &str = "cluster.secret";
+pub const SECRET_FILE: &str = "cluster.secret";
 const MIN_SECRET_BYTES: usize = 32;
 
 pub(crate) struct Access {
@@ -90,7 +90,7 @@ fn read(folder: &Path, name: &str) -> io::Result<String> {
     text.map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))
 }
 
-fn read_secret(folder: &Path) -> io::Result<String> {
+pub fn read_secret(folder: &Path) -> io::Result<String> {
     let secret = read(folder, SECRET_FILE)?.trim().to_owned();
     if secret.len() < MIN_SECRET_BYTES {
         return Err(io::Error::other(format!(

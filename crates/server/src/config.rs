@@ -1,12 +1,9 @@
 //! How a server is to run. The defaults listen on loopback only.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use ripplecast_control::Founding;
-
-/// The folder, inside the data folder, of the server's identity and Raft log.
-pub(crate) const CONTROL_FOLDER: &str = "control";
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -56,11 +53,6 @@ impl Config {
 
     pub fn embedded(data: impl Into<PathBuf>) -> Self {
         Self { founding: Founding::Alone, embedded: true, ..Self::new(data, "127.0.0.1:0") }
-    }
-
-    /// Whether a data folder belongs to a cluster.
-    pub fn has_joined(data: &Path) -> bool {
-        data.join(CONTROL_FOLDER).join(ripplecast_control::Identity::FILE).exists()
     }
 }
 

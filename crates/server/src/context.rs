@@ -14,13 +14,14 @@ use ripplecast_store::Store;
 use ripplecast_trace::ServerId;
 use rustc_hash::FxHashMap;
 
-use crate::Config;
 use crate::access::Access;
 use crate::start::Held;
+use crate::{Config, Folder};
 
 pub struct Server {
     pub id: ServerId,
     pub config: Config,
+    pub folder: Folder,
     /// `HOST:PORT`, as peers and clients reach it.
     pub address: String,
     pub net: Net,
@@ -41,7 +42,10 @@ impl Server {
 
     /// Resolves if this server should stop by itself.
     pub async fn ended(&self) -> Ended {
-        self.control.ended().await
+        tokio::select! {
+            ended = self.control.ended() => ended,
+            error = self.folder.lost() => Ended::Failed(error),
+        }
     }
 
     pub fn url(&self) -> String {

@@ -9,6 +9,7 @@ pub mod build;
 pub mod collect;
 mod config;
 mod context;
+mod folder;
 pub mod http;
 mod memory;
 pub mod query;
@@ -22,7 +23,9 @@ use std::sync::Arc;
 
 pub use config::Config;
 pub use context::Server;
+pub use folder::Folder;
 pub use ripplecast_control::{Ended, Founding};
+pub use ripplecast_store::disk::is_full;
 pub use start::yield_to_control;
 
 /// Each driver adds its handlers, job runners and background tasks, before any request is served.

@@ -7,9 +7,10 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Progress};
-use ripplecast_control::{Attempt, Fence, Finished, JobId, JobKind};
+use ripplecast_control::{Attempt, Catalogue, Fence, Finished, JobId, JobKind};
 use ripplecast_net::Request;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::Server;
 
@@ -24,6 +25,8 @@ type Runner = Arc<
 struct Jobs {
     runners: Mutex<BTreeMap<JobKind, Runner>>,
     attempts: Mutex<BTreeMap<Fence, Attempt>>,
+    /// On an embedded server, the latest attempt that found the disk full.
+    stuck: watch::Sender<Option<(JobId, ApiError)>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,8 +60,14 @@ async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finished, ApiErro
     let runner =
         runner.ok_or_else(|| ApiError::internal(format!("nothing can lead {}", fence.job)))?;
     jobs.attempts.lock().insert(fence, attempt.clone());
-    let _listed = Listed(jobs, fence);
-    runner(server, attempt).await
+    jobs.stuck.send_if_modified(|stuck| stuck.take_if(|(job, _)| *job == fence.job).is_some());
+    let _listed = Listed(jobs.clone(), fence);
+    let embedded = server.config.embedded;
+    runner(server, attempt).await.inspect_err(|error| {
+        if embedded && error.waits_for_room() && !error.is_transient() {
+            jobs.stuck.send_replace(Some((fence.job, error.clone())));
+        }
+    })
 }
 
 impl Server {
@@ -75,6 +84,25 @@ impl Server {
     {
         let runner: Runner = Arc::new(move |server, attempt| Box::pin(runner(server, attempt)));
         self.state::<Jobs>().runners.lock().insert(kind, runner);
+    }
+
+    /// Waits until `pending` finds no job in the catalogue.
+    ///
+    /// On a cluster a job waits for disk space, and so does this. An embedded server's user is the
+    /// one who must make room, so there it fails, and the job goes on in a later command.
+    pub async fn settled(
+        &self,
+        pending: impl Fn(&Catalogue) -> Option<JobId>,
+    ) -> Result<(), ApiError> {
+        let mut stuck = self.state::<Jobs>().stuck.subscribe();
+        let is_ours = |stuck: &Option<(JobId, ApiError)>| {
+            stuck.as_ref().is_some_and(|(job, _)| pending(&self.control.catalogue()) == Some(*job))
+        };
+        let stuck = async { stuck.wait_for(is_ours).await.ok()?.clone() };
+        tokio::select! {
+            () = self.control.until(|catalogue| pending(catalogue).is_none().then_some(())) => Ok(()),
+            Some((_, error)) = stuck => Err(error),
+        }
     }
 
     /// What a job is doing or waiting for. None once it has ended.

@@ -1,7 +1,7 @@
 //! Starting and stopping a server. Stopping saves nothing, so a crash is just as safe.
 
 use std::fmt::Display;
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -10,17 +10,16 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use ripplecast_api::ApiError;
-use ripplecast_control::{Control, Identity, Profile, Settings};
+use ripplecast_control::{Control, Profile, Settings};
 use ripplecast_net::tcp::Tcp;
 use ripplecast_net::{Net, NetOptions, Stream};
-use ripplecast_store::disk::RealDisk;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::access::Access;
 use crate::auth::{OwnUser, is_own_user};
-use crate::config::{CONTROL_FOLDER, host_name};
-use crate::{Config, Server};
+use crate::config::host_name;
+use crate::{Config, Folder, Server};
 
 /// Bounds what a restart replays.
 const SNAPSHOT_EVERY: u64 = 500;
@@ -64,18 +63,15 @@ fn cannot<E: Display>(what: impl Display) -> impl FnOnce(E) -> ApiError {
 impl Server {
     /// Returns once the server listens. It answers once it is [ready](Self::ready).
     pub async fn start(config: Config) -> Result<Arc<Self>, ApiError> {
-        let data = config.data.display();
         let socket = resolve(&config.listen)?;
         let access = Access::for_server(&config, socket.ip().is_loopback())?;
-        let disk = RealDisk::open(config.data.join(CONTROL_FOLDER))
-            .map_err(cannot(format!("use {data}")))?;
-        let lock = lock_folder(&config)?;
-        let unreadable = |error| {
-            cannot(format!("read {data}"))(error)
-                .cure("restore it, or empty it and join the cluster again")
-        };
-        let identity = Identity::load(&disk, crate::access::random()).map_err(unreadable)?;
+        let path = config.data.clone();
+        let opened = tokio::task::spawn_blocking(move || Folder::open(&path)).await;
+        let (folder, lock) = opened.map_err(ApiError::internal)??;
+        let unreadable = |error| folder.unreadable(error);
         let (listener, address) = bind(socket, &config)?;
+        let mut settings = settings(&config, &address);
+        let identity = folder.identify(&mut settings).map_err(unreadable)?;
 
         let control_thread = ControlThread::start().map_err(cannot("start a thread"))?;
         let tcp = Tcp { tls: access.tls.clone(), vouch: access.is_open().then_some(is_own_user) };
@@ -86,13 +82,14 @@ impl Server {
         };
         let (id, compute) = (identity.id, worker_pool("compute", &config)?);
         let net = Net::new(id, tcp.clone(), options);
-        let store = crate::collect::open_store(&config, net.clone()).map_err(unreadable)?;
-        let settings = settings(&config, &identity, &address);
-        let control =
-            Control::start(net.clone(), Arc::new(disk), identity, settings).map_err(unreadable)?;
+        let store =
+            crate::collect::open_store(&config, &folder, net.clone()).map_err(unreadable)?;
+        let control = Control::start(net.clone(), folder.control.clone(), identity, settings)
+            .map_err(unreadable)?;
         let server = Arc::new(Self {
             id,
             config,
+            folder,
             address,
             net,
             control,
@@ -125,6 +122,7 @@ impl Server {
         self.control.stop().await;
         drop(held.control_thread.stop);
         held.control_thread.stopped.await.ok();
+        self.folder.release();
         // Drivers' states may hold the server.
         let states = std::mem::take(&mut *self.states.lock());
         drop(states);
@@ -153,23 +151,10 @@ fn bind(socket: SocketAddr, config: &Config) -> Result<(TcpListener, String), Ap
     Ok((listener, config.advertise.clone().unwrap_or_else(|| format!("{host}:{}", bound.port()))))
 }
 
-fn lock_folder(config: &Config) -> Result<File, ApiError> {
-    let data = config.data.display();
-    let lock = File::create(config.data.join("lock")).map_err(cannot(format!("use {data}")))?;
-    match lock.try_lock() {
-        Ok(()) => Ok(lock),
-        Err(TryLockError::WouldBlock) => {
-            Err(ApiError::conflict(format!("another server is using {data}"))
-                .cure("give each server a data folder of its own"))
-        }
-        Err(TryLockError::Error(error)) => Err(cannot(format!("lock {data}"))(error)),
-    }
-}
-
-fn settings(config: &Config, identity: &Identity, address: &str) -> Settings {
+fn settings(config: &Config, address: &str) -> Settings {
     let home = std::fs::canonicalize(&config.data).unwrap_or_else(|_| config.data.clone());
     let profile = Profile {
-        id: identity.id,
+        id: Default::default(),
         boot: crate::access::random(),
         address: address.to_owned(),
         machine: config.machine.clone(),

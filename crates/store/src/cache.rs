@@ -170,8 +170,12 @@ impl Cache {
             }
             let shelves = self.shelves.read();
             let others = shelves.iter().filter(|(label, _)| Some(label.0) != keep);
+            // On a disk that others have filled, what was evicted in vain could not be made again.
+            let evictable: u64 =
+                others.clone().map(|(it, shelf)| self.size_bytes(*it, shelf)).sum();
+            let helps = space.free_bytes + evictable >= reserve_bytes(space) / 2;
             let Some((&(owner, kind), _)) =
-                others.min_by_key(|(_, shelf)| shelf.last_use.load(Relaxed))
+                others.min_by_key(|(_, shelf)| shelf.last_use.load(Relaxed)).filter(|_| helps)
             else {
                 return Ok(false);
             };
@@ -179,6 +183,11 @@ impl Cache {
             tracing::info!(%owner, kind, "evicting cached data, since the disk is nearly full");
             self.free_kind(owner, kind);
         }
+    }
+
+    fn size_bytes(&self, label: Label, shelf: &Shelf) -> u64 {
+        let size = |file: &u32| self.disk.open(&file_name(label, *file)).ok()?.size_bytes().ok();
+        shelf.files.lock().iter().filter_map(size).sum()
     }
 
     fn shelf(&self, label: Label) -> Option<Arc<Shelf>> {

@@ -31,7 +31,9 @@ pub enum StoreError {
     Conflict { rank: RankId, number: Option<u32> },
     #[error("{0} has been deleted")]
     Deleted(Owner),
-    #[error("stored data of {0} is damaged or lost on every server; import or run it again")]
+    #[error(
+        "stored data of {0} is damaged or lost on every server; delete it, and import or run it again"
+    )]
     Lost(Owner),
     #[error("{0}")]
     Invalid(String),
@@ -42,6 +44,9 @@ pub enum StoreError {
          start it, or if its disk is gone for good run `ripplecast cluster forget {0}`"
     )]
     Away(ServerId),
+    /// A quota, or another program, took the space that the disk showed as free.
+    #[error("a server's disk is full: {0}; delete traces or runs, or make room there")]
+    NoSpace(String),
 }
 
 impl StoreError {
@@ -53,7 +58,11 @@ impl StoreError {
 
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
-        Self::Disk(error.to_string())
+        if crate::disk::is_full(&error) {
+            Self::NoSpace(error.to_string())
+        } else {
+            Self::Disk(error.to_string())
+        }
     }
 }
 
@@ -80,6 +89,7 @@ impl From<StoreError> for ApiError {
             StoreError::Unavailable(_) | StoreError::Away(_) | StoreError::Disk(_) => {
                 (ErrorKind::Unavailable, None)
             }
+            StoreError::NoSpace(_) => (ErrorKind::Full, None),
             StoreError::Conflict { .. } => (ErrorKind::Conflict, None),
             StoreError::Deleted(_) => (ErrorKind::NotFound, None),
             StoreError::Invalid(_) => (ErrorKind::Invalid, None),

@@ -20,7 +20,7 @@ impl Owner {
         }
     }
 
-    pub(crate) fn of_file(name: &str, extension: &str) -> Option<(Self, u32)> {
+    pub fn of_file(name: &str, extension: &str) -> Option<(Self, u32)> {
         let (kind, rest) = name.strip_suffix(extension)?.strip_suffix('.')?.split_once('-')?;
         let (id, number) = rest.split_once('-')?;
         let (id, number) = (id.parse().ok()?, number.parse().ok()?);

@@ -168,7 +168,8 @@ impl Store {
     /// Records that are known to have been saved.
     pub(crate) async fn read(&self, wanted: Wanted<'_>) -> Result<Vec<Bytes>, StoreError> {
         // One search can miss a record that is moving, or on a member not yet heard of.
-        for pause_ms in [0, 100, 500, 1500] {
+        let searches = if self.0.settings.single_copy { 1 } else { usize::MAX };
+        for pause_ms in [0, 100, 500, 1500].into_iter().take(searches) {
             if pause_ms > 0 {
                 tokio::time::sleep(Duration::from_millis(pause_ms)).await;
             }

@@ -9,8 +9,8 @@ mod calls;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -62,6 +62,8 @@ pub struct Client {
     answered: Arc<AtomicUsize>,
     /// When each server last kept a call waiting in vain. Clients made by `at` share this too.
     silent: Arc<Mutex<BTreeMap<String, Instant>>>,
+    /// Why no call can succeed any more.
+    ended: Arc<OnceLock<ApiError>>,
     patience: Duration,
 }
 
@@ -78,6 +80,7 @@ impl Client {
             servers: Arc::new(Mutex::new(servers)),
             answered: Arc::new(AtomicUsize::new(usize::MAX)),
             silent: Arc::default(),
+            ended: Arc::default(),
             patience: config.patience,
         })
     }
@@ -105,6 +108,11 @@ impl Client {
         *self.servers.lock() = servers;
         self.answered.store(0, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Makes this client and its clones fail with `error` where they would have tried again.
+    pub fn give_up(&self, error: ApiError) {
+        self.ended.get_or_init(|| error);
     }
 
     /// A client whose calls retry for this long. With zero, each server is tried once.
@@ -234,6 +242,7 @@ impl Client {
                 }
                 first_failure.get_or_insert_with(Instant::now);
             }
+            self.ended.get().cloned().map_or(Ok(()), Err)?;
             let limit = if nobody_listens { NOBODY_LISTENS_PATIENCE } else { Duration::MAX };
             let waited = first_failure.map_or(Duration::ZERO, |since| since.elapsed());
             let left = self.patience.min(limit).saturating_sub(waited);

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, ensure};
-use ripplecast_server::{Config, access};
+use ripplecast_server::{Config, Folder, access};
 use serde::{Deserialize, Serialize};
 
 use super::{CONTACTS, UpOptions};
@@ -122,7 +122,7 @@ impl Layout {
     }
 
     pub fn has_data(&self, index: usize) -> bool {
-        Config::has_joined(&self.data(index))
+        Folder::is_used(&self.data(index))
     }
 
     fn access(&self) -> PathBuf {

@@ -1,5 +1,7 @@
 //! The real binary, driven as its users drive it.
 
+mod accidents;
+mod capacity;
 mod embedded;
 mod end_to_end;
 mod faults;

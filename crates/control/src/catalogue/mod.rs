@@ -277,6 +277,11 @@ impl Catalogue {
         self.jobs.contains_key(&job).then_some(job)
     }
 
+    /// The highest ids given out so far.
+    pub fn last_ids(&self) -> (TraceId, RunId) {
+        (self.last_trace, self.last_run)
+    }
+
     /// True only for a trace that existed and is gone for good, however far this copy lags.
     pub fn trace_is_deleted(&self, id: TraceId) -> bool {
         id <= self.last_trace && !self.traces.contains_key(&id)

@@ -13,16 +13,18 @@ use bytes::Bytes;
 use openraft::entry::RaftEntry;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use parking_lot::Mutex;
-use ripplecast_store::disk::{Disk, offload};
+use ripplecast_api::{ApiError, ErrorKind};
+use ripplecast_store::disk::{Disk, is_full, offload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::{Entry, LogId, Membership, SnapshotMeta, Types, Vote};
+use crate::identity::Contact;
 use crate::records::{self, RecordFile};
 
-const FILE: &str = "raft";
+pub(crate) const FILE: &str = "raft";
 /// A disk that takes longer than this over one write is taken to have failed.
 const STALL: Duration = Duration::from_secs(5);
 
@@ -101,6 +103,8 @@ pub(crate) struct Log {
     state: Arc<Mutex<State>>,
     edited: Arc<Notify>,
     durable_edits: watch::Sender<u64>,
+    /// Why the last two writes failed.
+    trouble: watch::Sender<Option<ApiError>>,
     closed: CancellationToken,
     /// Whether the file had lost something that was confirmed.
     pub(super) damaged: bool,
@@ -115,11 +119,12 @@ impl Log {
                 .into_iter()
                 .for_each(|edit| state.image.apply(edit));
         }
-        let (edited, durable_edits, closed) = Default::default();
+        let (edited, durable_edits, trouble, closed) = Default::default();
         let log = Self {
             state: Arc::new(Mutex::new(state)),
             edited,
             durable_edits,
+            trouble,
             closed,
             damaged: contents.damaged,
         };
@@ -164,6 +169,11 @@ impl Log {
         flushed.ok_or_else(|| io::Error::other("the server is stopping"))
     }
 
+    /// Resolves if the disk keeps refusing writes.
+    pub async fn unwritable(&self) -> ApiError {
+        crate::control::until(self.trouble.subscribe(), Clone::clone).await
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.state.lock().writing_since.is_some_and(|since| since.elapsed() > STALL)
     }
@@ -187,25 +197,33 @@ impl Log {
 
     /// Durable by the time that it is returned.
     pub async fn standing(&self) -> Standing {
-        let standing = {
-            let image = &self.state.lock().image;
-            let meta = image.snapshot.as_ref().map(|(meta, _)| meta.clone()).unwrap_or_default();
-            let later =
-                image.entries.values().rev().filter(|e| Some(e.log_id()) > meta.last_log_id);
-            let mut memberships = later.filter_map(|entry| {
-                Some(Membership::new(Some(entry.log_id()), entry.get_membership()?))
-            });
-            let membership = memberships.next().unwrap_or(meta.last_membership);
-            Standing { vote: image.vote, last: image.last().max(meta.last_log_id), membership }
-        };
+        let standing = self.standing_in_memory();
         self.flushed().await;
         standing
+    }
+
+    /// The server that is the log's only voter, if there is one.
+    pub fn only_voter(&self) -> Option<Contact> {
+        let membership = self.standing_in_memory().membership;
+        let mut nodes = membership.nodes().map(|(_, contact)| contact.clone());
+        nodes.next().filter(|_| nodes.next().is_none() && !self.damaged)
+    }
+
+    fn standing_in_memory(&self) -> Standing {
+        let image = &self.state.lock().image;
+        let meta = image.snapshot.as_ref().map(|(meta, _)| meta.clone()).unwrap_or_default();
+        let later = image.entries.values().rev().filter(|e| Some(e.log_id()) > meta.last_log_id);
+        let mut memberships = later.filter_map(|entry| {
+            Some(Membership::new(Some(entry.log_id()), entry.get_membership()?))
+        });
+        let membership = memberships.next().unwrap_or(meta.last_membership);
+        Standing { vote: image.vote, last: image.last().max(meta.last_log_id), membership }
     }
 
     /// Writes edits out for ever, one sync for all that have gathered.
     pub async fn write_to(self, disk: Arc<dyn Disk>) {
         let mut file: Option<RecordFile> = None;
-        let mut callbacks = Vec::new();
+        let (mut callbacks, mut failed) = (Vec::new(), false);
         loop {
             self.edited.notified().await;
             let (edits, record) = {
@@ -226,7 +244,7 @@ impl Log {
             };
             match offload(&disk, write).await {
                 Ok(written) => {
-                    file = Some(written);
+                    (file, failed) = (Some(written), false);
                     let mut state = self.state.lock();
                     let since = state.writing_since.take();
                     state.last_write_time = since.map_or(STALL, |since| since.elapsed()).min(STALL);
@@ -237,6 +255,14 @@ impl Log {
                 Err(error) => {
                     // Nothing is confirmed meanwhile. A full disk may get room again.
                     tracing::error!(%error, "cannot write the Raft log");
+                    if std::mem::replace(&mut failed, true) {
+                        let cause = format!("the catalogue cannot be written: {error}");
+                        self.trouble.send_replace(Some(match is_full(&error) {
+                            true => ApiError::new(ErrorKind::Full, cause)
+                                .cure("make a little room on that disk"),
+                            false => ApiError::internal(cause),
+                        }));
+                    }
                     tokio::time::sleep(Duration::from_secs(1)).await;
                     self.edited.notify_one();
                 }

@@ -15,7 +15,7 @@ use ripplecast_api::ApiError;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::log::{Log, Standing};
+pub(crate) use self::log::{FILE as LOG_FILE, Log, Standing};
 pub(crate) use self::network::register;
 pub(crate) use self::recovery::run;
 use crate::Outcome;

@@ -15,12 +15,11 @@ use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunId, TraceId};
 use ripplecast_control::{Catalogue, Command, Trace};
 use ripplecast_net::Net;
-use ripplecast_store::disk::RealDisk;
 use ripplecast_store::{Health, Owner, Seal, SealedTrace, Settings, Store};
 
 pub use self::routes::routes;
 pub(crate) use self::seal::build_needs;
-use crate::{Config, Server};
+use crate::{Config, Folder, Server};
 
 const DRAIN_PERIOD: Duration = Duration::from_secs(1);
 
@@ -29,10 +28,9 @@ const DRAIN_PERIOD: Duration = Duration::from_secs(1);
 struct LastOpened(Mutex<Option<SealedTrace>>);
 
 /// Indexes the data folder's packs, which blocks.
-pub(crate) fn open_store(config: &Config, net: Net) -> std::io::Result<Store> {
-    let disk = |name| RealDisk::open(config.data.join("store").join(name)).map(Arc::new);
+pub(crate) fn open_store(config: &Config, folder: &Folder, net: Net) -> std::io::Result<Store> {
     let settings = Settings { single_copy: config.embedded, ..Settings::default() };
-    Store::open(disk("packs")?, disk("cache")?, net, settings)
+    Store::open(folder.packs.clone(), folder.cache.clone(), net, settings)
 }
 
 pub(crate) fn register(server: &Arc<Server>) {

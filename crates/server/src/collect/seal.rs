@@ -22,7 +22,9 @@ pub(super) async fn seal(
     trace: &Trace,
     cut: bool,
 ) -> Result<SealReply, ApiError> {
-    if trace.state == TraceState::Failed {
+    let recorded =
+        trace.recorded_run.and_then(|run| server.control.catalogue().runs.get(&run).cloned());
+    if trace.state == TraceState::Failed || recorded.is_some_and(|run| run.error.is_some()) {
         let (needs, build_attempts) =
             (build_needs(server, &super::seal_of(trace)?), trace.build_attempts);
         server.control.propose(Command::Rebuild { trace: trace.id, build_attempts, needs }).await?;

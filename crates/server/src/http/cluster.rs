@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use futures::FutureExt;
 use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Wait};
 use ripplecast_control::{Catalogue, Command, Member};
 use ripplecast_store::COPIES;
@@ -48,7 +49,7 @@ async fn alive() -> Json<bool> {
     responses((status = OK, description = "Always true", body = bool))
 )]
 async fn ready(State(server): State<Arc<Server>>, Query(wait): Query<Wait>) -> Answer<bool> {
-    hold(wait, server.ready()).await;
+    hold(wait, server.ready().map(Ok)).await?;
     if server.control.is_ready() {
         return Ok(Json(true));
     }

@@ -100,9 +100,12 @@ async fn deleted(server: &Server, name: String) -> axum::Json<Deleted> {
 }
 
 /// Holds a reply back until `done`, for as long as the client allows.
-async fn hold(wait: Wait, done: impl Future<Output = ()>) {
-    if let Some(wait_ms) = wait.wait_ms {
-        // Running out of time is no failure: the reply then shows the progress.
-        let _ = tokio::time::timeout(Duration::from_millis(wait_ms.min(MAX_WAIT_MS)), done).await;
-    }
+async fn hold(
+    wait: Wait,
+    done: impl Future<Output = Result<(), ApiError>>,
+) -> Result<(), ApiError> {
+    let Some(wait_ms) = wait.wait_ms else { return Ok(()) };
+    let limit = Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
+    // Running out of time is no failure: the reply then shows the progress.
+    tokio::time::timeout(limit, done).await.unwrap_or(Ok(()))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use ripplecast_api::{Deleted, RunId, RunInfo, RunList, Wait};
+use ripplecast_api::{ApiError, Deleted, RunId, RunInfo, RunList, Wait};
 use ripplecast_control::{Command, JobId};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -67,13 +67,13 @@ async fn get_run(
     follow(&server, named_run(&server, &caller, &name).await?, wait).await
 }
 
-pub(super) async fn ended(server: &Server, run: RunId) {
+pub(super) async fn ended(server: &Server, run: RunId) -> Result<(), ApiError> {
     let job = JobId::Run(run);
-    server.control.until(|catalogue| (!catalogue.jobs.contains_key(&job)).then_some(())).await;
+    server.settled(|catalogue| catalogue.jobs.contains_key(&job).then_some(job)).await
 }
 
 pub(super) async fn follow(server: &Server, run: RunId, wait: Wait) -> Answer<RunInfo> {
-    hold(wait, ended(server, run)).await;
+    hold(wait, ended(server, run)).await?;
     Ok(Json(describe::run(server, &server.control.catalogue(), run).await?))
 }
 

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use ripplecast_api::{
     ApiError, Deleted, ErrorKind, TraceId, TraceInfo, TraceList, TraceState, Wait,
 };
-use ripplecast_control::Command;
+use ripplecast_control::{Command, JobId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -59,13 +59,12 @@ async fn get_trace(
     if wait.wait_ms.is_some() {
         upgrade::start(&server, catalogue.trace(id)?).await?;
     }
-    let settled = server.control.until(|catalogue| {
-        let pending = catalogue.traces.get(&id).is_some_and(|trace| {
-            trace.state == TraceState::Uploading || catalogue.pending_job(trace).is_some()
-        });
-        (!pending).then_some(())
+    let settled = server.settled(|catalogue| {
+        let trace = catalogue.traces.get(&id)?;
+        let upload = (trace.state == TraceState::Uploading).then_some(JobId::Build(id));
+        upload.or(catalogue.pending_job(trace))
     });
-    hold(wait, settled).await;
+    hold(wait, settled).await?;
     let catalogue = server.control.catalogue();
     Ok(Json(describe::trace(&server, &catalogue, catalogue.trace(id)?).await))
 }

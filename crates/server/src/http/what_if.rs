@@ -122,7 +122,7 @@ async fn tolerance(
             .into());
     }
     // Slowdowns are relative to the recording, which may not be published yet.
-    ended(&server, find_run(&catalogue, &trace)?).await;
+    ended(&server, find_run(&catalogue, &trace)?).await?;
     let mut points = Vec::new();
     let mut latencies_ns = FIRST_LATENCIES_NS.to_vec();
     loop {
@@ -167,7 +167,7 @@ async fn sweep(
     let values = latencies_ns.iter().map(|ns| format!("+{ns}ns")).collect();
     request.scenario.sweep = Some(Sweep { setting: "network.latency".into(), values });
     let id = run::submit(server, caller.clone(), trace, request).await?;
-    ended(server, id).await;
+    ended(server, id).await?;
     let run = describe::run(server, &server.control.catalogue(), id).await?;
     let (Some(summary), Some(recorded)) = (&run.summary, &run.against_recording) else {
         return Err(run.error.unwrap_or_else(|| ApiError::conflict(format!("{id} was cancelled"))));

@@ -9,7 +9,7 @@ pub(crate) mod v1;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ripplecast_api::{ApiError, ErrorKind, RunState, TraceState};
+use ripplecast_api::{ApiError, RunState, TraceState};
 use ripplecast_control::{Catalogue, Command, JobId, Trace};
 
 use crate::{Server, build, collect, run};
@@ -60,11 +60,11 @@ async fn rebuild_all(server: &Server) {
     }
 }
 
-/// Queues the trace's rebuild if it needs one, or if the last one failed by no fault of the trace.
+/// Queues the trace's rebuild if it needs one, or if the last one found the disk full.
 pub(crate) async fn start(server: &Server, trace: &Trace) -> Result<(), ApiError> {
     let retry = trace.state == TraceState::Failed
         && trace.generation() > 0
-        && trace.error.as_ref().is_some_and(|error| error.kind != ErrorKind::Invalid);
+        && trace.error.as_ref().is_some_and(ApiError::waits_for_room);
     if retry || is_outdated(&server.control.catalogue(), trace) {
         let (needs, build_attempts) =
             (collect::build_needs(server, &collect::seal_of(trace)?), trace.build_attempts);
@@ -78,11 +78,9 @@ pub(crate) async fn catalogue_for(server: &Server, name: &str) -> Result<Arc<Cat
     let catalogue = server.control.read().await?;
     let Some(trace) = catalogue.trace_named(name) else { return Ok(catalogue) };
     start(server, trace).await?;
-    let settled = server.control.until(|now| {
-        let waits = now.traces.get(&trace.id).and_then(|trace| pending(now, trace));
-        waits.is_none().then(|| now.clone())
-    });
-    tokio::time::timeout(LONGEST_WAIT, settled).await.map_err(|_| being_rebuilt(name))
+    let settled = server.settled(|now| pending(now, now.traces.get(&trace.id)?));
+    tokio::time::timeout(LONGEST_WAIT, settled).await.map_err(|_| being_rebuilt(name))??;
+    Ok(server.control.catalogue())
 }
 
 pub(crate) fn being_rebuilt(name: &str) -> ApiError {

@@ -3,14 +3,18 @@
 //! Only what was synced is promised to outlast a power loss: a file's bytes by [`DiskFile::sync`],
 //! and the creation, renaming or removal of a name by [`Disk::sync_names`].
 
+mod claim;
 mod real;
+mod reserve;
 mod simulated;
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use claim::Claim;
 pub use real::RealDisk;
+pub use reserve::{Reserve, is_full};
 pub use simulated::SimDisk;
 
 /// The size of the file system that holds a [`Disk`].

@@ -4,13 +4,36 @@ use std::fs::{self, File};
 use std::io::{self, IoSlice, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use super::{Disk, DiskFile, Space};
+use super::{Claim, Disk, DiskFile, Reserve, Space, is_full};
 
 #[derive(Debug)]
 pub struct RealDisk {
     folder: PathBuf,
+    guards: Guards,
 }
+
+#[derive(Clone, Debug, Default)]
+struct Guards {
+    claim: Option<Arc<Claim>>,
+    reserve: Option<Arc<Reserve>>,
+}
+
+impl Guards {
+    fn check(&self) -> io::Result<()> {
+        self.claim.as_deref().map_or(Ok(()), Claim::check)
+    }
+
+    fn with_room<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        match &self.reserve {
+            Some(reserve) => reserve.lend(is_full, write),
+            None => write(),
+        }
+    }
+}
+
+struct RealFile(File, Guards);
 
 impl RealDisk {
     /// Makes `folder` durably if it is not there.
@@ -21,12 +44,27 @@ impl RealDisk {
         for parent in folder.ancestors().skip(1).take(missing) {
             File::open(parent)?.sync_all()?;
         }
-        Ok(Self { folder })
+        Ok(Self { folder, guards: Guards::default() })
+    }
+
+    /// It then changes no name and confirms no write once the claim is lost.
+    #[must_use]
+    pub fn under(mut self, claim: Arc<Claim>) -> Self {
+        self.guards.claim = Some(claim);
+        self
+    }
+
+    /// Its writes may then use the reserve, which it keeps filled.
+    #[must_use]
+    pub fn drawing_on(mut self, reserve: Arc<Reserve>) -> Self {
+        self.guards.reserve = Some(reserve);
+        self
     }
 
     fn file(&self, name: &str, new: bool) -> io::Result<Box<dyn DiskFile>> {
         let path = self.folder.join(name);
-        Ok(Box::new(File::options().read(true).append(true).create_new(new).open(path)?))
+        let open = || File::options().read(true).append(true).create_new(new).open(&path);
+        Ok(Box::new(RealFile(self.guards.with_room(open)?, self.guards.clone())))
     }
 }
 
@@ -44,6 +82,7 @@ impl Disk for RealDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.guards.check()?;
         self.file(name, true)
     }
 
@@ -52,15 +91,18 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        self.guards.check()?;
         fs::remove_file(self.folder.join(name))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.folder.join(from), self.folder.join(to))
+        self.guards.check()?;
+        self.guards.with_room(|| fs::rename(self.folder.join(from), self.folder.join(to)))
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        File::open(&self.folder)?.sync_all()
+        File::open(&self.folder)?.sync_all()?;
+        self.guards.check()
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -72,17 +114,17 @@ impl Disk for RealDisk {
     }
 }
 
-impl DiskFile for File {
+impl DiskFile for RealFile {
     fn size_bytes(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.0.metadata()?.len())
     }
 
     fn append(&self, parts: &[&[u8]]) -> io::Result<()> {
         let mut slices: Vec<_> =
             parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
-        let (mut file, mut rest) = (self, &mut slices[..]);
+        let (mut file, mut rest) = (&self.0, &mut slices[..]);
         while !rest.is_empty() {
-            match file.write_vectored(rest) {
+            match self.1.with_room(|| file.write_vectored(rest)) {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Ok(written) => IoSlice::advance_slices(&mut rest, written),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -94,11 +136,18 @@ impl DiskFile for File {
 
     fn read_at(&self, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
         let mut buffer = vec![0; bytes];
-        self.read_exact_at(&mut buffer, offset)?;
+        self.0.read_exact_at(&mut buffer, offset)?;
         Ok(buffer)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        // Some file systems find out only now that they are full. A failed sync is never repeated,
+        // but the caller's next try has the reserve.
+        let mut synced = Some(self.0.sync_data());
+        self.1.with_room(|| synced.take().unwrap_or(Err(io::ErrorKind::StorageFull.into())))?;
+        if let Some(reserve) = &self.1.reserve {
+            reserve.fill(self.size_bytes()?);
+        }
+        self.1.check()
     }
 }

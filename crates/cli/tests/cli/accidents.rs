@@ -1,0 +1,159 @@
+//! Accidents to data folders: lost and damaged files, full disks, and a second host.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use crate::support::{Site, eventually};
+
+const GENERATE: &str =
+    "generate ocean --name t --ranks 16 --steps 12 --stall rank=7,step=8,for=300ms";
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let entries = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// Runs a script with namespaces of its own, in which `ripplecast` is the binary under test.
+fn in_namespace(site: &Site, script: &str) -> Option<String> {
+    if !Command::new("unshare").args(["-rmu", "true"]).status().is_ok_and(|it| it.success()) {
+        eprintln!("skipped: this system allows no user namespaces");
+        return None;
+    }
+    let prelude = "set -ex; ripplecast() { timeout -k 1 50 \"$0\" \"$@\"; }
+        refused() { word=$1; shift; ! ripplecast \"$@\" 2>err && grep -q \"$word\" err || { cat err >&2; false; }; }";
+    let output =
+        (Command::new("unshare").args(["-rmu", "sh", "-c", &format!("{prelude}\n{script}")]))
+            .arg(env!("CARGO_BIN_EXE_ripplecast"))
+            .current_dir(site.path(""))
+            .env("RIPPLECAST_HOME", "home")
+            .env_remove("RIPPLECAST_URL")
+            .output()
+            .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Some(String::from_utf8(output.stdout).unwrap())
+}
+
+#[test]
+fn whatever_happens_to_one_file_a_command_is_right_or_names_the_damage() {
+    let whole = Site::embedded();
+    whole.json(GENERATE);
+    let questions = ["why t --step 8", "export t --output -"];
+    let truth = questions.map(|it| whole.text(it));
+    let accidents: [fn(&Path, Vec<u8>); 3] = [
+        |path, _| std::fs::remove_file(path).unwrap(),
+        |path, bytes| std::fs::write(path, &bytes[..bytes.len() / 3]).unwrap(),
+        |path, mut bytes| {
+            let middle = bytes.len() / 2;
+            bytes.iter_mut().skip(middle).take(1).for_each(|byte| *byte ^= 4);
+            std::fs::write(path, bytes).unwrap();
+        },
+    ];
+    let check = |file: &Path, number: usize| {
+        let (site, name) = (Site::embedded(), file.strip_prefix(whole.path("")).unwrap());
+        let name = name.to_str().unwrap();
+        copy(&whole.path("home"), &site.path("home"));
+        accidents[number](&site.path(name), std::fs::read(file).unwrap());
+        let may_fail = name.ends_with(".pack") || name.ends_with("raft") && number < 2;
+        for (question, truth) in questions.iter().zip(&truth) {
+            let output = site.command(question).output().unwrap();
+            let said = String::from_utf8_lossy(&output.stderr);
+            match output.status.success() {
+                true => assert!(output.stdout == truth.as_bytes(), "{name} {number}: {question}"),
+                false => assert!(may_fail && said.contains("damaged"), "{name} {number}: {said}"),
+            }
+        }
+        // A refusal has touched nothing that mending the file does not mend.
+        std::fs::copy(file, site.path(name)).unwrap();
+        assert_eq!(site.text(questions[0]), truth[0], "{name} {number}");
+    };
+    std::thread::scope(|scope| {
+        for file in files(&whole.path("home")) {
+            scope.spawn(move || (0..accidents.len()).for_each(|number| check(&file, number)));
+        }
+    });
+}
+
+#[test]
+fn packs_are_never_given_to_a_catalogue_that_does_not_know_them() {
+    let site = Site::embedded();
+    site.json("traces");
+    copy(&site.path("home/data/control"), &site.path("older"));
+    site.json(GENERATE);
+    std::fs::rename(site.path("home/data/control"), site.path("latest")).unwrap();
+    assert!(site.error("traces").contains("missing"));
+    assert!(
+        site.error("serve --data home/data --listen 127.0.0.1:0 --new-cluster").contains("missing")
+    );
+    copy(&site.path("older/."), &site.path("home/data/control"));
+    assert!(site.error("traces").contains("older than its data"));
+    copy(&site.path("latest/."), &site.path("home/data/control"));
+    assert_eq!(site.json("why t --step 8")["origin"]["rank"], 7);
+}
+
+#[test]
+fn a_server_that_lost_its_identity_rejoins_its_cluster() {
+    let mut site = Site::cluster(3);
+    site.json(GENERATE);
+    site.json("cluster down --dir cluster");
+    std::fs::write(site.data(0).join("control/identity"), "damaged").unwrap();
+    site.up(3);
+    assert_eq!(site.json("why t --step 8")["origin"]["rank"], 7);
+}
+
+#[test]
+fn a_home_on_a_full_disk_answers_refuses_and_deletes() {
+    let script = format!(
+        "mkdir home; mount -t tmpfs -o size=64m tmpfs home
+        fill() {{ cat /dev/zero >>home/fill || true; }}
+        ripplecast {GENERATE}; ripplecast generate ring --name u --ranks 4 --steps 3
+        for _ in 1 2 3; do fill; ripplecast why t --step 8; done
+        fill; refused disk run t --jitter share=2%
+        fill; refused disk generate ring --name v --ranks 4 --steps 3
+        fill; ripplecast why t --step 8
+        fill; ripplecast delete u
+        rm home/data/reserve; fill; refused space traces
+        rm home/fill; ripplecast run t --jitter share=2%
+
+        # The disk fills while one command serves the others.
+        \"$0\" ui >url & trap \"kill $!\" EXIT; until [ -s url ]; do sleep 0.1; done
+        fill; refused disk run t --jitter share=3%
+        ripplecast why t --step 8; ripplecast delete t"
+    );
+    in_namespace(&Site::embedded(), &script);
+}
+
+#[test]
+fn a_cluster_whose_disks_are_all_full_restarts_answers_and_deletes() {
+    let script = format!(
+        "mkdir c c/server-0 c/server-1 c/server-2
+        for disk in c/*; do mount -t tmpfs -o size=64m tmpfs $disk; done
+        fill() {{ for disk in c/server-?; do cat /dev/zero >>$disk/fill || true; done; }}
+        trap 'ripplecast cluster down --dir c' EXIT
+        eval \"$(ripplecast cluster up --dir c)\"; ripplecast {GENERATE}
+        fill; ripplecast cluster down --dir c; fill; eval \"$(ripplecast cluster up --dir c)\"
+        ripplecast why t --step 8; fill; ripplecast delete t"
+    );
+    in_namespace(&Site::embedded(), &script);
+}
+
+#[test]
+fn a_second_host_whose_locks_do_not_reach_the_first_is_kept_out() {
+    let site = Site::embedded();
+    let mut first = site.command("ui").stdout(Stdio::null()).spawn().unwrap();
+    eventually("the first host serves", || site.path("home/server.json").exists());
+    // New lock files are what another host sees where locks are local.
+    let script = format!(
+        "hostname other; touch a b; mount --bind a home/server.lock; mount --bind b home/data/lock
+        refused 'in use on' {GENERATE}"
+    );
+    let outcome = std::panic::catch_unwind(|| in_namespace(&site, &script));
+    let generated = site.command(GENERATE).output().unwrap();
+    first.kill().unwrap();
+    first.wait().unwrap();
+    assert!(outcome.is_ok() && generated.status.success());
+    assert_eq!(site.json("traces t")["state"], "ready");
+}

@@ -1,0 +1,141 @@
+//! A server's data folder: who may use it, and whether what is in it belongs together.
+//!
+//! A folder that holds data never starts an empty catalogue, since that would hide the data and
+//! then give its ids to other traces.
+
+use std::fmt::Display;
+use std::fs::{File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ripplecast_api::{ApiError, ErrorKind};
+use ripplecast_control::{Catalogue, Founding, Identity, Settings};
+use ripplecast_store::Owner;
+use ripplecast_store::disk::{Claim, Disk, RealDisk, Reserve, is_full};
+
+use crate::config::host_name;
+
+const CONTROL: &str = "control";
+const PACKS: &str = "store/packs";
+const CACHE: &str = "store/cache";
+const WATCH_PERIOD: Duration = Duration::from_millis(500);
+
+pub struct Folder {
+    path: PathBuf,
+    claim: Arc<Claim>,
+    pub reserve: Arc<Reserve>,
+    pub(crate) control: Arc<RealDisk>,
+    pub(crate) packs: Arc<RealDisk>,
+    pub(crate) cache: Arc<RealDisk>,
+}
+
+fn unusable(path: &Path, error: &io::Error) -> ApiError {
+    let cause = format!("cannot use {}: {error}", path.display());
+    match error.kind() {
+        io::ErrorKind::ResourceBusy => {
+            ApiError::conflict(cause).cure("wait for that to end, or use another folder")
+        }
+        _ if is_full(error) => ApiError::new(ErrorKind::Full, cause).cure("make room there"),
+        _ => ApiError::invalid(cause),
+    }
+}
+
+impl Folder {
+    /// Takes the folder, which may mean waiting for another host. The file holds its lock.
+    pub(crate) fn open(path: &Path) -> Result<(Self, File), ApiError> {
+        let reserve = Arc::new(Reserve::new(path.join("reserve")));
+        let open = || {
+            RealDisk::open(path)?;
+            let lock = File::create(path.join("lock"))?;
+            match lock.try_lock() {
+                Ok(()) => {}
+                Err(TryLockError::WouldBlock) => {
+                    return Err(io::Error::new(
+                        io::ErrorKind::ResourceBusy,
+                        "another server has it",
+                    ));
+                }
+                Err(TryLockError::Error(error)) => return Err(error),
+            }
+            let claim = reserve.lend(is_full, || Claim::take(path, &host_name()))?;
+            let disk = |name| RealDisk::open(path.join(name)).map(|it| it.under(claim.clone()));
+            let control = Arc::new(disk(CONTROL)?.drawing_on(reserve.clone()));
+            let (packs, cache) = (Arc::new(disk(PACKS)?), Arc::new(disk(CACHE)?));
+            Ok((Self { path: path.to_owned(), claim, reserve, control, packs, cache }, lock))
+        };
+        open().map_err(|error| unusable(path, &error))
+    }
+
+    /// Whether a data folder has been part of a cluster.
+    pub fn is_used(path: &Path) -> bool {
+        path.join(CONTROL).read_dir().is_ok_and(|mut files| {
+            files.any(|file| file.is_ok_and(|file| file.path().extension().is_none()))
+        })
+    }
+
+    /// Reads the identity, and fits the settings to it and to what else the folder holds.
+    pub(crate) fn identify(&self, settings: &mut Settings) -> io::Result<Identity> {
+        let mut identity = Identity::load(&*self.control, crate::access::random())?;
+        let has_data = Identity::has_log(&*self.control)? || !self.packs.list()?.is_empty();
+        if has_data && !identity.has_cluster() {
+            let is_alone = settings.founding == Founding::Alone;
+            let recovered = match settings.join[..] {
+                [] => Identity::recover(&*self.control, &settings.profile, is_alone)?,
+                _ => None,
+            };
+            match recovered {
+                Some(recovered) => identity = recovered,
+                None => settings.founding = Founding::Never,
+            }
+        }
+        settings.profile.id = identity.id;
+        Ok(identity)
+    }
+
+    /// Refuses a catalogue that is older than the packs. Only one without peers can stay so.
+    pub fn check_catalogue(&self, catalogue: &Catalogue) -> Result<(), ApiError> {
+        let (trace, run) = catalogue.last_ids();
+        let mut strays = self.packs.list().map_err(|error| unusable(&self.path, &error))?;
+        strays.retain(|name| match Owner::of_file(name, "pack") {
+            Some((Owner::Trace(id), _)) => id > trace.0,
+            Some((Owner::Run(id), _)) => id > run.0,
+            None => false,
+        });
+        if strays.is_empty() {
+            return Ok(());
+        }
+        let cause =
+            format!("the catalogue in {} is damaged or older than its data", self.path.display());
+        let cure = format!(
+            "restore {CONTROL}/, or go on without these files of {PACKS} by moving them away: {}",
+            strays.join(" ")
+        );
+        Err(ApiError::conflict(cause).cure(cure))
+    }
+
+    pub(crate) fn unreadable(&self, error: impl Display) -> ApiError {
+        ApiError::invalid(format!("cannot read {}: {error}", self.path.display()))
+            .cure("restore it, or empty it and join the cluster again")
+    }
+
+    /// Resolves once the folder is no longer this server's.
+    pub(crate) async fn lost(&self) -> ApiError {
+        loop {
+            tokio::time::sleep(WATCH_PERIOD).await;
+            let claim = self.claim.clone();
+            if tokio::task::spawn_blocking(move || claim.is_lost()).await.unwrap_or(false) {
+                let path = self.path.display();
+                return ApiError::conflict(format!(
+                    "{path} was removed, or another host took it while this server was suspended"
+                ))
+                .cure("start again");
+            }
+        }
+    }
+
+    pub(crate) fn release(&self) {
+        self.claim.release();
+    }
+}

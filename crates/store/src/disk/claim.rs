@@ -1,0 +1,168 @@
+//! Keeps a folder to one host where the file system's locks do not, as on NFS and Lustre.
+//!
+//! A host holds the folder by a file that it keeps touching, and removes any such file that has
+//! gone quiet before it reads the folder. A holder confirms a write only if its file is still
+//! there afterwards. So one that was suspended and replaced can confirm nothing that is then lost.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
+
+const PREFIX: &str = "in-use-";
+const TOUCH_EVERY: Duration = Duration::from_millis(500);
+const QUIET_FOR: Duration = Duration::from_secs(10);
+
+/// Dropping or releasing it gives the folder up.
+#[derive(Debug)]
+pub struct Claim {
+    path: PathBuf,
+}
+
+impl Claim {
+    /// Waits until no other host uses `folder`, and fails with `ResourceBusy` if one goes on.
+    ///
+    /// The caller holds a lock that keeps out the other processes of `host`.
+    pub fn take(folder: &Path, host: &str) -> io::Result<Arc<Self>> {
+        let (host, mut watched) = (host.replace('/', "_"), Vec::new());
+        loop {
+            let name = format!("{PREFIX}{:016x}-{host}", fastrand::u64(..));
+            let own = Self { path: folder.join(name) };
+            // By the file server's clock, like the others' times.
+            let now = File::create_new(&own.path)?.metadata()?.modified()?;
+            let rivals = own.rivals(folder, &host, now)?;
+            if rivals.is_empty() {
+                return own.keep();
+            }
+            // Two that came together both step back.
+            drop(own);
+            let is_alive = |rival: &&Rival| {
+                watched
+                    .iter()
+                    .any(|it: &Rival| it.path == rival.path && it.touched != rival.touched)
+            };
+            if let Some(Rival { host, .. }) = rivals.iter().find(is_alive) {
+                return Err(io::Error::new(
+                    io::ErrorKind::ResourceBusy,
+                    format!("in use on {host}"),
+                ));
+            }
+            let first_seen = |rival: Rival| match watched.iter().find(|it| it.path == rival.path) {
+                Some(earlier) => earlier.clone(),
+                None => rival,
+            };
+            watched = rivals.into_iter().map(first_seen).collect();
+            for rival in watched.iter().filter(|rival| rival.seen.elapsed() > QUIET_FOR) {
+                remove(&rival.path)?;
+            }
+            std::thread::sleep(Duration::from_millis(fastrand::u64(50..150)));
+        }
+    }
+
+    /// The claims of other hosts that may be alive. It removes all the rest.
+    fn rivals(&self, folder: &Path, own_host: &str, now: SystemTime) -> io::Result<Vec<Rival>> {
+        let mut rivals = Vec::new();
+        for entry in fs::read_dir(folder)? {
+            let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
+            let claim = name.to_str().and_then(|name| name.strip_prefix(PREFIX)?.split_once('-'));
+            let Some((_, host)) = claim.filter(|_| path != self.path) else { continue };
+            // Opening it makes NFS ask its server.
+            let touched = match File::open(&path).and_then(|file| file.metadata()?.modified()) {
+                Err(error) if is_gone(&error) => continue,
+                touched => touched?,
+            };
+            if host == own_host || touched + QUIET_FOR < now {
+                remove(&path)?;
+            } else {
+                rivals.push(Rival { host: host.to_owned(), path, touched, seen: Instant::now() });
+            }
+        }
+        Ok(rivals)
+    }
+
+    fn keep(self) -> io::Result<Arc<Self>> {
+        let (file, claim) = (File::options().write(true).open(&self.path)?, Arc::new(self));
+        let held = Arc::downgrade(&claim);
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        std::thread::Builder::new().name("claim".into()).spawn(move || {
+            while held.upgrade().is_some_and(|claim| !claim.is_lost()) {
+                std::thread::sleep(TOUCH_EVERY);
+                // At worst another host takes the folder, which is safe.
+                rustix::fs::futimens(
+                    &file,
+                    &Timestamps { last_access: now, last_modification: now },
+                )
+                .ok();
+            }
+        })?;
+        Ok(claim)
+    }
+
+    pub fn is_lost(&self) -> bool {
+        File::open(&self.path).is_err_and(|error| is_gone(&error))
+    }
+
+    pub(super) fn check(&self) -> io::Result<()> {
+        File::open(&self.path).map(drop).map_err(|error| match is_gone(&error) {
+            true => io::Error::other("this server no longer holds its data folder"),
+            false => error,
+        })
+    }
+
+    pub fn release(&self) {
+        // One that stays behind only makes another host wait.
+        remove(&self.path).ok();
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.release();
+    }
+}
+
+#[derive(Clone)]
+struct Rival {
+    host: String,
+    path: PathBuf,
+    touched: SystemTime,
+    /// When it was first seen, in case its time lies in the future.
+    seen: Instant,
+}
+
+fn is_gone(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::StaleNetworkFileHandle)
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    fs::remove_file(path).or_else(|error| if is_gone(&error) { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::{Disk, RealDisk};
+
+    #[test]
+    fn a_live_host_keeps_its_folder_and_one_that_was_replaced_confirms_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = Claim::take(folder.path(), "a").unwrap();
+        let disk = RealDisk::open(folder.path().join("files")).unwrap().under(first.clone());
+        let file = disk.create("log").unwrap();
+        assert_eq!(Claim::take(folder.path(), "b").unwrap_err().to_string(), "in use on a");
+        file.sync().unwrap();
+
+        // What a host leaves that has been suspended for a minute.
+        let quiet = Claim { path: folder.path().join(format!("{PREFIX}0-c")) };
+        let then = SystemTime::now() - Duration::from_secs(60);
+        File::create(&quiet.path).unwrap().set_modified(then).unwrap();
+        let _next = Claim::take(folder.path(), "a").unwrap();
+        assert!(quiet.is_lost() && first.is_lost());
+        assert!(
+            file.sync().is_err() && disk.rename("log", "x").is_err() && disk.remove("log").is_err()
+        );
+    }
+}
