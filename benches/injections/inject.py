@@ -98,7 +98,7 @@ class Job:
 
 def stopped(job: Job, draw: random.Random) -> str:
     if job.sleep(draw.uniform(0.7, 1.5)):
-        job.stop(draw.uniform(0.5, 1.0))
+        job.stop(draw.uniform(0.8, 1.6))
     return "stall"
 
 
@@ -110,7 +110,7 @@ def hog(job: Job, draw: random.Random) -> str:
         before_ns, hogs = job.queued_ns[job.victim], [subprocess.Popen(spin) for _ in range(8)]
         start_ns = time.monotonic_ns()
         try:
-            job.sleep(draw.uniform(1.0, 2.0))
+            job.sleep(draw.uniform(1.5, 2.5))
         finally:
             job.hits.append((start_ns, time.monotonic_ns()))
             for process in hogs:

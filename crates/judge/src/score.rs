@@ -220,6 +220,9 @@ impl Truth {
             (_, Some(worst)) if worst["origin"].is_object() => {
                 (self.of_origin(&worst["origin"]), worst["answer"].to_string())
             }
+            (_, Some(worst)) if worst["verdict"] == "undecided" => {
+                (self.of_why(worst), worst["answer"].to_string())
+            }
             (_, Some(worst)) => (self.nobody(), worst["answer"].to_string()),
             (_, None) => (self.all_clear(), "none".to_owned()),
         }
