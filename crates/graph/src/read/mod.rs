@@ -25,6 +25,11 @@ use crate::table::mix;
 /// The batches of a whole group fit a core's cache.
 const BATCH_EVENTS: usize = 512;
 
+/// Whether a rank can move messages during such an event.
+pub(crate) fn is_mpi(op: Op) -> bool {
+    !matches!(op, Op::Compute | Op::Flush | Op::OffCpu(_))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Role {
     /// Cancelled, or without a partner in the trace. It depends on nothing.
@@ -232,6 +237,8 @@ impl<'a> Reader<'a> {
             let first = self.deeds.len() as u32;
             let off_cpu_us = self.add_deeds(parts)?;
             self.deeds.extend((op == Op::BufferDetach).then_some(Deed::DETACH));
+            // Only a call can communicate, and windows end differently for calls.
+            let op = if is_mpi(op) || first == self.deeds.len() as u32 { op } else { Op::Other };
             let (start_ns, end_ns, step, opens, closes, receives) = Default::default();
             let call = Call {
                 start_ns,

@@ -11,18 +11,13 @@ use ripplecast_trace::{Op, RankId, RegionKey, Step};
 
 pub(crate) use self::codec::{Head, Kind, OpenHalf, Side, Slice};
 use self::codec::{Label, Lingering};
-use crate::read::{Batch, Call, Half, Reader, Role, Source};
+use crate::read::{Batch, Call, Half, Reader, Role, Source, is_mpi};
 use crate::table::{Keyed, Table, op_key};
 use crate::windows::Boundary;
 use crate::{BuildError, Chunks, Recipe};
 
 /// More open halves than this are not repeated in every slice. A longer warm-up finds them.
 const MAX_LINGERING: usize = 256;
-
-/// Whether a rank can move messages during such an event.
-pub(crate) fn is_mpi(op: Op) -> bool {
-    !matches!(op, Op::Compute | Op::Flush | Op::OffCpu(_))
-}
 
 /// Slices a group, and hands `keep` each window's slice in turn.
 pub fn slice(

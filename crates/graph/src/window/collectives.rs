@@ -120,6 +120,12 @@ impl Collectives {
         instance.parts.iter().flat_map(|part| self.part(part)).copied()
     }
 
+    pub fn member(&self, instance: &Instance, rank: u32) -> Option<Member> {
+        instance.parts.iter().map(|part| self.part(part)).find_map(|members| {
+            Some(members[members.binary_search_by_key(&rank, |member| member.rank).ok()?])
+        })
+    }
+
     /// A scan's members in the order of their places.
     pub fn in_order(&self, scan: &Instance, tracks: &[Track]) -> Vec<Member> {
         let mut members: Vec<_> = self.members(scan).collect();

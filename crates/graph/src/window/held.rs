@@ -13,8 +13,7 @@ use super::ties::Firmness;
 use super::track::{Half, Track};
 use super::wait::{Edges, Source, Wait};
 use super::{Matched, Need};
-use crate::read::Role;
-use crate::slice::is_mpi;
+use crate::read::{Role, is_mpi};
 
 /// A partner's entry into MPI that may be what a call waited for.
 #[derive(Clone, Copy, Debug, Hash)]
@@ -131,10 +130,11 @@ impl<'a> Wait<'a> {
         }
         let buffered = half.role.sends() && half.role != Role::SyncSend && self.is_eager(half);
         let link = self.link(if buffered { LinkKind::Buffers } else { LinkKind::Progress }, half);
-        let (earliest_ns, until_ns) = (self.earliest_ns(&link), self.until_ns(Firmness::Guessed));
-        let returns = peer.returns();
-        let before = returns
-            .partition_point(|r| r.call < open_calls && peer.calls[r.call].start_ns <= until_ns);
+        let (earliest_ns, returns) = (self.earliest_ns(&link), peer.returns());
+        let admits = |call| {
+            self.admits(Source::Call(rank, call), peer.calls[call].start_ns, Firmness::Guessed)
+        };
+        let before = returns.partition_point(|r| r.call < open_calls && admits(r.call));
         let longer = std::iter::successors(before.checked_sub(1), |&at| returns[at].longer);
         let suspects = longer.map_while(|at| {
             let Return { call, absence_ns, .. } = returns[at];
@@ -152,12 +152,14 @@ impl<'a> Wait<'a> {
         let (group, off_node) = (instance.group, instance.off_node);
         let link = Link { kind: LinkKind::Relay(group), off_node, bytes: half.bytes };
         let earliest_ns = self.earliest_ns(&Link { kind: LinkKind::Collective(group), ..link });
-        let until_ns = self.until_ns(Firmness::Guessed);
         let entries = instance.entries.get_or_init(|| self.entries(instance));
-        let before = &entries[..entries.partition_point(|(entry, ..)| entry.start_ns <= until_ns)];
+        let before =
+            &entries[..entries.partition_point(|(entry, ..)| entry.start_ns <= self.call.end_ns)];
         let mut recent =
             before.iter().rev().take_while(|(entry, ..)| entry.start_ns >= earliest_ns);
-        let &(entry, rank, source) = recent.find(|&&(_, rank, _)| rank != self.rank)?;
+        let &(entry, rank, source) = recent.find(|&&(entry, rank, source)| {
+            rank != self.rank && self.admits(source, entry.start_ns, Firmness::Guessed)
+        })?;
         Some((Suspect { explains_ns: entry.start_ns - self.latest_ns, entry, rank, link }, source))
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Under a coarse timer a call often ends in the tick in which its cause starts. Such a *tie* is a
 //! real dependency, and is kept. Only where ties form a cycle, which no run can have had, are the
-//! least firm of them dropped. All of a cycle lies in one instant, and so in one window.
+//! least firm of them dropped. All of a cycle lies in one instant, and so in one window,
+//! unless it runs through a collective that ends the window. Such ties are ruled out beforehand.
 
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::{DiGraph, NodeIndex};
@@ -12,6 +13,9 @@ use rustc_hash::FxHashMap;
 use super::Matched;
 use super::anchor::Draft;
 use super::emit::{Layout, Slot};
+use super::wait::{Source, Wait};
+use crate::read::{Role, SPARSE};
+use crate::survey::synchronises;
 
 /// How sure it is that a call waited for an edge's cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +48,41 @@ impl Bans {
     #[inline]
     pub fn of(&self, rank: u32, index: usize) -> Option<Firmness> {
         if self.0.is_empty() { None } else { self.0.get(&(rank, index)).copied() }
+    }
+}
+
+impl Wait<'_> {
+    /// Whether `source`, in the instant that the call ends, follows a collective which the call's
+    /// own rank has yet to enter.
+    #[cold]
+    pub(super) fn is_beyond_a_collective(&self, source: Source) -> bool {
+        let Matched { tracks, collectives, .. } = *self.window;
+        let (peer, call) = match source {
+            Source::Call(rank, call) => (rank, call as u32),
+            Source::Half(rank, half) if half >= tracks[rank as usize].carried as usize => {
+                (rank, tracks[rank as usize].halves[half].call)
+            }
+            _ => return false,
+        };
+        let halves = &self.track.halves[self.track.carried as usize..];
+        let next = halves[halves.partition_point(|half| half.call as usize <= self.index)..].iter();
+        next.take_while(|half| half.start_ns == self.call.end_ns).any(|half| {
+            let (Role::Collective(kind), Some(number)) = (half.role, half.partner()) else {
+                return false;
+            };
+            let instance = &collectives.all[number];
+            let holds = synchronises(kind)
+                && instance.is_whole()
+                && instance.last.start_ns == self.call.end_ns;
+            let Some(theirs) = holds.then(|| collectives.member(instance, peer)).flatten() else {
+                return false;
+            };
+            let theirs = theirs.half(tracks);
+            theirs.peer != SPARSE
+                && (1..=call).contains(&theirs.closed_by)
+                && tracks[peer as usize].calls[theirs.closed_by as usize - 1].end_ns
+                    == self.call.end_ns
+        })
     }
 }
 

@@ -12,8 +12,7 @@ use ripplecast_trace::{Collective, Op};
 use super::collectives::Entry;
 use super::held::{Return, Suspect};
 use super::wait::FAR_OVER_NS;
-use crate::read::Role;
-use crate::slice::is_mpi;
+use crate::read::{Role, is_mpi};
 use crate::table::mix;
 
 pub(super) const NONE: u32 = u32::MAX;

@@ -98,13 +98,14 @@ impl<'a> Wait<'a> {
         self.excess_ns() > FAR_OVER_NS + self.hop_ns
     }
 
-    /// The latest start that an edge of this firmness can come from.
+    /// Whether the call can have waited for `source`, which holds `start_ns`.
     #[inline]
-    pub fn until_ns(&self, firmness: Firmness) -> i64 {
-        match firmness {
-            Firmness::Certain => i64::MAX,
-            _ => self.call.end_ns - i64::from(Some(firmness) <= self.banned),
-        }
+    pub fn admits(&self, source: Source, start_ns: i64, firmness: Firmness) -> bool {
+        firmness == Firmness::Certain
+            || start_ns < self.call.end_ns
+            || start_ns == self.call.end_ns
+                && Some(firmness) > self.banned
+                && !self.is_beyond_a_collective(source)
     }
 
     /// The link of a message's half, or of a peer of a sparse all-to-all.
@@ -171,8 +172,9 @@ impl<'a> Wait<'a> {
         };
         let (link, peer) = (self.link(kind, half), &self.window.tracks[half.peer as usize]);
         let cause = half.partner().map(|partner| (partner, peer.halves[partner].entry()));
-        let Some((partner, entry)) = cause.filter(|(_, e)| e.start_ns <= self.until_ns(firmness))
-        else {
+        let Some((partner, entry)) = cause.filter(|&(partner, entry)| {
+            self.admits(Source::Half(half.peer, partner), entry.start_ns, firmness)
+        }) else {
             return self.dropped += 1;
         };
         let cost_ns = self.edge(edges, Source::Half(half.peer, partner), entry, link, firmness);
@@ -218,7 +220,7 @@ impl<'a> Wait<'a> {
             Need::Nothing => Firmness::Usual,
             _ => Firmness::Certain,
         };
-        match cause.filter(|(_, entry)| entry.start_ns <= self.until_ns(firmness)) {
+        match cause.filter(|&(source, entry)| self.admits(source, entry.start_ns, firmness)) {
             Some((source, entry)) => _ = self.edge(edges, source, entry, link, firmness),
             None => self.dropped += u64::from(kind != Collective::Sync),
         }

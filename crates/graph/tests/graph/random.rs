@@ -6,6 +6,7 @@ use ripplecast_trace::{
     TraceHeader,
 };
 
+use crate::layout::assert_same_in_any_windows;
 use crate::replay::{as_recorded, assert_gives_back, build};
 
 struct Dice(u64);
@@ -25,10 +26,11 @@ impl Dice {
 /// Messages and collectives in one global order, at times that fit it loosely or not at all.
 /// `chaos` is the percentage of parts that are replaced by any part whatever.
 fn program(seed: u64, chaos: u64) -> MemoryTrace {
-    use Collective::{
-        Allgather, Allreduce, Alltoall, Barrier, Bcast, Gather, Reduce, Scan, Scatter,
+    use Collective::*;
+    use PartKind::{
+        BufferedSend, Cancelled, Complete, Freed, Matched, MatchedProbe, MatchedRecv, Probe, Recv,
+        Send, SyncSend,
     };
-    use PartKind::{Cancelled, Complete, Freed, Matched, Probe, Recv, Send, SyncSend};
     let dice = &mut Dice(seed);
     let (ranks, tick_ns) = (2 + dice.below(5) as u32, dice.pick(&[1, 1000, 50_000]));
     let (mut trace, slack) = (TraceBuilder::new(ranks).ranks_per_node(2), dice.pick(&[1, 3, 20]));
@@ -39,7 +41,7 @@ fn program(seed: u64, chaos: u64) -> MemoryTrace {
         let part = |kind, peer| Part { peer: RankId(peer), tag, bytes, ..Part::new(kind) };
         let kind = dice.pick(&[
             Allgather, Allreduce, Allreduce, Alltoall, Barrier, Bcast, Gather, Reduce, Scan,
-            Scatter,
+            Scatter, Sync,
         ]);
         let comm = dice.below(2) as u32;
         let member = |rank| {
@@ -52,7 +54,7 @@ fn program(seed: u64, chaos: u64) -> MemoryTrace {
         let mut calls: Vec<_> = match dice.below(4) {
             0 => (comm..ranks).map(member).collect(),
             _ => vec![
-                (from, Op::Send, part(dice.pick(&[Send, Send, Send, SyncSend]), to)),
+                (from, Op::Send, part(dice.pick(&[Send, Send, BufferedSend, SyncSend]), to)),
                 (to, Op::Recv, part(Recv, from)),
             ],
         };
@@ -70,20 +72,43 @@ fn program(seed: u64, chaos: u64) -> MemoryTrace {
                 open.extend(part.request);
             }
             if dice.below(100) < chaos {
-                let kind =
-                    dice.pick(&[Send, Recv, Probe, Complete, Matched, Cancelled, Freed, part.kind]);
+                let kind = dice.pick(&[
+                    Send,
+                    Recv,
+                    Probe,
+                    Complete,
+                    Matched,
+                    Cancelled,
+                    Freed,
+                    part.kind,
+                    MatchedProbe,
+                    MatchedRecv,
+                    BufferedSend,
+                ]);
                 let peer = RankId(dice.pick(&[from, to, to, ranks, RankId::NONE.0]));
                 part =
                     Part { kind, peer, request: dice.pick(&[None, open.first().copied()]), ..part };
             }
             let op = if dice.below(100) < chaos {
-                dice.pick(&[Op::Compute, Op::Flush, Op::Test, Op::Collective(kind)])
+                dice.pick(&[
+                    Op::Compute,
+                    Op::Flush,
+                    Op::Test,
+                    Op::Collective(kind),
+                    Op::BufferDetach,
+                ])
             } else if op == Op::Send && part.request.is_some() {
                 Op::Isend
             } else {
                 op
             };
-            own.call(op, &[part], later(dice, own.now_ns()) + dice.below(2) as i64 * tick_ns);
+            let mut parts = vec![part];
+            if part.kind == PartKind::Collective(Alltoall) && dice.below(3) > 0 {
+                parts[0].kind = PartKind::SparseAlltoall;
+                let peer = |kind, peer| Part { kind, peer: RankId(peer), request: None, ..part };
+                parts.extend([peer(PartKind::From, from), peer(PartKind::To, to)]);
+            }
+            own.call(op, &parts, later(dice, own.now_ns()) + dice.below(2) as i64 * tick_ns);
             let sends_to_itself = from == to && matches!(op, Op::Send | Op::Isend);
             if dice.below(3) == 0 && !sends_to_itself && op != Op::Probe {
                 let ended: Vec<_> =
@@ -110,6 +135,9 @@ fn check(seed: u64, chaos: u64) -> bool {
     let ends = |graph| as_recorded(graph).into_iter().flatten().map(|e| e.end).collect::<Vec<_>>();
     let windowed = build(&trace, Some(3 + seed % 20));
     assert_eq!(ends(&windowed), ends(&whole), "seed {seed}");
+    if whole.report.repaired == 0 {
+        assert_same_in_any_windows(&trace, &[3 + seed % 20], &format!("seed {seed}"));
+    }
     if whole.report.repaired == 0 && whole.report.partial.is_none() {
         assert_gives_back(&as_recorded(&whole), &trace);
     }

@@ -6,6 +6,7 @@ use ripplecast_formats::{ImportOptions, import};
 use ripplecast_graph::build_in_memory;
 use ripplecast_trace::{ChunkBody, ChunkSink, MemoryTrace, RankId, RankWriter, TraceHeader};
 
+use crate::layout::assert_same_in_any_windows;
 use crate::replay::{as_recorded, assert_gives_back, build};
 
 fn shared(name: &str) -> Option<MemoryTrace> {
@@ -50,6 +51,20 @@ fn every_message_of_the_real_traces_is_matched() {
         } else {
             assert_gives_back(&timeline, &trace);
         }
+    }
+}
+
+#[test]
+fn real_traces_have_one_graph_whatever_the_windows() {
+    for name in [
+        "mitgcm-12-stall",
+        "lammps-melt-4-flush",
+        "hpcc-4",
+        "tracer-stencil4d-32",
+        "mitgcm-12-eztrace",
+    ] {
+        let Some(trace) = shared(name) else { continue };
+        assert_same_in_any_windows(&trace, &[1500], name);
     }
 }
 
