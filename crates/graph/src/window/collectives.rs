@@ -133,16 +133,24 @@ impl Collectives {
         members
     }
 
-    /// The last entry of the members of a scan that come before `rank`, if any do.
+    /// The last entry of the members of a scan that come before `rank`, if any do. One that is not
+    /// in the window yet counts as entering at the end of time.
     pub fn prefix(&self, scan: &Instance, rank: u32, tracks: &[Track]) -> Option<Entry> {
         let prefixes = scan.prefixes.get_or_init(|| {
+            let members = self.in_order(scan, tracks);
+            let tag = |member: &Member| member.half(tracks).peer as i32;
+            let by_rank = scan.group.members as usize == tracks.len()
+                && members.first().map(tag) == members.last().map(tag);
             let mut last = None;
-            let prefix = |member: Member| {
-                let before = last;
+            let prefix = |(present, member): (i32, &Member)| {
+                let place = if by_rank && present > 0 { member.rank as i32 } else { tag(member) };
+                let lacks = !scan.is_whole() && present < place;
+                let before =
+                    if lacks { Some(Entry { start_ns: i64::MAX, tight: false }) } else { last };
                 last = last.max(Some(member.half(tracks).entry()));
                 Some((member.rank, before?))
             };
-            self.in_order(scan, tracks).into_iter().filter_map(prefix).collect()
+            (0..).zip(&members).filter_map(prefix).collect()
         });
         prefixes.get(&rank).copied()
     }

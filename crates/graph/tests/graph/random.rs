@@ -44,11 +44,15 @@ fn program(seed: u64, chaos: u64) -> MemoryTrace {
             Scatter, Sync,
         ]);
         let comm = dice.below(2) as u32;
-        let member = |rank| {
+        let member = |rank: u32| {
             (
                 rank,
                 Op::Collective(kind),
-                Part { comm: CommId(comm.into()), ..part(PartKind::Collective(kind), from) },
+                Part {
+                    comm: CommId(comm.into()),
+                    tag: (rank - comm) as i32,
+                    ..part(PartKind::Collective(kind), from)
+                },
             )
         };
         let mut calls: Vec<_> = match dice.below(4) {
