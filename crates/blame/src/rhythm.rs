@@ -71,8 +71,18 @@ impl Rhythm {
     }
 
     fn new(values: Vec<i64>, catching_up: &[bool], floor_ns: impl Fn(usize, i64) -> i64) -> Self {
-        let steady = values.iter().zip(catching_up).filter(|(_, hurried)| !**hurried);
-        let whole = Norm::of_lowest(steady.map(|(&ns, _)| ns).collect()).unwrap_or_default();
+        let all = Norm::of_lowest(values.clone()).unwrap_or_default();
+        // Steps that only make up for the one before are no pace that the job could keep.
+        let hurried = |is_so: bool| {
+            let steps = values.iter().zip(catching_up).filter(move |(_, own)| **own == is_so);
+            steps.map(|(&ns, _)| ns)
+        };
+        let lowest =
+            |is_so| hurried(is_so).filter(|&ns| ns <= all.usual_ns + all.scatter_ns).count();
+        let whole = match lowest(true) > 3 * lowest(false) {
+            true => Norm::of_lowest(hurried(false).collect()).unwrap_or_default(),
+            false => all,
+        };
         let around = |block: usize| {
             let span = block.saturating_sub(1) * BLOCK..((block + 2) * BLOCK).min(values.len());
             Norm::of(&values[span]).filter(|_| values.len() > 2 * BLOCK).unwrap_or(whole)
@@ -88,7 +98,8 @@ impl Rhythm {
             let norm =
                 if raised || over(whole, value_ns) && !over(near, value_ns) { whole } else { near };
             let (floor_ns, long) = (floor_ns(step, norm.usual_ns), over(norm, value_ns));
-            Mark { norm, floor_ns, long, kind: None, catching_up: catching_up[step] }
+            let catching_up = catching_up[step] && value_ns + floor_ns / 2 < norm.usual_ns;
+            Mark { norm, floor_ns, long, kind: None, catching_up }
         };
         Self { marks: values.iter().enumerate().map(mark).collect(), values, kinds: Vec::new() }
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use ripplecast_sim::{Priced, Replayer, SimError, Walk, Walked};
 use ripplecast_tile::{Phase, ShardId, Tile, WindowId};
 
-use crate::load::SlowRank;
+use crate::survey::Survey;
 use crate::view::{Row, View, track_rows};
 use crate::{BlameError, Memo, Removal, Result, Summary};
 
@@ -17,7 +17,7 @@ pub const DETAIL_BYTES_PER_EVENT: u64 = 48;
 const SHEET_BYTES_PER_ENTRY: usize = 36;
 const PLACE_BYTES_PER_RANK: usize = 64;
 const PLACES_BYTES: usize = 64 << 20;
-const SLOW_RANKS_BYTES: usize = 4 << 20;
+const SURVEY_BYTES: usize = 4 << 20;
 
 /// One tile with the run's scenario applied.
 #[derive(Debug)]
@@ -43,8 +43,7 @@ pub struct Cache {
     /// By run, window, and what was taken out of it.
     views: Memo<(u64, WindowId, Vec<Removal>), View>,
     sheets: Memo<(u64, WindowId, ShardId), Sheet>,
-    /// By run and group of steps.
-    slow_ranks: Memo<(u64, usize), Vec<SlowRank>>,
+    surveys: Memo<u64, Survey>,
 }
 
 impl Cache {
@@ -52,7 +51,7 @@ impl Cache {
         Self {
             views: Memo::new(limit_bytes / 8 * 7),
             sheets: Memo::new(limit_bytes / 8),
-            slow_ranks: Memo::new(SLOW_RANKS_BYTES),
+            surveys: Memo::new(SURVEY_BYTES),
         }
     }
 }
@@ -120,12 +119,12 @@ impl Run {
         Ok(Sheet { priced: Priced::new(self.replayer.model(), shard, &tile), tile })
     }
 
-    pub(crate) fn kept_slow_ranks(
-        &self,
-        find: impl FnOnce() -> Result<Vec<SlowRank>>,
-    ) -> Result<Arc<Vec<SlowRank>>> {
-        self.cache.slow_ranks.get(&(self.key, self.summary.group_index), || {
-            find().map(|slow| (size_of_val(&*slow) + 64, slow)).map(|(bytes, slow)| (slow, bytes))
+    pub(crate) fn kept_survey(&self, make: impl FnOnce() -> Result<Survey>) -> Result<Arc<Survey>> {
+        self.cache.surveys.get(&self.key, || {
+            let survey = make()?;
+            let bytes =
+                size_of::<Survey>() + size_of_val(&*survey.slow) + size_of_val(&*survey.long);
+            Ok((survey, bytes))
         })
     }
 

@@ -4,6 +4,7 @@
 //! program's own heavier steps or a loss that all ranks share, and must not bury the stalls.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use ripplecast_trace::{Nanos, RankId};
@@ -12,6 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::answer::{CauseKind, Stall, StallKind, Stalls, StallsQuery, Verdict, Why};
 use crate::norm::median;
 use crate::rhythm::{Kind, period};
+use crate::survey::LEAST_STEPS;
 use crate::why::Overrun;
 use crate::{BlameError, Result, Run, Summary, words};
 
@@ -19,8 +21,6 @@ const DEFAULT_STALLS: u32 = 10;
 const MAX_STALLS: u32 = 100;
 /// How many kinds of long step, and of long wait, are judged. The steps of others are all listed.
 const JUDGED_KINDS: usize = 3;
-/// Up to this many steps are no comparison for each other.
-const INCOMPARABLE_STEPS: usize = 2;
 
 /// Something to list.
 struct Entry {
@@ -137,9 +137,7 @@ impl Run {
                 listing.judge(kind, waits)?;
             }
         }
-        if summary.group().steps.len() <= INCOMPARABLE_STEPS {
-            listing.add_overruns(steps)?;
-        }
+        listing.add_overruns(steps)?;
         let entries = std::mem::take(&mut listing.entries);
         let found = summary.list(query, entries, |entry| match &entry.overrun {
             Some(overrun) => self.explain_overrun(overrun),
@@ -200,6 +198,7 @@ impl Listing<'_> {
         let aside = self.entries.iter().filter(|entry| is_aside(entry));
         let numbers: Vec<_> = aside.map(|entry| summary.group().steps[entry.step].0).collect();
         let lost = !of_waits
+            && why.verdict == Verdict::NoSingleOrigin
             && !lengths.is_faint(step)
             && ![CauseKind::MoreWork, CauseKind::OneAfterAnother]
                 .iter()
@@ -213,16 +212,21 @@ impl Listing<'_> {
     }
 
     fn add_overruns(&mut self, steps: Range<usize>) -> Result<()> {
-        let (mut overruns, whole) = self.run.overruns(steps.clone())?;
-        for step in steps {
-            let why = self.explain(step, None)?;
-            let listed = self.entries.iter().any(|entry| (entry.step, entry.rank) == (step, None));
-            if listed || why.origin.as_ref().is_some_and(|origin| origin.pieces > 1) {
-                overruns.retain(|overrun| !listed || !overrun.is_in(&why));
+        let mut overruns = self.run.overruns(steps.clone())?;
+        let few = self.run.summary.group().steps.len() < LEAST_STEPS;
+        let mut asked: BTreeSet<_> = overruns.iter().map(Overrun::step).collect();
+        asked.extend(steps.filter(|_| few));
+        for step in asked {
+            if let Some(listed) = self.entries.iter().find(|entry| entry.step == step) {
+                let why = self.explain(step, listed.rank)?;
+                overruns.retain(|overrun| !overrun.is_in(&why));
+            } else if few && overruns.iter().all(|overrun| overrun.step() != step) {
+                // A scenario's noise, or a rank's many small losses, are no one long piece.
+                let why = self.explain(step, None)?;
                 let (duration_ns, excess_ns) = (why.duration_ns.0, why.excess_ns.0);
                 let entry =
                     Entry { step, rank: None, overrun: None, duration_ns, excess_ns, last: false };
-                self.entries.extend((!listed).then_some(entry));
+                self.entries.extend(why.origin.map(|_| entry));
             }
         }
         self.entries.extend(overruns.into_iter().map(|overrun| Entry {
@@ -233,9 +237,9 @@ impl Listing<'_> {
             overrun: Some(overrun),
             last: false,
         }));
-        if !whole {
-            let note = "The trace has too few steps to compare, so only its slowest stretches were \
-                        searched. Mark or choose its steps to have all of it judged.";
+        if self.run.survey()?.sampled {
+            let note = "Some ranks have too few steps to compare, and only a part of their time \
+                        was searched for stalls.";
             self.notes.push(note.to_owned());
         }
         Ok(())

@@ -49,6 +49,11 @@ pub(crate) fn answer(why: &Why) -> String {
         (None, Verdict::AlwaysSlow | Verdict::Imbalance) => {
             format!("Step {} took {duration}", why.step)
         }
+        (None, Verdict::Origin)
+            if why.excess_ns.0 < why.origin.as_ref().map_or(0, |own| own.excess_ns.0 / 100) =>
+        {
+            return format!("Step {} took {duration}, and meanwhile {}.", why.step, finding(why));
+        }
         (None, Verdict::Origin | Verdict::Undecided) => {
             format!("Step {} took {duration} instead of {usual}", why.step)
         }
@@ -76,9 +81,13 @@ pub(crate) fn answer(why: &Why) -> String {
 
 /// The answer for one piece of work, whether or not its step was long.
 pub(crate) fn overrun(why: &Why) -> String {
+    format!("In step {}, {}.", why.step, finding(why))
+}
+
+fn finding(why: &Why) -> String {
     let what = why.origin.as_ref().map(|origin| blame(origin, why.step));
-    let what = what.or(why.unexplained.as_ref().map(|lost| undecided(lost, &why.candidates)));
-    format!("In step {}, {}.", why.step, what.unwrap_or_default())
+    what.or(why.unexplained.as_ref().map(|lost| undecided(lost, &why.candidates)))
+        .unwrap_or_default()
 }
 
 pub(crate) fn always_slow(slow: &[Cause]) -> Option<String> {
@@ -174,6 +183,7 @@ fn blame(origin: &Origin, asked: Step) -> String {
     };
     let when = match origin.step {
         Some(own) if own == asked => String::new(),
+        None => " outside the steps".to_owned(),
         own => format!(" during {}", step(own)),
     };
     let (with, it) = match origin.companions {
@@ -201,6 +211,7 @@ fn cause(cause: &Cause) -> String {
         ),
         CauseKind::SeveralDelays => format!("{excess} went to several delays{region} {ranks}"),
         CauseKind::AllRanks => format!("{excess} was lost{region} on most ranks alike"),
+        CauseKind::SlowTransfers => format!("{excess} went to slow transfers{region}"),
         CauseKind::OneAfterAnother => format!(
             "{excess} went to {} working one after another{region}, as while a pipeline fills",
             counted(cause.ranks, "rank")

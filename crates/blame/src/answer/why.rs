@@ -201,6 +201,8 @@ pub enum CauseKind {
     Imbalance,
     /// The same work took longer on most ranks alike.
     AllRanks,
+    /// Calls took longer though their partners were there, as on a slower network.
+    SlowTransfers,
     /// Ranks did their usual work in turn rather than side by side, as while a pipeline fills.
     OneAfterAnother,
 }
@@ -303,7 +305,7 @@ pub enum StallKind {
     Step,
     /// One rank's wait, in a step of usual length.
     Wait,
-    /// One piece of work, in a trace with too few steps to compare.
+    /// One piece of work, on a rank with too few steps to compare.
     Work,
 }
 

@@ -10,13 +10,15 @@ use ripplecast_tile::RegionId;
 use ripplecast_trace::{Nanos, RankId};
 
 use super::search::Search;
-use crate::answer::{Cause, CauseKind, Verdict, Why};
+use super::suspect::kind_of;
+use crate::answer::{Cause, CauseKind, OriginKind, Verdict, Why};
 use crate::path::{Leg, Piece};
 use crate::{Result, Run};
 
 /// The most events to re-simulate for one step's path. The last leg followed stands for the rest.
 const SAMPLE_EVENTS: u64 = 8_000_000;
 const MAX_CAUSES: usize = 8;
+const SHORTER_KINDS: usize = 2;
 /// The most slow ranks that an answer lists.
 const MAX_SLOW_RANKS: usize = 1_024;
 /// A rank holds a path if it has one part in so many of it. Its work is uneven if it has as much
@@ -32,6 +34,8 @@ struct Share {
     squares: f64,
     ranks_ns: BTreeMap<RankId, f64>,
     longest: Option<Piece>,
+    /// The part of its time that lies in calls.
+    calls_ns: f64,
 }
 
 impl Share {
@@ -46,7 +50,7 @@ type Makeup = BTreeMap<RegionId, Share>;
 impl Run {
     /// Slowest first.
     pub(crate) fn always_slow(&self) -> Result<Vec<Cause>> {
-        let slow = self.slow_ranks()?;
+        let slow = &self.survey()?.slow;
         let listed = slow.iter().take(MAX_SLOW_RANKS).map(|own| Cause {
             ranks: slow.len() as u32,
             ..self.cause(CauseKind::AlwaysSlow, own.rank, own.region, own.excess_ns)
@@ -82,21 +86,24 @@ impl Search<'_> {
         {
             (unusual, why.usual_ns, why.causes) = (false, Nanos(kind.usual_ns), Vec::new());
         }
-        if unusual && target.wait.is_none() {
-            why.verdict = Verdict::NoSingleOrigin;
-            return Ok(());
-        }
         let (holders, mut slow) = (self.holders()?, self.run.always_slow()?);
-        // A wait for a slow rank is long in every step. A wait for another is not about it.
-        let is_awaited = |cause: &Cause| holders.iter().any(|piece| piece.rank() == cause.rank);
-        if target.wait.is_some() && !slow.iter().any(is_awaited) {
+        // A wait, or a long step, is about the slow ranks only if it waits for one of them.
+        let is_awaited = |cause: &Cause| match target.wait {
+            Some(_) => holders.iter().any(|piece| piece.rank() == cause.rank),
+            None => {
+                why.causes.first().is_some_and(|first| first.rank == cause.rank && first.ranks == 1)
+            }
+        };
+        if (unusual || target.wait.is_some()) && !slow.iter().any(is_awaited) {
             slow.clear();
         }
         if !slow.is_empty() {
             (why.verdict, why.causes) = (Verdict::AlwaysSlow, slow);
         } else if unusual {
             why.verdict = Verdict::NoSingleOrigin;
-            why.usual_ns = why.usual_ns.min(Nanos(summary.longest_waits.usual_ns(target.step)));
+            if target.wait.is_some() {
+                why.usual_ns = why.usual_ns.min(Nanos(summary.longest_waits.usual_ns(target.step)));
+            }
         } else if let Some(piece) = holders.first() {
             let excess_ns = self.history.over_peers_ns(piece)?;
             let step_ns = summary.lengths.value_ns(target.step);
@@ -128,14 +135,10 @@ impl Search<'_> {
     /// What made an unusual step or wait long, largest first.
     pub fn spread_causes(&mut self) -> Result<Vec<Cause>> {
         let (summary, target) = (&*self.run.summary, self.target);
-        let off_ns = |&phase: &_| summary.lengths.excess_ns(summary.step_index(phase)).abs();
-        let model = self.history.quiet_phases(target.phase).into_iter().min_by_key(off_ns);
-        let usual = match model.filter(|_| target.wait.is_none()) {
-            Some(phase) => self.makeup(&Leg::of_phases(summary, &(phase..=phase)))?,
-            None => Makeup::new(),
-        };
+        let makeup = self.makeup(&target.legs)?;
+        let usual = if target.wait.is_none() { self.usual_makeup(&makeup)? } else { Makeup::new() };
         let mut causes = Vec::new();
-        for (region, share) in self.makeup(&target.legs)? {
+        for (region, share) in makeup {
             let none = Share::default();
             let usual = usual.get(&region).unwrap_or(&none);
             let excess_ns = (share.time_ns - usual.time_ns) as i64;
@@ -150,7 +153,10 @@ impl Search<'_> {
             let most = share.ranks_ns.iter().min_by(|a, b| b.1.total_cmp(a.1));
             let (Some((&rank, _)), Some(longest)) = (most, share.longest) else { continue };
             let (mut ranks, mut kind) = (share.ranks_ns.len() as u32, CauseKind::ManySmallDelays);
-            if 2 * long_ns >= excess_ns {
+            let in_calls = 2. * (share.calls_ns - usual.calls_ns) >= excess_ns as f64;
+            if in_calls && target.wait.is_none() && 2. * more_ns < excess_ns as f64 {
+                kind = CauseKind::SlowTransfers;
+            } else if 2 * long_ns >= excess_ns {
                 kind = CauseKind::SeveralDelays;
             } else if target.wait.is_none() && 2. * more_ns >= excess_ns as f64 {
                 let own = self.history.profile(rank, target.phase, longest.place.window)?;
@@ -178,6 +184,28 @@ impl Search<'_> {
         Ok(causes)
     }
 
+    /// That of a usual step. If it lacks much of this one's work, a shorter kind of step may have it.
+    fn usual_makeup(&mut self, own: &Makeup) -> Result<Makeup> {
+        let (summary, target) = (&*self.run.summary, self.target);
+        let (lengths, group) = (&summary.lengths, summary.group());
+        let quiet = self.history.quiet_phases(target.phase).into_iter();
+        let quiet = quiet.min_by_key(|&phase| lengths.excess_ns(summary.step_index(phase)).abs());
+        let shorter = lengths.kinds.iter().take(SHORTER_KINDS);
+        let shorter =
+            shorter.filter(|kind| target.duration_ns() - kind.usual_ns > target.lost_ns() / 2);
+        let shorter = shorter.map(|kind| group.phase_at(kind.steps[kind.steps.len() / 2]));
+        let mut first = None;
+        for phase in quiet.into_iter().chain(shorter) {
+            let usual = self.makeup(&Leg::of_phases(summary, &(phase..=phase)))?;
+            let lacking = own.iter().filter(|(region, _)| !usual.contains_key(region));
+            if 2. * lacking.map(|(_, share)| share.time_ns).sum::<f64>() < target.lost_ns() as f64 {
+                return Ok(usual);
+            }
+            first.get_or_insert(usual);
+        }
+        Ok(first.unwrap_or_default())
+    }
+
     fn makeup(&mut self, legs: &[Leg]) -> Result<Makeup> {
         let mut legs: Vec<_> = legs.iter().collect();
         legs.sort_by_key(|leg| Reverse(leg.length_ns()));
@@ -194,6 +222,8 @@ impl Search<'_> {
                 if time_ns > 0. {
                     let share = makeup.entry(piece.region).or_default();
                     share.time_ns += time_ns;
+                    share.calls_ns +=
+                        if kind_of(piece) == OriginKind::Transfer { time_ns } else { 0. };
                     share.squares += time_ns.powi(2) / weight;
                     share.longest =
                         share.longest.into_iter().chain([*piece]).max_by_key(Piece::length_ns);

@@ -92,7 +92,7 @@ impl Search<'_> {
     pub fn with_companions(&mut self, finding: &Finding) -> Result<Option<Finding>> {
         let Suspect { piece, kind, excess_ns, pieces, .. } = finding.main;
         let (companions, more_companions) = if pieces > 1 {
-            let loads = self.run.loads(&self.run.all_shards(), &[piece.phase])?;
+            let loads = self.run.loads_in(piece.phase)?;
             let own = loads.iter().find(|(rank, _)| *rank == piece.rank());
             let least_ns = (own.map_or(0, |own| own.1[0].excess_ns) - excess_ns / 2).max(1);
             let mut alike: Vec<_> =

@@ -22,7 +22,7 @@ pub(crate) use self::scan::Overrun;
 use self::search::Search;
 use self::suspect::Finding;
 use self::target::Target;
-use crate::answer::{CauseKind, Origin, OriginKind, Unexplained, Verdict, Why};
+use crate::answer::{CauseKind, Origin, OriginKind, Recurrence, Unexplained, Verdict, Why};
 use crate::{Result, Run, words};
 
 const MAX_RUNNERS_UP: usize = 4;
@@ -71,8 +71,16 @@ impl Run {
                 search.answer(target.own_lost_ns - serial.map(|own| own.excess_ns.0).sum::<i64>());
         }
         let mut recurrence = None;
-        if let Some(finding) = found.as_ref().filter(|finding| !finding.undecided) {
+        if let Some(finding) = &found {
             recurrence = search.recurrence(finding)?;
+        }
+        // A rank is not frozen in the same call step after step, but a network stays slow.
+        let lasts = |own: Recurrence| own.last_step.0 - own.first_step.0 < own.steps;
+        if target.wait.is_none()
+            && recurrence.is_some_and(lasts)
+            && found.take_if(|own| own.is_all_transfers()).is_some()
+        {
+            why.causes = search.spread_causes()?;
         }
         // One slight overrun is an interrupt like any other, unless it keeps coming.
         if target.wait.is_none() && lengths.is_faint(target.step) {
@@ -82,6 +90,10 @@ impl Run {
             {
                 why.causes = search.spread_causes()?;
             }
+        }
+
+        if found.is_none() && target.wait.is_none() && !target.unusual {
+            found = search.taken_over()?;
         }
 
         if let Some(finding) = &found {

@@ -1,29 +1,21 @@
-//! Overruns in a trace with too few steps to compare, such as a task farm's.
+//! Overruns on ranks that have too few steps to compare, such as a task farm's.
 //!
-//! No step stands out there, so the pieces themselves are searched, on the critical path or not.
+//! No step shows them, so the run's survey finds the pieces, on the critical path or not.
 
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use rayon::prelude::*;
-use ripplecast_tile::WindowId;
 use ripplecast_trace::Step;
-use rustc_hash::FxHashMap;
 
 use super::search::Search;
-use super::suspect::Suspect;
+use super::suspect::{Finding, Suspect};
 use super::target::Target;
 use crate::answer::{OriginKind, Why};
-use crate::norm::median;
 use crate::path::Piece;
+use crate::survey::LongPiece;
 use crate::{Result, Run};
 
-/// The most events to search. Beyond that, the windows that took longest for their events go first.
-const SCAN_EVENTS: u64 = 16_000_000;
-/// How many of the pieces that stand out most in their window are compared with their peers.
-const MAX_PIECES: usize = 128;
-
-/// A piece that took at least twice as long as it should have.
+/// A piece that took at least twice as long as it should have, with the step that it ended in.
 pub(crate) struct Overrun {
     target: Target,
     suspect: Suspect,
@@ -55,19 +47,21 @@ impl Overrun {
 }
 
 impl Run {
-    /// Largest first, and whether every window was searched.
-    pub(crate) fn overruns(&self, steps: Range<usize>) -> Result<(Vec<Overrun>, bool)> {
-        let (mut found, mut whole) = (Vec::<Overrun>::new(), true);
-        for step in steps {
-            let mut target = Target::step(self, self.summary.group().phase_at(step));
-            // Such a step is the whole run, and a stall in it is notable long before it is 1%.
-            target.notable_ns =
-                target.notable_ns.min((target.duration_ns() / 1_000).max(1_000_000));
-            let mut search = Search::new(self, &target);
-            for piece in self.long_pieces(&target, &mut whole)? {
-                let suspect = search.suspect(&piece)?;
-                let suspect = suspect.filter(|own| 2 * own.excess_ns >= piece.length_ns());
-                found.extend(suspect.map(|suspect| Overrun { target: target.clone(), suspect }));
+    /// Those that ended in some steps, largest first.
+    pub(crate) fn overruns(&self, steps: Range<usize>) -> Result<Vec<Overrun>> {
+        let (summary, group, mut found) = (&*self.summary, self.summary.group(), Vec::new());
+        let Some(last) = group.steps.len().checked_sub(1) else { return Ok(found) };
+        for long in &self.survey()?.long {
+            let piece = self.piece(long)?;
+            let ends = &summary.outline.phases_of(group)[1..=last];
+            let during = ends.partition_point(|phase| phase.end.0 < piece.end_ns);
+            let step = group.step_index(piece.phase).unwrap_or(during);
+            if steps.contains(&step) {
+                let mut target = Target::step(self, group.phase_at(step));
+                // The step may be the whole run, and a stall in it is notable long before it is 1%.
+                target.notable_ns = target.notable_ns.min(piece.length_ns() / 4);
+                let suspect = Search::new(self, &target).suspect(&piece)?;
+                found.extend(suspect.map(|suspect| Overrun { target, suspect }));
             }
         }
         // Calls that overran beside other work were held up by it.
@@ -80,60 +74,48 @@ impl Run {
             }
         }
         kept.sort_by_key(|own| Reverse(own.excess_ns()));
-        Ok((kept, whole))
+        Ok(kept)
     }
 
     pub(crate) fn explain_overrun(&self, Overrun { target, suspect }: &Overrun) -> Result<Why> {
-        let mut search = Search::new(self, target);
-        search.try_suspect(suspect.clone())?;
-        search.try_together(0)?;
         let step: Step = self.summary.group().steps[target.step];
-        let (finding, mut why) = (search.tried.swap_remove(0), Why { step, ..Why::default() });
-        self.name(&mut why, &finding);
+        let mut why = Why { step, ..Why::default() };
+        self.name(&mut why, &Search::new(self, target).weigh_alone(suspect.clone())?);
         why.answer = crate::words::overrun(&why);
         Ok(why)
     }
 
-    /// The pieces of a step that are furthest over the others of their sort in their window.
-    fn long_pieces(&self, target: &Target, whole: &mut bool) -> Result<Vec<Piece>> {
-        let summary = &*self.summary;
-        let mut windows: Vec<_> = summary.windows_of(&(target.phase..=target.phase)).collect();
-        let pace = |&window: &u32| {
-            let start_ns = window.checked_sub(1).map_or(0, |before| summary.window_end_ns(before));
-            let events = summary.events_in(window..window + 1).max(1);
-            Reverse(
-                i128::from(summary.window_end_ns(window) - start_ns) * 1_024 / i128::from(events),
-            )
-        };
-        windows.sort_by_key(pace);
-        let (mut events, all) = (0, windows.len());
-        windows.retain(|&window| {
-            let affordable = events < SCAN_EVENTS;
-            events += summary.events_in(window..window + 1);
-            affordable
-        });
-        *whole &= windows.len() == all;
-        windows.sort_unstable();
+    fn piece(&self, long: &LongPiece) -> Result<Piece> {
+        let view = self.view(long.place.window)?;
+        let call = view.call(long.place);
+        Ok(if long.gap { Piece::gap_before(&call) } else { view.own_part(&call).0 })
+    }
+}
 
-        let mut longest = Vec::new();
-        for window in windows {
-            let view = self.view(WindowId(window))?;
-            let ranks = summary.plan.shards.par_iter().flat_map_iter(|shard| &shard.ranks);
-            let long = ranks.flat_map_iter(|&rank| view.long_pieces(rank, target.notable_ns));
-            let mut sorts = FxHashMap::<_, Vec<Piece>>::default();
-            for piece in long.filter(|piece| piece.phase == target.phase).collect::<Vec<_>>() {
-                sorts.entry((piece.region, piece.op, piece.gap)).or_default().push(piece);
+impl Search<'_> {
+    /// A stall during the step that held nobody up, because other ranks did its rank's work.
+    pub fn taken_over(&mut self) -> Result<Option<Finding>> {
+        for long in self.run.survey()?.long.iter().filter(|long| long.taken_over) {
+            let (piece, span_ns) = (self.run.piece(long)?, &self.target.span_ns);
+            let shorter_ns = piece.length_ns().min(self.target.duration_ns());
+            if 2 * piece.within_ns(span_ns) > shorter_ns
+                && let Some(suspect) = self.suspect(&piece)?
+            {
+                self.notes.push(format!(
+                    "Other ranks did more of the work while rank {} stalled. A replay keeps who did \
+                     what, so the real job would gain more from the stall's removal than it does.",
+                    piece.rank()
+                ));
+                return self.weigh_alone(suspect).map(Some);
             }
-            for alike in sorts.into_values() {
-                // A few long pieces may be all the stalls among many short ones.
-                let usual_ns =
-                    median(alike.iter().map(Piece::length_ns)).filter(|_| alike.len() > 8);
-                let over = |piece: Piece| (piece.length_ns() - usual_ns.unwrap_or(0), piece);
-                longest.extend(alike.into_iter().map(over));
-            }
-            longest.sort_by_key(|(over_ns, piece)| (Reverse(*over_ns), piece.place, piece.gap));
-            longest.truncate(MAX_PIECES);
         }
-        Ok(longest.into_iter().map(|(_, piece)| piece).collect())
+        Ok(None)
+    }
+
+    fn weigh_alone(&mut self, suspect: Suspect) -> Result<Finding> {
+        let first = self.tried.len();
+        self.try_suspect(suspect)?;
+        self.try_together(first)?;
+        Ok(self.tried.remove(first))
     }
 }

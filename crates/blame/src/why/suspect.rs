@@ -107,6 +107,12 @@ impl Finding {
         Piece { start_ns, hop: Some(hop), ..*held }
     }
 
+    /// Whether it is calls of several ranks that the trace links to all that they waited for.
+    pub fn is_all_transfers(&self) -> bool {
+        let is_transfer = |own: &Suspect| own.kind == OriginKind::Transfer && !own.piece.unlinked;
+        !self.held.is_empty() && self.removed().all(is_transfer)
+    }
+
     /// Neither a detour nor a large crowd can be taken out of a run.
     pub fn is_removable(&self) -> bool {
         self.main.kind != OriginKind::Noise && self.more_companions + self.more_held == 0

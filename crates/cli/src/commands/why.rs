@@ -159,6 +159,7 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
                 CauseKind::AlwaysSlow => "always slow",
                 CauseKind::Imbalance => "uneven work",
                 CauseKind::AllRanks => "slower on most ranks",
+                CauseKind::SlowTransfers => "slow transfers",
                 CauseKind::OneAfterAnother => "one after another",
             };
             let most_on = format!("rank {} (node {})", cause.rank, cause.node);

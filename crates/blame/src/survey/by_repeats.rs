@@ -1,0 +1,195 @@
+//! Compares ranks that have too few steps, such as a task farm's, by the work that they repeat.
+//!
+//! Ranks that repeat the same calls have the same role. A rank is slow if each repetition takes it
+//! longer than the others of its role, even if it then does fewer.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+
+use rayon::prelude::*;
+use ripplecast_tile::{ShardId, WindowId};
+use ripplecast_trace::{Op, RankId};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::load::{self, Cell};
+use super::{LEAST_STEPS, SWEEP_EVENTS, Survey, spread};
+use crate::norm::{Norm, median};
+use crate::profile::Sort;
+use crate::view::Place;
+use crate::{Result, Run};
+
+/// Work is repeated if a rank does it this often. Its repetitions are compared in so many slices.
+const LEAST_REPEATS: usize = 4;
+const SLICES: usize = 8;
+/// How many other shards are read for their ranks' pace.
+const OTHER_SHARDS: usize = 8;
+/// A long piece overruns by at least this much, and by a thousandth of the run.
+const LEAST_EXCESS_NS: i64 = 1_000_000;
+const MAX_LONG_PIECES: usize = 32;
+
+/// A piece that took at least twice as long as the others of its sort.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LongPiece {
+    pub place: Place,
+    pub gap: bool,
+    /// Whether its rank did fewer of them than its peers, who so made up for it.
+    pub taken_over: bool,
+    excess_ns: i64,
+}
+
+/// One rank's pieces of one sort.
+struct Repeats {
+    role: u64,
+    sort: Sort,
+    rank: RankId,
+    count: usize,
+    norm: Norm,
+    /// What nine in ten stay within.
+    common_ns: i64,
+    /// Those that are long enough to matter, longest first.
+    long: Vec<(i64, Place)>,
+}
+
+impl Run {
+    pub(super) fn survey_by_repeats(&self) -> Result<Survey> {
+        let (summary, plan) = (&*self.summary, &*self.summary.plan);
+        let few =
+            (0..plan.groups.len()).filter(|&group| plan.groups[group].steps.len() < LEAST_STEPS);
+        let mut shards: BTreeSet<_> = few.flat_map(|group| summary.shards_of(group)).collect();
+        if shards.is_empty() {
+            return Ok(Survey::default());
+        }
+        shards.extend(spread(&summary.shards_of(0), OTHER_SHARDS));
+        let windows =
+            self.windows_to_sweep(shards.iter().map(|own| plan.shards[own.index()].events).sum());
+        let least_ns = LEAST_EXCESS_NS.max(summary.outline.total().0 / 1_000);
+        let read = shards.par_iter().map(|&shard| self.repeats(shard, &windows, least_ns));
+        let (repeats, cells): (Vec<_>, Vec<_>) =
+            read.collect::<Result<Vec<_>>>()?.into_iter().unzip();
+
+        let has_few_steps = |rank: RankId| plan.group_of(rank).steps.len() < LEAST_STEPS;
+        let mut long = long_pieces(repeats.into_iter().flatten().collect(), least_ns);
+        long.retain(|piece| has_few_steps(piece.place.rank));
+        long.sort_by_key(|piece| (Reverse(piece.excess_ns), piece.place, piece.gap));
+        long.truncate(MAX_LONG_PIECES);
+
+        let steps = plan.main_group().steps.len().max(1);
+        let share = windows.len() as f64 / plan.windows.len() as f64;
+        let step_ns = summary.outline.total().0 / steps as i64;
+        let loads = load::compare(cells.concat(), SLICES);
+        let mut slow = load::slow(loads, SLICES as f64 / share / steps as f64, step_ns);
+        slow.retain(|own| has_few_steps(own.rank));
+        Ok(Survey { slow, long, sampled: share < 1. })
+    }
+
+    /// All, if `events` can be afforded. Otherwise half are those that took longest for their events.
+    fn windows_to_sweep(&self, events: u64) -> BTreeSet<u32> {
+        let summary = &*self.summary;
+        let mut all: Vec<_> = (0..summary.plan.windows.len() as u32).collect();
+        let count = (all.len() as u64 * SWEEP_EVENTS / events.max(1)).max(2) as usize;
+        let mut windows: BTreeSet<_> =
+            spread(&all, if count < all.len() { count / 2 } else { count }).collect();
+        all.sort_by_cached_key(|&window| {
+            let start_ns = window.checked_sub(1).map_or(0, |before| summary.window_end_ns(before));
+            let length_ns = i128::from(summary.window_end_ns(window) - start_ns);
+            Reverse(length_ns * 1_024 / i128::from(summary.events_in(window..window + 1).max(1)))
+        });
+        windows.extend(all.into_iter().take(count / 2));
+        windows
+    }
+
+    fn repeats(
+        &self,
+        shard: ShardId,
+        windows: &BTreeSet<u32>,
+        least_ns: i64,
+    ) -> Result<(Vec<Repeats>, Vec<Cell>)> {
+        let ranks = &self.summary.plan.shards[shard.index()].ranks;
+        // For each track and sort: the lengths, and where the long ones are.
+        let mut tracks =
+            vec![FxHashMap::<Sort, (Vec<i64>, Vec<(i64, Place)>)>::default(); ranks.len()];
+        for window in windows.iter().copied().map(WindowId) {
+            let sheet = self.read_sheet(window, shard)?;
+            for ((&rank, sorts), (_, entries)) in
+                ranks.iter().zip(&mut tracks).zip(sheet.tile.track_spans())
+            {
+                for entry in entries {
+                    let (action, priced) = (sheet.tile.action_of(entry), &sheet.priced);
+                    let gap = Some((true, priced.gap_ns[entry])).filter(|&(_, ns)| ns > 0);
+                    let body = (action.events > 0).then_some((false, priced.body_ns[entry]));
+                    for (gap, length_ns) in gap.into_iter().chain(body) {
+                        let (lengths, long) =
+                            sorts.entry((action.region, action.op, gap)).or_default();
+                        lengths.push(length_ns);
+                        if length_ns >= least_ns {
+                            long.push((length_ns, Place { window, rank, entry }));
+                        }
+                    }
+                }
+            }
+        }
+        let (mut repeats, mut cells) = (Vec::new(), Vec::new());
+        for (&rank, sorts) in ranks.iter().zip(tracks) {
+            let is_call = |&(_, op, gap): &Sort| {
+                !gap && !matches!(op, Op::Compute | Op::OffCpu(_) | Op::Resume)
+            };
+            let repeated =
+                sorts.iter().filter(|(sort, own)| is_call(sort) && own.0.len() >= LEAST_REPEATS);
+            let role =
+                FxBuildHasher.hash_one(repeated.map(|(sort, _)| sort).collect::<BTreeSet<_>>());
+            for (sort @ (region, op, gap), (mut lengths, mut long)) in sorts {
+                let count = lengths.len();
+                if count >= LEAST_REPEATS && (gap || op == Op::Compute) {
+                    let role = FxBuildHasher.hash_one((role, op, gap));
+                    cells.extend((0..SLICES).map(|sample| {
+                        let (own_ns, pace_ns) = slice(&lengths, sample);
+                        Cell { sample, role, region, rank, own_ns, pace_ns }
+                    }));
+                }
+                let norm = Norm::of(&lengths).unwrap_or_default();
+                let common_ns = *lengths.select_nth_unstable((count - 1) * 9 / 10).1;
+                long.sort_by_key(|&(length_ns, place)| (Reverse(length_ns), place));
+                long.truncate(MAX_LONG_PIECES);
+                repeats.push(Repeats { role, sort, rank, count, norm, common_ns, long });
+            }
+        }
+        Ok((repeats, cells))
+    }
+}
+
+/// The time in one slice of some repetitions, and the length of those that this time is spent in.
+fn slice(lengths: &[i64], number: usize) -> (i64, i64) {
+    let first = number * lengths.len() / SLICES;
+    let own = &lengths[first..((number + 1) * lengths.len() / SLICES).max(first + 1)];
+    let (sum_ns, squares) = own
+        .iter()
+        .fold((0., 0.), |(sum, squares), &ns| (sum + ns as f64, squares + (ns as f64).powi(2)));
+    let weight = lengths.len() as f64 / (SLICES * own.len()) as f64;
+    ((sum_ns * weight) as i64, (squares / sum_ns.max(1.)) as i64)
+}
+
+/// The pieces that stand out from their rank's own and from what is common on its peers.
+fn long_pieces(mut repeats: Vec<Repeats>, least_ns: i64) -> Vec<LongPiece> {
+    repeats.par_sort_unstable_by_key(|own| (own.role, own.sort, own.rank));
+    let mut found = Vec::new();
+    for alike in repeats.chunk_by(|a, b| (a.role, a.sort) == (b.role, b.sort)) {
+        let common_ns = median(alike.iter().map(|own| own.common_ns)).unwrap_or(0);
+        let count = median(alike.iter().map(|own| own.count as i64)).unwrap_or(0);
+        for own in alike {
+            let repeated =
+                Some(own.norm).filter(|_| own.count >= LEAST_REPEATS).unwrap_or_default();
+            let usual_ns = common_ns.max(repeated.usual_ns);
+            let limit_ns = usual_ns + usual_ns.max(repeated.scatter_ns).max(least_ns);
+            found.extend(own.long.iter().filter(|long| long.0 >= limit_ns).map(
+                |&(length_ns, place)| LongPiece {
+                    place,
+                    gap: own.sort.2,
+                    taken_over: (own.count as i64) < count,
+                    excess_ns: length_ns - usual_ns,
+                },
+            ));
+        }
+    }
+    found
+}
