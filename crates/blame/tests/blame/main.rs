@@ -4,6 +4,7 @@ mod carriers;
 mod decoys;
 mod frequent;
 mod job;
+mod layout;
 mod real;
 mod seeded;
 mod shapes;

@@ -25,8 +25,11 @@ impl Built {
     }
 
     pub fn windowed(trace: &MemoryTrace, window_events: Option<u64>) -> Self {
-        let built =
-            build_in_memory_with(trace, Tuning { window_events, ..Tuning::default() }).unwrap();
+        Self::tuned(trace, Tuning { window_events, ..Tuning::default() })
+    }
+
+    pub fn tuned(trace: &MemoryTrace, tuning: Tuning) -> Self {
+        let built = build_in_memory_with(trace, tuning).unwrap();
         Self::of(MemoryGraph::encoded(built.plan, built.tiles), &Scenario::default())
     }
 

@@ -1,0 +1,37 @@
+//! Answers about random programs are the same wherever windows end and shards fall.
+
+use ripplecast_graph::Tuning;
+use ripplecast_judge::Case;
+
+use crate::support::Built;
+
+/// What `stalls` and `why` say, less the reach, which is followed for a number of whole windows.
+fn answers(built: &Built) -> Vec<String> {
+    let stalls = built.stalls();
+    let steps = stalls.stalls.iter().take(2).map(|stall| stall.step.0).chain([5]);
+    let whys = steps.filter_map(|step| built.run.why(ripplecast_trace::Step(step), None).ok());
+    let whys = whys.map(|why| format!("{} {:?}", why.answer, crate::support::chain(&why)));
+    let listed = stalls.stalls.iter().map(|stall| stall.answer.clone());
+    listed.chain(stalls.notes.clone()).chain(whys).collect()
+}
+
+#[test]
+fn windows_and_shards_change_no_answer() {
+    let count = std::env::var("RIPPLECAST_TEST_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
+    let small = |(_, case): &(u64, Case)| case.disturbed.table.events() < 20_000;
+    let mut changed = Vec::new();
+    for (seed, case) in (0..).map(|seed| (seed, Case::simulated(seed))).filter(small).take(count) {
+        let trace = case.disturbed.table.import().unwrap();
+        let usual = answers(&Built::new(&trace));
+        let ranks = u64::from(case.program.ranks());
+        for (events, joined_shards) in [(7 * ranks, None), (u64::from(u32::MAX), Some(3))] {
+            let tuning = Tuning { window_events: Some(events), joined_shards, ..Tuning::default() };
+            let other = answers(&Built::tuned(&trace, tuning));
+            if other != usual {
+                let first = usual.iter().zip(&other).find(|(usual, other)| usual != other);
+                changed.push(format!("seed {seed}, {tuning:?}: {first:#?}"));
+            }
+        }
+    }
+    assert!(changed.is_empty(), "{}", changed.join("\n"));
+}
