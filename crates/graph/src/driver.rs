@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ripplecast_tile::GraphPlan;
-use ripplecast_trace::{ChunkHash, RankId, TraceHeader};
+use ripplecast_trace::{ChunkHash, RankId, StepChoice, TraceHeader};
 
 use crate::census::Census;
 use crate::clock::{self, Clock, Evidence};
@@ -31,6 +31,8 @@ pub struct Input {
     pub events: u64,
     /// Ranks whose last chunks may be lacking.
     pub undeclared: Vec<RankId>,
+    /// Overrides the marks of the events.
+    pub steps: Option<StepChoice>,
     pub tuning: Tuning,
 }
 
@@ -150,8 +152,9 @@ async fn settle_reading(
     input: &Input,
 ) -> Result<(SurveySpec, Survey, Findings), BuildError> {
     let (ranks, partial) = (input.header.ranks, input.header.partial);
-    let reading = Reading { ranks, partial, ..Reading::default() };
-    let mut spec = SurveySpec { reading, ..SurveySpec::default() };
+    let rule = input.steps.as_ref().map(|_| steps::Rule::default());
+    let (reading, choice) = (Reading { ranks, partial, rule, ..Reading::default() }, input.steps.as_ref().unwrap_or(&StepChoice::Pattern));
+    let mut spec = SurveySpec { reading, seek_steps: Some(choice.clone()), ..SurveySpec::default() };
     let scale = |spec: &mut SurveySpec, events: u64| {
         let window_calls = window_calls(input, events, events / 2);
         spec.sample_below = sample_below(SAMPLED_EVENTS, events);
@@ -173,14 +176,15 @@ async fn settle_reading(
         spec.reading.clocks = survey.ranks.iter().map(clock).collect();
     }
     if survey.steps.is_empty() {
-        let patterns: Vec<_> =
-            survey.ranks.iter_mut().filter_map(|rank| Some(*rank.pattern.take()?)).collect();
+        let clues: Vec<_> =
+            survey.ranks.iter_mut().filter_map(|rank| Some(*rank.clues.take()?)).collect();
+        let paths = survey.paths.values().map(String::as_str);
         let ragged = defects::may_be_cut_off(&survey, input);
-        let rule = steps::Rule::choose(&patterns, input.header.first_step, ragged);
-        findings.steps_from = Some(rule.describe());
+        let rule = steps::Rule::choose(choice, &clues, paths, input.header.first_step, ragged)?;
+        findings.steps_from = Some(rule.description.clone());
         spec.reading.rule = Some(rule);
     }
-    spec.settled_steps = true;
+    spec.seek_steps = None;
     let is_stale = spec.reading.rule.is_some() || !spec.reading.clocks.iter().all(Clock::is_exact);
     survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_tile::{GraphPlan, ShardId, Tile, WindowId};
-use ripplecast_trace::{MemoryTrace, RankId};
+use ripplecast_trace::{MemoryTrace, RankId, StepChoice};
 
 use crate::{BuildError, Chunks, Groups, Input, Recipe, Report, Stretch, StretchReport};
 use crate::{StretchSpec, Survey, SurveySpec, Tuning, WindowTiles, Workers};
@@ -33,6 +33,19 @@ pub fn build_in_memory_with(
     trace: &MemoryTrace,
     tuning: Tuning,
 ) -> Result<MemoryGraph, BuildError> {
+    build(trace, tuning, None)
+}
+
+/// With other steps than those that the trace marks.
+pub fn build_with_steps(trace: &MemoryTrace, steps: StepChoice) -> Result<MemoryGraph, BuildError> {
+    build(trace, Tuning::default(), Some(steps))
+}
+
+fn build(
+    trace: &MemoryTrace,
+    tuning: Tuning,
+    steps: Option<StepChoice>,
+) -> Result<MemoryGraph, BuildError> {
     let (header, declarations) = (trace.header(), trace.declarations());
     let ranks = (0..header.ranks).map(RankId);
     let is_undeclared =
@@ -44,7 +57,7 @@ pub fn build_in_memory_with(
     let bytes = chunks.iter().flatten().map(|chunk| chunk.len() as u64).sum();
     let events = Input::events_of(declared, bytes, declarations.len() == chunks.len());
     let mut workers = Threads { chunks, tuning, slices: Vec::new(), tiles: Vec::new() };
-    let input = Input { header, events, undeclared, tuning };
+    let input = Input { header, events, undeclared, steps, tuning };
     let built = futures::executor::block_on(crate::build(&mut workers, &input))?;
     let mut tiles = vec![Vec::new(); built.seams.len()];
     for made in

@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_trace::{ChunkBody, ClockSample, Collective, MAX_TIME, Op, RankId, RegionKey, Step};
+use ripplecast_trace::{ChunkBody, ClockSample, Collective, MAX_TIME, Op, RankId, RegionKey, Step, StepChoice};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::census::{Census, Channel, Counts};
 use crate::fit::Sampling;
 use crate::read::{Batch, Call, Reader, Reading, Role, Route, SPARSE, Source, key};
-use crate::steps::{Finder, Pace, PaceMeter, RankPattern, StepLists};
+use crate::steps::{Clues, Pace, PaceMeter, Seeker, StepLists};
 use crate::table::mix;
 use crate::{BuildError, Chunks, clock};
 
@@ -31,8 +31,8 @@ pub struct SurveySpec {
     pub(crate) max_meetings: u64,
     pub(crate) census: Census,
     pub(crate) sampling: Sampling,
-    /// Whether there is no need to look for steps.
-    pub(crate) settled_steps: bool,
+    /// How to look for steps, until they are settled.
+    pub(crate) seek_steps: Option<StepChoice>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ pub(crate) struct RankSurvey {
     pub comms: Vec<(u64, u32)>,
     pub clock: Vec<ClockSample>,
     /// Unless it marks its steps.
-    pub pattern: Option<Box<RankPattern>>,
+    pub clues: Option<Box<Clues>>,
 }
 
 /// One half and its calls.
@@ -233,7 +233,7 @@ struct Surveyor<'a> {
     meter: PaceMeter,
     /// When the latest call ended.
     end_ns: i64,
-    finder: Option<Finder>,
+    seeker: Option<Seeker>,
     next_mark: u64,
     open_requests: u64,
     /// Whether the fit may want any of its halves.
@@ -247,10 +247,10 @@ impl<'a> Surveyor<'a> {
         let next_mark = mix(rank.into(), 0) % spec.mark_calls;
         let (found, meter, end_ns, open_requests, open_samples) = Default::default();
         let rank = RankSurvey { rank, ..RankSurvey::default() };
-        let finder = (!spec.settled_steps).then(Finder::default);
+        let seeker = spec.seek_steps.as_ref().map(Seeker::new);
         Self {
             spec,
-            finder,
+            seeker,
             found,
             step: Step::NONE,
             meter,
@@ -264,9 +264,9 @@ impl<'a> Surveyor<'a> {
     }
 
     fn read_notes(&mut self, body: &mut ChunkBody) {
-        self.finder.take_if(|_| body.step.iter().any(|&step| step != Step::NONE));
-        if let Some(finder) = &mut self.finder {
-            body.events().for_each(|event| finder.push(&event));
+        self.seeker.take_if(|_| body.step.iter().any(|&step| step != Step::NONE));
+        if let Some(seeker) = &mut self.seeker {
+            seeker.read(body);
         }
         let notes = std::mem::take(&mut body.notes);
         self.rank.host = self.rank.host.take().or(notes.host);
@@ -419,7 +419,7 @@ impl<'a> Surveyor<'a> {
         self.rank.peers.truncate(MAX_PEERS);
         self.rank.pace =
             self.meter.finish(self.end_ns, &self.found.steps, &mut self.found.step_lists);
-        self.rank.pattern = self.finder.map(|finder| Box::new(finder.finish()));
+        self.rank.clues = self.seeker.map(|seeker| Box::new(seeker.finish()));
         clock::thin(&mut self.rank.clock);
         for meetings in self.found.meetings.values_mut() {
             // An odd stride visits both collectives of a loop that has two.

@@ -4,6 +4,7 @@
 //! hold everything that is known about it, so the chunks of a killed job are usable on their own.
 
 mod builder;
+mod choice;
 mod chunk;
 mod codec;
 mod event;
@@ -17,6 +18,7 @@ pub mod words;
 mod writer;
 
 pub use builder::{RankBuilder, TraceBuilder};
+pub use choice::StepChoice;
 pub use chunk::{Chunk, ChunkBody, ChunkHash, ClockSample, Notes, RankDeclaration, RankHasher};
 pub use codec::{DecodeError, MAX_CHUNK_BYTES, MAX_CHUNK_EVENTS, MAX_TIME};
 pub use event::{Collective, Event, OffCpu, Op, Part, PartKind, Shape, Unmodelled};

@@ -27,7 +27,7 @@ pub(crate) struct Reading {
     pub partial: bool,
     /// By rank, or empty if no clock needs repair.
     pub clocks: Vec<Clock>,
-    /// For a trace that marks no steps.
+    /// For a trace whose steps are not its own marks.
     pub rule: Option<Rule>,
     /// All that follows this step is left out.
     pub last_step: Option<Step>,
@@ -87,7 +87,7 @@ impl<'a> Source<'a> {
         })?;
         self.next_chunk += 1;
         if let Some(labeller) = &mut self.labeller {
-            body.step = body.events().map(|event| labeller.label(&event)).collect();
+            body.step = labeller.label(body);
         }
         self.check_steps(body)?;
         self.set_clock(body)?;

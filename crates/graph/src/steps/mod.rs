@@ -1,17 +1,17 @@
-//! Finds the steps of a trace that marks none.
+//! Gives a trace its steps, unless it marks them, and sorts its ranks into step groups.
 //!
-//! A *mark* is a short run of calls that recurs on a rank. Each rank sums up its marks in a
-//! [`RankPattern`], a [`Rule`] picks the number of recurrences that the ranks share, and each
-//! rank's [`Labeller`] ends a step at its own mark with that number. So every rank that has steps
-//! has the same number of them, and the result depends on the events alone.
+//! A *mark* is a short run of calls that recurs on a rank. Each rank counts its marks ([`finder`])
+//! and sums them up as periods ([`period`]). The ranks agree on a number of recurrences ([`level`]),
+//! and each ends a step at its own mark with that number ([`rule`]). Or the user names a region
+//! ([`visits`]). The result depends on the events and the user's choice alone.
 
 mod finder;
 mod groups;
+mod level;
 mod marks;
+mod period;
 mod rule;
-#[cfg(test)]
-mod tests;
+mod visits;
 
-pub use finder::{Finder, RankPattern};
 pub(crate) use groups::{Pace, PaceMeter, StepLists, describe_groups, groups};
-pub use rule::{Labeller, Rule};
+pub(crate) use rule::{Clues, Labeller, Rule, Seeker};

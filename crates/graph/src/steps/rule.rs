@@ -1,220 +1,307 @@
-//! Chooses one number of steps for the whole trace, and labels each rank's events by it.
+//! Settles how every rank is cut into steps, and labels its events by that.
 //!
-//! A step is the shortest period that most ranks share, that spreads their work evenly, and that is
-//! not plainly a piece of a longer one.
+//! The period that most ranks share gives their steps. The ranks that it does not fit choose again
+//! among themselves, so each model of a coupled job gets its own.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ripplecast_trace::{Event, Nanos, Op, RankId, Step};
+use ripplecast_trace::words::{count, near_names, time};
+use ripplecast_trace::{ChunkBody, Event, Op, RankId, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 
-use super::finder::{Cut, Period, RankPattern};
+use super::finder::Finder;
+use super::groups::MAX_GROUPS;
+use super::level::{self, Level};
 use super::marks::Marks;
+use super::period::{Cut, Period, RankPattern};
+use super::visits::Visits;
+use crate::BuildError;
 
-/// A mark that comes twice a step, with a tenth of the work on one side, just falls short.
-const EVEN: u16 = 801;
-/// What will do if no period is even.
-const ROUGHLY_EVEN: u16 = 600;
-const EXPLAINED: u16 = 700;
-/// Anything shorter is more likely a solver's iteration, or one exchange of many.
-const SHORTEST: Nanos = Nanos(50_000);
-/// A period with no collective is a piece of a step if one comes at least this often.
-const PIECES: u64 = 8;
-/// Up to this many unlike periods that take turns are the phases of one step.
-const PHASES: u64 = 3;
+const NAMED_COUNTS: usize = 5;
 
-/// One count of recurrences, by its medians over the ranks that have it.
+/// Looks for the steps of one rank, in the way that was chosen.
+#[derive(Debug)]
+pub(crate) enum Seeker {
+    Pattern(Finder, Option<u32>),
+    Region(Visits),
+}
+
+/// What a [`Seeker`] found.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Clues {
+    pattern: RankPattern,
+    /// As in [`Visits::entered`].
+    visits: [u32; 2],
+}
+
+impl Seeker {
+    pub fn new(choice: &StepChoice) -> Self {
+        match choice {
+            StepChoice::Pattern => Self::Pattern(Finder::default(), None),
+            StepChoice::Count(count) => Self::Pattern(Finder::default(), Some(*count)),
+            StepChoice::Region(name) => Self::Region(Visits::new(name)),
+        }
+    }
+
+    pub fn read(&mut self, body: &ChunkBody) {
+        match self {
+            Self::Pattern(finder, _) => body.events().for_each(|event| finder.push(&event)),
+            Self::Region(visits) => {
+                visits.learn(body);
+                body.events().for_each(|event| _ = visits.push(event.region));
+            }
+        }
+    }
+
+    pub fn finish(self) -> Clues {
+        match self {
+            Self::Pattern(finder, wanted) => Clues { pattern: finder.finish(wanted), visits: [0; 2] },
+            Self::Region(visits) => Clues { visits: visits.entered, ..Clues::default() },
+        }
+    }
+}
+
+/// How one rank is cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Level {
-    count: u32,
-    ranks: usize,
-    op: Op,
-    length: Nanos,
-    calls: u64,
-    evenness: u16,
-    explained: u16,
-    marks: u16,
-    has_collective: bool,
+enum Way {
+    /// It is one step from end to end.
+    Whole,
+    /// So many periods make a step, after some that belong to start-up.
+    Periods { cut: Cut, skipped: u32, each: u32 },
+    /// With or without the compute that leads up to the region.
+    Visits { lead_up: bool },
 }
 
-impl Level {
-    fn is_longer_than(&self, other: &Self) -> bool {
-        2 * self.calls >= 3 * other.calls
-    }
-
-    fn of(periods: &[&Period]) -> Self {
-        fn median<T: Ord + Copy>(periods: &[&Period], of: impl Fn(&Period) -> T) -> T {
-            let mut values: Vec<T> = periods.iter().map(|period| of(period)).collect();
-            *values.select_nth_unstable(periods.len() / 2).1
-        }
-        Self {
-            count: periods[0].count,
-            ranks: periods.len(),
-            op: median(periods, |period| period.op),
-            length: median(periods, |period| period.length),
-            calls: median(periods, |period| period.calls),
-            evenness: median(periods, |period| period.evenness),
-            explained: median(periods, |period| period.explained),
-            marks: median(periods, |period| period.marks),
-            has_collective: median(periods, |period| period.has_collective),
-        }
-    }
-}
-
-/// How every rank's events are cut into steps.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rule {
-    first: Step,
-    /// `None` if nothing repeats.
-    level: Option<Level>,
-    /// By rank, with its number of steps. A rank with none is outside the steps.
-    cuts: Vec<Option<(Cut, u32)>>,
+/// How every rank's events are cut into steps. The default gives none of them any.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rule {
+    first: u32,
+    region: Option<String>,
+    /// By rank, with its number of steps.
+    ways: Vec<Option<(Way, u32)>>,
+    /// In sentences, for the health report.
+    pub description: String,
 }
 
 impl Rule {
-    /// `patterns` are by rank. Steps count from `first_step`, or else from 1.
+    /// `clues` are by rank, and `paths` all the trace's regions. Steps count from `first_step`, or 1.
     ///
     /// If the ranks may be `ragged`, cut off at different points, a step is known by its length.
-    pub fn choose(patterns: &[RankPattern], first_step: Option<u32>, ragged: bool) -> Self {
-        let mut by_count: BTreeMap<u32, Vec<&Period>> = BTreeMap::new();
-        for period in patterns.iter().flat_map(|pattern| &pattern.periods) {
-            by_count.entry(period.count).or_default().push(period);
+    pub fn choose<'a>(
+        choice: &StepChoice,
+        clues: &[Clues],
+        paths: impl Iterator<Item = &'a str>,
+        first_step: Option<u32>,
+        ragged: bool,
+    ) -> Result<Self, BuildError> {
+        let patterns: Vec<_> = clues.iter().map(|clues| &clues.pattern).collect();
+        let rule = match choice {
+            StepChoice::Pattern => Self::by_pattern(&patterns, None, ragged)?,
+            StepChoice::Count(count) => Self::by_pattern(&patterns, Some(*count), ragged)?,
+            StepChoice::Region(name) => Self::by_region(name, clues, paths)?,
+        };
+        let (first, most) = (first_step.unwrap_or(1), rule.ways.iter().flatten().map(|way| way.1).max());
+        if first.checked_add(most.unwrap_or(0)).is_none() {
+            return Err(BuildError::refused("the steps' numbers are too large", "give a lower --first-step"));
         }
-        let most = by_count.values().map(Vec::len).max().unwrap_or(0);
-        let shared = by_count.values().rev().filter(|periods| 2 * periods.len() > most);
-        let levels: Vec<Level> = shared.map(|periods| Level::of(periods)).collect();
-        // If the count that the middle rank would choose alone is not shared, no count will be.
-        let is_shared = |level: &Level| 2 * by_count[&level.count].len() > patterns.len();
-        let alone = ragged.then(|| middle_choice(patterns)).flatten();
-        let level = alone.filter(|level| !is_shared(level)).or_else(|| pick(&levels));
-        let cut = |pattern: &RankPattern| {
-            let level = level?;
-            let fits = |period: &&Period| match ragged {
-                true => 4 * (period.length - level.length).0.abs() <= level.length.0,
-                false => period.count == level.count,
-            };
-            // Marks that some steps lack recur at the same pace, but less often.
-            let merit =
-                |period: &&Period| (period.count == level.count && level.ranks > 1, period.count);
-            let period = pattern.periods.iter().filter(fits).max_by_key(merit);
-            period.map(|period| (period.cut, period.count))
-        };
-        Self {
-            first: Step(first_step.unwrap_or(1)),
-            level,
-            cuts: patterns.iter().map(cut).collect(),
+        Ok(Self { first, ..rule })
+    }
+
+    fn by_region<'a>(
+        name: &str,
+        clues: &[Clues],
+        paths: impl Iterator<Item = &'a str>,
+    ) -> Result<Self, BuildError> {
+        let most = |way: usize| clues.iter().map(|clues| clues.visits[way]).max().unwrap_or(0);
+        if most(0) == 0 {
+            let near = near_names(name, paths.flat_map(|path| path.split('/')));
+            return Err(BuildError::refused(
+                format!("the trace has no region {name:?}; the nearest names are {near}"),
+                "choose one of them, or give the number of steps with --step-count",
+            ));
         }
+        // A function that makes several calls is visited once, unless no other comes between.
+        let lead_up = most(1) > 1;
+        let way = |clues: &Clues| (Way::Visits { lead_up }, clues.visits[usize::from(lead_up)]);
+        Ok(Self {
+            region: Some(name.to_owned()),
+            ways: clues.iter().map(|clues| Some(way(clues))).collect(),
+            description: format!("Each visit to {name} is a step."),
+            ..Self::default()
+        })
     }
 
-    pub fn first(&self) -> Step {
-        self.first
-    }
-
-    pub fn steps(&self) -> u32 {
-        self.level.map_or(1, |level| level.count)
-    }
-
-    /// The rule in a sentence or two, for the health report.
-    pub fn describe(&self) -> String {
-        const CURE: &str = "To choose the steps, import with --step-region or a step column.";
-        let Some(Level { count, op, length, .. }) = self.level else {
-            return format!(
-                "The trace marks no steps and has no repeating pattern, so it is one step. {CURE}"
-            );
+    fn by_pattern(
+        patterns: &[&RankPattern],
+        wanted: Option<u32>,
+        ragged: bool,
+    ) -> Result<Self, BuildError> {
+        let levels = Level::shared(patterns);
+        if std::env::var("V").is_ok() { levels.iter().for_each(|l| eprintln!("{l:?}")); } // ZZ
+        let main = match wanted {
+            Some(wanted) => Some(level::with_count(&levels, wanted).ok_or_else(|| no_such_count(wanted, &levels))?),
+            None => choose_level(patterns, &levels, ragged),
         };
-        let end = match op {
-            Op::Compute => "a block of compute".to_owned(),
-            Op::Collective(kind) | Op::Icollective(kind) => format!("the same {kind:?}"),
-            op => format!("the same {op:?}"),
+        let Some(main) = main else {
+            let description = "No pattern of calls repeats, so the trace is one step.".to_owned();
+            let ways = vec![Some((Way::Whole, 1)); patterns.len()];
+            return Ok(Self { ways, description, ..Self::default() });
         };
-        let others = match self.cuts.iter().filter(|cut| cut.is_none()).count() {
-            0 => String::new(),
-            others => format!(" Ranks that follow another pattern, and have no steps: {others}."),
+        let times = main.shape.count;
+        let (skipped, each) = wanted.map_or((0, 1), |wanted| (times % wanted, times / wanted));
+        let mut ways: Vec<_> =
+            patterns.iter().map(|own| way_of(own, &main, ragged, skipped, each)).collect();
+        let choose_among = |ranks: &[usize]| {
+            let own: Vec<_> = ranks.iter().map(|&rank| patterns[rank]).collect();
+            choose_level(&own, &Level::shared(&own), ragged)
         };
-        format!(
-            "The trace marks no steps, so they were found: a pattern of calls repeats {count} \
-             times, about every {:.3} ms, and each step ends with {}.{others} {CURE}",
-            length.0 as f64 / 1e6,
-            end.to_lowercase(),
-        )
+        let give = |ways: &mut [_], ranks: &[usize], level: Level| {
+            for &rank in ranks {
+                ways[rank] = way_of(patterns[rank], &level, ragged, 0, 1).or(ways[rank]);
+            }
+        };
+        // A model with longer steps may have some call that comes as often as the others' steps.
+        for ranks in programs(patterns).iter().filter(|_| wanted.is_none()) {
+            let is_slower = |own: &Level| own.shape.count < times && times % own.shape.count == 0;
+            if let Some(level) = choose_among(ranks).filter(is_slower) {
+                give(&mut ways, ranks, level);
+            }
+        }
+        for _ in 1..MAX_GROUPS {
+            let left: Vec<_> = (0..ways.len()).filter(|&rank| ways[rank].is_none()).collect();
+            let Some(level) = choose_among(&left) else { break };
+            give(&mut ways, &left, level);
+        }
+        Ok(Self { ways, description: describe(&main, each, &levels), ..Self::default() })
     }
 
     pub fn labeller(&self, rank: RankId) -> Labeller {
-        let (cut, steps) = self.cuts.get(rank.index()).copied().flatten().unzip();
-        let steps = steps.unwrap_or(u32::from(self.level.is_none()));
-        Labeller { marks: Marks::default(), cut, first: self.first, steps, ended: 0, events: 0 }
+        let (way, steps) = self.ways.get(rank.index()).copied().flatten().unwrap_or((Way::Whole, 0));
+        let visits = Visits::new(self.region.as_deref().unwrap_or_default());
+        let (marks, recurrences, events) = Default::default();
+        Labeller { way, first: self.first, steps, visits, marks, recurrences, events }
     }
 }
 
-/// The median, by count, of the levels that each rank would choose by itself.
-fn middle_choice(patterns: &[RankPattern]) -> Option<Level> {
-    let choose = |pattern: &RankPattern| {
-        let mut levels: Vec<_> =
-            pattern.periods.iter().map(|period| Level::of(&[period])).collect();
-        levels.sort_by_key(|level| std::cmp::Reverse(level.count));
-        // With no other rank to agree with, take the mark that the fewest steps lack.
-        let picked = pick(&levels)?;
-        levels.retain(|level| !level.is_longer_than(&picked) && !picked.is_longer_than(level));
-        levels.into_iter().find(|level| level.evenness >= picked.evenness.min(EVEN))
-    };
-    let mut choices: Vec<_> = patterns.iter().filter_map(choose).collect();
-    choices.sort_by_key(|level| level.count);
-    choices.get(choices.len() / 2).copied()
+/// The ranks of each program that several run, from the commonest. A lone rank has nobody to even
+/// out its stalls, so it does not choose for itself while the others' steps fit it.
+fn programs(patterns: &[&RankPattern]) -> Vec<Vec<usize>> {
+    let mut programs = BTreeMap::<u64, Vec<usize>>::new();
+    for (rank, pattern) in patterns.iter().enumerate() {
+        programs.entry(pattern.program).or_default().push(rank);
+    }
+    let mut programs: Vec<_> = programs.into_values().filter(|ranks| ranks.len() > 1).collect();
+    programs.sort_by_key(|ranks| (Reverse(ranks.len()), ranks[0]));
+    programs.truncate(MAX_GROUPS);
+    programs
 }
 
-/// `levels` go from the shortest period to the longest.
-fn pick(levels: &[Level]) -> Option<Level> {
-    let even: Vec<Level> = levels.iter().copied().filter(|level| level.evenness >= EVEN).collect();
-    let is_piece = |level: &Level| {
-        let mut longer = even.iter().filter(|other| other.is_longer_than(level));
-        if level.length < SHORTEST || level.explained < EXPLAINED {
-            return longer.next().is_some();
-        }
-        longer.any(|longer| {
-            let is_phase = longer.ranks >= level.ranks && 2 * longer.marks >= level.marks;
-            let lacks_collective = longer.has_collective && !level.has_collective;
-            let times = (longer.calls + level.calls / 2) / level.calls;
-            (is_phase && times <= PHASES) || (lacks_collective && times <= PIECES)
-        })
+fn no_such_count(wanted: u32, levels: &[Level]) -> BuildError {
+    let cause = format!("no pattern of calls repeats {} times, or a multiple of that", count(wanted));
+    match other_counts(levels, None) {
+        Some(counts) => BuildError::refused(cause, &format!("try one of {counts}, or --step-region")),
+        None => BuildError::refused(cause, "try --step-region"),
+    }
+}
+
+fn choose_level(patterns: &[&RankPattern], levels: &[Level], ragged: bool) -> Option<Level> {
+    // If the count that the middle rank would choose alone is not shared, no count will be.
+    let is_shared = |alone: &Level| {
+        levels.iter().any(|it| it.shape.count == alone.shape.count && 2 * it.ranks > patterns.len())
     };
-    let Some(shortest) = even.iter().find(|level| !is_piece(level)) else {
-        let best = levels.iter().copied().max_by_key(|level| level.evenness);
-        return best.filter(|level| level.evenness >= ROUGHLY_EVEN);
+    let alone = ragged.then(|| level::middle_choice(patterns)).flatten();
+    alone.filter(|alone| !is_shared(alone)).or_else(|| level::pick(levels))
+}
+
+fn way_of(
+    pattern: &RankPattern,
+    level: &Level,
+    ragged: bool,
+    skipped: u32,
+    each: u32,
+) -> Option<(Way, u32)> {
+    let (count, length) = (level.shape.count, level.shape.length);
+    let fits = |period: &&Period| match ragged {
+        true => 4 * (period.shape.length - length).0.abs() <= length.0,
+        false => period.shape.count == count,
     };
-    // Nearly the same counts come from marks that also occur in start-up, or that some steps lack.
-    let mut alike =
-        even.iter().filter(|l| !l.is_longer_than(shortest) && !shortest.is_longer_than(l));
-    let best = alike.clone().max_by_key(|level| (level.ranks, level.marks, level.evenness))?;
-    // A long mark misses the first step, which has nothing before it, so a few more may be right.
-    let is_as_good = |level: &&Level| {
-        level.ranks == best.ranks
-            && level.marks > best.marks / 32
-            && level.evenness + 10 >= best.evenness
+    // Marks that some steps lack recur at the same pace, but less often.
+    let merit = |it: &&Period| (it.shape.count == count && level.ranks > 1, it.shape.count);
+    let &Period { shape, cut } = pattern.periods.iter().filter(fits).max_by_key(merit)?;
+    Some((Way::Periods { cut, skipped, each }, shape.count.saturating_sub(skipped) / each))
+}
+
+/// The counts of the best marked loops, other than the one that was `taken`.
+fn other_counts(levels: &[Level], taken: Option<&Level>) -> Option<String> {
+    let mut loops = level::loops(levels);
+    loops.retain(|level| taken.is_none_or(|taken| level.shape.count != taken.shape.count));
+    loops.sort_by_key(|level| Reverse(level.shape.marks));
+    loops.truncate(NAMED_COUNTS);
+    loops.sort_by_key(|level| level.shape.count);
+    let counts: Vec<_> = loops.iter().map(|level| level.shape.count.to_string()).collect();
+    (!counts.is_empty()).then(|| counts.join(", "))
+}
+
+fn describe(level: &Level, each: u32, levels: &[Level]) -> String {
+    let end = match level.shape.op {
+        Op::Compute => "a block of compute".to_owned(),
+        op => format!("the same {}", op.word()),
     };
-    alike.find(is_as_good).copied()
+    let (times, length) = (count(level.shape.count), time(level.shape.length));
+    let step = if each > 1 { format!("each step is {} of these, and ends", count(each)) } else { "each step ends".into() };
+    let others = other_counts(levels, Some(level));
+    let others = others.map_or(String::new(), |counts| format!(" Others repeat {counts} times."));
+    format!(
+        "They were found: a pattern of calls repeats {times} times, about every {length}, and \
+         {step} with {end}.{others}"
+    )
 }
 
 /// Gives the step of each of one rank's events, taken in order from the first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Labeller {
-    marks: Marks,
-    cut: Option<Cut>,
-    first: Step,
+#[derive(Clone, Debug)]
+pub(crate) struct Labeller {
+    way: Way,
+    first: u32,
     steps: u32,
-    ended: u32,
+    visits: Visits,
+    marks: Marks,
+    recurrences: u32,
     events: u64,
 }
 
 impl Labeller {
-    pub fn label(&mut self, event: &Event<'_>) -> Step {
-        let (index, step) = (self.events, Step(self.first.0.saturating_add(self.ended)));
-        self.events += 1;
-        if self.ended == self.steps {
-            return Step::NONE;
+    /// The steps of the next chunk's events.
+    pub fn label(&mut self, body: &ChunkBody) -> Vec<Step> {
+        if matches!(self.way, Way::Visits { .. }) {
+            self.visits.learn(body);
         }
-        let Some(cut) = self.cut else { return step };
-        let ends_step = self.marks.push(event).is_some_and(|marks| marks.contains(&cut.mark));
-        self.ended += u32::from(ends_step && index >= cut.first_event);
-        if index < cut.start_event { Step::NONE } else { step }
+        let (first, steps) = (self.first, self.steps);
+        let step = |index: Option<u32>| {
+            index.filter(|&index| index < steps).map_or(Step::NONE, |index| Step(first + index))
+        };
+        body.events().map(|event| step(self.index_of(&event))).collect()
+    }
+
+    /// How many steps lie before the event's own. `None` in start-up and shut-down.
+    fn index_of(&mut self, event: &Event<'_>) -> Option<u32> {
+        let index = self.events;
+        self.events += 1;
+        match self.way {
+            Way::Whole => Some(0),
+            // What lies between two visits belongs to the later one.
+            Way::Visits { lead_up } => {
+                let way = usize::from(lead_up);
+                let inside = self.visits.push(event.region)[way];
+                Some(self.visits.entered[way].checked_sub(1)? + u32::from(!inside))
+            }
+            Way::Periods { cut, skipped, each } => {
+                let before = self.recurrences;
+                let ends = self.marks.push(event).is_some_and(|marks| marks.contains(&cut.mark));
+                self.recurrences += u32::from(ends && index >= cut.first_event);
+                let before = before.checked_sub(skipped)?;
+                (cut.start_event..=cut.last_event).contains(&index).then_some(before / each)
+            }
+        }
     }
 }

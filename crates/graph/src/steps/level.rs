@@ -1,0 +1,190 @@
+//! Chooses among the periods that ranks share.
+//!
+//! A step is the shortest period that spreads the work evenly, and that is not plainly a piece of a
+//! longer one.
+
+use std::collections::BTreeMap;
+
+use ripplecast_trace::Nanos;
+use serde::{Deserialize, Serialize};
+
+use super::marks::LONGEST_RUN;
+use super::period::{RankPattern, Shape};
+
+/// A mark that comes twice a step, with a tenth of the work on one side, just falls short.
+const EVEN: u16 = 801;
+/// What will do if no period is even.
+const ROUGHLY_EVEN: u16 = 600;
+const EXPLAINED: u16 = 700;
+/// Anything shorter is more likely a solver's iteration, or one exchange of many.
+const SHORTEST: Nanos = Nanos(50_000);
+/// A period with no collective is a piece of a step if one comes at least this often.
+const PIECES: u64 = 8;
+/// Up to this many unlike periods that take turns are the phases of one step.
+const PHASES: u64 = 3;
+/// An iteration of a solver has one exchange and a few sums, with the compute between them.
+const ITERATION_CALLS: u64 = 24;
+const FEWEST_SOLVES: u32 = 8;
+/// The longest solve is at most this many times the shortest.
+const SOLVE_LENGTHS: u32 = 4;
+
+/// One number of steps, and the ranks that can be cut into so many.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Level {
+    pub ranks: usize,
+    pub shape: Shape,
+}
+
+impl Level {
+    fn of(shapes: &[&Shape]) -> Self {
+        fn median<T: Ord + Copy>(shapes: &[&Shape], of: impl Fn(&Shape) -> T) -> T {
+            let mut values: Vec<T> = shapes.iter().map(|shape| of(shape)).collect();
+            *values.select_nth_unstable(shapes.len() / 2).1
+        }
+        let shape = Shape {
+            count: shapes[0].count,
+            op: median(shapes, |it| it.op),
+            length: median(shapes, |it| it.length),
+            calls: median(shapes, |it| it.calls),
+            span: median(shapes, |it| it.span),
+            evenness: median(shapes, |it| it.evenness),
+            explained: median(shapes, |it| it.explained),
+            marks: median(shapes, |it| it.marks),
+            has_call: median(shapes, |it| it.has_call),
+            has_message: median(shapes, |it| it.has_message),
+            missed: median(shapes, |it| it.missed),
+            has_collective: median(shapes, |it| it.has_collective),
+            is_sums: median(shapes, |it| it.is_sums),
+            gaps: median(shapes, |it| it.gaps),
+        };
+        Self { ranks: shapes.len(), shape }
+    }
+
+    /// The levels that many of these ranks share, from the shortest period to the longest.
+    pub fn shared(patterns: &[&RankPattern]) -> Vec<Self> {
+        let mut by_count = BTreeMap::<u32, Vec<&Shape>>::new();
+        for period in patterns.iter().flat_map(|pattern| &pattern.periods) {
+            by_count.entry(period.shape.count).or_default().push(&period.shape);
+        }
+        let most = by_count.values().map(Vec::len).max().unwrap_or(0);
+        let shared = by_count.values().rev().filter(|shapes| 2 * shapes.len() > most);
+        shared.map(|shapes| Self::of(shapes)).collect()
+    }
+
+    fn is_longer_than(&self, other: &Self) -> bool {
+        2 * self.shape.calls >= 3 * other.shape.calls
+    }
+
+    fn is_like(&self, other: &Self) -> bool {
+        !self.is_longer_than(other) && !other.is_longer_than(self)
+    }
+
+    fn is_even(&self) -> bool {
+        self.shape.evenness >= EVEN
+    }
+
+    /// How many of the longest marks take in any one place of a period.
+    fn covering_marks(&self) -> u64 {
+        LONGEST_RUN.min(self.shape.calls / 100)
+    }
+
+    fn is_piece_of(&self, longer: &Self) -> bool {
+        let (own, other) = (&self.shape, &longer.shape);
+        let times = (other.calls + own.calls / 2) / own.calls;
+        let is_fixed = other.gaps.0 == other.gaps.1;
+        // Output and checkpoints add calls of their own to a step that is whole without them.
+        let is_phase = times <= PHASES
+            && is_fixed
+            && longer.ranks >= self.ranks
+            && 2 * other.marks >= own.marks
+            && !(other.has_call && own.has_message);
+        let lacks_collective = other.has_collective && !own.has_collective && times <= PIECES;
+        // Solves follow each other at some pace. Chance patterns in their lengths do not.
+        let ends_solve = other.count >= FEWEST_SOLVES
+            && other.gaps.1 / SOLVE_LENGTHS <= other.gaps.0
+            && 4 * u64::from(other.marks) >= 3 * longer.covering_marks();
+        let is_iteration = own.is_sums
+            && ends_solve
+            && (!other.has_call || (!is_fixed && own.calls <= 100 * ITERATION_CALLS));
+        own.length < SHORTEST
+            || own.explained < EXPLAINED
+            || is_phase
+            || lacks_collective
+            || is_iteration
+    }
+
+    /// Whether this level is the same loop as `best`, with the steps that longer marks miss: the
+    /// first, which have too little before them, and those near one that differs. A mark
+    /// that also comes in start-up, or now and then twice in a step, does neither.
+    fn completes(&self, best: &Self) -> bool {
+        let (own, other) = (&self.shape, &best.shape);
+        let earlier = (100 * own.span.saturating_sub(other.span) + other.calls / 2) / other.calls;
+        let skipped = (other.gaps.1 - other.gaps.0 / 2) / other.gaps.0.max(1);
+        let missed = if own.has_call || other.calls <= 100 * LONGEST_RUN { other.missed } else { 0 };
+        self.ranks == best.ranks
+            && 4 * u64::from(own.gaps.0) >= 3 * u64::from(other.gaps.0)
+            && earlier <= u64::from(missed) + u64::from(skipped)
+            && (skipped > 0 || own.count - other.count <= missed.into())
+    }
+}
+
+/// Nearly the same counts come from marks that also occur in start-up, or that some steps lack.
+fn best_like(level: &Level, levels: &[Level]) -> Level {
+    let mut alike = levels.iter().filter(|other| other.is_even() && other.is_like(level));
+    let merit = |it: &&Level| (it.ranks, it.shape.marks, it.shape.has_call, it.shape.evenness);
+    let best = alike.clone().max_by_key(merit).unwrap_or(level);
+    *alike.find(|other| other.shape.count > best.shape.count && other.completes(best)).unwrap_or(best)
+}
+
+/// The loops among `levels`, from the innermost to the outermost.
+pub(super) fn loops(levels: &[Level]) -> Vec<Level> {
+    let even = levels.iter().filter(|level| level.is_even());
+    let mut loops: Vec<_> = even.map(|level| best_like(level, levels)).collect();
+    // Many marks show where a loop turns. A few that recur at some other pace do so by chance.
+    loops.retain(|level| {
+        let alike = levels.iter().filter(|other| other.is_even() && other.is_like(level));
+        level.shape.has_call
+            || 2 * alike.map(|it| u64::from(it.shape.marks)).sum::<u64>() >= level.covering_marks()
+    });
+    loops.sort_by_key(|level| std::cmp::Reverse(level.shape.count));
+    loops.dedup();
+    loops
+}
+
+/// The level that is most likely the program's step.
+pub(super) fn pick(levels: &[Level]) -> Option<Level> {
+    let loops = loops(levels);
+    let is_piece = |level: &Level| {
+        loops.iter().any(|longer| longer.is_longer_than(level) && level.is_piece_of(longer))
+    };
+    let roughly = || {
+        let best = levels.iter().copied().max_by_key(|level| level.shape.evenness);
+        best.filter(|level| level.shape.evenness >= ROUGHLY_EVEN)
+    };
+    loops.iter().find(|level| !is_piece(level)).map(|level| best_like(level, &loops)).or_else(roughly)
+}
+
+/// The median, by count, of the levels that each rank would choose by itself.
+pub(super) fn middle_choice(patterns: &[&RankPattern]) -> Option<Level> {
+    let choose = |pattern| {
+        let levels = Level::shared(&[pattern]);
+        // With no other rank to agree with, take the mark that the fewest steps lack.
+        let picked = pick(&levels)?;
+        let least = picked.shape.evenness.min(EVEN);
+        levels.into_iter().find(|level| level.is_like(&picked) && level.shape.evenness >= least)
+    };
+    let mut choices: Vec<_> = patterns.iter().copied().filter_map(choose).collect();
+    choices.sort_by_key(|level| level.shape.count);
+    choices.get(choices.len() / 2).copied()
+}
+
+/// The level that makes `count` steps with the fewest periods in each. A few periods more than that
+/// takes are left to start-up.
+pub(super) fn with_count(levels: &[Level], count: u32) -> Option<Level> {
+    let fits = |level: &&Level| {
+        let own = level.shape.count;
+        own == count || (own > count && level.is_even() && own % count <= own.div_ceil(20))
+    };
+    let merit = |level: &&Level| (level.shape.count / count, level.shape.count % count);
+    levels.iter().filter(fits).min_by_key(merit).copied()
+}

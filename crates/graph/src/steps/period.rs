@@ -1,0 +1,183 @@
+//! Reduces one rank's marks to the ways of cutting it into steps, one for each number of steps.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use ripplecast_trace::{Nanos, Op};
+use serde::{Deserialize, Serialize};
+
+use super::finder::Recurrences;
+use super::marks::{is_collective, may_wait};
+use crate::table::mix;
+
+const MAX_PERIODS: usize = 32;
+
+/// What a period is like, on one rank or by the medians over several.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Shape {
+    /// How many steps it makes.
+    pub count: u32,
+    /// The call that ends a step.
+    pub op: Op,
+    pub length: Nanos,
+    /// Its length in hundredths of a call. The count does not tell, as long marks miss early steps.
+    pub calls: u64,
+    /// The calls in all its steps but one.
+    pub span: u64,
+    /// In thousandths: see [`Recurrences::evenness`]; and how much of the rank's recurring work
+    /// follows calls that come about this often, and not just in some longer period.
+    pub evenness: u16,
+    pub explained: u16,
+    /// How many of the rank's marks recur this often, and whether any is a single call, or a single
+    /// call that communicates.
+    pub marks: u16,
+    pub has_call: bool,
+    pub has_message: bool,
+    /// How many of the first steps they may lack, for having too few calls before them.
+    pub missed: u8,
+    /// Whether most periods have a collective.
+    pub has_collective: bool,
+    /// Whether it is mostly global sums, as an iteration of a Krylov solver is.
+    pub is_sums: bool,
+    /// The fewest and the most calls that it has. The first period may be a set-up, and is left out.
+    pub gaps: (u32, u32),
+}
+
+/// A way to cut one rank into steps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Period {
+    pub shape: Shape,
+    pub cut: Cut,
+}
+
+/// Where one rank's steps begin, and the mark that ends each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Cut {
+    pub mark: u64,
+    pub start_event: u64,
+    /// The first recurrence that was counted.
+    pub first_event: u64,
+    /// The last event of the last step, which need not end with the mark.
+    pub last_event: u64,
+}
+
+/// What a [`super::Finder`] learnt about one rank.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RankPattern {
+    pub periods: Vec<Period>,
+    /// A hash of the regions that its main loop calls from. Ranks of one model mostly agree in it.
+    pub program: u64,
+}
+
+/// `seen` are the marks that recur, on a rank with so many calls and so much work.
+pub(super) fn pattern(
+    seen: &[Recurrences],
+    calls: u64,
+    work_ns: f64,
+    wanted: Option<u32>,
+) -> RankPattern {
+    // A mark of the main loop recurs through most of the rank's work, or through most of its calls
+    // and some of its work.
+    let is_main = |it: &&Recurrences| {
+        let with_first = f64::from(it.count) / f64::from(it.count - 1);
+        let calls = with_first * (it.last.call - it.first.call) as f64 / calls as f64;
+        let work = with_first * (it.work_ns() + 1.0) / (work_ns + 1.0);
+        (it.count > 2 || wanted.is_some()) && (work >= 0.5 || (calls >= 0.5 && work >= 0.001))
+    };
+    let mut by_count = BTreeMap::<u32, Vec<&Recurrences>>::new();
+    seen.iter().filter(is_main).for_each(|it| by_count.entry(it.count).or_default().push(it));
+    let calls: Vec<_> = seen.iter().filter(|it| it.is_call).collect();
+    let found = by_count.into_values().filter_map(|marks| period(marks, &calls, wanted.is_some()));
+    let mut periods: Vec<Period> = found.collect();
+    // A seam and a mark within the step make the same steps, and the second shows where they end.
+    periods.reverse();
+    periods.dedup_by(|Period { shape: seam, .. }, Period { shape: own, .. }| {
+        let is_same = seam.count == own.count;
+        if is_same {
+            own.marks = own.marks.saturating_add(seam.marks);
+            (own.missed, own.evenness) = (0, own.evenness.max(seam.evenness));
+        }
+        is_same
+    });
+    periods.sort_by_key(|Period { shape, .. }| {
+        let merit = u32::from(shape.evenness) * u32::from(shape.marks.min(4));
+        Reverse((Some(shape.count) == wanted, merit))
+    });
+    periods.truncate(MAX_PERIODS);
+    let regions: BTreeSet<_> = calls.iter().copied().filter(is_main).map(|it| it.region).collect();
+    let program = regions.into_iter().fold(0, |hash, region| mix(hash, region.0));
+    RankPattern { periods, program }
+}
+
+/// The period of some marks that recur equally often. Unless `any` will do, it must be one in which
+/// the rank turns to its partners: a loop that only posts messages is a piece of the one that waits.
+fn period(mut marks: Vec<&Recurrences>, calls: &[&Recurrences], any: bool) -> Option<Period> {
+    let evenness = marks.iter().map(|it| it.evenness()).fold(0.0, f64::max);
+    marks.retain(|it| it.evenness() >= 0.95 * evenness);
+    // A loop stops at the end of a step, so the mark that comes last is nearest to it.
+    let latest = *marks.iter().max_by_key(|it| it.last.event)?;
+    let count = latest.count;
+    // Start-up has loops of its own, so only calls that come during the mark's loop count.
+    let during = |call: &&&Recurrences| {
+        call.last.event >= latest.first.event && call.first.event <= latest.last.event
+    };
+    let calls: Vec<&Recurrences> = calls.iter().filter(during).copied().collect();
+    let waits = || calls.iter().filter(|call| may_wait(call.op));
+    let turns: f64 = waits().map(|call| call.bursts()).sum();
+    let as_often = waits().map(|call| u64::from(call.count)).sum::<u64>() >= u64::from(count);
+    if !any && as_often && 2.0 * turns < f64::from(count) {
+        return None;
+    }
+
+    let usual: Vec<_> = calls.iter().filter(|call| call.count >= count / 3 * 2).copied().collect();
+    let carried_ns = |calls: &[&Recurrences]| calls.iter().map(|it| it.carried_ns).sum::<f64>();
+    let times = |is: fn(Op) -> bool| -> u64 {
+        usual.iter().filter(|call| is(call.op)).map(|call| u64::from(call.count)).sum()
+    };
+    let sums = times(is_collective);
+    let has_call = marks.iter().any(|it| it.is_call);
+    let earliest = *marks.iter().min_by_key(|it| it.last.event)?;
+    let beyond = if has_call { None } else { end_beyond_seam(earliest, &usual) };
+    let mark = if beyond.is_some() { earliest } else { latest };
+    let gaps = u64::from(count - 1);
+    let events = (mark.last.event - mark.first.event) / gaps;
+    let start_event = match (mark.first.event + 1).saturating_sub(events) {
+        start if start < mark.earliest_event + events / 2 => mark.earliest_event,
+        start => start,
+    };
+    let length_calls = 100 * (mark.last.call - mark.first.call) / gaps;
+    let missed = marks.iter().map(|it| (100 * u64::from(it.run - 1)).div_ceil(length_calls)).min()?;
+    let shape = Shape {
+        count: count.saturating_add(beyond.is_some().into()),
+        op: mark.op,
+        length: Nanos((mark.last.end - mark.first.end).0 / gaps as i64),
+        calls: length_calls,
+span: mark.last.call - mark.first.call + beyond.map_or(0, |_| length_calls / 100),
+        evenness: (evenness * 1000.0) as u16,
+        explained: (1000.0 * (carried_ns(&usual) + 1.0) / (carried_ns(&calls) + 1.0)) as u16,
+        marks: marks.len() as u16,
+        has_call,
+        has_message: marks.iter().any(|it| it.is_call && it.op != Op::Compute),
+        missed: if beyond.is_some() { 0 } else { missed as u8 },
+        has_collective: sums > 0,
+        is_sums: 2 * sums >= 3 * u64::from(count) && 3 * sums >= times(may_wait),
+        gaps: mark.gaps,
+    };
+    let (first_event, last_event) = (mark.first.event, beyond.unwrap_or(mark.last.event));
+    Some(Period { shape, cut: Cut { mark: mark.mark, start_event, first_event, last_event } })
+}
+
+/// A step that has no call of its own shows only where it joins the next, so its mark comes once
+/// less than it does. Then a whole step's calls lie on either side, and this gives their last event.
+fn end_beyond_seam(mark: &Recurrences, usual: &[&Recurrences]) -> Option<u64> {
+    let each_step = || usual.iter().filter(|call| call.count > mark.count);
+    let (first, last) = (mark.first.call, mark.last.call);
+    if each_step().any(|call| call.first.call > first || call.last.call + u64::from(mark.run) <= last) {
+        return None;
+    }
+    let head = first - each_step().map(|call| call.first.call).min()?;
+    let end = each_step().map(|call| call.last).max_by_key(|place| place.call)?;
+    let (tail, period) = (end.call.saturating_sub(last), (last - first) / u64::from(mark.count - 1));
+    let is_seam = 2 * head.min(tail) >= period && 2 * (head + tail) >= 3 * period;
+    (is_seam && tail <= 2 * period).then_some(end.event)
+}

@@ -1,0 +1,48 @@
+//! Steps as the visits to one region of a trace that is already stored.
+
+use ripplecast_trace::{ChunkBody, RegionKey};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+/// How the recorder names the compute that leads up to a function's call.
+const LEAD_UP: &str = "before ";
+
+/// Follows one rank into and out of a region.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Visits {
+    name: String,
+    /// The paths through the region, and whether each only leads up to it.
+    paths: FxHashMap<RegionKey, bool>,
+    /// Without and with the compute that leads up to the region: whether the rank is in it, and how
+    /// often it has entered.
+    inside: [bool; 2],
+    pub entered: [u32; 2],
+}
+
+impl Visits {
+    pub fn new(name: &str) -> Self {
+        let (paths, inside, entered) = Default::default();
+        Self { name: name.trim_matches('/').to_owned(), paths, inside, entered }
+    }
+
+    /// Learns the regions that a chunk brings in. It comes before the chunk's events.
+    pub fn learn(&mut self, body: &ChunkBody) {
+        for path in &body.notes.regions {
+            let is_on = |prefix| format!("/{path}/").contains(&format!("/{prefix}{}/", self.name));
+            if is_on("") || is_on(LEAD_UP) {
+                self.paths.insert(RegionKey::of(path), !is_on(""));
+            }
+        }
+    }
+
+    /// Takes the next event's region, and says in both ways whether it is in a visit.
+    pub fn push(&mut self, region: RegionKey) -> [bool; 2] {
+        let leads_up = self.paths.get(&region);
+        let now = [leads_up == Some(&false), leads_up.is_some()];
+        for way in 0..2 {
+            self.entered[way] = self.entered[way].saturating_add((now[way] && !self.inside[way]).into());
+        }
+        self.inside = now;
+        now
+    }
+}
