@@ -43,6 +43,9 @@ pub mod variable {
     pub const SPOOL: &str = "RIPPLECAST_SPOOL";
     /// The name under which agents upload, if `RIPPLECAST_URL` is set as well.
     pub const TRACE: &str = "RIPPLECAST_TRACE";
+    /// What the uploaded trace's steps are: each visit to a region, or so many of a pattern.
+    pub const STEP_REGION: &str = "RIPPLECAST_STEP_REGION";
+    pub const STEP_COUNT: &str = "RIPPLECAST_STEP_COUNT";
     /// The name or address at which other hosts reach this one, if not its host name.
     pub const CLOCK_HOST: &str = "RIPPLECAST_CLOCK_HOST";
 }

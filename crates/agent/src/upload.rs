@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use ripplecast_api::upload::{UploadLimits, Uploader};
 use ripplecast_api::{Client, ClientConfig};
-use ripplecast_trace::{ChunkSink, RankId, TraceHeader};
+use ripplecast_trace::{ChunkSink, RankId, StepChoice, TraceHeader};
 
 use crate::process::warn;
 use crate::spool::{Frame, Frames, RankFile};
@@ -68,6 +68,12 @@ impl Upload {
     }
 }
 
+fn chosen_steps() -> Option<StepChoice> {
+    let region = std::env::var(variable::STEP_REGION).ok().map(StepChoice::Region);
+    let count = || Some(StepChoice::Count(std::env::var(variable::STEP_COUNT).ok()?.parse().ok()?));
+    region.filter(|region| region.check().is_ok()).or_else(count)
+}
+
 impl Follower {
     fn run(
         mut self,
@@ -111,7 +117,8 @@ impl Follower {
                 Some(uploader) => uploader,
                 None => {
                     let limits = UploadLimits { batch_bytes: BATCH_BYTES, lanes: 1 };
-                    let uploader = Uploader::with_limits(self.client.clone(), &self.name, limits);
+                    let uploader = Uploader::with_limits(self.client.clone(), &self.name, limits)
+                        .with_steps(chosen_steps());
                     uploader.begin(&self.header)?;
                     uploader
                 }

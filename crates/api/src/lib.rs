@@ -28,4 +28,6 @@ pub use runs::{
     StepTimes, VariantSummary, Wait,
 };
 pub use tokens::{Revoked, Token, TokenRequest};
-pub use traces::{Deleted, Finding, Health, TraceInfo, TraceList, TraceState, TraceSummary};
+pub use traces::{
+    Deleted, Finding, Health, RestepRequest, TraceInfo, TraceList, TraceState, TraceSummary,
+};

@@ -1,7 +1,7 @@
 //! What the cluster says about a trace.
 
 use ripplecast_tile::Evidence;
-use ripplecast_trace::{Nanos, Step};
+use ripplecast_trace::{Nanos, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -85,6 +85,17 @@ pub struct TraceInfo {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TraceList {
     pub traces: Vec<TraceInfo>,
+}
+
+/// Asks for a new trace with the events of a stored one, and other steps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestepRequest {
+    /// The new trace's name.
+    pub name: String,
+    pub steps: StepChoice,
+    /// Left out, 1.
+    pub first_step: Option<u32>,
 }
 
 /// The name of the trace, or the id of the run, that is now gone.

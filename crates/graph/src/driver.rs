@@ -153,8 +153,12 @@ async fn settle_reading(
 ) -> Result<(SurveySpec, Survey, Findings), BuildError> {
     let (ranks, partial) = (input.header.ranks, input.header.partial);
     let rule = input.steps.as_ref().map(|_| steps::Rule::default());
-    let (reading, choice) = (Reading { ranks, partial, rule, ..Reading::default() }, input.steps.as_ref().unwrap_or(&StepChoice::Pattern));
-    let mut spec = SurveySpec { reading, seek_steps: Some(choice.clone()), ..SurveySpec::default() };
+    let (reading, choice) = (
+        Reading { ranks, partial, rule, ..Reading::default() },
+        input.steps.as_ref().unwrap_or(&StepChoice::Pattern),
+    );
+    let mut spec =
+        SurveySpec { reading, seek_steps: Some(choice.clone()), ..SurveySpec::default() };
     let scale = |spec: &mut SurveySpec, events: u64| {
         let window_calls = window_calls(input, events, events / 2);
         spec.sample_below = sample_below(SAMPLED_EVENTS, events);
@@ -180,7 +184,7 @@ async fn settle_reading(
             survey.ranks.iter_mut().filter_map(|rank| Some(*rank.clues.take()?)).collect();
         let paths = survey.paths.values().map(String::as_str);
         let ragged = defects::may_be_cut_off(&survey, input);
-        let rule = steps::Rule::choose(choice, &clues, paths, input.header.first_step, ragged)?;
+        let rule = steps::Rule::choose(choice, clues, paths, input.header.first_step, ragged)?;
         findings.steps_from = Some(rule.description.clone());
         spec.reading.rule = Some(rule);
     }

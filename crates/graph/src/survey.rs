@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_trace::{ChunkBody, ClockSample, Collective, MAX_TIME, Op, RankId, RegionKey, Step, StepChoice};
+use ripplecast_trace::{
+    ChunkBody, ClockSample, Collective, MAX_TIME, Op, RankId, RegionKey, Step, StepChoice,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 

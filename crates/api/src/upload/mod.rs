@@ -3,7 +3,7 @@
 mod batch;
 mod uploader;
 
-use ripplecast_trace::TraceHeader;
+use ripplecast_trace::{StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -16,6 +16,9 @@ use crate::TraceId;
 pub struct UploadRequest {
     pub name: String,
     pub header: TraceHeader,
+    /// What the trace's steps are. Left out, an earlier request's choice stands, or else the
+    /// events' marks or their pattern decide.
+    pub steps: Option<StepChoice>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

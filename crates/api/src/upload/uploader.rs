@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use ripplecast_trace::{Chunk, ChunkSink, RankDeclaration, SinkError, TraceHeader};
+use ripplecast_trace::{Chunk, ChunkSink, RankDeclaration, SinkError, StepChoice, TraceHeader};
 
 use super::{BatchWriter, MAX_BATCH_ITEMS, SealReply, SealRequest, UploadInfo, UploadRequest};
 use crate::{ApiError, Client};
@@ -46,6 +46,7 @@ pub struct Uploader {
     client: Client,
     name: String,
     limits: UploadLimits,
+    steps: Option<StepChoice>,
     /// The server's answer to `begin`, and whether the header said `partial`.
     begun: OnceLock<(UploadInfo, bool)>,
     shared: Arc<(Mutex<State>, Condvar)>,
@@ -61,7 +62,14 @@ impl Uploader {
         let (batch_bytes, lanes) = (limits.batch_bytes.clamp(1, 8 << 20), limits.lanes.max(1));
         let (begun, shared) = Default::default();
         let limits = UploadLimits { batch_bytes, lanes };
-        Self { client, name: name.to_owned(), limits, begun, shared }
+        Self { client, name: name.to_owned(), limits, steps: None, begun, shared }
+    }
+
+    /// Has `begin` say what the trace's steps are.
+    #[must_use]
+    pub fn with_steps(mut self, steps: Option<StepChoice>) -> Self {
+        self.steps = steps;
+        self
     }
 
     /// What the server said to `begin`.
@@ -117,7 +125,11 @@ impl Uploader {
     }
 
     fn create(&self, header: &TraceHeader) -> Result<(), ApiError> {
-        let request = UploadRequest { name: self.name.clone(), header: header.clone() };
+        let request = UploadRequest {
+            name: self.name.clone(),
+            header: header.clone(),
+            steps: self.steps.clone(),
+        };
         let info: UploadInfo = self.client.post("/v1/uploads", &request)?;
         // Through a tunnel or a proxy, the addresses that the cluster knows mean nothing here.
         let given = self.client.servers();

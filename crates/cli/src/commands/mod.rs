@@ -8,6 +8,7 @@ mod demo;
 mod export;
 mod rebuild;
 mod record;
+mod restep;
 mod run;
 mod scenario;
 mod serve;
@@ -52,6 +53,7 @@ pub enum Command {
     #[command(hide = true)]
     RecordAgent,
     Generate(upload::Generate),
+    Restep(restep::Restep),
     Run(run::Run),
     Steps(steps::Steps),
     Stalls(why::Stalls),
@@ -88,6 +90,7 @@ impl Command {
             Self::Record(command) => command.execute(output),
             Self::RecordAgent => ripplecast_agent::run(),
             Self::Generate(command) => command.execute(output),
+            Self::Restep(command) => command.execute(output),
             Self::Run(command) => command.execute(output),
             Self::Steps(command) => command.execute(output),
             Self::Stalls(command) => command.execute(output),

@@ -14,9 +14,10 @@ use ripplecast_api::{
 use ripplecast_formats::ImportOptions;
 use ripplecast_sim::{Clause, duration_ns};
 use ripplecast_synth::{Mode, Pattern, Spec, Stall};
-use ripplecast_trace::{ChunkSink, MAX_RANKS, Nanos, RankId, Step, TracePart};
+use ripplecast_trace::{ChunkSink, MAX_RANKS, Nanos, RankId, Step, StepChoice, TracePart};
 
 use super::record::import_spool;
+use super::restep::StepFlags;
 use crate::output::progress::Meter;
 use crate::output::{Output, units};
 use crate::report;
@@ -36,9 +37,8 @@ pub struct Import {
     /// The name to give the trace
     #[arg(long)]
     name: String,
-    /// The region whose every visit is one step [default: markers, or the repeating pattern]
-    #[arg(long, value_name = "NAME")]
-    step_region: Option<String>,
+    #[command(flatten)]
+    steps: StepFlags,
     /// The number of the first step
     #[arg(long, value_name = "N")]
     first_step: Option<u32>,
@@ -52,20 +52,21 @@ pub struct Import {
 
 impl Import {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let Self { path, name, step_region, first_step, partial, part } = self;
+        let Self { path, name, steps, first_step, partial, part } = self;
         let part = part.unwrap_or_default();
         if Spool::is_at(&path) {
-            if step_region.is_some() {
-                bail!(
-                    "--step-region is not for a spool; mark steps in the program, or have them found"
-                );
-            }
             let (session, options) = (Session::open()?, SendOptions { partial, first_step, part });
-            return show(&session, &import_spool(&session.client, &path, &name, options)?, output);
+            return show(
+                &session,
+                &import_spool(&session.client, &path, &name, options, steps.choice())?,
+                output,
+            );
         }
+        // A file's reader sees where a region is entered and left, which events alone may not show.
+        let (step_region, count) = (steps.step_region, steps.step_count.map(StepChoice::Count));
         let options = ImportOptions { step_region, first_step, partial, part };
         let session = Session::open()?;
-        let trace = upload(&session.client, &name, part, |sink, meter| {
+        let trace = upload(&session.client, &name, part, count, |sink, meter| {
             ripplecast_formats::import(&path, &options, sink, &|read| {
                 meter.set(
                     &format!("reading {}", path.display()),
@@ -143,7 +144,7 @@ impl Generate {
 }
 
 pub fn generate(client: &Client, name: &str, spec: &Spec) -> anyhow::Result<TraceInfo> {
-    upload(client, name, spec.part, |sink, meter| {
+    upload(client, name, spec.part, None, |sink, meter| {
         ripplecast_synth::generate(spec, sink, &|made| {
             meter.set(
                 &format!("generated {}", units::counted(made.events, "event")),
@@ -163,6 +164,7 @@ pub fn upload(
     client: &Client,
     name: &str,
     part: TracePart,
+    steps: Option<StepChoice>,
     produce: impl FnOnce(&dyn ChunkSink, &Meter) -> anyhow::Result<()>,
 ) -> anyhow::Result<TraceInfo> {
     check_trace_name(name)?;
@@ -171,7 +173,7 @@ pub fn upload(
         Err(error) if error.kind != ErrorKind::NotFound => return Err(error.into()),
         found => found.is_err(),
     };
-    let (uploader, meter) = (Uploader::new(client.clone(), name), Meter::new());
+    let (uploader, meter) = (Uploader::new(client.clone(), name).with_steps(steps), Meter::new());
     let produced = produce(&uploader, &meter);
     let remove_refused = || {
         if let Some(info) = uploader.info().filter(|_| is_new && whole) {

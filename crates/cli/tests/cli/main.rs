@@ -11,6 +11,7 @@ mod questions;
 mod real_traces;
 mod record;
 mod runs;
+mod steps;
 mod support;
 mod upgrade;
 mod web;

@@ -39,6 +39,11 @@ pub(super) fn check_room(
     Err(ApiError::full(Refusal { resource, usage, limit, request, retry_after_ms: None }))
 }
 
+pub(super) fn name_is_taken(name: &str) -> ApiError {
+    ApiError::conflict(format!("another trace is named {name:?}"))
+        .cure(format!("pick another name, or run `ripplecast delete {name}`"))
+}
+
 impl Submission {
     fn key_hash(&self, owner: &str) -> Option<[u8; 16]> {
         let key = self.key.as_ref()?;
@@ -157,6 +162,10 @@ impl Catalogue {
             }
             Command::Cover { members_version } => self.cover(members_version),
             Command::DeclareLost { by, server } => self.declare_lost(&by, server)?,
+            Command::ChooseSteps { by, trace, steps } => self.choose_steps(&by, trace, steps)?,
+            Command::DeriveTrace { by, derivation } => {
+                return self.derive_trace(by, derivation, unix_ms).map(Outcome::Trace);
+            }
         }
         Ok(Outcome::Done)
     }
@@ -199,7 +208,7 @@ impl Catalogue {
             .map_err(|error| error.cure("delete old runs or traces"))
     }
 
-    fn create_trace(
+    pub(super) fn create_trace(
         &mut self,
         by: Caller,
         name: String,
@@ -212,8 +221,7 @@ impl Catalogue {
             by.may_upload(trace)?;
             // A recording that was killed is finished by an import that allows a partial trace.
             if trace.header != (TraceHeader { partial: trace.header.partial, ..header.clone() }) {
-                return Err(ApiError::conflict(format!("another trace is named {name:?}"))
-                    .cure(format!("pick another name, or run `ripplecast delete {name}`")));
+                return Err(name_is_taken(&name));
             }
             let id = trace.id;
             if trace.state == TraceState::Uploading {
@@ -239,6 +247,8 @@ impl Catalogue {
             error: None,
             build_attempts: 0,
             former: Vec::new(),
+            steps: None,
+            chunks_of: self.last_trace,
         };
         self.traces.insert(trace.id, Arc::new(trace));
         Ok(self.last_trace)

@@ -6,10 +6,10 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ripplecast_api::{ApiError, RunId, TraceId};
-use ripplecast_trace::{ServerId, TraceHeader};
+use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, Fence, JobId, LastMemory, Needs, Profile, TokenHash};
+use super::{Caller, Derivation, Fence, JobId, LastMemory, Needs, Profile, TokenHash};
 
 /// A run as it was asked for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +156,18 @@ pub enum Command {
         by: Caller,
         server: ServerId,
     },
+
+    /// Says what an uploading trace's steps are. A sealed trace only takes the choice that it has.
+    ChooseSteps {
+        by: Caller,
+        trace: TraceId,
+        steps: StepChoice,
+    },
+    /// Gives the trace of this name, which is made and queued for its build unless it exists.
+    DeriveTrace {
+        by: Caller,
+        derivation: Derivation,
+    },
 }
 
 impl Command {
@@ -171,6 +183,8 @@ impl Command {
             | Self::Drain { by, .. }
             | Self::CloseTrace { by, .. }
             | Self::DeclareLost { by, .. }
+            | Self::ChooseSteps { by, .. }
+            | Self::DeriveTrace { by, .. }
             | Self::AddToken { by, .. }
             | Self::RevokeTokens { by, .. } => by,
             // No catch-all, so that a new command must be put on one side.
@@ -209,7 +223,7 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// The outcome of `CreateTrace`.
+    /// The outcome of `CreateTrace` or `DeriveTrace`.
     pub fn trace(self) -> TraceId {
         let Self::Trace(trace) = self else { panic!("{self:?} names no trace") };
         trace

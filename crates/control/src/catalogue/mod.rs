@@ -10,6 +10,7 @@ mod command;
 mod crashes;
 mod members;
 mod queue;
+mod steps;
 mod stored;
 mod v1;
 
@@ -19,13 +20,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_api::{ApiError, RunId, RunState, TraceId, TraceState};
-use ripplecast_trace::{ServerId, TraceHeader};
+use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
 pub use caller::{Caller, Role, TokenHash};
 pub use command::{Change, Command, Finished, Outcome, Submission};
 pub use crashes::{Crashes, LastMemory};
 pub use queue::{MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting};
+pub use steps::Derivation;
 
 /// The most that one opaque value (a seal, a scenario, a result) may hold.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
@@ -95,6 +97,10 @@ pub struct Trace {
     pub build_attempts: u32,
     /// The graphs that it had before upgrades, oldest first.
     pub former: Vec<FormerGraph>,
+    /// What its steps are, unless its events' marks or their pattern decide.
+    pub steps: Option<StepChoice>,
+    /// The trace under which its chunks were uploaded: itself, unless it is derived.
+    pub chunks_of: TraceId,
 }
 
 /// What is left of a graph that was replaced. The runs that were made on it still refer to it.

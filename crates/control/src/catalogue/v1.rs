@@ -138,6 +138,8 @@ impl From<Trace> for super::Trace {
             error: old.error,
             build_attempts: 0,
             former: Vec::new(),
+            steps: None,
+            chunks_of: old.id,
         }
     }
 }

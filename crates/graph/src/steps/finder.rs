@@ -44,7 +44,7 @@ pub(super) struct Recurrences {
     /// Over the work between recurrences: the sums of square roots and of squares, and the greatest.
     roots: f64,
     squares: f64,
-    longest_ns: f64,
+    pub longest_ns: f64,
     /// For one call, the work that directly follows it.
     pub carried_ns: f64,
 }
@@ -63,7 +63,7 @@ impl Recurrences {
         let (sum, roots) = (self.work_ns() - spare_ns, self.roots - spare_ns.sqrt());
         let squares = self.squares - spare_ns * spare_ns;
         if sum < 1.0 || squares < 1.0 {
-            return (1.0, 1.0);
+            return if spare_ns < 1.0 { (1.0, 1.0) } else { (0.0, 0.0) };
         }
         (roots * roots / (periods * sum), sum * sum / (periods * squares))
     }
@@ -76,8 +76,10 @@ impl Recurrences {
 
     /// How often it recurs, if recurrences with no work between them count as one.
     pub fn bursts(&self) -> f64 {
-        let share = self.spread(None).0.max(self.evenness().min(self.work_ns() - self.longest_ns));
-        1.0 + f64::from(self.count - 1) * share
+        match self.work_ns() - self.longest_ns < 1.0 {
+            true => 1.0 + self.longest_ns.min(1.0),
+            false => 2.0 + f64::from(self.count - 2) * self.spread(Some(self.longest_ns)).0,
+        }
     }
 }
 

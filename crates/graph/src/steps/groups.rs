@@ -144,7 +144,7 @@ impl Beat {
 pub(crate) fn groups(ranks: &[(&Pace, u64)], lists: &StepLists) -> (Vec<StepGroup>, Vec<u8>) {
     let weight = |members: &Vec<usize>| {
         let events: u64 = members.iter().map(|&rank| ranks[rank].1).sum();
-        (members.len(), events, Reverse(members[0]))
+        (members.len(), events)
     };
     let (mut left, stepless): (Vec<_>, Vec<_>) =
         (0..ranks.len()).partition(|&rank| ranks[rank].0.list != 0);

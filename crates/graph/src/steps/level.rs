@@ -15,6 +15,7 @@ use super::period::{RankPattern, Shape};
 const EVEN: u16 = 801;
 /// What will do if no period is even.
 const ROUGHLY_EVEN: u16 = 600;
+const MUCH_LESS_EVEN: u16 = 30;
 const EXPLAINED: u16 = 700;
 /// Anything shorter is more likely a solver's iteration, or one exchange of many.
 const SHORTEST: Nanos = Nanos(50_000);
@@ -72,10 +73,12 @@ impl Level {
     }
 
     fn is_longer_than(&self, other: &Self) -> bool {
-        2 * self.shape.calls >= 3 * other.shape.calls
+        let (own, other) = (&self.shape, &other.shape);
+        // Ranks of two models may have unlike numbers of calls in the same step.
+        2 * own.calls >= 3 * other.calls && 4 * u64::from(own.count) <= 3 * u64::from(other.count)
     }
 
-    fn is_like(&self, other: &Self) -> bool {
+    pub fn is_like(&self, other: &Self) -> bool {
         !self.is_longer_than(other) && !other.is_longer_than(self)
     }
 
@@ -91,21 +94,22 @@ impl Level {
     fn is_piece_of(&self, longer: &Self) -> bool {
         let (own, other) = (&self.shape, &longer.shape);
         let times = (other.calls + own.calls / 2) / own.calls;
-        let is_fixed = other.gaps.0 == other.gaps.1;
-        // Output and checkpoints add calls of their own to a step that is whole without them.
+        // Output and checkpoints add calls to a step that is whole without them.
+        let adds_calls = other.has_call || own.gaps.0 != own.gaps.1;
         let is_phase = times <= PHASES
-            && is_fixed
+            && other.calls <= 115 * u64::from(other.gaps.0)
             && longer.ranks >= self.ranks
             && 2 * other.marks >= own.marks
-            && !(other.has_call && own.has_message);
+            && !(adds_calls && own.has_message);
         let lacks_collective = other.has_collective && !own.has_collective && times <= PIECES;
         // Solves follow each other at some pace. Chance patterns in their lengths do not.
         let ends_solve = other.count >= FEWEST_SOLVES
             && other.gaps.1 / SOLVE_LENGTHS <= other.gaps.0
             && 4 * u64::from(other.marks) >= 3 * longer.covering_marks();
+        let varies = other.gaps.1 - other.gaps.0 > other.gaps.0 / 5;
         let is_iteration = own.is_sums
             && ends_solve
-            && (!other.has_call || (!is_fixed && own.calls <= 100 * ITERATION_CALLS));
+            && (!other.has_call || (varies && own.calls <= 100 * ITERATION_CALLS));
         own.length < SHORTEST
             || own.explained < EXPLAINED
             || is_phase
@@ -120,7 +124,8 @@ impl Level {
         let (own, other) = (&self.shape, &best.shape);
         let earlier = (100 * own.span.saturating_sub(other.span) + other.calls / 2) / other.calls;
         let skipped = (other.gaps.1 - other.gaps.0 / 2) / other.gaps.0.max(1);
-        let missed = if own.has_call || other.calls <= 100 * LONGEST_RUN { other.missed } else { 0 };
+        let missed =
+            if own.has_call || other.calls <= 100 * LONGEST_RUN { other.missed } else { 0 };
         self.ranks == best.ranks
             && 4 * u64::from(own.gaps.0) >= 3 * u64::from(other.gaps.0)
             && earlier <= u64::from(missed) + u64::from(skipped)
@@ -132,8 +137,14 @@ impl Level {
 fn best_like(level: &Level, levels: &[Level]) -> Level {
     let mut alike = levels.iter().filter(|other| other.is_even() && other.is_like(level));
     let merit = |it: &&Level| (it.ranks, it.shape.marks, it.shape.has_call, it.shape.evenness);
-    let best = alike.clone().max_by_key(merit).unwrap_or(level);
-    *alike.find(|other| other.shape.count > best.shape.count && other.completes(best)).unwrap_or(best)
+    // A call that now and then comes twice in a step may have more marks than the step's own.
+    let own_calls = alike.clone().filter(|other| other.shape.has_message);
+    let least = own_calls.map(|other| other.shape.evenness - MUCH_LESS_EVEN).max().unwrap_or(0);
+    let best =
+        alike.clone().filter(|it| it.shape.evenness >= least).max_by_key(merit).unwrap_or(level);
+    *alike
+        .find(|other| other.shape.count > best.shape.count && other.completes(best))
+        .unwrap_or(best)
 }
 
 /// The loops among `levels`, from the innermost to the outermost.
@@ -143,7 +154,7 @@ pub(super) fn loops(levels: &[Level]) -> Vec<Level> {
     // Many marks show where a loop turns. A few that recur at some other pace do so by chance.
     loops.retain(|level| {
         let alike = levels.iter().filter(|other| other.is_even() && other.is_like(level));
-        level.shape.has_call
+        level.shape.has_message
             || 2 * alike.map(|it| u64::from(it.shape.marks)).sum::<u64>() >= level.covering_marks()
     });
     loops.sort_by_key(|level| std::cmp::Reverse(level.shape.count));
@@ -161,7 +172,11 @@ pub(super) fn pick(levels: &[Level]) -> Option<Level> {
         let best = levels.iter().copied().max_by_key(|level| level.shape.evenness);
         best.filter(|level| level.shape.evenness >= ROUGHLY_EVEN)
     };
-    loops.iter().find(|level| !is_piece(level)).map(|level| best_like(level, &loops)).or_else(roughly)
+    loops
+        .iter()
+        .find(|level| !is_piece(level))
+        .map(|level| best_like(level, &loops))
+        .or_else(roughly)
 }
 
 /// The median, by count, of the levels that each rank would choose by itself.

@@ -48,6 +48,8 @@ pub(super) struct Shape {
 pub(super) struct Period {
     pub shape: Shape,
     pub cut: Cut,
+    /// If the last step ends without the mark, the cut that leaves that step out.
+    whole: Option<Cut>,
 }
 
 /// Where one rank's steps begin, and the mark that ends each.
@@ -61,12 +63,36 @@ pub(super) struct Cut {
     pub last_event: u64,
 }
 
-/// What a [`super::Finder`] learnt about one rank.
+impl Cut {
+    fn at(mark: &Recurrences) -> Self {
+        let (first_event, last_event) = (mark.first.event, mark.last.event);
+        let events = (last_event - first_event) / u64::from(mark.count - 1);
+        let start_event = match (first_event + 1).saturating_sub(events) {
+            start if start < mark.earliest_event + events / 2 => mark.earliest_event,
+            start => start,
+        };
+        Self { mark: mark.mark, start_event, first_event, last_event }
+    }
+}
+
+/// What a [`super::finder::Finder`] learnt about one rank.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RankPattern {
     pub periods: Vec<Period>,
     /// A hash of the regions that its main loop calls from. Ranks of one model mostly agree in it.
     pub program: u64,
+}
+
+impl RankPattern {
+    /// For a rank that may be cut off, where only its mark shows that a step is whole.
+    pub fn keep_whole_steps(&mut self) {
+        for period in &mut self.periods {
+            if let Some(cut) = period.whole.take() {
+                (period.cut, period.shape.count) = (cut, period.shape.count - 1);
+                period.shape.span -= period.shape.calls / 100;
+            }
+        }
+    }
 }
 
 /// `seen` are the marks that recur, on a rank with so many calls and so much work.
@@ -117,22 +143,26 @@ fn period(mut marks: Vec<&Recurrences>, calls: &[&Recurrences], any: bool) -> Op
     // A loop stops at the end of a step, so the mark that comes last is nearest to it.
     let latest = *marks.iter().max_by_key(|it| it.last.event)?;
     let count = latest.count;
-    // Start-up has loops of its own, so only calls that come during the mark's loop count.
-    let during = |call: &&&Recurrences| {
-        call.last.event >= latest.first.event && call.first.event <= latest.last.event
-    };
-    let calls: Vec<&Recurrences> = calls.iter().filter(during).copied().collect();
+    // Start-up has loops of its own, so calls that end before the mark's loop do not count.
+    let mut calls = calls.to_vec();
+    calls.retain(|call| call.last.event >= latest.first.event);
     let waits = || calls.iter().filter(|call| may_wait(call.op));
     let turns: f64 = waits().map(|call| call.bursts()).sum();
     let as_often = waits().map(|call| u64::from(call.count)).sum::<u64>() >= u64::from(count);
-    if !any && as_often && 2.0 * turns < f64::from(count) {
+    let has_work = marks.iter().any(|it| it.work_ns() > it.longest_ns);
+    if !any && as_often && has_work && 2.0 * turns < f64::from(count) {
         return None;
     }
 
+    calls.retain(|call| call.first.event <= latest.last.event);
     let usual: Vec<_> = calls.iter().filter(|call| call.count >= count / 3 * 2).copied().collect();
     let carried_ns = |calls: &[&Recurrences]| calls.iter().map(|it| it.carried_ns).sum::<f64>();
     let times = |is: fn(Op) -> bool| -> u64 {
-        usual.iter().filter(|call| is(call.op)).map(|call| u64::from(call.count)).sum()
+        calls
+            .iter()
+            .filter(|call| is(call.op) && call.count >= count / 3)
+            .map(|call| u64::from(call.count))
+            .sum()
     };
     let sums = times(is_collective);
     let has_call = marks.iter().any(|it| it.is_call);
@@ -140,31 +170,27 @@ fn period(mut marks: Vec<&Recurrences>, calls: &[&Recurrences], any: bool) -> Op
     let beyond = if has_call { None } else { end_beyond_seam(earliest, &usual) };
     let mark = if beyond.is_some() { earliest } else { latest };
     let gaps = u64::from(count - 1);
-    let events = (mark.last.event - mark.first.event) / gaps;
-    let start_event = match (mark.first.event + 1).saturating_sub(events) {
-        start if start < mark.earliest_event + events / 2 => mark.earliest_event,
-        start => start,
-    };
     let length_calls = 100 * (mark.last.call - mark.first.call) / gaps;
-    let missed = marks.iter().map(|it| (100 * u64::from(it.run - 1)).div_ceil(length_calls)).min()?;
+    let missed =
+        marks.iter().map(|it| (100 * u64::from(it.run - 1)).div_ceil(length_calls)).min()?;
     let shape = Shape {
         count: count.saturating_add(beyond.is_some().into()),
         op: mark.op,
         length: Nanos((mark.last.end - mark.first.end).0 / gaps as i64),
         calls: length_calls,
-span: mark.last.call - mark.first.call + beyond.map_or(0, |_| length_calls / 100),
+        span: mark.last.call - mark.first.call + beyond.map_or(0, |_| length_calls / 100),
         evenness: (evenness * 1000.0) as u16,
         explained: (1000.0 * (carried_ns(&usual) + 1.0) / (carried_ns(&calls) + 1.0)) as u16,
         marks: marks.len() as u16,
         has_call,
         has_message: marks.iter().any(|it| it.is_call && it.op != Op::Compute),
         missed: if beyond.is_some() { 0 } else { missed as u8 },
-        has_collective: sums > 0,
+        has_collective: usual.iter().any(|call| is_collective(call.op)),
         is_sums: 2 * sums >= 3 * u64::from(count) && 3 * sums >= times(may_wait),
         gaps: mark.gaps,
     };
-    let (first_event, last_event) = (mark.first.event, beyond.unwrap_or(mark.last.event));
-    Some(Period { shape, cut: Cut { mark: mark.mark, start_event, first_event, last_event } })
+    let (cut, whole) = (Cut::at(mark), beyond.map(|_| Cut::at(latest)));
+    Some(Period { shape, cut: Cut { last_event: beyond.unwrap_or(cut.last_event), ..cut }, whole })
 }
 
 /// A step that has no call of its own shows only where it joins the next, so its mark comes once
@@ -172,12 +198,15 @@ span: mark.last.call - mark.first.call + beyond.map_or(0, |_| length_calls / 100
 fn end_beyond_seam(mark: &Recurrences, usual: &[&Recurrences]) -> Option<u64> {
     let each_step = || usual.iter().filter(|call| call.count > mark.count);
     let (first, last) = (mark.first.call, mark.last.call);
-    if each_step().any(|call| call.first.call > first || call.last.call + u64::from(mark.run) <= last) {
+    if each_step()
+        .any(|call| call.first.call > first || call.last.call + u64::from(mark.run) <= last)
+    {
         return None;
     }
     let head = first - each_step().map(|call| call.first.call).min()?;
     let end = each_step().map(|call| call.last).max_by_key(|place| place.call)?;
-    let (tail, period) = (end.call.saturating_sub(last), (last - first) / u64::from(mark.count - 1));
+    let (tail, period) =
+        (end.call.saturating_sub(last), (last - first) / u64::from(mark.count - 1));
     let is_seam = 2 * head.min(tail) >= period && 2 * (head + tail) >= 3 * period;
-    (is_seam && tail <= 2 * period).then_some(end.event)
+    (is_seam && tail <= 2 * period && u64::from(mark.run) <= period).then_some(end.event)
 }

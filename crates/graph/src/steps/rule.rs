@@ -56,7 +56,9 @@ impl Seeker {
 
     pub fn finish(self) -> Clues {
         match self {
-            Self::Pattern(finder, wanted) => Clues { pattern: finder.finish(wanted), visits: [0; 2] },
+            Self::Pattern(finder, wanted) => {
+                Clues { pattern: finder.finish(wanted), visits: [0; 2] }
+            }
             Self::Region(visits) => Clues { visits: visits.entered, ..Clues::default() },
         }
     }
@@ -90,20 +92,27 @@ impl Rule {
     /// If the ranks may be `ragged`, cut off at different points, a step is known by its length.
     pub fn choose<'a>(
         choice: &StepChoice,
-        clues: &[Clues],
+        mut clues: Vec<Clues>,
         paths: impl Iterator<Item = &'a str>,
         first_step: Option<u32>,
         ragged: bool,
     ) -> Result<Self, BuildError> {
+        if ragged {
+            clues.iter_mut().for_each(|clues| clues.pattern.keep_whole_steps());
+        }
         let patterns: Vec<_> = clues.iter().map(|clues| &clues.pattern).collect();
         let rule = match choice {
             StepChoice::Pattern => Self::by_pattern(&patterns, None, ragged)?,
             StepChoice::Count(count) => Self::by_pattern(&patterns, Some(*count), ragged)?,
-            StepChoice::Region(name) => Self::by_region(name, clues, paths)?,
+            StepChoice::Region(name) => Self::by_region(name, &clues, paths)?,
         };
-        let (first, most) = (first_step.unwrap_or(1), rule.ways.iter().flatten().map(|way| way.1).max());
+        let (first, most) =
+            (first_step.unwrap_or(1), rule.ways.iter().flatten().map(|way| way.1).max());
         if first.checked_add(most.unwrap_or(0)).is_none() {
-            return Err(BuildError::refused("the steps' numbers are too large", "give a lower --first-step"));
+            return Err(BuildError::refused(
+                "the steps' numbers are too large",
+                "give a lower --first-step",
+            ));
         }
         Ok(Self { first, ..rule })
     }
@@ -138,13 +147,14 @@ impl Rule {
         ragged: bool,
     ) -> Result<Self, BuildError> {
         let levels = Level::shared(patterns);
-        if std::env::var("V").is_ok() { levels.iter().for_each(|l| eprintln!("{l:?}")); } // ZZ
         let main = match wanted {
-            Some(wanted) => Some(level::with_count(&levels, wanted).ok_or_else(|| no_such_count(wanted, &levels))?),
+            Some(wanted) => Some(
+                level::with_count(&levels, wanted).ok_or_else(|| no_such_count(wanted, &levels))?,
+            ),
             None => choose_level(patterns, &levels, ragged),
         };
         let Some(main) = main else {
-            let description = "No pattern of calls repeats, so the trace is one step.".to_owned();
+            let description = "No pattern of calls repeats, so the trace is one step. `ripplecast restep` can take the steps from a region.".to_owned();
             let ways = vec![Some((Way::Whole, 1)); patterns.len()];
             return Ok(Self { ways, description, ..Self::default() });
         };
@@ -177,7 +187,8 @@ impl Rule {
     }
 
     pub fn labeller(&self, rank: RankId) -> Labeller {
-        let (way, steps) = self.ways.get(rank.index()).copied().flatten().unwrap_or((Way::Whole, 0));
+        let (way, steps) =
+            self.ways.get(rank.index()).copied().flatten().unwrap_or((Way::Whole, 0));
         let visits = Visits::new(self.region.as_deref().unwrap_or_default());
         let (marks, recurrences, events) = Default::default();
         Labeller { way, first: self.first, steps, visits, marks, recurrences, events }
@@ -198,9 +209,12 @@ fn programs(patterns: &[&RankPattern]) -> Vec<Vec<usize>> {
 }
 
 fn no_such_count(wanted: u32, levels: &[Level]) -> BuildError {
-    let cause = format!("no pattern of calls repeats {} times, or a multiple of that", count(wanted));
+    let cause =
+        format!("no pattern of calls repeats {} times, or a multiple of that", count(wanted));
     match other_counts(levels, None) {
-        Some(counts) => BuildError::refused(cause, &format!("try one of {counts}, or --step-region")),
+        Some(counts) => {
+            BuildError::refused(cause, &format!("try one of {counts}, or --step-region"))
+        }
         None => BuildError::refused(cause, "try --step-region"),
     }
 }
@@ -210,8 +224,13 @@ fn choose_level(patterns: &[&RankPattern], levels: &[Level], ragged: bool) -> Op
     let is_shared = |alone: &Level| {
         levels.iter().any(|it| it.shape.count == alone.shape.count && 2 * it.ranks > patterns.len())
     };
-    let alone = ragged.then(|| level::middle_choice(patterns)).flatten();
-    alone.filter(|alone| !is_shared(alone)).or_else(|| level::pick(levels))
+    let (alone, shared) =
+        (ragged.then(|| level::middle_choice(patterns)).flatten(), level::pick(levels));
+    // Marks that miss some steps are shared by more of the ranks that were cut off.
+    let has_more = |alone: &Level| {
+        shared.is_some_and(|it| it.is_like(alone) && it.shape.count < alone.shape.count)
+    };
+    alone.filter(|alone| !is_shared(alone) || has_more(alone)).or(shared)
 }
 
 fn way_of(
@@ -228,7 +247,7 @@ fn way_of(
     };
     // Marks that some steps lack recur at the same pace, but less often.
     let merit = |it: &&Period| (it.shape.count == count && level.ranks > 1, it.shape.count);
-    let &Period { shape, cut } = pattern.periods.iter().filter(fits).max_by_key(merit)?;
+    let &Period { shape, cut, .. } = pattern.periods.iter().filter(fits).max_by_key(merit)?;
     Some((Way::Periods { cut, skipped, each }, shape.count.saturating_sub(skipped) / each))
 }
 
@@ -249,12 +268,16 @@ fn describe(level: &Level, each: u32, levels: &[Level]) -> String {
         op => format!("the same {}", op.word()),
     };
     let (times, length) = (count(level.shape.count), time(level.shape.length));
-    let step = if each > 1 { format!("each step is {} of these, and ends", count(each)) } else { "each step ends".into() };
+    let step = if each > 1 {
+        format!("each step is {} of these, and ends", count(each))
+    } else {
+        "each step ends".into()
+    };
     let others = other_counts(levels, Some(level));
     let others = others.map_or(String::new(), |counts| format!(" Others repeat {counts} times."));
     format!(
         "They were found: a pattern of calls repeats {times} times, about every {length}, and \
-         {step} with {end}.{others}"
+         {step} with {end}.{others} To choose another, use `ripplecast restep`."
     )
 }
 

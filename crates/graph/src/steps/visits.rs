@@ -40,7 +40,8 @@ impl Visits {
         let leads_up = self.paths.get(&region);
         let now = [leads_up == Some(&false), leads_up.is_some()];
         for way in 0..2 {
-            self.entered[way] = self.entered[way].saturating_add((now[way] && !self.inside[way]).into());
+            self.entered[way] =
+                self.entered[way].saturating_add((now[way] && !self.inside[way]).into());
         }
         self.inside = now;
         now

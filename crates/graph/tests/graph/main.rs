@@ -9,4 +9,5 @@ mod meaning;
 mod random;
 mod real;
 mod replay;
+mod steps;
 mod waits;

@@ -1,69 +1,110 @@
-//! Finding steps in traces whose marks are hidden.
+//! Finding steps where marks are hidden, choosing them, and sorting ranks into step groups.
 
+use ripplecast_graph::{MemoryGraph, build_in_memory, build_with_steps};
 use ripplecast_synth::{Pattern, Spec, Stall};
-use ripplecast_trace::{ChunkBody, MemoryTrace, Nanos, RankId, Step, TraceBuilder};
+use ripplecast_trace::{MemoryTrace, Nanos, Op, RankId, Step, StepChoice, TraceBuilder};
 
-use super::{Finder, Rule};
+const US: i64 = 1_000;
+const MS: i64 = 1_000_000;
 
-/// The rule, and for each rank its events' marked and found steps.
-fn find(trace: &MemoryTrace, first: Option<u32>) -> (Rule, Vec<Vec<(Step, Step)>>) {
-    let ranks = (0..trace.header().ranks).map(RankId);
-    let decode =
-        |rank| trace.chunks(rank).into_iter().map(|c| ChunkBody::decode(&c.bytes).unwrap());
-    let pattern = |rank| {
-        let mut finder = Finder::default();
-        decode(rank).for_each(|body| body.events().for_each(|event| finder.push(&event)));
-        finder.finish()
-    };
-    let rule = Rule::choose(&ranks.clone().map(pattern).collect::<Vec<_>>(), first, false);
-    let label = |rank| {
-        let (mut labeller, mut steps) = (rule.labeller(rank), Vec::new());
-        decode(rank)
-            .for_each(|body| steps.extend(body.events().map(|e| (e.step, labeller.label(&e)))));
-        steps
-    };
-    let steps = ranks.map(label).collect();
-    (rule, steps)
+/// A job written one piece at a time for all its ranks.
+struct Job {
+    trace: TraceBuilder,
+    ranks: u32,
+}
+
+impl Job {
+    fn new(ranks: u32) -> Self {
+        let mut job = Self { trace: TraceBuilder::new(ranks), ranks };
+        job.step(Step::NONE.0);
+        job
+    }
+
+    fn step(&mut self, step: u32) -> &mut Self {
+        (0..self.ranks).for_each(|rank| _ = self.trace.rank(rank).step(step));
+        self
+    }
+
+    fn work(&mut self, region: &str, length_ns: i64) -> &mut Self {
+        (0..self.ranks)
+            .for_each(|rank| _ = self.trace.rank(rank).region(region).compute(length_ns));
+        self
+    }
+
+    fn halo(&mut self, region: &str) -> &mut Self {
+        for rank in 0..self.ranks {
+            let (to, from) = ((rank + 1) % self.ranks, (rank + self.ranks - 1) % self.ranks);
+            let (now, line) = (self.trace.rank(rank).now_ns(), self.trace.rank(rank));
+            line.region(region).isend(to, 0, now + 10).recv(from, now + 20).wait(&[0], now + 30);
+        }
+        self
+    }
+
+    fn sum(&mut self, region: &str) -> &mut Self {
+        for rank in 0..self.ranks {
+            let now = self.trace.rank(rank).now_ns();
+            self.trace.rank(rank).region(region).allreduce(now + 50);
+        }
+        self
+    }
+
+    /// Named as the recorder names it, where a library makes all the calls.
+    fn library(&mut self, function: &str, length_ns: i64) -> &mut Self {
+        self.work(&format!("before {function}"), length_ns);
+        if function == "scatter" { self.halo(function) } else { self.sum(function) }
+    }
+
+    fn steps(&self, choice: StepChoice) -> usize {
+        let graph = build_with_steps(&self.trace.finish(), choice).unwrap();
+        assert_eq!(graph.plan.groups.len(), 1, "{}", graph.report.steps_from);
+        graph.plan.main_group().steps.len()
+    }
+
+    fn found(&self) -> usize {
+        self.steps(StepChoice::Pattern)
+    }
+
+    /// That the choice puts every event in the step that it is marked with.
+    fn assert_marks_are(&self, choice: StepChoice) -> String {
+        let trace = self.trace.finish();
+        let (marked, chosen) = (build_in_memory(&trace), build_with_steps(&trace, choice));
+        let (marked, chosen) = (marked.unwrap(), chosen.unwrap());
+        assert_eq!(marked.plan.groups, chosen.plan.groups);
+        assert!(marked.tiles == chosen.tiles, "{}", chosen.report.steps_from);
+        chosen.report.steps_from
+    }
+}
+
+/// Each group's number of ranks and of steps.
+fn groups(graph: &MemoryGraph) -> Vec<(usize, usize)> {
+    let groups = graph.plan.groups.iter().enumerate();
+    groups.map(|(index, own)| (graph.plan.group_ranks(index).count(), own.steps.len())).collect()
 }
 
 #[test]
 fn every_pattern_gives_its_number_of_steps_despite_a_stall() {
     for (name, pattern) in Pattern::NAMES {
-        let stall = Stall { rank: RankId(5), step: Step(9), length: Nanos(300_000_000) };
+        let stall = Stall { rank: RankId(5), step: Step(9), length: Nanos(300 * MS) };
         let spec = Spec { stalls: vec![stall], ..Spec::new(pattern, 32, 33, 11) };
-        let (rule, ranks) = find(&spec.in_memory(), Some(100));
-        assert_eq!(rule.steps(), 33, "{name}: {}", rule.describe());
-        let mut with_steps = 0;
-        for events in ranks {
-            let mut found: Vec<u32> = events.iter().map(|steps| steps.1.0).collect();
-            found.dedup();
-            found.retain(|&step| step != Step::NONE.0);
-            assert!(found.is_empty() || found.iter().copied().eq(100..133), "{name}: {found:?}");
-            with_steps += usize::from(!found.is_empty());
-        }
-        assert!(with_steps >= 28, "{name}");
+        let graph = build_with_steps(&spec.in_memory(), StepChoice::Pattern).unwrap();
+        let (ranks, steps) = groups(&graph)[0];
+        assert!(steps == 33 && ranks >= 28, "{name}: {}", graph.report.steps_from);
     }
 }
 
 #[test]
 fn steps_end_at_their_collective_and_leave_out_start_up() {
-    let mut trace = TraceBuilder::new(3);
-    for rank in 0..3 {
-        let (to, from, line) = ((rank + 1) % 3, (rank + 2) % 3, trace.rank(rank));
-        line.step(Step::NONE.0).call(ripplecast_trace::Op::Other, &[], 200_000_000);
-        for step in 1..=20 {
-            // Four even halo exchanges are pieces of a step, not steps.
-            for _ in 0..4 {
-                let now = line.step(step).compute(1_000_000).now_ns();
-                line.isend(to, 0, now + 10).recv(from, now + 20).wait(&[0], now + 30);
-            }
-            line.allreduce(line.now_ns() + 50);
-        }
-        line.step(Step::NONE.0).compute(5_000_000);
+    let mut job = Job::new(3);
+    (0..3).for_each(|rank| _ = job.trace.rank(rank).call(Op::Other, &[], 200 * MS));
+    for step in 1..=20 {
+        // Four even halo exchanges are pieces of a step, not steps.
+        (0..4).for_each(|_| _ = job.step(step).work("", MS).halo(""));
+        job.sum("");
     }
-    let (rule, ranks) = find(&trace.finish(), None);
-    assert!(ranks.iter().flatten().all(|(marked, found)| marked == found));
-    assert!(rule.describe().contains("20 times") && rule.describe().contains("allreduce"));
+    job.step(Step::NONE.0).work("", 5 * MS);
+    let report = job.assert_marks_are(StepChoice::Pattern);
+    assert!(report.contains("20 times") && report.contains("allreduce"), "{report}");
+    assert!(report.contains("80 times. To choose another"), "{report}");
 }
 
 #[test]
@@ -71,43 +112,215 @@ fn a_trace_that_does_not_repeat_is_one_step() {
     let mut trace = TraceBuilder::new(2);
     trace.rank(0).compute(900).send(1, 1000);
     trace.rank(1).recv(0, 1100).compute(50);
-    let (rule, ranks) = find(&trace.finish(), None);
-    assert!(ranks.iter().flatten().all(|steps| steps.1 == Step(1)));
-    assert!(rule.describe().contains("one step"));
+    let graph = build_with_steps(&trace.finish(), StepChoice::Pattern).unwrap();
+    assert!(groups(&graph) == [(2, 1)] && graph.report.steps_from.contains("one step"));
 }
 
 #[test]
 fn a_long_start_up_of_unlike_calls_does_not_crowd_out_the_loop() {
-    let mut trace = TraceBuilder::new(1);
-    let line = trace.rank(0);
+    let mut job = Job::new(1);
     for call in 0..30_000 {
-        line.tag(call).bytes(call as u64).send(0, i64::from(call) + 1);
+        let (line, now) = (job.trace.rank(0).tag(call).bytes(call as u64), 2 * i64::from(call));
+        line.send(0, now + 1).recv(0, now + 2);
     }
-    for _ in 0..50 {
-        let now = line.compute(1_000_000).now_ns();
-        line.allreduce(now + 50);
-    }
-    assert_eq!(find(&trace.finish(), None).0.steps(), 50);
+    (0..50).for_each(|_| _ = job.work("", MS).sum(""));
+    assert_eq!(job.found(), 50);
 }
 
 #[test]
 fn two_sums_that_take_turns_are_one_step() {
-    let mut trace = TraceBuilder::new(2);
-    for (rank, sum) in (0..2).flat_map(|rank| (0..60).map(move |sum| (rank, sum))) {
-        let now = trace.rank(rank).bytes(8 << (sum % 2)).compute(1_000_000).now_ns();
-        trace.rank(rank).allreduce(now + 50);
+    let mut job = Job::new(2);
+    for sum in 0..60 {
+        (0..2).for_each(|rank| _ = job.trace.rank(rank).bytes(8 << (sum % 2)));
+        job.work("", MS).sum("");
     }
-    assert_eq!(find(&trace.finish(), None).0.steps(), 30);
+    assert_eq!(job.found(), 30);
 }
 
 #[test]
 fn a_plain_loop_of_any_length_and_speed_gives_its_count() {
-    for (steps, work_ns) in (3..120).flat_map(|steps| [(steps, 1000), (steps, 1_000_000)]) {
-        let mut trace = TraceBuilder::new(2);
-        for (rank, _) in (0..2).flat_map(|rank| (0..steps).map(move |step| (rank, step))) {
-            let now = trace.rank(rank).compute(work_ns).now_ns();
-            trace.rank(rank).send(1 - rank, now + 10).recv(1 - rank, now + 20);
+    for (steps, work_ns) in (3..120).flat_map(|steps| [(steps, US), (steps, MS)]) {
+        let mut job = Job::new(2);
+        (0..steps).for_each(|_| _ = job.work("", work_ns).halo(""));
+        assert_eq!(job.found(), steps);
+    }
+}
+
+#[test]
+fn what_comes_only_now_and_then_neither_adds_steps_nor_joins_them() {
+    let extras: [fn(&mut Job); 4] = [
+        |job| _ = job.work("copy/inner", 20 * US).work("copy", 20 * US),
+        |job| _ = job.work("solve/check", 20 * US).work("solve", MS),
+        |job| _ = job.work("solve", 50 * US).halo("halo"),
+        |job| _ = job.work("output", 300 * US).halo("output"),
+    ];
+    for (kind, extra) in extras.into_iter().enumerate() {
+        for every in [2, 3, 7, 40, 103, 299] {
+            let mut job = Job::new(2);
+            for step in 1..=300 {
+                job.work("solve", 1_500 * US).halo("halo").sum("sum").work("copy", 20 * US);
+                if step % every == 0 {
+                    extra(&mut job);
+                }
+            }
+            assert_eq!(job.found(), 300, "extra {kind}, every {every}");
         }
-        assert_eq!(find(&trace.finish(), None).0.steps(), steps);
+    }
+}
+
+#[test]
+fn a_loop_that_only_posts_messages_is_no_step() {
+    for (rounds, sends, steps) in [(1, 30, 1), (2, 8, 1), (2, 20, 1), (5, 12, 5)] {
+        let mut job = Job::new(2);
+        for _ in 0..rounds {
+            for (rank, line) in [(0, 1), (1, 0)] {
+                let own = job.trace.rank(rank).region("loop");
+                for _ in 0..sends {
+                    let now = own.compute(400 * US).now_ns();
+                    own.region("talk").send(line, now + 250).region("loop");
+                }
+                for _ in 0..sends {
+                    let now = own.now_ns();
+                    own.region("talk").recv(line, now + 250);
+                }
+            }
+            job.sum("sum");
+        }
+        assert_eq!(job.found(), steps, "{rounds} rounds of {sends}");
+    }
+}
+
+/// An implicit time step with no call of its own: a residual, two norms, and conjugate gradients.
+fn implicit(steps: u32, iterations: impl Fn(u32) -> u32) -> Job {
+    let mut job = Job::new(2);
+    (0..3).for_each(|_| _ = job.library("scatter", 50 * US));
+    for step in 0..steps {
+        job.library("scatter", 200 * US).library("norm", 300 * US).library("norm", 60 * US);
+        for _ in 0..iterations(step) {
+            job.library("scatter", 100 * US).library("dot", 400 * US);
+            job.library("norm", 100 * US).library("dot", 100 * US);
+        }
+    }
+    job
+}
+
+#[test]
+fn a_solvers_iterations_are_pieces_of_a_time_step() {
+    for (steps, iterations) in [(60, 6), (25, 3), (12, 40)] {
+        assert_eq!(implicit(steps, |_| iterations).found(), steps as usize, "{iterations}");
+        let varied = implicit(steps, |step| iterations + step * step % 7 % 3);
+        assert_eq!(varied.found(), steps as usize, "about {iterations}");
+    }
+}
+
+#[test]
+fn a_count_takes_the_loop_that_repeats_so_often_or_joins_a_shorter_ones_rounds() {
+    assert_eq!(implicit(60, |_| 6).steps(StepChoice::Count(360)), 360);
+    // Nothing tells the four stages of a step apart, and the first exchange is start-up.
+    let mut job = Job::new(2);
+    job.work("stage", MS).halo("stage");
+    (0..60).for_each(|stage| _ = job.step(1 + stage / 4).work("stage", MS).halo("stage"));
+    assert_eq!(job.found(), 61);
+    assert!(job.assert_marks_are(StepChoice::Count(15)).contains("each step is 4 of these"));
+    let refusal = build_with_steps(&job.trace.finish(), StepChoice::Count(100)).unwrap_err();
+    assert!(refusal.to_string().contains("try one of 61"), "{refusal}");
+}
+
+#[test]
+fn each_visit_to_a_region_is_a_step() {
+    let mut job = Job::new(2);
+    job.work("main/read", MS);
+    for step in 1..=9 {
+        job.step(step).work("main", i64::from(step > 1) * US).work("main/advance", MS);
+        job.halo("main/advance/halo").work("main/advance", MS);
+    }
+    job.step(Step::NONE.0).work("main/write", MS);
+    let chosen = build_with_steps(&job.trace.finish(), StepChoice::Region("advance".into()));
+    assert_eq!(groups(&chosen.unwrap()), [(2, 9)]);
+    let refusal = build_with_steps(&job.trace.finish(), StepChoice::Region("advanced".into()));
+    assert!(refusal.unwrap_err().to_string().contains("nearest names are \"advance\""));
+
+    // A recorded function that makes three calls, beside another or alone.
+    let (mut beside, mut alone) = (Job::new(2), Job::new(2));
+    for step in 1..=7 {
+        beside.step(step).library("norm", MS);
+        (0..3).for_each(|_| _ = beside.library("dot", MS));
+        alone.library("dot", MS);
+    }
+    assert_eq!(beside.steps(StepChoice::Region("dot".into())), 7);
+    assert_eq!(alone.steps(StepChoice::Region("dot".into())), 7);
+}
+
+/// Ranks that only compute, each through the steps and lengths that `steps` gives it.
+fn marking(ranks: u32, steps: impl Fn(u32) -> Vec<(u32, i64)>) -> MemoryTrace {
+    let mut trace = TraceBuilder::new(ranks);
+    for rank in 0..ranks {
+        steps(rank).into_iter().for_each(|(step, ns)| _ = trace.rank(rank).step(step).compute(ns));
+    }
+    trace.finish()
+}
+
+#[test]
+fn a_rank_that_passes_its_marks_out_of_time_is_a_group_of_its_own() {
+    for (ranks, steps) in [(2, 40), (9, 40), (9, 3_000)] {
+        let even = |count: u32, ns: i64| (0..count).map(|step| (step, ns)).collect::<Vec<_>>();
+        let bursts = |every: u32| {
+            let length_ns = |step| if step % every == 0 { i64::from(every) * MS } else { 1 };
+            (0..steps).map(|step| (step, length_ns(step))).collect::<Vec<_>>()
+        };
+        let (whole_ns, all) = (i64::from(steps) * MS, steps as usize);
+        for (server, own) in [
+            (vec![(Step::NONE.0, whole_ns)], 0),
+            (vec![(0, whole_ns)], 1),
+            (even(steps / 10, 10 * MS), all / 10),
+            (even(steps * 3 / 4, 4 * MS / 3), all * 3 / 4),
+            (bursts(steps), all),
+            (bursts(5), all),
+        ] {
+            let own_steps = |rank| if rank == 0 { server.clone() } else { even(steps, MS) };
+            let graph = build_in_memory(&marking(ranks, own_steps)).unwrap();
+            assert_eq!(groups(&graph), [(ranks as usize - 1, all), (1, own)]);
+            assert_eq!(graph.plan.rank_group[1], 0, "{:?}", &server[..1]);
+        }
+    }
+}
+
+#[test]
+fn ranks_that_trail_lead_stall_or_skip_steps_still_step_together() {
+    let lengths: [fn(u32, u32) -> Option<i64>; 5] = [
+        |rank, step| Some(if step == 0 { i64::from(rank + 1) * 3 * MS } else { MS }),
+        |rank, _| Some(if rank == 3 { 3 * MS } else { MS }),
+        |rank, _| Some(if rank == 3 { MS / 10 } else { MS }),
+        |rank, step| match (rank, step) {
+            (3, 30) => Some(300 * MS),
+            (3, 31..) => Some(MS / 10),
+            _ => Some(MS),
+        },
+        |rank, step| if rank == 3 { (step % 2 == 1).then_some(2 * MS) } else { Some(MS) },
+    ];
+    for (kind, length_ns) in lengths.into_iter().enumerate() {
+        let steps = |rank| (0..40).filter_map(|at| Some((at, length_ns(rank, at)?))).collect();
+        assert_eq!(groups(&build_in_memory(&marking(8, steps)).unwrap()), [(8, 40)], "{kind}");
+    }
+}
+
+#[test]
+fn each_model_of_a_coupled_job_gets_its_own_steps() {
+    let mut trace = TraceBuilder::new(6);
+    for (comm, ranks, region, steps) in [(1, 0..3, "ocean", 35), (2, 3..5, "air", 84)] {
+        for (rank, step) in ranks.flat_map(|rank| (1..=steps).map(move |step| (rank, step))) {
+            let line = trace.rank(rank).step(step).comm(comm).region(region);
+            let now = line.compute(420 * MS / i64::from(steps)).now_ns();
+            line.allreduce(now + 50);
+        }
+    }
+    trace.rank(5).step(Step::NONE.0).compute(421 * MS);
+    let trace = trace.finish();
+    for graph in [build_in_memory(&trace), build_with_steps(&trace, StepChoice::Pattern)] {
+        let graph = graph.unwrap();
+        assert_eq!(groups(&graph), [(3, 35), (2, 84), (1, 0)]);
+        let report = graph.report.steps_from;
+        assert!(report.contains("group 1, ranks 3..4, has 84 steps"), "{report}");
+        assert!(report.contains("no steps on rank 5"), "{report}");
     }
 }

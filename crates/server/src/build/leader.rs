@@ -47,7 +47,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let trace = find_trace(&server, attempt.job.trace, |trace| !trace.seal.is_empty()).await?;
     room::check(&server, Input::least_bytes(trace.header.ranks)).map_err(api_error)?;
     let sealed = server.open_trace(&trace).await?;
-    let input = input(&sealed, trace.header.clone()).await?;
+    let input = input(&sealed, &trace).await?;
     let (placement, sliced, builders) = Default::default();
     let (trace, events) = (trace.id, input.events);
     let mut leader = Leader {
@@ -83,21 +83,19 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     Ok(Finished { result: encode(&Published { summary, graph }), then })
 }
 
-async fn input(
-    sealed: &SealedTrace,
-    header: ripplecast_trace::TraceHeader,
-) -> Result<Input, ApiError> {
+async fn input(sealed: &SealedTrace, trace: &ripplecast_control::Trace) -> Result<Input, ApiError> {
+    let (header, steps) = (trace.header.clone(), trace.steps.clone());
     let (seal, tuning) = (sealed.seal(), Tuning::default());
     let events = Input::events_of(seal.events, seal.bytes, seal.missing_ranks == 0);
     if seal.missing_ranks == 0 {
-        return Ok(Input { header, events, undeclared: Vec::new(), tuning });
+        return Ok(Input { header, events, undeclared: Vec::new(), steps, tuning });
     }
     let manifests =
         stream::iter(0..seal.ranks).map(|rank| sealed.rank(RankId(rank))).buffered(1024);
     let undeclared =
         manifests.try_filter_map(|rank| async move { Ok((!rank.declared).then_some(rank.rank)) });
 
-    Ok(Input { header, events, undeclared: undeclared.try_collect().await?, tuning })
+    Ok(Input { header, events, undeclared: undeclared.try_collect().await?, steps, tuning })
 }
 
 fn forget_slices(server: &Arc<Server>, basis: Basis) {

@@ -36,7 +36,7 @@ pub(crate) fn open_store(config: &Config, folder: &Folder, net: Net) -> std::io:
 pub(crate) fn register(server: &Arc<Server>) {
     let catalogue = server.control.watch();
     server.store.free_when(move |owner| match owner {
-        Owner::Trace(id) => catalogue.borrow().trace_is_deleted(TraceId(id)),
+        Owner::Trace(id) => catalogue.borrow().trace_data_is_unused(TraceId(id)),
         Owner::Run(id) => catalogue.borrow().run_is_deleted(RunId(id)),
     });
     server.control.govern(&server.store);

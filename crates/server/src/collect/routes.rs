@@ -49,8 +49,9 @@ pub fn routes() -> Routes {
 async fn create_upload(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
-    Json(UploadRequest { name, header }): Json<UploadRequest>,
+    Json(UploadRequest { name, header, steps }): Json<UploadRequest>,
 ) -> Answer<UploadInfo> {
+    steps.iter().try_for_each(|steps| steps.check().map_err(ApiError::invalid))?;
     let catalogue = server.control.read().await?;
     let has_peer = catalogue.members.values().any(|it| it.machine != server.config.machine);
     if !has_peer && !server.config.embedded {
@@ -65,11 +66,14 @@ async fn create_upload(
     let trace = match known.filter(|trace| trace.header == header) {
         Some(trace) => by.may_upload(&trace).map(|()| trace)?,
         None => {
-            let command = Command::CreateTrace { by, name, header };
+            let command = Command::CreateTrace { by: by.clone(), name, header };
             let id = server.control.propose(command).await?.trace();
             server.control.catalogue().trace(id)?.clone()
         }
     };
+    if let Some(steps) = steps.filter(|steps| trace.steps.as_ref() != Some(steps)) {
+        server.control.propose(Command::ChooseSteps { by, trace: trace.id, steps }).await?;
+    }
     let mut chosen = fastrand::choose_multiple(catalogue.workers(), COLLECTORS);
     fastrand::shuffle(&mut chosen);
     Ok(Json(UploadInfo {

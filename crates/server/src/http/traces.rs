@@ -6,9 +6,9 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures::future::join_all;
 use ripplecast_api::{
-    ApiError, Deleted, ErrorKind, TraceId, TraceInfo, TraceList, TraceState, Wait,
+    ApiError, Deleted, ErrorKind, RestepRequest, TraceId, TraceInfo, TraceList, TraceState, Wait,
 };
-use ripplecast_control::{Command, JobId};
+use ripplecast_control::{Command, Derivation, JobId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -16,10 +16,14 @@ use utoipa_axum::routes;
 use super::describe::{self, find_trace};
 use super::{Answer, Routes, deleted, hold};
 use crate::auth::Auth;
+use crate::collect::{build_needs, seal_of};
 use crate::{Server, upgrade};
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(list_traces)).routes(routes!(get_trace, delete_trace))
+    Routes::new()
+        .routes(routes!(list_traces))
+        .routes(routes!(restep))
+        .routes(routes!(get_trace, delete_trace))
 }
 
 /// Lists the traces, oldest first.
@@ -65,6 +69,32 @@ async fn get_trace(
         upload.or(catalogue.pending_job(trace))
     });
     hold(wait, settled).await?;
+    let catalogue = server.control.catalogue();
+    Ok(Json(describe::trace(&server, &catalogue, catalogue.trace(id)?).await))
+}
+
+/// Makes a new trace with this one's events and other steps, and queues its build.
+///
+/// The two share their chunks, and either may be deleted. Repeating the call changes nothing.
+#[utoipa::path(
+    post, path = "/v1/traces/{name}/restep", tag = "traces",
+    params(("name" = String, Path)), request_body = RestepRequest,
+    responses((status = OK, description = "The new trace", body = TraceInfo))
+)]
+async fn restep(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    Path(source): Path<String>,
+    Json(RestepRequest { name, steps, first_step }): Json<RestepRequest>,
+) -> Answer<TraceInfo> {
+    by.may_read()?;
+    ripplecast_api::check_trace_name(&name)?;
+    steps.check().map_err(ApiError::invalid)?;
+    let catalogue = server.control.read().await?;
+    let source = find_trace(&catalogue, &source)?;
+    let needs = build_needs(&seal_of(source)?);
+    let derivation = Derivation { from: source.id, name, steps, first_step, needs };
+    let id = server.control.propose(Command::DeriveTrace { by, derivation }).await?.trace();
     let catalogue = server.control.catalogue();
     Ok(Json(describe::trace(&server, &catalogue, catalogue.trace(id)?).await))
 }

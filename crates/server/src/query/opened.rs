@@ -31,15 +31,15 @@ pub(super) struct Opened {
     /// Or the reason why the run gives no detail.
     pub replayer: Result<Replayer, ApiError>,
     pub runtime: Handle,
-    _pins: [Pin; 2],
+    _pins: [Pin; 3],
 }
 
 impl Opened {
     pub async fn new(server: &Arc<Server>, id: RunId) -> Result<Self, ApiError> {
         let catalogue = server.control.catalogue();
         let trace = catalogue.trace(catalogue.run(id)?.trace)?.clone();
-        let pins =
-            [Owner::Run(id.0), Owner::Trace(trace.id.0)].map(|owner| server.store.pin(owner));
+        let pins = [Owner::Run(id.0), Owner::Trace(trace.id.0), Owner::Trace(trace.chunks_of.0)]
+            .map(|owner| server.store.pin(owner));
         let (run, desk) = (run::open(server, id).await?, Desk::of(server));
         let Ok(summary) = desk.summaries.get(&id, || {
             let plan = &run.graph.plan;

@@ -14,9 +14,12 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use ripplecast_agent::spool::{SendOptions, Spool};
+use ripplecast_agent::variable;
 use ripplecast_api::{Client, ClientConfig, ErrorKind, TraceInfo, TraceList, check_trace_name};
+use ripplecast_trace::StepChoice;
 
 use self::launch::quoted;
+use super::restep::StepFlags;
 use super::upload::{show, upload};
 use crate::output::{self, Output, note};
 use crate::session::Session;
@@ -41,6 +44,8 @@ pub struct Record {
     /// A new folder that all the job's hosts share. It is kept [default: one in RIPPLECAST_HOME]
     #[arg(long, value_name = "DIR")]
     spool: Option<PathBuf>,
+    #[command(flatten)]
+    steps: StepFlags,
     /// If the job is killed, keep its complete steps
     #[arg(long)]
     partial: bool,
@@ -65,7 +70,16 @@ impl Record {
             check_unused(name)?;
         }
         let spool = self.new_spool()?;
-        let variables = launch::prepare(&spool, live.then_some(name))?;
+        let mut variables = launch::prepare(&spool, live.then_some(name))?;
+        let chosen = match self.steps.clone() {
+            StepFlags { step_region: Some(region), .. } => {
+                Some((variable::STEP_REGION, "region", region))
+            }
+            StepFlags { step_count, .. } => {
+                step_count.map(|count| (variable::STEP_COUNT, "count", count.to_string()))
+            }
+        };
+        variables.extend(chosen.iter().map(|(name, _, value)| (*name, value.into())));
         if self.env {
             return output::print(launch::script(&variables).as_bytes());
         }
@@ -86,14 +100,21 @@ impl Record {
             );
         }
         let partial = if status.success() { "" } else { " --partial" };
-        let later = format!("ripplecast import {} --name {name}{partial}", quoted(spool.as_ref()));
+        let steps =
+            chosen.map(|(_, flag, value)| format!(" --step-{flag} {}", quoted(value.as_ref())));
+        let steps = steps.unwrap_or_default();
+        let later =
+            format!("ripplecast import {} --name {name}{steps}{partial}", quoted(spool.as_ref()));
         if self.offline {
             let reply = serde_json::json!({ "trace": name, "spool": spool });
             output.show(&reply, |text, _| text.line(format!("Import it with `{later}`.")))?;
         } else {
             let options = SendOptions { partial: self.partial, ..SendOptions::default() };
             let imported = Session::open().and_then(|session| {
-                Ok((import_spool(&session.client, &spool, name, options)?, session))
+                Ok((
+                    import_spool(&session.client, &spool, name, options, self.steps.choice())?,
+                    session,
+                ))
             });
             let (trace, session) = imported.inspect_err(|_| {
                 note(format!("The job ended ({status}), and its recording is kept: {later}"));
@@ -169,9 +190,10 @@ pub fn import_spool(
     path: &Path,
     name: &str,
     options: SendOptions,
+    steps: Option<StepChoice>,
 ) -> anyhow::Result<TraceInfo> {
     let spool = Spool::open(path).context("the spool cannot be imported")?;
-    upload(client, name, options.part, |sink, meter| {
+    upload(client, name, options.part, steps, |sink, meter| {
         Ok(spool.send(options, sink, &|done, total| meter.set("sending ranks", done, total))?)
     })
 }

@@ -40,6 +40,26 @@ fn a_real_stall_is_traced_to_its_rank_and_the_spool_is_removed() {
 }
 
 #[test]
+fn a_recording_takes_its_steps_from_a_region_whether_it_is_live_or_spooled() {
+    let site = Site::cluster(2);
+    if !build(&site, "mpich", "steps") {
+        return;
+    }
+    let job = "--step-region pass_on -- mpirun.mpich -n 2 ./steps 12 stall";
+    site.text("record --name spooled --offline --spool s -- mpirun.mpich -n 2 ./steps 12 stall");
+    assert!(site.error("import s --name t --step-region pass").contains("\"pass_on\""));
+    for (name, line) in [
+        ("live", format!("record --name live {job}")),
+        ("t", "import s --name t --step-region pass_on".to_owned()),
+    ] {
+        let trace = site.json(&line);
+        assert_whole(&trace, 12);
+        assert_eq!(trace["steps_from"], "Each visit to pass_on is a step.");
+        assert_eq!(site.json(&format!("why {name} --step 8"))["origin"]["rank"], 1);
+    }
+}
+
+#[test]
 fn more_calls_than_the_ring_holds_are_all_kept() {
     let site = Site::embedded();
     if build(&site, "mpich", "steps") {

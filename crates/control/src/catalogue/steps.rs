@@ -1,0 +1,75 @@
+//! Choosing a trace's steps: while it is uploaded, or afterwards by deriving another trace from it.
+//!
+//! A sealed trace's steps never change, so a run always answers from the graph that it ran on. A
+//! derived trace reads the chunks of the one that was uploaded, which outlive that trace for its sake.
+
+use ripplecast_api::{ApiError, TraceId, TraceState};
+use ripplecast_trace::{StepChoice, TraceHeader};
+use serde::{Deserialize, Serialize};
+
+use super::{Caller, Catalogue, Needs};
+
+/// A new trace of the events of a sealed one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Derivation {
+    pub from: TraceId,
+    pub name: String,
+    pub steps: StepChoice,
+    pub first_step: Option<u32>,
+    pub needs: Needs,
+}
+
+impl Catalogue {
+    /// True only if nothing that is stored under this trace will be read again, however far this copy
+    /// of the catalogue lags: a trace can only be derived from one that keeps the same chunks.
+    pub fn trace_data_is_unused(&self, id: TraceId) -> bool {
+        self.trace_is_deleted(id) && self.traces.values().all(|trace| trace.chunks_of != id)
+    }
+
+    pub(super) fn choose_steps(
+        &mut self,
+        by: &Caller,
+        id: TraceId,
+        steps: StepChoice,
+    ) -> Result<(), ApiError> {
+        let trace = self.trace(id)?;
+        by.may_upload(trace)?;
+        steps.check().map_err(ApiError::invalid)?;
+        if trace.state != TraceState::Uploading && trace.steps.as_ref() != Some(&steps) {
+            let name = &trace.name;
+            return Err(ApiError::conflict(format!(
+                "the trace {name:?} is sealed with other steps"
+            ))
+            .cure(format!("choose them again with `ripplecast restep {name}`")));
+        }
+        self.trace_mut(id).steps = Some(steps);
+        Ok(())
+    }
+
+    pub(super) fn derive_trace(
+        &mut self,
+        by: Caller,
+        Derivation { from, name, steps, first_step, needs }: Derivation,
+        unix_ms: u64,
+    ) -> Result<TraceId, ApiError> {
+        by.may_read()?;
+        steps.check().map_err(ApiError::invalid)?;
+        let source = self.trace(from)?.clone();
+        if source.state == TraceState::Uploading {
+            let cause = format!("the trace {:?} is not sealed", source.name);
+            return Err(ApiError::conflict(cause).cure("finish its upload"));
+        }
+        let (header, steps) = (TraceHeader { first_step, ..source.header.clone() }, Some(steps));
+        if let Some(known) = self.trace_named(&name) {
+            let is_same = (known.chunks_of, &known.steps, &known.header, &known.owner)
+                == (source.chunks_of, &steps, &header, &by.user);
+            return if is_same { Ok(known.id) } else { Err(super::apply::name_is_taken(&name)) };
+        }
+        let id = self.create_trace(by, name, header, unix_ms)?;
+        let trace = self.trace_mut(id);
+        (trace.seal, trace.stored_bytes) = (source.seal.clone(), source.stored_bytes);
+        (trace.chunks_of, trace.steps) = (source.chunks_of, steps);
+        self.queue_build(id, needs);
+        Ok(id)
+    }
+}
