@@ -111,7 +111,10 @@ pub(super) fn pattern(
         (it.count > 2 || wanted.is_some()) && (work >= 0.5 || (calls >= 0.5 && work >= 0.001))
     };
     let mut by_count = BTreeMap::<u32, Vec<&Recurrences>>::new();
-    seen.iter().filter(is_main).for_each(|it| by_count.entry(it.count).or_default().push(it));
+    // A mark that spans several periods only repeats a shorter one, and misses more steps.
+    for mark in seen.iter().filter(is_main).filter(|it| u32::from(it.run) / 3 <= it.gaps.0) {
+        by_count.entry(mark.count).or_default().push(mark);
+    }
     let calls: Vec<_> = seen.iter().filter(|it| it.is_call).collect();
     let found = by_count.into_values().filter_map(|marks| period(marks, &calls, wanted.is_some()));
     let mut periods: Vec<Period> = found.collect();

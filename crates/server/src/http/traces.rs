@@ -92,7 +92,7 @@ async fn restep(
     steps.check().map_err(ApiError::invalid)?;
     let catalogue = server.control.read().await?;
     let source = find_trace(&catalogue, &source)?;
-    let needs = build_needs(&seal_of(source)?);
+    let needs = build_needs(&server, &seal_of(source)?);
     let derivation = Derivation { from: source.id, name, steps, first_step, needs };
     let id = server.control.propose(Command::DeriveTrace { by, derivation }).await?.trace();
     let catalogue = server.control.catalogue();
