@@ -14,7 +14,7 @@ use super::finder::Finder;
 use super::groups::MAX_GROUPS;
 use super::level::{self, Level};
 use super::marks::Marks;
-use super::period::{Cut, Period, RankPattern};
+use super::period::{Cut, Period, RankPattern, Shape};
 use super::visits::Visits;
 use crate::BuildError;
 
@@ -240,9 +240,13 @@ fn way_of(
     skipped: u32,
     each: u32,
 ) -> Option<(Way, u32)> {
-    let (count, length) = (level.shape.count, level.shape.length);
+    let Shape { count, length, op, calls, .. } = level.shape;
     let fits = |period: &&Period| match ragged {
-        true => 4 * (period.shape.length - length).0.abs() <= length.0,
+        // A stall after one rank's end lengthens only the others' mean step.
+        true => {
+            4 * (period.shape.length - length).0.abs() <= length.0
+                || (period.shape.op == op && 8 * period.shape.calls.abs_diff(calls) <= calls)
+        }
         false => period.shape.count == count,
     };
     // Marks that some steps lack recur at the same pace, but less often.
