@@ -39,9 +39,8 @@ impl Visits {
     pub fn push(&mut self, region: RegionKey) -> [bool; 2] {
         let leads_up = self.paths.get(&region);
         let now = [leads_up == Some(&false), leads_up.is_some()];
-        for way in 0..2 {
-            self.entered[way] =
-                self.entered[way].saturating_add((now[way] && !self.inside[way]).into());
+        for (entered, (now, before)) in self.entered.iter_mut().zip(now.iter().zip(self.inside)) {
+            *entered = entered.saturating_add((*now && !before).into());
         }
         self.inside = now;
         now
