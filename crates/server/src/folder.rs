@@ -137,5 +137,6 @@ impl Folder {
 
     pub(crate) fn release(&self) {
         self.claim.release();
+        self.reserve.fill(0);
     }
 }

@@ -127,6 +127,20 @@ fn a_home_on_a_full_disk_answers_refuses_and_deletes() {
 }
 
 #[test]
+fn a_home_that_may_have_no_more_files_answers_refuses_and_deletes() {
+    let script = format!(
+        "mkdir home; mount -t tmpfs -o nr_inodes=100 tmpfs home
+        fill() {{ while mktemp -p home; do :; done; }}
+        ripplecast {GENERATE}
+        fill; ripplecast why t --step 8
+        fill; refused disk generate ring --name u --ranks 4 --steps 3
+        fill; refused disk run t --jitter share=2%
+        fill; ripplecast delete t"
+    );
+    in_namespace(&Site::embedded(), &script);
+}
+
+#[test]
 fn a_cluster_whose_disks_are_all_full_restarts_answers_and_deletes() {
     let script = format!(
         "mkdir c c/server-0 c/server-1 c/server-2

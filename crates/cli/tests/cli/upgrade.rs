@@ -3,7 +3,7 @@
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::support::{Site, eventually};
 
@@ -31,6 +31,19 @@ fn keeps(now: &Value, then: &Value) -> bool {
 fn assert_old_runs_are_kept(site: &Site, said: &Value) {
     let runs = site.json("runs");
     assert!(keeps(&runs["runs"], &said["runs"]), "{runs}\n{}", said["runs"]);
+    for (run, steps) in said["steps"].as_object().unwrap() {
+        let times = |steps: &Value| -> Vec<Value> {
+            let times = |it: &Value| json!([it["step"], it["start_ns"], it["duration_ns"]]);
+            steps.as_array().unwrap().iter().map(times).collect()
+        };
+        assert_eq!(times(&site.json(&format!("steps {run}"))["steps"]), times(steps));
+    }
+    let waits = site.json("waits run-3");
+    let waits: Value =
+        waits["ranks"].as_array().unwrap().iter().map(|it| it["waiting_ns"].clone()).collect();
+    assert_eq!(waits, said["waits"]);
+    assert_eq!(site.json("stalls run-1")["stalls"][0]["step"], 8);
+    assert_eq!(site.json("compare run-3")["base"], "run-1");
 }
 
 fn assert_whole(site: &Site, said: &Value) {

@@ -32,7 +32,7 @@ use tokio::sync::OnceCell;
 pub(crate) use self::placement::{CREW_SERVERS, SERVER_RANKS};
 pub use self::placement::{Cell, Placement, Row};
 pub(crate) use self::room::reserved_bytes;
-use self::slices::Sliced;
+use self::slices::{Basis, Sliced};
 pub(crate) use self::tiles::forget_tiles;
 use crate::upgrade::{self, v1};
 use crate::{Server, memory};
@@ -99,6 +99,21 @@ pub async fn graph(server: &Arc<Server>, trace: TraceId) -> Result<Arc<Graph>, A
         return Err(upgrade::being_rebuilt(&trace.name));
     }
     load(server, decode::<Published>(&trace.graph)?.graph).await
+}
+
+/// A graph that has been replaced or is about to be. Only its plan and summary may be used.
+pub(crate) async fn former_graph(
+    server: &Server,
+    trace: TraceId,
+    published: &[u8],
+) -> Result<Arc<Graph>, ApiError> {
+    let Some(v1::Published { summary, graph }) = v1::decode(published) else {
+        return load(server, decode::<Published>(published)?.graph).await;
+    };
+    let plan = Arc::new(v1::load::<v1::Graph>(server, &graph).await?.plan.into());
+    let sliced = Sliced { basis: Basis { trace, recipe: graph }, slicers: Arc::default() };
+    let (placement, seams, hashes) = Default::default();
+    Ok(Arc::new(Graph { trace, plan, summary: summary.into(), placement, sliced, seams, hashes }))
 }
 
 /// Asks the cluster only if the local catalogue does not show the trace as `fresh`.

@@ -82,7 +82,10 @@ impl Stored for Opened {
         let loads = futures::stream::iter(stretches).map(|&at| self.run.totals(&self.server, at));
         let mut loaded = loads.buffer_unordered(TOTALS_AHEAD);
         while let Some(totals) = self.runtime.block_on(loaded.next()) {
-            take(totals.map_err(|error| SimError::Unavailable(error.cause))?);
+            take(totals.map_err(|error| match self.replayer.as_ref().err() == Some(&error) {
+                true => BlameError::NeedsDetail,
+                false => SimError::Unavailable(error.cause).into(),
+            })?);
         }
         Ok(())
     }

@@ -10,9 +10,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunId, RunState, RunSummary};
 use ripplecast_net::{Lane, Payload, Request};
-use ripplecast_sim::{
-    Checkpoint, MODEL_VERSION, Outline, Replayer, Scenario, SimError, Source, Task, Totals,
-};
+use ripplecast_sim::{Checkpoint, Outline, Replayer, Scenario, SimError, Source, Task, Totals};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_tile::{ShardId, WindowId};
 use ripplecast_trace::{Nanos, ServerId};
@@ -23,6 +21,7 @@ use super::record::{self, Manifest, Publication, Stretch, TaskId};
 use super::{Spec, failure};
 use crate::Server;
 use crate::build::{self, Graph};
+use crate::upgrade::v1;
 
 const RUNS_KEPT_OPEN: usize = 16;
 /// A checkpoint that is slow to come is not worth waiting for: an earlier one will do.
@@ -36,7 +35,8 @@ pub struct PublishedRun {
     pub outline: Arc<Outline>,
     /// In order, covering every window.
     pub stretches: Vec<Stretch>,
-    pub model_version: u32,
+    /// Whether its model or its graph has been replaced, so that it gives no detail.
+    pub is_former: bool,
     variant_steps: Option<BlobRef>,
 }
 
@@ -57,19 +57,23 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
         }
     }
     let trace = catalogue.trace(run.trace)?;
-    if record::is_outdated(run) || build::is_outdated(trace) || run.generation != trace.generation()
-    {
-        let cause = format!("{id} was made by an earlier release, and keeps only its summary");
-        let cure = format!("ask the trace {:?}, or run the scenario on it again", trace.name);
-        return Err(ApiError::conflict(cause).cure(cure));
-    }
+    let is_former = record::is_outdated(run)
+        || build::is_outdated(trace)
+        || run.generation != trace.generation();
     let recent = server.state::<Recent>();
-    if let Some(run) = recent.0.lock().iter().find(|run| run.id == id) {
+    if let Some(run) = recent.0.lock().iter().find(|run| run.id == id && run.is_former == is_former)
+    {
         return Ok(run.clone());
     }
-    let Publication { model_version, summary, manifest } = record::decode(&run.result)?;
+    let Publication { summary, manifest, .. } = record::publication(run)?;
+    let graph = async {
+        match is_former {
+            true => build::former_graph(server, run.trace, trace.graph_of(run).0).await,
+            false => build::graph(server, run.trace).await,
+        }
+    };
     let (graph, Manifest { outline, stretches, variant_steps }) =
-        tokio::try_join!(build::graph(server, run.trace), record::load(server, &manifest))?;
+        tokio::try_join!(graph, record::load_any::<v1::Manifest, _>(server, &manifest))?;
     let (scenario, outline) = (Spec::of(run)?.scenario, Arc::new(outline));
     let run = Arc::new(PublishedRun {
         id,
@@ -78,7 +82,7 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
         summary,
         outline,
         stretches,
-        model_version,
+        is_former,
         variant_steps,
     });
     let mut recent = recent.0.lock();
@@ -96,7 +100,7 @@ impl PublishedRun {
     ) -> Result<Totals, ApiError> {
         let Stretch { totals, windows, .. } = self.stretches[stretch].clone();
         if let Some(blob) = totals {
-            return record::load(server, &blob).await;
+            return record::load_any::<v1::Totals, _>(server, &blob).await;
         }
         let replayer = self.replayer(server)?;
         let replay = move || {
@@ -115,17 +119,18 @@ impl PublishedRun {
     /// Each variant's step durations. Empty for a run with one variant.
     pub async fn variant_steps(&self, server: &Server) -> Result<Vec<Vec<Nanos>>, ApiError> {
         let Some(blob) = &self.variant_steps else { return Ok(Vec::new()) };
-        record::load(server, blob).await
+        record::load_any::<Vec<Vec<Nanos>>, _>(server, blob).await
     }
 
     /// Must be called on the server's runtime. The replayer's own calls block, so must not be.
     pub fn replayer(self: &Arc<Self>, server: &Arc<Server>) -> Result<Replayer, ApiError> {
-        if self.model_version != MODEL_VERSION {
-            return Err(ApiError::conflict(format!(
-                "{} was made with model version {}, and detail needs version {MODEL_VERSION}",
-                self.id, self.model_version
-            ))
-            .cure("run its scenario again"));
+        if self.is_former {
+            let cause = format!(
+                "{} is from an earlier release or graph, and keeps only its summaries",
+                self.id
+            );
+            return Err(ApiError::conflict(cause)
+                .cure("ask the trace by its name, or run the scenario again"));
         }
         let source = Arc::new(ClusterSource {
             server: server.clone(),

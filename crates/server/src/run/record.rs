@@ -109,10 +109,53 @@ pub(super) async fn load<T: DeserializeOwned + Send + 'static>(
     server.compute(move || decode(&bytes)).await
 }
 
+/// What the catalogue holds for a run that this release or an earlier one published.
+pub(super) fn publication(run: &Run) -> Result<Publication, ApiError> {
+    match v1::decode(&run.result) {
+        Some(v1::Publication { model_version, summary, manifest }) => {
+            Ok(Publication { model_version, summary: summary.into(), manifest })
+        }
+        None => decode(&run.result),
+    }
+}
+
+/// Loads a value that an earlier release may have written, as an `Old`.
+pub(super) async fn load_any<Old, T>(server: &Server, blob: &BlobRef) -> Result<T, ApiError>
+where
+    Old: DeserializeOwned + Into<T>,
+    T: DeserializeOwned + Send + 'static,
+{
+    let bytes = server.store.get(blob).await?;
+    server
+        .compute(move || {
+            v1::decode::<Old>(&bytes).map_or_else(|| decode(&bytes), |old| Ok(old.into()))
+        })
+        .await
+}
+
+impl From<v1::Manifest> for Manifest {
+    fn from(old: v1::Manifest) -> Self {
+        let stretches = old.stretches.into_iter().map(|old| Stretch {
+            windows: old.windows,
+            pass: 0,
+            tallies: old.tallies,
+            totals: old.totals,
+            end: None,
+            servers: Vec::new(),
+            task: TaskId { attempt: 0, number: 0 },
+            owner: old.tallies.owner,
+        });
+        Self {
+            outline: old.outline.into(),
+            stretches: stretches.collect(),
+            variant_steps: old.variant_steps,
+        }
+    }
+}
+
 /// A run's summary, once it is published.
 pub fn summary(run: &Run) -> Option<RunSummary> {
-    let summary = decode::<Publication>(&run.result).ok().map(|publication| publication.summary);
-    summary.or_else(|| Some(v1::decode::<v1::Publication>(&run.result)?.summary.into()))
+    publication(run).ok().map(|publication| publication.summary)
 }
 
 /// Whether a run was published in an earlier format, or under an earlier model.

@@ -77,7 +77,7 @@ pub(super) async fn untouched(
     }
     let Ok(base) = super::open(server, recorded).await else { return Vec::new() };
     let mut kept = Vec::new();
-    for stretch in base.stretches.iter().filter(|_| base.model_version == MODEL_VERSION) {
+    for stretch in base.stretches.iter().filter(|_| !base.is_former) {
         let mut first = stretch.windows.start;
         while first < stretch.windows.end {
             let mut end = first;

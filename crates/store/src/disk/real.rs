@@ -102,6 +102,7 @@ impl Disk for RealDisk {
 
     fn sync_names(&self) -> io::Result<()> {
         File::open(&self.folder)?.sync_all()?;
+        self.guards.reserve.iter().for_each(|reserve| reserve.fill(0));
         self.guards.check()
     }
 

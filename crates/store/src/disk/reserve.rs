@@ -5,12 +5,13 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
 const LEAST_BYTES: u64 = 1 << 20;
+const SPARE_FILES: u32 = 5;
 const BLOCK_BYTES: usize = 64 << 10;
 
 #[derive(Debug)]
@@ -18,6 +19,8 @@ pub struct Reserve {
     /// Locked while the file is filled or lent.
     path: Mutex<PathBuf>,
     wanted_bytes: AtomicU64,
+    /// Zero unless all of it was there when it was last filled.
+    filled_bytes: AtomicU64,
 }
 
 /// Whether a write failed for lack of space or of quota.
@@ -25,9 +28,14 @@ pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
+/// Empty files that hold inodes, which quotas count too.
+fn spares(path: &Path) -> impl Iterator<Item = PathBuf> {
+    (0..SPARE_FILES).map(|number| path.with_extension(number.to_string()))
+}
+
 impl Reserve {
     pub fn new(path: PathBuf) -> Self {
-        Self { path: Mutex::new(path), wanted_bytes: AtomicU64::new(LEAST_BYTES) }
+        Self { path: Mutex::new(path), wanted_bytes: LEAST_BYTES.into(), filled_bytes: 0.into() }
     }
 
     /// Runs `write` once more, with the reserve given up, if `is_full` says that it found no room.
@@ -39,8 +47,10 @@ impl Reserve {
         match write() {
             Err(error) if is_full(&error) => {
                 let path = self.path.lock();
-                // Removing it also frees an inode, which quotas count too.
-                std::fs::remove_file(&*path).ok();
+                self.filled_bytes.store(0, Relaxed);
+                for file in spares(&path).chain([path.clone()]) {
+                    std::fs::remove_file(file).ok();
+                }
                 write()
             }
             outcome => outcome,
@@ -54,14 +64,17 @@ impl Reserve {
         let path = self.path.lock();
         let fill = || -> io::Result<()> {
             let mut file = File::options().append(true).create(true).open(&*path)?;
+            let spared = spares(&path).try_for_each(|spare| File::create(spare).map(drop));
             while file.metadata()?.len() < wanted_bytes {
                 // Zeros would take no space on a file system that compresses.
                 let mut block = vec![0; BLOCK_BYTES];
                 fastrand::fill(&mut block);
                 file.write_all(&block)?;
             }
-            Ok(())
+            spared
         };
-        fill().ok();
+        if self.filled_bytes.load(Relaxed) < wanted_bytes && fill().is_ok() {
+            self.filled_bytes.store(wanted_bytes, Relaxed);
+        }
     }
 }

@@ -48,7 +48,9 @@ def fill(snapshot: bool) -> dict[str, Any]:
     call("delete gone")
     runs = call("runs")["runs"]
     steps = {run["run"]: call(f"steps {run['run']}")["steps"] for run in runs}
-    return {"traces": call("traces")["traces"], "runs": runs, "steps": steps, "token": token}
+    waits = [rank["waiting_ns"] for rank in call("waits run-3")["ranks"]]
+    traces = call("traces")["traces"]
+    return {"traces": traces, "runs": runs, "steps": steps, "waits": waits, "token": token}
 
 
 def crash(name: str, said: dict[str, Any], pids: list[int], url: str, token: str) -> None:

@@ -1,20 +1,15 @@
-//! What release 0.1.0 stored of graphs and runs, as far as it is still read. These types never change.
+//! What the catalogue holds of a build and of a run.
 
 use ripplecast_api as api;
 use ripplecast_store::BlobRef;
 use ripplecast_trace::{Nanos, ServerId, Step};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
-
-/// Reads a stored value, or the fields at its start.
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes.strip_prefix(&[1])?).ok()
-}
 
 /// What the catalogue holds of a build.
 #[derive(Deserialize)]
 pub(crate) struct Published {
     pub summary: TraceSummary,
+    pub graph: BlobRef,
 }
 
 #[derive(Deserialize)]
@@ -36,9 +31,9 @@ pub(crate) struct TraceSummary {
 /// What the catalogue holds of a run.
 #[derive(Deserialize)]
 pub(crate) struct Publication {
-    _model_version: u32,
+    pub model_version: u32,
     pub summary: RunSummary,
-    pub _manifest: BlobRef,
+    pub manifest: BlobRef,
 }
 
 #[derive(Deserialize)]
@@ -85,28 +80,16 @@ struct Effort {
     frame_bytes: u64,
 }
 
-/// Moves the fields that kept their names. Any that were added since get their defaults.
-macro_rules! convert {
-    ($name:ident, |$old:ident| $($same:ident),*; $($changed:ident: $value:expr),*) => {
-        #[allow(clippy::needless_update, reason = "the present types may gain fields")]
-        impl From<$name> for api::$name {
-            fn from($old: $name) -> Self {
-                Self { $($same: $old.$same.into(),)* $($changed: $value,)* ..Self::default() }
-            }
-        }
-    };
-}
-
-convert!(StepTimes, |old| mean_ns, median_ns, p99_ns;);
-convert!(Effort, |old| work_ns, reading_ns, waiting_ns, queued_ns, frames, frame_bytes;);
-convert!(VariantSummary, |old| seed, value, digest, total_ns, step_times;);
-convert!(RunSummary, |old|
+convert!(api::StepTimes, |old| mean_ns, median_ns, p99_ns;);
+convert!(api::Effort, |old| work_ns, reading_ns, waiting_ns, queued_ns, frames, frame_bytes;);
+convert!(api::VariantSummary, |old| seed, value, digest, total_ns, step_times;);
+convert!(api::RunSummary, |old|
     digest, total_ns, step_times, events, partitions, servers, data_messages, null_messages,
     elapsed_ns, notes, simulated_events, effort;
-    variants: old.variants.into_iter().map(Into::into).collect(),
+    variants: super::all(old.variants),
     busiest_server: old.busiest_server.map(|(server, effort)| (server, effort.into()))
 );
-convert!(TraceSummary, |old| nodes, events, steps, first_step, last_step, steps_from, total_ns, partial;
+convert!(api::TraceSummary, |old| nodes, events, steps, first_step, last_step, steps_from, total_ns, partial;
     health: api::Health {
         messages: old.messages,
         unmatched: old.unmatched,
