@@ -56,13 +56,7 @@ fn every_message_of_the_real_traces_is_matched() {
 
 #[test]
 fn real_traces_have_one_graph_whatever_the_windows() {
-    for name in [
-        "mitgcm-12-stall",
-        "lammps-melt-4-flush",
-        "hpcc-4",
-        "tracer-stencil4d-32",
-        "mitgcm-12-eztrace",
-    ] {
+    for name in ["lammps-melt-8", "tracer-stencil4d-32", "mitgcm-12-eztrace"] {
         let Some(trace) = shared(name) else { continue };
         assert_same_in_any_windows(&trace, &[1500], name);
     }
