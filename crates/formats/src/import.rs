@@ -1,11 +1,13 @@
 //! What all readers share: options, progress, errors, and the choice of reader for a path.
 
 use std::fs::File;
+use std::hash::{BuildHasher, Hash};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use ripplecast_trace::{ChunkSink, RankWriter, SinkError, TraceHeader, TracePart, WriteError};
+use rustc_hash::FxBuildHasher;
 
 use crate::{otf2, table};
 
@@ -122,8 +124,11 @@ pub(crate) struct Job<'a> {
 }
 
 impl Job<'_> {
-    pub fn begin(&self, ranks: u32, source: String) -> Result<(), SinkError> {
-        let ImportOptions { partial, first_step, .. } = *self.options;
+    /// The header gets a fingerprint of `content`, so that parts of different inputs are not joined.
+    pub fn begin(&self, ranks: u32, format: &str, content: impl Hash) -> Result<(), SinkError> {
+        let ImportOptions { partial, first_step, ref step_region, .. } = *self.options;
+        let fingerprint = FxBuildHasher.hash_one((content, step_region));
+        let source = format!("{format}, fingerprint {fingerprint:016x}");
         self.sink.begin(&TraceHeader { ranks, source, partial, first_step })
     }
 

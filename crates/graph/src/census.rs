@@ -34,6 +34,8 @@ pub(crate) struct Channel {
     pub sends: u32,
     pub receives: u32,
     pub probed: bool,
+    /// When the last send, and the last receive, was posted. Known once channels are listed.
+    pub last_post_ns: [Option<i64>; 2],
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,6 +48,11 @@ pub(crate) struct Counts {
 }
 
 impl Census {
+    #[inline]
+    pub fn lists(&self, channel: u64) -> bool {
+        self.lists && self.has(channel)
+    }
+
     fn has(&self, channel: u64) -> bool {
         self.bits == 0 || self.suspects.binary_search(&(channel >> (64 - self.bits))).is_ok()
     }
@@ -107,7 +114,9 @@ impl Counts {
     fn list(&mut self, key: u64, side: Channel) {
         let channel = self.channels.entry(key).or_default();
         let (sends, receives) = (channel.sends + side.sends, channel.receives + side.receives);
-        *channel = Channel { sends, receives, probed: channel.probed | side.probed, ..side };
+        let last_post_ns = [0, 1].map(|end| channel.last_post_ns[end].max(side.last_post_ns[end]));
+        let probed = channel.probed | side.probed;
+        *channel = Channel { sends, receives, probed, last_post_ns, ..side };
     }
 }
 

@@ -42,12 +42,45 @@ pub(crate) fn may_be_cut_off(survey: &Survey, input: &Input) -> bool {
         || collective_counts(survey).values().any(|(fewest, most)| fewest < most)
 }
 
+/// For each rank, whether its partners go on exchanging messages with it after its last event.
+///
+/// One such message may be a lost record, and a program may leave a last send to each peer unreceived.
+fn outlived(survey: &Survey, clocks_agree: bool) -> Vec<bool> {
+    let channels = survey.counts.channels.values();
+    let unreceived = channels.map(|it| u64::from(it.sends.saturating_sub(it.receives)));
+    if unreceived.sum::<u64>() == survey.sends {
+        // Nothing matches at all, which is refused as that.
+        return vec![false; survey.ranks.len()];
+    }
+    let mut lacking = BTreeMap::<(u32, u32), (u32, u32)>::new();
+    for channel in survey.counts.channels.values().filter(|it| it.sends != it.receives) {
+        let lacks_sends = channel.sends < channel.receives;
+        let ends = [channel.from, channel.to].map(|rank| &survey.ranks[rank as usize]);
+        let (short, long) = (ends[usize::from(!lacks_sends)], ends[usize::from(lacks_sends)]);
+        let offset_ns = if clocks_agree { 0 } else { long.start_ns - short.start_ns };
+        if channel.last_post_ns[usize::from(lacks_sends)] >= Some(short.end_ns + offset_ns) {
+            let (sends, receives) = lacking.entry((short.rank, long.rank)).or_default();
+            *(if lacks_sends { sends } else { receives }) +=
+                channel.sends.abs_diff(channel.receives);
+        }
+    }
+    let (mut outlived, all) = (vec![false; survey.ranks.len()], Vec::from_iter(lacking));
+    for own in all.chunk_by(|a, b| a.0.0 == b.0.0) {
+        let counts = || own.iter().map(|&(_, counts)| counts);
+        let has_several = own.len() > 1 || counts().any(|(sends, receives)| sends + receives > 1);
+        outlived[own[0].0.0 as usize] =
+            has_several && counts().any(|(sends, receives)| sends > 0 || receives > 1);
+    }
+    outlived
+}
+
 /// `survey` lists its channels if any is uneven. Steps that were `found` are whole by their nature,
 /// and what follows the last may be a piece of another.
 pub(crate) fn find(
     survey: &Survey,
     input: &Input,
     found_steps: bool,
+    clocks_agree: bool,
 ) -> Result<Option<Defect>, BuildError> {
     let counts = collective_counts(survey);
     let last_step = survey.ranks.iter().filter_map(|rank| rank.last_step).max();
@@ -58,6 +91,7 @@ pub(crate) fn find(
         let short = if channel.sends < channel.receives { channel.from } else { channel.to };
         lacks_messages[short as usize] = true;
     }
+    let outlived = outlived(survey, clocks_agree);
     let short_comm =
         |rank: &RankSurvey| rank.comms.iter().copied().find(|(comm, n)| *n < counts[comm].1);
     let stops_early = |rank: &RankSurvey| {
@@ -67,7 +101,7 @@ pub(crate) fn find(
             (is_short && !found_steps) || (rank.last_step.is_some() && rank.last_step < last_step);
         lacks_messages[rank.rank as usize]
             && (found_steps || !rank.left_last_step)
-            && (early || input.header.partial)
+            && (early || outlived[rank.rank as usize] || input.header.partial)
     };
     let is_cut_off = |rank: &&RankSurvey| {
         rank.cut_off

@@ -192,7 +192,9 @@ async fn settle_reading(
     let is_stale = spec.reading.rule.is_some() || !spec.reading.clocks.iter().all(Clock::is_exact);
     survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
 
-    if let Some(defect) = defects::find(&survey, input, spec.reading.rule.is_some())? {
+    let clocks_agree = survey.balance == 0 || !has_wrong_clocks(&survey);
+    if let Some(defect) = defects::find(&survey, input, spec.reading.rule.is_some(), clocks_agree)?
+    {
         spec.reading.last_step = defect.last_step;
         findings.partial = Some(defect.label);
         scale(&mut spec, survey.events());
@@ -255,9 +257,11 @@ async fn look(workers: &mut impl Workers, spec: &SurveySpec) -> Result<Survey, B
 }
 
 fn has_wrong_clocks(survey: &Survey) -> bool {
+    let evidence = Evidence::of(&survey.samples);
     let mut meetings = survey.meetings.values().flatten();
     meetings.any(|meeting| meeting.binds && meeting.first_exit_ns < meeting.last_entry_ns)
-        || Evidence::of(&survey.samples).violations(&[]).0 > 0
+        || evidence.violations(&[]).0 > 0
+        || survey.meetings.is_empty() && evidence.has_implausible_flights(&[])
 }
 
 /// Runs stretches until each began where the one before it ended.

@@ -146,12 +146,18 @@ impl Findings {
         let moved = lines.iter().filter(|line| !line.is_zero()).count() as u64;
         let offset_ns = lines.iter().map(|line| line.offset_ns.saturating_abs()).max().unwrap_or(0);
         let drift_ppm = lines.iter().map(|line| line.drift_ppm().abs()).fold(0.0, f64::max);
+        let about = if sampled { "about " } else { "" };
+        let proof = match violations {
+            0 => "ranks waited for messages that had been sent long before".to_owned(),
+            _ => format!(
+                "{about}{} ended before their causes began",
+                words::counted(violations, "call")
+            ),
+        };
         let text = format!(
-            "The ranks' clocks disagreed: {}{} ended before their causes began. The clocks of {} were \
-             repaired by up to {} and {drift_ppm:.1} ppm of drift, as estimated from the messages. \
-             Waits as short as a message's latency are uncertain.",
-            if sampled { "about " } else { "" },
-            words::counted(violations, "call"),
+            "The ranks' clocks disagreed: {proof}. The clocks of {} were repaired by up to {} and \
+             {drift_ppm:.1} ppm of drift, as estimated from the messages. Waits as short as a \
+             message's latency are uncertain.",
             words::counted(moved, "rank"),
             duration(offset_ns as u128),
         );

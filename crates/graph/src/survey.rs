@@ -45,6 +45,7 @@ pub(crate) struct RankSurvey {
     pub calls: u64,
     pub halves: u64,
     pub start_ns: i64,
+    pub end_ns: i64,
     pub pace: Pace,
     pub last_step: Option<Step>,
     /// Whether anything follows the last step.
@@ -238,6 +239,8 @@ struct Surveyor<'a> {
     seeker: Option<Seeker>,
     next_mark: u64,
     open_requests: u64,
+    /// For the channels that are listed, by whether the rank sends on them.
+    last_posts_ns: FxHashMap<(u64, bool), i64>,
     /// Whether the fit may want any of its halves.
     followed: bool,
     /// By ordinal.
@@ -259,6 +262,7 @@ impl<'a> Surveyor<'a> {
             end_ns,
             next_mark,
             open_requests,
+            last_posts_ns: FxHashMap::default(),
             followed: spec.sampling.follows(rank.rank),
             open_samples,
             rank,
@@ -359,10 +363,13 @@ impl<'a> Surveyor<'a> {
             Role::Collective(_) | Role::Probe => {}
         }
         self.open_requests = self.open_requests.wrapping_add(u64::from(!half.detached));
+        if self.spec.census.lists(route.channel) {
+            self.last_posts_ns.insert((route.channel, route.role.sends()), call.start_ns);
+        }
         let key = key(route.channel, half.number);
         if (key <= self.spec.sample_below || self.followed)
             && !half.detached
-            && !matches!(route.role, Role::Probe | Role::Void | Role::From | Role::To)
+            && !matches!(route.role, Role::Probe | Role::Void)
         {
             let sample = Sample {
                 key,
@@ -399,7 +406,9 @@ impl<'a> Surveyor<'a> {
         let mut unreceived_probes = 0;
         for counter in &reader.counters {
             let (route, posted, probed) = (counter.route, counter.posted, counter.probed);
-            let side = Channel { tag: route.tag, probed, ..Channel::default() };
+            let last_post_ns =
+                [true, false].map(|sends| self.last_posts_ns.get(&(route.channel, sends)).copied());
+            let side = Channel { tag: route.tag, probed, last_post_ns, ..Channel::default() };
             let side = match route.role {
                 Role::Collective(_) => {
                     self.rank.comms.extend((posted > 0).then_some((route.comm, posted)));
@@ -416,6 +425,7 @@ impl<'a> Surveyor<'a> {
             self.found.counts.count(&self.spec.census, route.channel, side);
         }
         self.found.balance = self.found.balance.wrapping_add(unreceived_probes);
+        self.rank.end_ns = self.end_ns;
         self.rank.peers = peers.into_iter().collect();
         self.rank.peers.sort_by_key(|&(_, messages)| std::cmp::Reverse(messages));
         self.rank.peers.truncate(MAX_PEERS);

@@ -85,7 +85,7 @@ impl Keyed for Action {
 impl Keyed for Link {
     #[inline]
     fn key(&self) -> u64 {
-        self.bytes << 1 | u64::from(self.off_node)
+        (self.bytes ^ self.queued_bytes.rotate_left(24)) << 1 | u64::from(self.off_node)
     }
 }
 

@@ -19,6 +19,8 @@ pub enum Parameter {
     PerByte,
     #[serde(rename = "S")]
     EagerLimit,
+    #[serde(rename = "crowding")]
+    Crowding,
 }
 
 impl Parameter {
@@ -28,6 +30,7 @@ impl Parameter {
             Self::Overhead => path.overhead_ns as u64,
             Self::PerByte => path.per_byte_fs as u64,
             Self::EagerLimit => path.eager_bytes,
+            Self::Crowding => path.crowding_fs as u64,
         }
     }
 
@@ -37,6 +40,7 @@ impl Parameter {
             Self::Overhead => "overhead o",
             Self::PerByte => "time per byte G",
             Self::EagerLimit => "eager limit S",
+            Self::Crowding => "crowding, a byte",
         }
     }
 }
@@ -46,7 +50,7 @@ impl Parameter {
 pub struct Evidence {
     pub off_node: bool,
     pub parameter: Parameter,
-    /// Nanoseconds for L and o, femtoseconds a byte for G, and bytes for S.
+    /// Nanoseconds for L and o, femtoseconds a byte for G and crowding, and bytes for S.
     pub value: u64,
     /// If not, the trace cannot tell, and the value is a default.
     pub fitted: bool,
@@ -65,7 +69,9 @@ impl Evidence {
     pub fn value_in_words(&self) -> String {
         match self.parameter {
             Parameter::Latency | Parameter::Overhead => words::time(Nanos(self.value as i64)),
-            Parameter::PerByte => format!("{} ns", (self.value as f64 / 100.).round() / 1e4),
+            Parameter::PerByte | Parameter::Crowding => {
+                format!("{} ns", (self.value as f64 / 100.).round() / 1e4)
+            }
             Parameter::EagerLimit => words::counted(self.value, "byte"),
         }
     }
@@ -99,11 +105,18 @@ impl Evidence {
     /// A sentence on the worst fit among these, if it is poor.
     pub fn on_poor_fit(all: &[Self]) -> Option<String> {
         let worst = all.iter().filter(|one| one.is_poor()).max_by_key(|one| one.error_percent)?;
+        let cure = match all.iter().find(|one| one.parameter == Parameter::Crowding) {
+            Some(crowding) if worst.off_node => format!(
+                "Messages seem to compete: a call with several large ones usually takes {} more for \
+                 each byte of them all. --network assumes that this time follows the bandwidth, \
+                 and --costs model leaves it out.",
+                crowding.value_in_words()
+            ),
+            _ => "--network and --costs model leave that time out; --slow-comm scales it.".into(),
+        };
         Some(format!(
             "One bandwidth does not describe the transfers {}: the fit of {} a byte follows the \
-             quicker ones, and misses a quarter of them by {}% or more, as when messages compete \
-             for the network. --network and --costs model leave that time out of their change; \
-             --slow-comm scales all of it.",
+             quicker ones, and misses a quarter of them by {}% or more. {cure}",
             worst.place(),
             worst.value_in_words(),
             worst.error_percent?,

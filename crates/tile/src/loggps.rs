@@ -33,6 +33,9 @@ pub struct LogGps {
     pub eager_bytes: u64,
     /// Whether the trace shows larger ones to set out as soon as both sides are posted.
     pub skips_handshake: bool,
+    /// What a call with several large messages usually takes over their cost, for each byte of them
+    /// all. It is 0 unless the trace shows them to compete.
+    pub crowding_fs: i64,
 }
 
 impl LogGps {
@@ -99,9 +102,18 @@ impl Network {
         nearest_ns(self.cost_fs(link))
     }
 
-    /// What an edge costs more on this network than on the `recorded` one.
+    /// That and the time that the edge was queued, which model costs find out for themselves.
+    pub fn anchored_ns(&self, link: &Link) -> i64 {
+        nearest_ns(self.anchored_fs(link))
+    }
+
+    /// What an anchored edge costs more on this network than on the `recorded` one.
     pub fn change_ns(&self, recorded: &Self, link: &Link) -> i64 {
-        nearest_ns(self.cost_fs(link) - recorded.cost_fs(link))
+        nearest_ns(self.anchored_fs(link) - recorded.anchored_fs(link))
+    }
+
+    fn anchored_fs(&self, link: &Link) -> i128 {
+        (self.cost_fs(link) + self.off_node.transfer_fs(link.queued_bytes)).min(MAX_COST_FS)
     }
 
     /// Whether MPI's rules demand, on this network, an edge that was built for the `recorded` one.

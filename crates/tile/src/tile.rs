@@ -90,6 +90,8 @@ pub struct Link {
     pub off_node: bool,
     /// For a collective: one member's share.
     pub bytes: u64,
+    /// On a crowded network: the time that it lost to other messages, as bytes between nodes.
+    pub queued_bytes: u64,
 }
 
 /// One rank's part of a tile. Its entries and edges follow those of the track before.

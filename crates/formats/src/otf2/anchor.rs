@@ -15,6 +15,8 @@ pub(super) struct Anchor {
     pub event_chunk_bytes: u64,
     pub definition_chunk_bytes: u64,
     pub creator: String,
+    /// The whole file, which holds a number that the tracer drew for this archive.
+    pub bytes: Vec<u8>,
 }
 
 impl Anchor {
@@ -40,7 +42,7 @@ impl Anchor {
         if substrate != 1 || compression > 1 {
             refuse!("{name} does not keep its events in plain files, and only those are read");
         }
-        Ok(anchor)
+        Ok(Self { bytes, ..anchor })
     }
 
     fn parse(mut fields: Fields<'_>) -> Result<(Self, u8, u8), Damage> {
@@ -52,7 +54,8 @@ impl Anchor {
         if ![event_chunk_bytes, definition_chunk_bytes].iter().all(|b| CHUNK_BYTES.contains(b)) {
             return Err(Damage::Invalid("a chunk size is out of range"));
         }
-        Ok((Self { event_chunk_bytes, definition_chunk_bytes, creator }, substrate, compression))
+        let anchor = Self { event_chunk_bytes, definition_chunk_bytes, creator, bytes: Vec::new() };
+        Ok((anchor, substrate, compression))
     }
 }
 

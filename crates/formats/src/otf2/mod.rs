@@ -73,7 +73,7 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
         "" => "OTF2 archive".to_owned(),
         creator => format!("OTF2 archive by {creator}"),
     };
-    job.begin(processes.len() as u32, source)?;
+    job.begin(processes.len() as u32, &source, &archive.anchor.bytes)?;
 
     let total_bytes = sizes.iter().flatten().sum();
     let read = |(rank, size): (u32, &Option<u64>)| {

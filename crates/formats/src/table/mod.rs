@@ -11,6 +11,7 @@ mod probes;
 mod rank;
 mod row;
 mod spill;
+mod unit;
 
 use std::fs::File;
 use std::io::Read;
@@ -22,6 +23,7 @@ use rayon::prelude::*;
 use self::header::Header;
 use self::row::{Block, Names};
 use self::spill::Spill;
+use self::unit::Lengths;
 use crate::import::{Job, refuse};
 use crate::{ImportError, Imported};
 
@@ -53,6 +55,7 @@ struct Table<'a> {
     /// Reading the text counts as the first half of the progress, and sending it as the second.
     bytes: u64,
     rows: u64,
+    lengths: Lengths,
 }
 
 pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError> {
@@ -60,6 +63,7 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
     if table.rows == 0 {
         refuse!("{} has a header and no rows", path.display());
     }
+    table.lengths.check().map_err(|fault| fault.of(path))?;
     rank::convert(&table, job)
 }
 
@@ -72,8 +76,8 @@ fn read<'a>(path: &'a Path, job: &Job<'_>) -> Result<Table<'a>, ImportError> {
         refuse!("{} is empty; an event table starts with a header", path.display());
     };
     let header = Header::take_from(&mut first).map_err(|fault| fault.of(path))?;
-    let (names, spill) = Default::default();
-    let mut table = Table { path, header, names, spill, cut_off: false, bytes, rows: 0 };
+    let (names, spill, lengths) = Default::default();
+    let mut table = Table { path, header, names, spill, cut_off: false, bytes, rows: 0, lengths };
 
     let at_once = rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE);
     let mut batch = vec![first];
@@ -87,6 +91,7 @@ fn read<'a>(path: &'a Path, job: &Job<'_>) -> Result<Table<'a>, ImportError> {
         for (rows, block) in parsed.into_iter().zip(&batch) {
             let rows = rows.map_err(|fault| fault.of(path))?;
             table.rows += rows.count;
+            table.lengths.append(rows.lengths);
             table.cut_off |= rows.cut_off;
             table.spill.append(rows.bins)?;
             job.advance(block.text.len() as u64 / 2, bytes);

@@ -3,11 +3,12 @@
 //! Both passes run the same [`Checker`], so whatever the first lets through the second can write.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{Hash, Hasher};
 
 use rayon::prelude::*;
-use ripplecast_trace::words::near_names;
+use ripplecast_trace::words::{count, near_names};
 use ripplecast_trace::{Event, Nanos, Part, PartKind, RankId, RankWriter, RegionKey, Step};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHasher};
 
 use super::cells::Column;
 use super::probes::Probes;
@@ -18,6 +19,9 @@ use crate::import::{Job, MISSING_RANKS, RANKS_CUT_OFF, TRY_PARTIAL, ranks_have, 
 use crate::{ImportError, Imported};
 
 const MAX_OPEN_REQUESTS: usize = 1 << 20;
+/// A missing rank costs as much as a short one, so only this many may outnumber those with rows.
+const MAX_MISSING_RANKS: usize = 1 << 16;
+const WRONG_UNIT: &str = "defect: rows under 10 ns long, as if times were not in nanoseconds";
 
 /// What one rank's rows have shown so far.
 #[derive(Default)]
@@ -37,6 +41,8 @@ struct Checker {
     /// Visits to the step region, and whether the previous row was in it.
     visits: u32,
     in_visit: bool,
+    /// Of all that its rows mean.
+    content: FxHasher,
 }
 
 /// The texts and options that rows are read with.
@@ -74,6 +80,8 @@ impl Checker {
             None => self.check_step(row)?,
         }
         self.probes.number(parts);
+        let region = &context.names[row.region as usize];
+        (row.op, region, row.step, start_ns, row.length_ns, &parts).hash(&mut self.content);
         let mut fault = None;
         parts.retain(|part| {
             self.check_part(part, row, context.job.options.partial).unwrap_or_else(|cause| {
@@ -171,6 +179,7 @@ impl Context<'_> {
             (MISSING_RANKS, u64::from(whole.is_none())),
             ("ranks with no node, put on node 0", u64::from(whole.is_some() && host.is_empty())),
             ("defect: waits for requests that no row starts", whole.map_or(0, |w| w.unopened)),
+            (WRONG_UNIT, if rank.0 == 0 { self.table.lengths.doubtful() } else { 0 }),
             (RANKS_CUT_OFF, u64::from(rank.0 == 0 && self.table.cut_off)),
         ];
         counters.iter().filter(|c| c.1 > 0).for_each(|&(name, total)| writer.count(name, total));
@@ -198,13 +207,19 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
     let ranks = ranks.expect("the table has rows");
     let missing: Vec<u32> =
         (0..ranks).filter(|&rank| !wholes.contains_key(&RankId(rank))).collect();
-    if !missing.is_empty() && !options.partial {
+    let are_too_many = missing.len() > MAX_MISSING_RANKS.max(wholes.len());
+    if are_too_many || !missing.is_empty() && !options.partial {
+        let limit = format!(
+            "or number the ranks without gaps: even --partial takes at most {} missing ranks",
+            count(MAX_MISSING_RANKS.max(wholes.len()) as u64)
+        );
         refuse!(
             "{} has missing ranks: its ranks and peers go up to {}, and {} no rows. Ranks count \
-             from 0. Add the rows, {TRY_PARTIAL}",
+             from 0. Add the rows, {}",
             table.path.display(),
             ranks - 1,
-            ranks_have(&missing)
+            ranks_have(&missing),
+            if are_too_many { &limit } else { TRY_PARTIAL }
         );
     }
     if let Some(wanted) = &options.step_region
@@ -228,7 +243,10 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
         }
     };
 
-    job.begin(ranks, "event table".to_owned())?;
+    let of_rank = |(rank, whole): (&RankId, &Checker)| {
+        (*rank, context.names[whole.node as usize].as_str(), whole.content.finish())
+    };
+    job.begin(ranks, "event table", wholes.iter().map(of_rank).collect::<Vec<_>>())?;
     let part = job.options.part.ranks(ranks);
     let write = |bin: usize| -> Result<u64, ImportError> {
         let own = (bin as u32..ranks).step_by(BINS).map(RankId);

@@ -14,6 +14,7 @@ use super::cells::{self, COLUMNS, Column, NO_MESSAGE};
 use super::header::{self, Header};
 use super::number::{self, Style};
 use super::spill::Bins;
+use super::unit::{BRIEF_NS, Lengths};
 use crate::calls::{self, Function, Quirk};
 use crate::import::{MAX_TIME_NS, TRY_PARTIAL};
 
@@ -49,6 +50,7 @@ pub(super) struct Rows {
     pub bins: Bins,
     pub count: u64,
     pub cut_off: bool,
+    pub lengths: Lengths,
 }
 
 /// The table's texts, each once. Index 0 is the empty text.
@@ -87,7 +89,8 @@ pub(super) fn parse(
     let mut reader = header::reader(header.separator).from_reader(&block.text[..]);
     let (nodes, regions, ops, parts, cells) = Default::default();
     let mut parser = Parser { header, names, cells, nodes, regions, ops, parts };
-    let mut rows = Rows { bins: Bins::default(), count: 0, cut_off: false };
+    let mut rows =
+        Rows { bins: Bins::default(), count: 0, cut_off: false, lengths: Lengths::default() };
     let mut has_short_rows = false;
     while reader.read_byte_record(&mut parser.cells).expect("flexible rows in memory always parse")
     {
@@ -112,6 +115,13 @@ pub(super) fn parse(
         let row = row.ok_or_else(|| Fault { line, cause: "`rank` is empty".to_owned() })?;
         rows.bins.push(&row, &parser.parts);
         rows.count += 1;
+        let times = [Column::Start, Column::End].map(|column| parser.cell(column));
+        if row.length_ns > 0 || times[0] != times[1] {
+            let is_brief = row.length_ns < BRIEF_NS;
+            let fraction =
+                is_brief.then(|| times.into_iter().find(|cell| parser.has_fraction(cell)));
+            rows.lengths.add(line, is_brief, fraction.flatten());
+        }
         has_short_rows |= is_short;
     }
     Ok(rows)
@@ -163,6 +173,11 @@ impl Parser<'_> {
             }
             other => other.map_err(|how| wrong(column, cell, how)),
         }
+    }
+
+    fn has_fraction(&self, cell: &[u8]) -> bool {
+        number::parse(cell, Style { decimal_point: self.header.separator == b',', round: false })
+            .is_err()
     }
 
     /// The row, with its parts in `self.parts`. `None` if it has no rank.

@@ -226,3 +226,43 @@ fn mpis_own_names_keep_their_meaning() {
     assert_eq!(trace.counters()["not modelled: MPI-IO calls"], 1);
     assert_eq!(table(&csv).unwrap().csv(), csv);
 }
+
+/// The clean table with its times divided by `unit`, and written with so many decimals.
+fn in_unit(unit: f64, decimals: usize) -> String {
+    each_row(|at, cells| {
+        let cell = |(column, cell): (usize, &str)| match column {
+            5 | 6 if at > 0 => format!("{:.decimals$}", cell.parse::<f64>().unwrap() / unit),
+            _ => cell.to_owned(),
+        };
+        cells.into_iter().enumerate().map(cell).collect::<Vec<_>>().join(",")
+    })
+}
+
+#[test]
+fn times_in_a_larger_unit_are_refused_if_rounding_would_ruin_them_and_else_reported() {
+    for (unit, decimals) in [(1e9, 9), (1e6, 6), (1e3, 3)] {
+        assert_refused(table(in_unit(unit, decimals)), &["line ", "seconds", "nanoseconds"]);
+    }
+    let doubts = |text| table(text).unwrap().counters().keys().any(|it| it.contains("nanoseconds"));
+    assert!(doubts(in_unit(1e3, 0)));
+    assert!(!doubts(in_unit(1.000_001, 4)));
+}
+
+#[test]
+fn different_tables_have_different_headers_so_that_their_parts_are_not_joined() {
+    let header = |text: &str, part| {
+        let options =
+            ImportOptions { part: TracePart::new(part, 2).unwrap(), ..Default::default() };
+        table_with(text, &options).unwrap().0.header()
+    };
+    assert_eq!(header(CLEAN, 0), header(&CLEAN.replace(',', ";"), 1));
+    for (from, to) in [("momentum", "mixing"), ("9000200", "9000201"), ("8192", "8193")] {
+        assert_ne!(header(CLEAN, 0), header(&CLEAN.replace(from, to), 1), "{from}");
+    }
+}
+
+#[test]
+fn a_table_of_almost_nothing_but_missing_ranks_is_refused_even_if_partial() {
+    let text = "rank,op,start_ns,end_ns\n0,compute,0,100\n2000000,compute,0,100\n";
+    assert_refused(table_with(text, &partial()), &["2000000", "at most 65,536 missing ranks"]);
+}

@@ -3,16 +3,17 @@
 //! A message arrives after it was sent, and nobody leaves a barrier before everybody has entered.
 //! Given the other clocks, each such fact bounds a rank's offset at one moment from one side, and
 //! the rank gets the line furthest from all its bounds. Ranks are placed one by one, then revisited.
-//! Where ranks meet in collectives, leaving them together says more than the bounds do.
+//! Where ranks meet in collectives, leaving them together says more than the bounds do, and so does
+//! waiting for messages that go one way.
 //! A clock that breaks no bound is left as it is. All of it is integer maths on a sorted sample.
 
 use std::collections::BinaryHeap;
 
 use ripplecast_trace::{ClockSample, Nanos};
 
+use super::evidence::{Evidence, IMPLAUSIBLE_NS, Message};
 use super::{DRIFT_BITS, Line};
-use crate::read::Role;
-use crate::survey::{Sample, binds, synchronises};
+use crate::survey::Sample;
 
 /// About 2,000 ppm. Real oscillators are within 100.
 const MAX_DRIFT: i64 = 1 << (DRIFT_BITS - 9);
@@ -24,75 +25,53 @@ const EXIT_SPREAD_NS: i64 = 20_000;
 /// A smaller change of offset over the whole trace may be noise.
 const NOTICED_DRIFT_NS: i64 = 2000;
 
+/// How to place a rank that messages tie to the others from one side only.
 #[derive(Clone, Copy)]
-struct Message {
-    from: u32,
-    to: u32,
-    sent_ns: i64,
-    received_ns: i64,
+struct Guess {
+    /// The time in flight of the quickest message.
+    flight_ns: i64,
+    /// Whether that holds even if no receiver was seen to wait.
+    always: bool,
 }
 
-/// The sampled facts.
-pub(crate) struct Evidence<'a> {
-    messages: Vec<Message>,
-    meetings: Vec<&'a [Sample]>,
-}
-
-impl<'a> Evidence<'a> {
-    /// `samples` are sorted.
-    pub fn of(samples: &'a [Sample]) -> Self {
-        let (mut messages, mut meetings) = (Vec::new(), Vec::new());
-        let meets = |member: &Sample| match member.role {
-            Role::Collective(kind) => synchronises(kind) && binds(kind, member.bytes),
-            _ => false,
-        };
-        for same in samples.chunk_by(|a, b| a.key == b.key) {
-            match same {
-                [send, receive] if send.role.sends() && send.rank != receive.rank => {
-                    let (from, to) = (send.rank, receive.rank);
-                    let (sent_ns, received_ns) = (send.posted_ns, receive.end_ns);
-                    messages.push(Message { from, to, sent_ns, received_ns });
-                }
-                [_, _, ..] if same.iter().all(meets) => meetings.push(same),
-                _ => {}
-            }
-        }
-        Self { messages, meetings }
-    }
-
-    /// How many calls end before their cause starts, and by how much in all.
-    pub fn violations(&self, lines: &[Line]) -> (u64, i128) {
-        let at =
-            |rank: u32, time_ns| lines.get(rank as usize).map_or(time_ns, |l| l.apply(time_ns));
-        let messages = (self.messages.iter())
-            .map(|message| at(message.from, message.sent_ns) - at(message.to, message.received_ns));
-        let members = self.meetings.iter().flat_map(|members| {
-            let last = members.iter().map(|member| at(member.rank, member.posted_ns)).max();
-            members.iter().map(move |member| last.unwrap_or(0) - at(member.rank, member.end_ns))
-        });
-        let early = messages.chain(members).filter(|&early_ns| early_ns > 0);
-        early.fold((0, 0), |(count, sum), early_ns| (count + 1, sum + i128::from(early_ns)))
-    }
-}
+/// From the likeliest to the one that leaves most room where a ring closes.
+const GUESSES: [Guess; 5] = [
+    Guess { flight_ns: 2000, always: false },
+    Guess { flight_ns: 1000, always: false },
+    Guess { flight_ns: 300, always: false },
+    Guess { flight_ns: 0, always: false },
+    Guess { flight_ns: 0, always: true },
+];
 
 /// One line for each rank, or `None` if no offsets and drifts make things better.
 pub(crate) fn estimate(evidence: &Evidence, ranks: u32) -> Option<Vec<Line>> {
-    let mut solver = Solver::new(evidence, ranks as usize);
-    let order = solver.order();
     let before = evidence.violations(&[]);
     let mut best = (before, None);
-    for sweep in 0..SWEEPS {
-        let mut moved = false;
-        order.iter().for_each(|&rank| moved |= solver.place(rank));
-        let violations = evidence.violations(&solver.lines);
-        // Moving whole clocks to excuse one bad timestamp would only spread the error.
-        if violations.1 <= best.0.1 && violations.0 < before.0 {
-            best = (violations, Some(solver.lines.clone()));
+    for guess in GUESSES {
+        let mut solver = Solver::new(evidence, ranks as usize, guess);
+        let order = solver.order();
+        // What one guess leaves a little better than another is noise, and the likelier one stays.
+        let to_beat = if best.1.is_some() { best.0.1 / 2 } else { before.1 };
+        for sweep in 0..SWEEPS {
+            let mut moved = false;
+            order.iter().for_each(|&rank| moved |= solver.place(rank));
+            let violations = evidence.violations(&solver.lines);
+            // Moving whole clocks to excuse one bad timestamp would only spread the error.
+            let helps = match before.0 {
+                0 => !evidence.has_implausible_flights(&solver.lines),
+                count => violations.0 < count,
+            };
+            if helps && violations.1 <= best.0.1.min(to_beat) {
+                best = (violations, Some(solver.lines.clone()));
+            }
+            if !moved || (violations.0 == 0 && sweep >= 3) {
+                break;
+            }
+            solver.refresh_meetings();
         }
-        if !moved || (violations.0 == 0 && sweep >= 3) {
+        if best.0.0 == 0 || !solver.may_guess {
             break;
         }
-        solver.refresh_meetings();
     }
     best.1.filter(|lines| !lines.iter().all(Line::is_zero))
 }
@@ -127,13 +106,23 @@ struct Solver<'a> {
     extremes: Vec<(Top, Top)>,
     lines: Vec<Line>,
     placed: Vec<bool>,
+    guess: Guess,
+    /// Whether another guess could have placed any rank elsewhere.
+    may_guess: bool,
 }
 
 /// A local time, and a limit on the offset then.
 type Bound = (i64, i64);
 
+/// A rank's bounds from below, or from above.
+#[derive(Default)]
+struct Side {
+    all: Vec<Bound>,
+    awaited: Vec<Bound>,
+}
+
 impl<'a> Solver<'a> {
-    fn new(evidence: &'a Evidence<'a>, ranks: usize) -> Self {
+    fn new(evidence: &'a Evidence<'a>, ranks: usize, guess: Guess) -> Self {
         let (mut messages_of, mut meetings_of) = (vec![vec![]; ranks], vec![vec![]; ranks]);
         for (index, message) in (0..).zip(&evidence.messages) {
             messages_of[message.from as usize].push(index);
@@ -146,14 +135,23 @@ impl<'a> Solver<'a> {
         }
         let extremes = vec![(Top::NONE, Top::NONE); evidence.meetings.len()];
         let (lines, placed) = (vec![Line::default(); ranks], vec![false; ranks]);
-        Self { evidence, messages_of, meetings_of, extremes, lines, placed }
+        Self {
+            evidence,
+            messages_of,
+            meetings_of,
+            extremes,
+            lines,
+            placed,
+            guess,
+            may_guess: false,
+        }
     }
 
-    /// Next comes the rank that has the most messages with those before it.
+    /// Next comes the rank that has the most messages with those before it, awaited ones above all.
     fn order(&self) -> Vec<u32> {
         let ranks = self.lines.len();
-        let (mut ties, mut taken) = (vec![0u32; ranks], vec![false; ranks]);
-        let mut queue: BinaryHeap<_> = (0..ranks as u32).map(|rank| (0, !rank)).collect();
+        let (mut ties, mut taken) = (vec![(false, 0u32); ranks], vec![false; ranks]);
+        let mut queue: BinaryHeap<_> = (0..ranks as u32).map(|rank| (ties[0], !rank)).collect();
         let mut order = Vec::with_capacity(ranks);
         while let Some((_, rank)) = queue.pop() {
             if std::mem::replace(&mut taken[!rank as usize], true) {
@@ -162,11 +160,13 @@ impl<'a> Solver<'a> {
             order.push(!rank);
             let messages = self.messages_of[!rank as usize].iter();
             let messages = messages.map(|&index| self.evidence.messages[index as usize]);
-            let mut peers: Vec<_> = messages.map(|m| m.from ^ m.to ^ !rank).collect();
+            let mut peers: Vec<_> = messages.map(|m| (m.from ^ m.to ^ !rank, m.awaited)).collect();
             peers.sort_unstable();
-            for same in peers.chunk_by(|a, b| a == b) {
-                ties[same[0] as usize] += same.len() as u32;
-                queue.push((ties[same[0] as usize], !same[0]));
+            for same in peers.chunk_by(|a, b| a.0 == b.0) {
+                let (peer, awaited) = same[same.len() - 1];
+                let tie = &mut ties[peer as usize];
+                *tie = (tie.0 || awaited, tie.1 + same.len() as u32);
+                queue.push((*tie, !peer));
             }
         }
         order
@@ -174,9 +174,10 @@ impl<'a> Solver<'a> {
 
     /// Fits one rank to the placed ones, and says whether its line changed.
     fn place(&mut self, rank: u32) -> bool {
-        let (lower, upper) = self.bounds(rank);
-        let old = self.lines[rank as usize];
-        let aligned = self.align_exits(rank);
+        let [lower, upper] = self.bounds(rank);
+        let (old, by_exits) = (self.lines[rank as usize], self.align_exits(rank));
+        let aligned = by_exits.or_else(|| self.align_arrivals(old, &lower, &upper));
+        let (lower, upper) = (lower.all, upper.all);
         let is_plausible = match aligned {
             Some(line) => self.placed[rank as usize] || line.offset_ns.abs() <= EXIT_SPREAD_NS,
             None => old.is_zero(),
@@ -219,6 +220,35 @@ impl<'a> Solver<'a> {
         Some(Line { pivot_ns: local.0, offset_ns: offset.0, ..line })
     }
 
+    /// The line on which messages arrive just in time, if they hold it from one side only. Once some
+    /// clocks are wrong, that is likelier than an `old` line on which all arrive far too early.
+    fn align_arrivals(&mut self, old: Line, lower: &Side, upper: &Side) -> Option<Line> {
+        let is_far =
+            |&(at_ns, limit): &Bound| (limit - old.offset_at(at_ns)).abs() > IMPLAUSIBLE_NS;
+        let holds = |side: &Side, other: &Side| {
+            let is_alone = !side.all.is_empty() && other.all.is_empty();
+            !side.awaited.is_empty() && other.awaited.is_empty()
+                || is_alone && (self.guess.always || side.all.iter().all(is_far))
+        };
+        self.may_guess |= lower.all.is_empty() != upper.all.is_empty();
+        let (side, sign) = [(lower, upper, 1), (upper, lower, -1)]
+            .into_iter()
+            .find_map(|(side, other, sign)| holds(side, other).then_some((side, sign)))?;
+        self.may_guess = true;
+        let pivot_ns = side.all[0].0;
+        let level = |drift, &(at_ns, limit): &Bound| {
+            sign * (limit - Line { pivot_ns, offset_ns: 0, drift }.offset_at(at_ns))
+        };
+        let top = |drift| side.all.iter().map(|bound| level(drift, bound)).max().unwrap_or(0);
+        let gaps = |drift| -> i128 {
+            let top_ns = top(drift);
+            side.awaited.iter().map(|bound| i128::from(top_ns - level(drift, bound))).sum()
+        };
+        let drift = if side.awaited.len() < DRIFT_BOUNDS { 0 } else { best_drift(|it| -gaps(it)) };
+        let drift = if gaps(drift) < gaps(0) / 2 { drift } else { 0 };
+        Some(Line { pivot_ns, offset_ns: sign * (top(drift) + self.guess.flight_ns), drift })
+    }
+
     fn enter_meetings(&mut self, rank: u32) {
         let line = self.lines[rank as usize];
         for &(meeting, member) in &self.meetings_of[rank as usize] {
@@ -233,25 +263,28 @@ impl<'a> Solver<'a> {
         (0..self.lines.len() as u32).for_each(|rank| self.enter_meetings(rank));
     }
 
-    fn bounds(&self, rank: u32) -> (Vec<Bound>, Vec<Bound>) {
-        let (mut lower, mut upper) = (Vec::new(), Vec::new());
+    fn bounds(&self, rank: u32) -> [Side; 2] {
+        let [mut lower, mut upper] = [Side::default(), Side::default()];
         for &index in &self.messages_of[rank as usize] {
-            let Message { from, to, sent_ns, received_ns } = self.evidence.messages[index as usize];
+            let Message { from, to, sent_ns, received_ns, awaited, .. } =
+                self.evidence.messages[index as usize];
             let (peer, peer_ns, own_ns, side) = if to == rank {
                 (from, sent_ns, received_ns, &mut lower)
             } else {
                 (to, received_ns, sent_ns, &mut upper)
             };
             if self.placed[peer as usize] {
-                side.push((own_ns, self.lines[peer as usize].apply(peer_ns) - own_ns));
+                let bound = (own_ns, self.lines[peer as usize].apply(peer_ns) - own_ns);
+                side.all.push(bound);
+                side.awaited.extend(awaited.then_some(bound));
             }
         }
         for &(meeting, &Sample { posted_ns, end_ns, .. }) in &self.meetings_of[rank as usize] {
             let (entries, exits) = &self.extremes[meeting as usize];
-            lower.extend(entries.without(rank).map(|entry_ns| (end_ns, entry_ns - end_ns)));
-            upper.extend(exits.without(rank).map(|exit_ns| (posted_ns, -exit_ns - posted_ns)));
+            lower.all.extend(entries.without(rank).map(|entry_ns| (end_ns, entry_ns - end_ns)));
+            upper.all.extend(exits.without(rank).map(|exit_ns| (posted_ns, -exit_ns - posted_ns)));
         }
-        (lower, upper)
+        [lower, upper]
     }
 }
 
@@ -282,24 +315,30 @@ fn fit(lower: &[Bound], upper: &[Bound], old: Line, aligned: Option<Line>) -> Li
                 limits.sort_unstable();
                 limits[lower.len() - 1].midpoint(limits[lower.len()])
             }
-            (least, most) => {
-                old.offset_at(pivot_ns).max(least.unwrap_or(i64::MIN)).min(most.unwrap_or(i64::MAX))
-            }
+            (least, most) => aligned
+                .unwrap_or(old)
+                .offset_at(pivot_ns)
+                .max(least.unwrap_or(i64::MIN))
+                .min(most.unwrap_or(i64::MAX)),
         };
         Line { pivot_ns, offset_ns, drift }
     };
-    let likely_drift = aligned.map_or(0, |line| line.drift);
+    let likely_drift = aligned.unwrap_or(old).drift;
     let steady = centred(likely_drift);
     if width(likely_drift) >= 0 || lower.len().min(upper.len()) < DRIFT_BOUNDS {
         return steady;
     }
-    // The room between the bounds is concave in the drift.
+    let drifting = centred(best_drift(|drift| width(drift).into()));
+    let better = excess_ns(&drifting, lower, upper) < excess_ns(&steady, lower, upper);
+    if better { drifting } else { steady }
+}
+
+/// Where a concave `merit` is highest.
+fn best_drift(merit: impl Fn(i64) -> i128) -> i64 {
     let (mut least, mut most) = (-MAX_DRIFT, MAX_DRIFT);
     while most - least > 1 << 10 {
         let (left, right) = (least + (most - least) * 3 / 7, least + (most - least) * 4 / 7);
-        (least, most) = if width(left) < width(right) { (left, most) } else { (least, right) };
+        (least, most) = if merit(left) < merit(right) { (left, most) } else { (least, right) };
     }
-    let drifting = centred(least);
-    let better = excess_ns(&drifting, lower, upper) < excess_ns(&steady, lower, upper);
-    if better { drifting } else { steady }
+    least
 }

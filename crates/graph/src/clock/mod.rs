@@ -3,11 +3,13 @@
 //! Comparisons that the tracer recorded come first, and an estimated offset and drift go on top.
 
 mod estimate;
+mod evidence;
 
 use ripplecast_trace::ClockSample;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::estimate::{Evidence, estimate};
+pub(crate) use self::estimate::estimate;
+pub(crate) use self::evidence::Evidence;
 
 const MAX_SAMPLES: usize = 64;
 /// Drift is in units of two to the minus this.

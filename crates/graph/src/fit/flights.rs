@@ -24,6 +24,12 @@ enum Protocol {
     Direct,
 }
 
+impl Protocol {
+    fn of_model(skips_handshake: bool) -> Self {
+        if skips_handshake { Self::Direct } else { Self::Handshake }
+    }
+}
+
 /// A post that a call's end depends on.
 struct Cause {
     path: usize,
@@ -40,26 +46,39 @@ struct Wait {
     causes: Vec<Cause>,
     /// How long before its end the last partner of a rendezvous came to wait for it too.
     joined_ns: f64,
+    /// Of its large messages between nodes, if it has several.
+    crowd_bytes: u64,
 }
 
 pub(super) struct Waits {
     all: Vec<Wait>,
     /// On a node and between nodes, with S and o fitted.
-    paths: [LogGps; 2],
+    pub paths: [LogGps; 2],
     /// What a call takes after its last message has arrived. It is no part of any edge.
     own_ns: f64,
 }
 
-struct Fit {
-    lines: [Line; 2],
+pub(super) struct Fit {
+    /// On a node and between nodes.
+    pub lines: [Line; 2],
+    /// Whether the trace shows that a rendezvous has none.
+    pub skips_handshake: bool,
     error: f64,
 }
 
 impl Fit {
     /// Whether it is better than noise or rounding could make it.
-    fn beats(&self, other: &Self) -> bool {
+    pub fn beats(&self, other: &Self) -> bool {
         self.error < 0.75 * other.error - 1e-5
     }
+}
+
+/// The sum of the large ones of a call's messages, if there are several to compete.
+pub(crate) fn crowd_bytes(sizes: impl Iterator<Item = u64>, path: &LogGps) -> u64 {
+    let large = sizes.filter(|&bytes| bytes > path.eager_bytes);
+    let (count, sum) =
+        large.fold((0, 0u64), |(count, sum), bytes| (count + 1, sum.saturating_add(bytes)));
+    if count > 1 { sum } else { 0 }
 }
 
 impl Cause {
@@ -98,7 +117,9 @@ impl Wait {
         }
         let is_causal = !causes.is_empty() && causes.iter().all(|cause| cause.age_ns >= 0.);
         let (length_ns, joined_ns) = ((end_ns - start_ns) as f64, joined_ns as f64);
-        is_causal.then_some(Self { length_ns, causes, joined_ns })
+        let off_node = call.iter().filter(|it| it.off_node).map(|it| it.own.bytes);
+        let crowd_bytes = crowd_bytes(off_node, &paths[1]);
+        is_causal.then_some(Self { length_ns, causes, joined_ns, crowd_bytes })
     }
 
     /// The cause that takes effect last, and how long after the call's real end that would be.
@@ -119,17 +140,15 @@ impl Waits {
         Self { all, paths, own_ns }
     }
 
-    /// Each path's line, and whether the trace shows that a rendezvous has no handshake.
-    pub fn fit(&self) -> ([Line; 2], bool) {
+    pub fn fit(&self) -> Fit {
         let [handshake, acknowledged, direct] =
             [Protocol::Handshake, Protocol::Acknowledged, Protocol::Direct]
                 .map(|protocol| self.fit_under(protocol));
         if !acknowledged.beats(&handshake) && !direct.beats(&handshake) {
-            return (handshake.lines, false);
+            return handshake;
         }
-        if direct.beats(&acknowledged) || acknowledged.beats(&direct) {
-            let is_direct = direct.error < acknowledged.error;
-            return (if is_direct { direct.lines } else { acknowledged.lines }, is_direct);
+        if direct.beats(&acknowledged) {
+            return Fit { skips_handshake: true, ..direct };
         }
         // Pairs that swap one large size look alike under both, so the defaults decide.
         let oddness = |fit: &Fit| -> f64 {
@@ -138,15 +157,24 @@ impl Waits {
             };
             fit.lines.iter().zip(&self.paths).map(of).sum()
         };
-        (if oddness(&direct) < oddness(&acknowledged) { direct } else { acknowledged }.lines, false)
+        let is_direct = !acknowledged.beats(&direct) && oddness(&direct) < oddness(&acknowledged);
+        if is_direct { direct } else { acknowledged }
     }
 
     /// For each path, the flights that the model is to explain.
     pub fn points(&self, lines: &[Line; 2], skips_handshake: bool) -> [Vec<Point>; 2] {
-        self.points_under(
-            lines,
-            if skips_handshake { Protocol::Direct } else { Protocol::Handshake },
-        )
+        self.points_under(lines, Protocol::of_model(skips_handshake))
+    }
+
+    /// For each call with several large messages, its time over the model for each of their bytes,
+    /// and those bytes.
+    pub fn excess_per_byte(&self, lines: &[Line; 2], skips_handshake: bool) -> Vec<(f64, u64)> {
+        let excess = |wait: &Wait| {
+            let (cause, late_ns) = wait.last(lines, Protocol::of_model(skips_handshake));
+            let per_byte_ns = -late_ns / wait.crowd_bytes as f64;
+            self.shows(wait, cause).then_some((per_byte_ns, wait.crowd_bytes))
+        };
+        self.all.iter().filter(|wait| wait.crowd_bytes > 0).filter_map(excess).collect()
     }
 
     fn fit_under(&self, protocol: Protocol) -> Fit {
@@ -157,7 +185,7 @@ impl Waits {
                 let points = self.points_under(&lines, protocol);
                 lines = [0, 1].map(|path| lines[path].refit(&points[path], defaults[path]));
             }
-            Fit { lines, error: self.mean_error(&lines, protocol) }
+            Fit { lines, skips_handshake: false, error: self.mean_error(&lines, protocol) }
         });
         if from_defaults.error < from_bytes.error { from_defaults } else { from_bytes }
     }
@@ -174,12 +202,16 @@ impl Waits {
     }
 
     /// A flight shows only if the call, and in a rendezvous its partner too, was there for most of it.
+    fn shows(&self, wait: &Wait, cause: &Cause) -> bool {
+        let waited = cause.age_ns <= wait.length_ns || wait.length_ns > 2. * self.own_ns;
+        waited && cause.age_ns <= 2. * wait.length_ns.min(wait.joined_ns)
+    }
+
     fn points_under(&self, lines: &[Line; 2], protocol: Protocol) -> [Vec<Point>; 2] {
         let mut points = [Vec::new(), Vec::new()];
         for wait in &self.all {
             let (cause, _) = wait.last(lines, protocol);
-            let waited = cause.age_ns <= wait.length_ns || wait.length_ns > 2. * self.own_ns;
-            if waited && cause.age_ns <= 2. * wait.length_ns.min(wait.joined_ns) {
+            if self.shows(wait, cause) {
                 points[cause.path].push(cause.point(protocol, self.own_ns));
             }
         }

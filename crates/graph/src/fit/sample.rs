@@ -55,7 +55,7 @@ impl Sampling {
 
     pub fn wants(&self, half: &Sample) -> bool {
         match self {
-            _ if matches!(half.role, Role::Collective(_)) => false,
+            _ if matches!(half.role, Role::Collective(_) | Role::From | Role::To) => false,
             Self::Nothing => false,
             Self::Calls { below, .. } => mix(half.rank.into(), half.call) <= *below,
             Self::Partners { keys, .. } => keys.binary_search(&half.key).is_ok(),

@@ -199,7 +199,7 @@ impl Edges for Anchor<'_> {
         let (draft, slot) = (&mut *self.draft, self.layout.slot(self.window, source));
         let number = draft.links.number(link);
         if number as usize == draft.link_cost_ns.len() {
-            draft.link_cost_ns.push(self.window.recipe.plan.network.cost_ns(&link));
+            draft.link_cost_ns.push(self.window.recipe.plan.network.anchored_ns(&link));
         }
         let model_ns = draft.link_cost_ns[number as usize];
         draft.edge_slot.push(slot);

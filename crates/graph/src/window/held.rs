@@ -59,7 +59,7 @@ impl Track {
 /// Prices edges without keeping them.
 impl Edges for &Matched<'_> {
     fn add(&mut self, _: Source, _: Entry, link: Link, _: Firmness) -> i64 {
-        self.recipe.plan.network.cost_ns(&link)
+        self.recipe.plan.network.anchored_ns(&link)
     }
 }
 
@@ -81,7 +81,7 @@ impl Matched<'_> {
 }
 
 impl<'a> Wait<'a> {
-    fn closed(&self) -> impl Iterator<Item = &'a Half> + use<'a> {
+    pub fn closed(&self) -> impl Iterator<Item = &'a Half> + use<'a> {
         let track = self.track;
         self.closes.clone().filter_map(|close| Some(&track.halves[track.closed_half(close)?]))
     }
@@ -150,7 +150,8 @@ impl<'a> Wait<'a> {
     /// The trace does not say who is whose parent in a tree, so any member may be the inner rank.
     fn relay(&self, half: &Half, instance: &Instance) -> Option<(Suspect, Source)> {
         let (group, off_node) = (instance.group, instance.off_node);
-        let link = Link { kind: LinkKind::Relay(group), off_node, bytes: half.bytes };
+        let link =
+            Link { kind: LinkKind::Relay(group), off_node, bytes: half.bytes, queued_bytes: 0 };
         let earliest_ns = self.earliest_ns(&Link { kind: LinkKind::Collective(group), ..link });
         let entries = instance.entries.get_or_init(|| self.entries(instance));
         let before =

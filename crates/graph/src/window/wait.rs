@@ -12,11 +12,14 @@ use super::collectives::Entry;
 use super::ties::Firmness;
 use super::track::{Call, Half, Track};
 use super::{Matched, Need};
+use crate::fit::crowd_bytes;
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
 
 /// A call is over its modelled cost if it is longer by this much plus the cost of one message.
 pub(super) const FAR_OVER_NS: i64 = 4000;
+/// A time in a queue is kept to within one part in two to the power of this.
+const QUEUE_BITS: u32 = 4;
 
 /// A time that a call can depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +42,7 @@ pub(super) trait Edges {
 }
 
 /// One call, and what its edges so far explain of it.
+#[derive(Clone)]
 pub(super) struct Wait<'a> {
     pub window: &'a Matched<'a>,
     pub rank: u32,
@@ -58,6 +62,8 @@ pub(super) struct Wait<'a> {
     pub dropped: u64,
     /// Whether it closes a half that has no partner in the trace.
     pub lacks_partner: bool,
+    /// What each of its messages lost to the others.
+    queued_bytes: u64,
 }
 
 impl<'a> Wait<'a> {
@@ -73,7 +79,7 @@ impl<'a> Wait<'a> {
         let call = &track.calls[index];
         let closes = first_close..first_close + call.closes as usize;
         let (ready_ns, latest_ns) = (call.start_ns, call.start_ns);
-        let (hop_ns, dropped, lacks_partner) = Default::default();
+        let (hop_ns, dropped, lacks_partner, queued_bytes) = Default::default();
         Self {
             window,
             rank,
@@ -87,6 +93,7 @@ impl<'a> Wait<'a> {
             hop_ns,
             dropped,
             lacks_partner,
+            queued_bytes,
         }
     }
 
@@ -111,7 +118,12 @@ impl<'a> Wait<'a> {
     /// The link of a message's half, or of a peer of a sparse all-to-all.
     #[inline]
     pub fn link(&self, kind: LinkKind, half: &Half) -> Link {
-        Link { kind, off_node: self.window.is_off_node(self.rank, half.peer), bytes: half.bytes }
+        Link {
+            kind,
+            off_node: self.window.is_off_node(self.rank, half.peer),
+            bytes: half.bytes,
+            queued_bytes: 0,
+        }
     }
 
     #[inline]
@@ -128,6 +140,31 @@ impl<'a> Wait<'a> {
 
     #[inline]
     pub fn add_edges(&mut self, edges: &mut impl Edges) {
+        if self.window.recipe.plan.network.off_node.crowding_fs > 0 {
+            self.queued_bytes = self.queued_bytes();
+        }
+        self.close_all(edges);
+    }
+
+    /// As much of the call's excess as is usual on a crowded network. All its edges share that, so
+    /// that it keeps their slack. Few values are used, so that calls share their links.
+    #[cold]
+    fn queued_bytes(&self) -> u64 {
+        let path = &self.window.recipe.plan.network.off_node;
+        let is_message = |half: &&Half| half.role == Role::Recv || half.role.sends();
+        let leaves = |half: &&Half| self.window.is_off_node(self.rank, half.peer);
+        let sizes = self.closed().filter(is_message).filter(leaves).map(|half| half.bytes);
+        let usual_fs = i128::from(crowd_bytes(sizes, path)) * i128::from(path.crowding_fs);
+        let (mut alone, mut prices) = (self.clone(), self.window);
+        alone.close_all(&mut prices);
+        let excess_fs = i128::from(alone.excess_ns()) * 1_000_000;
+        let bytes = (usual_fs.min(excess_fs) / i128::from(path.per_byte_fs.max(1))) as u64;
+        let dropped_bits = bytes.checked_ilog2().unwrap_or(0).saturating_sub(QUEUE_BITS);
+        if alone.is_far_over() { bytes >> dropped_bits << dropped_bits } else { 0 }
+    }
+
+    #[inline]
+    fn close_all(&mut self, edges: &mut impl Edges) {
         let track = self.track;
         for close in self.closes.clone() {
             match track.closed_half(close).map(|index| (index, track.halves[index].role)) {
@@ -170,7 +207,8 @@ impl<'a> Wait<'a> {
             Role::To => (pair(), Firmness::Likely),
             _ => (LinkKind::Rendezvous, Firmness::Likely),
         };
-        let (link, peer) = (self.link(kind, half), &self.window.tracks[half.peer as usize]);
+        let link = Link { queued_bytes: self.queued_bytes, ..self.link(kind, half) };
+        let peer = &self.window.tracks[half.peer as usize];
         let cause = half.partner().map(|partner| (partner, peer.halves[partner].entry()));
         let Some((partner, entry)) = cause.filter(|&(partner, entry)| {
             self.admits(Source::Half(half.peer, partner), entry.start_ns, firmness)
@@ -178,7 +216,11 @@ impl<'a> Wait<'a> {
             return self.dropped += 1;
         };
         let cost_ns = self.edge(edges, Source::Half(half.peer, partner), entry, link, firmness);
-        self.hop_ns = self.hop_ns.max(cost_ns);
+        let queued_ns = match link.queued_bytes {
+            0 => 0,
+            bytes => self.window.recipe.plan.network.off_node.transfer_ns(bytes),
+        };
+        self.hop_ns = self.hop_ns.max(cost_ns - queued_ns);
         let is_message = !matches!(half.role, Role::Probe | Role::From | Role::To);
         if is_message && (half.role == Role::SyncSend || !self.is_eager(half)) {
             let (own, link) =
@@ -192,8 +234,12 @@ impl<'a> Wait<'a> {
         let half = &self.track.halves[index];
         let comm = &recipe.communicators[half.comm as usize];
         let group = Group { kind, members: comm.members, nodes: comm.nodes };
-        let link =
-            Link { kind: LinkKind::Collective(group), off_node: comm.nodes > 1, bytes: half.bytes };
+        let link = Link {
+            kind: LinkKind::Collective(group),
+            off_node: comm.nodes > 1,
+            bytes: half.bytes,
+            queued_bytes: 0,
+        };
         let Some(number) = half.partner() else {
             self.edge(edges, Source::Half(self.rank, index), half.entry(), link, Firmness::Certain);
             return;

@@ -108,3 +108,57 @@ fn one_bad_timestamp_moves_one_call() {
     assert_eq!(moved.map(|(entry, _)| entry.end).collect::<Vec<_>>(), [2_000_001]);
     assert_eq!(graph.report.repaired, 1);
 }
+
+/// No collectives, and each rank sends one way only, to those that `peers` gives. Rank 0 stalls once.
+fn one_way(ranks: u32, peers: fn(u32, u32) -> Vec<u32>) -> MemoryTrace {
+    let mut trace = TraceBuilder::new(ranks);
+    for step in 0..40 {
+        let mut arrivals = Vec::new();
+        for rank in 0..ranks {
+            let stall_ns = if (rank, step) == (0, 9) { 90_000_000 } else { 0 };
+            let own = trace.rank(rank).step(step);
+            own.compute(10_000_000 + dice(rank, step.into()) % 200_000 + stall_ns);
+            for peer in peers(rank, ranks) {
+                let now_ns = own.now_ns();
+                arrivals.push((rank, peer, now_ns + 2500));
+                own.send(peer, now_ns + 250);
+            }
+        }
+        for (from, to, arrival_ns) in arrivals {
+            let end_ns = arrival_ns.max(trace.rank(to).now_ns() + 250);
+            trace.rank(to).recv(from, end_ns);
+        }
+    }
+    trace.finish()
+}
+
+#[test]
+fn clocks_are_repaired_from_messages_that_go_one_way() {
+    let ring = one_way(12, |rank, ranks| vec![(rank + 1) % ranks]);
+    let chain = one_way(6, |rank, ranks| Vec::from_iter((rank + 1 < ranks).then_some(rank + 1)));
+    let star = one_way(6, |rank, ranks| (1..ranks).filter(|_| rank == 0).collect());
+    // If every receiver is ahead of its sender, no message arrives before it was sent.
+    let all_ahead = |rank: u32, time_ns| time_ns + i64::from(rank) * 500_000_000;
+    for (name, truth) in [("ring", ring), ("chain", chain), ("star", star)] {
+        for misread in [offset_and_drift, all_ahead] {
+            let graph = build(&skewed(&truth, false, misread), None);
+            let error_ns = worst_error_ns(&as_recorded(&graph), &truth);
+            assert!(error_ns < 50_000, "the {name} is {error_ns} ns off");
+        }
+        assert_eq!(build(&truth, None).report.count("clock_repaired"), 0, "{name}");
+    }
+}
+
+#[test]
+fn a_receiver_that_lags_and_is_once_held_up_keeps_its_clock() {
+    let mut trace = TraceBuilder::new(2);
+    trace.rank(1).compute(50_000_000);
+    for step in 0..30 {
+        for rank in 0..2 {
+            let own = trace.rank(rank).step(step).compute(1_000_000);
+            let end_ns = own.now_ns() + if (rank, step) == (1, 7) { 9_000_000 } else { 100_000 };
+            _ = if rank == 0 { own.send(1, end_ns) } else { own.recv(0, end_ns) };
+        }
+    }
+    assert_eq!(build(&trace.finish(), None).report.count("clock_repaired"), 0);
+}

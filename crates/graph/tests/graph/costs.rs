@@ -18,6 +18,7 @@ struct Job {
     ranks: u32,
     latency_ns: i64,
     ns_per_byte: f64,
+    eager_bytes: u64,
     has_handshake: bool,
     dice: fastrand::Rng,
 }
@@ -25,7 +26,15 @@ struct Job {
 impl Job {
     fn new(ranks: u32, latency_ns: i64, ns_per_byte: f64) -> Self {
         let (trace, dice) = (TraceBuilder::new(ranks), fastrand::Rng::with_seed(5));
-        Self { trace, ranks, latency_ns, ns_per_byte, has_handshake: true, dice }
+        Self {
+            trace,
+            ranks,
+            latency_ns,
+            ns_per_byte,
+            eager_bytes: EAGER_BYTES,
+            has_handshake: true,
+            dice,
+        }
     }
 
     fn step(&mut self, step: u32) {
@@ -40,7 +49,7 @@ impl Job {
     fn flight(&self, sent_ns: i64, posted_ns: i64, bytes: u64) -> (i64, i64) {
         let (latency_ns, transfer_ns) = (self.latency_ns, (bytes as f64 * self.ns_per_byte) as i64);
         let fixed_ns = CALL_NS + latency_ns + transfer_ns;
-        if bytes <= EAGER_BYTES {
+        if bytes <= self.eager_bytes {
             return (sent_ns, sent_ns + fixed_ns);
         }
         let way_ns = latency_ns * i64::from(self.has_handshake);
@@ -141,16 +150,52 @@ fn a_blocking_rendezvous_is_no_overhead_and_one_size_cannot_tell_the_latency() {
     assert_eq!(graph.report.count("default_costs"), 2);
 }
 
-#[test]
-fn transfers_that_no_one_bandwidth_describes_are_reported() {
-    let mut job = Job::new(8, 2000, 0.1);
+/// Lone messages have the network to themselves, and in the ring all move at an eighth of the speed.
+fn crowded(ns_per_byte: f64, ring_steps: u32) -> MemoryGraph {
+    let mut job = Job::new(8, 2000, ns_per_byte);
     for step in 0..60 {
         job.step(step);
-        job.ns_per_byte = if step % 2 == 0 { 0.1 } else { 3. };
-        job.ring(8, &[1 << 20]);
+        job.ns_per_byte = ns_per_byte * if step < ring_steps { 8. } else { 1. };
+        match step < 30 {
+            true => job.ring(8, &[1 << 20]),
+            false => job.exchange(&[0, 2, 4, 6].map(|from| (from, from + 1, 1 << 20))),
+        }
+    }
+    job.graph()
+}
+
+#[test]
+fn time_that_messages_usually_lose_to_each_other_follows_the_bandwidth() {
+    let (graph, slower) = (crowded(0.1, 30), crowded(0.2, 30));
+    assert!(evidence(&graph, Parameter::PerByte).value.abs_diff(100_000) < 2000);
+    assert_fitted(&graph, Parameter::Crowding, 700_000. / 4.);
+    assert_eq!(["poor_fit", "unexplained_time"].map(|name| graph.report.count(name)), [1, 0]);
+
+    let total_ns = |graph: &MemoryGraph| graph.plan.windows.last().unwrap().end.0;
+    let (recorded_ns, real_ns) = (total_ns(&graph), total_ns(&slower));
+    let mut scenario = ripplecast_sim::Scenario::default();
+    scenario.add_flag("network", "bandwidth=50%").unwrap();
+    let graph = ripplecast_sim::MemoryGraph::encoded(graph.plan, graph.tiles);
+    let run = graph.run(&scenario, 1, ripplecast_sim::Protocol::Ahead).unwrap();
+    let error_ns = run.outlines[0].total().0 - real_ns;
+    assert!(error_ns.abs() < (real_ns - recorded_ns) / 12, "{error_ns} ns off");
+}
+
+#[test]
+fn a_network_that_is_slow_for_a_while_is_not_crowded() {
+    let graph = crowded(0.1, 12);
+    assert_eq!(graph.plan.network.off_node.crowding_fs, 0);
+    assert_eq!(graph.report.count("unexplained_time"), 12 * 8);
+}
+
+#[test]
+fn an_eager_limit_that_no_send_shows_is_found_in_the_flights() {
+    let mut job = Job { eager_bytes: 4096, ..Job::new(8, 3000, 0.2) };
+    for step in 0..60 {
+        job.step(step);
+        job.ring(8, &[[64, 3000, 8000, 30_000][step as usize % 4]]);
     }
     let graph = job.graph();
-    let per_byte = evidence(&graph, Parameter::PerByte);
-    assert!(per_byte.value.abs_diff(100_000) < 2000 && per_byte.is_poor(), "{per_byte:?}");
-    assert!(graph.report.findings.iter().any(|it| it.name == "poor_fit" && it.affects_answers));
+    assert_fitted(&graph, Parameter::EagerLimit, 4096.);
+    assert_fitted(&graph, Parameter::Latency, 3000.);
 }

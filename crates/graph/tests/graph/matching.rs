@@ -213,6 +213,33 @@ fn a_cut_off_trace_is_refused_or_trimmed_to_its_last_complete_step() {
     assert!(refusal(&ring([40, 2, 40, 40], true, true)).contains("no complete step"));
 }
 
+/// A ring with no step marks and no collective. All stall in step 20, and rank 1 has `steps` of 30.
+fn unmarked_ring(steps: i64, partial: bool) -> MemoryTrace {
+    let mut trace = TraceBuilder::new(4);
+    for rank in 0..4 {
+        trace.rank(rank).step(ripplecast_trace::Step::NONE.0);
+        for step in 0..if rank == 1 { steps } else { 30 } {
+            let own = trace.rank(rank).compute(if step == 20 { 50_000_000 } else { 1_000_000 });
+            let now_ns = own.now_ns();
+            own.send((rank + 1) % 4, now_ns + 300).recv((rank + 3) % 4, now_ns + 3000);
+        }
+    }
+    let trace = trace.finish();
+    trace.begin(&TraceHeader { partial, ..trace.header() }).unwrap();
+    trace
+}
+
+#[test]
+fn an_unmarked_trace_that_is_cut_off_is_refused_or_trimmed() {
+    for steps in [15, 29] {
+        assert!(refusal(&unmarked_ring(steps, false)).contains("rank 1 is cut off"));
+        let graph = build(&unmarked_ring(steps, true), None);
+        let kept = graph.plan.main_group().steps.len() as i64;
+        assert_eq!((kept, graph.report.unmatched), (steps, 0));
+    }
+    assert_eq!(build(&unmarked_ring(30, false), None).report.partial, None);
+}
+
 #[test]
 fn a_missing_rank_is_refused_or_labelled() {
     assert!(refusal(&ring([40, 40, 0, 40], true, false)).contains("rank 2 is missing"));

@@ -32,6 +32,7 @@ const MODEL: LogGps = LogGps {
     per_byte_fs: 6_000_000,
     eager_bytes: 65535,
     skips_handshake: false,
+    crowding_fs: 0,
 };
 
 impl Case {

@@ -1,0 +1,137 @@
+//! What a sample of messages and collectives says about the ranks' clocks.
+//!
+//! Every message bounds the difference of two clocks. If its receiver was *waiting* for it, the bound
+//! is nearly met, which is all that places a clock when messages go one way only.
+
+use super::Line;
+use crate::read::Role;
+use crate::survey::{Sample, binds, synchronises};
+
+/// A shorter receive may just have been copying.
+const BLOCKED_NS: i64 = 20_000;
+/// No network takes this long for a small message, or this long for each byte.
+pub(super) const IMPLAUSIBLE_NS: i64 = 1_000_000;
+const IMPLAUSIBLE_NS_PER_BYTE: i64 = 100;
+/// So many messages of a pair must all be that slow.
+const IMPLAUSIBLE_MESSAGES: usize = 4;
+
+#[derive(Clone, Copy)]
+pub(super) struct Message {
+    pub from: u32,
+    pub to: u32,
+    pub sent_ns: i64,
+    pub received_ns: i64,
+    /// Whether its receive ended as it arrived.
+    pub awaited: bool,
+    bytes: u64,
+    /// The length of the receiving call, and whether it closed nothing else.
+    call_ns: i64,
+    alone: bool,
+}
+
+/// The sampled facts.
+pub(crate) struct Evidence<'a> {
+    /// By receiver, sender and time.
+    pub(super) messages: Vec<Message>,
+    pub(super) meetings: Vec<&'a [Sample]>,
+}
+
+fn same_pair(a: &Message, b: &Message) -> bool {
+    (a.from, a.to) == (b.from, b.to)
+}
+
+/// Whether the ends of these receives follow their sends rather than their own starts.
+fn follow_their_sends(blocked: &[&mut Message]) -> bool {
+    let change = |of: fn(&Message) -> i64| -> i128 {
+        blocked.windows(2).map(|two| i128::from(of(two[0]).abs_diff(of(two[1])))).sum()
+    };
+    2 * change(|it| it.received_ns - it.sent_ns) <= change(|it| it.call_ns)
+}
+
+impl<'a> Evidence<'a> {
+    /// `samples` are sorted.
+    pub fn of(samples: &'a [Sample]) -> Self {
+        let (mut messages, mut meetings) = (Vec::new(), Vec::new());
+        let meets = |member: &Sample| match member.role {
+            Role::Collective(kind) => synchronises(kind) && binds(kind, member.bytes),
+            _ => false,
+        };
+        let is_source = |half: &Sample| half.role.sends() || half.role == Role::To;
+        for same in samples.chunk_by(|a, b| a.key == b.key) {
+            match same {
+                [a, b] if a.rank != b.rank && is_source(a) != is_source(b) => {
+                    let (send, receive) = if is_source(a) { (a, b) } else { (b, a) };
+                    messages.push(Message {
+                        from: send.rank,
+                        to: receive.rank,
+                        sent_ns: send.posted_ns,
+                        received_ns: receive.end_ns,
+                        awaited: false,
+                        bytes: send.bytes,
+                        call_ns: receive.end_ns - receive.start_ns,
+                        alone: receive.closes == 1,
+                    });
+                }
+                [_, _, ..] if same.iter().all(meets) => meetings.push(same),
+                _ => {}
+            }
+        }
+        messages.sort_by_key(|message| (message.to, message.from, message.sent_ns));
+        for inbox in messages.chunk_by_mut(|a, b| a.to == b.to) {
+            let has_one_sender = inbox[0].from == inbox[inbox.len() - 1].from;
+            for pair in inbox.chunk_by_mut(same_pair) {
+                let blocks =
+                    |it: &&mut Message| (it.alone || has_one_sender) && it.call_ns > BLOCKED_NS;
+                let blocked: Vec<_> = pair.iter_mut().filter(blocks).collect();
+                let awaited = follow_their_sends(&blocked);
+                blocked.into_iter().for_each(|message| message.awaited = awaited);
+            }
+        }
+        Self { messages, meetings }
+    }
+
+    /// How many calls end before their cause starts, and by how much in all.
+    pub fn violations(&self, lines: &[Line]) -> (u64, i128) {
+        let messages = self.messages.iter().map(|message| -message.flight_ns(lines));
+        let members = self.meetings.iter().flat_map(|members| {
+            let last = members.iter().map(|member| at(lines, member.rank, member.posted_ns)).max();
+            members.iter().map(move |it| last.unwrap_or(0) - at(lines, it.rank, it.end_ns))
+        });
+        let early = messages.chain(members).filter(|&early_ns| early_ns > 0);
+        early.fold((0, 0), |(count, sum), early_ns| (count + 1, sum + i128::from(early_ns)))
+    }
+
+    /// Whether some receiver's clock must be ahead, though that breaks no bound: it waits for
+    /// messages that were all sent long before. Collectives would have shown a wrong clock.
+    pub fn has_implausible_flights(&self, lines: &[Line]) -> bool {
+        let is_slow = |it: &Message| {
+            let transfer_ns = (it.bytes as i64).saturating_mul(IMPLAUSIBLE_NS_PER_BYTE);
+            it.flight_ns(lines).saturating_sub(transfer_ns) > IMPLAUSIBLE_NS
+        };
+        let is_implausible = |pair: &[Message]| {
+            let least = |of: &dyn Fn(&Message) -> i64| pair.iter().map(of).min().unwrap_or(0);
+            let (call_ns, flight_ns) = (least(&|it| it.call_ns), least(&|it| it.flight_ns(lines)));
+            // A rank that merely lags, and is held up inside a receive, gets that message later.
+            let was_due = |it: &Message| {
+                let waited_ns = it.call_ns - call_ns;
+                it.awaited
+                    && waited_ns > BLOCKED_NS
+                    && it.flight_ns(lines) - flight_ns < waited_ns / 4
+            };
+            pair.len() >= IMPLAUSIBLE_MESSAGES
+                && pair.iter().all(is_slow)
+                && pair.iter().any(was_due)
+        };
+        self.meetings.is_empty() && self.messages.chunk_by(same_pair).any(is_implausible)
+    }
+}
+
+impl Message {
+    fn flight_ns(&self, lines: &[Line]) -> i64 {
+        at(lines, self.to, self.received_ns) - at(lines, self.from, self.sent_ns)
+    }
+}
+
+fn at(lines: &[Line], rank: u32, time_ns: i64) -> i64 {
+    lines.get(rank as usize).map_or(time_ns, |line| line.apply(time_ns))
+}
