@@ -164,11 +164,12 @@ int main(int argc, char **argv) {
     FILE *listing = fopen(argv[1], "r");
     if (!listing) MPI_Abort(MPI_COMM_WORLD, 2);
     Line *code = NULL, read, *line = &read;
-    int length = 0, communicators = 0, owner;
+    int length = 0, communicators = 0, any_fence = 0, owner;
     while (fscanf(listing, "%d %15s %31s %d", &owner, read.word, read.region, &read.count) == 4) {
         read.n = calloc(read.count + 1, sizeof(long));
         for (int i = 0; i < read.count; i++)
             if (fscanf(listing, "%ld", &read.n[i]) != 1) MPI_Abort(MPI_COMM_WORLD, 2);
+        any_fence |= IS("collective") && read.n[1] == FENCE;
         if (owner != -1 && owner != rank) continue;
         if (IS("collective")) comms[read.n[2]].fences |= read.n[1] == FENCE, comms[read.n[2]].writes |= read.n[1] == WRITE_ALL;
         if (IS("marks")) marks = read.n[0];
@@ -185,6 +186,8 @@ int main(int argc, char **argv) {
         int mode = MPI_MODE_CREATE | MPI_MODE_WRONLY | MPI_MODE_DELETE_ON_CLOSE;
         if (c->fences) MPI_Win_allocate(64, 1, MPI_INFO_NULL, c->comm, &base, &c->window);
         if (c->writes) MPI_File_open(c->comm, name, mode, MPI_INFO_NULL, &c->file);
+        /* Open MPI 4 mixes up the files of windows that disjoint communicators make at once. */
+        if (any_fence) MPI_Barrier(MPI_COMM_WORLD);
     }
     MPI_Barrier(MPI_COMM_WORLD);
 

@@ -27,7 +27,7 @@ enum Command {
         #[arg(value_parser = seeds)]
         seeds: Range<u64>,
     },
-    /// Writes a simulated seed's event tables, and prints its truth
+    /// Writes a seed's event tables and its listing for a real MPI, and prints its truth
     Show { seed: u64, folder: PathBuf },
     /// Scores the answers about any trace against a truth in JSON, and prints a report in JSON
     Examine { ripplecast: PathBuf, trace: PathBuf, truth: String },
@@ -80,6 +80,10 @@ fn show(seed: u64, folder: PathBuf) -> Result<()> {
     case.undisturbed.table.save(&folder.join("undisturbed.csv"))?;
     case.disturbed.table.save(&folder.join("disturbed.csv"))?;
     table.save(&folder.join("disguised.csv"))?;
+    std::fs::write(
+        folder.join("real.listing"),
+        trial::real_listing(seed, &Case::real(seed), true),
+    )?;
     println!("{case}\n{:?}\n{:?}", case.machine, case.program.groups);
     println!("disturbed.csv: {:?}\ndisguised.csv ({disguise:?}): {truth:?}", case.truth(true));
     Ok(())

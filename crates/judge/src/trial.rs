@@ -201,12 +201,21 @@ fn try_disguise(
     Ok(())
 }
 
-/// The program under a real MPI and `ripplecast record`. One seed in three marks nothing.
+/// One real seed in three marks no steps or regions.
+fn is_marked(seed: u64) -> bool {
+    !seed.is_multiple_of(3)
+}
+
+pub fn real_listing(seed: u64, case: &Case, disturbed: bool) -> String {
+    listing(&case.program, case.fault.as_ref().filter(|_| disturbed), is_marked(seed))
+}
+
+/// The program under a real MPI and `ripplecast record`.
 pub fn real(product: &Product, interpreter: &Interpreter, seed: u64) -> Trial {
-    let (case, marked) = (Case::real(seed), !seed.is_multiple_of(3));
-    let record = |name: &str, fault: Option<&Fault>| -> Result<String> {
+    let (case, marked) = (Case::real(seed), is_marked(seed));
+    let record = |name: &str, disturbed: bool| -> Result<String> {
         let file = product.folder().join(format!("{name}.listing"));
-        std::fs::write(&file, listing(&case.program, fault, marked))?;
+        std::fs::write(&file, real_listing(seed, &case, disturbed))?;
         let words = ["record", "--name", name, "--"].map(str::to_owned).into_iter();
         let words: Vec<_> = words.chain(interpreter.command(case.program.ranks(), &file)).collect();
         let (trace, printed) = product.run(&words)?;
@@ -218,7 +227,7 @@ pub fn real(product: &Product, interpreter: &Interpreter, seed: u64) -> Trial {
     };
     Trial::attempt(seed, &case, product, |trial, [disturbed, _, undisturbed]| {
         let fault = case.fault.as_ref().context("a real case has a fault")?;
-        let printed = record(disturbed, Some(fault))?;
+        let printed = record(disturbed, true)?;
         let mut truth = case.truth(marked);
         truth.noisy = true;
         if !matches!(truth.ask, Ask::Steps(_)) {
@@ -236,7 +245,7 @@ pub fn real(product: &Product, interpreter: &Interpreter, seed: u64) -> Trial {
         if marked && case.program.shape != Shape::Farm {
             let elapsed =
                 |printed: &str| numbers(printed, "elapsed_ns").pop().context("no time printed");
-            let true_ns = elapsed(&printed)? - elapsed(&record(undisturbed, None)?)?;
+            let true_ns = elapsed(&printed)? - elapsed(&record(undisturbed, false)?)?;
             trial.predict(product, undisturbed, &fault.scenario(), true_ns)?;
         }
         Ok(())
