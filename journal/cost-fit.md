@@ -82,6 +82,6 @@ is an assumption.
 `bandwidth=50%` was 9 to 15% off on a 16-byte allreduce. Both sides were wrong. For a true 1.6 ns a round
 the generator added round(3.2) - round(1.6) = 1, and the engine floor(3.0) - floor(1.5) = 2. Now a cost is
 summed in femtoseconds and rounded once. Doing only that in the generator left its 256-byte halos gaining
-25 ns for 25.6, so its phases take turns at rounding up. Under 2% is left: LogGP's uncharged first byte,
+25 ns for 25.6, so its phases take turns at rounding up. At most 1.05% is left: LogGP's uncharged first byte,
 and half a nanosecond an edge. Carrying the rest from edge to edge would remove the second, but then a
 cost would depend on the order of events.

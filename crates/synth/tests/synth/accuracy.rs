@@ -135,12 +135,12 @@ fn more_latency_is_predicted_within_1_percent_of_the_change() {
     check_change(("network", "latency=+1us"), &perturbation, &[]);
 }
 
-/// On `ocean` and `solver` the change is a few nanoseconds for each allreduce, and an edge
+/// On `ocean` the change is a few nanoseconds for each allreduce, and an edge
 /// changes by whole ones.
 #[test]
 fn less_bandwidth_is_predicted_within_1_or_2_percent_of_the_change() {
     let perturbation = Perturbation { bandwidth_factor: 0.5, ..Perturbation::default() };
-    check_change(("network", "bandwidth=50%"), &perturbation, &[Pattern::Ocean, Pattern::Solver]);
+    check_change(("network", "bandwidth=50%"), &perturbation, &[Pattern::Ocean]);
 }
 
 /// The two sides draw different detours, so each is the mean of many seeds.
