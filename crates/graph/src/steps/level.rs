@@ -96,11 +96,12 @@ impl Level {
         let times = (other.calls + own.calls / 2) / own.calls;
         // Output and checkpoints add calls to a step that is whole without them.
         let adds_calls = other.has_call || own.gaps.0 != own.gaps.1;
+        let is_whole = own.has_message && own.calls < 200 * u64::from(own.gaps.0);
         let is_phase = times <= PHASES
             && other.calls <= 115 * u64::from(other.gaps.0)
             && longer.ranks >= self.ranks
             && 2 * other.marks >= own.marks
-            && !(adds_calls && own.has_message);
+            && !(adds_calls && is_whole);
         let lacks_collective = other.has_collective && !own.has_collective && times <= PIECES;
         // Solves follow each other at some pace. Chance patterns in their lengths do not.
         let ends_solve = other.count >= FEWEST_SOLVES
@@ -126,9 +127,11 @@ impl Level {
         let skipped = (other.gaps.1 - other.gaps.0 / 2) / other.gaps.0.max(1);
         let missed =
             if own.has_call || other.calls <= 100 * LONGEST_RUN { other.missed } else { 0 };
+        // The first step often lacks a call or two, which leaves many marks on the others.
+        let missed = missed.max((own.marks >= other.marks / 4).into());
         self.ranks == best.ranks
             && 4 * u64::from(own.gaps.0) >= 3 * u64::from(other.gaps.0)
-            && earlier <= u64::from(missed) + u64::from(skipped)
+            && earlier <= u64::from(missed) + 2 * u64::from(skipped)
             && (skipped > 0 || own.count - other.count <= missed.into())
     }
 }

@@ -10,7 +10,7 @@ use super::finder::Recurrences;
 use super::marks::{is_collective, may_wait};
 use crate::table::mix;
 
-const MAX_PERIODS: usize = 32;
+const MAX_PERIODS: usize = 40;
 
 /// What a period is like, on one rank or by the medians over several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,13 @@ pub(super) struct Shape {
     pub is_sums: bool,
     /// The fewest and the most calls that it has. The first period may be a set-up, and is left out.
     pub gaps: (u32, u32),
+}
+
+impl Shape {
+    /// Whether it makes the same calls as `other`, however often.
+    pub fn is_same_loop(&self, other: &Self) -> bool {
+        self.op == other.op && 8 * self.calls.abs_diff(other.calls) <= other.calls
+    }
 }
 
 /// A way to cut one rank into steps.
@@ -132,6 +139,10 @@ pub(super) fn pattern(
         let merit = u32::from(shape.evenness) * u32::from(shape.marks.min(4));
         Reverse((Some(shape.count) == wanted, merit))
     });
+    // A rank that is throttled has no even period, and must still keep the one that the others take.
+    if let Some(rest) = periods.get_mut(MAX_PERIODS / 2..) {
+        rest.sort_by_key(|it| Reverse(u64::from(it.shape.marks) * u64::from(it.shape.count)));
+    }
     periods.truncate(MAX_PERIODS);
     let regions: BTreeSet<_> = calls.iter().copied().filter(is_main).map(|it| it.region).collect();
     let program = regions.into_iter().fold(0, |hash, region| mix(hash, region.0));

@@ -19,6 +19,7 @@ use super::visits::Visits;
 use crate::BuildError;
 
 const NAMED_COUNTS: usize = 5;
+const CURE: &str = "To choose other steps, use `ripplecast restep`.";
 
 /// Looks for the steps of one rank, in the way that was chosen.
 #[derive(Debug)]
@@ -153,11 +154,15 @@ impl Rule {
             ),
             None => choose_level(patterns, &levels, ragged),
         };
-        let Some(main) = main else {
-            let description = "No pattern of calls repeats, so the trace is one step. `ripplecast restep` can take the steps from a region.".to_owned();
-            let ways = vec![Some((Way::Whole, 1)); patterns.len()];
-            return Ok(Self { ways, description, ..Self::default() });
+        let whole = |reason: &str| Self {
+            ways: vec![Some((Way::Whole, 1)); patterns.len()],
+            description: format!("{reason}, so the trace is one step. {CURE}"),
+            ..Self::default()
         };
+        let Some(main) = main else { return Ok(whole("No pattern of calls repeats")) };
+        if wanted.is_none() && !ragged && is_farm(patterns, &main) {
+            return Ok(whole("Its ranks take unlike numbers of turns, as in a task farm"));
+        }
         let times = main.shape.count;
         let (skipped, each) = wanted.map_or((0, 1), |wanted| (times % wanted, times / wanted));
         let mut ways: Vec<_> =
@@ -208,6 +213,16 @@ fn programs(patterns: &[&RankPattern]) -> Vec<Vec<usize>> {
     programs
 }
 
+/// Whether nothing holds the level's ranks together, and one goes round its loop more or less often.
+fn is_farm(patterns: &[&RankPattern], level: &Level) -> bool {
+    let differs = |pattern: &&RankPattern| {
+        let mut shapes = pattern.periods.iter().map(|period| &period.shape);
+        shapes.clone().all(|shape| shape.count != level.shape.count)
+            && shapes.any(|shape| shape.has_message && shape.is_same_loop(&level.shape))
+    };
+    !level.shape.has_collective && patterns.iter().any(differs)
+}
+
 fn no_such_count(wanted: u32, levels: &[Level]) -> BuildError {
     let cause =
         format!("no pattern of calls repeats {} times, or a multiple of that", count(wanted));
@@ -240,12 +255,12 @@ fn way_of(
     skipped: u32,
     each: u32,
 ) -> Option<(Way, u32)> {
-    let Shape { count, length, op, calls, .. } = level.shape;
+    let Shape { count, length, .. } = level.shape;
     let fits = |period: &&Period| match ragged {
         // A stall after one rank's end lengthens only the others' mean step.
         true => {
             4 * (period.shape.length - length).0.abs() <= length.0
-                || (period.shape.op == op && 8 * period.shape.calls.abs_diff(calls) <= calls)
+                || period.shape.is_same_loop(&level.shape)
         }
         false => period.shape.count == count,
     };
@@ -281,7 +296,7 @@ fn describe(level: &Level, each: u32, levels: &[Level]) -> String {
     let others = others.map_or(String::new(), |counts| format!(" Others repeat {counts} times."));
     format!(
         "They were found: a pattern of calls repeats {times} times, about every {length}, and \
-         {step} with {end}.{others} To choose another, use `ripplecast restep`."
+         {step} with {end}.{others} {CURE}"
     )
 }
 

@@ -104,7 +104,7 @@ fn steps_end_at_their_collective_and_leave_out_start_up() {
     job.step(Step::NONE.0).work("", 5 * MS);
     let report = job.assert_marks_are(StepChoice::Pattern);
     assert!(report.contains("20 times") && report.contains("allreduce"), "{report}");
-    assert!(report.contains("80 times. To choose another"), "{report}");
+    assert!(report.contains("80 times. To choose"), "{report}");
 }
 
 #[test]
@@ -188,6 +188,22 @@ fn a_loop_that_only_posts_messages_is_no_step() {
         }
         assert_eq!(job.found(), steps, "{rounds} rounds of {sends}");
     }
+}
+
+#[test]
+fn workers_that_take_unlike_numbers_of_tasks_have_one_step() {
+    let mut trace = TraceBuilder::new(5);
+    for (turn, worker) in (0..40).flat_map(|turn| (1..5).map(move |worker| (turn, worker))) {
+        if worker == 3 && (10..20).contains(&turn) {
+            continue;
+        }
+        let now = turn * MS + i64::from(worker) * US;
+        trace.rank(worker).region("work").compute_until(now);
+        trace.rank(worker).region("fetch").send(0, now + 10).recv(0, now + 40);
+        trace.rank(0).region("deal").recv(worker, now + 20).send(worker, now + 30);
+    }
+    let graph = build_with_steps(&trace.finish(), StepChoice::Pattern).unwrap();
+    assert!(groups(&graph) == [(5, 1)] && graph.report.steps_from.contains("task farm"));
 }
 
 /// An implicit time step with no call of its own: a residual, two norms, and conjugate gradients.
