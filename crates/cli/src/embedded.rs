@@ -76,8 +76,11 @@ impl Embedded {
             if let Err(error) = keep() {
                 let text = format!("{error:#}");
                 followed.give_up(error.downcast().unwrap_or_else(|_| ApiError::invalid(text)));
+                // The command may live on, and must not keep others from the home.
+                drop(keeper.stop());
             }
-            keeper.stop();
+            // Threads of the old server may go on until the process ends, and so does the lock.
+            std::mem::forget(keeper.stop());
         });
         Ok((Self { stop: Some(stop), keeper: Some(keeper) }, client))
     }
@@ -129,7 +132,7 @@ impl Keeper {
             .with_context(|| format!("the server on {} cannot start", self.home.display()))?;
         let served = self.announce(&host);
         self.hosting = Some((host, lock));
-        served.inspect_err(|_| self.stop()).map(Some)
+        served.inspect_err(|_| drop(self.stop())).map(Some)
     }
 
     fn announce(&self, host: &Host) -> anyhow::Result<Address> {
@@ -153,13 +156,12 @@ impl Keeper {
         }
     }
 
-    fn stop(&mut self) {
-        if let Some((host, lock)) = self.hosting.take() {
-            self.remove_address();
-            host.stop();
-            // Threads of the old server may write until the process ends, so the lock goes with it.
-            std::mem::forget(lock);
-        }
+    /// Stops the server if it runs here, and gives the home's lock.
+    fn stop(&mut self) -> Option<File> {
+        let (host, lock) = self.hosting.take()?;
+        self.remove_address();
+        host.stop();
+        Some(lock)
     }
 
     fn address_file(&self) -> PathBuf {

@@ -155,6 +155,22 @@ fn a_cluster_whose_disks_are_all_full_restarts_answers_and_deletes() {
 }
 
 #[test]
+fn a_command_that_has_lost_the_home_lets_the_next_one_in() {
+    let site = Site::embedded();
+    let mut first = site.command("ui").stdout(Stdio::null()).spawn().unwrap();
+    eventually("the first command serves", || site.path("home/server.json").exists());
+    // What another host does to one that has gone quiet.
+    let mut claims = files(&site.path("home/data"));
+    claims.retain(|file| file.to_str().unwrap().contains("in-use-"));
+    std::fs::remove_file(&claims[0]).unwrap();
+    let generated = site.command(GENERATE).output().unwrap();
+    first.kill().unwrap();
+    first.wait().unwrap();
+    assert!(generated.status.success(), "{generated:?}");
+    assert_eq!(site.json("why t --step 8")["origin"]["rank"], 7);
+}
+
+#[test]
 fn a_second_host_whose_locks_do_not_reach_the_first_is_kept_out() {
     let site = Site::embedded();
     let mut first = site.command("ui").stdout(Stdio::null()).spawn().unwrap();

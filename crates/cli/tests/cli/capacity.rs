@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Stdio};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -103,15 +104,25 @@ fn clients_that_stop_reading_their_exports_do_not_block_others() {
     let mut site = Site::embedded();
     let servers = serve(&mut site, "1GiB", &[]);
     site.json("generate solver --name t --ranks 64 --steps 6");
-    let stall = |_| {
+    let ask = |more: &str| {
         let mut socket = TcpStream::connect(&servers[0].1).unwrap();
-        write!(socket, "GET /v1/runs/t/export?format=csv HTTP/1.1\r\nHost: localhost\r\n\r\n")
-            .unwrap();
-        socket.read_exact(&mut [0; 12]).unwrap();
+        write!(
+            socket,
+            "GET /v1/runs/t/export?format=csv{more} HTTP/1.1\r\nHost: localhost\r\n\r\n"
+        )
+        .unwrap();
         socket
     };
-    let mut stalled = [(); 8].map(stall);
-    assert!(site.text("export t --output - --ranks 3 --steps 1").contains("allreduce"));
+    let status = |socket: &mut TcpStream| {
+        let mut line = [0; 12];
+        socket.read_exact(&mut line).map(|()| line).unwrap()
+    };
+    let mut stalled = [""; 8].map(ask);
+    assert_eq!(stalled.each_mut().map(status), [*b"HTTP/1.1 200"; 8]);
+    let mut socket = ask("&ranks=3&steps=1");
+    // Without help, the others would hold their places for two minutes.
+    socket.set_read_timeout(Some(Duration::from_secs(90))).unwrap();
+    assert_eq!(status(&mut socket), *b"HTTP/1.1 200");
 
     // The export got its place because one of them lost theirs, and that one's file has no end.
     let is_cut_short = |socket: &mut TcpStream| {
@@ -123,6 +134,5 @@ fn clients_that_stop_reading_their_exports_do_not_block_others() {
         }
         false
     };
-    let cut_short = stalled.iter_mut().map(is_cut_short).filter(|&it| it).count();
-    assert!(cut_short > 0);
+    assert!(stalled.iter_mut().any(is_cut_short));
 }

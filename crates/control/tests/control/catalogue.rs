@@ -275,3 +275,20 @@ fn deaths_with_no_sign_of_a_cause_fail_a_job_only_if_they_recur_and_it_saves_not
     crash(&mut catalogue, 1, 10, 1);
     assert_eq!(catalogue.runs[&run].state, RunState::Failed);
 }
+
+#[test]
+fn servers_that_keep_growing_into_one_size_have_met_a_limit() {
+    let state_after = |sizes_mib: [u64; 4], growing| {
+        let mut catalogue = catalogue();
+        let run = submit(&mut catalogue, "ana", fresh(LARGE)).unwrap();
+        for (server, mib) in (0..).map(ServerId).zip(sizes_mib) {
+            let jobs = catalogue.jobs.values().map(|job| (job.id, job.crashes.count)).collect();
+            let memory = LastMemory { resident_bytes: mib << 20, limit_bytes: u64::MAX, growing };
+            apply(&mut catalogue, Command::Crashed { server, jobs, memory }).unwrap();
+        }
+        catalogue.runs[&run].state
+    };
+    assert_eq!(state_after([500, 480, 505, 490], true), RunState::Failed);
+    assert_eq!(state_after([500, 480, 505, 490], false), RunState::Running);
+    assert_eq!(state_after([500, 300, 700, 400], true), RunState::Running);
+}

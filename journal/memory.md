@@ -1,0 +1,40 @@
+# Keeping jobs within a server's memory
+
+Three servers with `--memory 384MiB`, killed above 512 MiB and restarted, died 28 times in 45 s on an
+`ocean` of 65,536 ranks, and would have gone on.
+
+## Refuse, shrink or stop
+
+| Option | Outcome |
+|---|---|
+| Smaller windows on small servers | Rejected: the graph, and tiles rebuilt later elsewhere, would depend on the server |
+| Watch the process and stop the job | Rejected: a window's build cannot be interrupted, and the process also holds questions, caches and the allocator's spare pages, so the wrong job would be stopped |
+| Estimate from the survey, and refuse | Chosen. The same build was refused after 8.5 s on a busy machine, with a peak of 191 MiB and no death |
+
+The estimate is 64 bytes for each unit of a window's weight and 1 KiB a rank, beside 128 MiB for the
+server. The first guess, 60 bytes and 96 MiB, was a little low: with it, five patterns of 16,384 to 24,000
+ranks peaked at 334 to 416 MiB in their builds under `--memory 384MiB`, and 65,536 ranks at 769 MiB under
+768. None passed the cap.
+
+One budget for builds, runs and questions together was rejected. A question that holds its memory may
+need a tile rebuilt, and a run's members wait for each other, so both could deadlock on it.
+
+## When the estimate is wrong
+
+A count of attempts cannot tell a job that kills servers from servers that are killed, and the second must
+never fail a job. It also misses a worker's death, which ends no attempt. So a server keeps a note of the
+jobs that are going and its resident size, and reports it after a death.
+
+The first rule counted a death heavily only above `--memory`. With `--memory 8GiB` under a cap of 512 MiB
+that nobody had told the servers of, they died 18 times in 45 s and the build went on. A process that is
+killed for its size is always at its peak and growing, and dies at the same size each time. With that as a
+second sign, the build failed with its cause after 9 deaths, in 31 s.
+
+Servers that die together count once, or one power loss would fail every job. Blaming the largest job
+would fail an innocent one whenever a small one is the killer, so suspects run one at a time.
+
+## Exports
+
+Eight clients that read nothing held all places for two minutes. Spooling their files would trade memory
+for unbounded disk, and a short limit for all would break `export | less`. A reader now loses its place
+after 3 s only if someone is waiting for it.
