@@ -81,6 +81,55 @@ impl Calls {
         site: &Site,
         call: &Call,
     ) -> Result<(), WriteError> {
+        let (op, posted) = self.translate(timeline, site, call);
+        timeline.call(op, site, posted, call.end)
+    }
+
+    /// Puts a call's messages after the rank's last event. It takes no time and waits for nothing.
+    pub fn add_in_background(
+        &mut self,
+        timeline: &mut Timeline,
+        site: &Site,
+        call: Call,
+    ) -> Result<(), WriteError> {
+        let first = timeline.parts_end();
+        let call = Call { start: call.start.min(timeline.now()), end: timeline.now(), ..call };
+        let (_, posted) = self.translate(timeline, site, &call);
+        let ending = |kind, number| Part { kind, ..Part::complete(number) };
+        let mut ends = Vec::new();
+        for mut part in timeline.take_back(first) {
+            match (part.kind, part.request) {
+                (PartKind::Probe, _) => continue,
+                (PartKind::Complete, Some(number)) => {
+                    ends.push(ending(PartKind::Freed, number));
+                    continue;
+                }
+                // These wait for their message, so a plain receive takes their place.
+                (PartKind::Matched, Some(number)) => {
+                    ends.push(ending(PartKind::Cancelled, number));
+                    (part.kind, part.request) = (PartKind::Recv, None);
+                }
+                (PartKind::MatchedProbe, Some(number)) => {
+                    self.probed.remove(&call.handle);
+                    self.requests.numbers.free(number);
+                    (part.kind, part.request) = (PartKind::Recv, None);
+                }
+                _ => {}
+            }
+            if part.request.is_none() && !matches!(part.kind, PartKind::From | PartKind::To) {
+                ends.push(ending(PartKind::Freed, *part.request.insert(timeline.fresh_request())));
+            }
+            timeline.part(part);
+        }
+        ends.into_iter().for_each(|end| timeline.part(end));
+        match timeline.parts_end() > first {
+            true => timeline.call(Op::Start, site, posted, call.end),
+            false => Ok(()),
+        }
+    }
+
+    /// Gives the timeline a call's parts. Returns its operation, and when it posted them.
+    fn translate(&mut self, timeline: &mut Timeline, site: &Site, call: &Call) -> (Op, Nanos) {
         (self.requests.start, self.requests.end) = (call.start, call.end);
         let (first, mut purpose) = (timeline.parts_end(), Purpose::default());
         let (mut modelled, mut awaited) = (call.verb != verb::UNMODELLED, None);
@@ -153,7 +202,7 @@ impl Calls {
             }
             _ => {}
         }
-        timeline.call(op, site, posted, call.end)
+        (op, posted)
     }
 
     /// Returns the earliest time at which the receive can have begun.

@@ -14,6 +14,8 @@ use crate::timeline::Timeline;
 use crate::watch::Watch;
 use crate::wire::{Usage, VERSION, mark, record, verb};
 
+const MAX_DEFERRED: usize = 4096;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("the recorder's library and RIPPLECAST_AGENT are from different releases")]
@@ -54,6 +56,7 @@ fn time(word: u64) -> Nanos {
     Nanos((word % (1 << 62)) as i64)
 }
 
+#[derive(Clone, Copy)]
 pub struct Call<'a> {
     pub verb: u8,
     pub mode: u8,
@@ -62,6 +65,12 @@ pub struct Call<'a> {
     /// The request or message that it makes.
     pub handle: u64,
     pub parts: &'a [[u64; 3]],
+}
+
+impl Call<'_> {
+    pub fn is_empty_poll(&self) -> bool {
+        self.parts.is_empty() && matches!(self.verb, verb::TEST | verb::PROBE)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -121,6 +130,10 @@ pub struct Rank<'a> {
     calls: Calls,
     sites: Sites,
     threads: Threads,
+    /// When the rank's current run of empty polls began.
+    polling_since: Option<Nanos>,
+    /// Background calls, with their sites and parts, that would have cut that run in two.
+    deferred: Vec<(u32, Call<'static>, Vec<[u64; 3]>)>,
     pub watch: Watch,
     /// Whether the rank has reached `MPI_Finalize`.
     pub ended: bool,
@@ -135,6 +148,8 @@ impl<'a> Rank<'a> {
             sites: Sites::default(),
             threads: Threads::new(hello.main_thread),
             watch: Watch::new(hello.process, hello.main_thread),
+            polling_since: None,
+            deferred: Vec::new(),
             ended: false,
         }
     }
@@ -148,23 +163,66 @@ impl<'a> Rank<'a> {
         }
     }
 
+    fn call(&mut self, thread: u32, site: u32, call: Call) -> Result<(), Error> {
+        let (role, idle) = (self.threads.call(thread, &call), call.is_empty_poll());
+        let writer = &mut self.timeline.writer;
+        match role {
+            Role::Leading => {}
+            _ if idle => {
+                writer.count("empty polls of helper threads, left out", 1);
+                return Ok(());
+            }
+            Role::Background => {
+                writer.count("not modelled: waits of background threads", 1);
+                self.timeline.expect_threads();
+                self.deferred.push((site, Call { parts: &[], ..call }, call.parts.to_vec()));
+                let waits = self.polling_since.is_some() && self.deferred.len() < MAX_DEFERRED;
+                return if waits { Ok(()) } else { self.end_polling() };
+            }
+            _ => writer.count("not modelled: calls on helper threads", 1),
+        }
+        // So that the run's start is still held when deferred calls are put before it.
+        let goes_on = idle && self.polling_since.is_some() && self.timeline.has_threads();
+        if goes_on && self.timeline.extend_poll(call.start, call.end) {
+            return Ok(());
+        }
+        if !matches!(call.verb, verb::TEST | verb::PROBE) {
+            self.end_polling()?;
+        }
+        self.calls.add(&mut self.timeline, self.sites.get(site).ok_or(Error::Damaged)?, &call)?;
+        if idle {
+            self.polling_since.get_or_insert(call.start);
+            return Ok(());
+        }
+        self.end_polling()
+    }
+
+    /// Puts the deferred calls' messages before the run of polls.
+    #[inline]
+    fn end_polling(&mut self) -> Result<(), Error> {
+        let since = self.polling_since.take();
+        for (site, call, parts) in self.deferred.drain(..) {
+            let start = since.map_or(call.start, |since| since.min(call.start));
+            let (site, parts) = (self.sites.get(site).ok_or(Error::Damaged)?, &parts);
+            self.calls.add_in_background(
+                &mut self.timeline,
+                site,
+                Call { start, parts, ..call },
+            )?;
+        }
+        Ok(())
+    }
+
     pub fn take(&mut self, record: &Record) -> Result<(), Error> {
-        let Self { timeline, calls, sites, threads, watch, ended } = self;
+        if !matches!(record.kind, record::CALL | record::SITE | record::USAGE) {
+            self.end_polling()?;
+        }
+        let Self { timeline, calls, sites, threads, watch, ended, .. } = self;
         match (record.kind, record.words) {
             (record::CALL, &[how, start, end, handle, ref parts @ ..]) => {
-                let site = sites.get(record.aux).ok_or(Error::Damaged)?;
-                let (verb, mode) = (how as u8, (how >> 8) as u8);
-                let (start, end, parts) = (time(start), time(end), parts.as_chunks().0);
-                let idle = parts.is_empty() && matches!(verb, verb::TEST | verb::PROBE);
-                let role = threads.call((how >> 32) as u32, idle);
-                if role != Role::Leading && idle {
-                    timeline.writer.count("empty polls of helper threads, left out", 1);
-                    return Ok(());
-                }
-                if role == Role::Helper {
-                    timeline.writer.count("not modelled: calls on helper threads", 1);
-                }
-                calls.add(timeline, site, &Call { verb, mode, start, end, handle, parts })?;
+                let (verb, mode, parts) = (how as u8, (how >> 8) as u8, parts.as_chunks().0);
+                let call = Call { verb, mode, start: time(start), end: time(end), handle, parts };
+                self.call((how >> 32) as u32, record.aux, call)?;
             }
             (record::SITE, &[offset, ref names @ ..]) => {
                 let names = text(names);
@@ -177,20 +235,21 @@ impl<'a> Rank<'a> {
             }
             (record::USAGE, &[at, ref usage @ ..]) => {
                 let usage = Usage::from(<[u64; 9]>::try_from(usage).or(Err(Error::Damaged))?);
-                if record.aux == threads.leader() {
+                if record.aux == threads.leader {
                     // The agent watches only the main thread, but a stop is the whole process's.
                     let main = record.aux == threads.main;
                     let spells =
                         watch.spells.iter().filter(|it| main || it.state == OffCpu::Stopped);
                     timeline.lose(Lost::new(time(at), usage, spells));
                 }
-                watch
-                    .spells
-                    .retain(|spell| record.aux != threads.leader() || spell.last > time(at));
+                watch.spells.retain(|spell| record.aux != threads.leader || spell.last > time(at));
             }
             (record::COMM_FREE, &[handle]) => calls.communicators.free(handle),
             (record::MARK, &[at, number, ref name @ ..]) => {
                 timeline.compute_until(time(at))?;
+                if matches!(record.aux, mark::NEXT_STEP | mark::STEP) {
+                    threads.begin_step(time(at));
+                }
                 match record.aux {
                     mark::NEXT_STEP => timeline.begin_step(None),
                     mark::STEP => timeline.begin_step(Some(Step(number as u32))),

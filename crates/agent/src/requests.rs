@@ -117,14 +117,22 @@ impl Requests {
             } else if raw.kind == part::FREE {
                 timeline.part(Part { kind: PartKind::Freed, ..end });
             } else {
-                let matched = open.purpose.learns.and_then(|comm| comm.world_rank(raw.peer));
+                let learns = open.purpose.learns;
+                let matched = learns.and_then(|comm| Some((comm.world_rank(raw.peer)?, comm.id)));
                 match (matched, timeline.held_part(open.posted)) {
-                    (Some(peer), Some(part)) => {
+                    (Some((peer, _)), Some(part)) => {
                         (part.peer, part.tag, part.bytes) = (peer, tag, bytes);
                         timeline.part(end);
                     }
-                    (Some(peer), None) if open.wildcard => {
-                        timeline.part(Part { kind: PartKind::Matched, peer, tag, bytes, ..end });
+                    (Some((peer, comm)), None) if open.wildcard => {
+                        timeline.part(Part {
+                            kind: PartKind::Matched,
+                            peer,
+                            tag,
+                            comm,
+                            bytes,
+                            ..end
+                        });
                     }
                     _ => timeline.part(end),
                 }

@@ -1,81 +1,136 @@
 //! Decides which of a rank's threads its one line of time follows.
 //!
-//! A thread that polls is waiting, but the rank is not if another thread is getting on with its
-//! work. The main thread is the one that started MPI. Another becomes a *helper*, for good, once the
-//! main thread has made a call beside it. One that has MPI to itself, as the manager of
-//! `mpi4py.futures` does, never becomes one.
+//! A thread that waits or polls is waiting, but the rank is not if another thread is getting on
+//! with its work. The main thread is the one that started MPI. Another's role only ever goes down
+//! the list in [`Role`], and one that has MPI to itself, as the manager of `mpi4py.futures` does,
+//! stays at the top.
 
+use ripplecast_trace::Nanos;
 use rustc_hash::FxHashMap;
+
+use crate::rank::Call;
+use crate::wire::verb;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Role {
-    /// Its waits are the rank's.
+    /// Its waits and polls are the rank's.
     Leading,
-    /// Another thread has taken over since its last call.
+    /// It polls, and another thread has taken over since its last call.
     Overtaken,
+    /// The main thread has made a call beside it, and may be waiting for its calls.
     Helper,
+    /// The main thread went on to another step while this one waited, so it does not wait for it.
+    Background,
+}
+
+struct Thread {
+    /// What `Threads::calls` was at its first call.
+    first_seen: u64,
+    /// When its current run of empty polls began.
+    polling_since: Option<Nanos>,
+    only_sends: bool,
+    background: bool,
 }
 
 pub struct Threads {
     pub main: u32,
-    /// The last thread, helpers apart, to make a call that was not an empty poll.
-    leader: u32,
+    /// The last leading thread to make a call that was not an empty poll.
+    pub leader: u32,
     /// The calls of that kind so far, and the number of the main thread's last.
     calls: u64,
     main_call: u64,
-    /// What `calls` was when each other thread was first seen.
-    first_seen: FxHashMap<u32, u64>,
+    /// When the main thread's last two collectives began. A step mark counts as two.
+    landmarks: [Nanos; 2],
+    /// The last other thread to make a call, and when that began.
+    latest: Option<(u32, Nanos)>,
+    others: FxHashMap<u32, Thread>,
 }
 
 impl Threads {
     pub fn new(main: u32) -> Self {
-        Self { main, leader: main, calls: 0, main_call: 0, first_seen: FxHashMap::default() }
-    }
-
-    pub fn leader(&self) -> u32 {
-        self.leader
+        let (landmarks, others) = ([Nanos::ZERO; 2], FxHashMap::default());
+        Self { main, leader: main, calls: 0, main_call: 0, landmarks, latest: None, others }
     }
 
     pub fn has_called(&self, thread: u32) -> bool {
-        thread == self.main || self.first_seen.contains_key(&thread)
+        thread == self.main || self.others.contains_key(&thread)
     }
 
-    /// Notes a call, which is `idle` if it is a poll that found nothing.
+    pub fn begin_step(&mut self, at: Nanos) {
+        self.landmarks = [at; 2];
+    }
+
     #[inline]
-    pub fn call(&mut self, thread: u32, idle: bool) -> Role {
-        let first_seen = match thread == self.main {
-            true => None,
-            false => Some(*self.first_seen.entry(thread).or_insert(self.calls)),
-        };
-        if first_seen.is_some_and(|seen| seen < self.main_call) {
-            return Role::Helper;
+    pub fn call(&mut self, id: u32, call: &Call) -> Role {
+        let (idle, mut is_new) = (call.is_empty_poll(), false);
+        if id != self.main {
+            let first_seen = self.calls;
+            let new =
+                Thread { first_seen, polling_since: None, only_sends: true, background: false };
+            let thread = self.others.entry(id).or_insert(new);
+            let waiting_since = thread.polling_since.unwrap_or(call.start);
+            thread.polling_since = idle.then_some(waiting_since);
+            thread.only_sends &= call.verb == verb::SEND;
+            self.latest = Some((id, call.start));
+            if thread.first_seen < self.main_call {
+                thread.background |= waiting_since < self.landmarks[0];
+                return if thread.background { Role::Background } else { Role::Helper };
+            }
+            is_new = thread.first_seen == self.calls;
+        } else if call.verb == verb::COLLECTIVE {
+            self.landmarks = [self.landmarks[1], call.start];
+            // One that never waits shows itself by sending while the rank as a whole does.
+            if let Some((id, _)) = self.latest.take().filter(|&(_, start)| start > call.start)
+                && let Some(thread) = self.others.get_mut(&id)
+            {
+                thread.background |= thread.only_sends;
+            }
         }
-        if idle && thread != self.leader && first_seen != Some(self.calls) {
-            return Role::Overtaken;
+        if idle {
+            return if id == self.leader || is_new { Role::Leading } else { Role::Overtaken };
         }
-        if !idle {
-            self.calls += 1;
-            self.leader = thread;
-            self.main_call = if thread == self.main { self.calls } else { self.main_call };
-        }
+        self.calls += 1;
+        self.leader = id;
+        self.main_call = if id == self.main { self.calls } else { self.main_call };
         Role::Leading
     }
 }
 
-#[test]
-fn polls_count_only_while_no_other_thread_does_the_work() {
+#[cfg(test)]
+mod tests {
     use Role::*;
-    let roles = |calls: &[(u32, bool)]| {
+    use verb::{COLLECTIVE, RECV, SEND, TEST as POLL};
+
+    use super::*;
+
+    /// Each call is a thread, a verb and a start, and they are in the order of their ends.
+    fn roles(calls: &[(u32, u8, i64)]) -> Vec<Role> {
         let mut threads = Threads::new(1);
-        calls.iter().map(|&(thread, idle)| threads.call(thread, idle)).collect::<Vec<_>>()
-    };
-    let (poll, call) = (true, false);
-    // A manager that has MPI to itself.
-    assert_eq!(roles(&[(1, call), (2, poll), (2, call), (2, poll)]), [Leading; 4]);
-    // A listener beside the main thread, whose own polls count whatever the listener hears.
-    let beside = roles(&[(2, poll), (1, call), (2, poll), (2, call), (2, poll), (1, poll)]);
-    assert_eq!(beside, [Leading, Leading, Helper, Helper, Helper, Leading]);
-    // The main thread only listens, and another works.
-    let reversed = roles(&[(2, call), (1, poll), (2, poll), (1, poll)]);
-    assert_eq!(reversed, [Leading, Overtaken, Leading, Overtaken]);
+        let role = |&(thread, verb, start)| {
+            let (start, end) = (Nanos(start), Nanos(100));
+            threads.call(thread, &Call { verb, mode: 0, start, end, handle: 0, parts: &[] })
+        };
+        calls.iter().map(role).collect()
+    }
+
+    #[test]
+    fn polls_count_only_while_no_other_thread_does_the_work() {
+        let manager = roles(&[(1, SEND, 1), (2, POLL, 2), (2, RECV, 3), (2, POLL, 4)]);
+        assert_eq!(manager, [Leading; 4]);
+        let beside = roles(&[(2, POLL, 1), (1, SEND, 2), (2, POLL, 3), (2, RECV, 4), (1, POLL, 5)]);
+        assert_eq!(beside, [Leading, Leading, Helper, Helper, Leading]);
+        let reversed = roles(&[(2, SEND, 1), (1, POLL, 2), (2, POLL, 3), (1, POLL, 4)]);
+        assert_eq!(reversed, [Leading, Overtaken, Leading, Overtaken]);
+    }
+
+    #[test]
+    fn a_thread_is_in_the_background_once_the_main_one_has_gone_on_without_it() {
+        let last = |calls: &[_]| roles(calls).pop().unwrap();
+        let (first, sum) = ((2, RECV, 1), |start| (1, COLLECTIVE, start));
+        assert_eq!(last(&[first, sum(3), (2, RECV, 2), sum(5), (2, RECV, 4)]), Helper);
+        assert_eq!(last(&[first, sum(3), sum(4), (2, RECV, 2), (2, RECV, 5)]), Background);
+        assert_eq!(last(&[(2, POLL, 1), sum(3), sum(4), (2, POLL, 5)]), Background);
+        assert_eq!(last(&[(2, SEND, 1), sum(2), (2, SEND, 3)]), Helper);
+        assert_eq!(last(&[(2, SEND, 3), sum(2), (2, SEND, 4)]), Background);
+    }
 }

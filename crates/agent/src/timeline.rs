@@ -17,6 +17,8 @@ use crate::sites::Site;
 const HELD_EVENTS: usize = 256;
 /// Once calls have overlapped: enough to outlast a thread's time off the processor.
 const HELD_EVENTS_WITH_THREADS: usize = 1 << 15;
+/// The graph takes polls that are this close for one wait in any case.
+const TIGHT_POLLS: Nanos = Nanos(10_000);
 /// Request numbers from here up are used once each.
 pub const FRESH_REQUESTS: u64 = 1 << 32;
 /// A program that never leaves its regions must not make paths without end.
@@ -111,6 +113,16 @@ impl<'a> Timeline<'a> {
         self.release_old()
     }
 
+    /// Makes an empty poll part of the one before, if it follows closely. Returns whether it did.
+    pub fn extend_poll(&mut self, start: Nanos, end: Nanos) -> bool {
+        let close = self.lost.is_empty() && (self.now..self.now + TIGHT_POLLS).contains(&start);
+        let last = self.held.last_mut().filter(|last| matches!(last.op, Op::Test | Op::Probe));
+        let Some(last) = last.filter(|last| close && last.lost.is_none()) else { return false };
+        self.now = self.now.max(end);
+        last.end = self.now;
+        true
+    }
+
     /// Whether a call that began at `start` overlapped an earlier one, of another thread.
     pub fn overlaps(&self, start: Nanos) -> bool {
         start < self.now
@@ -123,6 +135,11 @@ impl<'a> Timeline<'a> {
     /// Notes time that was lost in the event that reaches `lost.at`.
     pub fn lose(&mut self, lost: Lost) {
         self.lost.push_back(lost);
+    }
+
+    /// Holds events back for longer from now on.
+    pub fn expect_threads(&mut self) {
+        self.hold_events = HELD_EVENTS_WITH_THREADS;
     }
 
     pub fn has_threads(&self) -> bool {
@@ -141,7 +158,7 @@ impl<'a> Timeline<'a> {
     fn post_early(&mut self, op: Op, site: &Site, start: Nanos) -> Op {
         self.writer.count("not modelled: calls that overlapped on several threads", 1);
         use PartKind::*;
-        self.hold_events = HELD_EVENTS_WITH_THREADS;
+        self.expect_threads();
         let (first, mut posts) = (self.held_parts_end(), Vec::new());
         for mut part in self.take_back(first) {
             match part.kind {

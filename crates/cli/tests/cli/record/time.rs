@@ -53,6 +53,20 @@ fn a_helper_threads_polls_leave_the_main_threads_stall_whole() {
 }
 
 #[test]
+fn a_polling_loop_that_backs_off_is_one_wait() {
+    each("polls", |site, _| assert_rank_1_is_the_origin(site));
+}
+
+#[test]
+fn a_background_threads_messages_cut_neither_a_stall_nor_a_polling_loop() {
+    each("heartbeat", |site, rank| {
+        assert!(rank.counters["not modelled: waits of background threads"] > 10);
+        rank.assert_every_request_ends_once();
+        assert_rank_1_is_the_origin(site);
+    });
+}
+
+#[test]
 fn a_thread_that_only_computes_is_counted() {
     let site = Site::embedded();
     if build(&site, "openmpi", "absent") {

@@ -1,5 +1,6 @@
 /* absent HOW: 12 steps. In step 8, rank 1 is `stopped` or `sleeping` for 300 ms inside an allreduce,
  * or is late by as much while a `helper` thread polls, or while rank 0 `polls` and backs off.
+ * A `heartbeat` is that with messages between other threads.
  * With `untraced`, a thread computes and never calls MPI. */
 #include <pthread.h>
 #include <signal.h>
@@ -28,6 +29,27 @@ static void *listen_for_end(void *unused) {
     return unused;
 }
 
+/* Rank 0 sends about every millisecond, and rank 1 listens in three ways. */
+static void *beat(void *unused) {
+    MPI_Message message;
+    MPI_Request request;
+    for (int turn = 0, last = 0, found; !last; turn++) {
+        if (rank == 0) {
+            usleep(1000), last = over;
+            MPI_Send(&last, 1, MPI_INT, 1, 9, W);
+        } else if (turn % 3 == 0) {
+            MPI_Recv(&last, 1, MPI_INT, 0, 9, W, MPI_STATUS_IGNORE);
+        } else if (turn % 3 == 1) {
+            MPI_Mprobe(0, 9, W, &message, MPI_STATUS_IGNORE);
+            MPI_Mrecv(&last, 1, MPI_INT, &message, MPI_STATUS_IGNORE);
+        } else {
+            MPI_Irecv(&last, 1, MPI_INT, MPI_ANY_SOURCE, 9, W, &request);
+            for (found = 0; !found; usleep(100)) MPI_Test(&request, &found, MPI_STATUS_IGNORE);
+        }
+    }
+    return unused;
+}
+
 static void *compute(void *unused) {
     struct timespec used = {0};
     while (used.tv_nsec < 200000000) {
@@ -50,15 +72,17 @@ int main(int argc, char **argv) {
     }
     MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
     MPI_Comm_rank(W, &rank);
+    const int polls = IS("polls") || IS("heartbeat");
     MPI_Op_create(reduce, 1, &op);
     if (IS("helper")) pthread_create(&thread, NULL, listen_for_end, NULL);
+    if (IS("heartbeat")) pthread_create(&thread, NULL, beat, NULL);
     if (IS("untraced")) pthread_create(&thread, NULL, compute, NULL), sleep(2);
     MPI_Barrier(W);
     for (step = 1; step <= 12; step++) {
         ripplecast_step(step);
-        usleep(step == 8 && rank == 1 && (IS("helper") || IS("polls")) ? 303000 : 3000);
-        if (IS("polls") && rank == 1) MPI_Send(&value, 1, MPI_INT, 0, 0, W);
-        for (int pause = 10; IS("polls") && rank == 0; usleep(pause *= 2)) {
+        usleep(step == 8 && rank == 1 && (IS("helper") || polls) ? 303000 : 3000);
+        if (polls && rank == 1) MPI_Send(&value, 1, MPI_INT, 0, 0, W);
+        for (int pause = 10; polls && rank == 0; usleep(pause *= 2)) {
             MPI_Iprobe(1, 0, W, &found, MPI_STATUS_IGNORE);
             if (found && !MPI_Recv(&value, 1, MPI_INT, 1, 0, W, MPI_STATUS_IGNORE)) break;
             if (pause > 4000) pause = 4000;
@@ -68,6 +92,6 @@ int main(int argc, char **argv) {
     }
     ripplecast_steps_end();
     over = 1;
-    if (IS("helper") || IS("untraced")) pthread_join(thread, NULL);
+    if (IS("helper") || IS("heartbeat") || IS("untraced")) pthread_join(thread, NULL);
     return MPI_Finalize();
 }
