@@ -37,9 +37,16 @@ impl Linkage {
         let holds_signs = || {
             let text = elf.section_by_name(".rodata").and_then(|it| it.data().ok());
             let holds = |sign: &&str| memmem::find(text.unwrap_or_default(), sign.as_bytes());
-            SIGNS.iter().any(|signs| signs.iter().all(|sign| holds(sign).is_some()))
+            // Ripplecast itself holds them all.
+            holds(&crate::variable::AGENT).is_none()
+                && SIGNS.iter().any(|signs| signs.iter().all(|sign| holds(sign).is_some()))
         };
         let defines = own.any(|it| matches!(it.name(), Ok("PMPI_Init" | "PMPI_Init_thread")));
         (defines || holds_signs()).then_some(Self::Static)
     }
+}
+
+#[test]
+fn a_program_that_only_knows_the_signs_is_not_taken_for_mpi() {
+    assert_eq!(Linkage::of(&std::env::current_exe().unwrap()), None);
 }
