@@ -201,6 +201,11 @@ impl<'a> Rank<'a> {
     #[inline]
     fn end_polling(&mut self) -> Result<(), Error> {
         let since = self.polling_since.take();
+        if self.deferred.is_empty() { Ok(()) } else { self.add_deferred(since) }
+    }
+
+    #[cold]
+    fn add_deferred(&mut self, since: Option<Nanos>) -> Result<(), Error> {
         for (site, call, parts) in self.deferred.drain(..) {
             let start = since.map_or(call.start, |since| since.min(call.start));
             let (site, parts) = (self.sites.get(site).ok_or(Error::Damaged)?, &parts);

@@ -204,12 +204,15 @@ impl<'a> Timeline<'a> {
     fn hold(&mut self, op: Op, region: RegionKey, end: Nanos, parts_end: u64) {
         let region = self.open.last().copied().unwrap_or(region);
         let (start, end) = (self.now, end.max(self.now));
-        let mut lost = None;
-        while let Some(reading) = self.lost.pop_front_if(|lost| lost.at <= end) {
-            lost = (reading.at > start).then(|| Box::new(reading.within(end - start)));
-        }
+        let lost = if self.lost.is_empty() { None } else { self.take_lost(start, end) };
         self.held.push(Held { op, region, step: self.step, start, end, parts_end, lost });
         self.now = end;
+    }
+
+    #[cold]
+    fn take_lost(&mut self, start: Nanos, end: Nanos) -> Option<Box<Lost>> {
+        let last = std::iter::from_fn(|| self.lost.pop_front_if(|lost| lost.at <= end)).last();
+        last.filter(|lost| lost.at > start).map(|lost| Box::new(lost.within(end - start)))
     }
 
     /// Without a number, steps count from 1.

@@ -118,23 +118,20 @@ pub struct Scratch {
 
 impl Scratch {
     /// The time at which a call starts, or a mark is made. A reading counts as the compute before.
-    #[inline]
+    #[inline(always)]
     fn start_ns(&mut self) -> u64 {
         let now_ns = self.clock.now_ns();
-        if self.read_meter(now_ns) { self.clock.now_ns() } else { now_ns }
+        if now_ns < self.meter.due_ns { now_ns } else { self.read_meter(now_ns) }
     }
 
-    /// Returns whether a reading was due.
-    #[inline]
-    fn read_meter(&mut self, now_ns: u64) -> bool {
-        let due = now_ns >= self.meter.due_ns;
-        if due {
-            if self.thread == 0 {
-                self.thread = sys::thread_id();
-            }
-            self.meter.read(self.thread, now_ns);
+    /// Returns the time after the reading.
+    #[cold]
+    fn read_meter(&mut self, now_ns: u64) -> u64 {
+        if self.thread == 0 {
+            self.thread = sys::thread_id();
         }
-        due
+        self.meter.read(self.thread, now_ns);
+        self.clock.now_ns()
     }
 }
 
@@ -271,7 +268,9 @@ impl Call<'_> {
         self.code = unsafe { self.entry.call(&self.arguments) };
         let end_ns = self.scratch.clock.now_ns();
         self.scratch.record[3] = end_ns;
-        self.scratch.read_meter(end_ns);
+        if end_ns >= self.scratch.meter.due_ns {
+            self.scratch.read_meter(end_ns);
+        }
         self.code == 0
     }
 

@@ -4,7 +4,8 @@
 //! of that length has one at its very end, and one shortly before its start.
 
 use std::fs::File;
-use std::io::Read;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::wire::{LEAST_LOST_NS, READ_EVERY_NS, Usage, record};
 use crate::{session, sys};
@@ -13,17 +14,21 @@ pub struct Meter {
     pub due_ns: u64,
     /// The thread's totals at the last reading.
     last: Option<Usage>,
+    schedstat: Option<File>,
 }
 
 impl Meter {
     pub const fn new() -> Self {
-        Self { due_ns: 0, last: None }
+        Self { due_ns: 0, last: None, schedstat: None }
     }
 
     /// Tells the agent what has changed, unless the thread has simply been running.
     #[cold]
     pub fn read(&mut self, thread: u32, now_ns: u64) {
         const RUSAGE_THREAD: i32 = 1;
+        if self.last.is_none() {
+            self.schedstat = open_schedstat();
+        }
         let (cpu_ns, mut counts) = (sys::thread_cpu_ns(), [0; 18]);
         // SAFETY: the array has the layout of an rusage.
         unsafe { sys::getrusage(RUSAGE_THREAD, &mut counts) };
@@ -34,7 +39,7 @@ impl Meter {
             Some(last) if (last.sleeps, last.preemptions) == (sleeps, preemptions) => {
                 last.queued_ns
             }
-            _ => queued_ns().unwrap_or(0),
+            _ => self.schedstat.as_ref().and_then(queued_ns).unwrap_or(0),
         };
         let now = Usage {
             wall_ns: now_ns,
@@ -57,10 +62,19 @@ impl Meter {
     }
 }
 
-/// How long the thread has been runnable without running. The file is not kept open, since the
-/// program may close descriptors that it does not know.
-fn queued_ns() -> Option<u64> {
+/// Opening the file takes ten times as long as reading it, so it stays open. If the program closes
+/// it and the number is used again, a read at an offset changes nothing.
+fn open_schedstat() -> Option<File> {
+    /// A thread's file is never closed, so a program that keeps making threads gets no more.
+    const MAX_FILES: u64 = 8;
+    static OPENED: AtomicU64 = AtomicU64::new(0);
+    let allowed = OPENED.fetch_add(1, Relaxed) < MAX_FILES;
+    allowed.then(|| File::open("/proc/thread-self/schedstat").ok())?
+}
+
+/// How long the thread has been runnable without running.
+fn queued_ns(schedstat: &File) -> Option<u64> {
     let mut text = [0; 80];
-    let length = File::open("/proc/thread-self/schedstat").ok()?.read(&mut text).ok()?;
+    let length = schedstat.read_at(&mut text, 0).ok()?;
     str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()
 }
