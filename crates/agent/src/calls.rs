@@ -93,7 +93,8 @@ impl Calls {
         call: Call,
     ) -> Result<(), WriteError> {
         let first = timeline.parts_end();
-        let call = Call { start: call.start.min(timeline.now()), end: timeline.now(), ..call };
+        let start = timeline.outside_polls(call.start.min(timeline.now()));
+        let call = Call { start, end: timeline.now(), ..call };
         let (_, posted) = self.translate(timeline, site, &call);
         let ending = |kind, number| Part { kind, ..Part::complete(number) };
         let mut ends = Vec::new();

@@ -123,6 +123,21 @@ impl<'a> Timeline<'a> {
         true
     }
 
+    /// `time`, or if that lies in a run of polls that is still held, the run's start.
+    pub fn outside_polls(&self, mut time: Nanos) -> Nanos {
+        let before = &self.held[..self.held.partition_point(|held| held.end <= time)];
+        for (index, held) in before.iter().enumerate().rev() {
+            let first_part =
+                index.checked_sub(1).map_or(self.first_part, |at| before[at].parts_end);
+            match held.op {
+                Op::Test | Op::Probe if held.parts_end == first_part => time = held.start,
+                Op::Compute => {}
+                _ => break,
+            }
+        }
+        time
+    }
+
     /// Whether a call that began at `start` overlapped an earlier one, of another thread.
     pub fn overlaps(&self, start: Nanos) -> bool {
         start < self.now
