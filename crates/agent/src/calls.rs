@@ -19,8 +19,17 @@ pub struct Calls {
     rank: RankId,
     requests: Requests,
     persistent: FxHashMap<u64, (Vec<Part>, Purpose)>,
-    /// By message: its receive, and where on the timeline its probe ended.
-    probed: FxHashMap<u64, (Part, Nanos)>,
+    /// By message. Another thread may be given a handle before the receive that freed it is read.
+    probed: FxHashMap<u64, Vec<Probed>>,
+}
+
+/// A message that a matched probe has set aside.
+struct Probed {
+    /// None if it has been received already, as far as the trace goes.
+    receive: Option<Part>,
+    /// When the probe returned, and where it ends on the timeline.
+    made: Nanos,
+    placed: Nanos,
 }
 
 fn collective(kind: u8) -> Option<Collective> {
@@ -81,21 +90,22 @@ impl Calls {
         site: &Site,
         call: &Call,
     ) -> Result<(), WriteError> {
-        let (op, posted) = self.translate(timeline, site, call);
+        let (op, posted) = self.translate(timeline, site, call, call.start);
         timeline.call(op, site, posted, call.end)
     }
 
     /// Puts a call's messages after the rank's last event. It takes no time and waits for nothing.
+    /// They are posted no later than `latest`.
     pub fn add_in_background(
         &mut self,
         timeline: &mut Timeline,
         site: &Site,
-        call: Call,
+        call: &Call,
+        latest: Nanos,
     ) -> Result<(), WriteError> {
         let first = timeline.parts_end();
-        let start = timeline.outside_polls(call.start.min(timeline.now()));
-        let call = Call { start, end: timeline.now(), ..call };
-        let (_, posted) = self.translate(timeline, site, &call);
+        let posted = timeline.outside_polls(latest.min(call.start).min(timeline.now()));
+        let (_, posted) = self.translate(timeline, site, call, posted);
         let ending = |kind, number| Part { kind, ..Part::complete(number) };
         let mut ends = Vec::new();
         for mut part in timeline.take_back(first) {
@@ -111,7 +121,8 @@ impl Calls {
                     (part.kind, part.request) = (PartKind::Recv, None);
                 }
                 (PartKind::MatchedProbe, Some(number)) => {
-                    self.probed.remove(&call.handle);
+                    let probed = self.probed.get_mut(&call.handle).and_then(|all| all.last_mut());
+                    probed.into_iter().for_each(|probed| probed.receive = None);
                     self.requests.numbers.free(number);
                     (part.kind, part.request) = (PartKind::Recv, None);
                 }
@@ -124,17 +135,25 @@ impl Calls {
         }
         ends.into_iter().for_each(|end| timeline.part(end));
         match timeline.parts_end() > first {
-            true => timeline.call(Op::Start, site, posted, call.end),
+            true => timeline.call(Op::Start, site, posted.min(timeline.now()), timeline.now()),
             false => Ok(()),
         }
     }
 
-    /// Gives the timeline a call's parts. Returns its operation, and when it posted them.
-    fn translate(&mut self, timeline: &mut Timeline, site: &Site, call: &Call) -> (Op, Nanos) {
+    /// Gives the timeline a call's parts. Returns its operation, and when they are posted, which is
+    /// not before `posted`.
+    fn translate(
+        &mut self,
+        timeline: &mut Timeline,
+        site: &Site,
+        call: &Call,
+        mut posted: Nanos,
+    ) -> (Op, Nanos) {
         (self.requests.start, self.requests.end) = (call.start, call.end);
         let (first, mut purpose) = (timeline.parts_end(), Purpose::default());
         let (mut modelled, mut awaited) = (call.verb != verb::UNMODELLED, None);
-        let (mut parts, mut posted) = (call.parts, call.start);
+        let mut parts = call.parts;
+        self.requests.moves = timeline.overlaps(posted);
         let too_wide =
             parts.len() > 1 + MAX_SPARSE_PEERS && parts[0][0] as u8 == part::SPARSE_ALLTOALL;
         if too_wide {
@@ -193,12 +212,16 @@ impl Calls {
                 self.persistent.insert(call.handle, (timeline.take_back(first), purpose));
             }
             mode::MESSAGE => {
-                let end = call.end.max(timeline.now());
+                let (made, placed) = (call.end, call.end.max(timeline.now()));
                 if let Some(part) = timeline.held_part(first) {
                     part.kind = PartKind::MatchedProbe;
                     part.request = Some(self.requests.numbers.take());
-                    let receive = Part { kind: PartKind::MatchedRecv, ..*part };
-                    self.probed.insert(call.handle, (receive, end));
+                    let receive = Some(Part { kind: PartKind::MatchedRecv, ..*part });
+                    self.probed.entry(call.handle).or_default().push(Probed {
+                        receive,
+                        made,
+                        placed,
+                    });
                 }
             }
             _ => {}
@@ -208,13 +231,18 @@ impl Calls {
 
     /// Returns the earliest time at which the receive can have begun.
     fn receive_probed(&mut self, timeline: &mut Timeline, raw: RawPart, call: &Call) -> Nanos {
-        let Some((part, probed)) = self.probed.remove(&raw.handle) else { return call.start };
+        let Some(all) = self.probed.get_mut(&raw.handle) else { return Nanos::ZERO };
+        let own = all.remove(all.iter().rposition(|it| it.made <= call.start).unwrap_or(0));
+        if all.is_empty() {
+            self.probed.remove(&raw.handle);
+        }
+        let Some(part) = own.receive else { return Nanos::ZERO };
         timeline.part(part);
         if let (Some(number), mode::BLOCKING) = (part.request, call.mode) {
             timeline.part(Part::complete(number));
             self.requests.numbers.free(number);
         }
-        probed
+        own.placed
     }
 
     /// Adds what `raw` starts to the timeline, or returns None if a trace cannot describe it.

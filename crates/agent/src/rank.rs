@@ -168,6 +168,7 @@ impl<'a> Rank<'a> {
         let writer = &mut self.timeline.writer;
         match role {
             Role::Leading => {}
+            Role::Reclaiming => self.timeline.rewind(call.start),
             _ if idle => {
                 writer.count("empty polls of helper threads, left out", 1);
                 return Ok(());
@@ -179,7 +180,10 @@ impl<'a> Rank<'a> {
                 let waits = self.polling_since.is_some() && self.deferred.len() < MAX_DEFERRED;
                 return if waits { Ok(()) } else { self.end_polling() };
             }
-            _ => writer.count("not modelled: calls on helper threads", 1),
+            _ => {
+                writer.count("not modelled: calls on helper threads", 1);
+                self.timeline.expect_threads();
+            }
         }
         // So that the run's start is still held when deferred calls are put before it.
         let goes_on = idle && self.polling_since.is_some() && self.timeline.has_threads();
@@ -207,12 +211,13 @@ impl<'a> Rank<'a> {
     #[cold]
     fn add_deferred(&mut self, since: Option<Nanos>) -> Result<(), Error> {
         for (site, call, parts) in self.deferred.drain(..) {
-            let start = since.map_or(call.start, |since| since.min(call.start));
-            let (site, parts) = (self.sites.get(site).ok_or(Error::Damaged)?, &parts);
+            let site = self.sites.get(site).ok_or(Error::Damaged)?;
+            let call = Call { parts: &parts, ..call };
             self.calls.add_in_background(
                 &mut self.timeline,
                 site,
-                Call { start, parts, ..call },
+                &call,
+                since.unwrap_or(call.start),
             )?;
         }
         Ok(())
@@ -284,11 +289,11 @@ mod tests {
     use super::*;
 
     fn word() -> impl Strategy<Value = u64> {
-        prop_oneof![6 => 0u64..4, 6 => 0u64..28, 3 => (0u64..4, 0u64..13).prop_map(|(a, b)| a << 8 | b), 1 => any::<u64>()]
+        prop_oneof![6 => 0u64..4, 6 => 0u64..28, 3 => (0u64..4, 0u64..13).prop_map(|(a, b)| a << 8 | b), 3 => (0u64..3, 0u64..8).prop_map(|(a, b)| a << 32 | b), 1 => any::<u64>()]
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(7), failure_persistence: None, ..Default::default() })]
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(7), cases: 2000, failure_persistence: None, ..Default::default() })]
 
         #[test]
         fn any_records_give_an_error_or_chunks_that_decode(

@@ -27,8 +27,8 @@ pub struct Purpose {
 struct Open {
     /// None for a request that moves nothing.
     number: Option<u64>,
-    /// The part's place on the timeline.
-    posted: u64,
+    /// The part's place on the timeline, unless it was moved.
+    posted: Option<u64>,
     purpose: Purpose,
     /// When the call that made it returned.
     made: Nanos,
@@ -43,6 +43,8 @@ pub struct Requests {
     /// When the call at hand began and ended.
     pub start: Nanos,
     pub end: Nanos,
+    /// Whether the timeline will move its parts, so that their places change.
+    pub moves: bool,
     open: FxHashMap<u64, VecDeque<Open>>,
     pub numbers: RequestNumbers,
 }
@@ -60,8 +62,7 @@ impl Requests {
             self.open.reserve(self.open.len());
         }
         let queue = self.open.entry(handle).or_default();
-        // The timeline moves the parts of a call that overlapped, so they cannot be found again.
-        let (end, overlapped) = (timeline.parts_end(), timeline.overlaps(self.start));
+        let (end, overlapped) = (timeline.parts_end(), self.moves);
         let (made, count) = (self.end, queue.len());
         let open = |number, posted, wildcard| Open {
             number,
@@ -78,12 +79,12 @@ impl Requests {
             if !matches!(part.kind, PartKind::From | PartKind::To) {
                 // A matched receive has its probe's number.
                 part.request = part.request.or(fresh).or_else(|| Some(self.numbers.take()));
-                let posted = if overlapped { u64::MAX } else { posted };
+                let posted = (!overlapped).then_some(posted);
                 queue.push_back(open(part.request, posted, part.peer == RankId::NONE));
             }
         }
         if queue.len() == count {
-            queue.push_back(open(None, u64::MAX, false));
+            queue.push_back(open(None, None, false));
         }
         if let Some(last) = queue.back_mut() {
             (last.more, last.purpose) = (false, purpose);
@@ -119,7 +120,7 @@ impl Requests {
             } else {
                 let learns = open.purpose.learns;
                 let matched = learns.and_then(|comm| Some((comm.world_rank(raw.peer)?, comm.id)));
-                match (matched, timeline.held_part(open.posted)) {
+                match (matched, matched.and_then(|_| timeline.held_post(open.posted, number))) {
                     (Some((peer, _)), Some(part)) => {
                         (part.peer, part.tag, part.bytes) = (peer, tag, bytes);
                         timeline.part(end);

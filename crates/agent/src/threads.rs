@@ -1,9 +1,9 @@
 //! Decides which of a rank's threads its one line of time follows.
 //!
 //! A thread that waits or polls is waiting, but the rank is not if another thread is getting on
-//! with its work. The main thread is the one that started MPI. Another's role only ever goes down
-//! the list in [`Role`], and one that has MPI to itself, as the manager of `mpi4py.futures` does,
-//! stays at the top.
+//! with its work. The main thread is the one that started MPI. Another stays a helper, or in
+//! the background, once it has become so. One that has MPI to itself, as the manager of
+//! `mpi4py.futures` does, never becomes either.
 
 use ripplecast_trace::Nanos;
 use rustc_hash::FxHashMap;
@@ -15,6 +15,8 @@ use crate::wire::verb;
 pub enum Role {
     /// Its waits and polls are the rank's.
     Leading,
+    /// The same, for a call during which another thread has shown that it is in the background.
+    Reclaiming,
     /// It polls, and another thread has taken over since its last call.
     Overtaken,
     /// The main thread has made a call beside it, and may be waiting for its calls.
@@ -63,6 +65,7 @@ impl Threads {
     #[inline]
     pub fn call(&mut self, id: u32, call: &Call) -> Role {
         let (idle, mut is_new) = (call.is_empty_poll(), false);
+        let mut role = Role::Leading;
         if id != self.main {
             let first_seen = self.calls;
             let new =
@@ -81,9 +84,10 @@ impl Threads {
             self.landmarks = [self.landmarks[1], call.start];
             // One that never waits shows itself by sending while the rank as a whole does.
             if let Some((id, _)) = self.latest.take().filter(|&(_, start)| start > call.start)
-                && let Some(thread) = self.others.get_mut(&id)
+                && self.others.values().all(|thread| thread.only_sends || thread.background)
+                && let Some(thread) = self.others.get_mut(&id).filter(|it| !it.background)
             {
-                thread.background |= thread.only_sends;
+                (thread.background, role) = (true, Role::Reclaiming);
             }
         }
         if idle {
@@ -92,7 +96,7 @@ impl Threads {
         self.calls += 1;
         self.leader = id;
         self.main_call = if id == self.main { self.calls } else { self.main_call };
-        Role::Leading
+        role
     }
 }
 
@@ -131,6 +135,6 @@ mod tests {
         assert_eq!(last(&[first, sum(3), sum(4), (2, RECV, 2), (2, RECV, 5)]), Background);
         assert_eq!(last(&[(2, POLL, 1), sum(3), sum(4), (2, POLL, 5)]), Background);
         assert_eq!(last(&[(2, SEND, 1), sum(2), (2, SEND, 3)]), Helper);
-        assert_eq!(last(&[(2, SEND, 3), sum(2), (2, SEND, 4)]), Background);
+        assert_eq!(roles(&[(2, SEND, 3), sum(2), (2, SEND, 4)]), [Leading, Reclaiming, Background]);
     }
 }

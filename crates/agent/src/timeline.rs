@@ -7,7 +7,8 @@
 use std::collections::VecDeque;
 
 use ripplecast_trace::{
-    ChunkSink, Event, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey, Step, WriteError,
+    ChunkSink, Event, Nanos, OffCpu, Op, Part, PartKind, RankId, RankWriter, RegionKey, Step,
+    WriteError,
 };
 use rustc_hash::FxHashMap;
 
@@ -46,6 +47,8 @@ pub struct Timeline<'a> {
     early: VecDeque<(Nanos, RegionKey, Vec<Part>)>,
     /// Readings that no event has taken yet, in order of time.
     lost: VecDeque<Lost>,
+    /// While the last call written is an empty poll: the longest freeze since their run began.
+    run_of_polls: Option<Option<(OffCpu, Nanos)>>,
     fresh_requests: u64,
     hold_events: usize,
     now: Nanos,
@@ -68,6 +71,7 @@ impl<'a> Timeline<'a> {
             first_part: 0,
             early: VecDeque::new(),
             lost: VecDeque::new(),
+            run_of_polls: None,
             fresh_requests: FRESH_REQUESTS,
             hold_events: HELD_EVENTS,
             now: start,
@@ -98,6 +102,16 @@ impl<'a> Timeline<'a> {
     /// A part that has not been written yet.
     pub fn held_part(&mut self, number: u64) -> Option<&mut Part> {
         self.parts.get_mut(number.checked_sub(self.first_part)? as usize)
+    }
+
+    /// The part that opened `request`, if it has not been written yet. `number` is its place,
+    /// unless it was moved.
+    pub fn held_post(&mut self, number: Option<u64>, request: u64) -> Option<&mut Part> {
+        let Some(number) = number else {
+            let mut moved = self.early.iter_mut().rev().flat_map(|early| &mut early.2);
+            return moved.find(|part| part.request == Some(request));
+        };
+        self.held_part(number)
     }
 
     pub fn call(
@@ -136,6 +150,30 @@ impl<'a> Timeline<'a> {
             }
         }
         time
+    }
+
+    /// Takes back the time since `time`, in which a thread has made sends that have turned out to
+    /// be in the background. They move to that moment, and the compute around them goes.
+    pub fn rewind(&mut self, time: Nanos) {
+        let first = self.held.partition_point(|held| held.end <= time);
+        let Some(time) = self.held.get(first).map(|held| held.start.max(time)) else { return };
+        let from = first.checked_sub(1).map_or(self.first_part, |last| self.held[last].parts_end);
+        let mut later = self.held.split_off(first);
+        later.retain(|held| held.op != Op::Compute || held.start < time);
+        let rewound =
+            |held: Held| Held { start: held.start.min(time), end: time, lost: None, ..held };
+        self.held.extend(later.into_iter().map(rewound));
+        // A post stays before the event that ends its request.
+        self.early.iter_mut().for_each(|early| early.0 = early.0.min(time - Nanos(1)));
+        self.now = time;
+        for number in from..self.parts_end() {
+            let fresh = self.fresh_request();
+            if let Some(part) = self.held_part(number).filter(|part| part.request.is_none()) {
+                part.request = Some(fresh);
+                self.part(Part { kind: PartKind::Freed, ..Part::complete(fresh) });
+            }
+        }
+        self.hold(Op::Start, RegionKey::NONE, time, self.parts_end());
     }
 
     /// Whether a call that began at `start` overlapped an earlier one, of another thread.
@@ -290,18 +328,28 @@ impl<'a> Timeline<'a> {
             let parts = &self.parts[used..(parts_end - self.first_part) as usize];
             used += parts.len();
             let event = Event { op, region, parts, step, start, end };
+            let polls = matches!(op, Op::Test | Op::Probe);
+            let mut freeze = lost.as_ref().and_then(|lost| lost.freeze());
+            // A run of polls becomes one call in the graph, so its last poll speaks for all of it.
+            if let Some(longest) = self.run_of_polls.take().filter(|_| polls || op == Op::Compute) {
+                let longest = longest.into_iter().chain(freeze).max_by_key(|&(_, lost)| lost);
+                match parts.is_empty() {
+                    true => self.run_of_polls = Some(longest),
+                    false => freeze = longest,
+                }
+            } else if polls && parts.is_empty() {
+                self.run_of_polls = Some(freeze);
+            }
             match lost {
-                None => self.writer.push(event, self.sink)?,
                 Some(lost) if op == Op::Compute => {
                     self.writer.push(Event { parts: &lost.parts(), ..event }, self.sink)?;
                 }
-                Some(lost) => {
-                    self.writer.push(event, self.sink)?;
-                    // The tracer's own wait for room is a sleep, and has its name already.
-                    if let Some((reason, lost)) = lost.freeze().filter(|_| op != Op::Flush) {
-                        self.writer.off_cpu(&event, reason, lost, self.sink)?;
-                    }
-                }
+                _ => self.writer.push(event, self.sink)?,
+            }
+            // The tracer's own wait for room is a sleep, and has its name already.
+            if let Some((reason, lost)) = freeze.filter(|_| !matches!(op, Op::Compute | Op::Flush))
+            {
+                self.writer.off_cpu(&event, reason, lost, self.sink)?;
             }
         }
         self.parts.drain(..used);

@@ -144,6 +144,18 @@ fn threads_that_are_in_mpi_at_once_leave_no_cycle() {
 }
 
 #[test]
+fn workers_and_a_server_thread_keep_every_message_with_its_partner() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "server") {
+            let messages = record(&site, "t", &format!("{} ./server", launcher(mpi, 2)));
+            assert_eq!(messages, 30 * 2 * (3 * 3 + 2));
+            Recorded::new(&site, "t", 0).assert_every_request_ends_once();
+        }
+    }
+}
+
+#[test]
 fn mpi4py_is_recorded() {
     if installed("/usr/lib/python3/dist-packages/mpi4py") {
         let job = format!("{} /usr/bin/python3 {PROGRAMS}/ring.py", launcher("openmpi", 3));
