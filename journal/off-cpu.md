@@ -58,7 +58,7 @@ A thread that is joined in each step keeps its waits, since the rank does wait f
 thread that the main one does wait for, as in a task runtime, loses that dependency. The trace cannot
 tell the two apart, so the health report says that those waits are not modelled.
 
-A program with worker threads, a server thread and every way to receive then failed in 12 runs of 32,
+A program with worker threads, a server thread and every way to receive then failed in 13 runs of 32,
 with cycles and unmatched messages. There were three causes:
 
 1. A message handle is reused as soon as `MPI_Mrecv` frees it, like a request's, and needs the same
@@ -67,4 +67,4 @@ with cycles and unmatched messages. There were three causes:
 3. A wildcard receive that had been moved back was posted again at its completion, which is too late
    for a synchronous sender. It is now filled in where it stands.
 
-After these, 122 runs of 122 that started were whole.
+After these, 122 runs of 128 were whole. The other six never started, while the disk was full.
