@@ -24,8 +24,10 @@ struct Label {
 /// One rank's bars so far. Short ones gather until they fill a column.
 #[derive(Debug, Default)]
 struct Lane {
-    bars: Vec<(Range<i64>, Label)>,
+    /// Each with its number of pieces, and the length of the one that it is labelled by.
+    bars: Vec<(Range<i64>, Label, u32, i64)>,
     gathered_ns: Range<i64>,
+    pieces: u32,
     /// For each kind: its time in the gathered bars, and its longest bar.
     shares: Vec<(i64, i64, Label)>,
 }
@@ -61,6 +63,7 @@ impl Lane {
         }
         let start_ns = if self.shares.is_empty() { span_ns.start } else { self.gathered_ns.start };
         self.gathered_ns = start_ns..span_ns.end;
+        self.pieces = self.pieces.saturating_add(1);
         match self.shares.iter_mut().find(|(_, _, known)| known.kind == label.kind) {
             Some(share) if length_ns > share.1 => *share = (share.0 + length_ns, length_ns, label),
             Some(share) => share.0 += length_ns,
@@ -72,8 +75,9 @@ impl Lane {
     }
 
     fn close(&mut self) {
-        if let Some((_, _, label)) = self.shares.drain(..).max_by_key(|share| share.0) {
-            self.bars.push((self.gathered_ns.clone(), label));
+        if let Some((_, longest_ns, label)) = self.shares.drain(..).max_by_key(|share| share.0) {
+            let pieces = std::mem::take(&mut self.pieces);
+            self.bars.push((self.gathered_ns.clone(), label, pieces, longest_ns));
         }
     }
 }
@@ -131,13 +135,15 @@ impl Run {
                 break;
             }
         }
-        let bar = |(span_ns, Label { kind, op, region, phase }): (Range<i64>, Label)| Bar {
+        let bar = |(span_ns, label, pieces, longest_ns): (Range<i64>, Label, u32, i64)| Bar {
             start_ns: Nanos(span_ns.start),
             end_ns: Nanos(span_ns.end),
-            kind,
-            op: words::op(op),
-            region: summary.region_name(region).to_owned(),
-            step: summary.plan.step_of(phase),
+            kind: label.kind,
+            op: words::op(label.op),
+            region: summary.region_name(label.region).to_owned(),
+            step: summary.plan.step_of(label.phase),
+            pieces,
+            longest_ns: Nanos(longest_ns),
         };
         let timeline = |(rank, mut lane): (RankId, Lane)| {
             lane.close();

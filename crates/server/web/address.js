@@ -21,6 +21,9 @@ export function hereWith(changes) {
 /** @param {string} run @param {string} view @param {Settings} settings */
 export const runAddress = (run, view = '', settings = {}) => `#/runs/${run}${view && `/${view}`}${search(settings)}`;
 
+/** Another view of the same run and step group. @param {RunVisit} visit @param {string} view @param {Settings} settings */
+export const viewAddress = ({ run, group }, view = '', settings = {}) => runAddress(run.run, view, { group, ...settings });
+
 /** @param {string} name */
 export const traceAddress = (name) => `#/traces/${encodeURIComponent(name)}`;
 

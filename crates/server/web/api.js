@@ -64,13 +64,14 @@ export const post = ({ signal }, path, body = {}) => call(path, signal, body);
  */
 
 /**
- * Asks the visit's run, or another, a question.
+ * Asks the visit's run, or another, a question about the visit's step group.
  * @template {keyof Answers} Question
  * @param {RunVisit} visit @param {Question} question @param {Settings} settings
  * @returns {Promise<Answers[Question]>}
  */
 export async function ask(visit, question, settings = {}, run = visit.run.run) {
-  const path = `runs/${run}/${question}${search(settings)}`;
+  const group = ['timelines', 'names'].includes(question) ? null : visit.group;
+  const path = `runs/${run}/${question}${search({ group, ...settings })}`;
   const answer = answers.get(path) ?? (await call(path, visit.signal));
   answers.delete(path);
   answers.set(path, answer);

@@ -30,17 +30,17 @@ function sentence(clause) {
   return text.split('`').map((part, at) => (at % 2 ? h('code', {}, part) : part));
 }
 
-/** @param {ApiFailure} failure */
-export function failureNotice({ kind, cause, cure }) {
+/** @param {ApiFailure} failure @param {() => void} retry */
+export function failureNotice({ kind, cause, cure }, retry = showAgain) {
   const passing = ['unavailable', 'full'].includes(kind);
   return h('div', { class: 'notice', role: 'alert' },
     h('p', {}, h('strong', {}, sentence(cause)), ' ', cure && sentence(cure)),
-    passing && h('p', {}, button('Try again', showAgain)));
+    passing && h('p', {}, button('Try again', retry)));
 }
 
-/** @param {unknown} error */
-export function errorNotice(error) {
-  if (error instanceof Failure) return failureNotice(error.failure);
+/** @param {unknown} error @param {() => void} [retry] */
+export function errorNotice(error, retry) {
+  if (error instanceof Failure) return failureNotice(error.failure, retry);
   reportError(error);
   return failureNotice({ kind: 'internal', cause: `this page hit a bug: ${error}`, cure: 'please report it' });
 }
@@ -67,6 +67,8 @@ export async function live({ signal }, load, show) {
   let shown = JSON.stringify(first);
   const refresh = async () => {
     const data = await load();
+    // Replacing a control between press and release would lose the click.
+    if (body.matches(':active')) return;
     if (JSON.stringify(data) !== shown) replace(body, show(data));
     shown = JSON.stringify(data);
     trouble.hidden = true;

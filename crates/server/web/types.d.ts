@@ -46,10 +46,11 @@ interface Cluster {
 
 interface StepColumn {
   first: number; last: number; min_ns: number; mean_ns: number; max_ns: number; worst: number;
-  unusual: number;
+  worst_ns: number; unusual: number;
 }
 interface StepBand { value: string | null; low_ns: number[]; high_ns: number[] }
-interface StepChart { columns: StepColumn[]; bands: StepBand[] }
+interface GroupSteps { group: number; ranks: number; members: string; steps: number; median_step_ns: number; unusual: number }
+interface StepChart { columns: StepColumn[]; bands: StepBand[]; groups: GroupSteps[] }
 
 interface Origin {
   rank: number; node: number; host: string; step: number | null; region: string;
@@ -58,22 +59,22 @@ interface Origin {
 }
 interface ChainEntry {
   rank: number; node: number; step: number | null; op: string; region: string; start_ns: number;
-  end_ns: number; waited_ns: number; wait: string | null; released_ns: number | null;
+  end_ns: number; waited_ns: number; wait: string | null; released_ns: number | null; is_origin: boolean;
 }
 interface Cause { kind: string; region_path: string; rank: number; ranks: number; excess_ns: number }
 interface Why {
-  step: number; rank: number | null; answer: string; origin: Origin | null; runners_up: Origin[];
+  step: number; group: number; rank: number | null; verdict: string; answer: string; origin: Origin | null; runners_up: Origin[];
   causes: Cause[]; chain: ChainEntry[]; chain_summary: string; notes: string[];
   reach: { text: string; spread_ns: number; last_hit_step: number | null } | null;
 }
 interface Stall { step: number; rank: number | null; excess_ns: number; answer: string }
-interface Stalls { stalls: Stall[]; found: number }
+interface Stalls { stalls: Stall[]; found: number; notes: string[] }
 
 interface HeatRow { first: number; last: number; waiting_ns: number[] }
-interface HeatMap { by_rank: boolean; edges_ns: number[]; column_steps: number[]; rows: HeatRow[] }
+interface HeatMap { by_rank: boolean; edges_ns: number[]; column_steps: number[]; column_last_steps: number[]; rows: HeatRow[] }
 interface Bar {
   start_ns: number; end_ns: number; kind: 'compute' | 'transfer' | 'waiting' | 'tracer';
-  op: string; region: string; step: number | null;
+  op: string; region: string; step: number | null; pieces: number; longest_ns: number;
 }
 interface Timelines { from_ns: number; to_ns: number; ranks: { rank: number; node: number; bars: Bar[] }[] }
 
@@ -101,4 +102,5 @@ type Child = Node | string | false | null | undefined | Child[];
 type Settings = Record<string, string | number | boolean | null | undefined>;
 /** One showing of a view. The signal aborts when the user leaves it. */
 interface Visit { query: URLSearchParams; signal: AbortSignal }
-interface RunVisit extends Visit { run: Run; trace: Trace }
+/** `group` is null for the main step group, and the steps in `trace` are those of that group. */
+interface RunVisit extends Visit { run: Run; trace: Trace; group: number | null }

@@ -124,6 +124,9 @@ pub struct Bar {
     pub op: String,
     pub region: String,
     pub step: Option<Step>,
+    /// How many pieces are merged in it, and the length of the longest of the kind that names it.
+    pub pieces: u32,
+    pub longest_ns: Nanos,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -255,6 +255,8 @@ pub struct Why {
     pub rank: Option<RankId>,
     /// The answer in one sentence.
     pub answer: String,
+    /// The step group that the step belongs to.
+    pub group: u32,
     pub verdict: Verdict,
     /// The length of the step or wait, its usual length, and how much longer it was. Where steps
     /// vary too much to show an origin, or for a wait, usual is the length without the origin.

@@ -1,7 +1,7 @@
 //! `traces`, `runs`, `cancel` and `delete`.
 
 use clap::Args;
-use ripplecast_api::{Deleted, RunId, RunInfo, TraceState, segment};
+use ripplecast_api::{Deleted, RunId, RunInfo, Scatter, TraceState, segment};
 
 use crate::output::units::{self, count, time};
 use crate::output::{Output, Table};
@@ -77,16 +77,32 @@ impl Runs {
     }
 }
 
+/// A run's mean step and its change, over all its seeds. Of a sweep, the least and the most.
+fn mean_step(run: &RunInfo) -> (String, String) {
+    let means = || run.spread.iter().map(|spread| spread.mean_step);
+    let words = |it: Scatter| (time(it.mean_ns), units::signed_percent(it.change_percent));
+    let (least, most) = (means().min_by_key(|it| it.mean_ns), means().max_by_key(|it| it.mean_ns));
+    match least.map(words).zip(most.map(words)) {
+        Some((least, most)) if least == most => least,
+        Some((least, most)) => {
+            (format!("{} to {}", least.0, most.0), format!("{} to {}", least.1, most.1))
+        }
+        None => {
+            let mean = run.summary.as_ref().map(|it| time(it.step_times.mean_ns));
+            let change = run.against_recording.as_ref().and_then(|it| it.mean_step.change_percent);
+            (mean.unwrap_or_else(|| "-".into()), units::signed_percent(change))
+        }
+    }
+}
+
 pub fn run_table(runs: &[RunInfo]) -> Table {
     let mut table =
         Table::new(&["run", "trace", "state", ">mean step", ">change", "owner", "scenario"]);
     for run in runs {
-        let mean =
-            run.summary.as_ref().map_or_else(|| "-".into(), |it| time(it.step_times.mean_ns));
-        let change = run.against_recording.as_ref().and_then(|it| it.mean_step.change_percent);
+        let (mean, change) = mean_step(run);
         let trace =
             format!("{}{}", run.trace, if run.partial.is_some() { " (partial)" } else { "" });
-        let (state, change) = (report::run_state(run), units::signed_percent(change));
+        let state = report::run_state(run);
         table.row(&[&run.run, &trace, &state, &mean, &change, &run.owner, &run.scenario]);
     }
     table

@@ -125,6 +125,9 @@ test('waits lists the rank that caused most', async () => {
   const most = ranks.reduce((best, rank) => (rank.caused_ns > best.caused_ns ? rank : best));
   assert.equal(await text(region('By rank').locator('td').first()), `${most.rank} on node ${most.node}`);
   assert.match(await text(region('Efficiency')), /Parallel efficiency\n\d+\.\d%/);
+  await page.locator('#steps').fill('8-12');
+  await press('Enter');
+  assert.equal(await page.locator('#steps:focus:user-invalid').count(), 1);
 });
 
 test('a what-if names a wrong region, then lays its seeds over the recording', async () => {
@@ -173,6 +176,125 @@ test('names from a trace stay text', async () => {
   await assert.rejects(page.evaluate((markup) => (document.body.innerHTML = markup), MARKUP), /TrustedHTML/);
   await settled(page);
   faults.length = 0;
+});
+
+/** Imports a table in which each group of ranks computes and then meets at a barrier, step by step. */
+async function importGroups(name, groups) {
+  const rows = ['rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request'];
+  groups.forEach(({ ranks, steps, workNs }, comm) => {
+    for (let step = 0, start = 0; step < steps; step++) {
+      const end = start + Math.max(...ranks.map((rank) => workNs(rank, step))) + 1000;
+      for (const rank of ranks) {
+        const done = start + workNs(rank, step);
+        rows.push(`${rank},${rank},${step},compute,work,${start},${done},,,,,`, `${rank},${rank},${step},barrier,sync,${done},${end},,,${comm},0,`);
+      }
+      start = end;
+    }
+  });
+  writeFileSync(`${name}.csv`, rows.join('\n'));
+  await command(`import ${name}.csv --name ${name}`);
+}
+
+/** The texts that the next view writes on its canvases. */
+async function written(view) {
+  await page.evaluate(() => {
+    const { prototype } = CanvasRenderingContext2D;
+    globalThis.fillText ??= prototype.fillText;
+    globalThis.texts = [];
+    prototype.fillText = function (...given) {
+      globalThis.texts.push(given[0]);
+      globalThis.fillText.apply(this, given);
+    };
+  });
+  await open(view);
+  return page.evaluate(() => globalThis.texts);
+}
+
+test('a step group is chosen once, and every view follows it', async () => {
+  await importGroups('pair', [
+    { ranks: [0, 1, 2], steps: 30, workNs: () => 2e6 },
+    { ranks: [3, 4], steps: 10, workNs: (rank, step) => (rank === 4 && step === 7 ? 56e6 : 6e6) },
+  ]);
+  await open('/runs/pair');
+  assert.match(await text(region('Stalls')), /No stall.*Group 1, ranks 3..4, has 10 steps, 1 of them unusual/s);
+  await page.getByLabel('Step group').selectOption('1');
+  await arrive(/group=1/);
+  await region('Stalls').getByRole('link', { name: 'Step 7' }).click();
+  await arrive(/why\?group=1&step=7/);
+  assert.match(await text(region('Answer')), /rank 4, step 7/);
+  await open('/runs/pair/why?step=7&rank=3');
+  await arrive(/group=1/);
+  assert.match(await text(region('The waits on the chain').locator('tbody tr').first()), /^origin\s+4/);
+});
+
+test('a chain with no origin names none', async () => {
+  await importGroups('uneven', [{ ranks: [0, 1, 2, 3], steps: 20, workNs: (rank) => (rank === 2 ? 3e6 : 2e6) }]);
+  assert.equal((await command('why uneven --step 5 --rank 0')).origin, null);
+  await open('/runs/uneven/why?step=5&rank=0');
+  assert.deepEqual(await region('The waits on the chain').locator('td:first-child').allInnerTexts(), ['0', '1']);
+  await region('which has no single origin').waitFor();
+});
+
+test('a merged column or bar says what it holds', async () => {
+  await command('generate ring --name long --ranks 4 --ranks-per-node 2 --steps 2000 --stall rank=1,step=1000,for=9ms');
+  await open('/runs/long');
+  await page.locator('#heat-map').focus();
+  await press('Home');
+  assert.match(await tip('heat-map'), /^Node 0, steps 0..4\n/);
+  await open('/runs/long/why?step=1000&time=0..6000000000');
+  await page.locator('#timelines').focus();
+  await press('Home', 'ArrowRight');
+  assert.match(await tip('timelines'), /\d+ short pieces over \d\.\d+ ms\nMostly Compute, the longest for [23]\.\d+ ms/);
+});
+
+test('a stall is labelled with its own time, beside a longer step that is not one', async () => {
+  const chart = (route) => route.fetch().then(async (response) => {
+    const json = await response.json();
+    if (json.columns.length > 1) Object.assign(json.columns[2], { first: 12, last: 13, worst: 12, worst_ns: 23e6, max_ns: 90e6, unusual: 1 });
+    await route.fulfill({ response, json });
+  });
+  await page.route(/step-chart/, chart);
+  const texts = await written('/runs/run-1?steps=10..20');
+  await page.unroute(/step-chart/, chart);
+  assert.deepEqual([...new Set(texts.filter((own) => /^step \d+:/.test(own)))], ['step 12: 23.00 ms']);
+  assert.match(await page.getByRole('link', { name: 'Waits' }).getAttribute('href'), /waits\?steps=10..20$/);
+});
+
+test('lists give the mean over the seeds', async () => {
+  const { run, spread: [{ mean_step: all }], against_recording: first } = await command('run ring --jitter node=1,share=2%,detour=1ms --seeds 8');
+  assert.notEqual(all.change_percent.toFixed(2), first.mean_step.change_percent.toFixed(2));
+  await open('/runs');
+  assert.ok((await text(page.getByRole('row', { name: `${run} ring` }))).endsWith(`+${all.change_percent.toFixed(2)}%`));
+});
+
+test('the form runs what it shows, marks what is wrong, and keeps what was typed', async () => {
+  await open('/runs/run-1/what-if');
+  const [seeds, sweep, shown] = [page.getByLabel('Seeds'), page.getByLabel('Sweep'), () => text(page.getByLabel('The same as a command'))];
+  const focused = () => page.locator(':focus:user-invalid').evaluate((input) => `${input.labels[0].firstChild.data}: ${input.validationMessage}`);
+  await seeds.fill('4');
+  await sweep.fill('network.latency=1,10');
+  assert.deepEqual([await seeds.inputValue(), await shown()], ['1', 'ripplecast run ring --sweep network.latency=1,10']);
+  await press('Enter');
+  assert.match(await focused(), /^Sweep a setting: Give 1 a unit/);
+  await sweep.fill('');
+  await page.getByRole('button', { name: '+ OS jitter' }).click();
+  assert.match(await shown(), /--seeds 4$/);
+  await page.getByRole('button', { name: '+ A delay' }).click();
+  await page.getByLabel('Length', { exact: true }).fill('');
+  await press('Enter');
+  assert.match(await focused(), /^Length: /);
+  await page.getByLabel('Length', { exact: true }).fill('7ms');
+
+  const typed = await shown();
+  await open('/runs');
+  await page.goBack();
+  await settled(page);
+  assert.equal(await shown(), typed);
+  await page.route(/v1\/runs\?/, (route) => route.abort(), { times: 1 });
+  await page.getByRole('button', { name: 'Run', exact: true }).click();
+  await page.getByRole('button', { name: 'Try again' }).click();
+  assert.match(await text(region('Result')), /over 4 seeds/);
+  assert.match(await text(), /--delay for=7ms/);
 });
 
 test('what is wrong is named', async () => {

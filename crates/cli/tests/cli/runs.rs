@@ -47,3 +47,17 @@ fn a_one_off_delay_replays_only_its_own_segments() {
         assert_eq!(brief[field], whole[field], "{question}");
     }
 }
+
+#[test]
+fn a_list_gives_each_runs_mean_over_its_seeds_and_the_ends_of_a_sweep() {
+    let site = Site::embedded();
+    site.text("generate ring --name ring --ranks 8 --steps 10 --seed 1");
+    let seeds = site.json("run ring --jitter share=5%,detour=2ms --seeds 4");
+    let sweep = site.json("run ring --sweep slow-compute.by=50%,10%");
+    let percent =
+        |mean: &serde_json::Value| format!("{:+.2}%", mean["change_percent"].as_f64().unwrap());
+    let spread = |run: &serde_json::Value, at: usize| percent(&run["spread"][at]["mean_step"]);
+    let (list, first) = (site.text("runs"), percent(&seeds["against_recording"]["mean_step"]));
+    assert!(list.contains(&spread(&seeds, 0)) && !list.contains(&first), "{list}");
+    assert!(list.contains(&format!("{} to {}", spread(&sweep, 1), spread(&sweep, 0))), "{list}");
+}

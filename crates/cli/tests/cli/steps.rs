@@ -65,7 +65,9 @@ fn every_question_is_about_one_step_group() {
         assert_eq!(int(&why["origin"]["gain_ns"]), 50 * MS);
     }
     assert_eq!(site.json("why t --step 7 --rank 3")["origin"]["rank"], 4);
-    assert!(site.text("why t --step 3").contains("Group 1, ranks 3..4"));
+    for question in ["why t --step 3", "stalls t"] {
+        assert!(site.text(question).contains("Group 1, ranks 3..4"), "{question}");
+    }
     assert_eq!(int(&site.json("waits t --group 1 --steps 7")["total"]["waiting_ns"]), 50 * MS);
     assert_eq!(int(&site.json("waits t")["elapsed_ns"]), 200 * MS);
     assert!(site.error("why t --step 7 --rank 5").contains("rank 5 has no steps"));

@@ -43,7 +43,10 @@ pub async fn stalls(server: &Arc<Server>, run: RunId, query: StallsQuery) -> Ans
         (_, Err(refusal)) => opened.summary.stalls(&query, &format!("Not explained: {refusal}.")),
         (run, _) => run?.stalls(&query),
     };
-    opened.ask(Question::Stalls(query), Work::Detail { events: 0 }, answer).await
+    let note = opened.summary.group_note();
+    let mut reply = opened.ask(Question::Stalls(query), Work::Detail { events: 0 }, answer).await?;
+    reply.body.notes.extend(note);
+    Ok(reply)
 }
 
 pub async fn why(server: &Arc<Server>, run: RunId, query: WhyQuery) -> Answered<Why> {
@@ -56,6 +59,7 @@ pub async fn why(server: &Arc<Server>, run: RunId, query: WhyQuery) -> Answered<
     let mut reply = opened
         .ask(Question::Why(index, step, rank), work, move |_, run| run?.why(step, rank))
         .await?;
+    reply.body.group = index as u32;
     reply.body.notes.extend(note);
     Ok(Reply { body: reply.body.page(offset, limit), ..reply })
 }

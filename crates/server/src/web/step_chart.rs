@@ -105,7 +105,11 @@ mod tests {
         let step = |number| StepTime {
             step: Step(number),
             start_ns: Nanos::ZERO,
-            duration_ns: Nanos(if number == 8_112 { 720 } else { 420 }),
+            duration_ns: Nanos(match number {
+                8_112 => 720,
+                8_113 => 900,
+                _ => 420,
+            }),
             unusual: number == 8_112,
         };
         let steps: Vec<_> = (0..8_500).map(step).collect();
@@ -115,7 +119,7 @@ mod tests {
             assert_eq!((chart[0].first, chart[chart.len() - 1].last), (Step(0), Step(8_499)));
             assert!(chart.windows(2).all(|pair| pair[0].last.0 + 1 == pair[1].first.0));
             let marked = chart.iter().filter(|column| column.unusual > 0);
-            let marked: Vec<_> = marked.map(|column| (column.worst, column.max_ns)).collect();
+            let marked: Vec<_> = marked.map(|column| (column.worst, column.worst_ns)).collect();
             assert_eq!(marked, [(Step(8_112), Nanos(720))]);
         }
         assert_eq!(columns(&[], DEFAULT_COLUMNS), []);

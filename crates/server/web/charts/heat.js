@@ -33,7 +33,7 @@ export function heatChart(visit, map, why, shown, { hint, open, zoom }) {
       if (why) clipped(surface, () => drawChain(surface, why, x, (item) => y(map.by_rank ? item.rank : item.node), shown));
     },
     describe: ({ column, row }) => [
-      `${span(noun, rows[row].first, rows[row].last)}, step ${map.column_steps[column]}`,
+      `${span(noun, rows[row].first, rows[row].last)}, ${span('step', map.column_steps[column], map.column_last_steps[column])}`,
       `waiting ${share(shares[row][column])} of ${time(edges[column + 1] - edges[column])}`,
     ],
     open,

@@ -21,7 +21,7 @@ const MARK_PX = 8;
 export function stepChart(visit, chart, recording, actions) {
   const { columns, bands } = chart;
   const stalls = columns.flatMap((column, at) => (column.unusual ? at : []));
-  stalls.sort((one, other) => columns[other].max_ns - columns[one].max_ns);
+  stalls.sort((one, other) => columns[other].worst_ns - columns[one].worst_ns);
   const snapped = (/** @type {number} */ at) =>
     columns[at].unusual ? at : (stalls.find((stall) => Math.abs(stall - at) <= columns.length * SNAP_SHARE) ?? at);
   const picture = plot(visit, {
@@ -48,14 +48,14 @@ export function stepChart(visit, chart, recording, actions) {
 
 /** @param {StepChart} chart @param {StepChart | null} recording @param {number} at */
 function describe({ columns, bands }, recording, at) {
-  const [{ first, last, mean_ns, max_ns, worst, unusual }, before] = [columns[at], recording?.columns[at]];
+  const [{ first, last, mean_ns, max_ns, worst, worst_ns, unusual }, before] = [columns[at], recording?.columns[at]];
   const one = first === last;
   return [
     span('Step', first, last),
     one ? time(mean_ns) : `mean ${time(mean_ns)}, longest ${time(max_ns)}`,
     before && `recorded ${time(before.mean_ns)} (${signedTime(mean_ns - before.mean_ns)})`,
     ...bands.slice(0, 8).map((band) => `${band.value ?? 'seeds'}: ${[...new Set([band.low_ns[at], band.high_ns[at]])].map(time).join(' to ')}`),
-    unusual && (one ? 'A stall' : `${counted(unusual, 'stall')}, the worst in step ${worst}`),
+    unusual && (one ? 'A stall' : `${counted(unusual, 'stall')}, the worst ${time(worst_ns)} in step ${worst}`),
   ].filter((line) => typeof line === 'string');
 }
 
@@ -97,9 +97,10 @@ function durationAxis(surface, valuesNs, fromZero) {
 }
 
 /** @param {Surface} surface @param {StepChart} chart @param {StepChart | null} recording @param {number[]} stalls */
-function draw(surface, { columns, bands }, recording, stalls) {
+function draw(surface, chart, recording, stalls) {
+  const { columns, bands } = chart;
   const { pen, box, colour } = surface;
-  const scale = durationAxis(surface, fitted({ columns, bands }, recording), !recording);
+  const scale = durationAxis(surface, fitted(chart, recording), !recording);
   const y = (/** @type {number} */ ns) => Math.max(scale(ns), box.top + MARK_PX);
   const x = (/** @type {number} */ at) => box.left + (at * box.width) / columns.length;
   const { values } = roundValues(columns[0].first, columns[columns.length - 1].last, box.width / 70);
@@ -143,15 +144,15 @@ function draw(surface, { columns, bands }, recording, stalls) {
   /** @type {number[]} */
   const labelled = [];
   for (const at of stalls) {
-    const { worst, mean_ns, max_ns } = columns[at];
-    const [middle, top] = [x(at + 0.5), y(max_ns)];
+    const { worst, mean_ns, worst_ns } = columns[at];
+    const [middle, top] = [x(at + 0.5), y(worst_ns)];
     pen.fillStyle = colour('origin');
     pen.fillRect(middle - 0.75, top, 1.5, y(mean_ns) - top);
     path([[middle - 5, top - 12], [middle + 5, top - 12], [middle, top - 3]]);
     pen.fill();
     if (labelled.length === MOST_LABELS || labelled.some((other) => Math.abs(other - middle) < 190)) continue;
     labelled.push(middle);
-    const text = `step ${worst}: ${time(max_ns)}${scale(max_ns) < top ? ', off the scale' : ''}`;
+    const text = `step ${worst}: ${time(worst_ns)}${scale(worst_ns) < top ? ', off the scale' : ''}`;
     const half = pen.measureText(text).width / 2;
     write(surface, text, clamp(middle, box.left + half, box.left + box.width - half), top - 21, 'center', 'ink');
   }

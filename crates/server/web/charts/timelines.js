@@ -1,6 +1,6 @@
 // Ranks' timelines, origin first, with an arrow for each wait that passed the delay on.
 
-import { time } from '../words.js';
+import { count, time } from '../words.js';
 import { chainLine, clipped, key, leftAxis, swatch, timeAxis, write } from './marks.js';
 import { clamp, evenEdges, plot } from './plot.js';
 
@@ -30,9 +30,12 @@ export function timelineChart(visit, timelines, origin, chain, zoom) {
       const bar = bars.find(({ start_ns, end_ns }) => start_ns <= at(column + 0.5) && at(column + 0.5) < end_ns);
       if (!bar) return [`Rank ${rank} on node ${node}`, 'Nothing recorded'];
       const cut = bar.start_ns <= fromNs || bar.end_ns >= toNs;
+      const [what, length] = [`${KINDS[bar.kind]}${bar.kind === 'compute' ? '' : ` (${bar.op})`}`, time(bar.end_ns - bar.start_ns)];
       return [
         `Rank ${rank} on node ${node}${bar.step === null ? '' : `, step ${bar.step}`}`,
-        `${KINDS[bar.kind]}${bar.kind === 'compute' ? '' : ` (${bar.op})`} for ${cut ? 'at least ' : ''}${time(bar.end_ns - bar.start_ns)}`,
+        ...(bar.pieces > 1
+          ? [`${count(bar.pieces)} short pieces over ${length}`, `Mostly ${what}, the longest for ${time(bar.longest_ns)}`]
+          : [`${what} for ${cut ? 'at least ' : ''}${length}`]),
         bar.region,
       ];
     },

@@ -37,11 +37,11 @@ export function chainCards(visit, why) {
     ? h('a', { id: 'chain-zoom', href: hereWith({ time: zoomed ? null : handOver.join('..') }) }, zoomed ? 'Zoom out' : 'Zoom to the hand-overs')
     : null;
   const rows = page.map((entry, at) => [
-    `${offset + at || 'origin'}`, `${entry.rank}`, `${entry.node}`, `${entry.step ?? '-'}`, entry.op, entry.region,
+    entry.is_origin ? 'origin' : `${offset + at}`, `${entry.rank}`, `${entry.node}`, `${entry.step ?? '-'}`, entry.op, entry.region,
     entry.wait && time(entry.waited_ns), entry.wait && spaced(entry.wait),
   ]);
   return [
-    card('The chain, from origin to victim', [pager('hop', offset, HOPS_A_PAGE, hops, { time: null }), zoom], picture),
+    card(why.chain[hops].is_origin ? 'The chain, from origin to victim' : 'The chain of waits, which has no single origin', [pager('hop', offset, HOPS_A_PAGE, hops, { time: null }), zoom], picture),
     card('The waits on the chain', null, table(['Hop', '>Rank', '>Node', '>Step', 'Call', 'Region', '>Waited', 'Kind'], rows)),
   ];
 }

@@ -52,7 +52,7 @@ export function heatCard(visit, subject, stall) {
     const settings = { steps: steps.join('..'), nodes: nodes?.join('..'), by_rank: byRank, from_ns: frame?.[0], to_ns: frame?.[1] };
     const [map, names] = await Promise.all([ask(visit, 'heat-map', { ...settings, rows: ROWS, columns: COLUMNS }), ask(visit, 'names')]);
     const shown = (/** @type {{ node: number }} */ { node }) => !nodes || (nodes[0] <= node && node <= nodes[1]);
-    return heatChart(visit, map, why, shown, actions(visit, map, steps, names.nodes.filter(shown)));
+    return heatChart(visit, map, why, shown, actions(visit, map, names.nodes.filter(shown)));
   });
 
   const action = (/** @type {string} */ text, /** @type {Settings} */ changes) =>
@@ -66,15 +66,13 @@ export function heatCard(visit, subject, stall) {
   ], body);
 }
 
-/** What a click and a drag do. @param {RunVisit} visit @param {HeatMap} map @param {number[]} steps @param {NamedNode[]} nodes Those on the map. */
-function actions(visit, { by_rank, rows, column_steps, edges_ns }, steps, nodes) {
+/** What a click and a drag do. @param {RunVisit} visit @param {HeatMap} map @param {NamedNode[]} nodes Those on the map. */
+function actions(visit, { by_rank, rows, column_steps, column_last_steps, edges_ns }, nodes) {
   /** @param {Cell} first @param {Cell} last */
   const zoom = (first, last) => {
     const [low, high] = [rows[first.row].first, rows[last.row].last];
     const holders = nodes.filter((node) => node.first_rank <= high && low <= node.last_rank);
-    const [from, next] = [column_steps[first.column], column_steps[last.column + 1]];
-    // A column of time may end within the step that the next one starts in.
-    const to = next === undefined ? steps[1] : by_rank ? next : next - 1;
+    const [from, to] = [column_steps[first.column], column_last_steps[last.column]];
     go(hereWith({
       span: `${from}..${to}`,
       nodes: by_rank ? `${holders[0].node}..${holders[holders.length - 1].node}` : `${low}..${high}`,

@@ -39,5 +39,8 @@ function headline(against, spread) {
   const means = spread.map((own) => own[figure].mean_ns);
   if (spread.length > 1) return `${subject} would take ${time(Math.min(...means))} to ${time(Math.max(...means))} instead of ${time(base_ns)}.`;
   const percent = spread.length ? spread[0][figure].change_percent : change_percent;
-  return `${subject} would take ${time(means[0] ?? other_ns)} instead of ${time(base_ns)} (${signedPercent(percent)}).`;
+  const ns = means[0] ?? other_ns;
+  if (ns === base_ns) return `${subject} would stay at ${time(base_ns)}.`;
+  if (time(ns) === time(base_ns)) return `${subject} of ${time(base_ns)} would change by ${signedTime(ns - base_ns)} (${signedPercent(percent)}).`;
+  return `${subject} would take ${time(ns)} instead of ${time(base_ns)} (${signedPercent(percent)}).`;
 }

@@ -1,10 +1,10 @@
 // The frame around every view of one run. It pins the run: a trace's name becomes a run's id.
 
-import { rewrite, runAddress, showAgain, traceAddress } from '../address.js';
-import { get } from '../api.js';
+import { go, range, rewrite, runAddress, showAgain, traceAddress, viewAddress } from '../address.js';
+import { ask, get } from '../api.js';
 import { card, faint, h, link } from '../dom.js';
 import { failureNotice, live } from '../loading.js';
-import { counted } from '../words.js';
+import { counted, time } from '../words.js';
 import { cancelButton, isPending, runState, scenarioText } from './runs.js';
 import { stepsView } from './steps.js';
 import { partialNotice } from './traces.js';
@@ -21,10 +21,12 @@ export async function runView(visit, name, tab = '') {
   const run = await get(visit, `runs/${name}`);
   /** @type {Trace} */
   const trace = await get(visit, `traces/${encodeURIComponent(run.trace)}`);
+  const [own, groups] = await inGroup({ ...visit, run, trace, group: range(visit.query.get('group'))?.[0] || null });
   if (visit.signal.aborted) return null;
   rewrite(runAddress(run.run, tab, Object.fromEntries(visit.query)));
-  const size = `${counted(trace.ranks, 'rank')} on ${counted(trace.nodes ?? 0, 'node')}, ${counted(trace.steps ?? 0, 'step')}`;
-  const tabs = Object.entries(TABS).map(([view, [title]]) => h('a', { href: runAddress(run.run, view), 'aria-current': view === tab && 'page' }, title));
+  const size = `${counted(trace.ranks, 'rank')} on ${counted(trace.nodes ?? 0, 'node')}, ${counted(own.trace.steps ?? 0, 'step')}`;
+  const tabs = Object.entries(TABS).map(([view, [title]]) =>
+    h('a', { href: viewAddress(own, view, { steps: visit.query.get('steps') }), 'aria-current': view === tab && 'page' }, title));
   const warned = trace.health?.findings.some((finding) => finding.affects_answers);
   return [
     h('div', {},
@@ -32,14 +34,34 @@ export async function runView(visit, name, tab = '') {
         h('span', { class: 'end' }, faint(size, ' · '), link(traceAddress(run.trace), warned ? 'Health warnings and runs' : 'Health and runs'))),
       run.state === 'published' && h('nav', { 'aria-label': 'Views of this run' }, tabs)),
     partialNotice(run.partial),
-    run.state === 'published' ? TABS[tab][1]({ ...visit, run, trace }) : await unpublished(visit, run),
+    groups.length > 1 && tab !== 'what-if' && groupPicker(own, groups, tab),
+    run.state === 'published' ? TABS[tab][1](own) : await unpublished(own),
   ];
 }
 
-/** Follows a run until it ends. @param {Visit} visit @param {Run} run */
-function unpublished(visit, run) {
-  if (run.error) return failureNotice(run.error);
-  if (!isPending(run)) return h('p', { class: 'notice' }, 'This run was cancelled, so it has no result.');
+/** The visit with its group's steps, and all the groups. @param {RunVisit} visit @returns {Promise<[RunVisit, GroupSteps[]]>} */
+async function inGroup(visit) {
+  if (visit.run.state !== 'published' || !visit.trace.steps) return [visit, []];
+  const { columns: [all], groups } = await ask(visit, 'step-chart', { columns: 1 });
+  const trace = { ...visit.trace, steps: groups[visit.group ?? 0].steps, first_step: all.first, last_step: all.last };
+  return [{ ...visit, trace }, groups];
+}
+
+/** @param {RunVisit} visit @param {GroupSteps[]} groups @param {string} tab */
+function groupPicker({ run, group: shown }, groups, tab) {
+  const picker = h('select', { id: 'group' }, groups.map(({ group, members, steps, median_step_ns, unusual }) =>
+    h('option', { value: group || '', selected: group === (shown ?? 0) },
+      `${group}: ${members}, ${counted(steps, 'step')} of ${time(median_step_ns)}${unusual ? `, ${unusual} unusual` : ''}`)));
+  picker.addEventListener('change', () => go(runAddress(run.run, tab, { group: picker.value })));
+  return h('div', { class: 'row' }, h('label', {}, 'Step group', picker), faint('Parts of this job step apart. Steps are timed by the ranks of one group.'));
+}
+
+/** Follows a run until it ends. @param {RunVisit} visit */
+function unpublished(visit) {
+  const { run, trace } = visit;
+  const again = trace.run && h('p', {}, link(runAddress(trace.run, 'what-if', { scenario: JSON.stringify(run.scenario) }), 'Open its scenario in the form'));
+  if (run.error) return [failureNotice(run.error), again];
+  if (!isPending(run)) return [h('p', { class: 'notice' }, 'This run was cancelled, so it has no result.'), again];
   /** @returns {Promise<Run>} */
   const load = async () => {
     const now = await get(visit, `runs/${run.run}`, { wait_ms: 400 });

@@ -52,14 +52,19 @@ export function queueCard(visit, queue) {
   return card('Queue', null, rows.length ? table([...HEADINGS, '>'], rows) : h('p', { class: 'faint' }, 'No run is going or waiting.'));
 }
 
+/** A run's mean step and its change, over all its seeds. Of a sweep, the least and the most. @param {Run} run */
+function meanStep({ scenario, step_times, against_recording, spread }) {
+  const means = spread.map((own) => own.mean_step).sort((one, other) => one.mean_ns - other.mean_ns);
+  if (!means.length) return [time(step_times?.mean_ns), flags(scenario) && against_recording && signedPercent(against_recording.mean_step.change_percent)];
+  const ends = (/** @type {(mean: Scatter) => string} */ word) => [...new Set([means[0], means[means.length - 1]].map(word))].join(' to ');
+  return [ends((mean) => time(mean.mean_ns)), ends((mean) => signedPercent(mean.change_percent))];
+}
+
 /** The runs that have ended, newest first. @param {Run[]} runs */
 export function endedCard(runs) {
   const number = (/** @type {Run} */ run) => Number(run.run.replace(/\D/g, ''));
   const ended = runs.filter((run) => !isPending(run)).sort((one, other) => number(other) - number(one));
-  const rows = ended.slice(0, MOST_LISTED).map((run) => {
-    const change = flags(run.scenario) && run.against_recording;
-    return [...runCells(run), time(run.step_times?.mean_ns), change && signedPercent(change.mean_step.change_percent)];
-  });
+  const rows = ended.slice(0, MOST_LISTED).map((run) => [...runCells(run), ...meanStep(run)]);
   return card('Finished runs', ended.length > MOST_LISTED && faint(`The newest ${MOST_LISTED} of ${count(ended.length)}`),
     rows.length ? table([...HEADINGS, '>Mean step', '>Against recording'], rows) : h('p', { class: 'faint' }, 'None yet. A trace gets its first run by itself, once it is in.'));
 }

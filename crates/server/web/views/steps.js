@@ -1,6 +1,6 @@
 // A run at a glance: its step times, its stalls, and where it waited.
 
-import { go, hereWith, range, runAddress } from '../address.js';
+import { go, hereWith, range, viewAddress } from '../address.js';
 import { ask } from '../api.js';
 import { stepChart } from '../charts/steps.js';
 import { card, faint, h, link, notes, table, terms } from '../dom.js';
@@ -15,7 +15,8 @@ const STALLS_A_PAGE = 5;
 export function stepsView(visit) {
   const { run, trace, query } = visit;
   const recording = flags(run.scenario) ? run.against_recording?.base : undefined;
-  const summary = recording ? resultCard(run) : h('section', { class: 'card' }, terms('figures', [
+  // A run's own figures are those of its main group.
+  const summary = visit.group ? null : recording ? resultCard(run) : h('section', { class: 'card' }, terms('figures', [
     ['Median step', time(run.step_times?.median_ns)], ['Mean step', time(run.step_times?.mean_ns)],
     ['99th percentile', time(run.step_times?.p99_ns)], ['Whole run', time(run.total_ns)], ['Events', count(run.events)],
   ]), notes(run.notes));
@@ -24,33 +25,33 @@ export function stepsView(visit) {
   const chart = later(visit, 'Reading the steps', async () => {
     const [own, recorded] = await Promise.all([ask(visit, 'step-chart', { steps }), recording ? ask(visit, 'step-chart', { steps }, recording) : null]);
     return stepChart(visit, own, recorded, {
-      open: (step) => go(runAddress(run.run, 'why', { step })),
+      open: (step) => go(viewAddress(visit, 'why', { step })),
       zoom: (first, last) => go(hereWith({ steps: `${first}..${last}`, span: null, frame: null, offset: null })),
     });
   });
   return [
     summary,
-    card(steps ? `Step time, steps ${steps}` : 'Step time', steps && link(runAddress(run.run), 'All steps'), chart),
+    card(steps ? `Step time, steps ${steps}` : 'Step time', steps && link(viewAddress(visit), 'All steps'), chart),
     stallsCard(visit),
     heatCard(visit, range(steps) ?? [trace.first_step ?? 0, trace.last_step ?? 0], null),
   ];
 }
 
 export function noSteps() {
-  return card('This trace has no steps', null, h('p', {}, 'Import it again with ', h('code', {}, '--step-region NAME'),
-    ' to say which region is a step. Waits and what-ifs work without steps.'));
+  return card('This trace has no steps', null, h('p', {}, 'Choose them with ', h('code', {}, 'ripplecast restep'),
+    '. Waits and what-ifs work without steps.'));
 }
 
 /** @param {RunVisit} visit */
 export function stallsCard(visit) {
   const offset = range(visit.query.get('offset'))?.[0] ?? 0;
   return card('Stalls, worst first', null, later(visit, 'Tracing each stall to its origin', async () => {
-    const { stalls, found } = await ask(visit, 'stalls', { steps: visit.query.get('steps'), offset, limit: STALLS_A_PAGE });
-    if (!found) return h('p', { class: 'faint' }, 'No step or wait took unusually long.');
+    const { stalls, found, notes: sentences } = await ask(visit, 'stalls', { steps: visit.query.get('steps'), offset, limit: STALLS_A_PAGE });
+    if (!found) return [h('p', {}, 'No stall was found.'), notes(sentences)];
     const rows = stalls.map(({ step, rank, excess_ns, answer }) => [
-      link(runAddress(visit.run.run, 'why', { step, rank }), `Step ${step}${rank === null ? '' : `, rank ${rank}`}`), signedTime(excess_ns), unbroken(answer),
+      link(viewAddress(visit, 'why', { step, rank }), `Step ${step}${rank === null ? '' : `, rank ${rank}`}`), signedTime(excess_ns), unbroken(answer),
     ]);
-    return [table(['Where', '>Lost', 'Why'], rows), pager('offset', offset, STALLS_A_PAGE, found)];
+    return [table(['Where', '>Lost', 'Why'], rows), pager('offset', offset, STALLS_A_PAGE, found), notes(sentences)];
   }));
 }
 

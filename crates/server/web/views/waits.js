@@ -14,12 +14,12 @@ export function waitsView(visit) {
   const { query, trace } = visit;
   const settings = { steps: query.get('steps') };
   const by = query.get('by') === 'waited' ? 'waiting_ns' : 'caused_ns';
-  const steps = h('input', { id: 'steps', size: 12, value: settings.steps, placeholder: trace.steps ? `${trace.first_step}..${trace.last_step}` : null });
+  const steps = h('input', { id: 'steps', size: 12, pattern: String.raw`\s*(\d+|\d+\.\.\d*|\.\.\d+)\s*`, title: 'A step, or a range such as 8..12', value: settings.steps, placeholder: trace.steps ? `${trace.first_step}..${trace.last_step}` : null });
   const order = h('select', { id: 'order' }, h('option', { value: '' }, 'caused most waiting'), h('option', { value: 'waited', selected: by === 'waiting_ns' }, 'waited most'));
   const apply = () => go(hereWith({ steps: steps.value.trim(), by: order.value, whole_path: null }));
   order.addEventListener('change', apply);
   return [
-    form({ class: 'row' }, apply, h('label', {}, 'Steps', steps), h('button', {}, 'Show'),
+    form({ class: 'row' }, apply, h('label', {}, 'Steps', steps), h('button', { id: 'show' }, 'Show'),
       !settings.steps && faint('The whole run, with start-up and shut-down.'), h('label', { class: 'end' }, 'List those that', order)),
     later(visit, 'Adding up the waits', async () => [
       totalCards(await ask(visit, 'top-waits', { ...settings, no_path: true }), trace.ranks, by),

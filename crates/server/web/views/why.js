@@ -1,6 +1,6 @@
 // Why a step was slow: the answer, beside the wave and the chain that carried it.
 
-import { go, range, runAddress } from '../address.js';
+import { go, hereWith, range, rewrite, showAgain, viewAddress } from '../address.js';
 import { ask } from '../api.js';
 import { button, card, faint, fill, form, h, notes, table, terms } from '../dom.js';
 import { later } from '../loading.js';
@@ -15,7 +15,13 @@ export function whyView(visit) {
   const { query, trace } = visit;
   if (!trace.steps) return noSteps();
   if (!query.has('step')) return [questionCard(visit), stallsCard(visit)];
-  const asked = ask(visit, 'why', { step: query.get('step'), rank: query.get('rank') });
+  // A rank's wait is in a step of its own group, which the whole view then turns to.
+  const asked = ask(visit, 'why', { step: query.get('step'), rank: query.get('rank'), ...(query.get('rank') && { group: null }) });
+  asked.then(({ group }) => {
+    if (group === (visit.group ?? 0) || visit.signal.aborted) return;
+    rewrite(hereWith({ group: group || null }));
+    showAgain();
+  }, () => {});
   const answer = later(visit, 'Following the waits back', async () => answerCards(visit, await asked), 'stack');
   const pictures = later(visit, 'Looking for the wave', async () => {
     // A failure shows once, in place of the answer.
@@ -32,20 +38,22 @@ export function whyView(visit) {
 }
 
 /** @param {RunVisit} visit */
-function questionCard({ run, trace, query }) {
+function questionCard(visit) {
+  const { trace, query } = visit;
   const step = h('input', { id: 'step', type: 'number', required: true, min: trace.first_step, max: trace.last_step, value: query.get('step') });
   const rank = h('input', { id: 'rank', type: 'number', min: 0, max: trace.ranks - 1, value: query.get('rank'), placeholder: 'any' });
   for (const input of [step, rank]) input.style.width = '76px';
-  const open = () => go(runAddress(run.run, 'why', { step: step.value, rank: rank.value }));
+  const open = () => go(viewAddress(visit, 'why', { step: step.value, rank: rank.value }));
   return card('Ask about a step, or a rank’s longest wait', null,
-    form({ class: 'row' }, open, h('label', {}, 'Step', step), h('label', {}, 'Rank', rank), h('button', {}, 'Ask')));
+    form({ class: 'row' }, open, h('label', {}, 'Step', step), h('label', {}, 'Rank', rank), h('button', { id: 'ask' }, 'Ask')));
 }
 
 /** @param {RunVisit} visit @param {Why} why */
 function answerCards(visit, why) {
   const { origin, causes, runners_up: others } = why;
   const trouble = h('div');
-  const remove = () => submit(visit, { remove_stalls: [{ step: why.step, rank: why.rank }] }).then((notice) => fill(trouble, notice));
+  /** @type {() => void} */
+  const remove = () => submit(visit, { remove_stalls: [{ step: why.step, rank: why.rank, group: why.group }] }, remove).then((notice) => fill(trouble, notice));
   return [
     h('section', { class: 'card', 'aria-label': 'Answer' },
       h('p', { class: 'answer' }, unbroken(why.answer)),
@@ -58,7 +66,7 @@ function answerCards(visit, why) {
         ['Reach', why.reach && unbroken(why.reach.text)],
       ]),
       notes(why.notes),
-      origin && !flags(visit.run.scenario) && [button('Run without this stall', remove), trouble]),
+      (origin || why.verdict === 'undecided') && !flags(visit.run.scenario) && [button('Run without this stall', remove), trouble]),
     causes.length > 0 && card('Where the time went', null, table(['Cause', '>Time'], causes.map((cause) => [
       `${spaced(cause.kind)}${cause.region_path && ` in ${cause.region_path}`}, on ${cause.ranks > 1 ? `${counted(cause.ranks, 'rank')}, most on ` : ''}rank ${cause.rank}`,
       time(cause.excess_ns),
