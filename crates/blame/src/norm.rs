@@ -7,6 +7,8 @@
 const DEVIATIONS: i64 = 4;
 /// A group below the median can be the usual one if it holds one value in so many.
 const LEAST_SHARE: usize = 8;
+/// Values that differ by one part in so many are of one group, however close the others lie.
+const ALIKE_PARTS: i64 = 50;
 
 /// The lower median, which sides with the healthy half of a very short series.
 pub fn median(values: impl IntoIterator<Item = i64>) -> Option<i64> {
@@ -36,8 +38,9 @@ impl Norm {
         values.sort_unstable();
         let (all, count) = (Self::of(&values)?, values.len());
         let least = (count / LEAST_SHARE).max(count.div_ceil(3).clamp(2, 4)).min(count);
-        let (lowest, end) = Self::grown(&values, least, |_| 0);
-        let first = values.partition_point(|&ns| ns < lowest.usual_ns - lowest.scatter_ns);
+        let (lowest, end) = Self::grown(&values, least, |usual_ns| usual_ns / ALIKE_PARTS);
+        let reach_ns = lowest.scatter_ns.max(lowest.usual_ns / ALIKE_PARTS);
+        let first = values.partition_point(|&ns| ns < lowest.usual_ns - reach_ns);
         // A few values can lie close together by chance, so the fewer, the further off they must be.
         let members = (end - first) as i64;
         let apart_ns = (2 * lowest.scatter_ns).max(4 * lowest.usual_ns / members.pow(2)).max(1);

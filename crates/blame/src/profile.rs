@@ -80,9 +80,11 @@ impl Profile {
         self.compute_ns.values().sum()
     }
 
-    /// How many entries lie in a region.
+    /// How many of the program's own events lie in a region.
     pub fn events_in(&self, region: RegionId) -> usize {
-        let own = self.sorts.iter().filter(|((own, _, gap), _)| *own == region && !gap);
+        let is_own = |op: Op| !matches!(op, Op::OffCpu(_) | Op::Resume | Op::Flush);
+        let own =
+            self.sorts.iter().filter(|&(&(own, op, gap), _)| own == region && !gap && is_own(op));
         own.map(|(_, alike)| alike.pieces.len()).sum()
     }
 

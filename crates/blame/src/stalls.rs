@@ -159,14 +159,16 @@ impl Listing<'_> {
         Ok(self.answers.entry((step, rank)).or_insert(why).clone())
     }
 
-    /// The first step also holds the time in which a pipeline fills, which is no stall.
+    /// The first step also holds the time in which caches warm and a pipeline fills, which is no stall.
     fn judge_first_step(&mut self) -> Result<()> {
         let Some(&Entry { step: 0, rank: None, .. }) = self.entries.first() else { return Ok(()) };
         let why = self.explain(0, None)?;
         if why.is_mostly(CauseKind::OneAfterAnother) {
             self.entries.remove(0);
-        } else if why.verdict == Verdict::Origin {
-            self.entries[0].excess_ns = why.excess_ns.0;
+        } else if let Some(origin) = &why.origin {
+            self.entries[0].excess_ns = why.excess_ns.min(origin.excess_ns).0;
+        } else {
+            self.entries[0].last = why.verdict != Verdict::Undecided;
         }
         Ok(())
     }

@@ -35,12 +35,11 @@ pub(crate) struct LongPiece {
     pub gap: bool,
     /// Whether its rank did fewer of them than its peers, who so made up for it.
     pub taken_over: bool,
-    excess_ns: i64,
+    pub excess_ns: i64,
 }
 
 /// One rank's pieces of one sort.
 struct Repeats {
-    role: u64,
     sort: Sort,
     rank: RankId,
     count: usize,
@@ -151,7 +150,7 @@ impl Run {
                 let common_ns = *lengths.select_nth_unstable((count - 1) * 9 / 10).1;
                 long.sort_by_key(|&(length_ns, place)| (Reverse(length_ns), place));
                 long.truncate(MAX_LONG_PIECES);
-                repeats.push(Repeats { role, sort, rank, count, norm, common_ns, long });
+                repeats.push(Repeats { sort, rank, count, norm, common_ns, long });
             }
         }
         Ok((repeats, cells))
@@ -171,10 +170,11 @@ fn slice(lengths: &[i64], number: usize) -> (i64, i64) {
 
 /// The pieces that stand out from their rank's own and from what is common on its peers.
 fn long_pieces(mut repeats: Vec<Repeats>, least_ns: i64) -> Vec<LongPiece> {
-    repeats.par_sort_unstable_by_key(|own| (own.role, own.sort, own.rank));
+    repeats.par_sort_unstable_by_key(|own| (own.sort, own.rank));
     let mut found = Vec::new();
-    for alike in repeats.chunk_by(|a, b| (a.role, a.sort) == (b.role, b.sort)) {
+    for alike in repeats.chunk_by(|a, b| a.sort == b.sort) {
         let common_ns = median(alike.iter().map(|own| own.common_ns)).unwrap_or(0);
+        let middle_ns = median(alike.iter().map(|own| own.norm.usual_ns)).unwrap_or(0);
         let count = median(alike.iter().map(|own| own.count as i64)).unwrap_or(0);
         for own in alike {
             let repeated =
@@ -186,7 +186,7 @@ fn long_pieces(mut repeats: Vec<Repeats>, least_ns: i64) -> Vec<LongPiece> {
                     place,
                     gap: own.sort.2,
                     taken_over: (own.count as i64) < count,
-                    excess_ns: length_ns - usual_ns,
+                    excess_ns: length_ns - middle_ns.max(repeated.usual_ns),
                 },
             ));
         }

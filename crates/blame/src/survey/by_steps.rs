@@ -7,7 +7,7 @@ use ripplecast_tile::{Phase, RegionId, ShardId, WindowId};
 use ripplecast_trace::{Op, RankId};
 use rustc_hash::FxHashMap;
 
-use super::load::{self, Cell, Loads, SlowRank};
+use super::load::{self, Cell, Loads, OFF_CPU, SlowRank};
 use super::{LEAST_STEPS, SWEEP_EVENTS, spread};
 use crate::norm::median;
 use crate::{Result, Run, Summary};
@@ -41,7 +41,7 @@ impl Run {
         phases: &[Phase],
     ) -> Result<Vec<Cell>> {
         let ranks = &self.summary.plan.shards[shard.index()].ranks;
-        let mut sums = FxHashMap::<(usize, RegionId, RankId), i64>::default();
+        let mut sums = FxHashMap::<(usize, u64, RegionId, RankId), i64>::default();
         for &window in windows {
             let sheet = self.read_sheet(WindowId(window), shard)?;
             for (&rank, (spans, entries)) in ranks.iter().zip(sheet.tile.track_spans()) {
@@ -55,15 +55,19 @@ impl Run {
                         let body_ns =
                             sheet.priced.body_ns[entry] * i64::from(action.op == Op::Compute);
                         if let compute_ns @ 1.. = sheet.priced.gap_ns[entry] + body_ns {
-                            *sums.entry((step, action.region, rank)).or_default() += compute_ns;
+                            *sums.entry((step, 0, action.region, rank)).or_default() += compute_ns;
+                        }
+                        if let Op::OffCpu(_) = action.op {
+                            *sums.entry((step, OFF_CPU, action.region, rank)).or_default() +=
+                                sheet.priced.body_ns[entry];
                         }
                     }
                 }
             }
         }
-        let cell = |((sample, region, rank), own_ns)| Cell {
+        let cell = |((sample, role, region, rank), own_ns)| Cell {
             sample,
-            role: 0,
+            role,
             region,
             rank,
             own_ns,

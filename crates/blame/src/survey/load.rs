@@ -16,6 +16,9 @@ const WHOLE: i64 = 1_000_000;
 /// A slow rank computes at least this much longer than its peers.
 const SLOW_SHARE: i64 = WHOLE / 25;
 
+/// The role of time in which a rank was not running inside a call. No peer needs any.
+pub(super) const OFF_CPU: u64 = u64::MAX;
+
 /// One rank's compute in one region of one sample. It is compared with those of the same role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Cell {
@@ -40,7 +43,8 @@ pub(crate) struct Load {
 
 impl Load {
     fn share(&self) -> i64 {
-        (i128::from(self.excess_ns) * i128::from(WHOLE) / i128::from(self.peers_ns.max(1))) as i64
+        let share = i128::from(self.excess_ns) * i128::from(WHOLE);
+        share.checked_div(self.peers_ns.into()).unwrap_or(0) as i64
     }
 }
 
@@ -59,8 +63,12 @@ pub(super) fn compare(mut cells: Vec<Cell>, samples: usize) -> Loads {
     cells.par_sort_unstable();
     let mut loads = FxHashMap::<RankId, Vec<Load>>::default();
     let key = |cell: &Cell| (cell.sample, cell.role, cell.region);
-    for alike in cells.chunk_by(|a, b| key(a) == key(b)).filter(|alike| alike.len() > 1) {
-        let pace_ns = median(alike.iter().map(|cell| cell.pace_ns)).unwrap_or(0);
+    for alike in cells.chunk_by(|a, b| key(a) == key(b)) {
+        let pace_ns = match alike {
+            [Cell { role: OFF_CPU, .. }, ..] => 0,
+            [_] => continue,
+            _ => median(alike.iter().map(|cell| cell.pace_ns)).unwrap_or(0),
+        };
         for cell in alike {
             let peers_ns =
                 (cell.own_ns as f64 / cell.pace_ns.max(1) as f64 * pace_ns as f64) as i64;
@@ -72,6 +80,7 @@ pub(super) fn compare(mut cells: Vec<Cell>, samples: usize) -> Loads {
         }
     }
     let mut loads: Vec<_> = loads.into_iter().collect();
+    loads.retain(|(_, own)| own.iter().any(|load| load.peers_ns > 0));
     loads.sort_unstable_by_key(|&(rank, _)| rank);
     loads
 }

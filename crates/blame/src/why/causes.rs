@@ -5,14 +5,16 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use ripplecast_tile::RegionId;
+use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{Nanos, RankId};
 
 use super::search::Search;
 use super::suspect::kind_of;
 use crate::answer::{Cause, CauseKind, OriginKind, Verdict, Why};
 use crate::path::{Leg, Piece};
+use crate::rhythm::Kind;
 use crate::{Result, Run};
 
 /// The most events to re-simulate for one step's path. The last leg followed stands for the rest.
@@ -32,13 +34,19 @@ struct Share {
     events: f64,
     /// The sum of its pieces' squared lengths.
     squares: f64,
-    ranks_ns: BTreeMap<RankId, f64>,
-    longest: Option<Piece>,
+    /// Each rank's part of its time, and that rank's longest piece.
+    ranks: BTreeMap<RankId, (f64, Piece)>,
     /// The part of its time that lies in calls.
     calls_ns: f64,
 }
 
 impl Share {
+    /// The longest piece of the rank that has most of it, among those whose pieces are in `phases`.
+    fn main_piece(&self, phases: &RangeInclusive<Phase>) -> Option<Piece> {
+        let own = self.ranks.values().filter(|(_, piece)| phases.contains(&piece.phase));
+        own.min_by(|a, b| b.0.total_cmp(&a.0)).map(|&(_, piece)| piece)
+    }
+
     /// How many pieces its time is in, where those that are much shorter than the rest hardly count.
     fn pieces(&self) -> f64 {
         self.time_ns.powi(2) / self.squares.max(1.)
@@ -136,7 +144,11 @@ impl Search<'_> {
     pub fn spread_causes(&mut self) -> Result<Vec<Cause>> {
         let (summary, target) = (&*self.run.summary, self.target);
         let makeup = self.makeup(&target.legs)?;
-        let usual = if target.wait.is_none() { self.usual_makeup(&makeup)? } else { Makeup::new() };
+        let model = if target.wait.is_none() { self.model_step(&makeup)? } else { None };
+        let usual = match model {
+            Some(phase) => self.makeup(&Leg::of_phases(summary, &(phase..=phase)))?,
+            None => Makeup::new(),
+        };
         let mut causes = Vec::new();
         for (region, share) in makeup {
             let none = Share::default();
@@ -145,33 +157,14 @@ impl Search<'_> {
             if excess_ns < (target.lost_ns() / 20).max(1) {
                 continue;
             }
-            let long = self.tried.iter().map(|finding| &finding.main).filter(|suspect| {
-                suspect.piece.region == region && suspect.piece.within_ns(&target.span_ns) > 0
-            });
-            let long_ns: i64 = long.map(|suspect| suspect.excess_ns).sum();
-            let more_ns = share.time_ns * (1. - usual.pieces() / share.pieces());
-            let most = share.ranks_ns.iter().min_by(|a, b| b.1.total_cmp(a.1));
-            let (Some((&rank, _)), Some(longest)) = (most, share.longest) else { continue };
-            let (mut ranks, mut kind) = (share.ranks_ns.len() as u32, CauseKind::ManySmallDelays);
-            let in_calls = 2. * (share.calls_ns - usual.calls_ns) >= excess_ns as f64;
-            if in_calls && target.wait.is_none() && 2. * more_ns < excess_ns as f64 {
-                kind = CauseKind::SlowTransfers;
-            } else if 2 * long_ns >= excess_ns {
-                kind = CauseKind::SeveralDelays;
-            } else if target.wait.is_none() && 2. * more_ns >= excess_ns as f64 {
-                let own = self.history.profile(rank, target.phase, longest.place.window)?;
-                let model = self.history.model(rank, target.phase, longest.place.window)?;
-                let same = (1..=model.events_in(region)).contains(&own.events_in(region));
-                kind = if same && ranks > 1 {
-                    CauseKind::OneAfterAnother
-                } else {
-                    CauseKind::MoreWork
-                };
-            } else if target.wait.is_none() && self.history.is_shared(&longest, excess_ns)? {
-                let group = summary.plan.rank_group[rank.index()];
-                ranks = summary.plan.rank_group.iter().filter(|&&own| own == group).count() as u32;
-                kind = CauseKind::AllRanks;
-            }
+            let Some(piece) = share.main_piece(&(Phase(0)..=Phase(u32::MAX))) else { continue };
+            let (rank, kind) = (piece.rank(), self.kind_of_cause(region, &share, usual, model)?);
+            let ranks = match kind {
+                CauseKind::AllRanks => {
+                    summary.plan.group_ranks(summary.plan.group_at(piece.phase)).count()
+                }
+                _ => share.ranks.len(),
+            } as u32;
             causes.push(Cause {
                 ranks,
                 events: share.events.round() as u64,
@@ -184,26 +177,70 @@ impl Search<'_> {
         Ok(causes)
     }
 
-    /// That of a usual step. If it lacks much of this one's work, a shorter kind of step may have it.
-    fn usual_makeup(&mut self, own: &Makeup) -> Result<Makeup> {
+    /// Why a region has more of the path than in the `model` step.
+    fn kind_of_cause(
+        &mut self,
+        region: RegionId,
+        share: &Share,
+        usual: &Share,
+        model: Option<Phase>,
+    ) -> Result<CauseKind> {
+        let target = self.target;
+        let is_most = |part_ns: f64| 2. * part_ns >= share.time_ns - usual.time_ns;
+        let long = self.tried.iter().map(|finding| &finding.main);
+        let long = long
+            .filter(|own| own.piece.region == region && own.piece.within_ns(&target.span_ns) > 0);
+        let delays = match is_most(long.map(|own| own.excess_ns as f64).sum()) {
+            true => CauseKind::SeveralDelays,
+            false => CauseKind::ManySmallDelays,
+        };
+        let in_calls = is_most(share.calls_ns - usual.calls_ns) && target.wait.is_none();
+        let (Some(piece), Some(model)) =
+            (&share.main_piece(&self.run.summary.group().phases()), model)
+        else {
+            return Ok(if in_calls { CauseKind::SlowTransfers } else { delays });
+        };
+        let now = self.history.profile(piece.rank(), piece.phase, piece.place.window)?;
+        let was = self.history.profile(piece.rank(), model, piece.place.window)?;
+        let added = |now: f64, was: f64| share.time_ns * (1. - was / now.max(1.));
+        let as_usual = 4 * now.time_in_ns(region) <= 5 * was.time_in_ns(region);
+        Ok(if is_most(added(now.events_in(region) as f64, was.events_in(region) as f64)) {
+            CauseKind::MoreWork
+        } else if as_usual
+            && share.ranks.len() > 1
+            && is_most(added(share.pieces(), usual.pieces()))
+        {
+            CauseKind::OneAfterAnother
+        } else if in_calls {
+            CauseKind::SlowTransfers
+        } else if self.history.is_shared(piece, (share.time_ns - usual.time_ns) as i64)? {
+            CauseKind::AllRanks
+        } else {
+            delays
+        })
+    }
+
+    /// The step to compare with: a usual one, or one of a shorter kind, that has this one's work.
+    fn model_step(&mut self, own: &Makeup) -> Result<Option<Phase>> {
         let (summary, target) = (&*self.run.summary, self.target);
         let (lengths, group) = (&summary.lengths, summary.group());
-        let quiet = self.history.quiet_phases(target.phase).into_iter();
-        let quiet = quiet.min_by_key(|&phase| lengths.excess_ns(summary.step_index(phase)).abs());
-        let shorter = lengths.kinds.iter().take(SHORTER_KINDS);
-        let shorter =
-            shorter.filter(|kind| target.duration_ns() - kind.usual_ns > target.lost_ns() / 2);
-        let shorter = shorter.map(|kind| group.phase_at(kind.steps[kind.steps.len() / 2]));
-        let mut first = None;
-        for phase in quiet.into_iter().chain(shorter) {
-            let usual = self.makeup(&Leg::of_phases(summary, &(phase..=phase)))?;
-            let lacking = own.iter().filter(|(region, _)| !usual.contains_key(region));
-            if 2. * lacking.map(|(_, share)| share.time_ns).sum::<f64>() < target.lost_ns() as f64 {
-                return Ok(usual);
+        let mut phases = self.history.quiet_phases(target.phase);
+        phases.sort_by_key(|&phase| lengths.excess_ns(summary.step_index(phase)).abs());
+        let is_shorter = |kind: &&Kind| target.duration_ns() - kind.usual_ns > target.lost_ns() / 2;
+        let shorter = lengths.kinds.iter().take(SHORTER_KINDS).filter(is_shorter);
+        phases.extend(shorter.map(|kind| group.phase_at(kind.steps[kind.steps.len() / 2])));
+        let large = own.values().filter(|share| 2. * share.time_ns >= target.lost_ns() as f64);
+        let pieces: Vec<_> = large.filter_map(|share| share.main_piece(&group.phases())).collect();
+        'phases: for &phase in &phases {
+            for piece in pieces.iter().take(MAX_CAUSES) {
+                let profile = self.history.profile(piece.rank(), phase, piece.place.window)?;
+                if profile.events_in(piece.region) == 0 {
+                    continue 'phases;
+                }
             }
-            first.get_or_insert(usual);
+            return Ok(Some(phase));
         }
-        Ok(first.unwrap_or_default())
+        Ok(phases.first().copied())
     }
 
     fn makeup(&mut self, legs: &[Leg]) -> Result<Makeup> {
@@ -215,7 +252,8 @@ impl Search<'_> {
             events += leg.events;
             let rest_ns = left_ns - leg.length_ns();
             // The longest leg is often of another kind than the rest, so it stands for no other.
-            let last = rest_ns <= whole_ns / 100 || index > 0 && events >= SAMPLE_EVENTS;
+            let last =
+                rest_ns == 0 || events >= SAMPLE_EVENTS && (index > 0 || rest_ns <= whole_ns / 100);
             let weight = if last { left_ns as f64 / leg.length_ns() as f64 } else { 1. };
             for piece in self.follow(leg)?.iter() {
                 let time_ns = piece.within_ns(&leg.span_ns) as f64 * weight;
@@ -225,10 +263,10 @@ impl Search<'_> {
                     share.calls_ns +=
                         if kind_of(piece) == OriginKind::Transfer { time_ns } else { 0. };
                     share.squares += time_ns.powi(2) / weight;
-                    share.longest =
-                        share.longest.into_iter().chain([*piece]).max_by_key(Piece::length_ns);
                     share.events += if piece.gap { 0. } else { weight };
-                    *share.ranks_ns.entry(piece.rank()).or_default() += time_ns;
+                    let (own_ns, longest) = share.ranks.entry(piece.rank()).or_insert((0., *piece));
+                    *own_ns += time_ns;
+                    *longest = std::cmp::max_by_key(*piece, *longest, Piece::length_ns);
                 }
             }
             if last {

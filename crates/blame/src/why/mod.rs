@@ -22,7 +22,7 @@ pub(crate) use self::scan::Overrun;
 use self::search::Search;
 use self::suspect::Finding;
 use self::target::Target;
-use crate::answer::{CauseKind, Origin, OriginKind, Recurrence, Unexplained, Verdict, Why};
+use crate::answer::{CauseKind, Origin, OriginKind, Unexplained, Verdict, Why};
 use crate::{Result, Run, words};
 
 const MAX_RUNNERS_UP: usize = 4;
@@ -74,12 +74,12 @@ impl Run {
         if let Some(finding) = &found {
             recurrence = search.recurrence(finding)?;
         }
-        // A rank is not frozen in the same call step after step, but a network stays slow.
-        let lasts = |own: Recurrence| own.last_step.0 - own.first_step.0 < own.steps;
-        if target.wait.is_none()
-            && recurrence.is_some_and(lasts)
-            && found.take_if(|own| own.is_all_transfers()).is_some()
-        {
+        // A rank is not frozen in one call after another, but a network stays slow.
+        let lasts = recurrence.is_some_and(|own| own.last_step.0 - own.first_step.0 < own.steps);
+        let is_network = |own: &mut Finding| {
+            own.is_all_transfers() && (lasts || 4 * own.excess_ns() < 3 * target.own_lost_ns)
+        };
+        if target.wait.is_none() && target.unusual && found.take_if(is_network).is_some() {
             why.causes = search.spread_causes()?;
         }
         // One slight overrun is an interrupt like any other, unless it keeps coming.

@@ -60,7 +60,7 @@ impl Run {
                 let mut target = Target::step(self, group.phase_at(step));
                 // The step may be the whole run, and a stall in it is notable long before it is 1%.
                 target.notable_ns = target.notable_ns.min(piece.length_ns() / 4);
-                let suspect = Search::new(self, &target).suspect(&piece)?;
+                let suspect = Search::new(self, &target).long_suspect(long, &piece)?;
                 found.extend(suspect.map(|suspect| Overrun { target, suspect }));
             }
         }
@@ -99,7 +99,7 @@ impl Search<'_> {
             let (piece, span_ns) = (self.run.piece(long)?, &self.target.span_ns);
             let shorter_ns = piece.length_ns().min(self.target.duration_ns());
             if 2 * piece.within_ns(span_ns) > shorter_ns
-                && let Some(suspect) = self.suspect(&piece)?
+                && let Some(suspect) = self.long_suspect(long, &piece)?
             {
                 self.notes.push(format!(
                     "Other ranks did more of the work while rank {} stalled. A replay keeps who did \
@@ -110,6 +110,18 @@ impl Search<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// The survey knows the rank's peers in all groups, and the history those at the same time.
+    fn long_suspect(&mut self, long: &LongPiece, piece: &Piece) -> Result<Option<Suspect>> {
+        // A server's long call that no rank with steps waits for has cost nothing.
+        let is_asked = self.run.summary.group().phases().contains(&piece.phase);
+        let matters =
+            |own: &Suspect| own.kind != OriginKind::Transfer || is_asked || long.taken_over;
+        let found = self.suspect(piece)?;
+        Ok(found
+            .filter(matters)
+            .map(|own| Suspect::of(piece, own.kind, own.excess_ns.min(long.excess_ns), None)))
     }
 
     fn weigh_alone(&mut self, suspect: Suspect) -> Result<Finding> {

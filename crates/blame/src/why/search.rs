@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 
@@ -87,6 +88,11 @@ impl<'a> Search<'a> {
             return false;
         } else if target.wait.is_some() {
             return kind != OriginKind::Noise || 2 * gain_ns >= lost_ns;
+        } else if finding.main.piece.end_ns < target.span_ns.start - target.duration_ns()
+            && 4 * gain_ns < lost_ns
+        {
+            // Any earlier stall shifts ranks against each other, and so moves later steps a little.
+            return false;
         } else if target.unusual {
             let others = self.tried.iter().filter(|other| other.main.rank() != finding.main.rank());
             let all_ns = excess_ns + others.map(Finding::excess_ns).max().unwrap_or(0);
@@ -213,7 +219,7 @@ impl<'a> Search<'a> {
             self.try_together(before)?;
         }
         let mut held = BTreeMap::<RankId, Vec<Piece>>::new();
-        for piece in pieces.into_iter().filter(|piece| piece.phase == target.phase) {
+        for piece in pieces {
             held.entry(piece.rank()).or_default().push(piece);
         }
         let mut held: Vec<_> = held.into_values().collect();
@@ -248,12 +254,19 @@ impl<'a> Search<'a> {
             }
             self.weigh(joint)?;
         }
-        if let Some(piece) = longest_first.iter().find(|piece| piece.is_compute())
+        // The rank may be in another of its steps than the one asked about.
+        let mut phases_ns = BTreeMap::<Phase, i64>::new();
+        for piece in longest_first.iter().filter(|piece| piece.is_compute()) {
+            *phases_ns.entry(piece.phase).or_default() += piece.length_ns();
+        }
+        let phase = phases_ns.into_iter().max_by_key(|&(_, ns)| ns).map(|(phase, _)| phase);
+        let computed =
+            longest_first.iter().filter(|own| own.is_compute() && Some(own.phase) == phase);
+        if let Some(piece) = computed.clone().next()
             && let Some(whole) = self.step_suspect(piece)?
             && 4 * whole.excess_ns > 5 * singly_ns
         {
-            let within = |piece: &&Piece| piece.is_compute() && piece.region == whole.region;
-            let piece = *longest_first.iter().find(within).unwrap_or(piece);
+            let piece = *{ computed }.find(|own| own.region == whole.region).unwrap_or(piece);
             self.weigh(Finding::alone(Suspect { piece, ..whole }))?;
         }
         self.try_together(before)

@@ -29,7 +29,12 @@ pub(super) struct Suspect {
 }
 
 impl Suspect {
-    fn of(piece: &Piece, kind: OriginKind, excess_ns: i64, yardstick: Option<Yardstick>) -> Self {
+    pub fn of(
+        piece: &Piece,
+        kind: OriginKind,
+        excess_ns: i64,
+        yardstick: Option<Yardstick>,
+    ) -> Self {
         let Piece { event, gap, region, place, .. } = *piece;
         let removal = Removal::Event { rank: place.rank, event, gap, by: Nanos(excess_ns) };
         let (piece, windows) = (*piece, place.window.0..place.window.0 + 1);

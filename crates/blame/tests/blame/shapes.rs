@@ -8,7 +8,12 @@ use crate::support::{Built, MS, US, assert_near, place};
 
 /// The rank of each listed origin, worst first.
 fn origins(built: &Built) -> Vec<u32> {
-    built.stalls().stalls.iter().map(|stall| stall.origin.as_ref().unwrap().rank.0).collect()
+    built
+        .stalls()
+        .stalls
+        .iter()
+        .map(|stall| stall.origin.as_ref().expect(&stall.answer).rank.0)
+        .collect()
 }
 
 #[test]
