@@ -230,6 +230,13 @@ impl<'a> History<'a> {
         Ok(median(added).is_some_and(|added_ns| 2 * added_ns >= excess_ns))
     }
 
+    /// Whether a piece's rank spent no longer in its region than it did in `model`, a step of its own.
+    pub fn is_as_usual(&mut self, piece: &Piece, model: Phase) -> Result<bool> {
+        let (rank, window) = (piece.rank(), piece.place.window);
+        let now_ns = self.profile(rank, piece.phase, window)?.time_in_ns(piece.region);
+        Ok(4 * now_ns <= 5 * self.profile(rank, model, window)?.time_in_ns(piece.region))
+    }
+
     /// The rank in the nearest step in which nothing went wrong, or else a peer in this one.
     pub fn model(&mut self, rank: RankId, phase: Phase, near: WindowId) -> Result<Rc<Profile>> {
         match self.quiet_phases(phase).first() {

@@ -81,7 +81,8 @@ pub(crate) fn answer(why: &Why) -> String {
 
 /// The answer for one piece of work, whether or not its step was long.
 pub(crate) fn overrun(why: &Why) -> String {
-    format!("In step {}, {}.", why.step, finding(why))
+    let within = why.origin.as_ref().is_none_or(|origin| origin.step == Some(why.step));
+    format!("{} step {}, {}.", if within { "In" } else { "Around" }, why.step, finding(why))
 }
 
 fn finding(why: &Why) -> String {

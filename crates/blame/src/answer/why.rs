@@ -264,7 +264,8 @@ pub struct Why {
     pub usual_ns: Nanos,
     pub excess_ns: Nanos,
     pub origin: Option<Origin>,
-    /// If the verdict is `undecided`: the ranks that may have begun it, up to 129, and the calls.
+    /// If the verdict is `undecided`: the ranks that may have begun it, and the calls. Of over
+    /// 128 candidates only some are listed.
     pub candidates: Vec<RankId>,
     pub unexplained: Option<Unexplained>,
     /// What takes the origin and its companions out of a run. Empty if nothing can.

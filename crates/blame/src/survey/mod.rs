@@ -10,8 +10,13 @@ mod load;
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use rayon::prelude::*;
+use ripplecast_tile::{Phase, ShardId};
+use ripplecast_trace::{OffCpu, Op};
+
 pub(crate) use self::by_repeats::LongPiece;
 pub(crate) use self::load::SlowRank;
+use crate::view::Place;
 use crate::{Result, Run};
 
 /// Fewer steps than this are no comparison for each other.
@@ -23,7 +28,7 @@ const SWEEP_EVENTS: u64 = 12_000_000;
 pub(crate) struct Survey {
     /// Slowest first.
     pub slow: Vec<SlowRank>,
-    /// Of ranks with too few steps: their pieces that stand out most, longest first.
+    /// The pieces that stand out most, of those that no step shows.
     pub long: Vec<LongPiece>,
     /// Whether those ranks were too large to be searched whole.
     pub sampled: bool,
@@ -36,6 +41,9 @@ impl Run {
             for (index, group) in self.summary.plan.groups.iter().enumerate() {
                 if group.steps.len() >= LEAST_STEPS {
                     survey.slow.extend(self.slow_by_steps(self.summary.of_group(index))?);
+                    for phase in [group.start_up, group.shut_down()] {
+                        survey.long.extend(self.frozen_in(phase)?);
+                    }
                 }
             }
             // A rank with steps may have been compared both ways.
@@ -44,6 +52,39 @@ impl Run {
             survey.slow.sort_by_key(|own| Reverse(own.excess_ns));
             Ok(survey)
         })
+    }
+
+    /// The rank that was not running during the longest wait of start-up or shut-down, if that
+    /// took 1% of the run. Any other long piece there may be the program's own.
+    fn frozen_in(&self, phase: Phase) -> Result<Option<LongPiece>> {
+        let (outline, plan) = (&self.summary.outline, &self.summary.plan);
+        let wait = outline.phases[phase.index()].longest;
+        if wait.length.0 <= outline.total().0 / 100 {
+            return Ok(None);
+        }
+        let longest = |shard: ShardId| {
+            let (sheet, window) = (self.read_sheet(wait.window, shard)?, wait.window);
+            let ranks = plan.shards[shard.index()].ranks.iter().enumerate();
+            let rows = ranks
+                .flat_map(|(track, &rank)| sheet.rows(track, phase).map(move |row| (rank, row)));
+            let frozen = rows.filter(|(_, row)| {
+                matches!(row.action.op, Op::OffCpu(OffCpu::Stopped | OffCpu::Preempted))
+            });
+            Ok(frozen
+                .map(|(rank, row)| {
+                    (sheet.priced.body_ns[row.entry], Place { window, rank, entry: row.entry })
+                })
+                .max())
+        };
+        let shards = self.summary.shards_of(plan.group_at(phase));
+        let found = shards.into_par_iter().map(longest).collect::<Result<Vec<_>>>()?;
+        let found = found.into_iter().flatten().max().filter(|&(ns, _)| 2 * ns >= wait.length.0);
+        Ok(found.map(|(excess_ns, place)| LongPiece {
+            place,
+            gap: false,
+            taken_over: false,
+            excess_ns,
+        }))
     }
 }
 

@@ -47,6 +47,13 @@ impl Share {
         own.min_by(|a, b| b.0.total_cmp(&a.0)).map(|&(_, piece)| piece)
     }
 
+    /// That of the rank that has neither much nor little of it.
+    fn middle_piece(&self) -> Piece {
+        let mut ranks: Vec<_> = self.ranks.values().collect();
+        ranks.sort_by(|a, b| a.0.total_cmp(&b.0));
+        ranks[(ranks.len() - 1) / 2].1
+    }
+
     /// How many pieces its time is in, where those that are much shorter than the rest hardly count.
     fn pieces(&self) -> f64 {
         self.time_ns.powi(2) / self.squares.max(1.)
@@ -203,7 +210,7 @@ impl Search<'_> {
         let now = self.history.profile(piece.rank(), piece.phase, piece.place.window)?;
         let was = self.history.profile(piece.rank(), model, piece.place.window)?;
         let added = |now: f64, was: f64| share.time_ns * (1. - was / now.max(1.));
-        let as_usual = 4 * now.time_in_ns(region) <= 5 * was.time_in_ns(region);
+        let as_usual = self.history.is_as_usual(&share.middle_piece(), model)?;
         Ok(if is_most(added(now.events_in(region) as f64, was.events_in(region) as f64)) {
             CauseKind::MoreWork
         } else if as_usual

@@ -56,6 +56,13 @@ impl Search<'_> {
             let culprit = self.culprit(&late)?.filter(|_| finding.more_held == 0);
             finding.undecided = culprit.is_none();
             finding.main = late.remove(culprit.unwrap_or(0));
+            if finding.undecided {
+                let mut shorter = self.beside(&piece, excess_ns / 4)?;
+                let before_ns = piece.end_ns - excess_ns / 8..=piece.end_ns;
+                shorter.retain(|own| kind_of(own) != kind && before_ns.contains(&own.end_ns));
+                let (shorter, _) = self.confirm(shorter, excess_ns / 8, Self::suspect)?;
+                finding.nearby = shorter.iter().map(Suspect::rank).collect();
+            }
         }
         finding.held = late;
         Ok(finding)

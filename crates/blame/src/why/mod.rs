@@ -143,6 +143,7 @@ impl Run {
             OriginKind::Transfer => finding.removed().map(|own| own.rank()).collect(),
             _ => std::iter::once(main).chain(&finding.companions).map(|own| own.rank()).collect(),
         };
+        why.candidates.extend(&finding.nearby);
         why.candidates.sort_unstable();
         why.candidates.dedup();
         let calls = finding.held.len() as u32 + u32::from(main.kind == OriginKind::Transfer);

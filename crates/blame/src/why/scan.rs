@@ -1,6 +1,6 @@
-//! Overruns on ranks that have too few steps to compare, such as a task farm's.
+//! Overruns that no step shows: on ranks that have too few, as in a task farm, or outside them.
 //!
-//! No step shows them, so the run's survey finds the pieces, on the critical path or not.
+//! The run's survey finds the pieces, on the critical path or not.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -60,6 +60,7 @@ impl Run {
                 let mut target = Target::step(self, group.phase_at(step));
                 // The step may be the whole run, and a stall in it is notable long before it is 1%.
                 target.notable_ns = target.notable_ns.min(piece.length_ns() / 4);
+                target.whole_run = piece.phase != target.phase;
                 let suspect = Search::new(self, &target).long_suspect(long, &piece)?;
                 found.extend(suspect.map(|suspect| Overrun { target, suspect }));
             }

@@ -61,6 +61,8 @@ pub(super) struct Finding {
     pub more_held: u32,
     /// Whether `main` is no likelier to be the origin than the held calls or the network are.
     pub undecided: bool,
+    /// If so, ranks whose shorter overrun outside MPI ended just as those calls did.
+    pub nearby: Vec<RankId>,
     /// The piece by which the critical path led to it.
     pub on_path: Piece,
     pub gain_ns: i64,
@@ -77,6 +79,7 @@ impl Finding {
             more_companions: 0,
             more_held: 0,
             undecided: false,
+            nearby: Vec::new(),
             gain_ns: 0,
         }
     }

@@ -36,6 +36,8 @@ pub(super) struct Target {
     /// Whether it is the only step, or a short one that makes up for the step before.
     pub alone: bool,
     pub catching_up: bool,
+    /// Whether gains are to the whole run, since what is weighed lies outside the group's steps.
+    pub whole_run: bool,
     /// The most that an origin can be expected to give back.
     pub sought_ns: i64,
     /// The part of the lost time that steps of its kind do not lose, and an origin must explain.
@@ -70,6 +72,7 @@ impl Target {
             unusual,
             shows: unusual || alone || waits.is_long(step),
             alone,
+            whole_run: false,
             catching_up: lengths.is_catching_up(step),
             sought_ns: if alone {
                 duration_ns
@@ -135,6 +138,7 @@ impl Target {
                 unusual,
                 shows: unusual,
                 alone: false,
+                whole_run: false,
                 catching_up: false,
                 sought_ns: waited_ns,
                 own_lost_ns: waited_ns,

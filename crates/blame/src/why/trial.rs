@@ -44,10 +44,23 @@ impl<'a> Trial<'a> {
 pub(super) fn gain_ns(run: &Run, target: &Target, finding: &Finding) -> Result<i64> {
     let mut trial = Trial::new(run, finding)?;
     match target.wait {
+        None if target.whole_run => run_gain_ns(run, trial.walk, finding.windows().end - 1),
         None => step_gain_ns(run, target.phase, trial.walk, finding.windows().end - 1),
         Some(wait) if wait.window < trial.first => Ok(0),
         Some(wait) => Ok(target.duration_ns() - trial.view(wait.window)?.call(wait).waited_ns()),
     }
+}
+
+fn run_gain_ns(run: &Run, mut walk: Walk, last: u32) -> Result<i64> {
+    let (summary, mut end_ns) = (&*run.summary, 0);
+    for window in walk.next_window().0..summary.plan.windows.len() as u32 {
+        let walked = run.step(&mut walk, false)?;
+        end_ns = walked.outline.end.0.max(end_ns);
+        if window >= last && summary.ends_at_cut(window) {
+            return Ok(summary.window_end_ns(window) - walked.outline.end.0);
+        }
+    }
+    Ok(summary.outline.total().0 - end_ns)
 }
 
 fn step_gain_ns(run: &Run, phase: Phase, mut walk: Walk, last: u32) -> Result<i64> {

@@ -36,27 +36,34 @@ fn the_stalls_in_a_trace_of_one_step_are_listed() {
     assert_eq!(Built::new(&program(&[])).stalls().found, 0);
 }
 
-#[test]
-fn a_stall_in_a_task_farm_is_listed_though_other_workers_make_up_for_it() {
-    let farm = |stall_ns: i64| {
-        Job::run(6, 1, |job| {
-            let mut results = [0; 6];
-            for task in 0..200 {
-                let worker = (1..6).min_by_key(|&worker| results[worker as usize]).unwrap();
-                if results[worker as usize] > 0 {
-                    job.recv(0, worker, results[worker as usize]);
-                }
-                job.message(0, worker);
-                let stalled = task >= 60 && worker == 4 && job.now(4) < 100 * MS;
-                let length_ns = 2 * MS + scatter(0, task) * 6 * US + stall_ns * i64::from(stalled);
-                job.rank(worker).region("task").compute(length_ns).region("talk");
-                results[worker as usize] = job.send(worker, 0);
+/// Rank 0 deals out tasks of 2 to 8 ms. `change` gets the worker, its time and the task's length.
+fn farm(change: impl Fn(u32, i64, i64) -> i64) -> Built {
+    Built::new(&Job::run(6, 1, |job| {
+        let mut results = [0; 6];
+        for task in 0..400 {
+            let worker = (1..6).min_by_key(|&worker| results[worker as usize]).unwrap();
+            if results[worker as usize] > 0 {
+                job.recv(0, worker, results[worker as usize]);
             }
-            (1..6).for_each(|worker| job.recv(0, worker, results[worker as usize]));
-        })
-    };
-    assert_eq!(origins(&Built::new(&farm(80 * MS))), [4]);
-    assert_eq!(Built::new(&farm(0)).stalls().found, 0);
+            job.message(0, worker);
+            let length_ns = change(worker, job.now(worker), 2 * MS + scatter(0, task) * 6 * US);
+            job.rank(worker).region("task").compute(length_ns).region("talk");
+            results[worker as usize] = job.send(worker, 0);
+        }
+        (1..6).for_each(|worker| job.recv(0, worker, results[worker as usize]));
+    }))
+}
+
+#[test]
+fn a_worker_that_stalls_or_is_slow_is_named_though_the_others_make_up_for_it() {
+    let is_hit = |worker, now_ns| worker == 4 && (60 * MS..100 * MS).contains(&now_ns);
+    let stalled = farm(|worker, now_ns, ns| ns + 80 * MS * i64::from(is_hit(worker, now_ns)));
+    assert_eq!((origins(&stalled), place(&stalled.why(0))), (vec![4], Some((4, 0))));
+
+    let slow = farm(|worker, _, ns| if worker == 2 { 2 * ns } else { ns }).stalls().slow_ranks;
+    assert_eq!(slow.iter().map(|cause| cause.rank.0).collect::<Vec<_>>(), [2]);
+    let clean = farm(|_, _, ns| ns).stalls();
+    assert_eq!((clean.found, clean.slow_ranks.len()), (0, 0));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Time lost inside calls, where the graph does not show who they waited for.
 
-use ripplecast_blame::answer::{OriginKind, Verdict, WaitKind, Why};
-use ripplecast_trace::{Op, Unmodelled};
+use ripplecast_blame::answer::{CauseKind, OffCpuCause, OriginKind, Verdict, WaitKind, Why};
+use ripplecast_trace::{OffCpu, Op, Part, PartKind, Unmodelled};
 
 use crate::job::{CALL, FLIGHT, Job};
 use crate::support::{Built, MS, US, assert_near, chain, place};
@@ -54,6 +54,52 @@ fn ranks_that_leave_a_collective_late_together_are_only_candidates() {
             assert_eq!(built.stalls().stalls[0].verdict, Verdict::Undecided);
         }
     }
+}
+
+#[test]
+fn of_ranks_that_leave_late_the_one_that_was_off_its_processor_is_the_origin() {
+    let lost = Part { bytes: STALL as u64, ..Part::new(PartKind::OffCpu(OffCpu::Stopped)) };
+    for frozen in 0..4 {
+        let trace = Job::run(4, 9, |job| {
+            job.work("work", &[]);
+            let end = job.now(0) + FLIGHT + STALL * i64::from(job.step == STEP);
+            (0..4).for_each(|rank| _ = job.rank(rank).allreduce(end + i64::from(rank) * US));
+            if job.step == STEP {
+                let now = job.now(frozen);
+                job.rank(frozen).call(Op::OffCpu(OffCpu::Stopped), &[lost], now).call(
+                    Op::Resume,
+                    &[],
+                    now,
+                );
+            }
+            job.allreduce();
+        });
+        for built in Built::variants(&trace) {
+            let why = built.why(STEP);
+            let origin = why.origin.as_ref().expect(&why.answer);
+            assert_eq!(
+                (origin.rank.0, origin.cause, origin.companions),
+                (frozen, Some(OffCpuCause::Stopped), 0)
+            );
+            assert_near(origin.gain_ns.0, STALL, 10 * US);
+            assert_eq!(built.gain_of(&why), origin.gain_ns.0);
+        }
+    }
+}
+
+#[test]
+fn a_network_that_stays_slow_is_no_frozen_rank() {
+    let built = Built::new(&Job::run(4, 40, |job| {
+        job.work("work", &[]);
+        let end = job.now(0) + FLIGHT + 5 * MS * i64::from((20..28).contains(&job.step));
+        (0..4).for_each(|rank| _ = job.rank(rank).allreduce(end));
+    }));
+    let why = built.why(24);
+    assert_eq!(
+        (why.verdict, why.causes[0].kind),
+        (Verdict::NoSingleOrigin, CauseKind::SlowTransfers)
+    );
+    assert_eq!(built.stalls().found, 8);
 }
 
 #[test]
