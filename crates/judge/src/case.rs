@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 
+use crate::fault::WORK;
 use crate::generate::pick;
 use crate::score::{Ask, Trouble};
 use crate::{Execution, Fault, Machine, Program, Scale, Shape, Truth, execute, generate};
@@ -15,6 +16,8 @@ use crate::{Execution, Fault, Machine, Program, Scale, Shape, Truth, execute, ge
 const LEAST_LOSS_NS: i64 = 1_000_000;
 /// Pauses from this length on can themselves make a step late.
 const LONG_PAUSE_NS: i64 = 100_000;
+/// The regions whose compute block a rank visits once a step.
+const ONCE_A_STEP: [&str; 4] = [WORK, "advect", "mix", "transform"];
 
 pub struct Case {
     pub program: Program,
@@ -29,7 +32,14 @@ pub struct Case {
 
 impl Case {
     pub fn simulated(seed: u64) -> Self {
-        Self::draw(seed, Scale::SIMULATED, false)
+        let usual = Scale::SIMULATED;
+        let scale = match Rng::with_seed(seed ^ 0x7363_616c).u32(..100) {
+            0..3 => Scale { ranks: 150..=600, steps: 16..=24, ..usual },
+            3..10 => Scale { ranks: 4..=16, steps: 150..=400, ..usual },
+            10..17 => Scale { steps: 6..=11, ..usual },
+            _ => usual,
+        };
+        Self::draw(seed, scale, false)
     }
 
     /// For a busy machine: always a fault, on a rank, and far larger than the machine's own.
@@ -75,6 +85,7 @@ impl Case {
                 return Fault::Slow { ranks, percent };
             }
             (2..=4, _) | (_, Shape::Farm) => vec![rng.u32(..steps - 1)],
+            _ if steps < 12 => vec![rng.u32(..steps - 1)],
             (5, _) => {
                 let period = rng.u32(3..=steps / 4);
                 (rng.u32(..period)..steps).step_by(period as usize).collect()
@@ -94,7 +105,13 @@ impl Case {
         let most: f64 = if visits.len() == 1 { 40.0 } else { 8.0 };
         let extra_ns = (usual_ns * 0.3 * most.powf(rng.f64())) as i64;
         let extra_ns = if real { 300_000_000 } else { extra_ns };
-        Fault::Stall { rank, visits, extra_ns }
+        let blocks = ONCE_A_STEP.into_iter().filter(|block| self.program.computes_in(rank, block));
+        let region = pick(rng, &blocks.collect::<Vec<_>>());
+        // Now and then the rank's whole node stalls, if that is a small part of its group.
+        let on_node = |other: &u32| self.machine.node(*other) == self.machine.node(rank);
+        let node: Vec<_> = group.ranks.iter().copied().filter(on_node).collect();
+        let whole_node = rng.u32(..6) == 0 && 4 * node.len() <= group.ranks.len();
+        Fault::Stall { ranks: if whole_node { node } else { vec![rank] }, region, visits, extra_ns }
     }
 
     /// The steps that the fault clearly lengthened, if its cost dwarfs the program's own unevenness.
@@ -178,11 +195,29 @@ impl Case {
         Truth {
             trouble,
             culprits: self.fault.as_ref().map_or(Vec::new(), |fault| fault.culprits().to_vec()),
+            wait: if marked && trouble == Trouble::Stall { self.clear_wait() } else { None },
             ask,
             uneven: all.clone().filter(|rank| self.oversleeps() || serves(rank)).collect(),
             busier: all.filter(serves).chain(self.busier_group()).collect(),
             noisy: false,
         }
+    }
+
+    /// The step and rank of the call that a stall lengthened most, if that dwarfs the longest call
+    /// that the rank makes in any step without it.
+    fn clear_wait(&self) -> Option<(u32, u32)> {
+        let longest = |run: &Execution, rank: u32| {
+            let calls =
+                run.table.ranks[rank as usize].rows.iter().filter(|row| row.op != "compute");
+            calls.filter_map(|row| Some((row.end_ns - row.start_ns, row.step?))).max()
+        };
+        let grown = |&rank: &u32| {
+            let (after_ns, step) = longest(&self.disturbed, rank)?;
+            let is_clear = after_ns >= LEAST_LOSS_NS + 3 * longest(&self.undisturbed, rank)?.0;
+            is_clear.then_some((after_ns, (step, rank)))
+        };
+        let ranks = self.program.groups.iter().flat_map(|group| &group.ranks);
+        ranks.filter_map(grown).max().map(|(_, wait)| wait)
     }
 
     /// The ranks of a group that by design computes 5% more than another.
@@ -212,8 +247,9 @@ fn length(step: &Range<i64>) -> i64 {
 /// The same fault at twice the size, if that is still plausible.
 fn larger(fault: Fault, real: bool) -> Option<Fault> {
     match fault {
-        Fault::Stall { rank, visits, extra_ns } => (extra_ns < 4_000_000_000 / visits.len() as i64)
-            .then(|| Fault::Stall { rank, visits, extra_ns: 2 * extra_ns }),
+        Fault::Stall { ranks, region, visits, extra_ns } => (extra_ns
+            < 4_000_000_000 / visits.len() as i64)
+            .then(|| Fault::Stall { ranks, region, visits, extra_ns: 2 * extra_ns }),
         Fault::Slow { ranks, percent } => (percent < if real { 400 } else { 200 })
             .then(|| Fault::Slow { ranks, percent: 2 * percent }),
         Fault::Network { extra_latency_ns, bandwidth_percent, steps } => (extra_latency_ns

@@ -3,6 +3,7 @@
 use fastrand::Rng;
 
 use crate::Truth;
+use crate::generate::START_UP;
 use crate::program::Message;
 use crate::table::{NO_PEER, RankRows, Row, Table};
 
@@ -12,19 +13,27 @@ pub enum Disguise {
     CoarseTimer,
     /// Each node's clock is off by up to a second.
     ClockOffsets,
+    /// The same, and it drifts by up to 50 parts in a million.
+    ClockDrift,
     Renumbered,
     /// One more rank, which does nothing.
     IdleRank,
     HiddenMarks,
+    /// Compute is the gaps between calls.
+    OnlyCalls,
+    NoRegions,
 }
 
 impl Disguise {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 8] = [
         Self::CoarseTimer,
         Self::ClockOffsets,
+        Self::ClockDrift,
         Self::Renumbered,
         Self::IdleRank,
         Self::HiddenMarks,
+        Self::OnlyCalls,
+        Self::NoRegions,
     ];
 
     /// Changes the table, and with it the ranks that the truth speaks of.
@@ -32,10 +41,14 @@ impl Disguise {
         let rng = &mut Rng::with_seed(seed);
         match self {
             Self::CoarseTimer => retime(table, |_, time_ns| time_ns / 1000 * 1000),
-            Self::ClockOffsets => {
-                let offsets: Vec<_> =
-                    table.ranks.iter().map(|_| rng.i64(0..1_000_000_000)).collect();
-                retime(table, |node, time_ns| time_ns + offsets[node as usize]);
+            Self::ClockOffsets | Self::ClockDrift => {
+                let most_ppm = if self == Self::ClockDrift { 50 } else { 0 };
+                let clock = |_| (rng.i64(0..1_000_000_000), rng.i64(-most_ppm..=most_ppm));
+                let clocks: Vec<_> = table.ranks.iter().map(clock).collect();
+                retime(table, |node, time_ns| {
+                    let (offset_ns, ppm) = clocks[node as usize];
+                    time_ns + offset_ns + time_ns * ppm / 1_000_000
+                });
             }
             Self::Renumbered => {
                 let mut numbers: Vec<u32> = (0..table.ranks.len() as u32).collect();
@@ -47,7 +60,12 @@ impl Disguise {
                 ranks.sort_by_key(|&(number, _)| number);
                 table.ranks = ranks.into_iter().map(|(_, rows)| rows).collect();
                 let named = [&mut truth.culprits, &mut truth.uneven, &mut truth.busier];
-                named.into_iter().flatten().for_each(|rank| *rank = numbers[*rank as usize]);
+                let waiting = truth.wait.as_mut().map(|(_, rank)| rank);
+                named
+                    .into_iter()
+                    .flatten()
+                    .chain(waiting)
+                    .for_each(|rank| *rank = numbers[*rank as usize]);
             }
             Self::IdleRank => {
                 // What was the world no longer has every rank.
@@ -57,6 +75,24 @@ impl Disguise {
                 table.ranks.push(RankRows { node, rows });
             }
             Self::HiddenMarks => rows(table).for_each(|row| row.step = None),
+            Self::OnlyCalls => {
+                for RankRows { rows, .. } in &mut table.ranks {
+                    // A gap belongs to the step of the row after it, and none comes first or last.
+                    let (starts, ends) = (
+                        rows.first().map(|row| row.start_ns),
+                        rows.chunk_by(|a, b| a.step == b.step),
+                    );
+                    let ends: Vec<_> = ends.map(|rows| rows[rows.len() - 1].end_ns).collect();
+                    rows.retain(|row| {
+                        row.op != "compute"
+                            || Some(row.start_ns) == starts
+                            || ends.contains(&row.end_ns)
+                    });
+                }
+            }
+            Self::NoRegions => {
+                rows(table).filter(|row| row.region != START_UP).for_each(|row| row.region = "");
+            }
         }
     }
 }

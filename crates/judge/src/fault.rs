@@ -8,8 +8,8 @@ pub(crate) const WORK: &str = "work";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Fault {
-    /// These visits of a rank to its main compute block take longer. They count from 0.
-    Stall { rank: u32, visits: Vec<u32>, extra_ns: i64 },
+    /// These visits of these ranks to a region's compute block take longer. They count from 0.
+    Stall { ranks: Vec<u32>, region: &'static str, visits: Vec<u32>, extra_ns: i64 },
     /// All compute of these ranks takes longer.
     Slow { ranks: Vec<u32>, percent: u32 },
     /// The network between nodes is slower in these steps, or throughout.
@@ -20,8 +20,7 @@ impl Fault {
     /// The ranks that are to blame.
     pub fn culprits(&self) -> &[u32] {
         match self {
-            Self::Stall { rank, .. } => std::slice::from_ref(rank),
-            Self::Slow { ranks, .. } => ranks,
+            Self::Stall { ranks, .. } | Self::Slow { ranks, .. } => ranks,
             Self::Network { .. } => &[],
         }
     }
@@ -29,9 +28,9 @@ impl Fault {
     /// The words that make `ripplecast run` predict it, on a trace whose steps are the visits.
     pub fn scenario(&self) -> Vec<String> {
         let (flag, value) = match self {
-            Self::Stall { rank, visits, extra_ns } => {
-                let steps = list(visits);
-                ("--delay", format!("rank={rank},step={steps},region={WORK},for={extra_ns}ns"))
+            Self::Stall { ranks, region, visits, extra_ns } => {
+                let (rank, steps) = (list(ranks), list(visits));
+                ("--delay", format!("rank={rank},step={steps},region={region},for={extra_ns}ns"))
             }
             Self::Slow { ranks, percent } => {
                 ("--slow-compute", format!("rank={},by={percent}%", list(ranks)))
@@ -44,15 +43,15 @@ impl Fault {
         vec![flag.to_owned(), value]
     }
 
-    /// How much longer a compute block takes. `visit` is given for the main one.
-    pub(crate) fn extra_ns(&self, on: u32, visit: Option<u32>, length_ns: i64) -> i64 {
-        match (self, visit) {
-            (Self::Stall { rank, visits, extra_ns }, Some(visit))
-                if *rank == on && visits.contains(&visit) =>
+    /// How much longer a rank's visit to a compute block takes.
+    pub(crate) fn extra_ns(&self, on: u32, block: (&str, u32), length_ns: i64) -> i64 {
+        match self {
+            Self::Stall { ranks, region, visits, extra_ns }
+                if ranks.contains(&on) && *region == block.0 && visits.contains(&block.1) =>
             {
                 *extra_ns
             }
-            (Self::Slow { ranks, percent }, _) if ranks.contains(&on) => {
+            Self::Slow { ranks, percent } if ranks.contains(&on) => {
                 length_ns * i64::from(*percent) / 100
             }
             _ => 0,

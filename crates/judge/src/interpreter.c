@@ -105,7 +105,7 @@ static void start(long *n, int messages) {
 
 static void compute(Line *line) {
     long ns = line->n[0] * (100 + slow_percent) / 100;
-    if (!strcmp(line->region, "work")) {
+    if (!strcmp(line->region, stall.region)) {
         for (int i = 1; i < stall.count; i++) {
             if (stall.n[i] != visit) continue;
             printf("stall_ns %ld\n", now_ns() - initialised_ns);

@@ -31,6 +31,10 @@ impl Program {
         self.code.len() as u32
     }
 
+    pub(crate) fn computes_in(&self, rank: u32, region: &str) -> bool {
+        self.code[rank as usize].iter().any(|it| it.region == region)
+    }
+
     /// The sum of the compute blocks in a rank's list.
     pub(crate) fn compute_ns(&self, rank: u32) -> i64 {
         let length = |it: &Instruction| if let Call::Compute(ns) = it.call { ns } else { 0 };

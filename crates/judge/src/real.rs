@@ -64,8 +64,9 @@ pub fn listing(program: &Program, fault: Option<&Fault>, marks: bool) -> String 
         line(-1, "comm", "", [vec![first_group], widen(&comm.members)].concat());
     }
     match fault {
-        Some(Fault::Stall { rank, visits, extra_ns }) => {
-            line((*rank).into(), "stall", "", [vec![*extra_ns], widen(visits)].concat());
+        Some(Fault::Stall { ranks, region, visits, extra_ns }) => {
+            let numbers = [vec![*extra_ns], widen(visits)].concat();
+            ranks.iter().for_each(|&rank| line(rank.into(), "stall", region, numbers.clone()));
         }
         Some(Fault::Slow { ranks, percent }) => {
             ranks.iter().for_each(|&rank| line(rank.into(), "slow", "", vec![(*percent).into()]));

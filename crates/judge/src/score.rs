@@ -52,6 +52,9 @@ pub struct Truth {
     pub trouble: Trouble,
     pub culprits: Vec<u32>,
     pub ask: Ask,
+    /// A step and a rank whose longest wait in it is asked about.
+    #[serde(default)]
+    pub wait: Option<(u32, u32)>,
     /// Ranks that cause small delays by design, such as output servers. They may be listed after
     /// the culprit.
     #[serde(default)]
@@ -98,6 +101,18 @@ fn ask(product: &Product, trace: &str, truth: &Truth, report: &mut Report) -> Re
             report.add(truth.of_why(&why), format!("why --step {step}: {}", why["answer"]));
         }
         report.gains.push((step, why["origin"]["gain_ns"].as_i64()));
+    }
+    if let Some((step, rank)) = truth.wait {
+        let why = product.ask(&[
+            "why",
+            trace,
+            "--step",
+            &step.to_string(),
+            "--rank",
+            &rank.to_string(),
+        ])?;
+        report
+            .add(truth.of_why(&why), format!("why --step {step} --rank {rank}: {}", why["answer"]));
     }
     Ok(())
 }
@@ -242,6 +257,7 @@ mod tests {
             trouble,
             culprits,
             ask: Ask::Middle,
+            wait: None,
             uneven: vec![9],
             busier: vec![9],
             noisy: false,

@@ -7,7 +7,6 @@ use std::ops::Range;
 use fastrand::Rng;
 
 use super::network::{Caller, Handle, Intent, Network, place};
-use crate::fault::WORK;
 use crate::program::{ANY_PEER, Call, Collective, Instruction, LAST_PEER, Message, Mode};
 use crate::program::{Pattern, Polling, Program};
 use crate::table::{Item, NO_PEER, Row};
@@ -31,7 +30,8 @@ pub(super) struct Process<'a> {
     buffered: Vec<Handle>,
     last_probe: Handle,
     last_received: Option<Message>,
-    visits: u32,
+    /// By region, how many compute blocks it has run.
+    visits: HashMap<&'static str, u32>,
     draws: Rng,
     /// Draws for the open call, so that its number of polls does not move later draws.
     call_draws: Rng,
@@ -60,7 +60,7 @@ impl<'a> Process<'a> {
             buffered: Vec::new(),
             last_probe: 0,
             last_received: None,
-            visits: 0,
+            visits: HashMap::new(),
             call_draws: draws.clone(),
             draws,
             rows: Vec::new(),
@@ -294,9 +294,9 @@ impl<'a> Process<'a> {
     fn compute(&mut self, region: &'static str, length_ns: i64) {
         let length_ns =
             (length_ns as f64 * (1.0 + self.program.scatter * self.call_draws.f64())) as i64;
-        let visit = (region == WORK).then_some(self.visits);
-        self.visits += u32::from(visit.is_some());
-        let extra_ns = self.fault.map_or(0, |fault| fault.extra_ns(self.rank, visit, length_ns));
+        let visits = self.visits.entry(region).or_default();
+        let block = (region, std::mem::replace(visits, *visits + 1));
+        let extra_ns = self.fault.map_or(0, |fault| fault.extra_ns(self.rank, block, length_ns));
         let end_ns = self.now_ns + length_ns + extra_ns;
         if extra_ns > 0 && matches!(self.fault, Some(Fault::Stall { .. })) {
             self.stalls.push(end_ns - extra_ns..end_ns);
