@@ -9,6 +9,9 @@ use std::path::{Path, PathBuf};
 const OPEN_MPI_LIST: &str = "OMPI_MCA_mca_base_env_list";
 /// Defaults for `srun --export`. `sbatch --export` sets the first.
 const SLURM_LISTS: [&str; 2] = ["SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"];
+/// Commands that run the rest of their line.
+const PREFIXES: [&str; 9] =
+    ["env", "nice", "nohup", "numactl", "salloc", "stdbuf", "taskset", "time", "timeout"];
 
 /// The file that `word` would run as a command.
 pub fn program(word: &OsStr) -> Option<PathBuf> {
@@ -46,8 +49,10 @@ fn slurm_list(list: &str, names: &[&str]) -> String {
     }
 }
 
-/// The command, with `names` passed on by any launcher in it: it may follow `time` or `salloc`.
+/// The command, with `names` passed on by its launcher. Unless that is the first word or follows
+/// one of [`PREFIXES`], the name of a launcher may be any program's argument, and is left alone.
 pub fn command(words: &[OsString], names: &[&str]) -> Vec<OsString> {
+    let is_prefix = |word: &OsStr| PREFIXES.iter().any(|prefix| Path::new(word).ends_with(prefix));
     for (at, word) in words.iter().enumerate() {
         let (name, arguments) = (Path::new(word).file_name().unwrap_or_default(), &words[at + 1..]);
         let name = name.to_string_lossy();
@@ -59,6 +64,8 @@ pub fn command(words: &[OsString], names: &[&str]) -> Vec<OsString> {
             }
         } else if ["srun", "mpirun", "mpiexec"].iter().any(|known| name.starts_with(known)) {
             with_wider_lists(arguments, names, |word| program(word).is_some())
+        } else if program(word).is_some() && !is_prefix(word) {
+            break;
         } else {
             continue;
         };
@@ -121,6 +128,13 @@ mod tests {
     fn every_program_of_an_open_mpi_job_gets_the_variables() {
         let exported = with_exports(&words("-n 2 ocean : -n 1 ice"), &["A"]);
         assert_eq!(exported, words("-x A -n 2 ocean : -x A -n 1 ice"));
+    }
+
+    #[test]
+    fn a_launcher_counts_after_a_prefix_but_not_as_a_programs_argument() {
+        let widened = |line| command(&words(line), &["A"]);
+        assert_eq!(widened("env X=1 srun --export=NONE"), words("env X=1 srun --export=A"));
+        assert_eq!(widened("env sh srun --export=NONE"), words("env sh srun --export=NONE"));
     }
 
     #[test]

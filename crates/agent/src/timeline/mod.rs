@@ -4,6 +4,9 @@
 //! what it matched instead of what it asked for, and so that a call which overlapped another
 //! thread's can post its messages at the time when it began.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 
 use ripplecast_trace::{
