@@ -54,6 +54,11 @@ hundreds of pieces.
 | Also take the time and the waits from a thread that the main one has left behind | 6 of 8. The rest had a main thread that polled, and a heartbeat landed inside its loop. |
 | Keep those messages out of polling loops, and take back the compute that a sender's calls made up inside a collective | 20 of 20 |
 
+That last rule still failed 5 runs of 10 of a program whose main thread waits by polling, since no
+heartbeat fell inside a collective. A worker that computes and then sends looks the same in its calls,
+but not in the kernel's counts: a sender that sleeps while the main thread waits is in the background too.
+The same program then passed 20 runs of 20.
+
 A thread that is joined in each step keeps its waits, since the rank does wait for it. A background
 thread that the main one does wait for, as in a task runtime, loses that dependency. The trace cannot
 tell the two apart, so the health report says that those waits are not modelled.

@@ -245,6 +245,7 @@ impl<'a> Rank<'a> {
             }
             (record::USAGE, &[at, ref usage @ ..]) => {
                 let usage = Usage::from(<[u64; 9]>::try_from(usage).or(Err(Error::Damaged))?);
+                threads.note_usage(record.aux, usage);
                 if record.aux == threads.leader {
                     // The agent watches only the main thread, but a stop is the whole process's.
                     let main = record.aux == threads.main;

@@ -9,7 +9,7 @@ use ripplecast_trace::Nanos;
 use rustc_hash::FxHashMap;
 
 use crate::rank::Call;
-use crate::wire::verb;
+use crate::wire::{Usage, verb};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Role {
@@ -31,6 +31,8 @@ struct Thread {
     /// When its current run of empty polls began.
     polling_since: Option<Nanos>,
     only_sends: bool,
+    /// Whether it has been seen to sleep for most of the time between its calls.
+    naps: bool,
     background: bool,
 }
 
@@ -43,6 +45,8 @@ pub struct Threads {
     main_call: u64,
     /// When the main thread's last two collectives began. A step mark counts as two.
     landmarks: [Nanos; 2],
+    /// When the main thread's current run of empty polls began.
+    polling_since: Option<Nanos>,
     /// The last other thread to make a call, and when that began.
     latest: Option<(u32, Nanos)>,
     others: FxHashMap<u32, Thread>,
@@ -51,11 +55,26 @@ pub struct Threads {
 impl Threads {
     pub fn new(main: u32) -> Self {
         let (landmarks, others) = ([Nanos::ZERO; 2], FxHashMap::default());
-        Self { main, leader: main, calls: 0, main_call: 0, landmarks, latest: None, others }
+        Self {
+            main,
+            leader: main,
+            calls: 0,
+            main_call: 0,
+            landmarks,
+            polling_since: None,
+            latest: None,
+            others,
+        }
     }
 
     pub fn has_called(&self, thread: u32) -> bool {
         thread == self.main || self.others.contains_key(&thread)
+    }
+
+    pub fn note_usage(&mut self, id: u32, usage: Usage) {
+        if let Some(thread) = self.others.get_mut(&id) {
+            thread.naps |= usage.sleeps > 0 && usage.cpu_ns < usage.wall_ns / 4;
+        }
     }
 
     pub fn begin_step(&mut self, at: Nanos) {
@@ -68,8 +87,13 @@ impl Threads {
         let mut role = Role::Leading;
         if id != self.main {
             let first_seen = self.calls;
-            let new =
-                Thread { first_seen, polling_since: None, only_sends: true, background: false };
+            let new = Thread {
+                first_seen,
+                polling_since: None,
+                only_sends: true,
+                naps: false,
+                background: false,
+            };
             let thread = self.others.entry(id).or_insert(new);
             let waiting_since = thread.polling_since.unwrap_or(call.start);
             thread.polling_since = idle.then_some(waiting_since);
@@ -80,17 +104,24 @@ impl Threads {
                 return if thread.background { Role::Background } else { Role::Helper };
             }
             is_new = thread.first_seen == self.calls;
-        } else if call.verb == verb::COLLECTIVE {
-            self.landmarks = [self.landmarks[1], call.start];
-            // One that never waits shows itself by sending while the rank as a whole does.
-            if let Some((id, _)) = self.latest.take().filter(|&(_, start)| start > call.start)
+        } else {
+            let collective = call.verb == verb::COLLECTIVE;
+            if collective {
+                self.landmarks = [self.landmarks[1], call.start];
+            }
+            let waiting_since = self.polling_since.unwrap_or(call.start);
+            self.polling_since = idle.then_some(waiting_since);
+            // One that never waits shows itself by sending while the rank as a whole does: the
+            // main thread is in a collective, or waits otherwise while this one has no work either.
+            if let Some((id, _)) = self.latest.take().filter(|&(_, start)| start > waiting_since)
                 && self.others.values().all(|thread| thread.only_sends || thread.background)
                 && let Some(thread) = self.others.get_mut(&id).filter(|it| !it.background)
+                && (collective || thread.naps)
             {
                 (thread.background, role) = (true, Role::Reclaiming);
             }
         }
-        if idle {
+        if idle && role == Role::Leading {
             return if id == self.leader || is_new { Role::Leading } else { Role::Overtaken };
         }
         self.calls += 1;
