@@ -77,17 +77,13 @@ impl Disguise {
             Self::HiddenMarks => rows(table).for_each(|row| row.step = None),
             Self::OnlyCalls => {
                 for RankRows { rows, .. } in &mut table.ranks {
-                    // A gap belongs to the step of the row after it, and none comes first or last.
-                    let (starts, ends) = (
-                        rows.first().map(|row| row.start_ns),
-                        rows.chunk_by(|a, b| a.step == b.step),
-                    );
-                    let ends: Vec<_> = ends.map(|rows| rows[rows.len() - 1].end_ns).collect();
+                    // A gap belongs to the step of the row after it, so none may end a step.
+                    let steps = rows.chunk_by(|a, b| a.step == b.step);
+                    let ends: Vec<_> = steps.map(|rows| rows[rows.len() - 1].end_ns).collect();
                     rows.retain(|row| {
-                        row.op != "compute"
-                            || Some(row.start_ns) == starts
-                            || ends.contains(&row.end_ns)
+                        row.op != "compute" || row.region == START_UP || ends.contains(&row.end_ns)
                     });
+                    rows.insert(0, Row { op: "MPI_Init", ..Row::default() });
                 }
             }
             Self::NoRegions => {
