@@ -25,6 +25,8 @@ const PIECES: u64 = 8;
 const PHASES: u64 = 3;
 /// An iteration of a solver has one exchange and a few sums, with the compute between them.
 const ITERATION_CALLS: u64 = 24;
+/// Start-up may make the calls of a loop this often.
+const START_UP_PERIODS: u32 = 8;
 const FEWEST_SOLVES: u32 = 8;
 /// The longest solve is at most this many times the shortest.
 const SOLVE_LENGTHS: u32 = 4;
@@ -68,7 +70,9 @@ impl Level {
             by_count.entry(period.shape.count).or_default().push(&period.shape);
         }
         let most = by_count.values().map(Vec::len).max().unwrap_or(0);
-        let shared = by_count.values().rev().filter(|shapes| 2 * shapes.len() > most);
+        // Half of the ranks will do, as when the others serve them, but one of two will not.
+        let least = most.div_ceil(2).max(most.min(2));
+        let shared = by_count.values().rev().filter(|shapes| shapes.len() >= least);
         shared.map(|shapes| Self::of(shapes)).collect()
     }
 
@@ -94,6 +98,7 @@ impl Level {
     fn is_piece_of(&self, longer: &Self) -> bool {
         let (own, other) = (&self.shape, &longer.shape);
         let times = (other.calls + own.calls / 2) / own.calls;
+        let most_times = 100 * u64::from(other.gaps.1) / own.calls;
         // Output and checkpoints add calls to a step that is whole without them.
         let adds_calls = other.has_call || own.gaps.0 != own.gaps.1;
         let is_whole = own.has_message && own.calls < 200 * u64::from(own.gaps.0);
@@ -102,12 +107,15 @@ impl Level {
             && longer.ranks >= self.ranks
             && 2 * other.marks >= own.marks
             && !(adds_calls && is_whole);
-        let lacks_collective = other.has_collective && !own.has_collective && times <= PIECES;
+        let lacks_collective = other.has_collective
+            && !own.has_collective
+            && times <= PIECES
+            && most_times <= 2 * PIECES;
         // Solves follow each other at some pace. Chance patterns in their lengths do not.
         let ends_solve = other.count >= FEWEST_SOLVES
             && other.gaps.1 / SOLVE_LENGTHS <= other.gaps.0
             && 4 * u64::from(other.marks) >= 3 * longer.covering_marks();
-        let varies = other.gaps.1 - other.gaps.0 > other.gaps.0 / 5;
+        let varies = other.gaps.1 - other.gaps.0 >= own.gaps.0.max(other.gaps.0 / 10);
         let is_iteration = own.is_sums
             && ends_solve
             && (!other.has_call || (varies && own.calls <= 100 * ITERATION_CALLS));
@@ -201,7 +209,10 @@ pub(super) fn middle_choice(patterns: &[&RankPattern]) -> Option<Level> {
 pub(super) fn with_count(levels: &[Level], count: u32) -> Option<Level> {
     let fits = |level: &&Level| {
         let own = level.shape.count;
-        own == count || (own > count && level.is_even() && own % count <= own.div_ceil(20))
+        own == count
+            || (own > count
+                && level.is_even()
+                && own % count <= own.div_ceil(20).min(START_UP_PERIODS))
     };
     let merit = |level: &&Level| (level.shape.count / count, level.shape.count % count);
     levels.iter().filter(fits).min_by_key(merit).copied()

@@ -219,8 +219,8 @@ fn end_beyond_seam(mark: &Recurrences, usual: &[&Recurrences]) -> Option<u64> {
     }
     let head = first - each_step().map(|call| call.first.call).min()?;
     let end = each_step().map(|call| call.last).max_by_key(|place| place.call)?;
-    let (tail, period) =
-        (end.call.saturating_sub(last), (last - first) / u64::from(mark.count - 1));
-    let is_seam = 2 * head.min(tail) >= period && 2 * (head + tail) >= 3 * period;
-    (is_seam && tail <= 2 * period && u64::from(mark.run) <= period).then_some(end.event)
+    let (tail, (fewest, most)) = (end.call.saturating_sub(last), mark.gaps);
+    let (fewest, most) = (u64::from(fewest), u64::from(most));
+    let is_seam = 2 * head.min(tail) >= fewest && 2 * (head + tail) >= 3 * fewest;
+    (is_seam && tail <= 2 * most && u64::from(mark.run) <= fewest).then_some(end.event)
 }

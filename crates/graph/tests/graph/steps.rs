@@ -60,6 +60,10 @@ impl Job {
         graph.plan.main_group().steps.len()
     }
 
+    fn steps_from(&self, choice: StepChoice) -> String {
+        build_with_steps(&self.trace.finish(), choice).unwrap().report.steps_from
+    }
+
     fn found(&self) -> usize {
         self.steps(StepChoice::Pattern)
     }
@@ -232,6 +236,8 @@ fn a_solvers_iterations_are_pieces_of_a_time_step() {
 #[test]
 fn a_count_takes_the_loop_that_repeats_so_often_or_joins_a_shorter_ones_rounds() {
     assert_eq!(implicit(60, |_| 6).steps(StepChoice::Count(360)), 360);
+    let converging = implicit(30, |step| 40 / (1 + step) + 2);
+    assert!(converging.steps_from(StepChoice::Count(30)).contains("repeats 30 times"));
     // Nothing tells the four stages of a step apart, and the first exchange is start-up.
     let mut job = Job::new(2);
     job.work("stage", MS).halo("stage");
