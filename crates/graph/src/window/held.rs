@@ -99,7 +99,7 @@ impl<'a> Wait<'a> {
         let started = started.filter(|half| self.call.closes == 0 && half.role.sends());
         let found = self.closed().chain(started).filter_map(|half| match half.role {
             Role::Void | Role::Probe | Role::From | Role::To => None,
-            Role::Collective(_) => self.relay(half, &self.window.collectives.all[half.partner()?]),
+            Role::Collective(_) => self.relay(half),
             _ if self.only_buffers(half) => None,
             _ => self.peer_entry(half),
         });
@@ -148,11 +148,29 @@ impl<'a> Wait<'a> {
     }
 
     /// The trace does not say who is whose parent in a tree, so any member may be the inner rank.
-    fn relay(&self, half: &Half, instance: &Instance) -> Option<(Suspect, Source)> {
-        let (group, off_node) = (instance.group, instance.off_node);
+    /// A rank that has run ahead may also be held until a member enters an earlier collective.
+    fn relay(&self, half: &Half) -> Option<(Suspect, Source)> {
+        let instance = |half: &Half| Some(&self.window.collectives.all[half.partner()?]);
+        let Instance { group, off_node, .. } = *instance(half)?;
         let link =
             Link { kind: LinkKind::Relay(group), off_node, bytes: half.bytes, queued_bytes: 0 };
         let earliest_ns = self.earliest_ns(&Link { kind: LinkKind::Collective(group), ..link });
+        let halves = &self.track.halves;
+        let posted = &halves[..halves.partition_point(|own| own.start_ns <= half.start_ns)];
+        let own = posted.iter().rev().skip_while(|own| !std::ptr::eq(*own, half));
+        own.filter(|own| matches!(own.role, Role::Collective(_)) && own.comm == half.comm)
+            .filter_map(instance)
+            .take_while(|instance| !instance.is_whole() || instance.last.start_ns >= earliest_ns)
+            .filter_map(|instance| self.last_entry(instance, earliest_ns, link))
+            .max_by_key(|(suspect, _)| (suspect.entry.start_ns, suspect.rank))
+    }
+
+    fn last_entry(
+        &self,
+        instance: &Instance,
+        earliest_ns: i64,
+        link: Link,
+    ) -> Option<(Suspect, Source)> {
         let entries = instance.entries.get_or_init(|| self.entries(instance));
         let before =
             &entries[..entries.partition_point(|(entry, ..)| entry.start_ns <= self.call.end_ns)];

@@ -39,6 +39,19 @@ fn through_an_inner_rank_of_a_broadcast() {
 }
 
 #[test]
+fn through_a_root_that_ran_ahead_until_its_buffers_were_full() {
+    let mut trace = TraceBuilder::new(2);
+    trace.rank(1).compute(STALL + 20 * US);
+    for turn in 1..=13 {
+        let end_ns = if turn < 13 { turn * US } else { STALL + 22 * US };
+        trace.rank(0).collective(Collective::Bcast, Some(0), end_ns);
+        let end_ns = trace.rank(1).now_ns() + 3 * US;
+        trace.rank(1).collective(Collective::Bcast, Some(0), end_ns).compute(10 * US);
+    }
+    assert_all_recover(&unstalled(&trace, 1, 0));
+}
+
+#[test]
 fn through_an_inner_rank_of_a_reduce() {
     let mut trace = TraceBuilder::new(4);
     let ends =
