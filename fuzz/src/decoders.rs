@@ -143,5 +143,5 @@ pub fn table(bytes: &[u8]) {
 }
 
 pub fn tile(bytes: &[u8]) {
-    let _ = Tile::decode(bytes);
+    let _ = Tile::decode(&bytes.to_vec().into());
 }

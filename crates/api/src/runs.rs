@@ -143,6 +143,8 @@ pub struct Effort {
     pub frames: u64,
     /// Of the frames that went to another server.
     pub frame_bytes: u64,
+    /// Of the graph that they read.
+    pub tile_bytes: u64,
 }
 
 impl std::iter::Sum for Effort {
@@ -154,6 +156,7 @@ impl std::iter::Sum for Effort {
             queued_ns: a.queued_ns + b.queued_ns,
             frames: a.frames + b.frames,
             frame_bytes: a.frame_bytes + b.frame_bytes,
+            tile_bytes: a.tile_bytes + b.tile_bytes,
         })
     }
 }

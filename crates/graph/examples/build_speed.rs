@@ -24,7 +24,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (events, windows) = (graph.plan.events() as f64, &graph.plan.windows);
     let bytes: usize = graph.tiles.iter().flatten().map(|tile| tile.len()).sum();
     let middle = &graph.tiles[windows.len() / 2];
-    let tiles = middle.iter().map(|tile| ripplecast_tile::Tile::decode(tile));
+    let tiles = middle.iter().map(ripplecast_tile::Tile::decode);
     let tiles = tiles.collect::<Result<Vec<_>, _>>()?;
     let sum = |count: fn(&ripplecast_tile::Tile) -> usize| tiles.iter().map(count).sum::<usize>();
     println!(

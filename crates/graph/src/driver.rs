@@ -160,12 +160,12 @@ async fn settle_reading(
     let mut spec =
         SurveySpec { reading, seek_steps: Some(choice.clone()), ..SurveySpec::default() };
     let scale = |spec: &mut SurveySpec, events: u64| {
-        let window_calls = window_calls(input, events, events / 2);
+        let fixed_calls = windows::fixed_calls(ranks, events);
         spec.sample_below = sample_below(SAMPLED_EVENTS, events);
         spec.sampling = Sampling::calls(ranks, events);
-        spec.mark_calls = window_calls.div_ceil(MARKS_PER_WINDOW);
+        spec.mark_calls = fixed_calls.div_ceil(MARKS_PER_WINDOW);
         spec.max_meetings =
-            (events / u64::from(ranks.max(1)) / MEETING_CALLS).max(4 * events / window_calls + 64);
+            (events / u64::from(ranks.max(1)) / MEETING_CALLS).max(4 * events / fixed_calls + 64);
     };
     scale(&mut spec, input.events);
     let mut survey = look(workers, &spec).await?;

@@ -13,6 +13,9 @@ use crate::survey::RankSurvey;
 const SHARD_RANKS: usize = 128;
 /// Small traces get this many shards, if they have the ranks, so that they can be partitioned.
 const MIN_SHARDS: usize = 64;
+/// But the engine runs a shard's ranks side by side, so it gets one more for each so many events of
+/// the trace, up to half its usual size.
+const EVENTS_FOR_A_RANK: u64 = 1 << 17;
 
 /// Nodes stay whole, unless ranks are so scattered over them that most messages would cross shards.
 pub(crate) fn shards(ranks: &[RankSurvey], rank_node: &[u32], nodes: usize) -> Vec<Shard> {
@@ -56,7 +59,9 @@ fn of_units(ranks: &[RankSurvey], rank_unit: &[u32], units: usize) -> Vec<Shard>
             }
         }
     }
-    let wanted = (ranks.len() / SHARD_RANKS).max(MIN_SHARDS.min(ranks.len()));
+    let events: u64 = ranks.iter().map(|rank| rank.events).sum();
+    let least_ranks = (events / EVENTS_FOR_A_RANK).clamp(1, SHARD_RANKS as u64 / 2) as usize;
+    let wanted = (ranks.len() / SHARD_RANKS).max((ranks.len() / least_ranks).clamp(1, MIN_SHARDS));
     let weight = |ranks: &Vec<&RankSurvey>| ranks.iter().map(|rank| rank.calls + 1).sum();
     let mut graph = UnitGraph {
         weights: members.iter().map(weight).collect(),

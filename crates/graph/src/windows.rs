@@ -1,6 +1,7 @@
 //! Chooses where windows end: at a likely cut when one is near, and otherwise at a time.
 //!
-//! No window ends at a time inside a collective at which another window ends.
+//! No window ends at a time inside a collective at which another window ends. Noise starts afresh
+//! at some cuts, so those are *fixed* by the trace alone, and every size of window ends at them.
 
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,7 @@ pub(crate) struct Boundary {
     pub meeting: Option<u32>,
     /// Whether the survey saw nothing open across it. Only building the window can prove a cut.
     pub quiet: bool,
+    pub fixed: bool,
 }
 
 /// How many calls a window should have.
@@ -42,6 +44,29 @@ pub(crate) fn window_bytes(ranks: u32, window_calls: u64, calls: u64, halves: u6
     weight * WEIGHT_BYTES + u64::from(ranks) * RANK_BYTES
 }
 
+/// About how many calls lie between two fixed cuts. Changing this changes the model.
+pub(crate) fn fixed_calls(ranks: u32, calls: u64) -> u64 {
+    let ranks = u64::from(ranks);
+    (calls / 16).min(ranks.min(64) << 12).max(ranks << 6).max(1)
+}
+
+/// The first quiet meeting after each multiple of [`fixed_calls`], unless ranks enter it so early
+/// that its window would be too large.
+fn fixed_cuts<'a>(survey: &Survey, mark_calls: u64, meetings: &[&'a Meeting]) -> Vec<&'a Meeting> {
+    let calls: u64 = survey.ranks.iter().map(|rank| rank.calls).sum();
+    let apart = fixed_calls(survey.ranks.len() as u32, calls);
+    let calls_until =
+        |ns| survey.marks.partition_point(|&mark_ns| mark_ns < ns) as u64 * mark_calls;
+    let is_usable = |meeting: &&Meeting| {
+        meeting.balance == 0
+            && meeting.calls_before <= calls_until(meeting.first_entry_ns) + apart.min(1 << 22)
+            && (apart..calls.saturating_sub(apart / 4)).contains(&meeting.calls_before)
+    };
+    let mut fixed: Vec<_> = meetings.iter().copied().filter(is_usable).collect();
+    fixed.dedup_by_key(|meeting| meeting.calls_before / apart);
+    fixed
+}
+
 /// The communicator of the meetings, and the end of every window but the last.
 pub(crate) fn boundaries(survey: &Survey, mark_calls: u64, target: u64) -> (u64, Vec<Boundary>) {
     let is_quiet = |meeting: &Meeting| meeting.balance == 0;
@@ -56,7 +81,8 @@ pub(crate) fn boundaries(survey: &Survey, mark_calls: u64, target: u64) -> (u64,
 
     let mut boundaries = Vec::<Boundary>::new();
     let (mut done, mut last_time_ns, mut free_ns) = (0, i64::MIN, i64::MIN);
-    while calls.saturating_sub(done) > target + target / 4 {
+    let mut fixed = fixed_cuts(survey, mark_calls, meetings).into_iter().peekable();
+    while calls.saturating_sub(done) > target + target / 4 || fixed.peek().is_some() {
         let passed = |m: &&Meeting| m.calls_before <= done || m.first_entry_ns <= last_time_ns;
         meetings = &meetings[meetings.partition_point(passed)..];
         let near =
@@ -79,14 +105,24 @@ pub(crate) fn boundaries(survey: &Survey, mark_calls: u64, target: u64) -> (u64,
                 beyond = Some(next);
             }
         }
-        if let Some(meeting) = best.or(beyond) {
+        let mut chosen = best.or(beyond).copied();
+        if let Some(&due) = fixed.peek() {
+            let before = marks.partition_point(|&mark_ns| mark_ns < due.first_entry_ns);
+            mark = mark.min(before.saturating_sub(1));
+            if due.calls_before <= done + target * 5 / 4 || chosen.is_none() && before <= first_free
+            {
+                chosen = Some(due);
+            }
+        }
+        if let Some(meeting) = chosen {
             let (time_ns, quiet) = (meeting.last_entry_ns, is_quiet(meeting));
-            boundaries.push(Boundary { time_ns, meeting: Some(meeting.number), quiet });
+            let fixed = fixed.next_if(|due| due.number == meeting.number).is_some();
+            boundaries.push(Boundary { time_ns, meeting: Some(meeting.number), quiet, fixed });
             (done, free_ns) = (meeting.calls_before, meeting.last_exit_ns);
             continue;
         }
         let Some(&time_ns) = marks.get(mark) else { break };
-        boundaries.push(Boundary { time_ns, meeting: None, quiet: false });
+        boundaries.push(Boundary { time_ns, meeting: None, quiet: false, fixed: false });
         (done, last_time_ns, free_ns) = (mark as u64 * mark_calls, time_ns, time_ns);
     }
     (comm, boundaries)

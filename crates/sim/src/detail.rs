@@ -1,22 +1,12 @@
 //! Every time in one window, on the run's clock. A run stores none of this; it is simulated again.
 
-use ripplecast_tile::{RegionId, Tile, WindowId};
-use ripplecast_trace::{Nanos, RankId};
-use serde::{Deserialize, Serialize};
+use ripplecast_tile::{Arrival, Lengths, Tile, WindowId};
+use ripplecast_trace::Nanos;
 
-/// A slot's value: when a call started, whose it was, and the region of that rank's latest
-/// compute block in the window, or else the call's own.
-///
-/// A join passes on its latest input, and among equals that of the lowest rank. With model costs,
-/// a send's time is when its network card took it, which is also what its own post slot holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Arrival {
-    pub time: Nanos,
-    /// [`RankId::NONE`] in the slot carried into a segment's first window. That slot's origin is
-    /// the `last_entry` of the window before.
-    pub rank: RankId,
-    pub region: RegionId,
-}
+use crate::SimError;
+use crate::engine::{Events, Setting, ShardState};
+use crate::noise::{self, Detours};
+use crate::vector::Single;
 
 #[derive(Clone, Debug, Default)]
 pub struct ShardDetail {
@@ -29,6 +19,7 @@ pub struct ShardDetail {
     pub end: Vec<Nanos>,
     /// For each edge, its cost under the scenario. It is negative if model costs leave it out.
     pub edge_cost: Vec<Nanos>,
+    /// With model costs, a send's time is when its NIC took it.
     pub slots: Vec<Arrival>,
 }
 
@@ -48,4 +39,52 @@ impl ShardDetail {
         times.for_each(|time| *time += by);
         self.slots.iter_mut().for_each(|slot| slot.time += by);
     }
+}
+
+/// Fills in the events between a tile's waits, given its slots and when each wait ended.
+pub(crate) fn expand(
+    Setting { model, rules, window, shard, .. }: Setting<'_>,
+    Events { detail, pricing, .. }: Events,
+    began: ShardState,
+    (slots, ready_log): (Vec<Arrival>, Option<Vec<Vec<i64>>>),
+) -> Result<ShardDetail, SimError> {
+    let (plan, tile, began) = (model.plan(), detail.tile, began.into_clocks());
+    let Lengths { gap_ns, residual_ns, cost_ns } = pricing.lengths;
+    let (mut start, mut end) =
+        (Vec::with_capacity(tile.entries()), Vec::with_capacity(tile.entries()));
+    let (segment, mut detours) = (model.recorded_start(window), Vec::<Detours>::new());
+    let tracks = tile.track_spans().zip(&plan.shards[shard.index()].ranks).zip(&began);
+    for ((((_, entries), &rank), clock), readies) in tracks.zip(ready_log.unwrap_or_default()) {
+        let sources = 0..rules.patterns.len();
+        detours.clear();
+        detours.extend(
+            sources.map(|source| rules.detours::<Single>((plan, &[rank]), source, segment)),
+        );
+        let (mut now_ns, mut readies) = (clock.0, readies.into_iter());
+        let mut quiet_ns = noise::quiet_ns::<Single>(&detours, 1).0;
+        let mut work = |now_ns: i64, work_ns: i64, active: u32, has_waited: bool| {
+            if now_ns + work_ns <= quiet_ns || work_ns == 0 && !has_waited {
+                return now_ns + work_ns;
+            }
+            let work = [now_ns, now_ns + work_ns].map(Single);
+            let end_ns = noise::finish((&rules.patterns, &mut detours), active, work, 1).0;
+            quiet_ns = noise::quiet_ns::<Single>(&detours, 1).0;
+            end_ns
+        };
+        for entry in entries.clone() {
+            let (waits, active) = (tile.action_of(entry).edges > 0, pricing.noise[entry]);
+            now_ns = work(now_ns, gap_ns[entry], active, false);
+            start.push(Nanos(now_ns));
+            if waits {
+                now_ns = readies.next().ok_or(SimError::Inconsistent("a wait never ended"))?;
+            }
+            now_ns = work(now_ns, residual_ns[entry], active, waits);
+            end.push(Nanos(now_ns));
+        }
+        if plan.windows[window.index()].cut && !entries.is_empty() {
+            end[entries.end - 1] = slots[tile.carry[0] as usize].time;
+        }
+    }
+    let edge_cost = cost_ns.into_iter().map(Nanos).collect();
+    Ok(ShardDetail { tile, began, start, end, edge_cost, slots })
 }

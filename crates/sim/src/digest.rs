@@ -1,76 +1,74 @@
-//! The digest of a timeline: the sum, over every event, of a weight times (end - previous end).
+//! The digest of a timeline: two weighted sums, each modulo 2^64.
 //!
-//! The weight is a hash of the rank and the event's number. The sum is commutative, so it does not
-//! depend on how ranks were split. It is linear in time, so an event that spans two segments can be
-//! added in two pieces by servers that know nothing of each other.
+//! One is over the time that each call took until its edges let it go on, and the other over the time
+//! that each rank spent in each phase. Those fix every other time of the rank. The sums do not depend
+//! on how ranks were split, and are linear in time, so a wait or a phase that spans two segments can
+//! be added in two pieces by servers that know nothing of each other.
 
 use std::fmt;
 use std::ops::AddAssign;
 
+use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+use crate::vector::{Single, Vector};
 
-/// A bijection in which every input bit reaches every output bit (SplitMix64's constants).
-#[inline]
-pub(crate) fn mix(mut word: u64) -> u64 {
-    word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+const GOLDEN: i64 = 0x9e37_79b9_7f4a_7c15_u64 as i64;
+
+/// The `counter`th word of the sequence that `key` names (SplitMix64's constants).
+#[inline(always)]
+pub(crate) fn draw<V: Vector>(key: V, counter: V) -> V {
+    let word = key + (counter + V::splat(1)) * V::splat(GOLDEN);
+    let word = (word ^ (word >> 30)) * V::splat(0xbf58_476d_1ce4_e5b9_u64 as i64);
+    let word = (word ^ (word >> 27)) * V::splat(0x94d0_49bb_1331_11eb_u64 as i64);
     word ^ (word >> 31)
 }
 
-/// The `counter`th word of the sequence that `key` names.
-#[inline]
-pub(crate) fn draw(key: u64, counter: u64) -> u64 {
-    mix(key.wrapping_add(counter.wrapping_add(1).wrapping_mul(GOLDEN)))
+/// The odd weight of a rank's event or phase. `rank` is the rank's number times 2^32.
+#[inline(always)]
+pub(crate) fn weight<V: Vector>(rank: V, number: V) -> V {
+    let word = ((rank << 10) ^ number) * V::splat(GOLDEN);
+    let word = (word ^ (word >> 32)) * V::splat(0xd6e8_feb8_6659_fd93_u64 as i64);
+    ((word ^ (word >> 32)) << 1) + V::splat(1)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digest(u128);
+pub struct Digest {
+    pub(crate) waits: i64,
+    pub(crate) phases: i64,
+}
 
 impl Digest {
-    /// Adds `ns` of the time between the end of a rank's event and the end of the one before.
-    pub fn add_event(&mut self, rank: RankId, event: u64, ns: i64) {
-        self.add_weighted(Weights::new(rank, event).current(), ns);
+    /// Adds `ns` of the time from the start of a rank's call until its edges let it go on.
+    pub fn add_wait(&mut self, rank: RankId, event: u64, ns: i64) {
+        self.add_times(Self { waits: Self::weight(rank, event as i64), phases: 0 }, ns);
     }
 
-    #[inline]
-    pub(crate) fn add_weighted(&mut self, weight: u64, ns: i64) {
-        self.0 = self.0.wrapping_add(u128::from(weight) * u128::from(ns as u64));
+    /// Adds `ns` of a rank's time in a phase.
+    pub fn add_phase(&mut self, rank: RankId, phase: Phase, ns: i64) {
+        self.add_times(Self { waits: 0, phases: Self::weight(rank, phase.0.into()) }, ns);
+    }
+
+    fn weight(rank: RankId, number: i64) -> i64 {
+        weight(Single(i64::from(rank.0) << 32), Single(number)).0
+    }
+
+    pub(crate) fn add_times(&mut self, other: Self, times: i64) {
+        self.waits = self.waits.wrapping_add(other.waits.wrapping_mul(times));
+        self.phases = self.phases.wrapping_add(other.phases.wrapping_mul(times));
     }
 }
 
 impl AddAssign for Digest {
     fn add_assign(&mut self, other: Self) {
-        self.0 = self.0.wrapping_add(other.0);
+        self.add_times(other, 1);
     }
 }
 
-/// 32 hexadecimal digits. An odd factor spreads the sum over all of them and loses nothing.
+/// 32 hexadecimal digits. A change to either sum shows in the first few.
 impl fmt::Display for Digest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:032x}", self.0.wrapping_mul(0x2360_ed05_1fc6_5da4_4385_df64_9fcc_f645))
-    }
-}
-
-/// The weights of one rank's events, in order.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Weights(u64);
-
-impl Weights {
-    pub fn new(rank: RankId, event: u64) -> Self {
-        Self(draw(0, u64::from(rank.0)).wrapping_add(event.wrapping_mul(GOLDEN)))
-    }
-
-    #[inline]
-    pub fn current(self) -> u64 {
-        let word = (self.0 ^ (self.0 >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93);
-        (word ^ (word >> 32)) | 1
-    }
-
-    #[inline]
-    pub fn skip(&mut self, events: u32) {
-        self.0 = self.0.wrapping_add(u64::from(events).wrapping_mul(GOLDEN));
+        write!(f, "{:016x}{:016x}", draw(Single(self.waits), Single(self.phases)).0, self.phases)
     }
 }

@@ -7,29 +7,35 @@
 
 mod detail;
 mod digest;
+mod effects;
 mod engine;
 mod local;
 mod model;
 mod noise;
 mod outline;
+mod priced;
 mod replay;
 mod scenario;
 mod totals;
+mod vector;
 
-pub use detail::{Arrival, ShardDetail, WindowDetail};
+pub use detail::{ShardDetail, WindowDetail};
 pub use digest::Digest;
 pub use engine::{
-    Checkpoint, Frame, Output, Partition, Poll, Priced, Protocol, ShardCheckpoint, SimError, Task,
-    Traffic, partition, split_shards,
+    Baseline, Checkpoint, Frame, Keeps, Output, Partition, Poll, Protocol, Read, Shift, SimError,
+    Task, Traffic, difference, partition, split_shards,
 };
-pub use local::{LocalRun, MemoryGraph, run_task};
-pub use model::{MAX_LANES, Model};
-pub use outline::{LongestWait, Outline, PhaseOutline, Tally, WaitKind, Waits, WindowOutline};
+pub use local::{LocalRun, MemoryGraph, run_alone, run_task};
+pub use model::{MAX_VARIANTS, Model, RARITY};
+pub use outline::{LongestWait, Outline, PhaseOutline, Tally, Waits, WindowOutline};
+pub use priced::Priced;
 pub use replay::{Replayer, Source, Walk, Walked};
+pub use ripplecast_tile::{Arrival, WaitKind};
 pub use scenario::{
     Clause, Costs, Scenario, ScenarioError, Shorten, Sweep, Variant, duration_ns, percent,
 };
 pub use totals::{RankTotals, RegionTotals, Totals};
+pub use vector::InstructionSet;
 
 /// Goes up whenever the same trace and scenario would give another timeline.
 pub const MODEL_VERSION: u32 = 2;

@@ -1,14 +1,14 @@
 //! Drives the partitions of a task within one process, in rounds.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{GraphPlan, Tile, WindowId};
+use ripplecast_tile::{GraphPlan, WindowId, program_bytes};
 
 use crate::{
-    Checkpoint, Frame, Model, Outline, Output, Partition, Poll, Protocol, Replayer, Scenario,
+    Checkpoint, Frame, Model, Outline, Output, Partition, Poll, Protocol, Read, Replayer, Scenario,
     SimError, Source, Task, Totals, Traffic, partition,
 };
 
@@ -22,9 +22,6 @@ pub fn run_task(
     source: &dyn Source,
 ) -> Result<(Output, Kept), SimError> {
     let task = Arc::new(task);
-    // A source may block, so it is asked from this thread, and not from the pool's.
-    let tiles: BTreeMap<WindowId, OnceLock<Vec<Bytes>>> =
-        task.windows.clone().map(|window| (WindowId(window), OnceLock::new())).collect();
     let mut members: Vec<(Box<dyn Partition>, Poll)> = (0..task.partitions())
         .map(|index| Ok((partition(model, &task, index, start)?, Poll::Worked)))
         .collect::<Result<_, SimError>>()?;
@@ -38,18 +35,21 @@ pub fn run_task(
         };
         let sent: Vec<Vec<(u32, Frame)>> =
             members.par_iter_mut().map(turn).collect::<Result<_, SimError>>()?;
-        for (index, (member, poll)) in (0..).zip(&mut members) {
+        // A source may block, so it is asked from this thread, and not from the pool's.
+        let needs = members
+            .iter()
+            .flat_map(|(_, poll)| if let Poll::Needs(reads) = poll { &reads[..] } else { &[] });
+        let mut tiles = read_all(source, needs)?.into_iter();
+        for (member, poll) in &mut members {
             while let Some((window, part)) = member.poll_checkpoint() {
-                kept.entry(window).or_default().merge(part);
+                match kept.get_mut(&window) {
+                    Some(whole) => whole.merge(part),
+                    None => _ = kept.insert(window, part),
+                }
             }
-            if let Poll::Needs(window) = *poll {
-                let all = match tiles[&window].get() {
-                    Some(all) => all,
-                    None => source.tiles(window).map(|all| tiles[&window].get_or_init(|| all))?,
-                };
-                let shards = task.shards(index);
-                let own = all.get(shards.start as usize..shards.end as usize).unwrap_or_default();
-                member.handle_tiles(window, own.to_vec())?;
+            if let Poll::Needs(reads) = poll {
+                let count = reads.iter().map(|read| read.shards.len()).sum();
+                member.handle_tiles(tiles.by_ref().take(count).collect())?;
                 *poll = Poll::Worked;
             }
         }
@@ -67,6 +67,41 @@ pub fn run_task(
     }
     let outputs = members.into_par_iter().map(|(member, _)| member.finish()).collect();
     Ok((Output::merge(outputs), kept))
+}
+
+/// Runs a partition that has every shard to its end.
+pub fn run_alone(
+    mut partition: Box<dyn Partition>,
+    source: &dyn Source,
+) -> Result<Output, SimError> {
+    loop {
+        match partition.advance()? {
+            Poll::Worked => {}
+            Poll::Needs(reads) => partition.handle_tiles(read_all(source, reads.iter())?)?,
+            Poll::Idle => return Err(SimError::Inconsistent("the graph has a cycle")),
+            Poll::Done => return Ok(partition.finish()),
+        }
+    }
+}
+
+/// Reads that follow each other go to the source as one.
+fn read_all<'a>(
+    source: &dyn Source,
+    reads: impl Iterator<Item = &'a Read>,
+) -> Result<Vec<Bytes>, SimError> {
+    let mut joined = Vec::<Read>::new();
+    for read in reads {
+        match joined.last_mut() {
+            Some(last)
+                if (last.window, last.whole, last.shards.end)
+                    == (read.window, read.whole, read.shards.start) =>
+            {
+                last.shards.end = read.shards.end;
+            }
+            _ => joined.push(read.clone()),
+        }
+    }
+    Ok(joined.iter().map(|read| source.read(read)).collect::<Result<Vec<_>, _>>()?.concat())
 }
 
 /// A small graph held in memory, for tests and tools.
@@ -90,11 +125,6 @@ pub struct LocalRun {
 
 impl MemoryGraph {
     /// Takes the tiles by window, then by shard.
-    pub fn new(plan: GraphPlan, tiles: &[Vec<Tile>]) -> Self {
-        let encode = |row: &Vec<Tile>| row.iter().map(|tile| tile.encode().into()).collect();
-        Self::encoded(plan, tiles.par_iter().map(encode).collect())
-    }
-
     pub fn encoded(plan: GraphPlan, tiles: Vec<Vec<Bytes>>) -> Self {
         Self { plan: Arc::new(plan), tiles: Arc::new(tiles), checkpoints: Arc::default() }
     }
@@ -107,7 +137,7 @@ impl MemoryGraph {
     ) -> Result<LocalRun, SimError> {
         let mut outlines = Vec::new();
         let mut first = None;
-        for model in Model::passes(&self.plan, scenario, protocol.lanes())? {
+        for model in Model::passes(&self.plan, scenario, protocol.variants())? {
             let model = Arc::new(model);
             let windows = 0..self.plan.windows.len() as u32;
             let task = Task { protocol, ..Task::new(&model, windows, partitions) };
@@ -127,8 +157,15 @@ impl MemoryGraph {
 }
 
 impl Source for MemoryGraph {
-    fn tiles(&self, window: WindowId) -> Result<Vec<Bytes>, SimError> {
-        self.tiles.get(window.index()).cloned().ok_or(SimError::Inconsistent("no such window"))
+    fn read(&self, Read { window, shards, whole }: &Read) -> Result<Vec<Bytes>, SimError> {
+        let tiles = self
+            .tiles
+            .get(window.index())
+            .and_then(|all| all.get(shards.start as usize..shards.end as usize));
+        let part = |tile: &Bytes| {
+            Ok(if *whole { tile.clone() } else { tile.slice(..program_bytes(tile)?) })
+        };
+        tiles.ok_or(SimError::Inconsistent("no such tile"))?.iter().map(part).collect()
     }
 
     fn checkpoint(&self, window: WindowId) -> Option<Checkpoint> {

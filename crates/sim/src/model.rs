@@ -5,17 +5,22 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_tile::{Evidence, GraphPlan, Network, Parameter, RegionId, ShardId, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::digest::draw;
-use crate::noise::{Cursor, Pattern, Sharing};
+use crate::noise::{self, Detours, Pattern, Sharing};
 use crate::scenario::changes::{Change, Changes};
 use crate::scenario::select::Selection;
 use crate::scenario::{Costs, Scenario, ScenarioError};
+use crate::vector::{InstructionSet, Lanes, Single, Vector};
 
 /// The most variants that share one pass over the graph.
-pub const MAX_LANES: usize = 8;
+pub const MAX_VARIANTS: usize = 8;
+/// Simulating only what differs pays while no more than one in this many tiles does.
+pub const RARITY: u32 = 6;
+const MAX_UNCUT_WINDOWS: u32 = 32;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Rule {
@@ -25,46 +30,84 @@ pub(crate) struct Rule {
     pub has_compute: bool,
 }
 
-/// One variant. Its first rules are its sources of noise, in the order of `patterns`.
+impl Rule {
+    pub fn reaches(&self, plan: &GraphPlan, window: WindowId) -> bool {
+        let mut held = plan.windows[window.index()].phases.iter();
+        held.any(|phases| self.selection.has_any_phase(*phases.start(), *phases.end()))
+    }
+}
+
+/// One variant of a scenario, applied. Its first rules are its sources of noise, in the order of
+/// `patterns`.
 #[derive(Clone, Debug)]
-pub(crate) struct Lane {
+pub(crate) struct Rules {
     pub rules: Vec<Rule>,
     pub patterns: Vec<Pattern>,
     pub network: Network,
     seed: u64,
 }
 
-impl Lane {
-    /// A rank's cursor in one source, in the segment that starts at `segment`.
-    pub fn cursor(&self, plan: &GraphPlan, source: usize, rank: RankId, segment: u32) -> Cursor {
-        match self.rules.get(source) {
-            Some(Rule { selection, change: Change::Jitter { sharing, .. }, .. })
-                if selection.has_rank(rank) =>
-            {
-                let owner = match sharing {
-                    Sharing::Rank => rank.0,
-                    Sharing::Node => plan.node_of(rank).id.0,
-                    Sharing::All => 0,
-                };
-                let parts = [source as u64, u64::from(owner), u64::from(segment)];
-                Cursor::new(parts.into_iter().fold(draw(0, self.seed), draw))
-            }
-            _ => Cursor::QUIET,
+impl Rules {
+    /// Those of the recording.
+    pub fn none(plan: &GraphPlan) -> Self {
+        Self { rules: Vec::new(), patterns: Vec::new(), network: plan.network, seed: 0 }
+    }
+
+    pub fn in_shard(&self, shard: ShardId) -> impl Iterator<Item = (usize, &Rule)> + Clone {
+        self.rules.iter().enumerate().filter(move |(_, rule)| rule.selection.has_shard(shard))
+    }
+
+    /// Whether a tile has a change to a single event, which its program cannot show.
+    pub fn changes_an_event(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
+        self.in_shard(shard).any(|(_, rule)| {
+            matches!(rule.change, Change::Delay { .. } | Change::Shorten { .. })
+                && rule.reaches(plan, window)
+        })
+    }
+
+    /// One source's detours for a bundle's ranks, in the segment that was recorded from `segment` on.
+    #[inline(always)]
+    pub fn detours<V: Vector>(
+        &self,
+        (plan, ranks): (&GraphPlan, &[RankId]),
+        source: usize,
+        segment: Nanos,
+    ) -> Detours {
+        let Rule { selection, change: Change::Jitter { sharing, .. }, .. } = &self.rules[source]
+        else {
+            unreachable!("sources of noise come first")
+        };
+        let (mut owners, mut noisy) = (Lanes::default(), 0 as Mask);
+        for (lane, (owner, &rank)) in owners.0.iter_mut().zip(ranks).enumerate().take(LANES) {
+            noisy |= Mask::from(selection.has_rank(rank)) << lane;
+            *owner = match sharing {
+                Sharing::Rank => rank.0.into(),
+                Sharing::Node => plan.node_of(rank).id.0.into(),
+                Sharing::All => 0,
+            };
         }
+        let parts = [self.seed as i64, source as i64, segment.0].map(Single);
+        let key = V::splat(parts.into_iter().fold(Single(0), draw).0);
+        Detours::new(draw(key, V::load(&owners, noisy)), noisy)
     }
 }
 
-/// Up to [`MAX_LANES`] variants of a scenario that have the same segments.
+/// Up to [`MAX_VARIANTS`] variants of a scenario that have the same segments.
 #[derive(Clone, Debug)]
 pub struct Model {
     plan: Arc<GraphPlan>,
     costs: Costs,
-    pub(crate) lanes: Vec<Lane>,
+    pub(crate) variants: Vec<Rules>,
     /// The first window of each segment.
     starts: Vec<u32>,
-    /// Shards that have ranks of a node on both sides of their end, if nodes share cards.
+    /// The same for the windows that need only a time from the past: under anchored costs, all
+    /// that follow a cut.
+    fresh_starts: Vec<u32>,
+    /// Shards that have ranks of a node on both sides of their end, if nodes share NICs.
     straddled: Vec<bool>,
     notes: Vec<String>,
+    /// It never changes a result.
+    pub instructions: InstructionSet,
 }
 
 impl Model {
@@ -73,23 +116,23 @@ impl Model {
         Self::of_variant(plan, &scenario.variants()?[0].scenario)
     }
 
-    /// Models for all of a scenario's variants, in order, with at most `lanes` in each.
+    /// Models for all of a scenario's variants, in order, with at most `variants` in each.
     pub fn passes(
         plan: &Arc<GraphPlan>,
         scenario: &Scenario,
-        lanes: usize,
+        variants: usize,
     ) -> Result<Vec<Self>, ScenarioError> {
         let mut passes: Vec<Self> = Vec::new();
         for variant in scenario.variants()? {
             let model = Self::of_variant(plan.clone(), &variant.scenario)?;
             match passes.last_mut() {
-                // Each variant has its own order at a network card, so those cannot share a pass.
+                // Under model costs a window takes too much memory to have many variants open.
                 Some(last)
-                    if last.lanes.len() < lanes.min(MAX_LANES)
+                    if last.variants.len() < variants.min(MAX_VARIANTS)
                         && last.starts == model.starts
                         && model.costs == Costs::Anchored =>
                 {
-                    last.lanes.extend(model.lanes);
+                    last.variants.extend(model.variants);
                 }
                 _ => passes.push(model),
             }
@@ -122,11 +165,15 @@ impl Model {
             notes.push("The trace ran on one node, so --network changes nothing.".to_owned());
         }
         notes.extend(fit_notes(&plan, &changes));
-        let starts = segment_starts(&plan, &patterns);
-        let network = changes.network(plan.network);
-        let lanes = vec![Lane { rules, patterns, network, seed: changes.seed }];
-        let straddled = if changes.costs == Costs::Model { straddled(&plan) } else { Vec::new() };
-        Ok(Self { plan, costs: changes.costs, lanes, starts, straddled, notes })
+        let (costs, network) = (changes.costs, changes.network(plan.network));
+        let starts = segment_starts(&plan, &patterns, costs);
+        let (fresh_starts, straddled) = match costs {
+            Costs::Anchored => (segment_starts(&plan, &[], costs), Vec::new()),
+            Costs::Model => (starts.clone(), straddled(&plan)),
+        };
+        let variants = vec![Rules { rules, patterns, network, seed: changes.seed }];
+        let instructions = InstructionSet::default();
+        Ok(Self { plan, costs, variants, starts, fresh_starts, straddled, notes, instructions })
     }
 
     pub fn plan(&self) -> &Arc<GraphPlan> {
@@ -137,8 +184,8 @@ impl Model {
         self.costs
     }
 
-    pub fn lanes(&self) -> usize {
-        self.lanes.len()
+    pub fn variants(&self) -> usize {
+        self.variants.len()
     }
 
     /// What a reader of the result needs to know about the assumptions made.
@@ -148,7 +195,7 @@ impl Model {
 
     /// The first variant's network.
     pub fn network(&self) -> Network {
-        self.lanes[0].network
+        self.variants[0].network
     }
 
     /// Ranges of windows that depend on nothing before them. Each has its own clock, from zero.
@@ -166,16 +213,49 @@ impl Model {
         self.straddled.get(shard.index()) != Some(&true)
     }
 
+    /// Where the segment that holds a window began on the recorded clock.
+    pub(crate) fn recorded_start(&self, window: WindowId) -> Nanos {
+        self.plan.window_start(WindowId(self.segment_of(window).start))
+    }
+
+    /// The latest window, up to this one, that needs nothing from the past but the time.
+    pub fn fresh_start(&self, window: WindowId) -> WindowId {
+        WindowId(self.fresh_starts[self.fresh_starts.partition_point(|&at| at <= window.0) - 1])
+    }
+
+    /// Whether it changes only ranks that rules select, and not every message or call.
+    pub(crate) fn has_only_rules(&self) -> bool {
+        self.costs == Costs::Anchored
+            && self.variants.iter().all(|variant| variant.network == self.plan.network)
+    }
+
+    /// Whether a run as recorded is worth a baseline: its shards are many, and its cuts near enough
+    /// for a question to do without checkpoints.
+    pub fn is_worth_a_baseline(&self) -> bool {
+        let ends = self.fresh_starts[1..].iter().copied().chain([self.plan.windows.len() as u32]);
+        self.plan.shards.len() >= 2 * RARITY as usize
+            && self
+                .fresh_starts
+                .iter()
+                .zip(ends)
+                .all(|(start, end)| end - start <= MAX_UNCUT_WINDOWS)
+    }
+
+    /// Whether it selects so few shards that simulating only what differs may pay.
+    pub fn is_local(&self) -> bool {
+        let is_selected =
+            |shard| self.variants.iter().any(|own| own.in_shard(ShardId(shard)).next().is_some());
+        let selected =
+            (0..self.plan.shards.len() as u32).filter(|&shard| is_selected(shard)).count();
+        self.has_only_rules()
+            && (1..=self.plan.shards.len() / (2 * RARITY as usize)).contains(&selected)
+    }
+
     /// Whether the segments in these windows can differ from the recording.
     pub fn touches(&self, windows: Range<u32>) -> bool {
-        let windows = &self.plan.windows[windows.start as usize..windows.end as usize];
-        let selected = |rule: &Rule| {
-            let mut held = windows.iter().flat_map(|window| &window.phases);
-            held.any(|phases| rule.selection.has_any_phase(*phases.start(), *phases.end()))
-        };
-        let changed =
-            |lane: &Lane| lane.network != self.plan.network || lane.rules.iter().any(selected);
-        self.costs == Costs::Model || self.lanes.iter().any(changed)
+        let reaches =
+            |rule: &Rule| windows.clone().any(|at| rule.reaches(&self.plan, WindowId(at)));
+        !self.has_only_rules() || self.variants.iter().flat_map(|own| &own.rules).any(reaches)
     }
 
     /// One source's detours for a rank, in order, on the clock of the segment that holds `window`.
@@ -186,15 +266,10 @@ impl Model {
         rank: RankId,
         window: WindowId,
     ) -> impl Iterator<Item = Range<Nanos>> {
-        let lane = &self.lanes[0];
-        let mut cursor = lane.cursor(&self.plan, source, rank, self.segment_of(window).start);
-        std::iter::from_fn(move || {
-            if cursor.start_ns == Cursor::QUIET.start_ns {
-                return None;
-            }
-            cursor.seek(&lane.patterns[source], cursor.end_ns.max(0));
-            Some(Nanos(cursor.start_ns)..Nanos(cursor.end_ns))
-        })
+        let (rules, segment) = (&self.variants[0], self.recorded_start(window));
+        let detours = rules.detours::<Single>((&self.plan, &[rank]), source, segment);
+        noise::each_detour(&rules.patterns[source], detours)
+            .map(|ns| Nanos(ns.start)..Nanos(ns.end))
     }
 }
 
@@ -213,11 +288,14 @@ fn fit_notes(plan: &GraphPlan, changes: &Changes) -> impl Iterator<Item = String
     defaults.into_iter().chain(Evidence::on_poor_fit(&used))
 }
 
-fn segment_starts(plan: &GraphPlan, patterns: &[Pattern]) -> Vec<u32> {
+/// Noise and NICs start afresh with a segment, so then only cuts that the trace alone fixes may end one.
+fn segment_starts(plan: &GraphPlan, patterns: &[Pattern], costs: Costs) -> Vec<u32> {
     let least_ns = patterns.iter().try_fold(0, |most, p| Some(p.least_segment_ns()?.max(most)));
+    let has_memory = !patterns.is_empty() || costs == Costs::Model;
     let (mut starts, mut started) = (vec![0], Nanos::ZERO);
     for (next, window) in (1..plan.windows.len() as u32).zip(&plan.windows) {
-        if window.cut && least_ns.is_some_and(|least_ns| (window.end - started).0 >= least_ns) {
+        let may_end = window.cut && (window.fixed || !has_memory);
+        if may_end && least_ns.is_some_and(|least_ns| (window.end - started).0 >= least_ns) {
             starts.push(next);
             started = window.end;
         }
@@ -247,14 +325,14 @@ fn noise_note(pattern: &Pattern) -> String {
              detours gives another answer: set it with detour=.",
             ms(*detour_ns)
         ),
-        Pattern::Cycle { detours, period_ns } => match **detours {
-            [(_, ns)] => {
-                format!("Jitter is a detour of {} ms every {} ms.", ms(ns), ms(*period_ns))
+        Pattern::Cycle(cycle) => match cycle.lengths_ns[..] {
+            [ns] => {
+                format!("Jitter is a detour of {} ms every {} ms.", ms(ns), ms(cycle.period_ns))
             }
-            _ => format!(
+            ref all => format!(
                 "Jitter is {} measured detours that repeat every {} ms.",
-                detours.len(),
-                ms(*period_ns)
+                all.len(),
+                ms(cycle.period_ns)
             ),
         },
     }

@@ -1,37 +1,39 @@
 //! Noise: detours on the predicted clock, during which a rank does nothing.
 //!
-//! A source's detours are a function of its key and the time alone. A [`Cursor`] is only a cache of
-//! where a rank is in them, so no checkpoint holds one. All of it is integer arithmetic on a table
-//! from `libm`, which is the same on every machine.
+//! A source's detours are a function of its key and the time alone. [`Detours`] is only a cache of
+//! where some ranks are in them, so no checkpoint holds it. Draws use integers, and floats that are
+//! only added and multiplied, which gives the same bits on every processor.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
+
+use ripplecast_tile::program::{Mask, lanes_of};
 
 use crate::digest::draw;
 use crate::scenario::{ScenarioError, refuse};
+use crate::vector::{Lanes, Vector};
 
 /// Later than any time, with room to add to it.
 pub(crate) const NEVER_NS: i64 = i64::MAX / 2;
 /// Restarting random noise more often than this many detour lengths would change its effect.
 const SEGMENT_DETOURS: i64 = 50;
 /// About how many detours a cell holds. Finding a time costs half as many draws.
-const CELL_DETOURS: i64 = 32;
+const CELL_DETOURS: i64 = 64;
 
-const LOG_BITS: u32 = 8;
-const LOG_ONE: f64 = (1u64 << 32) as f64;
-/// ln(1 + i / 256), with 32 bits after the point.
-static LOGS: LazyLock<[u32; (1 << LOG_BITS) + 1]> = LazyLock::new(|| {
-    std::array::from_fn(|i| (libm::log(1. + i as f64 / f64::from(1 << LOG_BITS)) * LOG_ONE) as u32)
-});
-
-/// An exponential variate with that mean, from a uniform word.
-#[inline]
-fn exponential_ns(logs: &[u32; (1 << LOG_BITS) + 1], word: u64, mean_ns: i64) -> i64 {
-    let zeros = (word | 1).leading_zeros();
-    let fraction = word << zeros << 1;
-    let (index, rest) = ((fraction >> (64 - LOG_BITS)) as usize, fraction << LOG_BITS >> 32);
-    let [low, high, two] = [index, index + 1, 1 << LOG_BITS].map(|at| u64::from(logs[at]));
-    let log = u64::from(zeros + 1) * two - low - (((high - low) * rest) >> 32);
-    ((u128::from(log) * mean_ns as u128) >> 32) as i64
+/// An exponential variate with a mean of 1, from a counter.
+#[inline(always)]
+fn exponential(counter: u32) -> f32 {
+    /// ln(1 + x) / x between 0 and 1, highest power first.
+    const LOG: [f32; 6] = [-0.023_690, 0.100_288, -0.208_671, 0.324_413, -0.499_188, 0.999_982];
+    let word = counter.wrapping_mul(0x9e37_79b1);
+    let word = (word ^ (word >> 16)).wrapping_mul(0x21f0_aaad);
+    let word = (word ^ (word >> 15)).wrapping_mul(0x735a_2d97);
+    // A uniform variate, times 2^31.
+    let bits = ((word >> 1 | 1) as i32 as f32).to_bits();
+    let x = f32::from_bits(bits & 0x007f_ffff | 0x3f80_0000) - 1.;
+    let square = x * x;
+    let [a, b, c] = [LOG[0] * x + LOG[1], LOG[2] * x + LOG[3], LOG[4] * x + LOG[5]];
+    let log = (a * square + b) * (square * x) + c * x;
+    (((127 + 31) - (bits >> 23) as i32) as f32 * std::f32::consts::LN_2 - log).abs()
 }
 
 /// Who has the same detours at the same times.
@@ -47,8 +49,17 @@ pub(crate) enum Pattern {
     /// Starts are a Poisson process, and detours that overlap merge. It has no memory, so each
     /// cell of `1 << cell_bits` nanoseconds is drawn by itself.
     Random { detour_ns: i64, mean_gap_ns: i64, cell_bits: u32 },
-    /// Starts and lengths that repeat, from an offset that the key picks.
-    Cycle { detours: Arc<[(i64, i64)]>, period_ns: i64 },
+    /// Detours that repeat, from an offset that the key picks.
+    Cycle(Arc<Cycle>),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Cycle {
+    /// For each detour: when in the period it ends, its length, and from its start to the next one's.
+    ends_ns: Vec<i64>,
+    pub lengths_ns: Vec<i64>,
+    strides_ns: Vec<i64>,
+    pub period_ns: i64,
 }
 
 impl Pattern {
@@ -66,137 +77,241 @@ impl Pattern {
         if detours.iter().map(|(_, ns)| ns).sum::<i64>() * 10 > period_ns * 9 {
             return refuse("the detours take over 90% of the time");
         }
-        Ok(Self::Cycle { detours: detours.into(), period_ns })
+        let next_ns = detours.iter().skip(1).map(|&(at, _)| at).chain([detours[0].0 + period_ns]);
+        Ok(Self::Cycle(Arc::new(Cycle {
+            ends_ns: detours.iter().map(|(at, ns)| at + ns).collect(),
+            lengths_ns: detours.iter().map(|&(_, ns)| ns).collect(),
+            strides_ns: next_ns.zip(&detours).map(|(next, (at, _))| next - at).collect(),
+            period_ns,
+        })))
     }
 
     /// The shortest segment, in recorded time. `None` if the noise needs one unbroken clock.
     pub fn least_segment_ns(&self) -> Option<i64> {
         match self {
             Self::Random { detour_ns, .. } => Some(detour_ns * SEGMENT_DETOURS),
-            Self::Cycle { .. } => None,
+            Self::Cycle(_) => None,
         }
     }
 }
 
-/// The first detour of one source that a rank has not yet left behind.
+/// For the ranks of a bundle, the first detour of one source that each has not yet left behind.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Cursor {
-    pub start_ns: i64,
-    pub end_ns: i64,
-    key: u64,
-    /// For random noise, the counter of the last draw and what it gave. The gap to the next
-    /// detour is drawn early, so that no branch has to wait for it.
-    place: u64,
-    gap_ns: i64,
+pub(crate) struct Detours {
+    start_ns: Lanes,
+    /// For random noise, the counter of the last draw. For a cycle, the index of the detour.
+    place: Lanes,
+    key: Lanes,
 }
 
-impl Cursor {
-    pub const QUIET: Self =
-        Self { start_ns: NEVER_NS, end_ns: NEVER_NS, key: 0, place: 0, gap_ns: 0 };
-
-    /// A cursor before the first detour. Call [`Cursor::seek`] before reading it.
-    pub fn new(key: u64) -> Self {
-        Self { start_ns: -NEVER_NS, end_ns: -NEVER_NS, key, place: 0, gap_ns: 0 }
-    }
-
-    /// Moves on to the first detour that ends after `now_ns`, which is not negative.
+impl Detours {
+    /// The ranks outside `noisy` have none.
     #[inline(always)]
-    pub fn seek(&mut self, pattern: &Pattern, now_ns: i64) {
-        if self.end_ns > now_ns {
-            return;
-        }
-        match *pattern {
-            Pattern::Random { detour_ns, mean_gap_ns, cell_bits } => {
-                let (key, logs) = (self.key, &*LOGS);
-                let drawn = |place| (place, exponential_ns(logs, draw(key, place), mean_gap_ns));
-                let enter = |cell: i64| (cell << cell_bits, drawn(((cell as u64) << 16) + 1));
-                let (mut start_ns, mut next) = (self.start_ns, (self.place, self.gap_ns));
-                let first_cell = (now_ns - detour_ns).max(0) >> cell_bits;
-                if start_ns >> cell_bits < first_cell {
-                    (start_ns, next) = enter(first_cell);
-                }
-                loop {
-                    let cell = start_ns >> cell_bits;
-                    start_ns += next.1;
-                    if start_ns >> cell_bits != cell {
-                        (start_ns, next) = enter(cell + 1);
-                        continue;
-                    }
-                    next = drawn(next.0 + 1);
-                    if start_ns + detour_ns > now_ns {
-                        break;
-                    }
-                }
-                (self.start_ns, self.end_ns) = (start_ns, start_ns + detour_ns);
-                (self.place, self.gap_ns) = next;
-            }
-            Pattern::Cycle { ref detours, period_ns } => {
-                let into_ns = (now_ns + (self.key % period_ns as u64) as i64) % period_ns;
-                let place = detours.partition_point(|(at, ns)| at + ns <= into_ns);
-                let wrapped = (detours[0].0 + period_ns, detours[0].1);
-                let (at_ns, length_ns) = detours.get(place).copied().unwrap_or(wrapped);
-                self.start_ns = now_ns - into_ns + at_ns;
-                self.end_ns = self.start_ns + length_ns;
-            }
-        }
+    pub fn new<V: Vector>(key: V, noisy: Mask) -> Self {
+        let (place, start_ns) = (Lanes::default(), Lanes::splat(NEVER_NS));
+        let mut detours = Self { start_ns, place, key: place };
+        V::splat(-NEVER_NS).store(&mut detours.start_ns, noisy);
+        key.store(&mut detours.key, noisy);
+        detours
     }
 }
 
-/// When `work_ns` begun at `now_ns` ends, given the sources whose bits are set in `active`, and
-/// until when no source at all has a detour.
+/// [`Detours`] in registers.
+struct Cursor<'a, V> {
+    pattern: &'a Pattern,
+    key: &'a Lanes,
+    start_ns: V,
+    place: V,
+}
+
+impl<'a, V: Vector> Cursor<'a, V> {
+    #[inline(always)]
+    fn new(pattern: &'a Pattern, detours: &'a Detours, mask: Mask) -> Self {
+        let (start_ns, place) = (V::load(&detours.start_ns, mask), V::load(&detours.place, mask));
+        Self { pattern, key: &detours.key, start_ns, place }
+    }
+
+    /// Skips, in lanes that are far behind, to a detour that is at most a little before `now_ns`.
+    #[inline(always)]
+    fn seek(&mut self, now_ns: V, mask: Mask) {
+        match self.pattern {
+            &Pattern::Random { detour_ns, cell_bits, .. } => {
+                let cell = (now_ns - V::splat(detour_ns)).max(V::splat(0)) >> cell_bits;
+                let behind = self.start_ns.less(cell << cell_bits, mask);
+                if behind != 0 {
+                    self.enter(cell, cell_bits, behind);
+                    self.next(behind);
+                }
+            }
+            Pattern::Cycle(cycle) => {
+                let far_ns = V::splat(cycle.strides_ns[0].saturating_mul(64).min(NEVER_NS / 2));
+                for lane in lanes_of((self.start_ns + far_ns).less(now_ns, mask)) {
+                    let (now_ns, period_ns) = (now_ns.get(lane).max(0), cycle.period_ns);
+                    let offset_ns = (self.key.0[lane] as u64 % period_ns as u64) as i64;
+                    let into_ns = (now_ns + offset_ns) % period_ns;
+                    let after = cycle.ends_ns.partition_point(|&end_ns| end_ns <= into_ns);
+                    let (laps, place) = (after / cycle.ends_ns.len(), after % cycle.ends_ns.len());
+                    let at_ns =
+                        laps as i64 * period_ns + cycle.ends_ns[place] - cycle.lengths_ns[place];
+                    self.start_ns =
+                        self.start_ns.with(V::splat(now_ns - into_ns + at_ns), 1 << lane);
+                    self.place = self.place.with(V::splat(place as i64), 1 << lane);
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn enter(&mut self, cell: V, cell_bits: u32, mask: Mask) {
+        self.start_ns = self.start_ns.with(cell << cell_bits, mask);
+        self.place = self.place.with(draw(V::load(self.key, mask), cell), mask);
+    }
+
+    #[inline(always)]
+    fn next(&mut self, mut mask: Mask) {
+        let one = V::splat(1);
+        match self.pattern {
+            &Pattern::Random { mean_gap_ns, cell_bits, .. } => loop {
+                let (mean_ns, next_cell) = (mean_gap_ns as f32, (self.start_ns >> cell_bits) + one);
+                self.place = self.place.with(self.place + one, mask);
+                let gap_ns = self.place.map_words(
+                    #[inline(always)]
+                    |counter| exponential(counter) * mean_ns,
+                );
+                self.start_ns = self.start_ns.with(self.start_ns + gap_ns, mask);
+                mask &= !self.start_ns.less(next_cell << cell_bits, mask);
+                if mask == 0 {
+                    break;
+                }
+                self.enter(next_cell, cell_bits, mask);
+            },
+            Pattern::Cycle(cycle) => {
+                let stride_ns = self.of_detour(&cycle.strides_ns, mask);
+                self.start_ns = self.start_ns.with(self.start_ns + stride_ns, mask);
+                let wraps = (self.place + one).equal(V::splat(cycle.strides_ns.len() as i64), mask);
+                self.place = self.place.with(self.place + one, mask).with(V::splat(0), wraps);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn of_detour(&self, table: &[i64], mask: Mask) -> V {
+        if let &[only] = table { V::splat(only) } else { self.place.look_up(table, mask) }
+    }
+
+    #[inline(always)]
+    fn end_ns(&self, mask: Mask) -> V {
+        self.start_ns
+            + match self.pattern {
+                &Pattern::Random { detour_ns, .. } => V::splat(detour_ns),
+                Pattern::Cycle(cycle) => self.of_detour(&cycle.lengths_ns, mask),
+            }
+    }
+
+    /// Takes the detour out of work that has come as far as `now_ns` and would end at `end_ns`.
+    #[inline(always)]
+    fn interrupt(&mut self, [now_ns, end_ns]: &mut [V; 2], mask: Mask) {
+        let over_ns = now_ns.with(now_ns.max(self.end_ns(mask)), mask);
+        *end_ns = end_ns.with(*end_ns + over_ns - now_ns.max(self.start_ns), mask);
+        *now_ns = over_ns;
+        self.next(mask);
+    }
+}
+
+/// No detour of any source starts before this.
 #[inline(always)]
-pub(crate) fn finish(
-    patterns: &[Pattern],
-    cursors: &mut [Cursor],
-    active: u32,
-    mut now_ns: i64,
-    mut work_ns: i64,
-) -> (i64, i64) {
-    // One source is by far the usual case, and a tenth of a run's time.
-    if let ([pattern], [cursor], 1) = (patterns, &mut *cursors, active) {
-        loop {
-            cursor.seek(pattern, now_ns);
-            if now_ns + work_ns <= cursor.start_ns {
-                return (now_ns + work_ns, cursor.start_ns);
-            }
-            work_ns -= (cursor.start_ns - now_ns).max(0);
-            now_ns = cursor.end_ns;
-        }
+pub(crate) fn quiet_ns<V: Vector>(sources: &[Detours], mask: Mask) -> V {
+    let mut quiet_ns = V::splat(NEVER_NS);
+    for detours in sources {
+        quiet_ns = quiet_ns.min(V::load(&detours.start_ns, mask));
     }
-    finish_among_many(patterns, cursors, active, now_ns, work_ns)
+    quiet_ns
 }
 
-#[inline(never)]
-fn finish_among_many(
-    patterns: &[Pattern],
-    cursors: &mut [Cursor],
+/// When work that begins at `now_ns`, and without noise would end at `end_ns`, is done. Only the
+/// sources whose bits are set in `active` count. It cannot end inside a detour, even if it is empty.
+#[inline(always)]
+pub(crate) fn finish<V: Vector>(
+    (patterns, sources): (&[Pattern], &mut [Detours]),
     active: u32,
-    mut now_ns: i64,
-    mut work_ns: i64,
-) -> (i64, i64) {
-    loop {
-        let (mut first, mut quiet_ns) = (Cursor::QUIET, NEVER_NS);
-        for (source, (cursor, pattern)) in cursors.iter_mut().zip(patterns).enumerate() {
-            cursor.seek(pattern, now_ns);
-            quiet_ns = quiet_ns.min(cursor.start_ns);
-            if active >> source & 1 == 1 && cursor.start_ns < first.start_ns {
-                first = *cursor;
+    mut work: [V; 2],
+    mask: Mask,
+) -> V {
+    let mut others_ns = V::splat(NEVER_NS);
+    let mut source = 0;
+    // Each source in turn takes its detours that no other's comes before, until none has any.
+    let mut idle_turns = 0;
+    while idle_turns < sources.len() {
+        idle_turns += 1;
+        if active >> source & 1 == 1 {
+            if sources.len() > 1 {
+                others_ns = V::splat(NEVER_NS);
+                for (other, detours) in sources.iter().enumerate() {
+                    if other != source && active >> other & 1 == 1 {
+                        others_ns = others_ns.min(V::load(&detours.start_ns, mask) + V::splat(1));
+                    }
+                }
+            }
+            let mut cursor = Cursor::new(&patterns[source], &sources[source], mask);
+            let before_ns = cursor.start_ns;
+            cursor.seek(work[0], mask);
+            loop {
+                let hit = cursor.start_ns.less(work[1].min(others_ns), mask);
+                if hit == 0 {
+                    break;
+                }
+                cursor.interrupt(&mut work, hit);
+            }
+            let (start_ns, place) = (cursor.start_ns, cursor.place);
+            start_ns.store(&mut sources[source].start_ns, mask);
+            place.store(&mut sources[source].place, mask);
+            if sources.len() > 1 && start_ns.equal(before_ns, mask) != mask {
+                idle_turns = 1;
             }
         }
-        if now_ns + work_ns <= first.start_ns {
-            return (now_ns + work_ns, quiet_ns);
-        }
-        work_ns -= (first.start_ns - now_ns).max(0);
-        now_ns = first.end_ns;
+        source = if source + 1 < sources.len() { source + 1 } else { 0 };
     }
+    work[1]
+}
+
+/// The detours of one rank, which has the first lane, from time zero on.
+pub(crate) fn each_detour(
+    pattern: &Pattern,
+    mut detours: Detours,
+) -> impl Iterator<Item = std::ops::Range<i64>> {
+    use crate::vector::Single;
+    std::iter::from_fn(move || {
+        let mut cursor = Cursor::<Single>::new(pattern, &detours, 1);
+        cursor.seek(Single(0), 1);
+        let detour =
+            (cursor.start_ns.0 < NEVER_NS).then(|| cursor.start_ns.0..cursor.end_ns(1).0)?;
+        cursor.next(1);
+        (detours.start_ns.0[0], detours.place.0[0]) = (cursor.start_ns.0, cursor.place.0);
+        Some(detour)
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::vector::Single;
 
-    fn end_ns(pattern: &Pattern, cursor: &mut Cursor, now_ns: i64, work_ns: i64) -> i64 {
-        finish(std::slice::from_ref(pattern), std::slice::from_mut(cursor), 1, now_ns, work_ns).0
+    fn end_ns(pattern: &Pattern, detours: &mut Detours, now_ns: i64, work_ns: i64) -> i64 {
+        let sources = (std::slice::from_ref(pattern), std::slice::from_mut(detours));
+        finish(sources, 1, [Single(now_ns), Single(now_ns + work_ns)], 1).0
+    }
+
+    #[test]
+    fn draws_are_exponential() {
+        let mut draws: Vec<f32> = (0..1_000_000).map(exponential).collect();
+        let pairs = draws.windows(2).map(|pair| f64::from((pair[0] - 1.) * (pair[1] - 1.)));
+        assert!(pairs.sum::<f64>().abs() < 4e3, "neighbours are correlated");
+        draws.sort_unstable_by(f32::total_cmp);
+        for share in [0.001f64, 0.1, 0.5, 0.9, 0.999] {
+            let seen = f64::from(draws[(share * 1e6) as usize]);
+            let error = (share * (1. - share) / 1e6).sqrt();
+            assert!((1. - (-seen).exp() - share).abs() < 4. * error, "{share}: {seen}");
+        }
     }
 
     #[test]
@@ -209,7 +324,7 @@ mod tests {
         ];
         for (pattern, share) in cases {
             let work_ns = 10_000_000_000;
-            let took_ns = end_ns(&pattern, &mut Cursor::new(7), 0, work_ns);
+            let took_ns = end_ns(&pattern, &mut Detours::new(Single(7), 1), 0, work_ns);
             let seen = 1. - work_ns as f64 / took_ns as f64;
             assert!((seen / share - 1.).abs() < 0.01, "{pattern:?} took {seen}");
         }
@@ -218,13 +333,15 @@ mod tests {
     #[test]
     fn a_fresh_cursor_sees_the_detours_that_an_old_one_does() {
         let measured = Pattern::cycle(vec![(0, 700), (2_000, 50), (9_000, 1_000)], 10_000).unwrap();
+        let new = || Detours::new(Single(3), 1);
+        let drawn = |key, turn| (draw(Single(key), Single(turn)) >> 1).0;
         for pattern in [Pattern::random(0.3, 1_000), measured] {
-            let (mut cursor, mut now_ns) = (Cursor::new(3), 0);
+            let (mut detours, mut now_ns) = (new(), 0);
             for turn in 0..20_000 {
-                let work_ns = (draw(1, turn) % 3_000) as i64;
-                let fresh = end_ns(&pattern, &mut Cursor::new(3), now_ns, work_ns);
-                assert_eq!(end_ns(&pattern, &mut cursor, now_ns, work_ns), fresh);
-                now_ns = fresh + (draw(2, turn) % 5).pow(9) as i64;
+                let work_ns = drawn(1, turn) % 3_000;
+                let fresh = end_ns(&pattern, &mut new(), now_ns, work_ns);
+                assert_eq!(end_ns(&pattern, &mut detours, now_ns, work_ns), fresh);
+                now_ns = fresh + (drawn(2, turn) % 5).pow(9);
             }
         }
     }

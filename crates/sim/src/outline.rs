@@ -5,61 +5,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::{AddAssign, Index, IndexMut};
+use std::ops::{AddAssign, Index, IndexMut, Sub};
 
-use ripplecast_tile::{LinkKind, Phase, StepGroup, WindowId};
-use ripplecast_trace::{Collective, Nanos, Op, RankId};
+use ripplecast_tile::{Phase, StepGroup, WaitKind, WindowId};
+use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Model};
-
-/// Why a call waited. Time in which it waited for several things counts as the first of them here.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum WaitKind {
-    LateSender,
-    LateReceiver,
-    /// In a collective in which every member needs the data of all: Wait at N x N.
-    AllToAll,
-    /// In a barrier, or a collective with a root.
-    Collective,
-    Scan,
-    /// For a peer to enter MPI again and move a transfer along.
-    Progress,
-}
-
-impl WaitKind {
-    pub const COUNT: usize = Self::Progress as usize + 1;
-    pub const ALL: [Self; Self::COUNT] = [
-        Self::LateSender,
-        Self::LateReceiver,
-        Self::AllToAll,
-        Self::Collective,
-        Self::Scan,
-        Self::Progress,
-    ];
-
-    /// The kind of wait in the call that ends a window at a cut.
-    pub fn at_cut(op: Op) -> Self {
-        if let Op::Collective(kind) = op { Self::of_collective(kind) } else { Self::Collective }
-    }
-
-    fn of_collective(kind: Collective) -> Self {
-        match kind {
-            Collective::Allreduce | Collective::Allgather | Collective::Alltoall => Self::AllToAll,
-            Collective::Scan => Self::Scan,
-            _ => Self::Collective,
-        }
-    }
-
-    pub fn of(link: LinkKind) -> Self {
-        match link {
-            LinkKind::Message | LinkKind::Probe => Self::LateSender,
-            LinkKind::Rendezvous | LinkKind::Synchronous | LinkKind::Buffers => Self::LateReceiver,
-            LinkKind::Collective(group) => Self::of_collective(group.kind),
-            LinkKind::Pull | LinkKind::Progress | LinkKind::Relay(_) => Self::Progress,
-        }
-    }
-}
 
 /// Waiting by kind: the time from a call's start until its cause started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,10 +48,17 @@ impl IndexMut<WaitKind> for Waits {
     }
 }
 
+impl Sub for Waits {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        Self(std::array::from_fn(|kind| self.0[kind] - other.0[kind]))
+    }
+}
+
 impl AddAssign for Waits {
     #[inline]
     fn add_assign(&mut self, other: Self) {
-        self.0.iter_mut().zip(other.0).for_each(|(own, other)| *own += other);
+        self.0.iter_mut().zip(other.0).for_each(|(own, other)| own.0 = own.0.wrapping_add(other.0));
     }
 }
 
@@ -114,11 +73,15 @@ pub struct LongestWait {
 }
 
 impl LongestWait {
-    /// Keeps the longer, with ties broken so that the order of calls does not matter.
+    /// Of equally long waits the lowest rank's counts, and of one rank's the first.
+    pub(crate) fn order(&self) -> impl Ord + use<> {
+        (self.length, Reverse((self.rank, self.window)))
+    }
+
+    /// One rank's waits in one window must come in their order.
     #[inline]
     pub(crate) fn keep_longer(&mut self, other: Self) {
-        let order = |wait: &Self| (wait.length, Reverse((wait.rank, wait.cause, wait.window)));
-        if order(&other) > order(self) {
+        if other.order() > self.order() {
             *self = other;
         }
     }
@@ -144,7 +107,7 @@ impl PhaseOutline {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WindowOutline {
     pub digest: Digest,
-    /// The latest clock of any rank when the window was over. At a cut, that is the last entry.
+    /// The latest end of any entry up to the window's. At a cut, that is the last entry.
     pub end: Nanos,
 }
 
@@ -163,7 +126,27 @@ impl Tally {
         }
     }
 
-    pub(crate) fn add_window(&mut self, window: WindowId, outline: WindowOutline) {
+    /// Leaves out all other windows.
+    pub fn retain(&mut self, windows: &std::ops::Range<u32>) {
+        self.windows.retain(|window, _| windows.contains(&window.0));
+        self.phases.retain(|(window, _), _| windows.contains(&window.0));
+    }
+
+    /// Adds one tile's part.
+    pub(crate) fn add_part(
+        &mut self,
+        window: WindowId,
+        digest: Digest,
+        phases: &[(Phase, PhaseOutline)],
+    ) {
+        let end = phases.iter().map(|(_, outline)| outline.end).max().unwrap_or_default();
+        self.add_window(window, WindowOutline { digest, end });
+        for (phase, outline) in phases {
+            self.phases.entry((window, *phase)).or_default().merge(outline);
+        }
+    }
+
+    fn add_window(&mut self, window: WindowId, outline: WindowOutline) {
         let own = self.windows.entry(window).or_default();
         own.digest += outline.digest;
         own.end = own.end.max(outline.end);
@@ -185,10 +168,11 @@ impl Outline {
         let mut outline = Self::default();
         outline.phases.resize(model.plan().phases(), PhaseOutline::default());
         for segment in model.segments() {
-            let base = outline.segment_start(WindowId(segment.start));
+            let base = outline.window_start(WindowId(segment.start));
             for window in segment.map(WindowId) {
                 let own = tally.windows.get(&window)?;
-                outline.windows.push(WindowOutline { end: base + own.end, ..*own });
+                let end = (base + own.end).max(outline.window_start(window));
+                outline.windows.push(WindowOutline { end, ..*own });
                 let phases = tally.phases.range((window, Phase(0))..=(window, Phase(u32::MAX)));
                 for ((_, phase), part) in phases {
                     let part = PhaseOutline { end: base + part.end, ..*part };
@@ -205,8 +189,8 @@ impl Outline {
         Some(outline)
     }
 
-    /// When the segment that begins with this window starts.
-    pub fn segment_start(&self, first: WindowId) -> Nanos {
+    /// The end of the window before. A segment starts at that of its first.
+    pub fn window_start(&self, first: WindowId) -> Nanos {
         first.index().checked_sub(1).map_or(Nanos::ZERO, |before| self.windows[before].end)
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A window that comes back as it was is checked against the run's digest for it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,22 +11,17 @@ use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::Nanos;
 
 use crate::{
-    Checkpoint, Model, Outline, PhaseOutline, Scenario, Shorten, SimError, Task, Totals,
-    WindowDetail, WindowOutline, run_task,
+    Checkpoint, Keeps, Model, Outline, PhaseOutline, Read, Scenario, Shorten, SimError, Task,
+    Totals, WindowDetail, WindowOutline, run_task,
 };
 
 /// Fewer events than this are not worth a thread.
-const PARTITION_EVENTS: u64 = 100_000;
+const PARTITION_EVENTS: u64 = 200_000;
 
 /// Where a run's tiles and checkpoints are kept. Calls may block.
 pub trait Source: Send + Sync {
-    /// One window's encoded tiles, by shard.
-    fn tiles(&self, window: WindowId) -> Result<Vec<Bytes>, SimError>;
-    /// One of those tiles.
-    fn tile(&self, window: WindowId, shard: ShardId) -> Result<Bytes, SimError> {
-        let tile = self.tiles(window)?.get(shard.index()).cloned();
-        tile.ok_or(SimError::Inconsistent("no such shard"))
-    }
+    /// One encoded tile for each shard.
+    fn read(&self, read: &Read) -> Result<Vec<Bytes>, SimError>;
     /// The state at the start of a window, if it was kept and can still be had.
     fn checkpoint(&self, window: WindowId) -> Option<Checkpoint>;
 }
@@ -68,12 +64,24 @@ impl Replayer {
     }
 
     pub fn tile(&self, window: WindowId, shard: ShardId) -> Result<Tile, SimError> {
-        Ok(Tile::decode(&self.source.tile(window, shard)?)?)
+        let tile =
+            self.source.read(&Read { window, shards: shard.0..shard.0 + 1, whole: true })?.pop();
+        Ok(Tile::decode(&tile.ok_or(SimError::Inconsistent("no such tile"))?)?)
     }
 
     pub fn detail(&self, window: WindowId) -> Result<WindowDetail, SimError> {
         let walked = self.walk(window)?.step(true)?;
         walked.and_then(|walked| walked.detail).ok_or(SimError::Inconsistent("no such window"))
+    }
+
+    /// The totals of some windows, by simulating them again.
+    pub fn totals(&self, windows: Range<u32>) -> Result<Totals, SimError> {
+        let (mut walk, mut parts) = (self.walk(WindowId(windows.start))?, Vec::new());
+        for _ in windows {
+            parts.extend(walk.step(false)?.map(|walked| walked.totals));
+            parts = vec![Totals::sum(parts)];
+        }
+        Ok(Totals::sum(parts))
     }
 
     /// A walk through the run as it was, from `window` on.
@@ -90,15 +98,20 @@ impl Replayer {
         if window.index() >= self.outline.windows.len() {
             return Err(SimError::Inconsistent("no such window"));
         }
-        let first = self.model.segment_of(window).start;
-        let mut earlier = (first + 1..=window.0).rev();
+        let (fresh, first) = (self.model.fresh_start(window), self.model.segment_of(window).start);
+        let base = self.outline.window_start(WindowId(first));
+        let mut earlier = (fresh.0 + 1..=window.0).rev();
         let kept = earlier.find_map(|at| Some((at, self.source.checkpoint(WindowId(at))?)));
+        let after_cut =
+            || (fresh.0, Checkpoint::AfterCut(vec![self.outline.window_start(fresh) - base]));
+        let (next, state) = kept.unwrap_or_else(after_cut);
         Ok(Walk {
             run: self.clone(),
             changed: None,
-            next: kept.as_ref().map_or(first, |(at, _)| *at),
-            state: kept.map(|(_, checkpoint)| Arc::new(checkpoint)),
-            base: self.outline.segment_start(WindowId(first)),
+            next,
+            state: Some(Arc::new(state)),
+            base,
+            end: self.outline.window_start(WindowId(next)),
         })
     }
 }
@@ -123,6 +136,8 @@ pub struct Walk {
     state: Option<Arc<Checkpoint>>,
     /// When the current segment started.
     base: Nanos,
+    /// Of the window before.
+    end: Nanos,
 }
 
 impl Walk {
@@ -150,12 +165,13 @@ impl Walk {
         let Some(planned) = model.plan().windows.get(window.index()) else { return Ok(None) };
         let threads = rayon::current_num_threads() as u64;
         let partitions = (planned.events / PARTITION_EVENTS).clamp(1, threads) as u32;
-        let task = Task { detail, ..Task::new(model, window.0..window.0 + 1, partitions) };
+        let keeps = if detail { Keeps::Detail } else { Keeps::Summaries };
+        let task = Task { keeps, ..Task::new(model, window.0..window.0 + 1, partitions) };
         let (mut output, _) = run_task(model, task, self.state.as_deref(), &*self.run.source)?;
 
         let tally = output.tallies.swap_remove(0);
         let own = tally.windows[&window];
-        let outline = WindowOutline { end: base + own.end, ..own };
+        let outline = WindowOutline { end: self.end.max(base + own.end), ..own };
         if self.changed.is_none() && outline != self.run.outline.windows[window.index()] {
             return Err(SimError::Inconsistent("a window came back with another digest"));
         }
@@ -168,7 +184,7 @@ impl Walk {
         let phases = (tally.phases.into_iter())
             .map(|((_, phase), part)| (phase, PhaseOutline { end: base + part.end, ..part }))
             .collect();
-        self.next += 1;
+        (self.next, self.end) = (self.next + 1, outline.end);
         self.state = output.end.map(Arc::new);
         if self.state.is_none() {
             self.base = outline.end;

@@ -64,7 +64,20 @@ impl Totals {
         }
         Self::fold(&mut sum.ranks);
         sum.heat.values_mut().for_each(Self::fold);
+        sum.heat.retain(|_, nodes| !nodes.is_empty());
         sum
+    }
+
+    pub(crate) fn negated(mut self) -> Self {
+        let less = |ns: &mut Nanos| *ns = Nanos::ZERO - *ns;
+        for (_, RankTotals { waits, busy, caused }) in &mut self.ranks {
+            waits.0.iter_mut().chain([busy, caused]).for_each(less);
+        }
+        for RegionTotals { waits, caused } in &mut self.regions {
+            waits.0.iter_mut().chain([caused]).for_each(less);
+        }
+        self.heat.values_mut().flatten().for_each(|(_, ns)| less(ns));
+        self
     }
 
     /// Sorts by key, adds up the values of each, and leaves out the zeros.

@@ -19,6 +19,7 @@ const EXTENSION: &str = "cache";
 const VERSION: u32 = 1;
 const HEADER_BYTES: usize = 36;
 const FILE_BYTES: u64 = 1 << 30;
+const READ_BYTES: u64 = 1 << 18;
 
 /// `kind` keeps the users of one owner's cache apart; `a` and `b` are theirs to choose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -84,7 +85,14 @@ impl Cache {
     ///
     /// A key is meant for one value: after a restart, any value that it had may be the one found.
     pub fn put(&self, owner: Owner, key: CacheKey, value: &[u8]) -> io::Result<()> {
-        let bytes = u32::try_from(value.len()).map_err(|_| io::ErrorKind::FileTooLarge)?;
+        self.put_many(owner, &[(key, value)])
+    }
+
+    /// The same for values whose keys have one kind. They lie together, and are read back together.
+    pub fn put_many(&self, owner: Owner, values: &[(CacheKey, &[u8])]) -> io::Result<()> {
+        let Some((key, _)) = values.first() else { return Ok(()) };
+        let bytes: usize = values.iter().map(|(_, value)| value.len()).sum();
+        let bytes = u32::try_from(bytes).map_err(|_| io::ErrorKind::FileTooLarge)?;
         if !self.make_room(bytes.into(), Some(owner))? {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -104,11 +112,20 @@ impl Cache {
                 (Tail { file, size_bytes: 0 }, self.disk.create(&file_name(label, file))?)
             }
         };
-        let offset = tail.size_bytes + HEADER_BYTES as u64;
-        let entry = Entry { offset, file: tail.file, bytes, checksum: crc32c::crc32c(value) };
-        handle.append(&[&encode_header(key, entry), value])?;
-        entries.write().insert(key, entry);
-        let size_bytes = offset + u64::from(bytes);
+        let (mut size_bytes, mut added) = (tail.size_bytes, Vec::with_capacity(values.len()));
+        for &(key, value) in values {
+            let (offset, checksum) = (size_bytes + HEADER_BYTES as u64, checksum(value));
+            added.push((
+                key,
+                Entry { offset, file: tail.file, bytes: value.len() as u32, checksum },
+            ));
+            size_bytes = offset + value.len() as u64;
+        }
+        let headers: Vec<_> = added.iter().map(|&(key, entry)| encode_header(key, entry)).collect();
+        let parts =
+            headers.iter().zip(values).flat_map(|(header, &(_, value))| [header.as_slice(), value]);
+        handle.append(&Vec::from_iter(parts))?;
+        entries.write().extend(added);
         if size_bytes < FILE_BYTES {
             shelf.idle_tails.lock().push(Tail { size_bytes, ..tail });
         }
@@ -116,18 +133,46 @@ impl Cache {
     }
 
     pub fn get(&self, owner: Owner, key: CacheKey) -> Option<Bytes> {
-        let label = (owner, key.kind);
+        self.get_many(owner, &[key])?.pop()
+    }
+
+    /// The values of keys that have one kind, if it has them all.
+    pub fn get_many(&self, owner: Owner, keys: &[CacheKey]) -> Option<Vec<Bytes>> {
+        let Some(first) = keys.first() else { return Some(Vec::new()) };
+        let label = (owner, first.kind);
         let shelf = self.shelf(label)?;
         let entries = self.entries(label, &shelf);
-        let entry = *entries.read().get(&key)?;
-        let file = self.disk.open(&file_name(label, entry.file));
-        match file.and_then(|file| file.read_at(entry.offset, entry.bytes as usize)) {
-            Ok(value) if crc32c::crc32c(&value) == entry.checksum => Some(value.into()),
-            _ => {
-                entries.write().remove(&key);
-                None
+        let wanted: Vec<(&CacheKey, Entry)> = {
+            let entries = entries.read();
+            keys.iter().map(|key| Some((key, *entries.get(key)?))).collect::<Option<_>>()?
+        };
+        let end = |entry: &Entry| entry.offset + u64::from(entry.bytes);
+        // Pieces stay small enough to be checked while they are still in the processor's cache.
+        let follows = |(_, a): &(_, Entry), (_, b): &(_, Entry)| {
+            (a.file, end(a) + HEADER_BYTES as u64, a.offset / READ_BYTES)
+                == (b.file, b.offset, b.offset / READ_BYTES)
+        };
+        let mut values = Vec::with_capacity(keys.len());
+        for same_file in wanted.chunk_by(|(_, a), (_, b)| a.file == b.file) {
+            let file = self.disk.open(&file_name(label, same_file[0].1.file)).ok();
+            for together in same_file.chunk_by(follows) {
+                let (start, end) = (together[0].1.offset, end(&together[together.len() - 1].1));
+                let read =
+                    file.as_ref().and_then(|file| file.read_at(start, (end - start) as usize).ok());
+                let read = read.map(Bytes::from);
+                for (key, entry) in together {
+                    let at = (entry.offset - start) as usize;
+                    let value = read.as_ref().map(|read| read.slice(at..at + entry.bytes as usize));
+                    let Some(value) = value.filter(|value| checksum(value) == entry.checksum)
+                    else {
+                        entries.write().remove(key);
+                        return None;
+                    };
+                    values.push(value);
+                }
             }
         }
+        Some(values)
     }
 
     /// Whether there is an entry. A `get` may still find it damaged or evicted.
@@ -222,6 +267,10 @@ impl Cache {
             entries.into()
         })
     }
+}
+
+fn checksum(value: &[u8]) -> u32 {
+    crc32c::crc32c(value)
 }
 
 fn file_name((owner, kind): Label, file: u32) -> String {

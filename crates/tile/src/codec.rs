@@ -1,17 +1,25 @@
-//! The bytes of a tile: a format version, its compressed structure, and its times.
+//! The bytes of a tile: a format version, the size of its program, the program, and its detail.
 //!
-//! A tile that decodes has every index in range.
+//! The program is its compressed wiring and then its times. A tile that decodes has every index in
+//! range.
 
 use std::cell::RefCell;
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use rayon::prelude::*;
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::column::{from_deltas, narrow, pack, take, to_deltas, unpack, widen};
-use crate::{Action, Durations, Inlet, Link, Outlet, Phase, Seen, Span, Tile, Track, TrackStart};
+use crate::column::take;
+use crate::contract::contract;
+use crate::detail::{self, Inputs};
+use crate::schedule::{Schedule, schedule};
+use crate::tracks::{Part, Tracks, set_lengths, write_times};
+use crate::{Arrival, Detail, Lengths, Program, Recorded, Tile, Wiring};
 
-const VERSION: u8 = 1;
-const MAX_STRUCTURE_BYTES: usize = 1 << 28;
+const VERSION: u8 = 2;
+const HEAD_BYTES: usize = 5;
+const MAX_PLAIN_BYTES: usize = 1 << 28;
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
@@ -25,116 +33,115 @@ pub enum TileError {
     Version(u8),
     #[error("the tile is damaged: {0}")]
     Damaged(&'static str),
+    #[error("the graph has a cycle")]
+    Cycle,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Tables {
-    actions: Vec<Action>,
-    links: Vec<Link>,
-    seen: Vec<Vec<Seen>>,
-    carried: u32,
-    posts: u32,
-    inlets: Vec<Inlet>,
-    outlets: Vec<Outlet>,
-    long: [Vec<(u32, i64)>; 3],
+/// Encodes all the tiles of one window, given by shard, on rayon's current pool.
+pub fn encode_window(
+    tiles: Vec<(Tile, Recorded)>,
+    ends_at_cut: bool,
+) -> Result<Vec<Bytes>, TileError> {
+    let schedules = schedule(&tiles, ends_at_cut)?;
+    let each = tiles.into_par_iter().zip(schedules);
+    Ok(each.map(|((tile, recorded), own)| encode(&tile, recorded, &own, ends_at_cut)).collect())
+}
+
+fn encode(tile: &Tile, recorded: Recorded, schedule: &Schedule, ends_at_cut: bool) -> Bytes {
+    let origins = recorded.slots[tile.carried as usize..].iter().map(|post| post.region.0);
+    let mut cuts: Vec<_> = schedule.cuts.iter().map(|cut| cut.last).collect();
+    cuts.sort_unstable();
+    let mut tracks = Tracks::of(tile, origins, (&cuts, ends_at_cut));
+    let (wiring, slot_of) = contract(tile, &tracks, schedule);
+    let (parts, lengths) = (Part::all(tile, &tracks.flags), Lengths::of(tile));
+    let link_cost_ns = set_lengths(&mut tracks.values, tile, &parts, &lengths);
+
+    let mut bytes = vec![VERSION; HEAD_BYTES];
+    compress(&wiring.to_bytes(), &mut bytes);
+    bytes.extend(write_times(
+        &wiring.instructions,
+        &tracks.starts,
+        (tile, &link_cost_ns),
+        &tracks.values,
+    ));
+    let size = (bytes.len() as u32).to_le_bytes();
+    bytes[1..HEAD_BYTES].copy_from_slice(&size);
+
+    let mut slots = recorded.slots[..tile.carried as usize].to_vec();
+    slots.resize((tile.first_join_slot() - tile.posts) as usize, Arrival::default());
+    for slot in tile.first_inlet_slot() as usize..tile.first_join_slot() as usize {
+        slots[(slot_of[slot] - tile.posts) as usize] = schedule.recorded[slot];
+    }
+    let inputs = Inputs { began: recorded.began, slots };
+    detail::encode((tile, &tracks.flags), (&parts, &lengths), &inputs, &mut bytes);
+    bytes.into()
+}
+
+/// How many of an encoded tile's first bytes are its program.
+pub fn program_bytes(tile: &[u8]) -> Result<usize, TileError> {
+    let head = take(&mut &*tile, HEAD_BYTES)?;
+    let size = u32::from_le_bytes([head[1], head[2], head[3], head[4]]) as usize;
+    match head[0] {
+        VERSION if (HEAD_BYTES..=tile.len()).contains(&size) => Ok(size),
+        VERSION => Err(TileError::Damaged("it is cut short")),
+        other => Err(TileError::Version(other)),
+    }
+}
+
+/// Decodes the programs of one shard. It keeps the last wiring, which a loop's windows repeat.
+#[derive(Clone, Debug, Default)]
+pub struct Decoder {
+    last: Option<(Vec<u8>, Arc<Wiring>)>,
+}
+
+impl Decoder {
+    /// Takes a whole tile, or only its program.
+    pub fn program(&mut self, tile: &Bytes) -> Result<Program, TileError> {
+        let all = &tile[HEAD_BYTES.min(tile.len())..program_bytes(tile)?];
+        let (stored, wiring) = match self.last.take().filter(|(stored, _)| all.starts_with(stored))
+        {
+            Some(last) => self.last.insert(last),
+            None => {
+                let mut rest = all;
+                let wiring = Wiring::from_bytes(&decompress(&mut rest)?)?;
+                self.last.insert((all[..all.len() - rest.len()].to_vec(), Arc::new(wiring)))
+            }
+        };
+        Ok(Program { wiring: wiring.clone(), times: tile.slice_ref(&all[stored.len()..]) })
+    }
+
+    pub fn inputs(&mut self, tile: &Bytes) -> Result<(Program, Inputs), TileError> {
+        let program = self.program(tile)?;
+        let inputs = Inputs::read(&program, &tile[program_bytes(tile)?..])?;
+        Ok((program, inputs))
+    }
+
+    pub fn detail(&mut self, tile: &Bytes) -> Result<Detail, TileError> {
+        Detail::read(self.program(tile)?, &tile[program_bytes(tile)?..])
+    }
 }
 
 impl Tile {
-    pub fn encode(&self) -> Vec<u8> {
-        let times = [&self.gap, &self.residual, &self.edge_cost];
-        let tables = Tables {
-            actions: self.actions.clone(),
-            links: self.links.clone(),
-            seen: self.seen.clone(),
-            carried: self.carried,
-            posts: self.posts,
-            inlets: self.inlets.clone(),
-            outlets: self.outlets.clone(),
-            long: times.map(|column| column.long.clone()),
-        };
-        let mut plain = postcard::to_stdvec(&tables).expect("tables serialise");
-        let tracks = |field: fn(&Track) -> u32| self.tracks.iter().map(field).collect::<Vec<_>>();
-        let spans = |field: fn(&Span) -> u32| self.spans.iter().map(field).collect::<Vec<_>>();
-        for column in [
-            &tracks(|track| track.first_event as u32),
-            &tracks(|track| (track.first_event >> 32) as u32),
-            &tracks(|track| track.spans),
-            &tracks(|track| track.seen),
-            &spans(|span| span.phase.0),
-            &spans(|span| span.entries),
-            &self.action,
-            &to_deltas(&self.edge_slot),
-            &self.edge_link,
-            &to_deltas(&self.outlet_slot),
-            &self.join_inputs,
-            &to_deltas(&self.join_slot),
-            &to_deltas(&self.carry),
-        ] {
-            narrow(column, &mut plain);
-        }
-        let structure = COMPRESSOR
-            .with_borrow_mut(|compressor| compressor.compress(&plain))
-            .expect("compressing in memory succeeds");
-        let mut bytes = vec![VERSION];
-        bytes.extend((plain.len() as u32).to_le_bytes());
-        bytes.extend((structure.len() as u32).to_le_bytes());
-        bytes.extend(structure);
-        times.iter().for_each(|column| pack(&column.short, &mut bytes));
-        bytes
+    /// Inlets, outlets and joins come back in the order of their levels.
+    pub fn decode(bytes: &Bytes) -> Result<Self, TileError> {
+        Ok(Decoder::default().detail(bytes)?.tile)
     }
+}
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, TileError> {
-        Ok(Self::decode_with_starts(bytes)?.0)
-    }
+/// Appends both sizes and one frame.
+pub(crate) fn compress(plain: &[u8], out: &mut Vec<u8>) {
+    let frame = COMPRESSOR
+        .with_borrow_mut(|compressor| compressor.compress(plain))
+        .expect("compressing in memory succeeds");
+    out.extend([plain.len(), frame.len()].map(|size| (size as u32).to_le_bytes()).as_flattened());
+    out.extend(frame);
+}
 
-    pub fn decode_with_starts(mut bytes: &[u8]) -> Result<(Self, Vec<TrackStart>), TileError> {
-        let times = &mut bytes;
-        let version = take(times, 1)?[0];
-        if version != VERSION {
-            return Err(TileError::Version(version));
-        }
-        let sizes = take(times, 8)?.as_chunks().0;
-        let [plain_size, size] = [0, 1].map(|index| u32::from_le_bytes(sizes[index]) as usize);
-        let structure = take(times, size)?;
-        let plain = DECOMPRESSOR
-            .with_borrow_mut(|zstd| zstd.decompress(structure, plain_size.min(MAX_STRUCTURE_BYTES)))
-            .map_err(|_| TileError::Damaged("it does not decompress"))?;
-        let (tables, mut columns) = postcard::take_from_bytes::<Tables>(&plain)
-            .map_err(|_| TileError::Damaged("its tables do not parse"))?;
-        let mut next = || widen(&mut columns);
-
-        let (low, high, spans, seen) = (next()?, next()?, next()?, next()?);
-        let first_events = low.iter().zip(high).map(|(&a, b)| u64::from(b) << 32 | u64::from(a));
-        let tracks = (first_events.zip(spans).zip(seen))
-            .map(|((first_event, spans), seen)| Track { first_event, spans, seen })
-            .collect();
-        let spans = (next()?.into_iter().zip(next()?))
-            .map(|(phase, entries)| Span { phase: Phase(phase), entries })
-            .collect();
-        let (action, edge_slot) = (next()?, from_deltas(next()?));
-        let [long_gaps, long_residuals, long_costs] = tables.long;
-        let tile = Self {
-            actions: tables.actions,
-            links: tables.links,
-            seen: tables.seen,
-            tracks,
-            spans,
-            gap: Durations { short: unpack(times, action.len())?, long: long_gaps },
-            residual: Durations { short: unpack(times, action.len())?, long: long_residuals },
-            edge_cost: Durations { short: unpack(times, edge_slot.len())?, long: long_costs },
-            action,
-            edge_slot,
-            edge_link: next()?,
-            carried: tables.carried,
-            posts: tables.posts,
-            inlets: tables.inlets,
-            outlets: tables.outlets,
-            outlet_slot: from_deltas(next()?),
-            join_inputs: next()?,
-            join_slot: from_deltas(next()?),
-            carry: from_deltas(next()?),
-        };
-        let starts = tile.check()?;
-        Ok((tile, starts))
-    }
+pub(crate) fn decompress(bytes: &mut &[u8]) -> Result<Vec<u8>, TileError> {
+    let sizes = take(bytes, 8)?.as_chunks().0;
+    let [plain_size, size] = [0, 1].map(|index| u32::from_le_bytes(sizes[index]) as usize);
+    let frame = take(bytes, size)?;
+    DECOMPRESSOR
+        .with_borrow_mut(|zstd| zstd.decompress(frame, plain_size.min(MAX_PLAIN_BYTES)))
+        .map_err(|_| TileError::Damaged("it does not decompress"))
 }

@@ -14,9 +14,9 @@ const BLOCK: usize = BitPacker4x::BLOCK_LEN;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Durations {
     /// `u32::MAX` stands for a value in `long`.
-    pub(crate) short: Vec<u32>,
+    short: Vec<u32>,
     /// Ascending by index.
-    pub(crate) long: Vec<(u32, i64)>,
+    long: Vec<(u32, i64)>,
 }
 
 impl Durations {
@@ -46,14 +46,26 @@ impl Durations {
 
     /// Each duration, or `u32::MAX` where only [`Durations::get_ns`] can give it.
     #[inline]
-    pub fn short_ns(&self) -> &[u32] {
+    pub(crate) fn short_ns(&self) -> &[u32] {
         &self.short
     }
 
-    /// Whether [`Durations::short_ns`] has them all.
-    #[inline]
-    pub fn is_short(&self) -> bool {
-        self.long.is_empty()
+    pub(crate) fn to_ns(&self) -> Vec<i64> {
+        let mut all: Vec<i64> = self.short.iter().map(|&ns| ns.into()).collect();
+        self.long.iter().for_each(|&(at, ns)| all[at as usize] = ns);
+        all
+    }
+
+    /// `None` if any is negative or over the limit.
+    pub(crate) fn from_ns(all: &[i64], limit_ns: i64) -> Option<Self> {
+        let most = all.iter().fold(0, |most, &ns| most.max(ns as u64));
+        if most < u32::MAX.into() {
+            return Some(Self {
+                short: all.iter().map(|&ns| ns as u32).collect(),
+                long: Vec::new(),
+            });
+        }
+        (most <= limit_ns as u64).then(|| all.iter().copied().map(Nanos).collect())
     }
 
     #[cold]
@@ -67,14 +79,6 @@ impl Durations {
 
     pub fn is_empty(&self) -> bool {
         self.short.is_empty()
-    }
-
-    pub(crate) fn is_whole(&self) -> bool {
-        let marked = self.short.iter().map(|&short| u32::from(short == u32::MAX)).sum::<u32>();
-        marked as usize == self.long.len()
-            && self.long.is_sorted_by(|a, b| a.0 < b.0)
-            && (self.long.iter())
-                .all(|&(at, ns)| ns >= 0 && self.short.get(at as usize) == Some(&u32::MAX))
     }
 }
 

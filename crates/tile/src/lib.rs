@@ -1,22 +1,36 @@
 //! A trace's dependency graph as data: its plan and its tiles.
 //!
 //! The graph is cut into shards of ranks and windows of recorded time, and a [`Tile`] is one shard
-//! in one window. Nothing in a window depends on a later one. The build writes these types and
-//! the engine reads them; neither knows the other.
+//! in one window. Nothing in a window depends on a later one. The build hands a window's tiles to
+//! [`encode_window`], which schedules and contracts them. A stored tile is then a [`Program`], which
+//! is all that most runs read, followed by the [`Detail`] that brings back single events.
 
 mod check;
 mod codec;
 pub mod column;
+mod contract;
+mod detail;
 mod evidence;
 mod loggps;
+pub mod packed;
 mod plan;
+pub mod program;
+mod schedule;
 mod tile;
+mod tracks;
+mod wiring;
 
-pub use codec::TileError;
+pub use codec::{Decoder, TileError, encode_window, program_bytes};
 pub use column::Durations;
+pub use detail::{Detail, Inputs, Lengths};
 pub use evidence::{Evidence, Parameter};
 pub use loggps::{LogGps, Network};
 pub use plan::{
     GraphPlan, NodeInfo, Phase, RegionId, RegionInfo, Shard, ShardId, StepGroup, Window, WindowId,
 };
-pub use tile::{Action, Group, Inlet, Link, LinkKind, Outlet, Seen, Span, Tile, Track, TrackStart};
+pub use program::Program;
+pub use tile::{
+    Action, Arrival, Group, Inlet, Link, LinkKind, Outlet, Recorded, Seen, Span, Tile, Track,
+    WaitKind, WorkKind,
+};
+pub use wiring::Wiring;

@@ -125,6 +125,8 @@ pub struct Window {
     /// carries exactly one slot, which holds the last entry into it. In the next window every
     /// track begins with the closing piece, whose only edge comes from that slot.
     pub cut: bool,
+    /// Whether its end follows from the trace alone, whatever size windows are given.
+    pub fixed: bool,
     /// For each step group that has entries in the window, their lowest and highest phase.
     pub phases: Vec<RangeInclusive<Phase>>,
     pub events: u64,

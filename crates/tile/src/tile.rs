@@ -16,11 +16,12 @@
 //! 4. *joins*: each the latest of some lower-numbered slots. A collective is a join in each
 //!    member's shard, sent to a join in one of them, whose result is sent back.
 //!
-//! Edges, outlets and `carry` may name any slot. The tiles of a window together have no cycle.
+//! Edges and `carry` may name any slot, and outlets any but an inlet's. The tiles of a window together have no cycle.
 
+use std::cmp::{Ordering, Reverse};
 use std::ops::Range;
 
-use ripplecast_trace::{Collective, Op};
+use ripplecast_trace::{Collective, Nanos, Op, RankId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Durations, Phase, RegionId, ShardId};
@@ -45,9 +46,17 @@ pub struct Action {
     pub unlinked: bool,
     pub edges: u32,
     /// Messages that the call starts, and how many of them, with how many bytes, leave the node.
+    /// A closing piece repeats the two counts.
     pub sends: u32,
     pub off_node_sends: u32,
     pub off_node_bytes: u64,
+}
+
+impl Action {
+    /// Whether its start sends to another node. Then it posts.
+    pub fn takes_nic(&self) -> bool {
+        self.off_node_sends > 0 && !self.resumes
+    }
 }
 
 /// A collective and its size.
@@ -82,6 +91,114 @@ pub enum LinkKind {
     Relay(Group),
 }
 
+/// Why a call waited. Time in which it waited for several things counts as the first of them here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum WaitKind {
+    LateSender,
+    LateReceiver,
+    /// In a collective in which every member needs the data of all: Wait at N x N.
+    AllToAll,
+    /// In a barrier, or a collective with a root.
+    Collective,
+    Scan,
+    /// For a peer to enter MPI again and move a transfer along.
+    Progress,
+}
+
+impl WaitKind {
+    pub const COUNT: usize = Self::Progress as usize + 1;
+    pub const ALL: [Self; Self::COUNT] = [
+        Self::LateSender,
+        Self::LateReceiver,
+        Self::AllToAll,
+        Self::Collective,
+        Self::Scan,
+        Self::Progress,
+    ];
+
+    /// The kind of wait in the call that ends a window at a cut.
+    pub fn at_cut(op: Op) -> Self {
+        if let Op::Collective(kind) = op { Self::of_collective(kind) } else { Self::Collective }
+    }
+
+    fn of_collective(kind: Collective) -> Self {
+        match kind {
+            Collective::Allreduce | Collective::Allgather | Collective::Alltoall => Self::AllToAll,
+            Collective::Scan => Self::Scan,
+            _ => Self::Collective,
+        }
+    }
+
+    pub fn of(link: LinkKind) -> Self {
+        match link {
+            LinkKind::Message | LinkKind::Probe => Self::LateSender,
+            LinkKind::Rendezvous | LinkKind::Synchronous | LinkKind::Buffers => Self::LateReceiver,
+            LinkKind::Collective(group) => Self::of_collective(group.kind),
+            LinkKind::Pull | LinkKind::Progress | LinkKind::Relay(_) => Self::Progress,
+        }
+    }
+}
+
+/// Which changes of a scenario an entry's residual is subject to. A gap is compute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum WorkKind {
+    Compute,
+    PointToPoint,
+    Collective,
+    /// Any other MPI call.
+    OtherCall,
+    /// Time that is not the program's: the tracer's, or time off the processor.
+    Fixed,
+}
+
+impl WorkKind {
+    pub fn of(op: Op) -> Self {
+        match op {
+            Op::Compute => Self::Compute,
+            Op::Flush | Op::OffCpu(_) => Self::Fixed,
+            Op::Other | Op::Unmodelled(_) | Op::Resume => Self::OtherCall,
+            Op::Collective(_) | Op::Icollective(_) | Op::Named(_) => Self::Collective,
+            _ => Self::PointToPoint,
+        }
+    }
+}
+
+/// A slot's value: when a call started, whose it was, and the region of that rank's latest compute
+/// block, or else the call's own.
+///
+/// Of two values the later is the greater, and among equals that of the lower rank. A join passes
+/// on its greatest input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    pub time: Nanos,
+    /// [`RankId::NONE`] in the slot that is carried over a cut. That slot's origin is the last entry
+    /// in the window before.
+    pub rank: RankId,
+    pub region: RegionId,
+}
+
+impl Ord for Arrival {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let key = |arrival: &Self| (arrival.time, Reverse((arrival.rank, arrival.region)));
+        key(self).cmp(&key(other))
+    }
+}
+
+impl PartialOrd for Arrival {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// A tile's place on the recorded clock.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Recorded {
+    /// For each track, the end of its previous entry.
+    pub began: Vec<Nanos>,
+    /// The carried slots and the posts.
+    pub slots: Vec<Arrival>,
+}
+
 /// What the cost model needs to know about an edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Link {
@@ -94,6 +211,12 @@ pub struct Link {
     pub queued_bytes: u64,
 }
 
+impl Link {
+    pub fn is_collective(&self) -> bool {
+        matches!(self.kind, LinkKind::Collective(_) | LinkKind::Relay(_))
+    }
+}
+
 /// One rank's part of a tile. Its entries and edges follow those of the track before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Track {
@@ -103,13 +226,6 @@ pub struct Track {
     pub spans: u32,
     /// An index into `Tile::seen`.
     pub seen: u32,
-}
-
-/// A track's first post slot and first edge.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TrackStart {
-    pub post: u32,
-    pub edge: u32,
 }
 
 /// Consecutive entries of one track in one phase.

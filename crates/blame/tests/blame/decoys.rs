@@ -165,9 +165,17 @@ fn what_a_scenario_adds_is_blamed_in_its_run() {
     assert_eq!(place(&delayed), Some((3, 7)));
     assert_near(delayed.origin.unwrap().gain_ns.0, 300 * MS, US);
 
-    let noisy = built.under(&[("jitter", "rank=1,share=20%,detour=50ms")]);
-    let worst = &noisy.run.stalls(&StallsQuery::default()).unwrap().stalls[0];
-    let origin = worst.origin.as_ref().unwrap();
-    assert_eq!((origin.rank.0, origin.kind), (1, OriginKind::Noise));
-    assert_eq!(chain(&noisy.why(worst.step.0)).last(), Some(&1));
+    // The job is so short that some seeds give it no detour.
+    let seeds = ["0", "1", "2", "3", "4", "5"];
+    let runs = seeds
+        .map(|seed| built.under(&[("jitter", "rank=1,share=20%,detour=50ms"), ("seed", seed)]));
+    let total = |built: &Built| built.run.summary.outline.total();
+    let slowed: Vec<_> = runs.iter().filter(|noisy| total(noisy) > total(&built)).collect();
+    assert!(slowed.len() >= 3, "{} runs met a detour", slowed.len());
+    for noisy in slowed {
+        let worst = &noisy.run.stalls(&StallsQuery::default()).unwrap().stalls[0];
+        let origin = worst.origin.as_ref().unwrap();
+        assert_eq!((origin.rank.0, origin.kind), (1, OriginKind::Noise));
+        assert_eq!(chain(&noisy.why(worst.step.0)).last(), Some(&1));
+    }
 }

@@ -18,7 +18,7 @@ fn a_cluster_gives_the_oracles_digest() {
         let graph = MemoryGraph::encoded(built.plan, built.tiles);
         let ways = [(1, "ahead"), (2, "ordered"), (7, "ahead"), (64, "ordered"), (7, "ordered")];
         for (case, (partitions, protocol)) in oracle::Case::all().iter().zip(ways.iter().cycle()) {
-            let (digest, ends) = oracle::replay(&graph, case);
+            let oracle::Replayed { digest, phase_ends: ends, .. } = oracle::replay(&graph, case);
             for how in [String::new(), format!("--partitions {partitions} --protocol {protocol}")] {
                 let run = site.json(&format!("run {pattern} {} {how}", case.scenario()));
                 let found = (run["digest"].as_str().unwrap(), int(&run["total_ns"]));

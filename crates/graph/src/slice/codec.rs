@@ -22,6 +22,8 @@ pub(crate) struct Head {
     pub previous_end_ns: i64,
     /// The end of its latest MPI call.
     pub left_mpi_ns: i64,
+    /// The region of its latest compute block.
+    pub worked_in: Option<RegionId>,
     pub phase: Phase,
     /// An index into [`Tables::seen`]: what the rank has started within `phase`.
     pub seen: u32,
@@ -61,6 +63,7 @@ pub(crate) struct OpenHalf {
     pub side: Side,
     pub ordinal: u32,
     pub start_ns: i64,
+    pub origin: RegionId,
 }
 
 /// What a rank has open from before the window until after it. Only a warm-up that begins with
@@ -234,6 +237,7 @@ mod tests {
                 first_ordinal: 4,
                 previous_end_ns: 7,
                 left_mpi_ns: 5,
+                worked_in: Some(region),
                 phase,
                 seen: 0,
                 calls: 200,

@@ -123,6 +123,7 @@ struct Cursor<'a> {
     events: u64,
     previous_end_ns: i64,
     left_mpi_ns: i64,
+    worked_in: Option<RegionId>,
     step: Step,
     phase: Phase,
     /// The kinds of event started in this phase, and for each region's two kinds whether they are.
@@ -151,6 +152,7 @@ impl<'a> Cursor<'a> {
             events,
             previous_end_ns,
             left_mpi_ns: previous_end_ns,
+            worked_in: None,
             step,
             phase,
             seen,
@@ -168,6 +170,7 @@ impl<'a> Cursor<'a> {
             first_ordinal: self.reader.batch.first_ordinal + self.half as u32,
             previous_end_ns: self.previous_end_ns,
             left_mpi_ns: self.left_mpi_ns,
+            worked_in: self.worked_in,
             phase: self.phase,
             seen: draft.seen.number(self.seen.clone()),
             calls: 0,
@@ -237,6 +240,9 @@ impl<'a> Cursor<'a> {
         ) {
             self.seen.push(seen);
         }
+        if seen.compute {
+            self.worked_in = Some(seen.region);
+        }
         slice.kind.push(kind);
         slice.gap_ns.push((call.start_ns - origin_ns - self.previous_end_ns) as u64);
         slice.took_ns.push((call.end_ns - call.start_ns) as u64);
@@ -271,7 +277,8 @@ impl<'a> Cursor<'a> {
             let (side, ordinal) = (side(batch, half), first_ordinal + draft.halves.len() as u32);
             let closed_at =
                 if half.detached || side.label.role == Role::Void { 0 } else { u64::MAX };
-            draft.halves.push((OpenHalf { side, ordinal, start_ns }, closed_at));
+            let origin = self.worked_in.unwrap_or_else(|| region_id(self.recipe, call.region));
+            draft.halves.push((OpenHalf { side, ordinal, start_ns, origin }, closed_at));
         }
         self.last_call = Some(*call);
         self.last_closes.clear();

@@ -91,6 +91,9 @@ impl<'a> Anchor<'a> {
         for (index, call) in calls.iter().enumerate() {
             let (resumes, ends) = (index == 0 && track.resumed, index < track.done as usize);
             let mut action = anchor.action(call, &track.halves[half..half + call.opens as usize]);
+            if resumes {
+                (action.sends, action.off_node_sends) = track.resumed_sends;
+            }
             let first_edge = anchor.draft.edge_slot.len();
             let mut residual_ns = 0;
             if ends {

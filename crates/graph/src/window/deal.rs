@@ -1,7 +1,7 @@
 //! Appends each rank's part of a slice to its track.
 
-use ripplecast_tile::Phase;
-use ripplecast_trace::Collective;
+use ripplecast_tile::{Phase, RegionId};
+use ripplecast_trace::{Collective, Op};
 
 use super::track::{Call, Half, NONE, Track};
 use crate::read::{Role, key};
@@ -10,12 +10,18 @@ use crate::{BuildError, Recipe};
 
 impl Call {
     #[inline]
-    fn of(kind: &Kind, phase: Phase, start_ns: i64, end_ns: i64) -> Self {
+    fn of(
+        kind: &Kind,
+        (phase, worked_in): (Phase, Option<RegionId>),
+        start_ns: i64,
+        end_ns: i64,
+    ) -> Self {
         let Kind { op, region, events, opens, closes, off_cpu_us } = *kind;
         Self {
             start_ns,
             end_ns,
             region,
+            origin: worked_in.unwrap_or(region),
             phase,
             events,
             opens,
@@ -71,6 +77,7 @@ impl<'a> Dealer<'a> {
 
         let (mut end_ns, mut phase, mut posted) =
             (head.previous_end_ns, head.phase, head.first_ordinal);
+        let mut worked_in = head.worked_in;
         for (index, kind) in calls.clone().zip(kinds()) {
             if let Some(&(at, next)) = tables.phase_changes.get(self.phase_change)
                 && at as usize == index
@@ -79,9 +86,12 @@ impl<'a> Dealer<'a> {
             }
             let start_ns = end_ns + slice.gap_ns.get(index) as i64;
             end_ns = start_ns + slice.took_ns.get(index) as i64;
+            if kind.op == Op::Compute {
+                worked_in = Some(kind.region);
+            }
             let opens = kind.opens;
             let closes = kind.closes;
-            track.calls.push(Call::of(kind, phase, start_ns, end_ns));
+            track.calls.push(Call::of(kind, (phase, worked_in), start_ns, end_ns));
             for half in self.half..self.half + opens as usize {
                 track.halves.push(self.half(rank, &slice.side(half, rank))?);
             }
@@ -100,12 +110,13 @@ impl<'a> Dealer<'a> {
         let Some(open) = self.slice.tables.lingering.iter().find(|open| open.rank == rank) else {
             return Ok(());
         };
-        for &OpenHalf { side, ordinal, start_ns } in &open.halves {
-            track.halves.push(Half { start_ns, call: ordinal, ..self.half(rank, &side)? });
+        for &OpenHalf { side, ordinal, start_ns, origin } in &open.halves {
+            track.halves.push(Half { start_ns, origin, call: ordinal, ..self.half(rank, &side)? });
         }
         track.carried = open.halves.len() as u32;
         if let &Some((kind, start_ns, ref ordinals)) = &open.call {
-            let call = Call::of(&kind, head.phase, start_ns, head.previous_end_ns);
+            let call =
+                Call::of(&kind, (head.phase, head.worked_in), start_ns, head.previous_end_ns);
             track.calls.push(Call { opens: 0, ..call });
             track.closes.clone_from(ordinals);
             track.first_event -= u64::from(kind.events);
@@ -138,6 +149,7 @@ impl<'a> Dealer<'a> {
             closed_by: if label.detached { 0 } else { NONE },
             partner: NONE.into(),
             comm: comm as u32,
+            origin: RegionId(0),
             role,
             tight: false,
             joined: false,

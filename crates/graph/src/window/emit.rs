@@ -5,8 +5,9 @@
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{Action, Inlet, Outlet, Phase, ShardId, Tile, Window};
-use ripplecast_trace::Collective;
+use ripplecast_tile::{Action, Arrival, Inlet, Outlet, Phase, Recorded, RegionId, Shard, ShardId};
+use ripplecast_tile::{Tile, Window, encode_window};
+use ripplecast_trace::{Collective, Nanos, RankId};
 use rustc_hash::FxHashMap;
 
 use super::anchor::Draft;
@@ -14,6 +15,7 @@ use super::collectives::{Instance, Member};
 use super::track::Track;
 use super::wait::Source;
 use super::{Carry, Matched};
+use crate::BuildError;
 use crate::health::Tally;
 use crate::read::{collective_channel, key};
 use crate::survey::synchronises;
@@ -185,7 +187,7 @@ pub(super) fn tiles(
     drafts: Vec<Draft>,
     carry: &Carry,
     tally: &mut Tally,
-) -> (Vec<Bytes>, Window) {
+) -> Result<(Vec<Bytes>, Window), BuildError> {
     let drafts = drafts.into_par_iter().enumerate();
     let named: Vec<_> =
         drafts.map(|(id, draft)| name(window, layout, carry, id as u32, draft)).collect();
@@ -207,13 +209,38 @@ pub(super) fn tiles(
     }
     let held = phases.into_iter().map(|(first, last)| first..=last);
     about.phases = held.filter(|phases| !phases.is_empty()).collect();
-    let numbered = named.into_par_iter().zip(exports).enumerate();
-    (
-        numbered
-            .map(|(id, (named, exports))| number(id as u32, named, exports).encode().into())
-            .collect(),
-        about,
-    )
+    let numbered = named.into_par_iter().zip(exports).enumerate().map(|(id, (named, exports))| {
+        let tile = number(id as u32, named, exports);
+        let recorded = recorded(window, &plan.shards[id], &tile);
+        (tile, recorded)
+    });
+    let tiles = encode_window(numbered.collect(), about.cut);
+    Ok((tiles.map_err(|error| BuildError::Failed(error.to_string()))?, about))
+}
+
+fn recorded(window: &Matched, shard: &Shard, tile: &Tile) -> Recorded {
+    let tracks = shard.ranks.iter().map(|&rank| (rank, &window.tracks[rank.index()]));
+    let arrival = |ns, rank, region| Arrival { time: Nanos(ns), rank, region };
+    let mut all = Recorded::default();
+    for (rank, track) in tracks.clone() {
+        // A rank that was in a cut goes on from the last entry into it, which is all that is carried.
+        if let Some(cut) = track.halves.first().filter(|half| half.joined) {
+            all.began.push(Nanos(cut.start_ns));
+            all.slots = vec![arrival(cut.start_ns, RankId::NONE, RegionId(0))];
+            continue;
+        }
+        all.began.push(Nanos(track.previous_end_ns));
+        let halves = &track.halves[..track.carried as usize];
+        all.slots.extend(halves.iter().map(|half| arrival(half.start_ns, rank, half.origin)));
+        let suspect = track.suspect.iter();
+        all.slots.extend(suspect.map(|it| arrival(it.entry.start_ns, RankId(it.rank), it.origin)));
+    }
+    for ((rank, track), (_, entries)) in tracks.zip(tile.track_spans()) {
+        let posts = entries.zip(&track.calls).filter(|&(entry, _)| tile.action_of(entry).posts);
+        all.slots.extend(posts.map(|(_, call)| arrival(call.start_ns, rank, call.origin)));
+    }
+    assert_eq!(all.slots.len(), tile.first_inlet_slot() as usize, "every own slot is recorded");
+    all
 }
 
 fn name(window: &Matched, layout: &Layout, carry: &Carry, id: u32, mut draft: Draft) -> Named {
@@ -258,7 +285,9 @@ fn number(shard: u32, named: Named, exports: Vec<(ShardId, Vec<u32>)>) -> Tile {
     (0..).zip(&mut slot_of[..carried]).for_each(|(index, slot)| *slot = index);
     let mut action_of = vec![u32::MAX; 2 * actions.items.len()];
     for (action, slot) in tile.action.iter_mut().zip(&mut slot_of[carried..]) {
-        let posts = std::mem::replace(slot, tile.carried + tile.posts);
+        // A node's NIC needs the time of every send that leaves the node.
+        let leaves_node = actions.items[*action as usize].takes_nic();
+        let posts = std::mem::replace(slot, tile.carried + tile.posts) | u32::from(leaves_node);
         tile.posts += posts;
         let known = &mut action_of[2 * *action as usize + posts as usize];
         if *known == u32::MAX {

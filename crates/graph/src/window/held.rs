@@ -5,7 +5,7 @@
 //! the residual. A call that is open at a window's end takes its best suspect so far into the next,
 //! so the choice is the same wherever windows end.
 
-use ripplecast_tile::{Link, LinkKind};
+use ripplecast_tile::{Link, LinkKind, RegionId};
 use ripplecast_trace::Op;
 
 use super::collectives::{Entry, Instance};
@@ -21,7 +21,8 @@ pub(super) struct Suspect {
     /// How much of the call's excess the partner was away for.
     pub explains_ns: i64,
     pub entry: Entry,
-    rank: u32,
+    pub rank: u32,
+    pub origin: RegionId,
     pub link: Link,
 }
 
@@ -141,7 +142,8 @@ impl<'a> Wait<'a> {
             let entry =
                 Entry { start_ns: peer.calls[call].start_ns, tight: peer.calls[call].tight };
             let explains_ns = absence_ns.min(entry.start_ns - self.latest_ns);
-            let suspect = Suspect { explains_ns, entry, rank, link };
+            let suspect =
+                Suspect { explains_ns, entry, rank, origin: peer.calls[call].origin, link };
             (entry.start_ns >= earliest_ns).then_some((suspect, Source::Call(rank, call)))
         });
         suspects.max_by_key(|(suspect, _)| (suspect.explains_ns, suspect.entry.start_ns))
@@ -179,7 +181,14 @@ impl<'a> Wait<'a> {
         let &(entry, rank, source) = recent.find(|&&(entry, rank, source)| {
             rank != self.rank && self.admits(source, entry.start_ns, Firmness::Guessed)
         })?;
-        Some((Suspect { explains_ns: entry.start_ns - self.latest_ns, entry, rank, link }, source))
+        let track = &self.window.tracks[rank as usize];
+        let origin = match source {
+            Source::Half(_, half) => track.halves[half].origin,
+            Source::Call(_, call) => track.calls[call].origin,
+            _ => unreachable!("a member enters with a call of its own"),
+        };
+        let explains_ns = entry.start_ns - self.latest_ns;
+        Some((Suspect { explains_ns, entry, rank, origin, link }, source))
     }
 
     /// Members' entries, and for a non-blocking collective the starts of their waits too.

@@ -146,11 +146,12 @@ impl Frontier {
                     let mut drafts: Vec<_> = drafts.into_iter().flatten().collect();
                     ties::break_cycles(&matched, &layout, &mut drafts);
                     let (tiles, mut about) =
-                        emit::tiles(&matched, &layout, drafts, &carry, &mut tally);
+                        emit::tiles(&matched, &layout, drafts, &carry, &mut tally)?;
                     about.end.0 = matched.end_ns(boundary);
-                    (tiles, about)
+                    about.fixed = boundary.is_some_and(|boundary| boundary.fixed);
+                    Ok((tiles, about))
                 });
-                break (collectives, carry, built);
+                break (collectives, carry, built.transpose()?);
             }
             match repair::repair(&recipe, &mut self.tracks, &collectives, window, trust)? {
                 Some(repairs) => (tally, repaired) = (repairs, true),
@@ -159,8 +160,9 @@ impl Frontier {
             self.tracks.par_iter_mut().with_min_len(RANKS_PER_TASK).for_each(Track::index);
         };
         let last_entry_ns = carry.cut.map(|cut| collectives.all[cut].last.start_ns);
-        let tracks = self.tracks.par_iter_mut().zip(carry.ranks).with_min_len(64);
-        tracks.for_each(|(track, (live, suspect))| {
+        let tracks = self.tracks.par_iter_mut().zip(carry.ranks).zip(&recipe.plan.rank_node);
+        tracks.with_min_len(64).for_each(|((track, (live, suspect)), node)| {
+            track.count_open_sends(|peer| recipe.plan.rank_node[peer as usize] != *node);
             track.carry_over(&live, suspect.map(|(suspect, _)| suspect));
             if let Some(last_entry_ns) = last_entry_ns {
                 (track.halves[0].start_ns, track.halves[0].joined) = (last_entry_ns, true);

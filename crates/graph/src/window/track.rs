@@ -22,6 +22,8 @@ pub(super) struct Call {
     pub start_ns: i64,
     pub end_ns: i64,
     pub region: RegionId,
+    /// The region of the rank's latest compute block, or else its own.
+    pub origin: RegionId,
     pub phase: Phase,
     pub events: u32,
     pub opens: u32,
@@ -57,6 +59,8 @@ pub(super) struct Half {
     pub partner: AtomicU32,
     /// An index into the recipe's communicators.
     pub comm: u32,
+    /// That of the call that posts it.
+    pub origin: RegionId,
     pub role: Role,
     pub tight: bool,
     /// Carried over a cut, so that its start is the collective's last entry.
@@ -109,6 +113,8 @@ pub(super) struct Track {
     pub done: u32,
     /// Whether the first call started in an earlier window.
     pub resumed: bool,
+    /// If so, how many messages it started, and how many of those left the node.
+    pub resumed_sends: (u32, u32),
     pub first_event: u64,
     pub previous_end_ns: i64,
     /// The end of its latest MPI call that started in an earlier window.
@@ -139,9 +145,10 @@ impl Track {
             if call.may_wait() {
                 wait_end_ns = call.end_ns;
             }
-            let Call { start_ns, opens, closes, tight, .. } = *call;
+            let Call { start_ns, opens, closes, tight, origin, .. } = *call;
             for half in &mut self.halves[half..half + opens as usize] {
                 (half.start_ns, half.call, half.tight) = (start_ns, index as u32, tight);
+                half.origin = origin;
             }
             half += opens as usize;
             for close in close..close + closes as usize {
@@ -231,6 +238,18 @@ impl Track {
         self.backlog.is_some()
     }
 
+    /// Notes the sends of the call that the window ends in, before they may be dropped.
+    pub fn count_open_sends(&mut self, is_off_node: impl Fn(u32) -> bool) {
+        if !self.is_idle() {
+            let posted = self.halves[self.carried as usize..].iter().rev();
+            let sends =
+                posted.take_while(|half| half.call == self.done).filter(|half| half.role.sends());
+            self.resumed_sends = sends.fold((0, 0), |(all, far), half| {
+                (all + 1, far + u32::from(is_off_node(half.peer)))
+            });
+        }
+    }
+
     /// Drops what is finished. `live` are the indices of the halves that later windows need.
     pub fn carry_over(&mut self, live: &[u32], suspect: Option<Suspect>) {
         let last_call = self.calls.iter().rfind(|call| is_mpi(call.op));
@@ -284,9 +303,9 @@ impl Track {
     pub fn hash(&self, rank: u32) -> u64 {
         let mut hash = Mixer(rank.into());
         (self.first_event, self.previous_end_ns, self.left_mpi_ns, self.suspect).hash(&mut hash);
-        (&self.calls, &self.closes).hash(&mut hash);
+        (&self.calls, &self.closes, self.resumed_sends).hash(&mut hash);
         for half in &self.halves {
-            (half.key, half.start_ns, half.closed_by, half.joined).hash(&mut hash);
+            (half.key, half.start_ns, half.closed_by, half.joined, half.origin).hash(&mut hash);
         }
         if let Some(backlog) = &self.backlog {
             (&backlog.calls, &self.seen).hash(&mut hash);

@@ -89,7 +89,7 @@ pub(super) async fn serve(
     let (shelf, last_shard) = (graph.shelf(window), graph.plan.shards.len() as u32 - 1);
     let is_ready = server.store.cache().contains(shelf.basis.owner(), shelf.key(last_shard));
     if let Some(tiles) =
-        shelf.read(&server, shards.clone()).await.filter(|t| is_ready || !t.is_empty())
+        shelf.read(&server, shards.clone(), true).await.filter(|t| is_ready || !t.is_empty())
     {
         return Ok(tiles);
     }

@@ -1,7 +1,8 @@
 //! Keeps tiles on their holders, and fetches them: from here, from a holder, or by a rebuild.
 //!
 //! A tile is filed under the seam that its window was built from. So tiles that came of a wrong
-//! guess are never found by anyone who has the graph's true seams.
+//! guess are never found by anyone who has the graph's true seams. Its program and its detail are in
+//! different files, since most runs read only the first.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,8 +14,9 @@ use futures::future::{join_all, try_join_all};
 use ripplecast_api::{ApiError, TraceId};
 use ripplecast_graph::{BuildError, Seam, WindowTiles};
 use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_sim::Read;
 use ripplecast_store::{CacheKey, Owner};
-use ripplecast_tile::{ShardId, WindowId};
+use ripplecast_tile::{WindowId, program_bytes};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,7 @@ use super::{Cell, Graph, Placement, api_error, blocking, holders, peers, rebuild
 use crate::Server;
 
 const TILE_KIND: u32 = u32::from_be_bytes(*b"tile");
+const DETAIL_KIND: u32 = u32::from_be_bytes(*b"detl");
 const KEEP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Names the tiles of one window.
@@ -39,11 +42,29 @@ impl Shelf {
         CacheKey { b: key.b ^ self.seam.0, ..key }
     }
 
-    /// The tiles, if all of them are on this server.
-    pub async fn read(self, server: &Arc<Server>, shards: Range<u32>) -> Option<Vec<Payload>> {
-        let (server, owner) = (server.clone(), self.basis.owner());
-        let get = move |shard| server.store.cache().get(owner, self.key(shard)).map(Payload);
-        blocking(move || shards.map(get).collect()).await
+    /// The tiles or only their programs, if all of them are on this server. It reads the disk.
+    fn read_here(&self, server: &Server, shards: Range<u32>, whole: bool) -> Option<Vec<Bytes>> {
+        let get = |kind| {
+            let keys = shards.clone().map(|shard| CacheKey { kind, ..self.key(shard) });
+            server.store.cache().get_many(self.basis.owner(), &Vec::from_iter(keys))
+        };
+        let programs = get(TILE_KIND)?;
+        if !whole {
+            return Some(programs);
+        }
+        let join = |(program, detail): (Bytes, Bytes)| [program, detail].concat().into();
+        Some(programs.into_iter().zip(get(DETAIL_KIND)?).map(join).collect())
+    }
+
+    pub async fn read(
+        self,
+        server: &Arc<Server>,
+        shards: Range<u32>,
+        whole: bool,
+    ) -> Option<Vec<Payload>> {
+        let server = server.clone();
+        let tiles = blocking(move || self.read_here(&server, shards, whole)).await?;
+        Some(tiles.into_iter().map(Payload).collect())
     }
 }
 
@@ -70,6 +91,7 @@ impl Request for KeepTiles {
 pub(super) struct GetTiles {
     shelf: Shelf,
     shards: Range<u32>,
+    whole: bool,
 }
 
 impl Request for GetTiles {
@@ -85,9 +107,20 @@ pub(super) async fn keep(
 ) -> Result<(), BuildError> {
     blocking(move || {
         let (cache, owner) = (server.store.cache(), shelf.basis.owner());
-        let mut new = tiles.iter().filter(|(shard, _)| !cache.contains(owner, shelf.key(*shard)));
-        new.try_for_each(|(shard, tile)| cache.put(owner, shelf.key(*shard), &tile.0))
-            .map_err(|error| unwritable(&server, &error))
+        let mut parts = [Vec::new(), Vec::new()];
+        for (shard, Payload(tile)) in &tiles {
+            let size =
+                program_bytes(tile).map_err(|error| BuildError::Failed(error.to_string()))?;
+            let (key, (program, detail)) = (shelf.key(*shard), tile.split_at(size));
+            let own = [(CacheKey { kind: DETAIL_KIND, ..key }, detail), (key, program)];
+            for (list, (key, part)) in parts.iter_mut().zip(own) {
+                list.extend(
+                    (!part.is_empty() && !cache.contains(owner, key)).then_some((key, part)),
+                );
+            }
+        }
+        let kept = parts.iter().try_for_each(|list| cache.put_many(owner, list));
+        kept.map_err(|error| unwritable(&server, &error))
     })
     .await
 }
@@ -96,7 +129,7 @@ pub(super) async fn serve(
     server: Arc<Server>,
     request: GetTiles,
 ) -> Result<Option<Vec<Payload>>, BuildError> {
-    Ok(request.shelf.read(&server, request.shards).await)
+    Ok(request.shelf.read(&server, request.shards, request.whole).await)
 }
 
 /// Sends a window's tiles to their holders. A holder that is down goes without, since tiles can be
@@ -129,7 +162,8 @@ pub(super) async fn deliver(
 /// Drops whatever tiles this server has of a trace.
 pub(crate) async fn forget_tiles(server: &Arc<Server>, trace: TraceId) {
     let server = server.clone();
-    blocking(move || server.store.cache().free_kind(Owner::Trace(trace.0), TILE_KIND)).await;
+    let free = move |kind| server.store.cache().free_kind(Owner::Trace(trace.0), kind);
+    blocking(move || [TILE_KIND, DETAIL_KIND].into_iter().for_each(free)).await;
 }
 
 impl Graph {
@@ -137,21 +171,17 @@ impl Graph {
         Shelf { basis: self.sliced.basis, window: window.0, seam: self.seams[window.index()] }
     }
 
-    /// An encoded tile, if this server has it. It reads the disk.
-    pub fn local(&self, server: &Server, window: WindowId, shard: ShardId) -> Option<Bytes> {
-        server.store.cache().get(self.sliced.basis.owner(), self.shelf(window).key(shard.0))
+    /// Encoded tiles, if this server has them all. It reads the disk.
+    pub fn local(&self, server: &Server, read: &Read) -> Option<Vec<Bytes>> {
+        self.shelf(read.window).read_here(server, read.shards.clone(), read.whole)
     }
 
-    /// One encoded tile for each of `shards`.
-    pub async fn fetch(
-        &self,
-        server: &Arc<Server>,
-        window: WindowId,
-        shards: Range<u32>,
-    ) -> Result<Vec<Bytes>, ApiError> {
-        let parts = self.placement.row(window).cells.iter().filter_map(|cell| {
-            let part = cell.shards.start.max(shards.start)..cell.shards.end.min(shards.end);
-            (!part.is_empty()).then(|| self.fetch_from(server, window, cell, part))
+    /// One encoded tile for each shard.
+    pub async fn fetch(&self, server: &Arc<Server>, read: &Read) -> Result<Vec<Bytes>, ApiError> {
+        let parts = self.placement.row(read.window).cells.iter().filter_map(|cell| {
+            let shards =
+                cell.shards.start.max(read.shards.start)..cell.shards.end.min(read.shards.end);
+            (!shards.is_empty()).then(|| self.fetch_from(server, cell, Read { shards, ..*read }))
         });
         let parts = tokio::select! {
             biased;
@@ -165,17 +195,16 @@ impl Graph {
     async fn fetch_from(
         &self,
         server: &Arc<Server>,
-        window: WindowId,
         cell: &Cell,
-        shards: Range<u32>,
+        Read { window, shards, whole }: Read,
     ) -> Result<Vec<Payload>, BuildError> {
         let shelf = self.shelf(window);
         if server.store.cache().contains(shelf.basis.owner(), shelf.key(shards.start))
-            && let Some(tiles) = shelf.read(server, shards.clone()).await
+            && let Some(tiles) = shelf.read(server, shards.clone(), whole).await
         {
             return Ok(tiles);
         }
-        let request = GetTiles { shelf, shards: shards.clone() };
+        let request = GetTiles { shelf, shards: shards.clone(), whole };
         let holders = cell.holders.iter().copied().filter(|&holder| holder != server.id);
         let rebuild = rebuild::fetch(server, self, window, shards.clone());
         let tiles = holders::ask_or(server, holders.collect(), &request, rebuild).await?;

@@ -9,7 +9,7 @@ use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_blame::{BlameError, Stored, Summary};
 use ripplecast_control::Trace;
-use ripplecast_sim::{Replayer, SimError, Totals};
+use ripplecast_sim::{Replayer, Totals};
 use ripplecast_store::{Owner, Pin};
 use tokio::runtime::Handle;
 
@@ -79,12 +79,12 @@ impl Stored for Opened {
     }
 
     fn totals(&self, stretches: &[usize], take: &mut dyn FnMut(Totals)) -> Result<(), BlameError> {
-        let loads = futures::stream::iter(stretches).map(|&at| self.run.totals(&self.server, at));
+        let loads = futures::stream::iter(self.run.totals(&self.server, stretches));
         let mut loaded = loads.buffer_unordered(TOTALS_AHEAD);
         while let Some(totals) = self.runtime.block_on(loaded.next()) {
             take(totals.map_err(|error| match self.replayer.as_ref().err() == Some(&error) {
                 true => BlameError::NeedsDetail,
-                false => SimError::Unavailable(error.cause).into(),
+                false => run::source_failure(error).into(),
             })?);
         }
         Ok(())

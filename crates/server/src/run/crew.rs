@@ -23,9 +23,10 @@ const SPARE_SLOTS: u64 = 2;
 const SERVER_BYTES: u64 = 560 << 20;
 const MAX_IN_FLIGHT: u64 = 64;
 
-/// Roughly the memory of the largest window, decoded.
-pub(super) fn window_bytes(plan: &GraphPlan, lanes: usize) -> u64 {
-    plan.windows.iter().map(|window| window.events).max().unwrap_or(0) * (24 + 4 * lanes as u64)
+/// Roughly the memory of the largest window while it is open, in one variant.
+pub(super) fn window_bytes(plan: &GraphPlan, by_timestamp: bool) -> u64 {
+    let events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
+    events * if by_timestamp { 56 } else { 12 } + u64::from(plan.ranks()) * 400
 }
 
 /// Servers that simulate a stretch together. The first is their head.
@@ -147,6 +148,23 @@ impl Planner<'_> {
         }
     }
 
+    /// Every server by itself, with one partition a stretch and a stretch for each core.
+    pub fn singles(&self) -> Vec<Crew> {
+        let bounds = vec![0, self.model.plan().shards.len() as u32];
+        let single = |member: &Member, home: &Range<u32>| Crew {
+            servers: vec![member.id],
+            bounds: bounds.clone(),
+            home: home.clone(),
+            cores: member.cores,
+            slots: member.cores as usize + 1,
+            in_flight: 1,
+        };
+        let rows = self.rows();
+        rows.iter()
+            .flat_map(|row| row.members.iter().map(|member| single(member, &row.home)))
+            .collect()
+    }
+
     /// One server by itself, which no fault between servers can stop.
     pub fn alone(&self, turn: usize) -> Crew {
         self.mixed(&[self.workers[turn % self.workers.len()]], 0..0)
@@ -178,11 +196,14 @@ impl Planner<'_> {
         Crew { servers, bounds, home, cores, slots: slots as usize, in_flight }
     }
 
+    pub fn goes_by_timestamp(&self) -> bool {
+        self.protocol == Protocol::Ordered || self.model.costs() == Costs::Model
+    }
+
     /// How many windows fit in the members' memory at once.
     fn open_windows(&self, members: &[&Member]) -> u64 {
         let least = members.iter().map(|member| member.memory_bytes / 4).min().unwrap_or(0);
-        let by_timestamp = self.protocol == Protocol::Ordered || self.model.costs() == Costs::Model;
-        let bytes = window_bytes(self.model.plan(), self.model.lanes()) << u32::from(by_timestamp);
+        let bytes = window_bytes(self.model.plan(), self.goes_by_timestamp());
         (least.min(SERVER_BYTES) * members.len() as u64 / bytes.max(1)).max(1)
     }
 }

@@ -11,7 +11,7 @@ use futures::future::{AbortHandle, Abortable, BoxFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use ripplecast_api::{ApiError, Progress, RunId};
 use ripplecast_control::{Attempt, Finished, JobId, Member};
-use ripplecast_sim::{MODEL_VERSION, Model, Task};
+use ripplecast_sim::{Keeps, MODEL_VERSION, Model, Task};
 use ripplecast_store::Owner;
 use ripplecast_trace::ServerId;
 use tokio::sync::mpsc;
@@ -27,7 +27,11 @@ use crate::Server;
 use crate::build::{self, Graph};
 
 /// For each core of a crew: a stretch should outweigh its start, and be cheap to lose.
-const CORE_EVENTS: Range<u64> = 1_000_000..60_000_000;
+const CORE_EVENTS: Range<u64> = 10_000_000..600_000_000;
+/// Going by timestamp takes about this many times as long, and following a difference as much less.
+const PACE_STEP: u64 = 10;
+/// A question about a part of a stretch simulates that part again, however many cores made it.
+const MAX_EVENTS: u64 = 800_000_000;
 const PATIENCE: Duration = Duration::from_secs(8);
 /// A server that failed a task is left out until the cluster has had time to notice too.
 const SUSPICION: Duration = Duration::from_secs(5);
@@ -50,9 +54,11 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let recorded = catalogue.trace(run.trace)?.recorded_run;
     let owner =
         if recorded == Some(run.id) { Owner::Trace(run.trace.0) } else { Owner::Run(run.id.0) };
+    let is_recorded = recorded == Some(run.id);
+    let recorded = resume::recorded(&server, recorded, &spec, &passes).await;
     let mut done = resume::saved(&server, &attempt).await?;
     if attempt.job.saved.is_empty() {
-        done.extend(resume::untouched(&server, recorded, &spec, &passes).await);
+        done.extend(resume::untouched(&recorded, &passes));
     }
     results.load(&server, &done).await?;
 
@@ -65,6 +71,11 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         spec: &spec,
         graph: &graph,
         owner,
+        keeps: if is_recorded && passes[0].is_worth_a_baseline() {
+            Keeps::Baseline
+        } else {
+            Keeps::Summaries
+        },
         finished,
         results: &mut results,
         next_task: 0,
@@ -73,8 +84,15 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     };
     let simulating = async {
         for (pass, model) in (0..).zip(&passes) {
-            let own = done.iter().filter(|stretch| stretch.pass == pass).cloned();
-            Pass::new(&mut leader, (pass, passes.len() as u64), model, own)?.run().await?;
+            let place = (pass, passes.len() as u64);
+            let mut own =
+                Vec::from_iter(done.iter().filter(|stretch| stretch.pass == pass).cloned());
+            let has_baselines =
+                !recorded.is_empty() && recorded.iter().all(|own| own.baseline.is_some());
+            if has_baselines && model.is_local() {
+                own = Pass::new(&mut leader, place, (model, &recorded), own)?.run().await?;
+            }
+            Pass::new(&mut leader, place, (model, &[]), own)?.run().await?;
         }
         Ok::<_, ApiError>(())
     };
@@ -82,7 +100,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         outcome = simulating => outcome?,
         error = saving => return Err(error),
     }
-    let result = results.publish(&server, owner, &spec, passes).await?;
+    let result = results.publish(&server, owner, &spec, (passes, &recorded)).await?;
     Ok(Finished { result, then: None })
 }
 
@@ -93,6 +111,7 @@ struct Leader<'a> {
     spec: &'a Spec,
     graph: &'a Graph,
     owner: Owner,
+    keeps: Keeps,
     finished: mpsc::UnboundedSender<Stretch>,
     results: &'a mut Results,
     next_task: u32,
@@ -126,8 +145,9 @@ impl Leader<'_> {
         }))
     }
 
-    fn crews(&self, model: &Model) -> Result<Vec<Crew>, ApiError> {
+    fn crews(&self, model: &Model, recorded: &[Stretch]) -> Result<Vec<Crew>, ApiError> {
         self.planning(model, |planner| match self.spec.partitions {
+            _ if !recorded.is_empty() => planner.singles(),
             Some(partitions) => vec![planner.fixed(partitions)],
             None => planner.crews(),
         })
@@ -148,6 +168,8 @@ struct Pass<'a, 'b> {
     /// Its number, and how many there are.
     place: (u32, u64),
     model: &'a Arc<Model>,
+    /// The stretches of the run as recorded, if it simulates only what differs from them.
+    recorded: &'a [Stretch],
     agenda: Agenda,
     /// The events that a stretch may have.
     sizes: Range<u64>,
@@ -165,12 +187,22 @@ impl<'a, 'b> Pass<'a, 'b> {
     fn new(
         leader: &'a mut Leader<'b>,
         place: (u32, u64),
-        model: &'a Arc<Model>,
-        done: impl Iterator<Item = Stretch>,
+        (model, recorded): (&'a Arc<Model>, &'a [Stretch]),
+        done: Vec<Stretch>,
     ) -> Result<Self, ApiError> {
-        let crews = leader.crews(model)?;
+        let crews = leader.crews(model, recorded)?;
         let threads = u64::from(crews[0].cores).min(crews[0].servers.len() as u64);
-        let sizes = CORE_EVENTS.start * threads..CORE_EVENTS.end * threads;
+        let pace = if leader.planning(model, |planner| planner.goes_by_timestamp())? {
+            PACE_STEP
+        } else {
+            1
+        };
+        let most = (CORE_EVENTS.end * threads / pace).min(MAX_EVENTS);
+        let sizes = match recorded {
+            [] => (CORE_EVENTS.start * threads / pace).min(most / 2)..most,
+            // It keeps no checkpoints, so it takes whole segments.
+            _ => CORE_EVENTS.start * PACE_STEP..u64::MAX,
+        };
         let edges: BTreeSet<u32> = crews.iter().map(|crew| crew.home.start).collect();
         let agenda =
             Agenda::new(model.clone(), done, (sizes.start, sizes.end), &Vec::from_iter(edges));
@@ -180,6 +212,7 @@ impl<'a, 'b> Pass<'a, 'b> {
             leader,
             place,
             model,
+            recorded,
             agenda,
             sizes,
             crews,
@@ -191,13 +224,14 @@ impl<'a, 'b> Pass<'a, 'b> {
         })
     }
 
-    async fn run(mut self) -> Result<(), ApiError> {
+    /// Gives the stretches that are done: all, unless too much differs from the recording.
+    async fn run(mut self) -> Result<Vec<Stretch>, ApiError> {
         let mut planned = (Instant::now(), 0);
         while !(self.agenda.is_all_taken() && self.going.is_empty()) {
             self.leader.suspects.retain(|_, since| since.elapsed() < SUSPICION);
             // Members, suspects and speeds all change, and planning is cheap next to a stretch.
             if planned.0.elapsed() > REPLAN || planned.1 != self.leader.suspects.len() {
-                self.crews = self.leader.crews(self.model)?;
+                self.crews = self.leader.crews(self.model, self.recorded)?;
                 planned = (Instant::now(), self.leader.suspects.len());
             }
             self.hand_out()?;
@@ -205,13 +239,15 @@ impl<'a, 'b> Pass<'a, 'b> {
             tokio::select! {
                 Some(reply) = self.replies.next() => match reply {
                     Ok((id, Ok(report))) => self.finish(id, report),
+                    Ok((_, Err(Setback { too_wide: true, .. }))) => break,
                     Ok((id, Err(setback))) => self.fail(id, setback).await?,
                     Err(_given_up) => {}
                 },
                 () = tokio::time::sleep(TICK) => {}
             }
         }
-        Ok(())
+        Vec::from_iter(self.going.keys().copied()).into_iter().for_each(|id| _ = self.give_up(id));
+        Ok(self.agenda.done.into_values().collect())
     }
 
     /// Fills the crews' slots: each with its own stretches first, then with any, then with laggards.
@@ -295,6 +331,9 @@ impl<'a, 'b> Pass<'a, 'b> {
         let leader = &mut *self.leader;
         let Crew { servers, bounds, in_flight, .. } = match failures {
             ..SHARED_TRIES => self.crews[crew].clone(),
+            _ if !self.recorded.is_empty() => {
+                self.crews[(crew + failures as usize) % self.crews.len()].clone()
+            }
             SHARED_TRIES => {
                 leader.planning(self.model, |planner| planner.alone(windows.start as usize))?
             }
@@ -304,6 +343,11 @@ impl<'a, 'b> Pass<'a, 'b> {
                 Planner { workers, ..planner }.fixed(1)
             })?,
         };
+        let holding = self
+            .recorded
+            .iter()
+            .filter(|own| own.windows.start < windows.end && windows.start < own.windows.end);
+        let recorded = holding.filter_map(|own| Some([own.tallies, own.baseline?])).collect();
         leader.next_task += 1;
         let id = TaskId { attempt: leader.attempt.fence.attempt, number: leader.next_task };
         let order = Arc::new(Order {
@@ -318,8 +362,9 @@ impl<'a, 'b> Pass<'a, 'b> {
                 bounds,
                 protocol: leader.spec.protocol(),
                 in_flight,
-                detail: false,
+                keeps: leader.keeps,
             },
+            recorded,
             servers,
             owner: leader.owner,
             patience: PATIENCE * 2u32.pow(failures.min(6)),
@@ -362,7 +407,7 @@ impl<'a, 'b> Pass<'a, 'b> {
     async fn fail(
         &mut self,
         id: TaskId,
-        Setback { error, suspect }: Setback,
+        Setback { error, suspect, .. }: Setback,
     ) -> Result<(), ApiError> {
         let Some(going) = self.give_up(id) else { return Ok(()) };
         if !error.is_transient() {

@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Effort, RunId};
 use ripplecast_control::{Fence, JobId};
 use ripplecast_net::{Lane, NetError, Outlet, Payload, Request};
-use ripplecast_sim::{Checkpoint, Frame, MODEL_VERSION, Model, Output, Tally, Task, Traffic};
+use ripplecast_sim::{Baseline, Checkpoint, Frame, Keeps, MODEL_VERSION, Model, Output, SimError};
+use ripplecast_sim::{Tally, Task, Traffic};
 use ripplecast_store::{BlobRef, Owner};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::Spec;
 use super::partition::{Driver, Mail};
-use super::record::{self, Stretch, TaskId};
+use super::record::{self, Stretch, Sums, TaskId};
 use crate::Server;
 use crate::build::{self, Graph};
 
@@ -50,6 +51,9 @@ pub(super) struct Order {
     /// For each partition.
     pub servers: Vec<ServerId>,
     pub start: Option<BlobRef>,
+    /// If only what differs is to be simulated: the tallies and baselines of the recorded stretches
+    /// that hold its windows.
+    pub recorded: Vec<[BlobRef; 2]>,
     pub owner: Owner,
     /// How long a partition waits for a frame.
     pub patience: Duration,
@@ -71,6 +75,7 @@ pub(super) struct Report {
     pub tallies: Vec<Tally>,
     pub traffic: Traffic,
     pub efforts: Vec<(ServerId, Effort)>,
+    pub spared_events: u64,
 }
 
 /// Why a task failed, and which server to avoid for a while.
@@ -78,17 +83,25 @@ pub(super) struct Report {
 pub(super) struct Setback {
     pub error: ApiError,
     pub suspect: Option<ServerId>,
+    /// Whether it only found that too much differs from the recording.
+    pub too_wide: bool,
 }
 
 impl Setback {
     pub fn of(server: ServerId) -> impl Fn(NetError) -> Self {
-        move |error| Self { error: error.into(), suspect: Some(server) }
+        move |error| Self { error: error.into(), suspect: Some(server), too_wide: false }
     }
 }
 
 impl From<ApiError> for Setback {
     fn from(error: ApiError) -> Self {
-        Self { error, suspect: None }
+        Self { error, suspect: None, too_wide: false }
+    }
+}
+
+impl From<SimError> for Setback {
+    fn from(error: SimError) -> Self {
+        Self { too_wide: matches!(error, SimError::TooWide), ..super::failure(error).into() }
     }
 }
 
@@ -202,6 +215,7 @@ pub(super) async fn dispatch(server: &Server, order: &Order) -> Result<Report, S
         lost = server.control.lost(&Vec::from_iter(order.members())) => Err(Setback {
             error: ApiError::unavailable(format!("server {lost} was lost")),
             suspect: Some(lost),
+            too_wide: false,
         }),
     }
 }
@@ -219,13 +233,21 @@ async fn head(server: &Arc<Server>, order: Order) -> Result<Report, Setback> {
     };
     let shares = try_join_all(order.members().into_iter().map(share)).await?;
     let (outputs, efforts) = shares.into_iter().unzip();
-    let first_pass = order.pass == 0;
-    let (blobs, tallies, traffic) = server
+    let (first_pass, is_relative) = (order.pass == 0, !order.recorded.is_empty());
+    let has_baseline = order.task.keeps == Keeps::Baseline;
+    let (blobs, output) = server
         .compute(move || {
-            let Output { tallies, totals, traffic, end, .. } = Output::merge(outputs);
-            let totals = if first_pass { totals } else { Default::default() };
-            let blobs = [record::encode(&tallies), record::encode(&totals)].into_iter();
-            (blobs.chain(end.as_ref().map(record::encode)).collect(), tallies, traffic)
+            let mut output = Output::merge(outputs);
+            let totals =
+                Some(std::mem::take(&mut output.totals)).filter(|_| first_pass).unwrap_or_default();
+            let totals = match is_relative {
+                true => record::encode(&(totals, &output.shifts)),
+                false => record::encode(&totals),
+            };
+            let mut blobs = vec![record::encode(&output.tallies), totals];
+            blobs.extend(has_baseline.then(|| record::encode(&output.baseline)));
+            blobs.extend(output.end.as_ref().map(record::encode));
+            (blobs, output)
         })
         .await;
     let Order { id, pass, task, servers, owner, .. } = order;
@@ -234,13 +256,15 @@ async fn head(server: &Arc<Server>, order: Order) -> Result<Report, Setback> {
         windows: task.windows,
         pass,
         tallies: blobs[0],
-        totals: Some(blobs[1]),
-        end: blobs.get(2).copied(),
+        totals: if is_relative { Sums::Relative(Some(blobs[1])) } else { Sums::Own(blobs[1]) },
+        baseline: has_baseline.then(|| blobs[2]),
+        end: blobs.last().copied().filter(|_| output.end.is_some()),
         servers,
         task: id,
         owner,
     };
-    Ok(Report { stretch, tallies, traffic, efforts })
+    let Output { tallies, traffic, spared_events, .. } = output;
+    Ok(Report { stretch, tallies, traffic, efforts, spared_events })
 }
 
 /// What the threads of one task on one server share.
@@ -313,7 +337,7 @@ async fn simulate(server: &Arc<Server>, order: Order) -> Result<(Output, Effort)
 async fn prepare(server: &Arc<Server>, office: &Office, order: Order) -> Result<Shared, Setback> {
     if order.model_version != MODEL_VERSION {
         let error = ApiError::unavailable(format!("server {} runs another release", server.id));
-        return Err(Setback { error, suspect: Some(server.id) });
+        return Err(Setback { suspect: Some(server.id), ..error.into() });
     }
     let catalogue = server.control.reach(order.version).await?;
     let passes = office.passes.get_or_try_init(async || {
@@ -327,6 +351,26 @@ async fn prepare(server: &Arc<Server>, office: &Office, order: Order) -> Result<
     Ok(Shared { server: server.clone(), graph: graph.clone(), model, task, order })
 }
 
+async fn load_recorded(
+    server: &Server,
+    order: &Order,
+) -> Result<Option<(Tally, Baseline)>, ApiError> {
+    let load = async |[tallies, baseline]: &[BlobRef; 2]| {
+        tokio::try_join!(
+            record::load::<Vec<Tally>>(server, tallies),
+            record::load::<Baseline>(server, baseline)
+        )
+    };
+    let mut whole = None;
+    for (tallies, mut baseline) in try_join_all(order.recorded.iter().map(load)).await? {
+        let (own_tally, own_baseline): &mut (Tally, Baseline) = whole.get_or_insert_default();
+        baseline.retain(&order.task.windows);
+        own_baseline.merge(baseline);
+        tallies.iter().take(1).for_each(|tally| own_tally.merge(tally));
+    }
+    Ok(whole)
+}
+
 async fn run_partitions(
     shared: Shared,
     desk: &Desk,
@@ -337,6 +381,7 @@ async fn run_partitions(
         Some(blob) => Some(record::load(&server, blob).await?),
         None => None,
     };
+    let mut recorded = load_recorded(&server, order).await?;
     let route = |(index, to): (u32, &ServerId)| match outlets.get(to) {
         Some(outlet) => Route::To(*to, outlet.clone()),
         None => Route::Here(desk.inbox(index).0),
@@ -351,6 +396,7 @@ async fn run_partitions(
         let (sender, result) = oneshot::channel();
         let (common, inbox) = (common.clone(), desk.inbox(index).1);
         let (offices, runtime) = (server.state::<Offices>(), tokio::runtime::Handle::current());
+        let recorded = recorded.take();
         let drive = move || {
             let (shared, post, start) = &*common;
             // Below the compute pool, so that queries stay quick while a run is going.
@@ -358,7 +404,10 @@ async fn run_partitions(
             let turns =
                 offices.turns.get_or_init(|| Semaphore::new(shared.server.config.threads.max(1)));
             sender
-                .send(Driver { shared, post, index, inbox, runtime, turns }.run(start.as_ref()))
+                .send(
+                    Driver { shared, post, index, inbox, runtime, turns }
+                        .run(start.as_ref(), recorded),
+                )
                 .ok();
         };
         let thread = std::thread::Builder::new().name(format!("partition-{index}")).spawn(drive);

@@ -16,6 +16,7 @@ mod results;
 mod resume;
 mod spec;
 mod speeds;
+mod totals;
 
 use std::sync::Arc;
 
@@ -36,11 +37,21 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.lead(JobKind::Run, leader::lead);
 }
 
+/// Why tiles or totals could not be had, as the engine passes it on.
+pub fn source_failure(error: ApiError) -> SimError {
+    if error.is_transient() {
+        SimError::Unavailable(error.cause)
+    } else {
+        SimError::Failed(error.to_string())
+    }
+}
+
 /// The engine's error as users see it.
 pub fn failure(error: impl Into<SimError>) -> ApiError {
     match error.into() {
         SimError::Scenario(cause) => ApiError::invalid(cause),
         SimError::Unavailable(cause) => ApiError::unavailable(cause),
+        SimError::Failed(cause) => ApiError::conflict(cause),
         other => ApiError::internal(other),
     }
 }

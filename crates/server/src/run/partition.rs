@@ -4,19 +4,22 @@
 //! and gives it up while it waits, so no more than `threads` of them run at once.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
+use futures::TryFutureExt;
+use futures::future::try_join_all;
 use ripplecast_api::{ApiError, Effort};
-use ripplecast_sim::{Checkpoint, Frame, Output, Partition, Poll, SimError};
-use ripplecast_tile::{ShardId, WindowId};
+use ripplecast_sim::{
+    Baseline, Checkpoint, Frame, Output, Partition, Poll, RARITY, Read, SimError, Tally,
+};
+use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::task::JoinHandle;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::member::{Post, Setback, Shared};
 use super::{failure, record};
@@ -34,6 +37,7 @@ pub(super) enum Mail {
 }
 
 type Tiles = Result<Vec<Bytes>, ApiError>;
+type Ahead = BTreeMap<WindowId, AbortOnDropHandle<Tiles>>;
 
 pub(super) struct Driver<'a> {
     pub shared: &'a Shared,
@@ -55,10 +59,19 @@ impl Laps {
 }
 
 impl Driver<'_> {
-    pub fn run(&self, start: Option<&Checkpoint>) -> Result<(Output, Effort), Setback> {
+    /// With the `recorded` run's tally and baseline, it simulates only what differs from that.
+    pub fn run(
+        &self,
+        start: Option<&Checkpoint>,
+        recorded: Option<(Tally, Baseline)>,
+    ) -> Result<(Output, Effort), Setback> {
         let Shared { order, model, task, server, .. } = self.shared;
-        let mut partition =
-            ripplecast_sim::partition(model, task, self.index, start).map_err(failure)?;
+        let mut partition = match recorded {
+            Some(recorded) => {
+                ripplecast_sim::difference(model, task.windows.clone(), recorded, RARITY)?
+            }
+            None => ripplecast_sim::partition(model, task, self.index, start)?,
+        };
         let (mut effort, mut laps) = (Effort::default(), Laps(Instant::now()));
         let mut ahead = BTreeMap::new();
         let mut turn: Option<(SemaphorePermit<'_>, Instant)> = None;
@@ -69,7 +82,7 @@ impl Driver<'_> {
                 laps.book(&mut effort.queued_ns);
             }
             self.inbox.try_iter().try_for_each(|mail| take(&mut *partition, mail))?;
-            let poll = partition.advance().map_err(failure)?;
+            let poll = partition.advance()?;
             self.send(&mut *partition, false, &mut effort)?;
             while let Some((window, state)) = partition.poll_checkpoint() {
                 if order.pass == 0 {
@@ -81,16 +94,17 @@ impl Driver<'_> {
             laps.book(&mut effort.work_ns);
             match poll {
                 Poll::Worked => {}
-                Poll::Needs(window) => {
-                    let tiles = match self.local_tiles(window, &ahead) {
+                Poll::Needs(reads) => {
+                    let tiles = match self.local_tiles(&reads, &ahead) {
                         Some(tiles) => tiles,
                         None => {
                             turn = None;
-                            self.fetch(window, &mut ahead)?
+                            self.fetch(reads, &mut ahead)?
                         }
                     };
+                    effort.tile_bytes += tiles.iter().map(|tile| tile.len() as u64).sum::<u64>();
                     laps.book(&mut effort.reading_ns);
-                    partition.handle_tiles(window, tiles).map_err(failure)?;
+                    partition.handle_tiles(tiles)?;
                 }
                 Poll::Idle if task.partitions() == 1 => {
                     return Err(failure(SimError::Inconsistent("the graph has a cycle")).into());
@@ -141,31 +155,28 @@ impl Driver<'_> {
         Ok(())
     }
 
-    fn shards(&self) -> Range<u32> {
-        self.shared.task.shards(self.index)
-    }
-
-    fn local_tiles(
-        &self,
-        window: WindowId,
-        ahead: &BTreeMap<WindowId, JoinHandle<Tiles>>,
-    ) -> Option<Vec<Bytes>> {
+    fn local_tiles(&self, reads: &[Read], ahead: &Ahead) -> Option<Vec<Bytes>> {
         let Shared { server, graph, .. } = self.shared;
-        let read = |shard| graph.local(server, window, ShardId(shard));
-        (!ahead.contains_key(&window)).then(|| self.shards().map(read).collect())?
+        let local =
+            |read: &Read| (!ahead.contains_key(&read.window)).then(|| graph.local(server, read))?;
+        Some(reads.iter().map(local).collect::<Option<Vec<_>>>()?.concat())
     }
 
-    /// Gets tiles from other servers, and asks for the next window's meanwhile.
-    fn fetch(&self, window: WindowId, ahead: &mut BTreeMap<WindowId, JoinHandle<Tiles>>) -> Tiles {
-        let Shared { server, graph, task, .. } = self.shared;
-        let ask = |window: WindowId| {
-            let (server, graph, shards) = (Arc::clone(server), Arc::clone(graph), self.shards());
-            self.runtime.spawn(async move { graph.fetch(&server, window, shards).await })
+    /// Gets tiles from other servers. If it knows which it needs of the next window, it asks for
+    /// those meanwhile.
+    fn fetch(&self, reads: Vec<Read>, ahead: &mut Ahead) -> Tiles {
+        let Shared { server, graph, task, model, order } = self.shared;
+        let (window, next) = (reads[0].window, WindowId(reads[0].window.0 + 1));
+        let ask = |reads: Vec<Read>| {
+            let (server, graph) = (Arc::clone(server), Arc::clone(graph));
+            let all = async move {
+                try_join_all(reads.iter().map(|read| graph.fetch(&server, read))).await
+            };
+            AbortOnDropHandle::new(self.runtime.spawn(all.map_ok(|parts| parts.concat())))
         };
-        let tiles = ahead.remove(&window).unwrap_or_else(|| ask(window));
-        let next = WindowId(window.0 + 1);
-        if task.windows.contains(&next.0) {
-            ahead.entry(next).or_insert_with(|| ask(next));
+        let tiles = ahead.remove(&window).unwrap_or_else(|| ask(reads));
+        if task.windows.contains(&next.0) && order.recorded.is_empty() {
+            ahead.entry(next).or_insert_with(|| ask(task.reads(model, next, self.index)));
         }
         self.runtime.block_on(tiles).map_err(ApiError::unavailable)?
     }

@@ -10,15 +10,15 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunId, RunState, RunSummary};
 use ripplecast_net::{Lane, Payload, Request};
-use ripplecast_sim::{Checkpoint, Outline, Replayer, Scenario, SimError, Source, Task, Totals};
+use ripplecast_sim::{Checkpoint, Outline, Read, Replayer, Scenario, SimError, Source, Task};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
-use ripplecast_tile::{ShardId, WindowId};
+use ripplecast_tile::WindowId;
 use ripplecast_trace::{Nanos, ServerId};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
 use super::record::{self, Manifest, Publication, Stretch, TaskId};
-use super::{Spec, failure};
+use super::{Spec, failure, source_failure};
 use crate::Server;
 use crate::build::{self, Graph};
 use crate::upgrade::v1;
@@ -38,6 +38,7 @@ pub struct PublishedRun {
     /// Whether its model or its graph has been replaced, so that it gives no detail.
     pub is_former: bool,
     variant_steps: Option<BlobRef>,
+    pub(super) recorded: Vec<(Range<u32>, BlobRef)>,
 }
 
 #[derive(Default)]
@@ -72,7 +73,7 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
             false => build::graph(server, run.trace).await,
         }
     };
-    let (graph, Manifest { outline, stretches, variant_steps }) =
+    let (graph, Manifest { outline, stretches, variant_steps, recorded }) =
         tokio::try_join!(graph, record::load_any::<v1::Manifest, _>(server, &manifest))?;
     let (scenario, outline) = (Spec::of(run)?.scenario, Arc::new(outline));
     let run = Arc::new(PublishedRun {
@@ -84,6 +85,7 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
         stretches,
         is_former,
         variant_steps,
+        recorded,
     });
     let mut recent = recent.0.lock();
     recent.push_front(run.clone());
@@ -92,30 +94,6 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
 }
 
 impl PublishedRun {
-    /// The totals of one of its stretches.
-    pub async fn totals(
-        self: &Arc<Self>,
-        server: &Arc<Server>,
-        stretch: usize,
-    ) -> Result<Totals, ApiError> {
-        let Stretch { totals, windows, .. } = self.stretches[stretch].clone();
-        if let Some(blob) = totals {
-            return record::load_any::<v1::Totals, _>(server, &blob).await;
-        }
-        let replayer = self.replayer(server)?;
-        let replay = move || {
-            let mut walk = replayer.walk(WindowId(windows.start))?;
-            windows.into_iter().try_fold(Totals::default(), |sum, _| {
-                Ok(Totals::sum(
-                    [sum].into_iter().chain(walk.step(false)?.map(|walked| walked.totals)),
-                ))
-            })
-        };
-        let totals: Result<_, SimError> =
-            tokio::task::spawn_blocking(replay).await.map_err(ApiError::internal)?;
-        totals.map_err(failure)
-    }
-
     /// Each variant's step durations. Empty for a run with one variant.
     pub async fn variant_steps(&self, server: &Server) -> Result<Vec<Vec<Nanos>>, ApiError> {
         let Some(blob) = &self.variant_steps else { return Ok(Vec::new()) };
@@ -180,11 +158,6 @@ struct ClusterSource {
 }
 
 impl ClusterSource {
-    fn fetch(&self, window: WindowId, shards: Range<u32>) -> Result<Vec<Bytes>, SimError> {
-        let fetch = self.run.graph.fetch(&self.server, window, shards);
-        self.runtime.block_on(fetch).map_err(|error| SimError::Unavailable(error.cause))
-    }
-
     async fn checkpoint_parts(&self, window: WindowId) -> Option<Vec<Bytes>> {
         let stretches = &self.run.stretches;
         let at = stretches.partition_point(|stretch| stretch.windows.end < window.0);
@@ -211,20 +184,16 @@ impl ClusterSource {
 }
 
 impl Source for ClusterSource {
-    fn tiles(&self, window: WindowId) -> Result<Vec<Bytes>, SimError> {
-        self.fetch(window, 0..self.run.graph.plan.shards.len() as u32)
-    }
-
-    fn tile(&self, window: WindowId, shard: ShardId) -> Result<Bytes, SimError> {
-        let tile = self.fetch(window, shard.0..shard.0 + 1)?.pop();
-        tile.ok_or(SimError::Inconsistent("no such shard"))
+    fn read(&self, read: &Read) -> Result<Vec<Bytes>, SimError> {
+        self.runtime.block_on(self.run.graph.fetch(&self.server, read)).map_err(source_failure)
     }
 
     fn checkpoint(&self, window: WindowId) -> Option<Checkpoint> {
-        let mut whole = Checkpoint::default();
-        for bytes in self.runtime.block_on(self.checkpoint_parts(window))? {
+        let mut parts = self.runtime.block_on(self.checkpoint_parts(window))?.into_iter();
+        let mut whole: Checkpoint = record::decode(&parts.next()?).ok()?;
+        for bytes in parts {
             whole.merge(record::decode(&bytes).ok()?);
         }
-        (whole.shards.len() == self.run.graph.plan.shards.len()).then_some(whole)
+        whole.is_whole(&self.run.graph.plan).then_some(whole)
     }
 }

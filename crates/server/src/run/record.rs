@@ -37,15 +37,25 @@ impl TaskId {
     }
 }
 
+/// Where a stretch's totals are.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Sums {
+    /// A `Totals`.
+    Own(BlobRef),
+    /// They are those of the run as recorded, plus a `(Totals, Vec<Shift>)` if they differ.
+    Relative(Option<BlobRef>),
+}
+
 /// Windows that one crew simulated in one pass, and where their results are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stretch {
     pub windows: Range<u32>,
     pub(super) pass: u32,
-    /// A `Vec<Tally>`, by lane, of at least these windows.
+    /// A `Vec<Tally>`, by variant, of at least these windows.
     pub(super) tallies: BlobRef,
-    /// `None` for a part of another run's stretch, whose totals are worked out when asked for.
-    pub(super) totals: Option<BlobRef>,
+    pub(super) totals: Sums,
+    /// A `Baseline`, if this is the run as recorded and it has one.
+    pub(super) baseline: Option<BlobRef>,
     /// The state after the last window, if the segment goes on.
     pub(super) end: Option<BlobRef>,
     /// Its checkpoints are in these servers' caches, one server for each partition.
@@ -56,7 +66,7 @@ pub struct Stretch {
 
 impl Stretch {
     pub(super) fn part(&self, windows: Range<u32>) -> Self {
-        let totals = self.totals.filter(|_| windows == self.windows);
+        let totals = if windows == self.windows { self.totals } else { Sums::Relative(None) };
         let end = self.end.filter(|_| windows.end == self.windows.end);
         Self { windows, totals, end, ..self.clone() }
     }
@@ -78,6 +88,8 @@ pub(super) struct Manifest {
     pub stretches: Vec<Stretch>,
     /// A `Vec<Vec<Nanos>>` with every variant's step durations, if there are several variants.
     pub variant_steps: Option<BlobRef>,
+    /// The totals of the run as recorded, if any of this run's are relative to them.
+    pub recorded: Vec<(Range<u32>, BlobRef)>,
 }
 
 /// What the catalogue holds for a published run.
@@ -139,7 +151,8 @@ impl From<v1::Manifest> for Manifest {
             windows: old.windows,
             pass: 0,
             tallies: old.tallies,
-            totals: old.totals,
+            totals: old.totals.map_or(Sums::Relative(None), Sums::Own),
+            baseline: None,
             end: None,
             servers: Vec::new(),
             task: TaskId { attempt: 0, number: 0 },
@@ -149,6 +162,7 @@ impl From<v1::Manifest> for Manifest {
             outline: old.outline.into(),
             stretches: stretches.collect(),
             variant_steps: old.variant_steps,
+            recorded: Vec::new(),
         }
     }
 }

@@ -12,7 +12,7 @@ use ripplecast_store::Owner;
 use ripplecast_trace::{Nanos, ServerId};
 
 use super::member::Report;
-use super::record::{self, Manifest, Publication, Stretch};
+use super::record::{self, Manifest, Publication, Stretch, Sums};
 use super::{Spec, failure};
 use crate::Server;
 
@@ -20,7 +20,7 @@ const LOADS_AT_ONCE: usize = 32;
 
 pub(super) struct Results {
     since: Instant,
-    /// By pass, then by lane.
+    /// By pass, then by variant.
     tallies: BTreeMap<(u32, usize), Tally>,
     /// Those of the first pass.
     stretches: Vec<Stretch>,
@@ -45,19 +45,20 @@ impl Results {
         };
         let mut loaded = stream::iter(done.to_vec()).map(load).buffer_unordered(LOADS_AT_ONCE);
         while let Some((mut tallies, stretch)) = loaded.try_next().await? {
-            for tally in &mut tallies {
-                tally.windows.retain(|window, _| stretch.windows.contains(&window.0));
-                tally.phases.retain(|(window, _), _| stretch.windows.contains(&window.0));
-            }
+            tallies.iter_mut().for_each(|tally| tally.retain(&stretch.windows));
             self.add_stretch(stretch, &tallies);
         }
         Ok(())
     }
 
-    pub fn add(&mut self, Report { stretch, tallies, traffic, efforts }: Report, events: u64) {
+    pub fn add(
+        &mut self,
+        Report { stretch, tallies, traffic, efforts, spared_events }: Report,
+        events: u64,
+    ) {
         self.add_stretch(stretch, &tallies);
         self.traffic += traffic;
-        self.simulated_events += events;
+        self.simulated_events += events - spared_events;
         for (server, effort) in efforts {
             let own = self.efforts.entry(server).or_default();
             *own = [*own, effort].into_iter().sum();
@@ -65,8 +66,8 @@ impl Results {
     }
 
     fn add_stretch(&mut self, stretch: Stretch, tallies: &[Tally]) {
-        for (lane, tally) in tallies.iter().enumerate() {
-            self.tallies.entry((stretch.pass, lane)).or_default().merge(tally);
+        for (variant, tally) in tallies.iter().enumerate() {
+            self.tallies.entry((stretch.pass, variant)).or_default().merge(tally);
         }
         if stretch.pass == 0 {
             self.stretches.push(stretch);
@@ -79,7 +80,7 @@ impl Results {
         server: &Server,
         owner: Owner,
         spec: &Spec,
-        passes: Vec<Arc<Model>>,
+        (passes, recorded): (Vec<Arc<Model>>, &[Stretch]),
     ) -> Result<Bytes, ApiError> {
         let join = |(&(pass, _), tally): (&(u32, usize), &Tally)| {
             Outline::join(&passes[pass as usize], tally)
@@ -99,7 +100,13 @@ impl Results {
             }
         };
         let (outline, stretches) = (outlines.swap_remove(0), self.stretches);
-        let manifest = Manifest { outline, stretches, variant_steps };
+        let is_relative = stretches.iter().any(|own| matches!(own.totals, Sums::Relative(_)));
+        let totals = |own: &Stretch| match own.totals {
+            Sums::Own(blob) if is_relative => Some((own.windows.clone(), blob)),
+            _ => None,
+        };
+        let recorded = recorded.iter().filter_map(totals).collect();
+        let manifest = Manifest { outline, stretches, variant_steps, recorded };
         let manifest = server.store.put(owner, record::encode(&manifest)).await?;
         summary.elapsed_ns = Nanos(self.since.elapsed().as_nanos() as i64);
         Ok(record::encode(&Publication { model_version: MODEL_VERSION, summary, manifest }))

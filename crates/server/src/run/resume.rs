@@ -56,28 +56,38 @@ pub(super) async fn keep_saving(
     }
 }
 
-/// The parts of the as-recorded run that a scenario cannot have changed.
-/// Whoever chooses partitions or a protocol wants to see them work, so that run takes none.
-pub(super) async fn untouched(
+/// The stretches of the as-recorded run, if this run may build on them.
+/// Whoever chooses partitions or a protocol wants to see them work, so that run may not.
+pub(super) async fn recorded(
     server: &Arc<Server>,
-    recorded: Option<RunId>,
+    id: Option<RunId>,
     spec: &Spec,
     passes: &[Arc<Model>],
 ) -> Vec<Stretch> {
-    let (Some(recorded), [model], None, None) = (recorded, passes, spec.partitions, spec.protocol)
+    let is_partial = |model: &Arc<Model>| {
+        let windows = model.plan().windows.len() as u32;
+        model.is_local()
+            || model.touches(0..windows) && (0..windows).any(|at| !model.touches(at..at + 1))
+    };
+    let (Some(id), None, None, true) =
+        (id, spec.partitions, spec.protocol, passes.iter().any(is_partial))
     else {
         return Vec::new();
     };
-    let whole = 0..model.plan().windows.len() as u32;
+    let base = super::open(server, id).await.ok().filter(|base| !base.is_former);
+    base.map(|base| base.stretches.clone()).unwrap_or_default()
+}
+
+/// The parts of the as-recorded run that a scenario cannot have changed.
+pub(super) fn untouched(recorded: &[Stretch], passes: &[Arc<Model>]) -> Vec<Stretch> {
+    let ([model], [_, ..]) = (passes, recorded) else { return Vec::new() };
     let same_segments = Model::new(model.plan().clone(), &Scenario::default())
         .is_ok_and(|recording| recording.segments().eq(model.segments()));
-    let is_local = whole.clone().any(|window| !model.touches(window..window + 1));
-    if model.lanes() > 1 || !same_segments || !is_local || !model.touches(whole) {
+    if model.variants() > 1 || !same_segments {
         return Vec::new();
     }
-    let Ok(base) = super::open(server, recorded).await else { return Vec::new() };
     let mut kept = Vec::new();
-    for stretch in base.stretches.iter().filter(|_| !base.is_former) {
+    for stretch in recorded {
         let mut first = stretch.windows.start;
         while first < stretch.windows.end {
             let mut end = first;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ripplecast_api::{ApiError, RunId, RunRequest};
 use ripplecast_control::{Caller, Command, Needs, Run, Submission, Trace};
-use ripplecast_sim::{MODEL_VERSION, Model, Protocol, Scenario};
+use ripplecast_sim::{Costs, MODEL_VERSION, Model, Protocol, Scenario};
 use ripplecast_tile::GraphPlan;
 use serde::{Deserialize, Serialize};
 
@@ -34,9 +34,13 @@ impl Spec {
         }
     }
 
+    fn goes_by_timestamp(&self) -> bool {
+        self.protocol() == Protocol::Ordered || self.scenario.costs == Some(Costs::Model)
+    }
+
     /// One model for each pass over the graph.
     pub(super) fn passes(&self, plan: &Arc<GraphPlan>) -> Result<Vec<Arc<Model>>, ApiError> {
-        let passes = Model::passes(plan, &self.scenario, self.protocol().lanes());
+        let passes = Model::passes(plan, &self.scenario, self.protocol().variants());
         Ok(passes.map_err(failure)?.into_iter().map(Arc::new).collect())
     }
 
@@ -51,7 +55,11 @@ impl Spec {
             key: None,
             fresh: false,
             // Summaries and checkpoints take far less than a byte for each eight events.
-            needs: Needs { events, memory_bytes: window_bytes(plan, 1), disk_bytes: events / 8 },
+            needs: Needs {
+                events,
+                memory_bytes: window_bytes(plan, self.goes_by_timestamp()),
+                disk_bytes: events / 8,
+            },
         })
     }
 }

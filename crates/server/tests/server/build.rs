@@ -7,6 +7,7 @@ use ripplecast_api::{Client, ClientConfig, ErrorKind, TraceId, TraceState};
 use ripplecast_control::{JobId, Trace};
 use ripplecast_graph::{MemoryGraph, build_in_memory};
 use ripplecast_server::{Config, Server, build};
+use ripplecast_sim::Read;
 use ripplecast_store::Owner;
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::WindowId;
@@ -40,7 +41,8 @@ async fn assert_serves(server: &Arc<Server>, expected: &MemoryGraph) {
     assert!(*graph.plan == expected.plan);
     assert_eq!(build::summary(&trace).unwrap().health.messages, expected.report.messages);
     for (window, tiles) in (0..).zip(&expected.tiles) {
-        let fetched = graph.fetch(server, WindowId(window), 0..tiles.len() as u32).await.unwrap();
+        let read = Read { window: WindowId(window), shards: 0..tiles.len() as u32, whole: true };
+        let fetched = graph.fetch(server, &read).await.unwrap();
         assert!(fetched == *tiles, "window {window} differs");
     }
 }

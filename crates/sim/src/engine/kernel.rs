@@ -1,319 +1,323 @@
-//! Runs the ranks of one tile, each until it has to wait.
+//! Executes a program's instructions. This is where a run spends its time, and the only place that
+//! works out when a wait ends:
 //!
-//! A rank's times depend only on the slots that it reads, so the order of ranks changes nothing.
+//! ```text
+//! ready = max(start, cause + cost for each edge)      then each piece of work moves the clock on
+//! ```
+//!
+//! It checks nothing about order. Whoever calls it must know that the slots that it reads are filled.
 
-use std::iter::repeat_n;
-use std::sync::Arc;
+use ripplecast_tile::packed::Pack;
+use ripplecast_tile::program::{Code, Instruction, LANES, Mask, lanes_of};
+use ripplecast_tile::{Phase, WaitKind, Wiring, WorkKind};
 
-use ripplecast_tile::{ShardId, Tile, TrackStart, WindowId};
-use ripplecast_trace::Nanos;
+use super::accounts::{Causes, Ledger};
+use super::tile_run::{Cursor, TileRun};
+use crate::digest::weight;
+use crate::effects::{HALF, ONE, scale};
+use crate::model::Rules;
+use crate::noise;
+use crate::vector::{Lanes, Single, Vector, Vectorised};
 
-use super::board::{Board, Slot, Times, latest};
-use super::course::Course;
-use super::cpu::prefetch;
-use super::ledger::{Ledger, PhasePart};
-use super::program::Program;
-use super::runner::{NONE, Runner, Stage, Stop};
-use super::state::ShardState;
-use super::{Protocol, SimError, Task};
-use crate::noise::{Cursor, NEVER_NS};
-use crate::{Costs, Digest, Model, ShardDetail, WaitKind};
-
-/// How many tracks ahead of the running one memory is asked for.
-const PREFETCH_TRACKS: usize = 3;
-
-#[derive(Debug)]
-pub(super) struct Kernel<const L: usize> {
-    model: Arc<Model>,
-    window: WindowId,
-    /// The shard's place in its partition.
-    place: usize,
-    pub tile: Tile,
-    pub program: Program<L>,
-    pub board: Board<L>,
-    pub runners: Vec<Runner<L>>,
-    noise: Vec<Cursor>,
-    sources: usize,
-    digests: [Digest; L],
-    /// What every lane's digest has yet to get.
-    common: Digest,
-    parts: Vec<PhasePart<L>>,
-    unfinished: usize,
-    /// Whether it has run before, and so may have left the cache since it was decoded.
-    begun: bool,
-    /// Empty between runs. It is kept for its capacity.
-    running: Vec<u32>,
-    /// Whether waits end in timestamp order.
-    ordered: bool,
-    /// Where tracks have stopped, if anything goes by timestamp.
-    pub stops: Option<Vec<(u32, Stop)>>,
-    /// If so, for each entry, its track's work in the window before it starts.
-    work_ns: Vec<i64>,
-    /// Once the tracks are done: each carried value, or the slot where it will be.
-    carry: Option<Vec<Result<Slot<L>, u32>>>,
-    /// Once the tracks are done: the region of each one's last entry, and its kind of wait at a cut.
-    last_entries: Vec<(u32, WaitKind)>,
-    detail: Option<ShardDetail>,
+/// Runs the instructions from a cursor up to `until`, which is where a row or a join begins.
+pub(super) struct Execute<'a> {
+    pub run: &'a mut TileRun,
+    pub rules: &'a Rules,
+    pub ledger: &'a mut Ledger,
+    pub cursor: &'a mut Cursor,
+    pub until: u32,
 }
 
-impl<const L: usize> Kernel<L> {
-    pub fn new(
-        (model, task): (&Arc<Model>, &Task),
-        (shard, place): (ShardId, usize),
-        window: WindowId,
-        (tile, starts): (Tile, Vec<TrackStart>),
-        state: ShardState<L>,
-    ) -> Result<Self, SimError> {
-        let plan = model.plan();
-        let ranks = &plan.shards[shard.index()].ranks;
-        if tile.tracks.len() != ranks.len()
-            || tile.carried as usize != state.carried.len()
-            || plan.windows[window.index()].cut
-                && (tile.carry.len() != 1 || tile.tracks.iter().any(|track| track.spans == 0))
-            || tile.actions.iter().any(|action| action.region.index() >= plan.regions.len())
-            || tile.outlets.iter().any(|outlet| outlet.to.index() >= plan.shards.len())
-        {
-            return Err(SimError::Inconsistent("a tile does not fit its graph"));
-        }
-        let sources = model.lanes.iter().map(|lane| lane.patterns.len()).max().unwrap_or(0);
-        let mut noise = state.noise;
-        if noise.is_empty() && sources > 0 {
-            let segment = model.segment_of(window).start;
-            noise.reserve(ranks.len() * L * sources);
-            for &rank in ranks {
-                for lane in &model.lanes {
-                    noise.extend((0..sources).map(|at| lane.cursor(plan, at, rank, segment)));
-                }
-                // Nobody reads the lanes that no variant needs, so they are spared the draws.
-                noise.extend(repeat_n(Cursor::QUIET, (L - model.lanes()) * sources));
-            }
-        }
-        let detail = task.detail.then(|| ShardDetail {
-            began: state.clocks.iter().map(|clock| Nanos(clock[0])).collect(),
-            start: vec![Nanos::ZERO; tile.entries()],
-            end: vec![Nanos::ZERO; tile.entries()],
-            edge_cost: vec![Nanos(-1); tile.edge_slot.len()],
-            ..ShardDetail::default()
-        });
-        let ordered = task.protocol == Protocol::Ordered;
-        let by_timestamp = ordered || model.costs() == Costs::Model;
-        let program = Program::new(model, shard, &tile);
-        Ok(Self {
-            model: model.clone(),
-            window,
-            place,
-            work_ns: if by_timestamp { program.work_ns(&tile) } else { Vec::new() },
-            program,
-            board: Board::new(&tile, &state.carried),
-            runners: Runner::all(
-                (&tile, &starts),
-                ranks,
-                &state.clocks,
-                if sources > 0 { -1 } else { NEVER_NS },
-            ),
-            tile,
-            noise,
-            sources,
-            digests: [Digest::default(); L],
-            common: Digest::default(),
-            parts: Vec::new(),
-            unfinished: ranks.len(),
-            begun: false,
-            running: Vec::new(),
-            ordered,
-            stops: by_timestamp.then(Vec::new),
-            carry: None,
-            last_entries: Vec::new(),
-            detail,
-        })
-    }
+/// A [`Cursor`] as what is left of each list.
+struct Tape<'a> {
+    instructions: &'a [Instruction],
+    times: &'a [u8],
+    edge_slot: &'a [u32],
+    edge_link: &'a [u32],
+    post: usize,
+}
 
-    /// Runs every track that can go on. Returns how many entries that finished.
-    pub fn run(&mut self, ledger: &mut Ledger) -> u64 {
-        let (mut entries, mut tracks) = (0, std::mem::take(&mut self.running));
-        self.board.settle();
-        let mut cold = std::mem::replace(&mut self.begun, true);
-        while !self.board.woken.is_empty() {
-            std::mem::swap(&mut tracks, &mut self.board.woken);
-            // In this order every column is read from front to back.
-            tracks.sort_unstable();
-            if cold {
-                tracks.iter().for_each(|&track| prefetch(&self.runners, track as usize, 2));
-                tracks.iter().take(PREFETCH_TRACKS).for_each(|&track| self.prefetch(track));
-            }
-            for (at, &track) in tracks.iter().enumerate() {
-                if cold && let Some(&later) = tracks.get(at + PREFETCH_TRACKS) {
-                    self.prefetch(later);
-                }
-                entries += u64::from(self.run_track(track, ledger));
-            }
-            cold &= tracks.len() < self.runners.len() / 2;
-            tracks.clear();
-            self.board.settle();
-        }
-        self.running = tracks;
-        if self.unfinished == 0 && self.carry.is_none() {
-            self.retire();
-        }
-        entries
-    }
-
-    /// Asks for the memory that a track needs next.
+impl<'a> Tape<'a> {
     #[inline(always)]
-    pub fn prefetch(&self, track: u32) {
-        let (tile, runner) = (&self.tile, &self.runners[track as usize]);
-        for column in
-            [self.program.entry_codes(tile), tile.gap.short_ns(), tile.residual.short_ns()]
-        {
-            prefetch(column, runner.entry as usize, 2);
+    fn new(wiring: &'a Wiring, times: &'a [u8], at: &Cursor, until: u32) -> Self {
+        Self {
+            instructions: &wiring.instructions[at.instruction as usize..until as usize],
+            times: &times[at.times as usize..],
+            edge_slot: &wiring.edge_slot[at.edge as usize..],
+            edge_link: &wiring.edge_link[at.edge as usize..],
+            post: at.post as usize,
         }
-        for column in [&tile.edge_slot, &tile.edge_link, tile.edge_cost.short_ns()] {
-            prefetch(column, runner.edge as usize, 2);
-        }
-        self.board.prefetch(runner.post);
-        prefetch(&self.noise, track as usize * L * self.sources, L.div_ceil(2));
     }
 
-    /// The lookahead: the least time from the end of a track's present wait to a later entry's start.
-    pub fn work_until_ns(&self, track: u32, entry: u32) -> i64 {
-        let runner = &self.runners[track as usize];
-        // A track that has yet to run still has its first gap before it.
-        let begun = runner.stage != Stage::Before;
-        self.work_ns[entry as usize] - if begun { self.work_ns[runner.entry as usize] } else { 0 }
+    #[inline(always)]
+    fn next_if(&mut self, wanted: impl Fn(Code) -> bool) -> Option<Instruction> {
+        let (&next, rest) =
+            self.instructions.split_first().filter(|(next, _)| wanted(next.code))?;
+        self.instructions = rest;
+        Some(next)
     }
 
-    /// Lets a queued send through the card, which is free from `free_ns`, and books the card.
-    pub fn take_card(&mut self, track: u32, free_ns: &mut i64) {
-        let runner = &mut self.runners[track as usize];
-        let index = self.program.entry_codes(&self.tile)[runner.entry as usize] as usize;
-        let (code, taken_ns) = (self.program.codes[index], runner.clock[0].max(*free_ns));
-        *free_ns = taken_ns + self.program.effects[index].card_ns;
-        if code.posts {
-            runner.post([taken_ns; L], code.region, &mut self.board.slots);
-            self.board.announce(runner.post - 1..runner.post);
+    #[inline(always)]
+    fn unpack<V: Vector>(&mut self, mask: Mask) -> V {
+        V::unpack(Pack::take(&mut self.times, mask.count_ones()), mask)
+    }
+
+    #[inline(always)]
+    fn skip_edges(&mut self, count: usize) {
+        (self.edge_slot, self.edge_link) = (&self.edge_slot[count..], &self.edge_link[count..]);
+    }
+}
+
+impl Vectorised for Execute<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        let Self { run, rules, ledger, cursor, until } = self;
+        let TileRun { program, state, .. } = run;
+        let (wiring, times) = (&*program.wiring, &program.times[..]);
+        let mut tape = Tape::new(wiring, times, cursor, until);
+        let mut kernel = Kernel { wiring, rules, ledger, state };
+        while let Some(Instruction { code, mask, operand, .. }) = tape.next_if(|_| true) {
+            if code == Code::Join {
+                let inputs = &wiring.join_slot[cursor.input as usize..][..operand as usize];
+                kernel.state.slots.join::<V>(cursor.join, inputs);
+                (cursor.input, cursor.join) = (cursor.input + operand, cursor.join + 1);
+            } else if mask.is_power_of_two() {
+                kernel.row::<Single>(&mut tape, operand as usize, mask);
+            } else {
+                kernel.row::<V>(&mut tape, operand as usize, mask);
+            }
         }
-        runner.stage = Stage::Started;
+        cursor.instruction = until;
+        cursor.times = (times.len() - tape.times.len()) as u32;
+        cursor.edge = (wiring.edge_slot.len() - tape.edge_slot.len()) as u32;
+        cursor.post = tape.post as u32;
     }
+}
 
-    /// Runs one track until it has to wait. Returns how many entries that finished.
-    fn run_track(&mut self, track: u32, ledger: &mut Ledger) -> u32 {
-        let at = track as usize;
-        let Runner { entry: first, post: first_post, .. } = self.runners[at];
-        let stop = loop {
-            let Runner { entry, span_end, end, .. } = self.runners[at];
-            if entry == end {
-                self.runners[at].stage = Stage::Done;
-                self.unfinished -= 1;
-                break Stop::Done;
-            }
-            if entry == span_end {
-                self.close_span(at, ledger);
-                self.runners[at].open_span(&self.tile, &mut self.parts);
-            }
-            let runner = &mut self.runners[at];
-            let cursors = L * self.sources;
-            let mut course = Course {
-                model: &self.model,
-                window: self.window,
-                tile: &self.tile,
-                program: &self.program,
-                board: &mut self.board,
-                digests: &mut self.digests,
-                common: &mut self.common,
-                noise: &mut self.noise[at * cursors..][..cursors],
-                sources: self.sources,
-                part: &mut self.parts[runner.part as usize],
-                ledger,
-                detail: self.detail.as_mut(),
-                ordered: self.ordered,
-            };
-            if let Err(stop) = course.run_span(track, runner) {
-                break stop;
-            }
+/// When the wait of a row with one track, at the cursor, will end. It changes nothing.
+pub(super) fn ready_ns(run: &TileRun, cursor: &Cursor) -> i64 {
+    let wiring = &*run.program.wiring;
+    let mut tape = Tape::new(wiring, &run.program.times, cursor, wiring.instructions.len() as u32);
+    let [row, wait] = [(); 2].map(|()| tape.next_if(|_| true).expect("a row has its wait"));
+    let clock = Single::load(&run.state.bundles[row.operand as usize].clock, row.mask);
+    tape.unpack::<Single>(row.mask);
+    run.state
+        .causes(
+            &mut tape,
+            row.operand as usize,
+            wait,
+            clock,
+            &mut [Lanes::default(); WaitKind::COUNT],
+        )
+        .ready
+        .0
+}
+
+struct Kernel<'a> {
+    wiring: &'a Wiring,
+    rules: &'a Rules,
+    ledger: &'a mut Ledger,
+    state: &'a mut super::tile_run::State,
+}
+
+impl Kernel<'_> {
+    #[inline(always)]
+    fn row<V: Vector>(&mut self, tape: &mut Tape<'_>, bundle: usize, row: Mask) {
+        let sources = self.rules.patterns.len();
+        let noisy = if self.state.detours.is_empty() {
+            0..0
+        } else {
+            bundle * sources..(bundle + 1) * sources
         };
-        self.stops.iter_mut().for_each(|stops| stops.push((track, stop)));
-        self.board.announce(first_post..self.runners[at].post);
-        self.runners[at].entry - first
-    }
-
-    /// Books the span that a track has come to the end of, if any.
-    #[inline]
-    fn close_span(&mut self, track: usize, ledger: &mut Ledger) {
-        let runner = &mut self.runners[track];
-        if runner.part == NONE {
-            return;
-        }
-        let (waits, busy_ns) =
-            (std::mem::take(&mut runner.waits), std::mem::take(&mut runner.busy_ns));
-        let totals = &mut ledger.ranks[self.place][track].1;
-        totals.waits += waits;
-        totals.busy += Nanos(busy_ns);
-        let part = &mut self.parts[runner.part as usize];
-        part.ends = latest(part.ends, runner.clock);
-        part.outline.waits += waits;
-        let node = self.model.plan().rank_node[runner.rank.index()];
-        match part.heat.last_mut() {
-            Some((last, wait)) if *last == node => *wait += waits.total(),
-            _ => part.heat.push((node, waits.total())),
-        }
-    }
-
-    /// Frees all that only the tracks needed, so that the next tile can use the same warm memory
-    /// while this one waits for the last entry into its cut.
-    fn retire(&mut self) {
-        let value = |&slot: &u32| Some(*self.board.slot(slot)).filter(Slot::is_filled).ok_or(slot);
-        self.carry = Some(self.tile.carry.iter().map(value).collect());
-        let last = |runner: &Runner<L>| match runner.end.checked_sub(1) {
-            None => (0, WaitKind::Collective),
-            Some(entry) => {
-                let action = self.tile.action_of(entry as usize);
-                (action.region.0, WaitKind::at_cut(action.op))
-            }
-        };
-        self.last_entries = self.runners.iter().map(last).collect();
-        if self.detail.is_none() && self.stops.is_none() {
-            self.board.drop_before(self.tile.first_inlet_slot());
-            self.tile = Tile::default();
-        }
-    }
-
-    pub fn is_finished(&self) -> bool {
-        self.carry.is_some() && self.board.missing == 0
-    }
-
-    /// Books a finished tile, and gives the shard's state for its next window.
-    pub fn finish(mut self, ledger: &mut Ledger) -> ShardState<L> {
-        let carry = self.carry.take().unwrap_or_default().into_iter();
-        let carried: Vec<Slot<L>> =
-            carry.map(|value| value.unwrap_or_else(|slot| *self.board.slot(slot))).collect();
-        if self.model.plan().windows[self.window.index()].cut {
-            self.wait_for_last_entry(&carried[0], ledger);
-        }
-        (0..self.runners.len()).for_each(|track| self.close_span(track, ledger));
-        self.digests.iter_mut().for_each(|digest| *digest += self.common);
-        let clocks: Vec<Times<L>> = self.runners.iter().map(|runner| runner.clock).collect();
-        let ends = clocks.iter().copied().fold([0; L], latest);
-        ledger.add_tile(self.window, self.digests, ends, self.parts);
-        if let Some(detail) = self.detail {
-            let slots = self.board.slots.iter().map(Slot::arrival).collect();
-            ledger.detail[self.place] = ShardDetail { tile: self.tile, slots, ..detail };
-        }
-        ShardState { clocks, carried, noise: self.noise }
-    }
-
-    /// Brings every rank up to a cut, so that the next window can do without the past.
-    fn wait_for_last_entry(&mut self, last: &Slot<L>, ledger: &mut Ledger) {
-        for track in 0..self.runners.len() {
-            let runner = &mut self.runners[track];
-            let (region, kind) = self.last_entries[track];
-            let length = Nanos(last.times[0] - runner.clock[0]);
-            runner.advance_to(last.times, &mut self.digests);
-            let part = &mut self.parts[runner.part as usize];
-            runner.suffer(kind, length, region, ledger);
-            runner.blame(length, last, self.window, part, ledger);
-            if let Some(detail) = &mut self.detail {
-                detail.end[runner.end as usize - 1] = Nanos(last.times[0]);
+        let mut clock = V::load(&self.state.bundles[bundle].clock, row);
+        let mut quiet_ns = noise::quiet_ns::<V>(&self.state.detours[noisy.clone()], row);
+        let (mut busy_ns, mut has_waited) = (V::splat(0), 0);
+        while let Some(instruction) = tape.next_if(|code| !matches!(code, Code::Row | Code::Join)) {
+            let Instruction { code, mask, operand, .. } = instruction;
+            match code {
+                Code::Work => {
+                    let mut work_ns = tape.unpack::<V>(mask);
+                    if self.state.scales {
+                        work_ns = self.scaled(bundle, instruction, work_ns);
+                    }
+                    let mut end = clock + work_ns;
+                    if quiet_ns.less(end, mask) != 0 {
+                        // Work of no length takes no time, but a wait cannot end inside a detour.
+                        let mut left = V::splat(0).less(work_ns, mask) | has_waited & mask;
+                        while left != 0 {
+                            let (same, profile) = self.state.profile::<V>(bundle, left);
+                            let active = self.state.effects.of(profile, operand).noise;
+                            let detours = &mut self.state.detours[noisy.clone()];
+                            let sources = (self.rules.patterns.as_slice(), detours);
+                            end = noise::finish(sources, active, [clock, end], same);
+                            left &= !same;
+                        }
+                        quiet_ns = noise::quiet_ns(&self.state.detours[noisy.clone()], row);
+                    }
+                    if self.wiring.classes[operand as usize].kind == WorkKind::Compute {
+                        busy_ns = busy_ns + (end - clock);
+                    }
+                    (clock, has_waited) = (end, 0);
+                }
+                Code::Post => {
+                    let origin =
+                        V::load(&self.state.bundles[bundle].rank, mask) + V::splat(operand.into());
+                    clock.compress(&mut self.state.slots.times[tape.post..], mask);
+                    origin.compress(&mut self.state.slots.origins[tape.post..], mask);
+                    tape.post += mask.count_ones() as usize;
+                }
+                Code::Wait | Code::Cut => {
+                    clock = self.wait(tape, bundle, instruction, clock);
+                    has_waited = mask;
+                }
+                Code::Enter => {
+                    let phases = tape.unpack::<V>(mask);
+                    self.enter(bundle, mask, phases, clock);
+                }
+                Code::Edge | Code::Row | Code::Join => unreachable!("wiring is checked"),
             }
         }
+        clock.store(&mut self.state.bundles[bundle].clock, row);
+        if self.state.accounts.counts_waiting {
+            self.state.bundles[bundle].busy_ns.add(busy_ns, row);
+        }
+    }
+
+    #[inline(always)]
+    fn scaled<V: Vector>(&mut self, bundle: usize, work: Instruction, mut ns: V) -> V {
+        let mut left = work.mask;
+        while left != 0 {
+            let (same, profile) = self.state.profile::<V>(bundle, left);
+            let factor = self.state.effects.of(profile, work.operand).work;
+            if factor != ONE {
+                let fraction = &mut self.state.bundles[bundle].fraction;
+                let (scaled_ns, rest) = scale(ns, factor, V::load(fraction, same));
+                rest.store(fraction, same);
+                ns = ns.with(scaled_ns, same);
+            }
+            left &= !same;
+        }
+        ns
+    }
+
+    #[inline(always)]
+    fn wait<V: Vector>(
+        &mut self,
+        tape: &mut Tape<'_>,
+        bundle: usize,
+        wait: Instruction,
+        start: V,
+    ) -> V {
+        let (state, mask) = (&mut *self.state, wait.mask);
+        let event = V::load(&state.bundles[bundle].event, mask) + tape.unpack(mask);
+        let mut by_kind = std::mem::take(&mut self.ledger.by_kind).expect("it is put back");
+        let causes = state.causes(tape, bundle, wait, start, &mut by_kind);
+        let own = &mut state.bundles[bundle];
+        event.store(&mut own.event, mask);
+        let weight = weight(V::load(&own.rank, mask), event);
+        state.accounts.wait_digest.add(weight * (causes.ready - start), mask);
+        if state.scales {
+            V::splat(HALF).store(&mut own.fraction, mask);
+        }
+        let late = start.less(causes.latest, mask);
+        if late != 0 && state.accounts.counts_waiting {
+            let region = self.wiring.classes[wait.operand as usize].region;
+            let origin = causes.slot.look_up(&state.slots.origins, late);
+            self.ledger.book_wait(own, region, (start, origin), (&causes, &by_kind), late);
+        }
+        self.ledger.by_kind = Some(by_kind);
+        if let Some(log) = state.ready_log.as_mut().filter(|_| wait.code == Code::Wait) {
+            lanes_of(mask).for_each(|lane| log[bundle * LANES + lane].push(causes.ready.get(lane)));
+        }
+        start.with(causes.ready, mask)
+    }
+
+    #[inline(always)]
+    fn enter<V: Vector>(&mut self, bundle: usize, mask: Mask, phases: V, clock: V) {
+        let state = &mut *self.state;
+        state.accounts.enter(
+            self.ledger,
+            (bundle, &mut state.bundles[bundle]),
+            phases,
+            clock,
+            mask,
+        );
+        if state.effects.varies {
+            state.choose_profiles(self.rules, &self.wiring.classes, bundle, mask, |lane| {
+                Phase(phases.get(lane) as u32)
+            });
+        }
+    }
+}
+
+impl super::tile_run::State {
+    /// The profile of the first of some lanes, and all of them that share it.
+    #[inline(always)]
+    fn profile<V: Vector>(&self, bundle: usize, mask: Mask) -> (Mask, usize) {
+        if !self.effects.varies {
+            return (mask, 0);
+        }
+        let profiles = &self.bundles[bundle].profile;
+        let first = profiles.0[mask.trailing_zeros() as usize % LANES];
+        (V::load(profiles, mask).equal(V::splat(first), mask), first as usize)
+    }
+
+    /// Reads the edges of a wait. If they are of several kinds, `by_kind` gets the latest of each.
+    #[inline(always)]
+    fn causes<V: Vector>(
+        &self,
+        tape: &mut Tape<'_>,
+        bundle: usize,
+        wait: Instruction,
+        start: V,
+        by_kind: &mut [Lanes; WaitKind::COUNT],
+    ) -> Causes<V> {
+        if wait.code == Code::Cut {
+            let slot = tape.edge_slot[0];
+            tape.skip_edges(1);
+            let latest = V::splat(self.slots.times[slot as usize]);
+            let (ready, kinds) = (start.max(latest), 1 << wait.kind as u8);
+            return Causes { ready, latest, slot: V::splat(slot.into()), kinds };
+        }
+        let mut all = Causes { ready: start, latest: start, slot: V::splat(0), kinds: 0 };
+        while let Some(edge) = tape.next_if(|code| code == Code::Edge) {
+            let mut mask = edge.mask;
+            let slot = V::expand(tape.edge_slot, mask);
+            let link_ns = V::expand(tape.edge_link, mask).look_up(&self.link_ns, mask);
+            tape.skip_edges(mask.count_ones() as usize);
+            let time = slot.look_up(&self.slots.times, mask);
+            let mut cost_ns = (link_ns - tape.unpack(mask)).max(V::splat(0));
+            if self.scales {
+                let mut left = mask;
+                while left != 0 {
+                    let (same, profile) = self.profile::<V>(bundle, left);
+                    let factor =
+                        self.effects.of(profile, wait.operand).edge[edge.operand as usize % 2];
+                    if factor != ONE {
+                        cost_ns = cost_ns.with(scale(cost_ns, factor, V::splat(HALF)).0, same);
+                    }
+                    left &= !same;
+                }
+            }
+            if self.leaves_edges_out {
+                mask &= !link_ns.less(V::splat(0), mask);
+            }
+            all.ready = all.ready.with(all.ready.max(time + cost_ns), mask);
+            let kind = 1 << edge.kind as u8;
+            if all.kinds & !kind != 0 {
+                if all.kinds.is_power_of_two() {
+                    by_kind.iter_mut().for_each(|latest| start.store(latest, wait.mask));
+                    all.latest.store(&mut by_kind[all.kinds.ilog2() as usize], wait.mask);
+                }
+                let latest = &mut by_kind[edge.kind as usize];
+                V::load(latest, mask).max(time).store(latest, mask);
+            }
+            let later = all.latest.less(time, mask);
+            (all.latest, all.slot) = (all.latest.with(time, later), all.slot.with(slot, later));
+            all.kinds |= kind;
+        }
+        all
     }
 }

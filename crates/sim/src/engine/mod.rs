@@ -1,25 +1,20 @@
 //! The conservative engine. Ranks are partitioned, a partition does only what is safe, and nothing
 //! is ever rolled back.
 //!
-//! From the outside in: a `member` is one partition, with many segments in flight; a `stream` is
-//! one of those segments; `kernel` takes each `runner` of one tile along its `course`, as
-//! `program` priced it, over the slots of its `board`; and `order` holds back whatever must happen in timestamp order, at the nodes' `cards`
-//! or behind the clocks of the `channels`.
+//! The `kernel` executes a tile's program, and three schedulers decide what it may execute next.
+//! A `dense` partition runs every tile, by stored `levels` or by `timestamps`. A `difference` runs
+//! only the tiles that a change reaches, and takes the rest from the `baseline`.
 
-mod board;
-mod cards;
-mod channels;
-mod course;
-mod cpu;
+mod accounts;
+mod baseline;
+mod dense;
+mod difference;
 mod kernel;
-mod ledger;
-mod member;
-mod order;
-mod priced;
-mod program;
-mod runner;
+mod levels;
+mod slots;
 mod state;
-mod stream;
+mod tile_run;
+mod timestamps;
 
 use std::ops::{AddAssign, Range};
 use std::sync::Arc;
@@ -28,14 +23,16 @@ use bytes::Bytes;
 use ripplecast_tile::{ShardId, TileError, WindowId};
 use serde::{Deserialize, Serialize};
 
-pub use priced::Priced;
-pub use state::{Checkpoint, ShardCheckpoint};
+pub use baseline::Baseline;
+pub use difference::{Shift, difference};
+use slots::Batch;
+pub use state::{Checkpoint, ShardState};
+pub(crate) use tile_run::{Events, Setting};
 
-use crate::{MAX_LANES, Model, ScenarioError, ShardDetail, Tally, Totals};
-use member::Member;
+use crate::{Costs, Model, ScenarioError, ShardDetail, Tally, Totals};
 
 /// A query goes back at most this many windows to find a checkpoint.
-const CHECKPOINT_WINDOWS: u32 = 4;
+const CHECKPOINT_WINDOWS: u32 = 8;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum SimError {
@@ -48,6 +45,12 @@ pub enum SimError {
     /// Tiles cannot be had just now.
     #[error("{0}")]
     Unavailable(String),
+    /// Nor later.
+    #[error("{0}")]
+    Failed(String),
+    /// It is cheaper to simulate every tile.
+    #[error("the change reaches too many ranks to follow it alone")]
+    TooWide,
 }
 
 /// The rule for what is safe. Both give the same timeline.
@@ -55,16 +58,36 @@ pub enum SimError {
 pub enum Protocol {
     /// A wait ends in timestamp order, once every incoming channel's clock has passed it.
     Ordered,
-    /// A wait ends as soon as its causes are known. Only network cards go by timestamp.
+    /// A wait ends as soon as its causes are known.
     #[default]
     Ahead,
 }
 
 impl Protocol {
     /// How many variants one pass can take.
-    pub fn lanes(self) -> usize {
-        if self == Self::Ahead { MAX_LANES } else { 1 }
+    pub fn variants(self) -> usize {
+        if self == Self::Ahead { crate::MAX_VARIANTS } else { 1 }
     }
+}
+
+/// What a task keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Keeps {
+    #[default]
+    Summaries,
+    /// Also what a [`difference`] needs. Only for the run as recorded, under [`Protocol::Ahead`].
+    Baseline,
+    /// Also every entry's times. Only for a task of one window.
+    Detail,
+}
+
+/// Some tiles of one window.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub window: WindowId,
+    pub shards: Range<u32>,
+    /// If not, their programs will do.
+    pub whole: bool,
 }
 
 /// Consecutive windows, and how the partitions that simulate them share the shards.
@@ -74,10 +97,9 @@ pub struct Task {
     /// Partition `p` has the shards `bounds[p]..bounds[p + 1]`.
     pub bounds: Vec<u32>,
     pub protocol: Protocol,
-    /// How many segments a partition may have open at once.
+    /// How many windows a partition may have open at once, counting each variant.
     pub in_flight: u32,
-    /// Whether to keep every entry's times. Only for a task of one window.
-    pub detail: bool,
+    pub keeps: Keeps,
 }
 
 impl Task {
@@ -87,7 +109,7 @@ impl Task {
             0..model.plan().shards.len() as u32,
             &vec![1; partitions.max(1) as usize],
         );
-        Self { windows, bounds, protocol: Protocol::Ahead, in_flight: 8, detail: false }
+        Self { windows, bounds, protocol: Protocol::Ahead, in_flight: 8, keeps: Keeps::Summaries }
     }
 
     pub fn partitions(&self) -> u32 {
@@ -100,8 +122,28 @@ impl Task {
 
     /// Whether a run keeps the state at the start of this window.
     pub fn is_checkpoint(model: &Model, window: WindowId) -> bool {
-        let into = window.0 - model.segment_of(window).start;
+        let into = window.0 - model.fresh_start(window).0;
         into > 0 && into.is_multiple_of(CHECKPOINT_WINDOWS)
+    }
+
+    pub fn goes_by_timestamp(&self, model: &Model) -> bool {
+        self.protocol == Protocol::Ordered || model.costs() == Costs::Model
+    }
+
+    /// What a partition reads of a window, in the order of its shards.
+    pub fn reads(&self, model: &Model, window: WindowId, partition: u32) -> Vec<Read> {
+        let all_whole = self.keeps == Keeps::Detail || self.goes_by_timestamp(model);
+        let mut reads = Vec::<Read>::new();
+        for shard in self.shards(partition) {
+            let mut variants = model.variants.iter();
+            let whole = all_whole
+                || variants.any(|own| own.changes_an_event(model.plan(), window, ShardId(shard)));
+            match reads.last_mut() {
+                Some(last) if last.whole == whole => last.shards.end += 1,
+                _ => reads.push(Read { window, shards: shard..shard + 1, whole }),
+            }
+        }
+        reads
     }
 
     fn owner(&self, shard: ShardId) -> u32 {
@@ -110,7 +152,7 @@ impl Task {
 }
 
 /// Bounds that give each partition events in proportion to its weight. With model costs a node
-/// stays whole, since its ranks share a card. A partition is empty only if there are too few shards.
+/// stays whole, since its ranks share a NIC. A partition is empty only if there are too few shards.
 pub fn split_shards(model: &Model, shards: Range<u32>, weights: &[u64]) -> Vec<u32> {
     let mut events = 0u128;
     let mut places = vec![(shards.start, 0)];
@@ -133,17 +175,6 @@ pub fn split_shards(model: &Model, shards: Range<u32>, weights: &[u64]) -> Vec<u
         bounds.push(places[place].0);
     }
     bounds
-}
-
-/// Values for one inlet, or promises that they will be no earlier than some time.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Batch {
-    window: WindowId,
-    from: ShardId,
-    to: ShardId,
-    /// For a value: its place in the inlet, its origin, and a time for each lane.
-    /// For a promise: its place and a time.
-    words: Vec<i64>,
 }
 
 /// All that one partition has for another, from all its segments. With no data it is a lone null.
@@ -172,10 +203,15 @@ impl AddAssign for Traffic {
 /// What some partitions of a task found.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Output {
-    /// One for each lane.
+    /// One for each variant.
     pub tallies: Vec<Tally>,
-    /// Of the first lane.
+    /// Of the first variant. A [`difference`] gives what they have more than the recording's, apart
+    /// from its `shifts`.
     pub totals: Totals,
+    pub shifts: Vec<Shift>,
+    /// About how many of the task's events a [`difference`] did not have to simulate.
+    pub spared_events: u64,
+    pub baseline: Baseline,
     pub traffic: Traffic,
     /// The state after the last window, unless its segment ends there.
     pub end: Option<Checkpoint>,
@@ -195,20 +231,24 @@ impl Output {
             all.traffic += output.traffic;
             all.detail.extend(output.detail);
             totals.push(output.totals);
-            if let Some(end) = output.end {
-                all.end.get_or_insert_default().merge(end);
+            all.shifts.extend(output.shifts);
+            all.spared_events += output.spared_events;
+            all.baseline.merge(output.baseline);
+            match (&mut all.end, output.end) {
+                (Some(own), Some(end)) => own.merge(end),
+                (own, end) => *own = own.take().or(end),
             }
         }
         Self { totals: Totals::sum(totals), ..all }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Poll {
     /// It got somewhere. Send its frames, and call again.
     Worked,
-    /// It needs its tiles of this window.
-    Needs(WindowId),
+    /// It needs these tiles before anything else.
+    Needs(Vec<Read>),
     /// Nothing is safe until a frame comes.
     Idle,
     Done,
@@ -216,15 +256,15 @@ pub enum Poll {
 
 /// One partition of a task. Frames between two partitions may be late, but none may be lost.
 pub trait Partition: Send {
-    /// The encoded tiles of the partition's shards, in order.
-    fn handle_tiles(&mut self, window: WindowId, tiles: Vec<Bytes>) -> Result<(), SimError>;
+    /// The encoded tiles that it has just asked for, in order.
+    fn handle_tiles(&mut self, tiles: Vec<Bytes>) -> Result<(), SimError>;
     fn handle_frame(&mut self, frame: Frame) -> Result<(), SimError>;
     /// Works for a few milliseconds at most, unless one tile takes longer.
     fn advance(&mut self) -> Result<Poll, SimError>;
     /// Frames by the partition that they are for. Promises go alone only if `nulls` is set, which
     /// it must be at some point while the partition is idle.
     fn poll_frames(&mut self, nulls: bool) -> Vec<(u32, Frame)>;
-    /// The first lane's state at the start of a window for which [`Task::is_checkpoint`] holds.
+    /// The first variant's state at the start of a window for which [`Task::is_checkpoint`] holds.
     fn poll_checkpoint(&mut self) -> Option<(WindowId, Checkpoint)>;
     fn finish(self: Box<Self>) -> Output;
 }
@@ -236,12 +276,5 @@ pub fn partition(
     index: u32,
     start: Option<&Checkpoint>,
 ) -> Result<Box<dyn Partition>, SimError> {
-    let (model, task) = (model.clone(), task.clone());
-    Ok(match model.lanes() {
-        1 => Box::new(Member::<1>::new(model, task, index, start)?),
-        lanes if lanes > task.protocol.lanes() => {
-            return Err(SimError::Inconsistent("variants cannot share a timestamp order"));
-        }
-        _ => Box::new(Member::<MAX_LANES>::new(model, task, index, start)?),
-    })
+    Ok(Box::new(dense::Dense::new(model.clone(), task.clone(), index, start)?))
 }

@@ -4,76 +4,83 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_tile::ShardId;
-use ripplecast_trace::RankId;
+use ripplecast_tile::{Arrival, GraphPlan, RegionId, ShardId, WindowId};
+use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
 use super::SimError;
-use super::board::{Slot, Times};
-use crate::Model;
-use crate::noise::Cursor;
+use crate::noise::Detours;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShardCheckpoint {
-    lanes: u32,
-    /// For each rank, a time for each lane.
-    clocks: Vec<i64>,
-    /// For each carried slot, its origin and a time for each lane.
-    carried: Vec<i64>,
+/// A node, and from when to when its NIC is booked.
+pub(super) type Calendar = (u32, Vec<[i64; 2]>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShardState {
+    /// For each track.
+    pub(super) clocks: Vec<Nanos>,
+    /// The same, or empty if no slow-down has left any.
+    pub(super) fractions: Vec<i64>,
+    pub(super) carried: Vec<Arrival>,
+    /// Under model costs, for each node that has its first rank here.
+    pub(super) nics: Vec<Calendar>,
+    /// By bundle, then by source. It is only a cache, and may be empty.
+    #[serde(skip)]
+    pub(super) detours: Vec<Detours>,
 }
 
-/// The state of some shards at the start of a window, on its segment's clock.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub shards: BTreeMap<ShardId, ShardCheckpoint>,
+impl ShardState {
+    pub(crate) fn into_clocks(self) -> Vec<Nanos> {
+        self.clocks
+    }
+
+    /// At the trace's start, or else just after a cut that was over at `time`.
+    pub(super) fn fresh(plan: &GraphPlan, shard: ShardId, window: WindowId, time: Nanos) -> Self {
+        let ranks = &plan.shards[shard.index()].ranks;
+        if window.0 == 0 {
+            let clocks = ranks.iter().map(|rank| plan.rank_start[rank.index()]).collect();
+            return Self { clocks, ..Self::default() };
+        }
+        Self { clocks: vec![time; ranks.len()], carried: vec![after_cut(time)], ..Self::default() }
+    }
+}
+
+/// The one value that is carried over a cut.
+pub(super) fn after_cut(time: Nanos) -> Arrival {
+    Arrival { time, rank: RankId::NONE, region: RegionId(0) }
+}
+
+/// The state at the start of a window, on its segment's clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Checkpoint {
+    /// For each variant, the end of the cut before a window that needs nothing else from the past.
+    AfterCut(Vec<Nanos>),
+    /// For some shards, their state in each variant.
+    Shards(BTreeMap<ShardId, Vec<ShardState>>),
 }
 
 impl Checkpoint {
     pub fn merge(&mut self, other: Self) {
-        self.shards.extend(other.shards);
+        if let (Self::Shards(own), Self::Shards(other)) = (self, other) {
+            own.extend(other);
+        }
     }
-}
 
-#[derive(Debug, Default)]
-pub(super) struct ShardState<const L: usize> {
-    pub clocks: Vec<Times<L>>,
-    pub carried: Vec<Slot<L>>,
-    /// By rank, then lane, then source. Empty until the shard first runs.
-    pub noise: Vec<Cursor>,
-}
+    pub fn is_whole(&self, plan: &GraphPlan) -> bool {
+        !matches!(self, Self::Shards(shards) if shards.len() != plan.shards.len())
+    }
 
-impl<const L: usize> ShardState<L> {
-    /// The state in which a segment begins: the trace's start, or the last entry into a cut.
-    pub fn at_segment(model: &Model, shard: ShardId, first_window: u32) -> Self {
-        let plan = model.plan();
-        let ranks = &plan.shards[shard.index()].ranks;
-        let (clocks, carried) = if first_window == 0 {
-            (ranks.iter().map(|rank| [plan.rank_start[rank.index()].0; L]).collect(), Vec::new())
-        } else {
-            (vec![[0; L]; ranks.len()], vec![Slot::new([0; L], RankId::NONE, 0)])
+    pub(super) fn restore(
+        &self,
+        plan: &GraphPlan,
+        (window, shard): (WindowId, ShardId),
+        variant: usize,
+    ) -> Result<ShardState, SimError> {
+        let state = match self {
+            Self::AfterCut(times) => {
+                times.get(variant).map(|&time| ShardState::fresh(plan, shard, window, time))
+            }
+            Self::Shards(shards) => shards.get(&shard).and_then(|all| all.get(variant)).cloned(),
         };
-        Self { clocks, carried, noise: Vec::new() }
-    }
-
-    pub fn restore(model: &Model, shard: ShardId, from: &Checkpoint) -> Result<Self, SimError> {
-        let ranks = model.plan().shards[shard.index()].ranks.len();
-        let saved = (from.shards.get(&shard))
-            .filter(|saved| saved.lanes as usize >= L)
-            .filter(|saved| saved.clocks.len() == ranks * saved.lanes as usize)
-            .ok_or(SimError::Inconsistent("a checkpoint does not fit the graph"))?;
-        let lanes = saved.lanes as usize;
-        let times = |words: &[i64]| std::array::from_fn(|lane| words[lane]);
-        Ok(Self {
-            clocks: saved.clocks.chunks_exact(lanes).map(times).collect(),
-            carried: saved.carried.chunks_exact(1 + lanes).map(Slot::from_words).collect(),
-            noise: Vec::new(),
-        })
-    }
-
-    /// Saves the first `lanes` lanes.
-    pub fn save(&self, lanes: usize) -> ShardCheckpoint {
-        let clocks = self.clocks.iter().flat_map(|times| &times[..lanes]).copied().collect();
-        let carried = self.carried.iter().flat_map(|slot| slot.words().take(1 + lanes)).collect();
-        ShardCheckpoint { lanes: lanes as u32, clocks, carried }
+        state.ok_or(SimError::Inconsistent("a checkpoint does not fit the graph"))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use ripplecast_tile::{GraphPlan, Phase, RegionId};
+use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId};
 use ripplecast_trace::words::near_names;
 use ripplecast_trace::{RankId, Step};
 
@@ -21,6 +21,8 @@ pub(crate) struct Selector {
 #[derive(Clone, Debug)]
 pub(crate) struct Selection {
     ranks: Option<Vec<bool>>,
+    /// Those that hold any of the ranks.
+    shards: Option<Vec<bool>>,
     phases: Option<Vec<RangeInclusive<Phase>>>,
     regions: Option<Vec<bool>>,
 }
@@ -52,7 +54,11 @@ impl Selector {
             let each = ranges.iter().map(|steps| select_phases(steps, plan));
             each.collect::<Result<Vec<_>, _>>().map(|each| each.concat())
         };
+        let holding = |ranks: &Vec<bool>| {
+            plan.shards.iter().map(|shard| shard.ranks.iter().any(|r| ranks[r.index()])).collect()
+        };
         Ok(Selection {
+            shards: ranks.as_ref().map(holding),
             ranks,
             phases: self.steps.as_ref().map(phases).transpose()?,
             regions: self.region.as_ref().map(|name| select_regions(name, plan)).transpose()?,
@@ -63,6 +69,15 @@ impl Selector {
 impl Selection {
     pub fn has_rank(&self, rank: RankId) -> bool {
         self.ranks.as_ref().is_none_or(|ranks| ranks[rank.index()])
+    }
+
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        self.shards.as_ref().is_none_or(|shards| shards[shard.index()])
+    }
+
+    /// Whether it selects by rank, by step and by region.
+    pub fn limits(&self) -> [bool; 3] {
+        [self.ranks.is_some(), self.phases.is_some(), self.regions.is_some()]
     }
 
     pub fn has_any_phase(&self, first: Phase, last: Phase) -> bool {

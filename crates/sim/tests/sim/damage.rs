@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use ripplecast_sim::{
-    Checkpoint, Frame, MemoryGraph, Model, Partition, Poll, Protocol, Source, Task, partition,
-    run_task,
+    Checkpoint, Frame, MemoryGraph, Model, Partition, Poll, Protocol, Task, partition, run_task,
 };
 use ripplecast_synth::Pattern;
-use ripplecast_tile::{Tile, WindowId};
+use ripplecast_tile::{Tile, WindowId, program_bytes};
 
-use crate::support::{generated, graph, scenario};
+use crate::support::{generated, laid_out, read, scenario, tiles};
 
 fn damaged(good: &[u8], rng: &mut Rng) -> Vec<u8> {
     let mut bytes = good.to_vec();
@@ -24,34 +23,41 @@ fn damaged(good: &[u8], rng: &mut Rng) -> Vec<u8> {
 }
 
 fn recording(pattern: Pattern) -> (MemoryGraph, Arc<Model>) {
-    let graph = graph(&generated(pattern));
+    let graph = laid_out(&generated(pattern), Some(3_000), 5);
     let model = Model::new(graph.plan.clone(), &scenario("")).unwrap();
     (graph, Arc::new(model))
 }
 
-/// The tile with damage inside its compressed structure, which zstd would mostly notice.
+/// The tile with damage inside the compressed structure of its program or of its detail, which zstd
+/// would mostly notice.
 fn damaged_inside(good: &[u8], rng: &mut Rng) -> Vec<u8> {
-    let (structure, times) =
-        good[9..].split_at(u32::from_le_bytes(good[5..9].try_into().unwrap()) as usize);
+    let program = program_bytes(good).unwrap();
+    let at = if rng.bool() { 5 } else { program };
+    let size = u32::from_le_bytes(good[at + 4..at + 8].try_into().unwrap()) as usize;
+    let (structure, rest) = good[at + 8..].split_at(size);
     let plain = damaged(&zstd::decode_all(structure).unwrap(), rng);
     let structure = zstd::bulk::compress(&plain, 1).unwrap();
     let sizes = [plain.len(), structure.len()].map(|size| (size as u32).to_le_bytes());
-    [&good[..1], sizes.as_flattened(), &structure, times].concat()
+    let program = if at < program { program + structure.len() - size } else { program } as u32;
+    [&good[..1], &program.to_le_bytes(), &good[5..at], sizes.as_flattened(), &structure, rest]
+        .concat()
 }
 
 #[test]
 fn a_damaged_tile_is_refused_or_whole() {
     let (mut rng, mut refused, mut taken) = (Rng::with_seed(1), 0, 0);
     for pattern in [Pattern::Ocean, Pattern::Coupled] {
-        let tiles = recording(pattern).0.tiles(WindowId(1)).unwrap();
+        let tiles = tiles(&recording(pattern).0, WindowId(1));
         for _ in 0..10_000 {
             let good = rng.choice(&tiles).unwrap();
             let damage = if rng.bool() { damaged } else { damaged_inside };
-            let Ok(tile) = Tile::decode(&damage(good, &mut rng)) else {
+            let Ok(tile) = Tile::decode(&damage(good, &mut rng).into()) else {
                 refused += 1;
                 continue;
             };
-            assert!(Tile::decode(&tile.encode()).unwrap() == tile);
+            let edges: u32 = (0..tile.entries()).map(|entry| tile.action_of(entry).edges).sum();
+            assert_eq!(tile.track_spans().last().unwrap().1.end, tile.residual.len());
+            assert!((0..edges as usize).all(|edge| tile.edge_slot[edge] < tile.slots()));
             taken += 1;
         }
     }
@@ -64,11 +70,7 @@ fn idle(graph: &MemoryGraph, model: &Arc<Model>, task: &Arc<Task>, at: u32) -> B
     loop {
         match member.advance().unwrap() {
             Poll::Worked => {}
-            Poll::Needs(window) => {
-                let (all, own) = (graph.tiles(window).unwrap(), task.shards(at));
-                let own = &all[own.start as usize..own.end as usize];
-                member.handle_tiles(window, own.into()).unwrap();
-            }
+            Poll::Needs(reads) => member.handle_tiles(read(graph, &reads)).unwrap(),
             Poll::Idle | Poll::Done => return member,
         }
     }
@@ -109,21 +111,14 @@ fn a_damaged_checkpoint_is_refused_or_taken() {
 #[test]
 fn the_engine_survives_any_structure_that_decodes() {
     let ((graph, model), mut rng) = (recording(Pattern::Coupled), Rng::with_seed(4));
-    let tiles = graph.tiles(WindowId(0)).unwrap();
+    let tiles = tiles(&graph, WindowId(0));
     let task = Arc::new(Task::new(&model, 0..1, 1));
     let (mut finished, mut refused) = (0, 0);
-    for _ in 0..400 {
+    for _ in 0..4000 {
         let (mut tiles, at) = (tiles.clone(), rng.usize(..graph.plan.shards.len()));
-        let mut tile = Tile::decode(&tiles[at]).unwrap();
-        let Tile { action, edge_slot, edge_link, outlet_slot, join_slot, carry, .. } = &mut tile;
-        let mut columns = [action, edge_slot, edge_link, outlet_slot, join_slot, carry];
-        let column = &mut columns[rng.usize(..6)];
-        let place = rng.usize(..column.len().max(1));
-        column.iter_mut().skip(place).take(1).for_each(|value| *value = rng.u32(..40));
-        tiles[at] = tile.encode().into();
-
+        tiles[at] = damaged_inside(&tiles[at], &mut rng).into();
         let mut member = partition(&model, &task, 0, None).unwrap();
-        member.handle_tiles(WindowId(0), tiles).unwrap();
+        member.handle_tiles(tiles).unwrap();
         let mut polls = std::iter::repeat_with(|| member.advance());
         match polls.find(|poll| !matches!(poll, Ok(Poll::Worked))).unwrap() {
             Ok(Poll::Done) => finished += 1,

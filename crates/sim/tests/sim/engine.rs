@@ -3,34 +3,99 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ripplecast_judge::{Machine, Scale, execute, generate};
 use ripplecast_sim::{
-    Digest, Frame, MemoryGraph, Model, Outline, Output, Poll, Protocol, Shorten, Source, Task,
-    Totals, partition, run_task,
+    Frame, InstructionSet, MODEL_VERSION, MemoryGraph, Model, Outline, Output, Poll, Protocol,
+    Shorten, Task, Totals, partition, run_task,
 };
 use ripplecast_synth::Pattern;
 use ripplecast_tile::WindowId;
-use ripplecast_trace::{ChunkBody, Nanos, Op, RankId};
+use ripplecast_trace::{ChunkBody, ChunkSink, Collective, Event, MemoryTrace, Nanos, Op, Part};
+use ripplecast_trace::{PartKind, RankId, RankWriter, RegionKey, Step, TraceHeader};
 
 use crate::oracle::{self, Case};
-use crate::support::{generated, graph, scenario};
+use crate::support::{generated, graph, laid_out, read, scenario, spec, timeline};
+
+/// Every layout of the graph, split and protocol gives the timeline and summaries of the first.
+fn matches_the_oracle_in(graphs: &[MemoryGraph], cases: &[Case], splits: &[u32], name: &str) {
+    for case in cases {
+        let (expected, mut first) = (oracle::replay(&graphs[0], case), None);
+        for (layout, graph) in graphs.iter().enumerate() {
+            for (&partitions, protocol) in
+                splits.iter().flat_map(|n| [(n, Protocol::Ahead), (n, Protocol::Ordered)])
+            {
+                let place = format!("{name}: {case:?}, layout {layout}, {partitions} {protocol:?}");
+                let run = graph.run(&case.scenario(), partitions, protocol).expect(&place);
+                let outline = &run.outlines[0];
+                if (partitions, protocol) == (splits[0], Protocol::Ahead) {
+                    assert!(timeline(&run) == expected.timeline, "{place}");
+                }
+                let ends: Vec<i64> = outline.phases.iter().map(|phase| phase.end.0).collect();
+                assert_eq!(
+                    (outline.digest(), &ends),
+                    (expected.digest, &expected.phase_ends),
+                    "{place}"
+                );
+                assert!(run.traffic.data_messages == 0 || partitions > 1, "{place}");
+                let waits = outline
+                    .phases
+                    .iter()
+                    .map(|own| (own.waits, own.longest.length, own.longest.rank));
+                let summaries = (Vec::from_iter(waits), run.totals);
+                assert!(*first.get_or_insert_with(|| summaries.clone()) == summaries, "{place}");
+            }
+        }
+    }
+}
 
 fn matches_the_oracle(pattern: Pattern) {
-    let graph = graph(&generated(pattern));
-    for case in Case::all() {
-        let (digest, phase_ends) = oracle::replay(&graph, &case);
-        let mut first = None;
-        for (partitions, protocol) in [1, 2, 7, 64]
-            .into_iter()
-            .flat_map(|partitions| [(partitions, Protocol::Ordered), (partitions, Protocol::Ahead)])
-        {
-            let run = graph.run(&case.scenario(), partitions, protocol).unwrap();
-            let (outline, place) =
-                (&run.outlines[0], format!("{case:?} {partitions} {protocol:?}"));
-            let ends: Vec<i64> = outline.phases.iter().map(|phase| phase.end.0).collect();
-            assert_eq!((outline.digest(), ends), (digest, phase_ends.clone()), "{place}");
-            assert_eq!(run.traffic.data_messages > 0, partitions > 1, "{place}");
-            let summaries = (run.outlines, run.totals);
-            assert!(*first.get_or_insert_with(|| summaries.clone()) == summaries, "{place}");
+    let trace = generated(pattern);
+    let graphs = [graph(&trace), laid_out(&trace, None, 23), laid_out(&trace, Some(700), 5)];
+    matches_the_oracle_in(&graphs[..1], &Case::all(), &[1, 2, 7, 64], &pattern.to_string());
+    matches_the_oracle_in(&graphs, &Case::all(), &[2], &pattern.to_string());
+    let split = graphs[0].run(&scenario(""), 7, Protocol::Ahead).unwrap();
+    assert!(split.traffic.data_messages > 0);
+}
+
+pub fn random_program(seed: u64) -> MemoryTrace {
+    let program = generate(seed, Scale { ranks: 4..=40, steps: 3..=8, ..Scale::SIMULATED });
+    execute(&program, &Machine::draw(seed), None).table.import().unwrap()
+}
+
+pub fn seeds(usual: u64) -> u64 {
+    std::env::var("RIPPLECAST_TEST_SEEDS").map_or(usual, |count| count.parse().unwrap())
+}
+
+#[test]
+fn random_programs_match_the_oracle() {
+    let none = Case::default;
+    let cases = [
+        none(),
+        Case { jitter: vec!["share=5%,detour=100us"], slow_compute: Some((1, 13)), ..none() },
+        Case { shorten: Some((2, 5, 20_000)), more_latency_ns: 3_000, ..none() },
+        Case { model_costs: true, jitter: vec!["rank=0,share=9%"], ..none() },
+    ];
+    for seed in 0..seeds(24) {
+        let trace = random_program(seed);
+        let graphs = [laid_out(&trace, None, 19), laid_out(&trace, Some(150), 3)];
+        matches_the_oracle_in(&graphs, &cases, &[3], &format!("seed {seed}"));
+    }
+}
+
+#[test]
+fn every_instruction_set_gives_the_same_bits() {
+    for pattern in Pattern::APPLICATIONS {
+        let graph = laid_out(&generated(pattern), None, 29);
+        for case in Case::all().into_iter().filter(|case| !case.model_costs) {
+            let results = InstructionSet::all().into_iter().map(|instructions| {
+                let mut model = Model::new(graph.plan.clone(), &case.scenario()).unwrap();
+                model.instructions = instructions;
+                let task = Task::new(&model, 0..graph.plan.windows.len() as u32, 1);
+                let (output, _) = run_task(&Arc::new(model), task, None, &graph).unwrap();
+                (output.tallies, output.totals)
+            });
+            let results: Vec<_> = results.collect();
+            assert!(results.iter().all(|own| *own == results[0]), "{pattern} {case:?}");
         }
     }
 }
@@ -61,20 +126,20 @@ fn hotspot_matches_the_oracle() {
 }
 
 #[test]
-fn an_empty_scenario_has_the_digest_of_the_recorded_events() {
+fn an_empty_scenario_gives_the_recorded_events() {
     for pattern in Pattern::APPLICATIONS {
-        let (trace, mut digest) = (generated(pattern), Digest::default());
-        for rank in (0..64).map(RankId) {
-            let (mut number, mut last_end) = (0, None);
-            for chunk in trace.chunks(rank) {
-                for event in ChunkBody::decode(&chunk.bytes).unwrap().events() {
-                    digest.add_event(rank, number, (event.end - last_end.unwrap_or(event.start)).0);
-                    (number, last_end) = (number + 1, Some(event.end));
-                }
-            }
-        }
+        let trace = spec(pattern).with_stall(5, 0, 300_000_000).in_memory();
+        let of_rank = |rank| {
+            let bodies = trace
+                .chunks(RankId(rank))
+                .into_iter()
+                .map(|it| ChunkBody::decode(&it.bytes).unwrap());
+            bodies
+                .flat_map(|body| Vec::from_iter(body.events().map(|e| (e.start.0, e.end.0))))
+                .collect()
+        };
         let run = graph(&trace).run(&scenario(""), 3, Protocol::Ahead).unwrap();
-        assert_eq!(run.outlines[0].digest(), digest, "{pattern}");
+        assert!(timeline(&run) == (0..64).map(of_rank).collect::<Vec<Vec<_>>>(), "{pattern}");
     }
 }
 
@@ -103,11 +168,8 @@ fn run_shuffled(
         let poll = members[at].advance().unwrap();
         in_transit.extend(members[at].poll_frames(poll == Poll::Idle));
         done[at] = poll == Poll::Done;
-        if let Poll::Needs(window) = poll {
-            let (all, own) = (graph.tiles(window).unwrap(), task.shards(at as u32));
-            members[at]
-                .handle_tiles(window, all[own.start as usize..own.end as usize].into())
-                .unwrap();
+        if let Poll::Needs(reads) = poll {
+            members[at].handle_tiles(read(graph, &reads)).unwrap();
         }
     }
     let output = Output::merge(members.into_iter().map(|member| member.finish()).collect());
@@ -133,7 +195,7 @@ fn the_timing_of_frames_changes_nothing() {
 }
 
 #[test]
-fn lanes_give_what_separate_runs_give() {
+fn variants_give_what_separate_runs_give() {
     let graph = graph(&generated(Pattern::Coupled));
     let sweeps =
         ["slow-comm.by=0%,20%,-50%", "jitter.detour=1ms,40ms", "network.latency=+1us,+9us"];
@@ -218,4 +280,55 @@ fn shortening_a_delayed_block_gives_the_recording_back() {
     assert_ne!(run(shortened).digest(), recorded.digest());
     delayed.add_shorten(Shorten { rank, event, gap: false, by: Nanos(299_999_000) });
     assert_eq!(run(delayed).total(), recorded.total());
+}
+
+/// If this fails, the same trace and scenario give another timeline: raise `MODEL_VERSION` with the
+/// digests. The trace is written out here, so that no change to the generator can move them.
+#[test]
+fn the_model_gives_the_digests_of_its_version() {
+    let trace = MemoryTrace::default();
+    trace.begin(&TraceHeader { ranks: 4, ..TraceHeader::default() }).unwrap();
+    for rank in 0..4u32 {
+        let mut writer = RankWriter::new(RankId(rank), &(rank / 2).to_string());
+        for step in 0..200u32 {
+            let at = |us: u32| Nanos(1000 * i64::from(2000 * step + us));
+            let sent = |rank: u32| 1500 + (rank * 37 + step * 101) % 300;
+            let message =
+                |kind, peer| Part { peer: RankId(peer % 4), bytes: 4096, ..Part::new(kind) };
+            let received = sent(rank).max(sent((rank + 3) % 4)) + 4;
+            let sum = Collective::Allreduce;
+            let events = [
+                (Op::Compute, None, 0, sent(rank)),
+                (Op::Send, Some(message(PartKind::Send, rank + 1)), sent(rank), sent(rank) + 1),
+                (Op::Recv, Some(message(PartKind::Recv, rank + 3)), sent(rank) + 1, received),
+                (Op::Collective(sum), Some(Part::new(PartKind::Collective(sum))), 1990, 2000),
+            ];
+            for (op, part, start, end) in events {
+                let (region, step, start, end) = (RegionKey::NONE, Step(step), at(start), at(end));
+                writer
+                    .push(Event { op, region, parts: part.as_slice(), step, start, end }, &trace)
+                    .unwrap();
+            }
+        }
+        writer.finish(&trace).unwrap();
+    }
+    let pinned = [
+        ("", "382a5c725d9954181f6a0f069cd06200"),
+        ("--jitter share=2% --seed 3", "5380deefbd5024c23c8f864a7476fe88"),
+        (
+            "--jitter node=1,detour=50us,period=1ms --slow-compute rank=2,by=7%",
+            "2e4cf4b77ad52bb37d91588f1801e148",
+        ),
+        (
+            "--slow-comm by=20% --network latency=+1us,bandwidth=50% --delay rank=1,step=9,for=1ms",
+            "ea8c018d2be9e8b44a66b8299fcc0668",
+        ),
+        ("--costs model --loggp g=5us", "a87fc3dc919aad20665cd8e852dd465c"),
+    ];
+    for graph in [laid_out(&trace, None, 1), laid_out(&trace, Some(50), 2)] {
+        let digest =
+            |flags| graph.run(&scenario(flags), 2, Protocol::Ahead).unwrap().outlines[0].digest();
+        let digests = pinned.map(|(flags, _)| digest(flags).to_string());
+        assert_eq!((MODEL_VERSION, digests), (2, pinned.map(|(_, digest)| digest.to_owned())));
+    }
 }

@@ -1,6 +1,7 @@
 //! The engine against a plain sequential replay, and scenarios as users write them.
 
 mod damage;
+mod difference;
 mod engine;
 mod model_costs;
 mod oracle;

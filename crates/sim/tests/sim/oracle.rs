@@ -1,12 +1,12 @@
 //! A plain sequential replay, as the oracle for the engine.
 //!
-//! It has one clock for the whole run, no partitions, no lanes and no lookahead, and reads its
-//! scenario from a struct of its own. It shares with the engine only definitions: the tiles, the
-//! LogGPS formulas, where segments and detours fall, and the digest's weights.
+//! It takes one event at a time on one clock for the whole run, with no partitions, levels or
+//! vectors, and reads its scenario from a struct of its own. It shares with the engine only
+//! definitions: the tiles, the LogGPS formulas, where segments and detours fall, and the digest's weights.
 
 use std::collections::{HashMap, HashSet};
 
-use ripplecast_sim::{Digest, MemoryGraph, Model, Scenario, Source};
+use ripplecast_sim::{Digest, MemoryGraph, Model, Read, Scenario, Source};
 use ripplecast_tile::{Action, GraphPlan, Link, LinkKind, LogGps, Network, Phase, Tile, WindowId};
 use ripplecast_trace::{Op, RankId, Step};
 
@@ -14,6 +14,8 @@ use ripplecast_trace::{Op, RankId, Step};
 pub struct Case {
     /// Clauses of `--jitter` that select by rank or node only.
     pub jitter: Vec<&'static str>,
+    /// A region, to which the first of them is limited.
+    pub jitter_in: Option<&'static str>,
     pub seed: u64,
     /// A region, and a percentage.
     pub slow_comm: Option<(&'static str, i64)>,
@@ -21,6 +23,10 @@ pub struct Case {
     pub slow_compute: Option<(u32, i64)>,
     /// A rank, a step and nanoseconds.
     pub delay: Option<(u32, u32, i64)>,
+    /// A step, to which `slow_compute` is limited.
+    pub slow_in: Option<u32>,
+    /// A rank, an event and nanoseconds.
+    pub shorten: Option<(u32, u64, i64)>,
     pub more_latency_ns: i64,
     pub model_costs: bool,
 }
@@ -46,6 +52,14 @@ impl Case {
             Self { slow_comm: Some(("halo", 20)), ..none() },
             Self { slow_compute: Some((17, 50)), more_latency_ns: 1000, ..none() },
             Self { delay: Some((5, 0, 300_000_000)), slow_compute: Some((2, -30)), ..none() },
+            Self {
+                jitter: vec!["share=30%,detour=2us", "rank=1,detour=3us,period=50us"],
+                jitter_in: Some("halo"),
+                slow_compute: Some((1, 7)),
+                slow_in: Some(0),
+                shorten: Some((3, 2, 5_000)),
+                ..none()
+            },
             Self { model_costs: true, ..none() },
             Self {
                 model_costs: true,
@@ -58,10 +72,17 @@ impl Case {
 
     pub fn flags(&self) -> Vec<(&'static str, String)> {
         let mut flags = vec![("seed", self.seed.to_string())];
-        flags.extend(self.jitter.iter().map(|&clause| ("jitter", clause.to_owned())));
+        for (index, clause) in self.jitter.iter().enumerate() {
+            let region = self.jitter_in.filter(|_| index == 0).map(|at| format!(",region={at}"));
+            flags.push(("jitter", format!("{clause}{}", region.unwrap_or_default())));
+        }
+        let step = self.slow_in.map(|step| format!(",step={step}")).unwrap_or_default();
+        flags.extend(
+            self.shorten.map(|(r, e, ns)| ("shorten", format!("rank={r},event={e},by={ns}ns"))),
+        );
         flags.extend(self.slow_comm.map(|(at, by)| ("slow-comm", format!("region={at},by={by}%"))));
         flags.extend(
-            self.slow_compute.map(|(at, by)| ("slow-compute", format!("rank={at},by={by}%"))),
+            self.slow_compute.map(|(at, by)| ("slow-compute", format!("rank={at},by={by}%{step}"))),
         );
         flags.extend(
             self.delay.map(|(r, s, ns)| ("delay", format!("rank={r},step={s},for={ns}ns"))),
@@ -83,11 +104,19 @@ impl Case {
     }
 }
 
-/// Slow-downs are factors with 32 bits after the point, and round to the nearest nanosecond.
-fn slower(ns: i64, percent: i64) -> i64 {
+const HALF: i128 = 1 << 31;
+
+/// Slow-downs are factors with 32 bits after the point. What is left of a nanosecond goes on to the
+/// next event, until a wait.
+fn slower(ns: i64, percent: i64, left: &mut i128) -> i64 {
     let factor = ((1. + percent as f64 / 100.) * 4294967296.) as i128;
-    ((i128::from(ns) * factor + (1 << 31)) >> 32) as i64
+    let exact = i128::from(ns) * factor + *left;
+    *left = exact % (1 << 32);
+    (exact >> 32) as i64
 }
+
+/// The start and end of each rank's entries, with the two pieces of a divided event as one.
+pub type Timeline = Vec<Vec<(i64, i64)>>;
 
 struct Entry {
     index: usize,
@@ -97,18 +126,21 @@ struct Entry {
     post: u32,
 }
 
+type Detours<'a> = Box<dyn Iterator<Item = (i64, i64)> + 'a>;
+
 #[derive(Default)]
-struct Rank {
+struct Rank<'a> {
     clock: i64,
-    last_end: i64,
+    start: i64,
+    /// What slow-downs have left over.
+    left: i128,
     events: u64,
     shard: usize,
     /// The entries left in this window, last first.
     entries: Vec<Entry>,
     started: bool,
-    wants_card: bool,
-    /// The detours of each source that may still matter, and those that follow them.
-    detours: Vec<std::iter::Peekable<std::vec::IntoIter<(i64, i64)>>>,
+    /// The detours of each source that may still matter.
+    detours: Vec<std::iter::Peekable<Detours<'a>>>,
 }
 
 struct Oracle<'a> {
@@ -118,55 +150,74 @@ struct Oracle<'a> {
     tiles: Vec<Tile>,
     values: HashMap<(usize, u32), i64>,
     delayed: HashSet<RankId>,
-    digest: Digest,
-    phase_ends: Vec<i64>,
+    /// By node: the sends of this window that have yet to book its NIC, last first, and its bookings.
+    sends: HashMap<u32, Vec<Send>>,
+    bookings: HashMap<u32, Vec<(i64, i64)>>,
+    /// The start of each of those sends that has begun.
+    begun: HashMap<(usize, u32), i64>,
+    replayed: Replayed,
 }
 
-/// The run's digest, and when each phase ended.
-pub fn replay(graph: &MemoryGraph, case: &Case) -> (Digest, Vec<i64>) {
+/// Its recorded start, its rank, its shard and slot, and how long it takes the NIC.
+type Send = (i64, u32, (usize, u32), i64);
+
+#[derive(Default)]
+pub struct Replayed {
+    pub digest: Digest,
+    pub phase_ends: Vec<i64>,
+    pub timeline: Timeline,
+}
+
+pub fn replay(graph: &MemoryGraph, case: &Case) -> Replayed {
     let plan = &*graph.plan;
     let model = Model::new(graph.plan.clone(), &case.scenario()).unwrap();
     let mut network = plan.network;
+    let mut recorded = Timeline::new();
     if case.model_costs {
         network = Network { on_node: MODEL, off_node: MODEL };
+        recorded = replay(graph, &Case::default()).timeline;
     }
     network.off_node.latency_ns += case.more_latency_ns;
-    let (tiles, values, delayed, digest) = Default::default();
-    let phase_ends = vec![0; plan.phases()];
-    let mut oracle = Oracle { case, plan, network, tiles, values, delayed, digest, phase_ends };
-    let at = |start: i64| Rank { clock: start, last_end: start, ..Rank::default() };
+    let (tiles, values, delayed, sends, bookings, begun) = Default::default();
+    let (phase_ends, timeline) = (vec![0; plan.phases()], vec![Vec::new(); plan.rank_start.len()]);
+    let replayed = Replayed { phase_ends, timeline, ..Replayed::default() };
+    let mut oracle =
+        Oracle { case, plan, network, tiles, values, delayed, sends, bookings, begun, replayed };
+    let at = |start: i64| Rank { clock: start, left: HALF, ..Rank::default() };
     let mut ranks: Vec<Rank> = plan.rank_start.iter().map(|start| at(start.0)).collect();
     for segment in model.segments() {
-        let (first, last) = (WindowId(segment.start), segment.end as usize - 1);
+        let first = WindowId(segment.start);
         let base =
             if first.0 == 0 { 0 } else { ranks.iter().map(|rank| rank.clock).max().unwrap() };
-        let horizon = 40 * (plan.windows[last].end - plan.window_start(first)).0
-            + case.delay.map_or(0, |(.., ns)| ns)
-            + 100_000_000;
         for (id, rank) in (0..).zip(&mut ranks) {
             let source = |source| {
-                let all = model.detours(source, RankId(id), first).take(20_000);
-                let soon = all.take_while(|detour| detour.start.0 < horizon);
-                let spans: Vec<_> = soon.map(|d| (base + d.start.0, base + d.end.0)).collect();
-                spans.into_iter().peekable()
+                let all = model.detours(source, RankId(id), first);
+                let all: Detours<'_> =
+                    Box::new(all.map(move |d| (base + d.start.0, base + d.end.0)));
+                all.peekable()
             };
             rank.detours = (0..case.jitter.len()).map(source).collect();
         }
+        oracle.bookings.clear();
         for window in segment {
-            oracle.open(graph, WindowId(window), &mut ranks);
+            oracle.open(graph, WindowId(window), &mut ranks, &recorded);
             oracle.run(&mut ranks);
         }
     }
-    for phase in 1..oracle.phase_ends.len() {
-        oracle.phase_ends[phase] = oracle.phase_ends[phase].max(oracle.phase_ends[phase - 1]);
+    let ends = &mut oracle.replayed.phase_ends;
+    for group in &plan.groups {
+        for phase in group.start_up.index() + 1..=group.shut_down().index() {
+            ends[phase] = ends[phase].max(ends[phase - 1]);
+        }
     }
-    (oracle.digest, oracle.phase_ends)
+    oracle.replayed
 }
 
-impl Rank {
-    fn work(&mut self, mut now: i64, mut work: i64) -> i64 {
+impl Rank<'_> {
+    /// The first `quiet` sources do not apply.
+    fn work(&mut self, mut now: i64, mut work: i64, quiet: usize) -> i64 {
         loop {
-            let next = self.detours.iter_mut().filter_map(|source| {
+            let next = self.detours.iter_mut().skip(quiet).filter_map(|source| {
                 while source.next_if(|&(_, end)| end <= now).is_some() {}
                 source.peek().copied()
             });
@@ -182,7 +233,13 @@ impl Rank {
 }
 
 impl Oracle<'_> {
-    fn open(&mut self, graph: &MemoryGraph, window: WindowId, ranks: &mut [Rank]) {
+    fn open(
+        &mut self,
+        graph: &MemoryGraph,
+        window: WindowId,
+        ranks: &mut [Rank],
+        recorded: &Timeline,
+    ) {
         let mut carried = HashMap::new();
         for shard in 0..self.tiles.len() {
             for (at, slot) in (0..).zip(self.tiles[shard].carry.clone()) {
@@ -190,25 +247,36 @@ impl Oracle<'_> {
             }
         }
         self.values = carried;
+        let read = Read { window, shards: 0..self.plan.shards.len() as u32, whole: true };
         self.tiles =
-            graph.tiles(window).unwrap().iter().map(|t| Tile::decode(t).unwrap()).collect();
+            graph.read(&read).unwrap().iter().map(|tile| Tile::decode(tile).unwrap()).collect();
         for (shard, tile) in self.tiles.iter().enumerate() {
             let (mut first_edge, mut post) = (0, tile.carried);
             for (rank, (spans, range)) in
                 self.plan.shards[shard].ranks.iter().zip(tile.track_spans())
             {
-                let rank = &mut ranks[rank.index()];
+                let (id, rank) = (rank.index(), &mut ranks[rank.index()]);
+                let mut number = self.replayed.timeline[id].len();
                 rank.shard = shard;
                 let phases = spans.iter().flat_map(|span| vec![span.phase; span.entries as usize]);
                 for (index, phase) in range.zip(phases) {
                     let action = *tile.action_of(index);
                     rank.entries.push(Entry { index, action, phase, first_edge, post });
+                    if self.case.model_costs && action.takes_nic() {
+                        let gaps = i64::from(action.off_node_sends) * MODEL.gap_ns;
+                        let busy = gaps + MODEL.transfer_ns(action.off_node_bytes);
+                        let busy = slower(busy, self.comm(&action), &mut { HALF });
+                        let send = (recorded[id][number].0, id as u32, (shard, post), busy);
+                        self.sends.entry(self.plan.rank_node[id]).or_default().push(send);
+                    }
+                    number += usize::from(action.events > 0);
                     first_edge += action.edges as usize;
                     post += u32::from(action.posts);
                 }
                 rank.entries.reverse();
             }
         }
+        self.sends.values_mut().for_each(|sends| sends.sort_by(|a, b| b.cmp(a)));
     }
 
     fn value(&mut self, shard: usize, slot: u32) -> Option<i64> {
@@ -235,53 +303,54 @@ impl Oracle<'_> {
         Some(value)
     }
 
-    /// Lets every rank do what it can; then gives a card to the earliest send of all; and so on.
+    /// Lets every rank do what it can, and every NIC take the sends that are next; and so on.
     fn run(&mut self, ranks: &mut [Rank]) {
-        let mut cards: HashMap<u32, i64> = HashMap::new();
-        loop {
-            let mut moved = false;
+        let mut moved = true;
+        while std::mem::take(&mut moved) {
             for (id, rank) in (0..).zip(ranks.iter_mut()) {
                 while self.step(RankId(id), rank).is_some() {
                     moved = true;
                 }
             }
-            if moved {
-                continue;
+            for (node, sends) in &mut self.sends {
+                let bookings = self.bookings.entry(*node).or_default();
+                while let Some((.., slot, busy)) =
+                    sends.pop_if(|send| self.begun.contains_key(&send.2))
+                {
+                    let mut taken = self.begun.remove(&slot).unwrap();
+                    while let Some(&(_, end)) = bookings
+                        .iter()
+                        .rev()
+                        .find(|&&(start, end)| start < taken + busy.max(1) && taken < end)
+                    {
+                        taken = end;
+                    }
+                    bookings.push((taken, taken + busy));
+                    self.values.insert(slot, taken);
+                    moved = true;
+                }
             }
-            let queued = (0..ranks.len()).filter(|&id| ranks[id].wants_card);
-            let Some(id) = queued.min_by_key(|&id| (ranks[id].clock, id)) else { break };
-            let rank = &mut ranks[id];
-            let Entry { action, post, .. } = rank.entries.last().unwrap();
-            let free = cards.entry(self.plan.rank_node[id]).or_default();
-            let taken = rank.clock.max(*free);
-            let busy = i64::from(action.off_node_sends) * MODEL.gap_ns;
-            *free = taken + self.comm(action, busy + MODEL.transfer_ns(action.off_node_bytes));
-            if action.posts {
-                self.values.insert((rank.shard, *post), taken);
-            }
-            rank.wants_card = false;
         }
         assert!(ranks.iter().all(|rank| rank.entries.is_empty()), "the graph has a cycle");
     }
 
-    fn comm(&self, action: &Action, ns: i64) -> i64 {
-        let path = &self.plan.regions[action.region.index()].path;
-        match self.case.slow_comm {
-            Some((region, by)) if path.split('/').any(|name| name == region) => slower(ns, by),
-            _ => ns,
-        }
+    fn is_in(&self, action: &Action, region: &str) -> bool {
+        self.plan.regions[action.region.index()].path.split('/').any(|name| name == region)
     }
 
-    fn compute(&self, id: RankId, ns: i64) -> i64 {
-        self.case
-            .slow_compute
-            .filter(|&(rank, _)| rank == id.0)
-            .map_or(ns, |(_, by)| slower(ns, by))
+    /// By how many percent a call is slower.
+    fn comm(&self, action: &Action) -> i64 {
+        self.case.slow_comm.filter(|(region, _)| self.is_in(action, region)).map_or(0, |(_, by)| by)
+    }
+
+    fn compute(&self, id: RankId, phase: Phase) -> i64 {
+        let now = self.case.slow_in.is_none_or(|step| self.plan.step_of(phase) == Some(Step(step)));
+        self.case.slow_compute.filter(|&(rank, _)| now && rank == id.0).map_or(0, |(_, by)| by)
     }
 
     fn edge_ns(&self, link: &Link, anchored_ns: i64) -> Option<i64> {
         if !self.case.model_costs {
-            return Some(anchored_ns + self.network.change_ns(&self.plan.network, link));
+            return Some((anchored_ns + self.network.change_ns(&self.plan.network, link)).max(0));
         }
         let large = link.bytes > MODEL.eager_bytes;
         let synchronous = link.bytes <= self.plan.network.path(link.off_node).eager_bytes;
@@ -290,7 +359,7 @@ impl Oracle<'_> {
         };
         match link.kind {
             LinkKind::Message => crossing(if large { 3 } else { 1 }),
-            LinkKind::Probe | LinkKind::Collective(_) => Some(self.network.cost_ns(link).max(1)),
+            LinkKind::Probe | LinkKind::Collective(_) => Some(self.network.cost_ns(link)),
             LinkKind::Synchronous => crossing(1),
             LinkKind::Rendezvous if large || synchronous => crossing(1),
             LinkKind::Pull if large || synchronous => crossing(2),
@@ -301,54 +370,70 @@ impl Oracle<'_> {
     /// Starts or ends a rank's next entry, if it can.
     fn step(&mut self, id: RankId, rank: &mut Rank) -> Option<()> {
         let &Entry { index, action, phase, first_edge, post } = rank.entries.last()?;
-        let shard = rank.shard;
-        if !rank.started {
-            rank.started = true;
-            if !action.resumes {
-                rank.clock =
-                    rank.work(rank.clock, self.compute(id, self.tiles[shard].gap.get_ns(index)));
+        let (shard, before) = (rank.shard, rank.clock);
+        let quiet = usize::from(self.case.jitter_in.is_some_and(|at| !self.is_in(&action, at)));
+        if !std::mem::replace(&mut rank.started, true) {
+            let gap = slower(
+                self.tiles[shard].gap.get_ns(index),
+                self.compute(id, phase),
+                &mut rank.left,
+            );
+            if gap > 0 {
+                rank.clock = rank.work(rank.clock, gap, quiet);
             }
-            rank.wants_card = self.case.model_costs && action.off_node_sends > 0;
-            if action.posts && !rank.wants_card {
-                self.values.insert((shard, post), rank.clock);
+            rank.start = if action.resumes { rank.start } else { rank.clock };
+            if action.posts {
+                let is_sent = self.case.model_costs && action.takes_nic();
+                (if is_sent { &mut self.begun } else { &mut self.values })
+                    .insert((shard, post), rank.clock);
             }
+            self.replayed.digest.add_phase(id, phase, rank.clock - before);
             return Some(());
-        }
-        if rank.wants_card {
-            return None;
         }
         let (mut ready, mut received) = (rank.clock, 0);
         for edge in first_edge..first_edge + action.edges as usize {
             let tile = &self.tiles[shard];
             let (link, slot) = (*tile.link_of(edge), tile.edge_slot[edge]);
             if let Some(ns) = self.edge_ns(&link, tile.edge_cost.get_ns(edge)) {
-                ready = ready.max(self.value(shard, slot)? + self.comm(&action, ns));
+                ready = ready
+                    .max(self.value(shard, slot)? + slower(ns, self.comm(&action), &mut { HALF }));
                 received += i64::from(link.kind == LinkKind::Message);
             }
+            rank.left = HALF;
         }
         let recorded = self.tiles[shard].residual.get_ns(index);
-        let mut residual = match action.op {
-            Op::Compute => self.compute(id, recorded),
-            Op::Flush => recorded,
-            op if self.case.model_costs && op != Op::Other => {
-                let leads =
-                    matches!(op, Op::Collective(_)) && action.edges == 0 && action.events > 0;
-                let sends = i64::from(action.sends) + i64::from(leads);
-                self.comm(&action, sends * MODEL.overhead_ns) + received * MODEL.overhead_ns
-            }
-            _ => self.comm(&action, recorded),
-        };
+        let keeps = matches!(action.op, Op::Other | Op::Named(_) | Op::Unmodelled(_) | Op::Resume);
+        let taking_in = if self.case.model_costs { received * MODEL.overhead_ns } else { 0 };
+        let mut residual = taking_in
+            + match action.op {
+                _ if action.events == 0 => 0,
+                Op::Compute => slower(recorded, self.compute(id, phase), &mut rank.left),
+                Op::Flush | Op::OffCpu(_) => recorded,
+                op if self.case.model_costs && !keeps => {
+                    let leads = matches!(op, Op::Collective(_)) && action.edges == 0;
+                    let sends = i64::from(action.sends) + i64::from(leads);
+                    slower(sends * MODEL.overhead_ns, self.comm(&action), &mut rank.left)
+                }
+                _ => slower(recorded, self.comm(&action), &mut rank.left),
+            };
         if let Some((_, step, ns)) = self.case.delay.filter(|&(rank, ..)| rank == id.0) {
             let here = action.op == Op::Compute && self.plan.step_of(phase) == Some(Step(step));
             residual += if here && self.delayed.insert(id) { ns } else { 0 };
         }
-        rank.clock = rank.work(ready, residual);
-        if action.events > 0 {
-            self.digest.add_event(id, rank.events, rank.clock - rank.last_end);
-            self.phase_ends[phase.index()] = self.phase_ends[phase.index()].max(rank.clock);
-            rank.events += u64::from(action.events);
-            rank.last_end = rank.clock;
+        if let Some((_, event, ns)) = self.case.shorten.filter(|&(rank, ..)| rank == id.0)
+            && (rank.events..rank.events + u64::from(action.events)).contains(&event)
+        {
+            residual = (residual - ns).max(0);
         }
+        if residual > 0 || action.edges > 0 {
+            rank.clock = rank.work(ready, residual, quiet);
+        }
+        let Replayed { digest, phase_ends, timeline } = &mut self.replayed;
+        digest.add_wait(id, rank.events, ready - before);
+        digest.add_phase(id, phase, rank.clock - before);
+        phase_ends[phase.index()] = phase_ends[phase.index()].max(rank.clock);
+        timeline[id.index()].extend((action.events > 0).then_some((rank.start, rank.clock)));
+        rank.events += u64::from(action.events);
         rank.started = false;
         rank.entries.pop().map(drop)
     }

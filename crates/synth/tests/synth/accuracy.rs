@@ -3,9 +3,9 @@
 //! With `--nocapture` these print the figures of docs/accuracy.md. `ACCURACY_RANKS` and
 //! `ACCURACY_SEEDS` make them larger.
 
-use ripplecast_sim::{Digest, LocalRun, MemoryGraph, Outline, Protocol, Scenario};
+use ripplecast_sim::{LocalRun, MemoryGraph, Outline, Protocol, Scenario};
 use ripplecast_synth::{Jitter, Pattern, Perturbation, Ring, Spec, generate};
-use ripplecast_trace::{ChunkBody, MemoryTrace, Nanos, RankId, TracePart};
+use ripplecast_trace::{MemoryTrace, Nanos, RankId, TracePart};
 
 const MS: i64 = 1_000_000;
 
@@ -46,21 +46,11 @@ fn real_total_ns(spec: &Spec) -> f64 {
 }
 
 #[test]
-fn an_empty_scenario_gives_back_every_event_to_the_nanosecond() {
+fn an_empty_scenario_gives_back_every_step_to_the_nanosecond() {
     for pattern in Pattern::APPLICATIONS {
         let spec = spec(pattern, 11).with_stall(5, 2, 300 * MS);
-        let (trace, mut digest) = (spec.in_memory(), Digest::default());
-        for rank in (0..spec.ranks).map(RankId) {
-            let chunks = trace.chunks(rank).into_iter();
-            let ends = chunks.flat_map(|chunk| ChunkBody::decode(&chunk.bytes).unwrap().end);
-            let mut last = Nanos::ZERO;
-            for (event, end) in (0..).zip(ends) {
-                digest.add_event(rank, event, (end - std::mem::replace(&mut last, end)).0);
-            }
-        }
         let run = predict(&graph(&spec), &[]);
         assert_eq!(step_ends(&run.outlines[0]), real_step_ends(&spec), "{pattern}");
-        assert_eq!(run.outlines[0].digest(), digest, "{pattern}");
     }
 }
 

@@ -1,0 +1,132 @@
+//! What a variant's slow-downs and noise do to each class of work in one tile.
+//!
+//! Ranks that the same rules select, in the phases that they are in, share a *profile*.
+
+use ripplecast_tile::program::Class;
+use ripplecast_tile::{Phase, ShardId, WorkKind};
+use ripplecast_trace::RankId;
+
+use crate::model::{Rule, Rules};
+use crate::scenario::changes::{Change, CommKind, MAX_FACTOR};
+use crate::vector::Vector;
+
+/// Factors have 32 bits after the point.
+pub(crate) const ONE: i64 = 1 << 32;
+/// The fraction of a nanosecond with which a leg begins, so that it rounds to the nearest.
+pub(crate) const HALF: i64 = ONE / 2;
+
+/// `ns` times a factor, plus the fraction that the work before it left over: whole nanoseconds, and
+/// the new fraction. So a leg scales alike however it is divided.
+#[inline(always)]
+pub(crate) fn scale<V: Vector>(ns: V, factor: i64, fraction: V) -> (V, V) {
+    let (low, below) = (V::splat(ONE - 1), V::splat(factor & (ONE - 1)));
+    let small = (ns & low) * below + fraction;
+    (ns * V::splat(factor >> 32) + (ns >> 32) * below + (small >> 32), small & low)
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Effect {
+    pub work: i64,
+    /// The factors of point-to-point edges, and of those of collectives.
+    pub edge: [i64; 2],
+    /// A bit for each source of noise that applies.
+    pub noise: u32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Effects {
+    /// The indices of the rules that tell work apart in this shard.
+    rules: Vec<usize>,
+    /// Whether any of them scales time.
+    pub scales: bool,
+    /// Whether any of them selects by rank or step. If not, every profile is 0.
+    pub varies: bool,
+    /// For each profile, the rules that hold.
+    profiles: Vec<Vec<usize>>,
+    holding: Vec<usize>,
+    /// By profile, then by class.
+    table: Vec<Effect>,
+}
+
+impl Effects {
+    pub fn new(rules: &Rules, shard: ShardId, classes: &[Class]) -> Self {
+        let mut effects = Self::default();
+        for (index, Rule { selection, change, .. }) in rules.in_shard(shard) {
+            let [ranks, steps, regions] = selection.limits();
+            let scales = matches!(change, Change::SlowComm { .. } | Change::SlowCompute { .. });
+            // Noise is only ever drawn for the ranks that have it.
+            if scales || matches!(change, Change::Jitter { .. }) && (steps || regions) {
+                effects.rules.push(index);
+                effects.scales |= scales;
+                effects.varies |= steps || scales && ranks;
+            }
+        }
+        if !effects.varies {
+            effects.add_profile(rules, effects.rules.clone(), classes);
+        }
+        effects
+    }
+
+    /// Where the effects for a rank in a phase begin.
+    pub fn profile(
+        &mut self,
+        rules: &Rules,
+        rank: RankId,
+        phase: Phase,
+        classes: &[Class],
+    ) -> usize {
+        if !self.varies {
+            return 0;
+        }
+        let holds = |&index: &usize| {
+            let selection = &rules.rules[index].selection;
+            selection.has_rank(rank) && selection.has_any_phase(phase, phase)
+        };
+        self.holding.clear();
+        self.holding.extend(self.rules.iter().copied().filter(holds));
+        let known = self.profiles.iter().position(|profile| *profile == self.holding);
+        classes.len()
+            * known.unwrap_or_else(|| self.add_profile(rules, self.holding.clone(), classes))
+    }
+
+    #[inline(always)]
+    pub fn of(&self, profile: usize, class: u32) -> &Effect {
+        &self.table[profile + class as usize]
+    }
+
+    fn add_profile(&mut self, rules: &Rules, holding: Vec<usize>, classes: &[Class]) -> usize {
+        let sources = self.rules.iter().take_while(|&&index| index < rules.patterns.len());
+        let everywhere = sources.fold(u32::MAX, |bits, index| bits & !(1 << index));
+        self.table.extend(classes.iter().map(|class| effect(rules, &holding, *class, everywhere)));
+        self.profiles.push(holding);
+        self.profiles.len() - 1
+    }
+}
+
+fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Effect {
+    let (mut work, mut edge) = (1., [1.; 2]);
+    for &index in holding {
+        let rule = &rules.rules[index];
+        match rule.change {
+            _ if !rule.selection.has_region(class.region) => {}
+            Change::Jitter { .. } => noise |= 1 << index,
+            Change::SlowCompute { factor } if class.kind == WorkKind::Compute => work *= factor,
+            Change::SlowComm { factor, kind } => {
+                let slows = |own| kind.is_none_or(|kind| kind == own);
+                let slows = [CommKind::PointToPoint, CommKind::Collective].map(slows);
+                let slows_work = match class.kind {
+                    WorkKind::PointToPoint => slows[0],
+                    WorkKind::Collective => slows[1],
+                    WorkKind::OtherCall => kind.is_none(),
+                    WorkKind::Compute | WorkKind::Fixed => false,
+                };
+                for (own, slows) in edge.iter_mut().zip(slows).chain([(&mut work, slows_work)]) {
+                    *own *= if slows { factor } else { 1. };
+                }
+            }
+            _ => {}
+        }
+    }
+    let fixed = |factor: f64| (factor.min(MAX_FACTOR) * ONE as f64) as i64;
+    Effect { work: fixed(work), edge: edge.map(fixed), noise }
+}

@@ -1,0 +1,303 @@
+//! The default scheduler: runs each tile stage by stage, in the order that its build stored.
+//!
+//! Safety: a stage runs only when every inlet value that it reads has come. The graph proves that
+//! nothing else can affect it, so it needs no promise about any other channel.
+//!
+//! A tile is opened only when those before it can do no more, so that a wave of work crosses the
+//! partition while its data is still in the processor's cache.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use ripplecast_tile::program::Prefix;
+use ripplecast_tile::{Arrival, ShardId, Wiring};
+
+use super::SimError;
+use super::dense::{Context, Scheduler, Start, Turn};
+use super::slots::{Batch, InletSlots, STRAY, UNFILLED};
+use super::state::ShardState;
+use super::tile_run::{Cursor, Events, Setting, TileRun};
+use crate::detail::expand;
+
+/// A tile's way through its stages.
+#[derive(Debug)]
+pub(super) struct Staged {
+    pub run: TileRun,
+    pub cursor: Cursor,
+    /// The next to run.
+    pub stage: usize,
+    /// For each outlet, the part of `outlet_slot` that has yet to be sent.
+    unsent: Vec<Range<u32>>,
+}
+
+impl Staged {
+    pub fn new(run: TileRun) -> Self {
+        let mut end = 0;
+        let outlets = run.program.wiring.outlets.iter().map(|outlet| {
+            end += outlet.values;
+            end - outlet.values..end
+        });
+        Self { unsent: outlets.collect(), cursor: run.start, stage: 0, run }
+    }
+
+    pub fn wiring(&self) -> &Wiring {
+        &self.run.program.wiring
+    }
+
+    /// The level of the next stage, if there is one.
+    pub fn level(&self) -> Option<u32> {
+        self.wiring().stages.get(self.stage).map(|stage| stage.level)
+    }
+
+    /// A stage's part of the list of needs, and of sends.
+    fn lists(&self, stage: usize) -> [Range<usize>; 2] {
+        let stages = &self.wiring().stages;
+        let (before, own) =
+            (stages.get(stage.wrapping_sub(1)).copied().unwrap_or_default(), stages[stage]);
+        [before.needs as usize..own.needs as usize, before.sends as usize..own.sends as usize]
+    }
+
+    /// Runs the next stage, and gives its part of the list of sends.
+    pub fn step(
+        &mut self,
+        setting: Setting<'_>,
+        ledger: &mut super::accounts::Ledger,
+    ) -> Range<usize> {
+        let until = self.wiring().stages[self.stage].instructions;
+        self.run.execute(setting, ledger, &mut self.cursor, until);
+        self.pass()
+    }
+
+    /// The same without running it.
+    pub fn pass(&mut self) -> Range<usize> {
+        self.stage += 1;
+        let [_, sends] = self.lists(self.stage - 1);
+        sends
+    }
+
+    /// Takes one of the list of sends: the shard that it is for, the first value's place in that
+    /// shard's inlet, and the values' part of `outlet_slot`.
+    pub fn send(&mut self, index: usize) -> (ShardId, u32, Range<usize>) {
+        let wiring = &self.run.program.wiring;
+        let Prefix { channel, values } = wiring.sends[index];
+        let (outlet, unsent) =
+            (wiring.outlets[channel as usize], &mut self.unsent[channel as usize]);
+        let (first, start) = (unsent.end - outlet.values, unsent.start);
+        unsent.start = start.max(first + values);
+        (outlet.to, start - first, start as usize..unsent.start as usize)
+    }
+}
+
+struct Open {
+    staged: Staged,
+    inlets: InletSlots,
+    /// For each inlet, how many of its first values have come.
+    received: Vec<u32>,
+    /// How many of the next stage's needs are known to be met.
+    met: usize,
+    is_listed: bool,
+    /// How many of its cuts it has passed.
+    cuts: usize,
+    /// Only if detail is wanted.
+    events: Option<(Events, ShardState)>,
+}
+
+impl Open {
+    fn can_run(&mut self) -> bool {
+        let [needs, _] = self.staged.lists(self.staged.stage);
+        let needs = &self.staged.wiring().needs[needs];
+        let is_met = |need: &&Prefix| self.received[need.channel as usize] >= need.values;
+        self.met += needs[self.met..].iter().take_while(is_met).count();
+        self.met == needs.len()
+    }
+
+    #[inline]
+    fn receive(
+        &mut self,
+        from: ShardId,
+        values: impl Iterator<Item = (u32, Arrival)>,
+    ) -> Result<(), SimError> {
+        let ((inlet, own), slots) = (self.inlets.find(from)?, &mut self.staged.run.state.slots);
+        for (place, value) in values {
+            if place as usize >= own.len() || slots.is_filled(own.start + place) {
+                return Err(STRAY);
+            }
+            slots.set(own.start + place, value);
+        }
+        let received = &mut self.received[inlet];
+        *received += (own.start + *received..own.end)
+            .take_while(|&slot| slots.is_filled(slot))
+            .count() as u32;
+        Ok(())
+    }
+}
+
+enum Place {
+    /// With the values that have come for it.
+    Unopened(Bytes, Vec<(ShardId, u32, Arrival)>),
+    Open(Box<Open>),
+    /// Also while it runs.
+    Done,
+}
+
+pub(super) struct Levels {
+    turn: Turn,
+    places: Vec<Place>,
+    starts: std::vec::IntoIter<Start>,
+    opened: usize,
+    /// The last is the next to run.
+    runnable: Vec<usize>,
+    ends: Vec<ShardState>,
+    unfinished: usize,
+}
+
+impl Levels {
+    pub fn new(turn: Turn, tiles: &[Bytes], starts: Vec<Start>) -> Self {
+        Self {
+            turn,
+            places: tiles.iter().map(|bytes| Place::Unopened(bytes.clone(), Vec::new())).collect(),
+            opened: 0,
+            runnable: Vec::new(),
+            ends: vec![ShardState::default(); starts.len()],
+            unfinished: starts.len(),
+            starts: starts.into_iter(),
+        }
+    }
+
+    fn open_next(&mut self, context: &mut Context) -> Result<bool, SimError> {
+        let (place, Some(start)) = (self.opened, self.starts.next()) else { return Ok(false) };
+        let Place::Unopened(bytes, held) = std::mem::replace(&mut self.places[place], Place::Done)
+        else {
+            unreachable!("tiles are opened in order")
+        };
+        let (model, shard) = (context.model.clone(), context.shard(place));
+        let setting = self.turn.setting(&model, shard);
+        let (decoder, state) = (&mut context.decoders[place], start.state(setting));
+        let mut events = None;
+        let run = if context.task.keeps == super::Keeps::Detail {
+            let (own, began) =
+                (Events::new(setting, decoder.detail(&bytes)?, &state)?, state.clone());
+            let mut run = match setting.rules.changes_an_event(model.plan(), setting.window, shard)
+            {
+                true => {
+                    TileRun::priced(setting, own.detail.retimed(&own.pricing.lengths), &own, state)?
+                }
+                false => TileRun::new(setting, own.detail.program.clone(), state)?,
+            };
+            run.state.ready_log = Some(vec![Vec::new(); began.clocks.len()]);
+            events = Some((own, began));
+            run
+        } else {
+            TileRun::decode(setting, (decoder, &bytes), state)?
+        };
+        let mut staged = Staged::new(run);
+        let wiring = &*staged.run.program.wiring;
+        let inlets = InletSlots::new(&wiring.inlets, wiring.first_inlet_slot());
+        let received = vec![0; wiring.inlets.len()];
+        staged.run.state.slots.times
+            [wiring.first_inlet_slot() as usize..staged.cursor.join as usize]
+            .fill(UNFILLED);
+        let mut open =
+            Box::new(Open { staged, inlets, received, met: 0, is_listed: true, cuts: 0, events });
+        for same in held.chunk_by(|a, b| a.0 == b.0) {
+            open.receive(same[0].0, same.iter().map(|&(_, place, value)| (place, value)))?;
+        }
+        self.places[place] = Place::Open(open);
+        self.runnable.push(place);
+        self.opened += 1;
+        Ok(true)
+    }
+
+    #[inline]
+    fn deliver(
+        &mut self,
+        (from, place): (ShardId, usize),
+        values: impl Iterator<Item = (u32, Arrival)>,
+    ) -> Result<(), SimError> {
+        match &mut self.places[place] {
+            Place::Unopened(_, held) => held.extend(values.map(|(at, value)| (from, at, value))),
+            Place::Open(open) => {
+                open.receive(from, values)?;
+                if !open.is_listed && open.can_run() {
+                    open.is_listed = true;
+                    self.runnable.push(place);
+                }
+            }
+            Place::Done => return Err(SimError::Inconsistent("a value came for a finished tile")),
+        }
+        Ok(())
+    }
+
+    /// Runs a tile as far as it can go. Returns how many instructions that was.
+    fn run_tile(&mut self, context: &mut Context, place: usize) -> Result<u32, SimError> {
+        let Place::Open(mut open) = std::mem::replace(&mut self.places[place], Place::Done) else {
+            unreachable!("only open tiles are listed")
+        };
+        let (model, from) = (context.model.clone(), context.shard(place));
+        let (setting, first) = (self.turn.setting(&model, from), open.staged.cursor.instruction);
+        while open.staged.level().is_some() && open.can_run() {
+            open.met = 0;
+            let sends = match open.staged.wiring().cuts.get(open.cuts).copied() {
+                Some(cut) if Some(cut.wait_level) == open.staged.level() => {
+                    open.cuts += 1;
+                    context.pass_cut(setting, &mut open.staged, (open.cuts - 1, cut))
+                }
+                _ => open.staged.step(setting, &mut context.ledger),
+            };
+            for send in sends {
+                let (to, first, own) = open.staged.send(send);
+                let TileRun { program, state, .. } = &open.staged.run;
+                let values = (first..)
+                    .zip(program.wiring.outlet_slot[own].iter().map(|&slot| state.slots.get(slot)));
+                match context.place(to) {
+                    Some(place) => self.deliver((from, place), values)?,
+                    None => {
+                        context.frame_for(to).data.push(self.turn.batch(from, to, values.collect()))
+                    }
+                }
+            }
+        }
+        let done = open.staged.cursor.instruction - first;
+        if open.staged.level().is_some() {
+            open.is_listed = false;
+            self.places[place] = Place::Open(open);
+            return Ok(done);
+        }
+        let Open { staged: Staged { mut run, cursor, .. }, cuts, events, .. } = *open;
+        run.check_end(&cursor)?;
+        context.book(setting, self.turn, (&mut run, cuts));
+        self.ends[place] = run.end(setting);
+        self.unfinished -= 1;
+        if let Some((events, began)) = events {
+            let slots = (0..run.program.wiring.slots())
+                .map(|slot| run.state.slots.get(events.detail.program_slot(slot)));
+            let slots = slots.collect();
+            context.detail[place] = expand(setting, events, began, (slots, run.state.ready_log))?;
+        }
+        Ok(done)
+    }
+}
+
+impl Scheduler for Levels {
+    fn receive(&mut self, context: &mut Context, batch: Batch) -> Result<(), SimError> {
+        let place = context.place(batch.to).ok_or(SimError::Inconsistent("a frame went astray"))?;
+        self.deliver((batch.from, place), batch.values.into_iter())
+    }
+
+    fn work(&mut self, context: &mut Context, budget: &mut i64) -> Result<bool, SimError> {
+        let mut worked = false;
+        while *budget > 0 {
+            if let Some(place) = self.runnable.pop() {
+                *budget -= 1 + i64::from(self.run_tile(context, place)?);
+            } else if !self.open_next(context)? {
+                break;
+            }
+            worked = true;
+        }
+        Ok(worked)
+    }
+
+    fn end(&mut self) -> Option<Vec<ShardState>> {
+        (self.unfinished == 0).then(|| std::mem::take(&mut self.ends))
+    }
+}

@@ -1,0 +1,292 @@
+//! The scheduler that runs one rank's wait at a time, for `--protocol ordered` and for model costs.
+//!
+//! Under `ordered`, a wait leaves the queue only when every rank here has gone as far as it can, and
+//! no value still to come from another partition can put an earlier one into the queue. That is the
+//! Chandy-Misra-Bryant algorithm. Otherwise a wait ends as soon as its causes are known.
+
+mod channels;
+mod nic;
+mod tile;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+use bytes::Bytes;
+use ripplecast_tile::{Arrival, ShardId};
+use ripplecast_trace::RankId;
+
+use self::channels::Channels;
+use self::nic::Nics;
+use self::tile::{Listener, Stop, Tracked};
+use super::dense::{Context, Scheduler, Start, Turn};
+use super::slots::{Batch, STRAY};
+use super::state::ShardState;
+use super::{Keeps, Protocol, SimError};
+use crate::noise::NEVER_NS;
+use crate::{Costs, Model};
+
+/// Working out every promise takes about ten steps a rank, so it waits for this many rows a rank.
+const THOROUGH_ROWS: u64 = 2;
+/// A row costs about as much as this many instructions of a whole bundle.
+const ROW_COST: i64 = 16;
+
+/// The end of a wait: its time, its rank, and its place and track. Those at one time go by rank.
+type Event = (i64, RankId, u32, u32);
+
+pub(super) struct Timestamps {
+    turn: Turn,
+    /// By place.
+    tiles: Vec<Tracked>,
+    nics: Nics,
+    /// By place and track: those that may be able to go on.
+    woken: Vec<(u32, u32)>,
+    /// By place and slot: those that are filled, and whose listeners have yet to hear of it.
+    filled: Vec<(u32, u32)>,
+    /// `None` unless waits end in timestamp order.
+    queue: Option<BinaryHeap<Reverse<Event>>>,
+    now_ns: i64,
+    /// `None` without a queue, or if this partition has every shard.
+    channels: Option<Channels>,
+    /// Values for other partitions, by the shards that they go from and to.
+    outgoing: BTreeMap<(ShardId, ShardId), Vec<(u32, Arrival)>>,
+    /// Tracks that are not done, and inlet values that have not come.
+    unfinished: u64,
+    ranks: u64,
+    /// Rows run since every promise was last worked out.
+    unpromised_rows: u64,
+    ends: Option<Vec<ShardState>>,
+}
+
+impl Timestamps {
+    pub fn new(
+        context: &mut Context,
+        turn: Turn,
+        tiles: &[Bytes],
+        starts: Vec<Start>,
+    ) -> Result<Self, SimError> {
+        let (model, ordered) = (context.model.clone(), context.task.protocol == Protocol::Ordered);
+        let (mut nics, mut open) = (Nics::default(), Vec::with_capacity(tiles.len()));
+        for (place, (bytes, start)) in tiles.iter().zip(starts).enumerate() {
+            let setting = turn.setting(&model, context.shard(place));
+            let (mut state, decoder) = (start.state(setting), &mut context.decoders[place]);
+            let calendars = std::mem::take(&mut state.nics);
+            let (tile, events) = Tracked::new(setting, decoder.detail(bytes)?, state.clone())?;
+            if model.costs() == Costs::Model {
+                let recorded = decoder.inputs(bytes)?;
+                nics.add_tile(
+                    setting,
+                    place as u32,
+                    (&events, calendars),
+                    recorded,
+                    &mut context.ledger,
+                )?;
+            }
+            open.push(if context.task.keeps == Keeps::Detail {
+                tile.in_detail(events, state)
+            } else {
+                tile
+            });
+        }
+        nics.order(&mut open);
+        let tracks = (0..).zip(&open).flat_map(|(place, tile)| {
+            (0..tile.tracks.len() as u32).map(move |track| (place, track))
+        });
+        let carried = (0..)
+            .zip(&open)
+            .flat_map(|(place, tile)| (0..tile.wiring().carried).map(move |slot| (place, slot)));
+        let (mut woken, filled): (Vec<_>, _) = (tracks.collect(), carried.collect());
+        woken.reverse();
+        let inlets = open
+            .iter()
+            .map(|tile| u64::from(tile.run.start.join - tile.wiring().first_inlet_slot()));
+        let is_alone = tiles.len() == model.plan().shards.len();
+        Ok(Self {
+            turn,
+            channels: (ordered && !is_alone).then(|| Channels::new(context, &open)).transpose()?,
+            unfinished: woken.len() as u64 + inlets.sum::<u64>(),
+            ranks: woken.len() as u64,
+            tiles: open,
+            nics,
+            woken,
+            filled,
+            queue: ordered.then(BinaryHeap::new),
+            now_ns: 0,
+            outgoing: BTreeMap::new(),
+            unpromised_rows: 0,
+            ends: None,
+        })
+    }
+
+    /// Runs a track until it has to stop. `released` lets its first wait end without the queue.
+    fn run_track(
+        &mut self,
+        (model, context): (&Model, &mut Context),
+        (place, track): (u32, u32),
+        mut released: bool,
+    ) -> i64 {
+        let setting = self.turn.setting(model, context.shard(place as usize));
+        let (tile, mut rows) = (&mut self.tiles[place as usize], 0);
+        let stop = loop {
+            if let Some(stop) =
+                tile.stop(track, self.queue.is_some(), std::mem::take(&mut released))
+            {
+                break stop;
+            }
+            for slot in tile.run_row(setting, &mut context.ledger, track) {
+                if !self.nics.take(tile, slot) {
+                    self.filled.push((place, slot));
+                }
+            }
+            rows += 1;
+        };
+        match (stop, &mut self.queue) {
+            (Stop::Done, _) => self.unfinished -= 1,
+            (Stop::Ends(time_ns), Some(queue)) => {
+                // A NIC takes its sends in their recorded order, so one may be known only late.
+                assert!(time_ns >= self.now_ns || model.costs() == Costs::Model, "time went back");
+                let rank = model.plan().shards[setting.shard.index()].ranks[track as usize];
+                queue.push(Reverse((time_ns.max(self.now_ns), rank, place, track)));
+            }
+            _ => {}
+        }
+        if let Some(channels) = &mut self.channels {
+            channels.note_stop(
+                (place, track),
+                tile.run.clock(track as usize).0.max(self.now_ns),
+                stop,
+            );
+        }
+        self.nics.serve(&mut self.tiles, &mut self.filled);
+        self.unpromised_rows += rows as u64;
+        rows
+    }
+
+    fn tell_listeners(
+        &mut self,
+        context: &Context,
+        (place, slot): (u32, u32),
+    ) -> Result<(), SimError> {
+        let value = self.tiles[place as usize].run.state.slots.get(slot);
+        while let Some(listener) = self.tiles[place as usize].next_listener(slot) {
+            match listener {
+                Listener::Track(track) => self.woken.push((place, track)),
+                Listener::Join(Some(slot)) => self.filled.push((place, slot)),
+                Listener::Join(None) => {}
+                Listener::Outlet(to, at) => {
+                    match (context.shard(place as usize), context.place(to)) {
+                        (from, Some(to)) => self.deliver((from, to), at, value)?,
+                        (from, None) => {
+                            self.outgoing.entry((from, to)).or_default().push((at, value))
+                        }
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn deliver(
+        &mut self,
+        (from, place): (ShardId, usize),
+        at: u32,
+        value: Arrival,
+    ) -> Result<(), SimError> {
+        let tile = &mut self.tiles[place];
+        let slot = tile.inlets.find(from)?.1.nth(at as usize);
+        let slot = slot.filter(|&slot| !tile.run.state.slots.is_filled(slot)).ok_or(STRAY)?;
+        tile.run.state.slots.set(slot, value);
+        self.filled.push((place as u32, slot));
+        self.unfinished -= 1;
+        Ok(())
+    }
+
+    /// Takes the earliest wait out of the queue, if that is safe.
+    fn release(&mut self) -> Option<(u32, u32)> {
+        let queue = self.queue.as_mut()?;
+        let &Reverse((time_ns, _, place, track)) = queue.peek()?;
+        if self
+            .channels
+            .as_mut()
+            .is_some_and(|clocks| !clocks.have_reached((&self.tiles, &self.nics), time_ns))
+        {
+            return None;
+        }
+        queue.pop();
+        self.now_ns = time_ns;
+        Some((place, track))
+    }
+
+    fn finish(&mut self, model: &Model, context: &mut Context) -> Result<(), SimError> {
+        let mut ends = Vec::with_capacity(self.tiles.len());
+        for (place, mut tile) in self.tiles.drain(..).enumerate() {
+            let setting = self.turn.setting(model, context.shard(place));
+            context.book(setting, self.turn, (&mut tile.run, 0));
+            ends.push(tile.run.end(setting));
+            if let Some(detail) = tile.into_detail(setting)? {
+                context.detail[place] = detail;
+            }
+        }
+        std::mem::take(&mut self.nics).keep(&mut ends);
+        (self.ends, self.channels) = (Some(ends), None);
+        Ok(())
+    }
+}
+
+impl Scheduler for Timestamps {
+    fn receive(&mut self, context: &mut Context, batch: Batch) -> Result<(), SimError> {
+        let place = context.place(batch.to).ok_or(SimError::Inconsistent("a frame went astray"))?;
+        batch
+            .values
+            .into_iter()
+            .try_for_each(|(at, value)| self.deliver((batch.from, place), at, value))
+    }
+
+    fn receive_promises(&mut self, context: &Context, batch: &Batch) -> Result<(), SimError> {
+        match (&mut self.channels, context.place(batch.to)) {
+            (Some(channels), Some(place)) => channels.receive(&self.tiles, place, batch),
+            _ => Err(SimError::Inconsistent("a promise went astray")),
+        }
+    }
+
+    /// Most times it looks only at those that may hold up the earliest event of all.
+    fn promise(&mut self, context: &mut Context, wanted: &dyn Fn(&Context, u32) -> bool) {
+        let next = self.queue.as_ref().and_then(BinaryHeap::peek);
+        let mut horizon_ns = next.map_or(NEVER_NS, |Reverse(event)| event.0);
+        if self.unpromised_rows >= THOROUGH_ROWS * self.ranks {
+            (horizon_ns, self.unpromised_rows) = (NEVER_NS, 0);
+        }
+        if let Some(channels) =
+            self.channels.as_mut().filter(|_| self.filled.is_empty() && self.woken.is_empty())
+        {
+            channels.promise(context, (&self.tiles, &self.nics), (self.turn, horizon_ns), wanted);
+        }
+    }
+
+    fn work(&mut self, context: &mut Context, budget: &mut i64) -> Result<bool, SimError> {
+        let (model, mut worked) = (context.model.clone(), false);
+        while *budget > 0 {
+            if let Some(slot) = self.filled.pop() {
+                self.tell_listeners(context, slot)?;
+            } else if let Some(track) = self.woken.pop() {
+                *budget -= 1 + ROW_COST * self.run_track((&model, context), track, false);
+            } else if let Some(track) = self.release() {
+                *budget -= 1 + ROW_COST * self.run_track((&model, context), track, true);
+            } else {
+                break;
+            }
+            self.channels.iter_mut().for_each(Channels::note_change);
+            worked = true;
+        }
+        for ((from, to), values) in std::mem::take(&mut self.outgoing) {
+            context.frame_for(to).data.push(self.turn.batch(from, to, values));
+        }
+        if self.unfinished == 0 && self.filled.is_empty() {
+            self.finish(&model, context)?;
+        }
+        Ok(worked)
+    }
+
+    fn end(&mut self) -> Option<Vec<ShardState>> {
+        self.ends.take()
+    }
+}

@@ -1,0 +1,202 @@
+//! The NIC that a node's ranks share, under model costs.
+//!
+//! Sends book it in the order in which they were recorded, each for the first free stretch from its
+//! predicted start on. So a send that is late holds up none that are not, and a send depends only on
+//! those recorded before it, wherever windows end.
+
+use ripplecast_tile::{Inputs, Program};
+use rustc_hash::FxHashMap;
+
+use super::tile::Tracked;
+use crate::engine::SimError;
+use crate::engine::accounts::Ledger;
+use crate::engine::difference::recorded_tile;
+use crate::engine::slots::UNFILLED;
+use crate::engine::state::{Calendar, ShardState};
+use crate::engine::tile_run::{Events, Setting};
+use crate::model::Rules;
+
+/// A NIC remembers this many busy stretches. A send from before them all finds it free.
+const MAX_BOOKINGS: usize = 1024;
+const NO_SEND: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Debug)]
+struct Send {
+    nic: u32,
+    /// Its recorded time. Then, only if it may wait for another at that instant, its level and its
+    /// slot in the program. Then its rank and its slot.
+    order: (i64, (u32, u32), u32, u32),
+    place: u32,
+    length_ns: i64,
+    /// When its call started, once that is known.
+    start_ns: i64,
+}
+
+#[derive(Debug, Default)]
+struct Nic {
+    node: u32,
+    /// The place of its first rank.
+    place: u32,
+    /// Ascending, and apart from each other.
+    bookings: Vec<[i64; 2]>,
+    /// The next send to book it.
+    next: u32,
+}
+
+impl Nic {
+    fn book(&mut self, mut start_ns: i64, length_ns: i64) -> i64 {
+        let bookings = &mut self.bookings;
+        let mut at = bookings.partition_point(|&[_, end_ns]| end_ns <= start_ns);
+        while let Some(&[_, end_ns]) =
+            bookings.get(at).filter(|next| next[0] < start_ns + length_ns.max(1))
+        {
+            (start_ns, at) = (end_ns, at + 1);
+        }
+        if length_ns > 0 {
+            let end_ns = start_ns + length_ns;
+            let first = at - usize::from(at > 0 && bookings[at - 1][1] == start_ns);
+            let last = at + usize::from(bookings.get(at).is_some_and(|next| next[0] == end_ns));
+            let whole = bookings[first..last]
+                .iter()
+                .fold([start_ns, end_ns], |a, b| [a[0].min(b[0]), a[1].max(b[1])]);
+            bookings.splice(first..last, [whole]);
+        }
+        if bookings.len() > MAX_BOOKINGS {
+            bookings.remove(0);
+        }
+        start_ns
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Nics {
+    nics: Vec<Nic>,
+    nic_of: FxHashMap<u32, u32>,
+    /// By NIC, in their order.
+    sends: Vec<Send>,
+    /// For each place, the NIC of each track.
+    track_nics: Vec<Vec<u32>>,
+    /// NICs whose next send may be known.
+    changed: Vec<u32>,
+}
+
+impl Nics {
+    /// Finds a tile's sends, and their recorded times by replaying it.
+    pub fn add_tile(
+        &mut self,
+        setting: Setting<'_>,
+        place: u32,
+        (events, calendars): (&Events, Vec<Calendar>),
+        (program, inputs): (Program, Inputs),
+        ledger: &mut Ledger,
+    ) -> Result<(), SimError> {
+        let (plan, detail) = (setting.model.plan(), &events.detail);
+        let ranks = &plan.shards[setting.shard.index()].ranks;
+        let mut nic_of = |node| {
+            *self.nic_of.entry(node).or_insert_with(|| {
+                self.nics.push(Nic { node, place, ..Nic::default() });
+                self.nics.len() as u32 - 1
+            })
+        };
+        let nics: Vec<_> = ranks.iter().map(|rank| nic_of(plan.rank_node[rank.index()])).collect();
+        let calendars: Vec<_> =
+            calendars.into_iter().map(|(node, own)| (nic_of(node), own)).collect();
+        calendars.into_iter().for_each(|(nic, own)| self.nics[nic as usize].bookings = own);
+
+        let setting = Setting { rules: &Rules::none(plan), counts_waiting: false, ..setting };
+        let (mut recorded, mut stages) = (recorded_tile(setting, program, &inputs, 0)?, Vec::new());
+        while let Some(level) = recorded.level() {
+            recorded.step(setting, ledger);
+            stages.push((recorded.cursor.post, level));
+        }
+        let (tile, times) = (&detail.tile, &recorded.run.state.slots.times);
+        let time_ns = |slot: u32| times[detail.program_slot(slot) as usize];
+        let (mut slot, mut edges, mut lengths) =
+            (tile.carried, tile.edge_slot.iter(), events.pricing.nic_ns.iter());
+        for ((_, entries), (rank, &nic)) in tile.track_spans().zip(ranks.iter().zip(&nics)) {
+            let mut last_cause_ns = i64::MIN;
+            for action in entries.map(|entry| tile.action_of(entry)) {
+                if action.takes_nic() {
+                    let length_ns = lengths.next().filter(|_| action.posts);
+                    let length_ns =
+                        *length_ns.ok_or(SimError::Inconsistent("a send has no slot"))?;
+                    let own = detail.program_slot(slot);
+                    let level =
+                        || (stages[stages.partition_point(|&(end, _)| end <= own)].1, own + 1);
+                    let level = if last_cause_ns == time_ns(slot) { level() } else { (0, 0) };
+                    let order = (time_ns(slot), level, rank.0, slot);
+                    self.sends.push(Send { nic, order, place, length_ns, start_ns: UNFILLED });
+                }
+                slot += u32::from(action.posts);
+                let causes = edges.by_ref().take(action.edges as usize);
+                last_cause_ns = causes.map(|&slot| time_ns(slot)).fold(last_cause_ns, i64::max);
+            }
+        }
+        self.track_nics.push(nics);
+        Ok(())
+    }
+
+    /// Puts the sends in order, once every tile has been added.
+    pub fn order(&mut self, tiles: &mut [Tracked]) {
+        self.sends.sort_unstable_by_key(|send| (send.nic, send.order));
+        self.nics.iter_mut().for_each(|nic| nic.next = NO_SEND);
+        for (index, send) in self.sends.iter().enumerate().rev() {
+            let tile = &mut tiles[send.place as usize];
+            tile.sends.resize(tile.wiring().first_inlet_slot() as usize, NO_SEND);
+            tile.sends[send.order.3 as usize] = index as u32;
+            self.nics[send.nic as usize].next = index as u32;
+        }
+    }
+
+    fn send_of(&self, tile: &Tracked, slot: u32) -> Option<&Send> {
+        self.sends.get(*tile.sends.get(slot as usize)? as usize)
+    }
+
+    /// If a slot that has just been posted is a send's, empties it until the NIC is booked.
+    pub fn take(&mut self, tile: &mut Tracked, slot: u32) -> bool {
+        let Some(send) =
+            tile.sends.get(slot as usize).and_then(|&at| self.sends.get_mut(at as usize))
+        else {
+            return false;
+        };
+        send.start_ns = std::mem::replace(&mut tile.run.state.slots.times[slot as usize], UNFILLED);
+        self.changed.push(send.nic);
+        true
+    }
+
+    /// Books every send whose turn has come, and fills its slot.
+    pub fn serve(&mut self, tiles: &mut [Tracked], filled: &mut Vec<(u32, u32)>) {
+        while let Some(index) = self.changed.pop() {
+            let nic = &mut self.nics[index as usize];
+            let is_due = |send: &&Send| send.nic == index && send.start_ns != UNFILLED;
+            while let Some(send) = self.sends.get(nic.next as usize).filter(is_due) {
+                let slots = &mut tiles[send.place as usize].run.state.slots;
+                slots.times[send.order.3 as usize] = nic.book(send.start_ns, send.length_ns);
+                filled.push((send.place, send.order.3));
+                nic.next += 1;
+            }
+        }
+    }
+
+    /// For a send that is not booked yet: its start, if that is known, and the place and slot of the
+    /// send whose start its NIC is waiting for.
+    pub fn blocker(&self, tile: &Tracked, slot: u32) -> Option<(Option<i64>, (u32, u32))> {
+        let send = self.send_of(tile, slot)?;
+        let next = &self.sends[self.nics[send.nic as usize].next as usize];
+        Some((Some(send.start_ns).filter(|&ns| ns != UNFILLED), (next.place, next.order.3)))
+    }
+
+    /// Hands each NIC's bookings on to the next window, without those that no rank can still meet.
+    pub fn keep(self, states: &mut [ShardState]) {
+        let mut earliest_ns = vec![i64::MAX; self.nics.len()];
+        for (state, nics) in states.iter().zip(&self.track_nics) {
+            for (clock, &nic) in state.clocks.iter().zip(nics) {
+                earliest_ns[nic as usize] = earliest_ns[nic as usize].min(clock.0);
+            }
+        }
+        for (mut nic, earliest_ns) in self.nics.into_iter().zip(earliest_ns) {
+            nic.bookings.retain(|&[_, end_ns]| end_ns > earliest_ns);
+            states[nic.place as usize].nics.push((nic.node, nic.bookings));
+        }
+    }
+}

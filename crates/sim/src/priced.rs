@@ -1,0 +1,203 @@
+//! How long each event and edge of a tile takes under a scenario, before noise and without waiting.
+//!
+//! Runs need this only where a program cannot show a change. It needs no simulation, so a rank's
+//! history costs one tile a window.
+
+use std::ops::Range;
+
+use ripplecast_tile::program::Class;
+use ripplecast_tile::{Action, Lengths, Link, LinkKind, Network, Phase, ShardId, Tile, WorkKind};
+use ripplecast_trace::Op;
+
+use crate::effects::{Effects, HALF, scale};
+use crate::model::{Rule, Rules};
+use crate::scenario::changes::Change;
+use crate::vector::Single;
+use crate::{Costs, Model};
+
+/// The cost of an edge that model costs leave out.
+pub(crate) const LEFT_OUT: i64 = -1;
+
+#[derive(Clone, Debug, Default)]
+pub struct Priced {
+    /// For each entry.
+    pub gap_ns: Vec<i64>,
+    /// For each entry, its residual and its dearest edge.
+    pub body_ns: Vec<i64>,
+}
+
+impl Priced {
+    /// In the model's first variant.
+    pub fn new(model: &Model, shard: ShardId, tile: &Tile) -> Self {
+        let fractions = &mut vec![HALF; tile.tracks.len()];
+        let Lengths { gap_ns, residual_ns: mut body_ns, cost_ns } =
+            Pricing::new(model, &model.variants[0], shard, tile, fractions).lengths;
+        let mut costs = cost_ns.iter();
+        for (entry, body_ns) in body_ns.iter_mut().enumerate() {
+            let own = costs.by_ref().take(tile.action_of(entry).edges as usize);
+            *body_ns += own.fold(0, |dearest, &ns| ns.max(dearest));
+        }
+        Self { gap_ns, body_ns }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Pricing {
+    pub lengths: Lengths,
+    /// For each entry, the sources of noise that apply.
+    pub noise: Vec<u32>,
+    /// Under model costs, for each entry that sends to other nodes, how long that takes the NIC.
+    pub nic_ns: Vec<i64>,
+}
+
+impl Pricing {
+    /// `fractions` are those that the tracks bring along, and then those that they leave with.
+    pub fn new(
+        model: &Model,
+        rules: &Rules,
+        shard: ShardId,
+        tile: &Tile,
+        fractions: &mut [i64],
+    ) -> Self {
+        let classes_of = |action: &Action| {
+            [WorkKind::Compute, WorkKind::of(action.op)]
+                .map(|kind| Class { region: action.region, kind })
+        };
+        let classes: Vec<_> = tile.actions.iter().flat_map(classes_of).collect();
+        let mut effects = Effects::new(rules, shard, &classes);
+        let mut all = Self { lengths: Lengths::of(tile), ..Self::default() };
+        let Lengths { gap_ns, residual_ns, cost_ns } = &mut all.lengths;
+        let (network, by_model) = (&rules.network, model.costs() == Costs::Model);
+        let prices: Vec<_> = tile.links.iter().map(|link| link_price(model, rules, link)).collect();
+        let (ranks, mut edge) = (&model.plan().shards[shard.index()].ranks, 0);
+        let one_offs: Vec<_> = rules.in_shard(shard).map(|(_, rule)| rule).collect();
+        for (track, ((spans, entries), fraction)) in tile.track_spans().zip(fractions).enumerate() {
+            let mut own = entries.start..entries.start;
+            for span in spans {
+                own = own.end..own.end + span.entries as usize;
+                let profile = effects.profile(rules, ranks[track], span.phase, &classes);
+                for entry in own.clone() {
+                    let action = tile.action_of(entry);
+                    let [gap, body] =
+                        [0, 1].map(|part| effects.of(profile, 2 * tile.action[entry] + part));
+                    let scaled = |ns, factor, fraction: &mut i64| {
+                        let (Single(ns), Single(left)) =
+                            scale(Single(ns), factor, Single(*fraction));
+                        *fraction = left;
+                        ns
+                    };
+                    gap_ns[entry] = scaled(gap_ns[entry], gap.work, fraction);
+                    let mut taking_in_ns = 0;
+                    for _ in 0..action.edges {
+                        let number = tile.edge_link[edge] as usize;
+                        let link = &tile.links[number];
+                        cost_ns[edge] = prices[number].map_or(LEFT_OUT, |ns| {
+                            let ns = if by_model { ns } else { (cost_ns[edge] + ns).max(0) };
+                            scaled(ns, body.edge[usize::from(link.is_collective())], &mut { HALF })
+                        });
+                        if by_model && link.kind == LinkKind::Message {
+                            taking_in_ns += network.path(link.off_node).overhead_ns;
+                        }
+                        (edge, *fraction) = (edge + 1, HALF);
+                    }
+                    let own_ns = overhead_ns(network, action).filter(|_| by_model);
+                    residual_ns[entry] =
+                        scaled(own_ns.unwrap_or(residual_ns[entry]), body.work, fraction);
+                    residual_ns[entry] += taking_in_ns;
+                    all.noise.push(body.noise);
+                    if by_model && action.takes_nic() {
+                        let gaps_ns = i64::from(action.off_node_sends) * network.off_node.gap_ns;
+                        let ns = gaps_ns + network.off_node.transfer_ns(action.off_node_bytes);
+                        all.nic_ns.push(scaled(ns, body.edge[0], &mut { HALF }));
+                    }
+                }
+                let place = Place { tile, track, first: entries.start, own: own.clone() };
+                let selected = one_offs.iter().filter(|rule| {
+                    rule.selection.has_rank(ranks[track])
+                        && rule.selection.has_any_phase(span.phase, span.phase)
+                });
+                for (entry, gap, ns) in
+                    selected.filter_map(|rule| place.one_off(rule, model, span.phase))
+                {
+                    let length_ns = if gap { &mut gap_ns[entry] } else { &mut residual_ns[entry] };
+                    *length_ns = (*length_ns + ns).max(0);
+                }
+            }
+        }
+        all
+    }
+}
+
+/// Under anchored costs, what a link's edges cost more than was recorded. Under model costs, what
+/// they cost, unless they are left out.
+pub(crate) fn link_price(model: &Model, rules: &Rules, link: &Link) -> Option<i64> {
+    let recorded = &model.plan().network;
+    match model.costs() {
+        Costs::Anchored if rules.network == *recorded => Some(0),
+        Costs::Anchored => Some(rules.network.change_ns(recorded, link)),
+        Costs::Model => rules.network.demands(recorded, link).then(|| rules.network.cost_ns(link)),
+    }
+}
+
+/// What a call costs its own processor under model costs, apart from the messages that it receives.
+/// `None` if it keeps its recorded time.
+fn overhead_ns(network: &Network, action: &Action) -> Option<i64> {
+    let communicates =
+        matches!(WorkKind::of(action.op), WorkKind::PointToPoint | WorkKind::Collective);
+    let on_node = action.sends.saturating_sub(action.off_node_sends);
+    // A member that waits for nobody, such as a broadcast's root, still sends.
+    let leads = matches!(action.op, Op::Collective(_)) && action.edges == 0;
+    (communicates && action.events > 0 && !matches!(action.op, Op::Named(_))).then(|| {
+        i64::from(on_node) * network.on_node.overhead_ns
+            + i64::from(action.off_node_sends + u32::from(leads)) * network.off_node.overhead_ns
+    })
+}
+
+/// One span of one track.
+struct Place<'a> {
+    tile: &'a Tile,
+    track: usize,
+    /// The track's first entry.
+    first: usize,
+    own: Range<usize>,
+}
+
+impl Place<'_> {
+    /// The entry here, if any, to which a rule adds time: whether to its gap, and how much.
+    fn one_off(&self, rule: &Rule, model: &Model, phase: Phase) -> Option<(usize, bool, i64)> {
+        let (tile, track) = (self.tile, &self.tile.tracks[self.track]);
+        match rule.change {
+            Change::Delay { ns } => {
+                model.plan().step_of(phase)?;
+                let wanted = |region, compute| {
+                    rule.selection.has_region(region) && (compute || !rule.has_compute)
+                };
+                let seen = &tile.seen[track.seen as usize];
+                if self.own.start == self.first && seen.iter().any(|s| wanted(s.region, s.compute))
+                {
+                    return None;
+                }
+                let entry = self.own.clone().find(|&entry| {
+                    let action = tile.action_of(entry);
+                    wanted(action.region, action.op == Op::Compute)
+                })?;
+                // A block that a window divides is delayed once, in its opening piece.
+                (!tile.action_of(entry).resumes).then_some((entry, !rule.has_compute, ns))
+            }
+            Change::Shorten { event, gap, ns } => {
+                let mut next = track.first_event;
+                let entry = (self.first..self.own.end).find(|&entry| {
+                    let (action, first) = (tile.action_of(entry), next);
+                    next += u64::from(action.events);
+                    if gap {
+                        first == event && !action.resumes
+                    } else {
+                        (first..next).contains(&event)
+                    }
+                })?;
+                self.own.contains(&entry).then_some((entry, gap, -ns))
+            }
+            _ => None,
+        }
+    }
+}

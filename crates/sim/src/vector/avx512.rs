@@ -1,0 +1,230 @@
+//! A vector in two AVX-512 registers.
+//!
+//! The type is private to this file and named only in [`run`], so every method is reached from
+//! there, where the instructions are known to exist. That is the reason for each `unsafe` block that
+//! gives no other. Those that touch memory say why they stay in bounds.
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::*;
+use std::mem::transmute;
+
+use ripplecast_tile::packed::Pack;
+use ripplecast_tile::program::{LANES, Mask};
+
+use super::{Lanes, Portable, Vector, Vectorised, operators};
+
+/// A value of up to this many bits lies within four bytes, wherever it begins.
+const NARROW_BITS: u32 = 25;
+
+#[target_feature(
+    enable = "avx2,bmi1,bmi2,lzcnt,popcnt,avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi"
+)]
+pub(super) fn run<W: Vectorised>(work: W) -> W::Output {
+    work.run::<Avx512>()
+}
+
+#[derive(Clone, Copy)]
+struct Avx512(__m512i, __m512i);
+
+/// The same expression for both halves, with each name standing for its half.
+macro_rules! halves {
+    ($($name:ident),* => $half:expr) => {
+        unsafe { ({ $(let $name = $name.0;)* $half }, { $(let $name = $name.1;)* $half }) }
+    };
+}
+
+macro_rules! each {
+    ($($name:ident),* => $half:expr) => {{
+        let (low, high) = halves!($($name),* => $half);
+        Avx512(low, high)
+    }};
+}
+
+#[inline(always)]
+fn split(mask: Mask) -> (u8, u8) {
+    (mask as u8, (mask >> 8) as u8)
+}
+
+/// A bit for each of the first `count` places, up to 64.
+#[inline(always)]
+fn first(count: usize) -> u64 {
+    unsafe { _bzhi_u64(u64::MAX, count.min(64) as u32) }
+}
+
+/// For each width: the four bytes that hold each value, and how far into them it begins.
+static PLACES: [[[u32; LANES]; 2]; NARROW_BITS as usize + 1] = {
+    let (mut places, mut at) = ([[[0; LANES]; 2]; NARROW_BITS as usize + 1], 0);
+    while at < places.len() * LANES {
+        let (width, lane) = (at / LANES, at % LANES);
+        let bit = (width * lane) as u32;
+        places[width][0][lane] = bit / 8 * 0x0101_0101 + 0x0302_0100;
+        places[width][1][lane] = bit % 8;
+        at += 1;
+    }
+    places
+};
+
+impl Avx512 {
+    #[inline(always)]
+    fn widen(words: __m512i) -> Self {
+        let words =
+            unsafe { (_mm512_castsi512_si256(words), _mm512_extracti64x4_epi64::<1>(words)) };
+        each!(words => _mm512_cvtepu32_epi64(words))
+    }
+
+    #[inline(always)]
+    fn lanes(self) -> [i64; LANES] {
+        unsafe { transmute::<[__m512i; 2], _>([self.0, self.1]) }
+    }
+}
+
+#[inline(never)]
+fn unpack_wide(pack: Pack<'_>, mask: Mask) -> Lanes {
+    let mut lanes = Lanes::default();
+    Portable::unpack(pack, mask).store(&mut lanes, Mask::MAX);
+    lanes
+}
+
+operators!(Avx512:
+    Add add(a, b: Self) { each!(a, b => _mm512_add_epi64(a, b)) }
+    Sub sub(a, b: Self) { each!(a, b => _mm512_sub_epi64(a, b)) }
+    Mul mul(a, b: Self) { each!(a, b => _mm512_mullo_epi64(a, b)) }
+    BitAnd bitand(a, b: Self) { each!(a, b => _mm512_and_si512(a, b)) }
+    BitXor bitxor(a, b: Self) { each!(a, b => _mm512_xor_si512(a, b)) }
+    Shl shl(a, bits: u32) { each!(a => _mm512_sllv_epi64(a, _mm512_set1_epi64(bits.into()))) }
+    Shr shr(a, bits: u32) { each!(a => _mm512_srlv_epi64(a, _mm512_set1_epi64(bits.into()))) }
+);
+
+impl Vector for Avx512 {
+    #[inline(always)]
+    fn splat(value: i64) -> Self {
+        each!(=> _mm512_set1_epi64(value))
+    }
+
+    #[inline(always)]
+    fn load(from: &Lanes, _: Mask) -> Self {
+        let [low, high] = unsafe { transmute::<[i64; LANES], [__m512i; 2]>(from.0) };
+        Self(low, high)
+    }
+
+    #[inline(always)]
+    fn store(self, to: &mut Lanes, mask: Mask) {
+        to.0 = Self::load(to, mask).with(self, mask).lanes();
+    }
+
+    #[inline(always)]
+    fn get(self, lane: usize) -> i64 {
+        self.lanes()[lane % LANES]
+    }
+
+    #[inline(always)]
+    fn max(self, b: Self) -> Self {
+        let a = self;
+        each!(a, b => _mm512_max_epi64(a, b))
+    }
+
+    #[inline(always)]
+    fn min(self, b: Self) -> Self {
+        let a = self;
+        each!(a, b => _mm512_min_epi64(a, b))
+    }
+
+    #[inline(always)]
+    fn less(self, b: Self, mask: Mask) -> Mask {
+        let a = self;
+        let (low, high) = halves!(a, b => _mm512_cmplt_epi64_mask(a, b));
+        mask & unsafe { _mm512_kunpackb(high.into(), low.into()) }
+    }
+
+    #[inline(always)]
+    fn equal(self, b: Self, mask: Mask) -> Mask {
+        let a = self;
+        let (low, high) = halves!(a, b => _mm512_cmpeq_epi64_mask(a, b));
+        mask & unsafe { _mm512_kunpackb(high.into(), low.into()) }
+    }
+
+    #[inline(always)]
+    fn with(self, b: Self, mask: Mask) -> Self {
+        let (a, mask) = (self, split(mask));
+        each!(a, b, mask => _mm512_mask_blend_epi64(mask, a, b))
+    }
+
+    #[inline(always)]
+    fn sum(self, mask: Mask) -> i64 {
+        let own = Self::splat(0).with(self, mask);
+        unsafe { _mm512_reduce_add_epi64(_mm512_add_epi64(own.0, own.1)) }
+    }
+
+    #[inline(always)]
+    fn greatest(self, mask: Mask) -> i64 {
+        let own = Self::splat(i64::MIN).with(self, mask);
+        unsafe { _mm512_reduce_max_epi64(_mm512_max_epi64(own.0, own.1)) }
+    }
+
+    #[inline(always)]
+    fn map_words(self, map: impl Fn(u32) -> f32) -> Self {
+        let words: [u32; LANES] = unsafe {
+            let even = _mm512_set_epi32(30, 28, 26, 24, 22, 20, 18, 16, 14, 12, 10, 8, 6, 4, 2, 0);
+            transmute(_mm512_permutex2var_epi32(self.0, even, self.1))
+        };
+        let mut mapped = [0.; LANES];
+        for (mapped, word) in mapped.iter_mut().zip(words) {
+            *mapped = map(word);
+        }
+        let [low, high] = unsafe { transmute::<[f32; LANES], [__m256; 2]>(mapped) };
+        let mapped = (low, high);
+        each!(mapped => _mm512_cvttps_epi64(mapped))
+    }
+
+    #[inline(always)]
+    fn unpack(pack: Pack<'_>, mask: Mask) -> Self {
+        let Some(&places) = PLACES.get(pack.width as usize) else {
+            return Self::load(&unpack_wide(pack, mask), mask);
+        };
+        let words = unsafe {
+            let [bytes, shifts] = transmute::<[[u32; LANES]; 2], [__m512i; 2]>(places);
+            // SAFETY: it reads only the bytes of its mask, which the slice has.
+            let bits = _mm512_maskz_loadu_epi8(first(pack.bits.len()), pack.bits.as_ptr().cast());
+            let words = _mm512_srlv_epi32(_mm512_permutexvar_epi8(bytes, bits), shifts);
+            let words = _mm512_and_si512(words, _mm512_set1_epi32((1 << pack.width) - 1));
+            _mm512_maskz_expand_epi32(mask, words)
+        };
+        Self::splat(0).with(Self::widen(words) + Self::splat(pack.base), mask)
+    }
+
+    #[inline(always)]
+    fn expand(values: &[u32], mask: Mask) -> Self {
+        Self::widen(unsafe {
+            // SAFETY: it reads only the values of its mask, which the slice has.
+            let all = _mm512_maskz_loadu_epi32(first(values.len()) as Mask, values.as_ptr().cast());
+            _mm512_maskz_expand_epi32(mask, all)
+        })
+    }
+
+    #[inline(always)]
+    fn compress(self, to: &mut [i64], mask: Mask) {
+        let (a, mask) = (self, split(mask));
+        let (low, rest) = to.split_at_mut(mask.0.count_ones() as usize);
+        let to = (low, &mut rest[..mask.1.count_ones() as usize]);
+        // SAFETY: it writes as many values as each slice holds.
+        halves!(a, mask, to => {
+            let packed = _mm512_maskz_compress_epi64(mask, a);
+            _mm512_mask_storeu_epi64(to.as_mut_ptr(), first(to.len()) as u8, packed);
+        });
+    }
+
+    #[inline(always)]
+    fn look_up(self, table: &[i64], mask: Mask) -> Self {
+        let last = Self::splat(table.len().checked_sub(1).expect("a table is not empty") as i64);
+        let (index, mask) = (self, split(mask));
+        let index = each!(index, last => _mm512_min_epu64(index, last));
+        if let Ok(&small) = <&[i64; LANES]>::try_from(table) {
+            let Self(low, high) = Self::load(&Lanes(small), 0);
+            return each!(index => _mm512_permutex2var_epi64(low, index, high));
+        }
+        // SAFETY: no index is past the last.
+        each!(index, mask => {
+            _mm512_mask_i64gather_epi64::<8>(_mm512_setzero_si512(), mask, index, table.as_ptr())
+        })
+    }
+}

@@ -1,0 +1,158 @@
+//! One integer for each rank of a bundle, and arithmetic on all of them at once.
+//!
+//! The engine is written once against [`Vector`]. Every implementation gives the same bits in the
+//! lanes of a mask, and may leave anything in the others. Arithmetic wraps.
+
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod plain;
+
+use std::ops::{Add, BitAnd, BitXor, Mul, Shl, Shr, Sub};
+use std::sync::LazyLock;
+
+use ripplecast_tile::packed::Pack;
+use ripplecast_tile::program::{LANES, Mask};
+
+pub(crate) use plain::{Portable, Single};
+
+/// A vector in memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(align(64))]
+pub(crate) struct Lanes(pub [i64; LANES]);
+
+impl Lanes {
+    pub const fn splat(value: i64) -> Self {
+        Self([value; LANES])
+    }
+
+    #[inline(always)]
+    pub fn add<V: Vector>(&mut self, more: V, mask: Mask) {
+        (V::load(self, mask) + more).store(self, mask);
+    }
+}
+
+/// Shifts are logical.
+pub(crate) trait Vector:
+    Copy
+    + Add<Output = Self>
+    + Sub<Output = Self>
+    + Mul<Output = Self>
+    + BitAnd<Output = Self>
+    + BitXor<Output = Self>
+    + Shl<u32, Output = Self>
+    + Shr<u32, Output = Self>
+{
+    fn splat(value: i64) -> Self;
+    fn load(from: &Lanes, mask: Mask) -> Self;
+    fn store(self, to: &mut Lanes, mask: Mask);
+    fn get(self, lane: usize) -> i64;
+
+    fn max(self, other: Self) -> Self;
+    fn min(self, other: Self) -> Self;
+    /// The lanes of `mask` in which it is less.
+    fn less(self, other: Self, mask: Mask) -> Mask;
+    fn equal(self, other: Self, mask: Mask) -> Mask;
+    /// With the lanes of `mask` taken from `other`.
+    fn with(self, other: Self, mask: Mask) -> Self;
+    fn sum(self, mask: Mask) -> i64;
+    fn greatest(self, mask: Mask) -> i64;
+    /// Maps each lane's low 32 bits to a number that is not negative, and drops its fraction.
+    fn map_words(self, map: impl Fn(u32) -> f32) -> Self;
+
+    /// A pack's values, one for each lane of `mask`, and zero in the others.
+    fn unpack(pack: Pack<'_>, mask: Mask) -> Self;
+    /// The first of `values`, one for each lane of `mask`.
+    fn expand(values: &[u32], mask: Mask) -> Self;
+    /// Writes the lanes of `mask` to the first places of `to`, and nothing else.
+    fn compress(self, to: &mut [i64], mask: Mask);
+    /// Each lane's entry of a table that is not empty. An index past its end reads the last.
+    fn look_up(self, table: &[i64], mask: Mask) -> Self;
+}
+
+/// Work that is compiled once for each set of vector instructions.
+pub(crate) trait Vectorised {
+    type Output;
+    /// Implementations must be `#[inline(always)]`, and so must all that they call with a `V`.
+    fn run<V: Vector>(self) -> Self::Output;
+}
+
+/// A set of vector instructions that this processor has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InstructionSet(Kind);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Baseline,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
+}
+
+impl InstructionSet {
+    /// Slowest first.
+    pub fn all() -> Vec<Self> {
+        let mut all = vec![Self(Kind::Baseline)];
+        #[cfg(target_arch = "x86_64")]
+        {
+            macro_rules! has {
+                ($($feature:tt),*) => { $(std::is_x86_feature_detected!($feature))&&* };
+            }
+            if has!("avx2", "bmi1", "bmi2", "lzcnt", "popcnt") {
+                all.push(Self(Kind::Avx2));
+                if has!("avx512f", "avx512dq", "avx512bw", "avx512vl", "avx512vbmi") {
+                    all.push(Self(Kind::Avx512));
+                }
+            }
+        }
+        all
+    }
+
+    #[inline]
+    #[allow(unsafe_code)]
+    pub(crate) fn run<W: Vectorised>(self, work: W) -> W::Output {
+        match self.0 {
+            Kind::Baseline => with_baseline(work),
+            // SAFETY: only `all` makes a set, after it has found every feature that these enable.
+            #[cfg(target_arch = "x86_64")]
+            Kind::Avx2 => unsafe { with_avx2(work) },
+            #[cfg(target_arch = "x86_64")]
+            Kind::Avx512 => unsafe { avx512::run(work) },
+        }
+    }
+}
+
+/// The fastest.
+impl Default for InstructionSet {
+    fn default() -> Self {
+        static FASTEST: LazyLock<InstructionSet> =
+            LazyLock::new(|| InstructionSet::all().pop().expect("there is a baseline"));
+        *FASTEST
+    }
+}
+
+#[inline(never)]
+fn with_baseline<W: Vectorised>(work: W) -> W::Output {
+    work.run::<Portable>()
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
+fn with_avx2<W: Vectorised>(work: W) -> W::Output {
+    work.run::<Portable>()
+}
+
+/// Implements the operators of a [`Vector`] from an expression for each.
+macro_rules! operators {
+    ($vector:ty: $($trait:ident $name:ident($a:ident, $b:ident: $other:ty) $body:block)*) => {$(
+        impl std::ops::$trait<$other> for $vector {
+            type Output = Self;
+            #[inline(always)]
+            fn $name(self, $b: $other) -> Self {
+                let $a = self;
+                $body
+            }
+        }
+    )*};
+}
+use operators;

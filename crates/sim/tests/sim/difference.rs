@@ -1,0 +1,110 @@
+//! Simulating only what differs gives what simulating everything gives.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use ripplecast_sim::{
+    Checkpoint, Keeps, MAX_VARIANTS, MemoryGraph, Model, Output, Read, Shift, SimError, Source,
+    Task, Totals, difference, run_alone, run_task,
+};
+use ripplecast_synth::{Pattern, Spec};
+use ripplecast_tile::WindowId;
+
+use crate::engine::{random_program, seeds};
+use crate::support::{laid_out, scenario, tiles};
+
+struct Counted<'a>(&'a MemoryGraph, AtomicUsize);
+
+impl Source for Counted<'_> {
+    fn read(&self, read: &Read) -> Result<Vec<Bytes>, SimError> {
+        self.1.fetch_add(read.shards.len(), Relaxed);
+        self.0.read(read)
+    }
+
+    fn checkpoint(&self, _: WindowId) -> Option<Checkpoint> {
+        None
+    }
+}
+
+fn dense(graph: &MemoryGraph, flags: &str, keeps: Keeps) -> (Arc<Model>, Output) {
+    let model =
+        Arc::new(Model::passes(&graph.plan, &scenario(flags), MAX_VARIANTS).unwrap().remove(0));
+    let task = Task { keeps, ..Task::new(&model, 0..graph.plan.windows.len() as u32, 3) };
+    let (output, _) = run_task(&model, task, None, graph).unwrap();
+    (model, output)
+}
+
+/// How many tiles it read, unless it gave up.
+fn compare(graph: &MemoryGraph, recorded: &Output, flags: &str, rarity: u32) -> Option<usize> {
+    let (model, expected) = dense(graph, flags, Keeps::Summaries);
+    let (windows, source) =
+        (0..graph.plan.windows.len() as u32, Counted(graph, AtomicUsize::new(0)));
+    let base = (recorded.tallies[0].clone(), recorded.baseline.clone());
+    let output = match run_alone(difference(&model, windows, base, rarity).unwrap(), &source) {
+        Err(SimError::TooWide) => return None,
+        output => output.expect(flags),
+    };
+    assert_eq!(output.tallies, expected.tallies, "{flags}");
+    let parts =
+        [recorded.totals.clone(), output.totals, Shift::totals(&output.shifts, &graph.plan)];
+    assert!(Totals::sum(parts) == expected.totals, "{flags}");
+    Some(source.1.into_inner())
+}
+
+const CHANGES: [&str; 6] = [
+    "--jitter rank=1,share=5%,detour=200us --seeds 2",
+    "--jitter rank=2..3,detour=30us,period=1ms",
+    "--slow-compute rank=3,by=7%",
+    "--slow-compute rank=2,by=-60% --slow-comm rank=1,by=300%",
+    "--delay rank=1,step=1,for=3ms --shorten rank=0,event=4,by=1ms",
+    "--slow-compute rank=3,step=1,by=1%",
+];
+
+#[test]
+fn generated_jobs_come_out_alike() {
+    for pattern in Pattern::APPLICATIONS {
+        let trace = Spec {
+            ranks_per_node: 8,
+            ..Spec::new(
+                pattern,
+                64,
+                if matches!(pattern, Pattern::Solver | Pattern::Split) { 2 } else { 6 },
+                5,
+            )
+        }
+        .in_memory();
+        for graph in
+            [laid_out(&trace, None, 6), laid_out(&trace, Some(900), 19), laid_out(&trace, None, 64)]
+        {
+            let (_, recorded) = dense(&graph, "", Keeps::Baseline);
+            for flags in CHANGES {
+                assert!(compare(&graph, &recorded, flags, 0).is_some(), "{pattern} {flags}");
+            }
+        }
+    }
+}
+
+#[test]
+fn random_programs_come_out_alike() {
+    let (mut compared, count) = (0, seeds(24));
+    for seed in 0..count {
+        let graph = laid_out(&random_program(seed), Some(400), 1 + seed as usize % 5);
+        let (_, recorded) = dense(&graph, "", Keeps::Baseline);
+        compared += CHANGES.iter().filter_map(|flags| compare(&graph, &recorded, flags, 0)).count();
+    }
+    assert!(
+        compared > CHANGES.len() * count as usize / 2,
+        "only {compared} were followed to the end"
+    );
+}
+
+#[test]
+fn a_local_change_reads_few_tiles_and_a_wide_one_gives_up() {
+    let graph = laid_out(&Spec::new(Pattern::Ocean, 2048, 4, 1).in_memory(), None, 1);
+    let (_, recorded) = dense(&graph, "", Keeps::Baseline);
+    let all = graph.plan.windows.len() * tiles(&graph, WindowId(0)).len();
+    let read = compare(&graph, &recorded, "--jitter rank=700,share=2%", 4).unwrap();
+    assert!(read * 5 < all, "{read} of {all}");
+    assert_eq!(compare(&graph, &recorded, "--jitter share=2%", 4), None);
+}

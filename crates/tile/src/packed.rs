@@ -1,0 +1,112 @@
+//! Up to [`LANES`] integers that are not negative, packed so that one vector unpacks them.
+//!
+//! A pack is a byte with its width and the size of its base, the base, and then each value less the
+//! base in that many bits. A stream of packs ends with [`PADDING`], so any pack can be read in words.
+
+use crate::program::LANES;
+
+pub const PADDING: [u8; 8] = [0; 8];
+/// A value of up to this many bits lies within one unaligned word. Wider ones take a word each.
+const MAX_PACKED_BITS: u32 = 56;
+const BASE_BYTES: [usize; 4] = [0, 1, 2, 4];
+
+pub fn push(values: &[i64], out: &mut Vec<u8>) {
+    let (least, most) = values.iter().fold((i64::MAX, 0), |(a, b), &v| (a.min(v), b.max(v)));
+    assert!(least >= 0 && values.len() <= LANES, "a pack cannot hold {values:?}");
+    let bits = |value: i64| i64::BITS - value.leading_zeros();
+    let size = [0, 1, 2, 3, 3, 0, 0, 0, 0][bits(least).div_ceil(8) as usize];
+    let saved_bits = (bits(most) - bits((most - least).max(0))) as usize * values.len();
+    let (size, base) = match size {
+        1.. if saved_bits + 8 > 8 * BASE_BYTES[size] => (size, least),
+        _ => (0, 0),
+    };
+    let code = bits(most - base).min(MAX_PACKED_BITS + 1);
+    let width = width_of(code);
+    let mut bytes = [0; 5 + 8 * LANES + 8];
+    let head = u64::from(code) << 2 | size as u64 | (base as u64) << 8;
+    bytes[..8].copy_from_slice(&head.to_le_bytes());
+    let (mut at, mut word, mut filled) = (1 + BASE_BYTES[size], 0u64, 0);
+    for &value in values.iter().take_while(|_| width > 0) {
+        word |= ((value - base) as u64) << filled;
+        bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
+        filled += width;
+        at += (filled / 8) as usize;
+        word = word.checked_shr(filled & !7).unwrap_or(0);
+        filled %= 8;
+    }
+    out.extend_from_slice(&bytes[..at + usize::from(filled > 0)]);
+}
+
+/// Any number of values, in as many packs as they need.
+pub fn push_all(values: &[i64], out: &mut Vec<u8>) {
+    values.chunks(LANES).for_each(|values| push(values, out));
+}
+
+#[inline(always)]
+fn width_of(code: u32) -> u32 {
+    if code > MAX_PACKED_BITS { 64 } else { code }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Pack<'a> {
+    pub base: i64,
+    pub width: u32,
+    /// From the first value's bits to the end of the stream.
+    pub bits: &'a [u8],
+}
+
+impl<'a> Pack<'a> {
+    /// Takes the next pack off a stream. Past the stream's end it gives zeros and leaves it empty,
+    /// so a reader need only check that it ends at the padding.
+    #[inline(always)]
+    pub fn take(stream: &mut &'a [u8], count: u32) -> Self {
+        let head = stream.first_chunk().map_or(0, |&word| u64::from_le_bytes(word));
+        let base_bytes = (1 << (head & 3)) >> 1;
+        let width = width_of((head as u8 >> 2).into());
+        let bits = stream.get(1 + base_bytes..).unwrap_or_default();
+        *stream = bits.get((count * width).div_ceil(8) as usize..).unwrap_or_default();
+        Self { base: ((head >> 8) & ((1 << (8 * base_bytes)) - 1)) as i64, width, bits }
+    }
+
+    #[inline(always)]
+    pub fn get(&self, index: u32) -> i64 {
+        let bit = index * self.width;
+        let word = self.bits.get(bit as usize / 8..).and_then(<[u8]>::first_chunk);
+        let word = word.map_or(0, |&word| u64::from_le_bytes(word)) >> (bit % 8);
+        let mask = u64::MAX.checked_shr(64 - self.width).unwrap_or(0) & i64::MAX as u64;
+        self.base.wrapping_add((word & mask) as i64)
+    }
+}
+
+/// Takes what [`push_all`] wrote.
+pub fn take_all(stream: &mut &[u8], count: usize) -> Vec<i64> {
+    let mut values = Vec::with_capacity(count.min(stream.len() * LANES));
+    while values.len() < count && !stream.is_empty() {
+        let own = (count - values.len()).min(LANES) as u32;
+        let pack = Pack::take(stream, own);
+        values.extend((0..own).map(|index| pack.get(index)));
+    }
+    values
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_of_every_width_come_back() {
+        for bits in 0..63 {
+            for (base, count) in [(0, 1), (3, 5), (300, 16), (1 << 31, 17), (1 << 40, 40)] {
+                let spread = |index: i64| index.wrapping_mul(0x5851_f42d_4c95_7f2d) as u64 >> 1;
+                let values: Vec<_> =
+                    (1..=count).map(|index| base + (spread(index) >> (63 - bits)) as i64).collect();
+                let mut bytes = Vec::new();
+                push_all(&values, &mut bytes);
+                bytes.extend(PADDING);
+                let stream = &mut bytes.as_slice();
+                assert_eq!(take_all(stream, values.len()), values);
+                assert_eq!(*stream, PADDING);
+            }
+        }
+    }
+}

@@ -1,0 +1,354 @@
+//! Puts the waits and joins of one window in an order that satisfies every edge, and finds its cuts.
+//!
+//! A wait's level is above those of its rank's previous wait and of all that it waits for. A post
+//! has the level of the wait before it. Levels follow from the tiles alone, on any number of threads.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use rayon::prelude::*;
+
+use crate::program::Cut;
+use crate::{Arrival, Recorded, Tile, TileError};
+
+/// Levels go up by this much, which leaves room between them for the stages of a cut.
+const STEP: u32 = 4;
+/// How far the wait for a cut's last entry comes before the wait that leaves it.
+pub(crate) const CUT_LEAD: u32 = STEP - 1;
+const NONE: u32 = u32::MAX;
+
+/// One tile's part of the order.
+#[derive(Debug, Default)]
+pub(crate) struct Schedule {
+    /// For each wait, track after track. A track that ends at a cut ends with one more.
+    pub wait_level: Vec<u32>,
+    /// For each slot, the level at which it is filled, in whichever shard that is.
+    pub slot_level: Vec<u32>,
+    /// For each slot.
+    pub recorded: Vec<Arrival>,
+    pub cuts: Vec<Cut>,
+}
+
+/// A tile's waits and then its joins, as vertices.
+#[derive(Debug, Default)]
+struct Vertices {
+    /// The number, within the window, of the first.
+    first: u32,
+    waits: u32,
+    /// For each vertex, where its causes end.
+    ends: Vec<u32>,
+    /// Slots, until [`Window::new`] turns them into the vertices that fill them.
+    causes: Vec<u32>,
+    /// For each wait, whether it follows the one before in its track.
+    follows: Vec<bool>,
+    /// For each slot, the vertex that fills it, if it has to wait for one.
+    slot_vertex: Vec<u32>,
+    /// For each post of a call with one edge, that edge's slot.
+    leaves_after: Vec<u32>,
+    /// For each inlet slot, its shard and its slot there.
+    sources: Vec<(u32, u32)>,
+}
+
+impl Vertices {
+    fn of(tile: &Tile, ends_at_cut: bool) -> Self {
+        let mut all = Self { slot_vertex: vec![NONE; tile.carried as usize], ..Self::default() };
+        all.leaves_after.clone_from(&all.slot_vertex);
+        let mut edges = tile.edge_slot.as_slice();
+        for (_, entries) in tile.track_spans() {
+            let (mut previous, end) = (NONE, entries.end);
+            for entry in entries {
+                let (action, mut own) = (tile.action_of(entry), &[][..]);
+                if ends_at_cut && entry + 1 == end {
+                    own = &tile.carry;
+                } else if action.edges > 0 {
+                    (own, edges) = edges.split_at(action.edges as usize);
+                }
+                if action.posts {
+                    all.slot_vertex.push(previous);
+                    all.leaves_after.push(if let &[only] = own { only } else { NONE });
+                }
+                if !own.is_empty() {
+                    all.follows.push(previous != NONE);
+                    all.causes.extend(own);
+                    previous = all.ends.len() as u32;
+                    all.ends.push(all.causes.len() as u32);
+                }
+            }
+        }
+        all.waits = all.ends.len() as u32;
+        all.slot_vertex.resize(tile.first_join_slot() as usize, NONE);
+        all.slot_vertex.extend((all.waits..).take(tile.join_inputs.len()));
+        let mut end = all.causes.len() as u32;
+        all.causes.extend(&tile.join_slot);
+        for inputs in &tile.join_inputs {
+            end += inputs;
+            all.ends.push(end);
+        }
+        all
+    }
+
+    fn causes_of(&self, vertex: usize) -> &[u32] {
+        let first = vertex.checked_sub(1).map_or(0, |before| self.ends[before]);
+        &self.causes[first as usize..self.ends[vertex] as usize]
+    }
+}
+
+struct Window<'a> {
+    tiles: &'a [(Tile, Recorded)],
+    vertices: Vec<Vertices>,
+    /// By vertex. It is 0 until it is known.
+    levels: Vec<AtomicU32>,
+}
+
+pub(crate) fn schedule(
+    tiles: &[(Tile, Recorded)],
+    ends_at_cut: bool,
+) -> Result<Vec<Schedule>, TileError> {
+    let window = Window::new(tiles, ends_at_cut);
+    window.find_levels()?;
+    let mut schedules: Vec<_> =
+        (0..tiles.len()).into_par_iter().map(|shard| window.schedule_of(shard)).collect();
+    window.record_joins(&mut schedules);
+    window.mark_cuts(&mut schedules, ends_at_cut);
+    Ok(schedules)
+}
+
+impl<'a> Window<'a> {
+    fn new(tiles: &'a [(Tile, Recorded)], ends_at_cut: bool) -> Self {
+        let mut vertices: Vec<_> =
+            tiles.par_iter().map(|(tile, _)| Vertices::of(tile, ends_at_cut)).collect();
+        let mut count = 0;
+        for own in &mut vertices {
+            own.first = count;
+            count += own.ends.len() as u32;
+        }
+        let mut sources = vec![Vec::new(); tiles.len()];
+        for (from, (tile, _)) in (0..).zip(tiles) {
+            let mut slots = tile.outlet_slot.iter().map(|&slot| (from, slot));
+            for outlet in &tile.outlets {
+                sources[outlet.to.index()].extend(slots.by_ref().take(outlet.values as usize));
+            }
+        }
+        let number =
+            |own: &Vertices, slot: u32| own.slot_vertex[slot as usize].saturating_add(own.first);
+        let numbered = |shard: usize| {
+            let (own, (tile, _)) = (&vertices[shard], &tiles[shard]);
+            let mut all: Vec<_> = (0..tile.slots()).map(|slot| number(own, slot)).collect();
+            let inlets = all[tile.first_inlet_slot() as usize..].iter_mut().zip(&sources[shard]);
+            inlets.for_each(|(vertex, &(from, slot))| {
+                *vertex = number(&vertices[from as usize], slot)
+            });
+            all
+        };
+        let numbered: Vec<Vec<u32>> = (0..tiles.len()).into_par_iter().map(numbered).collect();
+        vertices.par_iter_mut().zip(numbered).zip(sources).for_each(
+            |((own, numbered), sources)| {
+                own.causes.iter_mut().for_each(|cause| *cause = numbered[*cause as usize]);
+                (own.slot_vertex, own.sources) = (numbered, sources);
+            },
+        );
+        Self { tiles, vertices, levels: (0..count).map(|_| AtomicU32::new(0)).collect() }
+    }
+
+    fn level(&self, vertex: u32) -> u32 {
+        self.levels.get(vertex as usize).map_or(0, |level| level.load(Relaxed))
+    }
+
+    /// Each thread searches backwards from its own shards' vertices. Two may find the same level
+    /// twice, which costs only time.
+    fn find_levels(&self) -> Result<(), TileError> {
+        let firsts: Vec<_> = self.vertices.iter().map(|own| own.first).collect();
+        (0..firsts.len()).into_par_iter().try_for_each(|home| {
+            // A vertex with its shard, how many of its causes are known, and their highest level.
+            let mut path: Vec<(u32, usize, usize, u32)> = Vec::new();
+            for root in (firsts[home]..).take(self.vertices[home].ends.len()) {
+                path.extend((self.level(root) == 0).then_some((root, home, 0, 0)));
+                'vertices: while let Some((vertex, shard, mut known, mut highest)) = path.pop() {
+                    let own = &self.vertices[shard];
+                    let index = (vertex - own.first) as usize;
+                    let causes = own.causes_of(index);
+                    // Threads begin a wide join at different inputs, and so share its work.
+                    let turn = if index < own.waits as usize {
+                        0
+                    } else {
+                        causes.len() * home / firsts.len()
+                    };
+                    while known <= causes.len() {
+                        let cause = match known.checked_sub(1).map(|at| at + turn) {
+                            None if own.follows.get(index) == Some(&true) => vertex - 1,
+                            None => NONE,
+                            Some(at) => causes[at.checked_sub(causes.len()).unwrap_or(at)],
+                        };
+                        let level = self.level(cause);
+                        if level == 0 && cause != NONE {
+                            if path.len() > self.levels.len() {
+                                return Err(TileError::Cycle);
+                            }
+                            let is_near = (cause.wrapping_sub(own.first) as usize) < own.ends.len();
+                            let far = || firsts.partition_point(|&first| first <= cause) - 1;
+                            path.push((vertex, shard, known, highest));
+                            path.push((cause, if is_near { shard } else { far() }, 0, 0));
+                            continue 'vertices;
+                        }
+                        (known, highest) = (known + 1, highest.max(level));
+                    }
+                    self.levels[vertex as usize].store(highest + STEP, Relaxed);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Joins, and inlets that bring them, are not yet as recorded.
+    fn schedule_of(&self, shard: usize) -> Schedule {
+        let (own, (tile, recorded)) = (&self.vertices[shard], &self.tiles[shard]);
+        let far = |&(from, slot): &(u32, u32)| {
+            self.tiles[from as usize].1.slots.get(slot as usize).copied().unwrap_or_default()
+        };
+        let mut slots = Vec::with_capacity(tile.slots() as usize);
+        slots.extend(&recorded.slots);
+        slots.extend(own.sources.iter().map(far));
+        slots.resize(tile.slots() as usize, Arrival::default());
+        Schedule {
+            wait_level: (own.first..own.first + own.waits).map(|at| self.level(at)).collect(),
+            slot_level: own.slot_vertex.iter().map(|&vertex| self.level(vertex)).collect(),
+            recorded: slots,
+            cuts: Vec::new(),
+        }
+    }
+
+    /// The shard that fills a slot, and its number there.
+    fn source(&self, (shard, slot): (usize, u32)) -> (usize, u32) {
+        let inlet = slot.checked_sub(self.tiles[shard].0.first_inlet_slot());
+        let far = inlet.and_then(|inlet| self.vertices[shard].sources.get(inlet as usize));
+        far.map_or((shard, slot), |&(from, slot)| (from as usize, slot))
+    }
+
+    /// The slots of a shard that one of its slots is the latest of, if it is a join.
+    fn inputs(&self, (shard, slot): (usize, u32)) -> &[u32] {
+        let (own, tile) = (&self.vertices[shard], &self.tiles[shard].0);
+        let first_join = tile.first_inlet_slot() + own.sources.len() as u32;
+        let Some(join) = slot.checked_sub(first_join) else { return &[] };
+        let after = own.causes.len() - own.ends[(own.waits + join) as usize] as usize;
+        let end = tile.join_slot.len() - after;
+        &tile.join_slot[end - tile.join_inputs[join as usize] as usize..end]
+    }
+
+    /// Each as its level, its shard and its slot, lowest first.
+    fn joins(&self, schedules: &[Schedule]) -> Vec<(u32, usize, u32)> {
+        let mut joins = Vec::new();
+        for (shard, ((tile, _), schedule)) in self.tiles.iter().zip(schedules).enumerate() {
+            let slots = tile.first_join_slot()..tile.slots();
+            joins.extend(slots.map(|slot| (schedule.slot_level[slot as usize], shard, slot)));
+        }
+        joins.sort_unstable();
+        joins
+    }
+
+    /// Copies something of each slot to the inlets that bring it.
+    fn share<T: Copy>(
+        &self,
+        schedules: &mut [Schedule],
+        of: impl Fn(&mut Schedule) -> &mut Vec<T>,
+    ) {
+        for (shard, own) in self.vertices.iter().enumerate() {
+            let inlets = (self.tiles[shard].0.first_inlet_slot() as usize..).zip(&own.sources);
+            for (inlet, &(from, slot)) in inlets {
+                if slot >= self.tiles[from as usize].0.first_inlet_slot() {
+                    let value = of(&mut schedules[from as usize])[slot as usize];
+                    of(&mut schedules[shard])[inlet] = value;
+                }
+            }
+        }
+    }
+
+    fn record_joins(&self, schedules: &mut [Schedule]) {
+        for (_, shard, slot) in self.joins(schedules) {
+            let inputs =
+                self.inputs((shard, slot)).iter().map(|&input| self.source((shard, input)));
+            let latest = inputs.map(|(from, slot)| schedules[from].recorded[slot as usize]).max();
+            schedules[shard].recorded[slot as usize] = latest.unwrap_or_default();
+        }
+        self.share(schedules, |schedule| &mut schedule.recorded);
+    }
+
+    /// If all ranks wait for a join and nothing else, and it is the latest of their entries into
+    /// that call: for each shard, the slot with its own last entry and the slot with the join.
+    fn meeting(&self, root: (usize, u32)) -> Option<Vec<[u32; 2]>> {
+        let parts: Vec<_> = match self.tiles.len() {
+            1 => vec![root],
+            shards if shards != self.inputs(root).len() => return None,
+            _ => self.inputs(root).iter().map(|&input| self.source((root.0, input))).collect(),
+        };
+        let of_part = |(index, &(shard, slot)): (usize, &(usize, u32))| {
+            let only = [slot];
+            let entries = Some(self.inputs((shard, slot))).filter(|all| !all.is_empty());
+            let entries = entries.unwrap_or(&only);
+            let leaves_after = |&entry: &u32| self.vertices[shard].leaves_after.get(entry as usize);
+            let last = *leaves_after(&entries[0]).filter(|&&last| last != NONE)?;
+            (index == shard
+                && entries.len() == self.tiles[shard].0.tracks.len()
+                && entries.iter().all(|entry| leaves_after(entry) == Some(&last))
+                && self.source((shard, last)) == root)
+                .then_some([slot, last])
+        };
+        parts.iter().enumerate().map(of_part).collect()
+    }
+
+    fn mark_cuts(&self, schedules: &mut [Schedule], ends_at_cut: bool) {
+        let meeting = |(level, shard, slot)| Some((level, self.meeting((shard, slot))?));
+        let meetings: Vec<_> = self.joins(schedules).into_iter().filter_map(meeting).collect();
+        if meetings.is_empty() {
+            return;
+        }
+        let levels: Vec<_> = meetings.iter().map(|&(level, _)| level).collect();
+        let crossed = (0..self.tiles.len())
+            .into_par_iter()
+            .map(|shard| self.crossed(shard, &schedules[shard], &levels, ends_at_cut))
+            .reduce_with(|a, b| a.iter().zip(b).map(|(a, b)| a | b).collect());
+        let cuts = meetings.iter().zip(crossed.unwrap_or_default()).filter(|(_, crossed)| !crossed);
+        for ((level, slots), _) in cuts {
+            for ((schedule, (tile, _)), &[own_last, last]) in
+                schedules.iter_mut().zip(self.tiles).zip(slots)
+            {
+                let (gather_level, wait_level) = (level - 1, level + STEP - CUT_LEAD);
+                if own_last >= tile.first_inlet_slot() {
+                    schedule.slot_level[own_last as usize] = gather_level;
+                }
+                schedule.cuts.push(Cut { gather_level, wait_level, own_last, last });
+            }
+        }
+        self.share(schedules, |schedule| &mut schedule.slot_level);
+    }
+
+    /// For each of the meetings at `levels`, whether the shard uses a value from before it after it.
+    fn crossed(
+        &self,
+        shard: usize,
+        own: &Schedule,
+        levels: &[u32],
+        ends_at_cut: bool,
+    ) -> Vec<bool> {
+        let (vertices, tile) = (&self.vertices[shard], &self.tiles[shard].0);
+        // How many more values are open at each meeting than at the one before.
+        let mut opened = vec![0i64; levels.len() + 1];
+        let mut cross = |filled: u32, used: u32| {
+            let after = levels.partition_point(|&level| level < used);
+            if after > 0 && filled < levels[after - 1] {
+                opened[levels.partition_point(|&level| level <= filled)] += 1;
+                opened[after] -= 1;
+            }
+        };
+        for index in 0..vertices.ends.len() {
+            let filled = vertices.causes_of(index).iter().map(|&cause| self.level(cause)).min();
+            cross(filled.unwrap_or(0), self.level(vertices.first + index as u32));
+        }
+        for &slot in tile.carry.iter().filter(|_| !ends_at_cut) {
+            cross(own.slot_level[slot as usize].saturating_sub(1), u32::MAX);
+        }
+        let open = opened.iter().take(levels.len()).scan(0, |open, more| {
+            *open += more;
+            Some(*open > 0)
+        });
+        open.collect()
+    }
+}
