@@ -273,11 +273,8 @@ impl<'a> Path<'a> {
         let end_ns = summary.outline.phases[phase.index()].end.0;
         for window in summary.windows_of(&(phase..=phase)) {
             if summary.window_end_ns(window) >= end_ns {
-                let view = self.enter(WindowId(window))?;
-                let mut calls = view.all_calls();
-                if let Some(last) = calls.find(|call| call.end_ns == end_ns && call.phase == phase)
-                {
-                    return Ok(Some(last.place));
+                if let Some(last) = self.enter(WindowId(window))?.leaving(phase, end_ns) {
+                    return Ok(Some(last));
                 }
             }
         }

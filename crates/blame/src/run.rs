@@ -98,9 +98,8 @@ impl Run {
             if removed.is_empty() {
                 self.remember(&walk);
             }
-            let events = self.summary.plan.windows[window.index()].events;
-            let ranks = u64::from(self.summary.plan.ranks());
-            Ok((view, ((events + ranks) * DETAIL_BYTES_PER_EVENT) as usize))
+            let bytes = view.bytes();
+            Ok((view, bytes))
         })
     }
 

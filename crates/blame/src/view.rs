@@ -10,9 +10,9 @@ use ripplecast_sim::{Arrival, ShardDetail, WaitKind as Booked, Waits, WindowDeta
 use ripplecast_tile::{Action, LinkKind, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
-use crate::Summary;
 use crate::answer::WaitKind;
 use crate::path::Piece;
+use crate::{DETAIL_BYTES_PER_EVENT, Summary};
 
 /// Where an entry is. It is the same in every re-simulation of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -217,6 +217,29 @@ impl View {
         let closes_cut = call.first && self.summary.follows_cut(self.window());
         let need = call.binding().filter(|_| !closes_cut);
         (Piece::of(call, need.as_ref()), need)
+    }
+
+    /// The first entry of a phase that ends at `end_ns`, where none ends later.
+    pub fn leaving(&self, phase: Phase, end_ns: i64) -> Option<Place> {
+        let mut shards = self.detail.shards.iter().zip(&self.summary.plan.shards);
+        shards.find_map(|(own, shard)| {
+            shard.ranks.iter().zip(own.tile.track_spans()).find_map(|(&rank, (spans, entries))| {
+                let at = spans.binary_search_by_key(&phase, |span| span.phase).ok()?;
+                let first = entries.start
+                    + spans[..at].iter().map(|span| span.entries as usize).sum::<usize>();
+                let mut own_entries = first..first + spans[at].entries as usize;
+                let entry = own_entries.find(|&entry| own.end[entry].0 == end_ns)?;
+                Some(Place { window: self.window(), rank, entry })
+            })
+        })
+    }
+
+    /// About what it takes with all its indices. Open requests can make that far more than its events.
+    pub fn bytes(&self) -> usize {
+        let items = |own: &ShardDetail| {
+            own.tile.entries() + own.tile.tracks.len() + own.tile.carried as usize / 2
+        };
+        self.detail.shards.iter().map(items).sum::<usize>() * DETAIL_BYTES_PER_EVENT as usize
     }
 
     /// Every rank's entries.

@@ -94,19 +94,23 @@ pub(super) fn slow(loads: Loads, samples_a_step: f64, step_ns: i64) -> Vec<SlowR
         loads.sort_by_key(Load::share);
         let (low, middle) = (loads[(samples - 1) / 4], loads[(samples - 1) / 2]);
         swings.extend(median(loads.iter().map(|load| (load.share() - middle.share()).abs())));
-        let excess_ns = (middle.excess_ns as f64 * samples_a_step) as i64;
+        // The mean without the highest and lowest fifth, where stalls lie.
+        let inner = &loads[samples / 5..samples - samples.div_ceil(5).min(samples - 1)];
+        let mean = |of: fn(&Load) -> i64| inner.iter().map(of).sum::<i64>() / inner.len() as i64;
+        let excess_ns = (mean(|load| load.excess_ns) as f64 * samples_a_step) as i64;
         ranks.push((
             SlowRank { rank, region: middle.worst.1, excess_ns },
-            middle.share(),
+            mean(Load::share),
             low.share(),
         ));
     }
     // It must stand out from the other ranks, and from what chance makes of so few samples.
     let among = Norm::of(&ranks.iter().map(|own| own.1).collect::<Vec<_>>()).unwrap_or_default();
-    let by_chance = 8. * median(swings).unwrap_or(0) as f64 / (samples as f64).sqrt();
-    let least = among.usual_ns + among.scatter_ns.max(by_chance as i64).max(SLOW_SHARE);
+    let swing = median(swings).unwrap_or(0);
+    let by_chance = (6. * swing as f64 / (samples as f64).sqrt()) as i64;
+    let least = among.usual_ns + among.scatter_ns.max(by_chance).max(SLOW_SHARE);
     ranks.retain(|&(own, share, low)| {
-        share >= least && 4 * low >= share && own.excess_ns > step_ns / 100
+        share >= least && low + swing >= share / 4 && own.excess_ns > step_ns / 100
     });
     ranks.sort_by_key(|(own, ..)| Reverse(own.excess_ns));
     ranks.into_iter().map(|(own, ..)| own).collect()

@@ -112,7 +112,9 @@ fn longest_first<K>(times_ns: BTreeMap<K, i64>) -> impl Iterator<Item = (K, i64)
     times_ns.into_iter()
 }
 
-/// Follows the longest legs of evenly spaced steps, leaving out unusual ones if it can.
+/// Follows the longest legs of evenly spaced runs of steps, leaving out unusual ones if it can.
+///
+/// A window costs as much for one of its steps as for all, so a run is about a window long.
 fn sample(tally: &mut Tally, run: &Run, phases: &RangeInclusive<Phase>, events: u64) -> Result<()> {
     let summary = &*run.summary;
     let all = || (phases.start().0..=phases.end().0).map(Phase);
@@ -124,13 +126,23 @@ fn sample(tally: &mut Tally, run: &Run, phases: &RangeInclusive<Phase>, events: 
         steps.extend(all());
     }
     let budget = WHOLE_EVENTS / 2;
-    let count = (budget * steps.len() as u64 / events).max(1);
+    let window_events = events / summary.windows_of(phases).len().max(1) as u64;
+    let step_events = (events / all().count() as u64).max(1);
+    let run_steps = (window_events / step_events).max(1) as usize;
+    let count =
+        (budget / window_events.max(step_events)).clamp(1, steps.len().div_ceil(run_steps) as u64);
     for part in 0..count {
-        let phase = steps[((2 * part + 1) * steps.len() as u64 / (2 * count)) as usize];
-        let (mut legs, mut spent) = (Leg::of_phases(summary, &(phase..=phase)), 0);
+        let first = ((2 * part + 1) * steps.len() as u64 / (2 * count)) as usize;
+        let own = (steps[first..].iter().zip(steps[first].0..))
+            .take(run_steps.min(steps.len() / count as usize));
+        let last = own
+            .take_while(|&(phase, number)| phase.0 == number)
+            .last()
+            .map_or(steps[first], |own| *own.0);
+        let (mut legs, mut spent) = (Leg::of_phases(summary, &(steps[first]..=last)), 0);
         legs.sort_by_key(|leg| Reverse(leg.length_ns()));
         for leg in &legs {
-            tally.follow(run, leg, budget)?;
+            tally.follow(run, leg, 2 * budget / count)?;
             spent += leg.events;
             if spent >= budget / count {
                 break;

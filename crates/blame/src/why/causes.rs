@@ -101,13 +101,19 @@ impl Search<'_> {
         {
             (unusual, why.usual_ns, why.causes) = (false, Nanos(kind.usual_ns), Vec::new());
         }
+        // Where steps vary by nature, a slower network hides in their scatter, but not on the path.
+        if !unusual && target.wait.is_none() && self.has_slow_calls()? {
+            why.causes = self.spread_causes()?;
+            unusual = why.is_mostly(CauseKind::SlowTransfers);
+            why.causes.retain(|_| unusual);
+        }
         let (holders, mut slow) = (self.holders()?, self.run.always_slow()?);
         // A wait, or a long step, is about the slow ranks only if it waits for one of them.
         let is_awaited = |cause: &Cause| match target.wait {
             Some(_) => holders.iter().any(|piece| piece.rank() == cause.rank),
-            None => {
-                why.causes.first().is_some_and(|first| first.rank == cause.rank && first.ranks == 1)
-            }
+            None => why.causes.iter().any(|own| {
+                (own.rank, own.ranks) == (cause.rank, 1) && 4 * own.excess_ns.0 >= target.lost_ns()
+            }),
         };
         if (unusual || target.wait.is_some()) && !slow.iter().any(is_awaited) {
             slow.clear();
@@ -129,6 +135,18 @@ impl Search<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the step is notably long, by no more than twice what its calls take over their cost.
+    fn has_slow_calls(&mut self) -> Result<bool> {
+        let (pieces, target) = (self.glance()?, self.target);
+        let seen_ns: i64 = pieces.iter().map(Piece::length_ns).sum();
+        let calls = pieces.iter().filter(|piece| kind_of(piece) == OriginKind::Transfer);
+        let share =
+            calls.map(|piece| piece.residual_ns).sum::<i64>() as f64 / seen_ns.max(1) as f64;
+        let least_ns = target.notable_ns.max(target.usual_ns / HOLDS_PARTS);
+        Ok((least_ns..=(2. * share * target.duration_ns() as f64) as i64)
+            .contains(&target.lost_ns()))
     }
 
     /// For each rank whose compute holds the path, its longest piece there. Longest held first.

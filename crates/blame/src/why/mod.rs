@@ -184,7 +184,7 @@ impl Run {
             excess_ns: Nanos(finding.excess_ns()),
             gain_ns: Nanos(finding.gain_ns),
             companions: finding.companions.len() as u32 + finding.more_companions,
-            pieces: finding.own().map(|own| own.pieces).sum(),
+            pieces: finding.pieces(),
             recurrence: None,
             start_ns: Nanos(piece.start_ns),
             end_ns: Nanos(piece.end_ns),

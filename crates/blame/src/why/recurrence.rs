@@ -23,10 +23,12 @@ impl Search<'_> {
         let phase = finding.main.piece.phase;
         let summary = self.run.summary.of_group(self.run.summary.plan.group_at(phase));
         let (group, lengths) = (summary.group(), &summary.lengths);
-        let (Some(step), Some(mut by)) = (group.step_index(phase), finding.main.yardstick.clone())
-        else {
-            return Ok(None);
-        };
+        let mut by = finding.main.yardstick.clone();
+        if !finding.repeats.is_empty() {
+            let whole = self.history.step_overrun(&finding.main.piece, self.target.notable_ns)?;
+            by = whole.map(|(_, by)| by);
+        }
+        let (Some(step), Some(mut by)) = (group.step_index(phase), by) else { return Ok(None) };
         by.peers =
             by.peers.iter().step_by(by.peers.len().div_ceil(PEERS).max(1)).copied().collect();
         let shows = |&other: &usize| {
@@ -45,7 +47,7 @@ impl Search<'_> {
         let looked: Vec<_> = steps.iter().copied().step_by(steps.len().div_ceil(most)).collect();
         let phases: Vec<_> = looked.iter().map(|&step| group.phase_at(step)).collect();
         let overruns = looked.iter().copied().zip(self.history.overruns_ns(&by, &phases)?);
-        let least_ns = (finding.main.excess_ns / 8).max(self.target.notable_ns / 2);
+        let least_ns = (finding.excess_ns() / 8).max(self.target.notable_ns / 2);
         let (mut hit, excess_ns): (Vec<_>, Vec<_>) =
             overruns.filter(|own| own.1 >= least_ns).unzip();
         if hit.len() < LEAST_STEPS {

@@ -24,6 +24,8 @@ use crate::{Result, Run};
 const DEEP_EVENTS: u64 = 400_000_000;
 /// The same for a wait that looks ordinary, and for a step, whose origin is rarely far back.
 const QUICK_EVENTS: u64 = 12_000_000;
+/// How many steps before a step are searched for its origin.
+const RECENT_STEPS: usize = 16;
 /// The most suspects to try, each at the price of a simulation.
 const MAX_TRIALS: usize = 48;
 /// How many of the ranks that hold the path longest are tried as a whole, and with how many pieces.
@@ -84,7 +86,11 @@ impl<'a> Search<'a> {
     fn explains(&self, finding: &Finding, lost_ns: i64) -> bool {
         let (target, summary) = (self.target, &self.run.summary);
         let (kind, excess_ns, gain_ns) = (finding.main.kind, finding.excess_ns(), finding.gain_ns);
-        if gain_ns < target.notable_ns / 2 {
+        // If most ranks computed too long at once, no one of them is to blame.
+        let companions = finding.companions.len() as u32 + finding.more_companions;
+        let is_everyone =
+            kind == OriginKind::Compute && companions >= (summary.plan.ranks() / 2).max(2);
+        if gain_ns < target.notable_ns / 2 || is_everyone {
             return false;
         } else if target.wait.is_some() {
             return kind != OriginKind::Noise || 2 * gain_ns >= lost_ns;
@@ -96,7 +102,11 @@ impl<'a> Search<'a> {
         } else if target.unusual {
             let others = self.tried.iter().filter(|other| other.main.rank() != finding.main.rank());
             let all_ns = excess_ns + others.map(Finding::excess_ns).max().unwrap_or(0);
-            return all_ns >= lost_ns / 4 && excess_ns >= lost_ns / 8 && gain_ns >= lost_ns / 20;
+            // Many small losses on one rank must outweigh those on the others.
+            let parts = if finding.pieces() > 1 { 3 } else { 8 };
+            return all_ns >= lost_ns / 4
+                && excess_ns >= lost_ns / parts
+                && gain_ns >= lost_ns / 20;
         } else if kind == OriginKind::Tracer || kind == OriginKind::Noise {
             return kind == OriginKind::Tracer;
         } else if target.catching_up && finding.main.piece.start_ns < target.span_ns.start {
@@ -244,7 +254,8 @@ impl<'a> Search<'a> {
         }
         let singly_ns: i64 = overruns.iter().map(Finding::excess_ns).sum();
         let before = self.tried.len();
-        if overruns.len() > 1 {
+        let many = overruns.len() > 1;
+        if many {
             let mut joint = overruns.remove(0);
             for own in overruns {
                 if joint.removed().count() + own.held.len() < 2 * MAX_REPEATS {
@@ -264,7 +275,7 @@ impl<'a> Search<'a> {
             longest_first.iter().filter(|own| own.is_compute() && Some(own.phase) == phase);
         if let Some(piece) = computed.clone().next()
             && let Some(whole) = self.step_suspect(piece)?
-            && 4 * whole.excess_ns > 5 * singly_ns
+            && (4 * whole.excess_ns > 5 * singly_ns || many && 2 * self.best_gain_ns() < singly_ns)
         {
             let piece = *{ computed }.find(|own| own.region == whole.region).unwrap_or(piece);
             self.weigh(Finding::alone(Suspect { piece, ..whole }))?;
@@ -292,12 +303,19 @@ impl<'a> Search<'a> {
         }
         let mut path = self.path_before(first)?;
         let deep = target.unusual && target.wait.is_some();
+        // A wave can go on making waits for ever, but it lengthens a step only when it is fresh.
+        let recent = summary.group().phase_at(target.step.saturating_sub(RECENT_STEPS));
+        let is_long_ago = |piece: &Piece| {
+            target.wait.is_none()
+                && piece.end_ns < summary.phase_start(recent).0
+                && !(recent..=target.phase).contains(&piece.phase)
+        };
         let most_events = path.events + if deep { DEEP_EVENTS } else { QUICK_EVENTS };
         while let Some(piece) = path.back_to(i64::MIN)? {
             if piece.length_ns() >= least_ns {
                 self.try_piece(&piece)?;
             }
-            if !self.is_open() || self.tried.len() >= MAX_TRIALS {
+            if !self.is_open() || self.tried.len() >= MAX_TRIALS || is_long_ago(&piece) {
                 break;
             }
             if path.events > most_events {
@@ -359,7 +377,10 @@ impl<'a> Search<'a> {
         let alone = self.tried[index].clone();
         if let Some(joint) = self.with_companions(&alone)? {
             let gain_ns = self.gain_ns(&joint)?;
-            if gain_ns > 2 * alone.gain_ns {
+            // Among most ranks, one whose removal alone gives a fair part back still stands out.
+            let most = 2 * joint.companions.len() >= self.run.summary.plan.ranks() as usize;
+            if gain_ns > 2 * alone.gain_ns && !(most && 10 * alone.gain_ns >= 3 * target.sought_ns)
+            {
                 self.tried[index] = Finding { gain_ns, ..joint };
             }
         }

@@ -103,6 +103,10 @@ impl Finding {
         self.own().map(|own| own.excess_ns).sum()
     }
 
+    pub fn pieces(&self) -> u32 {
+        self.own().map(|own| own.pieces).sum()
+    }
+
     pub fn covers(&self, piece: &Piece) -> bool {
         self.removed().any(|own| own.pieces == 1 && own.piece.is(piece))
     }
@@ -144,7 +148,9 @@ impl Search<'_> {
             return Ok(Some(Suspect::of(piece, kind, priced_ns, None)));
         }
         let notable_ns = self.target.notable_ns;
-        let overrun = self.history.piece_overrun(piece, notable_ns)?;
+        // What a step lost can be more than what began it, as when a rank that waits oversleeps.
+        let least_ns = if self.target.unusual { notable_ns / 2 } else { notable_ns };
+        let overrun = self.history.piece_overrun(piece, least_ns)?;
         let noisy = !self.run.replayer.scenario().jitter.is_empty();
         let noise_ns = if noisy { piece.length_ns() - priced_ns } else { 0 };
         if noise_ns >= overrun.as_ref().map_or(notable_ns, |(excess_ns, _)| excess_ns + 1) {
@@ -163,6 +169,10 @@ impl Search<'_> {
         };
         let own = self.history.profile(rank, piece.phase, window)?;
         let usual = self.history.model(rank, piece.phase, window)?;
+        // Beside its peers alone, a rank that took on more of the work is not slow.
+        if self.target.alone && own.compute_pieces != usual.compute_pieces {
+            return Ok(None);
+        }
         let added_ns = |region| own.compute_ns[region] - usual.compute_ns.get(region).unwrap_or(&0);
         let most = own.compute_ns.keys().map(|region| (added_ns(region), *region)).max();
         let (most_ns, region) = most.unwrap_or((0, piece.region));

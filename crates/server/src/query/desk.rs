@@ -28,6 +28,9 @@ const MIB: u64 = 1 << 20;
 const QUICK_EVENTS: u64 = 32_000_000;
 /// A thread is worth starting for this many events in a window.
 const THREAD_EVENTS: u64 = 100_000;
+/// However small the windows are, a few more pay for reading the tiles of many.
+const SWEEP_THREAD_EVENTS: u64 = 500_000;
+const MOST_SWEEP_THREADS: u64 = 8;
 /// Room for one of the largest windows with and without a stall, and for some tiles.
 const CACHE_BYTES: u64 = 672 * MIB;
 const ANSWER_BYTES: usize = 64 << 20;
@@ -142,7 +145,9 @@ impl Opened {
         let plan = &self.summary.plan;
         let window_events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
         let window_bytes = window_events * DETAIL_BYTES_PER_EVENT;
-        let threads = |most: usize| ((window_events / THREAD_EVENTS) as usize).min(most).max(1);
+        let sweeping = (plan.events() / SWEEP_THREAD_EVENTS).min(MOST_SWEEP_THREADS) as usize;
+        let threads =
+            |most: usize| ((window_events / THREAD_EVENTS) as usize).max(sweeping).min(most).max(1);
         let (all, half) =
             (threads(self.server.config.threads), threads(self.server.config.threads / 2));
         let Desk { quick, wide, exports, .. } = &*self.desk;
