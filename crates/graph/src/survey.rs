@@ -70,6 +70,7 @@ pub(crate) struct Sample {
     pub key: u64,
     pub role: Role,
     pub rank: u32,
+    /// For a scan, the rank's place in its order.
     pub peer: u32,
     pub bytes: u64,
     pub posted_ns: i64,
@@ -371,11 +372,12 @@ impl<'a> Surveyor<'a> {
             && !half.detached
             && !matches!(route.role, Role::Probe | Role::Void)
         {
+            let is_scan = route.role == Role::Collective(Collective::Scan);
             let sample = Sample {
                 key,
                 role: route.role,
                 rank: self.rank.rank,
-                peer: route.peer,
+                peer: if is_scan { route.tag as u32 } else { route.peer },
                 call: 0,
                 bytes: route.bytes,
                 posted_ns: call.start_ns,

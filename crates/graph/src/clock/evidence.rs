@@ -3,8 +3,10 @@
 //! Every message bounds the difference of two clocks. If its receiver was *waiting* for it, the bound
 //! is nearly met, which is all that places a clock when messages go one way only.
 
+use ripplecast_trace::{Collective, RankId};
+
 use super::Line;
-use crate::read::Role;
+use crate::read::{Role, SPARSE};
 use crate::survey::{Sample, binds, synchronises};
 
 /// A shorter receive may just have been copying.
@@ -48,12 +50,59 @@ fn follow_their_sends(blocked: &[&mut Message]) -> bool {
     2 * change(|it| it.received_ns - it.sent_ns) <= change(|it| it.call_ns)
 }
 
+/// Whether, from turn to turn, the members' exits keep their distances far better than their entries.
+fn leave_together(turns: &[&[Sample]]) -> bool {
+    let change = |of: fn(&Sample) -> i64| -> i128 {
+        let distance = |turn: &[Sample], member: usize| of(&turn[member]) - of(&turn[0]);
+        let members = turns.windows(2).flat_map(|two| (1..two[0].len()).map(move |it| (two, it)));
+        members
+            .map(|(two, it)| i128::from(distance(two[0], it).abs_diff(distance(two[1], it))))
+            .sum()
+    };
+    turns.len() >= IMPLAUSIBLE_MESSAGES && 4 * change(|it| it.end_ns) < change(|it| it.posted_ns)
+}
+
+/// The data of a scan, or of a collective with a root, goes one way, as messages do.
+fn one_way_messages(members: &[Sample]) -> Vec<Message> {
+    let Role::Collective(kind) = members[0].role else { return Vec::new() };
+    let root = members.iter().find(|member| member.peer == member.rank);
+    // Across two groups, the root's companions name no root and take no part.
+    let others = members.iter().filter(|it| ![it.rank, RankId::NONE.0].contains(&it.peer));
+    let pairs: Vec<_> = match (kind, root) {
+        _ if members.iter().any(|member| member.bytes == 0) => Vec::new(),
+        (Collective::Bcast | Collective::Scatter, Some(root)) => {
+            others.map(|other| (root, other)).collect()
+        }
+        (Collective::Reduce | Collective::Gather, Some(root)) => {
+            others.map(|other| (other, root)).collect()
+        }
+        (Collective::Scan, _) => {
+            let mut order: Vec<_> = members.iter().collect();
+            order.sort_by_key(|member| (member.peer, member.rank));
+            order.windows(2).map(|two| (two[0], two[1])).collect()
+        }
+        _ => Vec::new(),
+    };
+    // With several sources, the length of a call does not show that it waited for any one of them.
+    let has_one_source =
+        matches!(kind, Collective::Bcast | Collective::Scatter) || members.len() == 2;
+    let message = |(from, to)| match Message::between(from, to) {
+        message if has_one_source => message,
+        message => Message { call_ns: 0, ..message },
+    };
+    pairs.into_iter().map(message).collect()
+}
+
 impl<'a> Evidence<'a> {
     /// `samples` are sorted.
     pub fn of(samples: &'a [Sample]) -> Self {
-        let (mut messages, mut meetings) = (Vec::new(), Vec::new());
+        let (mut messages, mut meetings, mut loose) = (Vec::new(), Vec::new(), Vec::new());
         let meets = |member: &Sample| match member.role {
             Role::Collective(kind) => synchronises(kind) && binds(kind, member.bytes),
+            _ => false,
+        };
+        let may_meet = |member: &Sample| match member.role {
+            Role::Collective(kind) => synchronises(kind) && member.peer != SPARSE,
             _ => false,
         };
         let is_source = |half: &Sample| half.role.sends() || half.role == Role::To;
@@ -61,19 +110,11 @@ impl<'a> Evidence<'a> {
             match same {
                 [a, b] if a.rank != b.rank && is_source(a) != is_source(b) => {
                     let (send, receive) = if is_source(a) { (a, b) } else { (b, a) };
-                    messages.push(Message {
-                        from: send.rank,
-                        to: receive.rank,
-                        sent_ns: send.posted_ns,
-                        received_ns: receive.end_ns,
-                        awaited: false,
-                        bytes: send.bytes,
-                        call_ns: receive.end_ns - receive.start_ns,
-                        alone: receive.closes == 1,
-                    });
+                    messages.push(Message::between(send, receive));
                 }
                 [_, _, ..] if same.iter().all(meets) => meetings.push(same),
-                _ => {}
+                [_, _, ..] if same.iter().all(may_meet) => loose.push(same),
+                _ => messages.extend(one_way_messages(same)),
             }
         }
         messages.sort_by_key(|message| (message.to, message.from, message.sent_ns));
@@ -87,7 +128,26 @@ impl<'a> Evidence<'a> {
                 blocked.into_iter().for_each(|message| message.awaited = awaited);
             }
         }
-        Self { messages, meetings }
+        let mut evidence = Self { messages, meetings };
+        evidence.admit(loose);
+        evidence
+    }
+
+    /// Takes in collectives that MPI lets a member leave early, where their members are seen to leave
+    /// together. They never show by a small margin that a clock is wrong.
+    fn admit(&mut self, mut loose: Vec<&'a [Sample]>) {
+        let is_wrong = self.violations(&[]).0 > 0;
+        let ranks = |members: &'a [Sample]| members.iter().map(|member| member.rank);
+        loose.sort_by(|a, b| ranks(a).cmp(ranks(b)).then(a[0].end_ns.cmp(&b[0].end_ns)));
+        for turns in loose.chunk_by(|a, b| ranks(a).eq(ranks(b))) {
+            let is_far_out = |members: &&[Sample]| {
+                let last_entry = members.iter().map(|member| member.posted_ns).max().unwrap_or(0);
+                members.iter().any(|member| member.end_ns < last_entry - IMPLAUSIBLE_NS)
+            };
+            if leave_together(turns) && (is_wrong || turns.iter().all(is_far_out)) {
+                self.meetings.extend(turns);
+            }
+        }
     }
 
     /// How many calls end before their cause starts, and by how much in all.
@@ -127,6 +187,19 @@ impl<'a> Evidence<'a> {
 }
 
 impl Message {
+    fn between(send: &Sample, receive: &Sample) -> Self {
+        Self {
+            from: send.rank,
+            to: receive.rank,
+            sent_ns: send.posted_ns,
+            received_ns: receive.end_ns,
+            awaited: false,
+            bytes: send.bytes,
+            call_ns: receive.end_ns - receive.start_ns,
+            alone: receive.closes == 1,
+        }
+    }
+
     fn flight_ns(&self, lines: &[Line]) -> i64 {
         at(lines, self.to, self.received_ns) - at(lines, self.from, self.sent_ns)
     }

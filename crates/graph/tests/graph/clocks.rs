@@ -2,7 +2,8 @@
 
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{
-    ChunkBody, ChunkSink, ClockSample, Event, MemoryTrace, Nanos, RankId, RankWriter, TraceBuilder,
+    ChunkBody, ChunkSink, ClockSample, Collective, Event, MemoryTrace, Nanos, RankId, RankWriter,
+    TraceBuilder,
 };
 
 use crate::replay::{Timeline, as_recorded, build, recorded};
@@ -161,4 +162,44 @@ fn a_receiver_that_lags_and_is_once_held_up_keeps_its_clock() {
         }
     }
     assert_eq!(build(&trace.finish(), None).report.count("clock_repaired"), 0);
+}
+
+/// Four ranks that compute for varying times and meet in nothing but one kind of collective.
+fn meeting_only_in(kind: Collective) -> MemoryTrace {
+    let mut trace = TraceBuilder::new(4);
+    let root = matches!(kind, Collective::Bcast | Collective::Gather).then_some(1);
+    for step in 0..40 {
+        let entries = [0, 1, 2, 3].map(|rank| {
+            trace
+                .rank(rank)
+                .step(step)
+                .compute(1_000_000 + dice(rank, step.into()) % 200_000)
+                .now_ns()
+        });
+        for rank in 0..4 {
+            let needed = match kind {
+                Collective::Bcast => &entries[1..=1],
+                Collective::Gather if rank != 1 => &[],
+                Collective::Scan => &entries[..rank],
+                _ => &entries[..],
+            };
+            let end_ns = needed.iter().fold(entries[rank], |last, &entry| last.max(entry)) + 2000;
+            trace.rank(rank as u32).collective(kind, root, end_ns);
+        }
+    }
+    trace.finish()
+}
+
+#[test]
+fn clocks_are_repaired_from_any_kind_of_collective() {
+    use Collective::{Allgather, Bcast, Gather, Scan, Sync};
+    for kind in [Sync, Allgather, Bcast, Gather, Scan] {
+        let truth = meeting_only_in(kind);
+        assert_eq!(worst_error_ns(&as_recorded(&build(&truth, None)), &truth), 0, "{kind:?}");
+        let misread =
+            |rank, time_ns| time_ns + [0, 300_000_000, -200_000_000, 700_000_000][rank as usize];
+        let timeline = as_recorded(&build(&skewed(&truth, false, misread), None));
+        let error_ns = worst_error_ns(&timeline, &truth);
+        assert!(error_ns < 1_000_000, "{kind:?}: {error_ns} ns");
+    }
 }
