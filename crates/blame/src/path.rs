@@ -272,10 +272,10 @@ impl<'a> Path<'a> {
         let summary = &*self.run.summary;
         let end_ns = summary.outline.phases[phase.index()].end.0;
         for window in summary.windows_of(&(phase..=phase)) {
-            if summary.window_end_ns(window) >= end_ns {
-                if let Some(last) = self.enter(WindowId(window))?.leaving(phase, end_ns) {
-                    return Ok(Some(last));
-                }
+            if summary.window_end_ns(window) >= end_ns
+                && let Some(last) = self.enter(WindowId(window))?.leaving(phase, end_ns)
+            {
+                return Ok(Some(last));
             }
         }
         Ok(None)
