@@ -78,6 +78,25 @@ fn whatever_happens_to_one_file_a_command_is_right_or_names_the_damage() {
 }
 
 #[test]
+fn tiles_that_cannot_be_made_again_fail_at_once_and_a_new_import_mends_the_trace() {
+    let site = Site::embedded();
+    site.json(GENERATE);
+    std::fs::remove_dir_all(site.path("home/data/store/cache")).unwrap();
+    let pack = site.path("home/data/store/packs/trace-1-000000.pack");
+    let mut bytes = std::fs::read(&pack).unwrap();
+    // The chunks come first, after a directory of about 50 bytes a rank.
+    bytes[2000] ^= 4;
+    std::fs::write(pack, bytes).unwrap();
+    for line in ["why t --step 8", "run t --jitter share=2%"] {
+        let output = site.command(&format!("--json {line}")).output().unwrap();
+        let said = String::from_utf8(output.stdout).unwrap();
+        assert!(said.contains("damaged") && !said.contains("unavailable"), "{line}: {said}");
+    }
+    site.json(GENERATE);
+    assert_eq!(site.json("why t --step 8")["origin"]["rank"], 7);
+}
+
+#[test]
 fn packs_are_never_given_to_a_catalogue_that_does_not_know_them() {
     let site = Site::embedded();
     site.json("traces");
