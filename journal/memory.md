@@ -16,6 +16,19 @@ server. The first guess, 60 bytes and 96 MiB, was a little low: with it, five pa
 ranks peaked at 334 to 416 MiB in their builds under `--memory 384MiB`, and 65,536 ranks at 769 MiB under
 768. None passed the cap.
 
+After several runs and a question, a server with `--memory 384MiB` still peaked far above it. The guess
+was that the three kinds of work add up. Most of it was memory that the allocator kept:
+
+| Peak MiB, `ocean` of 22,000 ranks | Build | 64 seeds | 8 seeds, model costs | Then `waits` |
+|---|---|---|---|---|
+| As it was | 401 | 384 | 858 | 914 |
+| No huge pages | 307 | 215 | 426 | 519 |
+| Freed memory given back at once | 360 | 192 | 447 | 536 |
+| Both | 277 | 114 | 192 | 272 |
+
+Both took about a tenth longer on a busy machine, so only servers with under 1 GiB use them. With both,
+65,536 ranks under `--memory 768MiB` peaked at 712 MiB in the build, and at 879 MiB in an export.
+
 One budget for builds, runs and questions together was rejected. A question that holds its memory may
 need a tile rebuilt, and a run's members wait for each other, so both could deadlock on it.
 

@@ -1,6 +1,7 @@
 //! `serve`: one server, until it is stopped or drained.
 
 use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use crate::host::Host;
 use crate::output::Output;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+/// With less memory than this, the allocator's spare pages can outweigh the work.
+const TIGHT_BYTES: u64 = 1 << 30;
 
 /// Run one server of a cluster
 #[derive(Debug, Args)]
@@ -74,13 +77,17 @@ impl Serve {
             self.log_format.map_or(!terminal, |it| it == LogFormat::Json),
         );
         let defaults = Config::new(self.data, self.listen);
+        let memory_bytes = self.memory.map_or(defaults.memory_bytes, |size| size.as_u64());
+        if memory_bytes < TIGHT_BYTES {
+            restart_with_thrifty_allocator();
+        }
         let host = Host::start(Config {
             join: self.join,
             machine: self.machine.unwrap_or_else(|| defaults.machine.clone()),
             access: self.access,
             advertise: self.advertise,
             threads: self.threads.map_or(defaults.threads, usize::from),
-            memory_bytes: self.memory.map_or(defaults.memory_bytes, |size| size.as_u64()),
+            memory_bytes,
             founding: if self.new_cluster { Founding::Now } else { defaults.founding },
             take_over: self.take_over,
             ..defaults
@@ -101,6 +108,19 @@ impl Serve {
         });
         host.stop();
         outcome
+    }
+}
+
+/// Replaces this process with one whose allocator gives freed memory back at once, and takes no
+/// huge pages. It reads those settings only as a process starts. Returns if the user has chosen any.
+fn restart_with_thrifty_allocator() {
+    let settings = [("MIMALLOC_PURGE_DELAY", "0"), ("MIMALLOC_ALLOW_THP", "0")];
+    if settings.iter().all(|(name, _)| std::env::var_os(name).is_none())
+        && let Ok(program) = std::env::current_exe()
+    {
+        let arguments = std::env::args_os().skip(1);
+        let error = std::process::Command::new(program).args(arguments).envs(settings).exec();
+        tracing::warn!(%error, "the allocator keeps its usual settings");
     }
 }
 
