@@ -91,7 +91,9 @@ impl Summary {
             }
         })?;
         let mut ranks = vec![0; self.plan.nodes.len()];
-        self.plan.rank_node.iter().for_each(|&node| ranks[node as usize] += 1);
+        for rank in self.plan.group_ranks(self.group_index) {
+            ranks[self.plan.rank_node[rank.index()] as usize] += 1;
+        }
         let step = |column: usize| first + (column * steps).div_ceil(columns);
         Ok(HeatMap {
             by_rank: false,

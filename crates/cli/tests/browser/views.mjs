@@ -186,7 +186,7 @@ async function importGroups(name, groups) {
       const end = start + Math.max(...ranks.map((rank) => workNs(rank, step))) + 1000;
       for (const rank of ranks) {
         const done = start + workNs(rank, step);
-        rows.push(`${rank},${rank},${step},compute,work,${start},${done},,,,,`, `${rank},${rank},${step},barrier,sync,${done},${end},,,${comm},0,`);
+        rows.push(`${rank},${rank >> 1},${step},compute,work,${start},${done},,,,,`, `${rank},${rank >> 1},${step},barrier,sync,${done},${end},,,${comm},0,`);
       }
       start = end;
     }
@@ -219,6 +219,10 @@ test('a step group is chosen once, and every view follows it', async () => {
   assert.match(await text(region('Stalls')), /No stall.*Group 1, ranks 3..4, has 10 steps, 1 of them unusual/s);
   await page.getByLabel('Step group').selectOption('1');
   await arrive(/group=1/);
+  // Node 1 holds a rank of each group, and only this group's counts.
+  await page.locator('#heat-map').focus();
+  await press('Home', 'ArrowDown', ...Array(7).fill('ArrowRight'));
+  assert.match(await tip('heat-map'), /Node 1, step 7\nwaiting 89.3%/);
   await region('Stalls').getByRole('link', { name: 'Step 7' }).click();
   await arrive(/why\?group=1&step=7/);
   assert.match(await text(region('Answer')), /rank 4, step 7/);
