@@ -57,7 +57,7 @@ first recurrence and after its last now counts for one step more.
 |---|---|
 | Among nearly equal counts, take the one with most marks. A higher one wins only if its shortest period is as long, and its extra steps are those that longer marks miss | 63 for 60, from calls that start-up makes too; 1,009 for 1,000, from a child region in every 103rd step |
 | A loop that is mostly sums is a piece of a longer one with a seam, unless that has calls of its own at a fixed period | 425 iterations for 60 steps |
-| A loop in which the rank hardly ever waits is no step | 14 steps in two rounds of 8 sends and 8 receives |
+| A loop in which the rank hardly ever waits is no step | 8 steps in two rounds of 8 sends and 8 receives |
 | A count with no message of its own needs many marks | 1,676 for PETSc's 60, and 414 for FD4's 201 |
 | Phases that take turns are one step only if the shorter is not whole by itself | Output in every second step joined the steps in pairs |
 | A rank keeps its best marked periods as well as its evenest | A throttled GROMACS rank lost the count that the other five took |
@@ -71,8 +71,8 @@ of HPCC's meaningless count, lost a real stencil's steps and kept HPCC's.
 Seven of the nine runs now give 60. One with an adaptive step gives 63, and one with four like stages
 240. Of five runs made afterwards, one was right and one off by one; two had like stages, and one gave
 4,238, its Newton solves varying from 1 to 16 rounds. On 351 random programs with a time loop, from seeds
-that the rules were not set on, the count is right for 340. Seven of the rest have no collective but
-a check every few steps, and four are solvers.
+that the rules were not set on, the count is right for 340. Seven of the rest are halo loops,
+and four are solvers.
 
 This is more rules than one would like, and they are still guesses about what an author calls a step.
 That is the case for letting the user say: see [step groups](step-groups.md).
