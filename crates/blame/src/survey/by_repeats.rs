@@ -22,6 +22,8 @@ use crate::{Result, Run};
 /// Work is repeated if a rank does it this often. Its repetitions are compared in so many slices.
 const LEAST_REPEATS: usize = 4;
 const SLICES: usize = 8;
+/// A run of up to this many events is searched whole, whatever steps it has.
+const SMALL_EVENTS: u64 = 1_000_000;
 /// How many other shards are read for their ranks' pace.
 const OTHER_SHARDS: usize = 8;
 /// A long piece overruns by at least this much, and by a thousandth of the run.
@@ -33,13 +35,15 @@ const MAX_LONG_PIECES: usize = 32;
 pub(crate) struct LongPiece {
     pub place: Place,
     pub gap: bool,
-    /// Whether its rank did fewer of them than its peers, who so made up for it.
+    /// Whether its rank did so many fewer of them than its peers that they made up for it.
     pub taken_over: bool,
     pub excess_ns: i64,
 }
 
 /// One rank's pieces of one sort.
 struct Repeats {
+    /// The hash of all the sorts of call that the rank makes, however seldom.
+    calls: u64,
     sort: Sort,
     rank: RankId,
     count: usize,
@@ -53,9 +57,15 @@ struct Repeats {
 impl Run {
     pub(super) fn survey_by_repeats(&self) -> Result<Survey> {
         let (summary, plan) = (&*self.summary, &*self.summary.plan);
-        let few =
-            (0..plan.groups.len()).filter(|&group| plan.groups[group].steps.len() < LEAST_STEPS);
-        let mut shards: BTreeSet<_> = few.flat_map(|group| summary.shards_of(group)).collect();
+        // A farm's turns can pass for steps, with its workers in small groups or all in one.
+        let is_loose = |group: usize| {
+            plan.groups[group].steps.len() < LEAST_STEPS
+                || plan.groups.len() > 1 && plan.group_ranks(group).nth(2).is_none()
+        };
+        let loose: Vec<_> = (0..plan.groups.len()).map(is_loose).collect();
+        let searched =
+            (0..loose.len()).filter(|&group| loose[group] || summary.events <= SMALL_EVENTS);
+        let mut shards: BTreeSet<_> = searched.flat_map(|group| summary.shards_of(group)).collect();
         if shards.is_empty() {
             return Ok(Survey::default());
         }
@@ -69,16 +79,16 @@ impl Run {
 
         let has_few_steps = |rank: RankId| plan.group_of(rank).steps.len() < LEAST_STEPS;
         let mut long = long_pieces(repeats.into_iter().flatten().collect(), least_ns);
-        long.retain(|piece| has_few_steps(piece.place.rank));
+        long.retain(|piece| piece.taken_over || has_few_steps(piece.place.rank));
         long.sort_by_key(|piece| (Reverse(piece.excess_ns), piece.place, piece.gap));
         long.truncate(MAX_LONG_PIECES);
 
         let steps = plan.main_group().steps.len().max(1);
         let share = windows.len() as f64 / plan.windows.len() as f64;
         let step_ns = summary.outline.total().0 / steps as i64;
-        let loads = load::compare(cells.concat(), SLICES);
+        let loads = load::compare(cells.concat(), SLICES, false);
         let mut slow = load::slow(loads, SLICES as f64 / share / steps as f64, step_ns);
-        slow.retain(|own| has_few_steps(own.rank));
+        slow.retain(|own| loose[usize::from(plan.rank_group[own.rank.index()])]);
         Ok(Survey { slow, long, sampled: share < 1. })
     }
 
@@ -137,6 +147,8 @@ impl Run {
                 sorts.iter().filter(|(sort, own)| is_call(sort) && own.0.len() >= LEAST_REPEATS);
             let role =
                 FxBuildHasher.hash_one(repeated.map(|(sort, _)| sort).collect::<BTreeSet<_>>());
+            let calls = FxBuildHasher
+                .hash_one(sorts.keys().filter(|sort| is_call(sort)).collect::<BTreeSet<_>>());
             for (sort @ (region, op, gap), (mut lengths, mut long)) in sorts {
                 let count = lengths.len();
                 if count >= LEAST_REPEATS && (gap || op == Op::Compute) {
@@ -150,7 +162,7 @@ impl Run {
                 let common_ns = *lengths.select_nth_unstable((count - 1) * 9 / 10).1;
                 long.sort_by_key(|&(length_ns, place)| (Reverse(length_ns), place));
                 long.truncate(MAX_LONG_PIECES);
-                repeats.push(Repeats { sort, rank, count, norm, common_ns, long });
+                repeats.push(Repeats { calls, sort, rank, count, norm, common_ns, long });
             }
         }
         Ok((repeats, cells))
@@ -170,9 +182,9 @@ fn slice(lengths: &[i64], number: usize) -> (i64, i64) {
 
 /// The pieces that stand out from their rank's own and from what is common on its peers.
 fn long_pieces(mut repeats: Vec<Repeats>, least_ns: i64) -> Vec<LongPiece> {
-    repeats.par_sort_unstable_by_key(|own| (own.sort, own.rank));
+    repeats.par_sort_unstable_by_key(|own| (own.calls, own.sort, own.rank));
     let mut found = Vec::new();
-    for alike in repeats.chunk_by(|a, b| a.sort == b.sort) {
+    for alike in repeats.chunk_by(|a, b| (a.calls, a.sort) == (b.calls, b.sort)) {
         let common_ns = median(alike.iter().map(|own| own.common_ns)).unwrap_or(0);
         let middle_ns = median(alike.iter().map(|own| own.norm.usual_ns)).unwrap_or(0);
         let count = median(alike.iter().map(|own| own.count as i64)).unwrap_or(0);
@@ -185,7 +197,9 @@ fn long_pieces(mut repeats: Vec<Repeats>, least_ns: i64) -> Vec<LongPiece> {
                 |&(length_ns, place)| LongPiece {
                     place,
                     gap: own.sort.2,
-                    taken_over: (own.count as i64) < count,
+                    taken_over: 2 * (own.count as i64) <= count
+                        && 8 * middle_ns * count >= length_ns
+                        || 2 * (count - own.count as i64) * middle_ns >= length_ns - middle_ns,
                     excess_ns: length_ns - middle_ns.max(repeated.usual_ns),
                 },
             ));

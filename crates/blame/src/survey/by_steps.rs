@@ -1,11 +1,12 @@
 //! Compares the ranks of a group by what they compute in the same steps.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 
 use rayon::prelude::*;
 use ripplecast_tile::{Phase, RegionId, ShardId, WindowId};
 use ripplecast_trace::{Op, RankId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::load::{self, Cell, Loads, OFF_CPU, SlowRank};
 use super::{LEAST_STEPS, SWEEP_EVENTS, spread};
@@ -19,6 +20,7 @@ const TILE_RANK_EVENTS: u64 = 64;
 /// compared in more steps with as many others.
 const ENOUGH_STEPS: usize = 12;
 const SUSPECT_SHARDS: usize = 8;
+const LEAST_ROLE_RANKS: usize = 3;
 
 impl Run {
     /// Every rank's load in one phase.
@@ -31,7 +33,9 @@ impl Run {
         let held = phases.iter().flat_map(|&phase| self.summary.windows_of(&(phase..=phase)));
         let windows: BTreeSet<_> = held.collect();
         let read = shards.par_iter().map(|&shard| self.cells(shard, &windows, phases));
-        Ok(load::compare(read.collect::<Result<Vec<_>>>()?.concat(), phases.len()))
+        let mut cells = read.collect::<Result<Vec<_>>>()?.concat();
+        merge_small_roles(&mut cells);
+        Ok(load::compare(cells, phases.len(), true))
     }
 
     fn cells(
@@ -42,9 +46,15 @@ impl Run {
     ) -> Result<Vec<Cell>> {
         let ranks = &self.summary.plan.shards[shard.index()].ranks;
         let mut sums = FxHashMap::<(usize, u64, RegionId, RankId), i64>::default();
+        // For each rank and step: which calls it makes, as bits, and how many collectives.
+        let mut calls = vec![(0u64, 0u64); ranks.len() * phases.len()];
         for &window in windows {
             let sheet = self.read_sheet(WindowId(window), shard)?;
-            for (&rank, (spans, entries)) in ranks.iter().zip(sheet.tile.track_spans()) {
+            let bits: Vec<_> =
+                sheet.tile.actions.iter().map(|action| call_bit(action.op)).collect();
+            for (track, (&rank, (spans, entries))) in
+                ranks.iter().zip(sheet.tile.track_spans()).enumerate()
+            {
                 let mut next = entries.start;
                 for span in spans {
                     let own = next..next + span.entries as usize;
@@ -52,6 +62,10 @@ impl Run {
                     let Ok(step) = phases.binary_search(&span.phase) else { continue };
                     for entry in own {
                         let action = sheet.tile.action_of(entry);
+                        let (made, collectives) = &mut calls[track * phases.len() + step];
+                        *made |= bits[sheet.tile.action[entry] as usize];
+                        *collectives +=
+                            u64::from(matches!(action.op, Op::Collective(_)) && action.events > 0);
                         let body_ns =
                             sheet.priced.body_ns[entry] * i64::from(action.op == Op::Compute);
                         if let compute_ns @ 1.. = sheet.priced.gap_ns[entry] + body_ns {
@@ -65,13 +79,13 @@ impl Run {
                 }
             }
         }
-        let cell = |((sample, role, region, rank), own_ns)| Cell {
-            sample,
-            role,
-            region,
-            rank,
-            own_ns,
-            pace_ns: own_ns,
+        // Where regions have no names, only a rank's calls tell which part of the job it is in.
+        let cell = |((sample, mut role, region, rank), own_ns)| {
+            if role != OFF_CPU && self.summary.region_path(region).is_empty() {
+                let track = self.summary.place_of(rank).1;
+                role = FxBuildHasher.hash_one(calls[track * phases.len() + sample]) >> 1;
+            }
+            Cell { sample, role, region, rank, own_ns, pace_ns: own_ns }
         };
         Ok(sums.into_iter().map(cell).collect())
     }
@@ -97,6 +111,26 @@ impl Run {
         shards.extend(spread(&all, shards.len() + 2));
         let shards: Vec<_> = shards.into_iter().collect();
         among(&shards, &sample(group, shards.len(), LEAST_STEPS as u64))
+    }
+}
+
+/// Polls and marks come and go with the timing, and say nothing of a rank's role.
+fn call_bit(op: Op) -> u64 {
+    let passing = matches!(op, Op::Test | Op::Probe | Op::Flush | Op::OffCpu(_) | Op::Resume);
+    u64::from(!passing) << (FxBuildHasher.hash_one(op) >> 58)
+}
+
+/// A root or the end of a pipeline makes other calls than the rest, but does the same work.
+fn merge_small_roles(cells: &mut [Cell]) {
+    let mut sizes = BTreeMap::<_, BTreeMap<u64, usize>>::new();
+    for cell in cells.iter().filter(|cell| ![0, OFF_CPU].contains(&cell.role)) {
+        *sizes.entry((cell.sample, cell.region)).or_default().entry(cell.role).or_default() += 1;
+    }
+    for cell in cells {
+        let Some(roles) = sizes.get(&(cell.sample, cell.region)) else { continue };
+        if roles.get(&cell.role).is_some_and(|&size| size < LEAST_ROLE_RANKS) {
+            cell.role = roles.iter().max_by_key(|own| own.1).map_or(0, |own| *own.0);
+        }
     }
 }
 

@@ -16,6 +16,9 @@ const WHOLE: i64 = 1_000_000;
 /// A slow rank computes at least this much longer than its peers.
 const SLOW_SHARE: i64 = WHOLE / 25;
 
+/// Of only two ranks, one that takes this many times as long has another job, such as a master's worker.
+const OTHER_JOB: i64 = 16;
+
 /// The role of time in which a rank was not running inside a call. No peer needs any.
 pub(super) const OFF_CPU: u64 = u64::MAX;
 
@@ -39,6 +42,9 @@ pub(crate) struct Load {
     pub excess_ns: i64,
     /// The largest excess in one region, and that region.
     worst: (i64, RegionId),
+    total_ns: i64,
+    /// Its time in its largest region, and the middle total of the ranks that have that region.
+    main: (i64, i64),
 }
 
 impl Load {
@@ -59,25 +65,38 @@ pub(crate) struct SlowRank {
     pub excess_ns: i64,
 }
 
-pub(super) fn compare(mut cells: Vec<Cell>, samples: usize) -> Loads {
+/// With `same_work`, each rank does as much in a sample as its peers. It is then no slower than its
+/// total says, in whatever regions that lies.
+pub(super) fn compare(mut cells: Vec<Cell>, samples: usize, same_work: bool) -> Loads {
     cells.par_sort_unstable();
     let mut loads = FxHashMap::<RankId, Vec<Load>>::default();
+    for cell in &cells {
+        let own = loads.entry(cell.rank).or_insert_with(|| vec![Load::default(); samples]);
+        own[cell.sample].total_ns += cell.own_ns;
+    }
     let key = |cell: &Cell| (cell.sample, cell.role, cell.region);
     for alike in cells.chunk_by(|a, b| key(a) == key(b)) {
         let pace_ns = match alike {
             [Cell { role: OFF_CPU, .. }, ..] => 0,
             [_] => continue,
+            [a, b] if a.pace_ns.max(b.pace_ns) > OTHER_JOB * a.pace_ns.min(b.pace_ns) => continue,
             _ => median(alike.iter().map(|cell| cell.pace_ns)).unwrap_or(0),
         };
+        let total_ns = median(alike.iter().map(|cell| loads[&cell.rank][cell.sample].total_ns));
         for cell in alike {
             let peers_ns =
                 (cell.own_ns as f64 / cell.pace_ns.max(1) as f64 * pace_ns as f64) as i64;
-            let own = loads.entry(cell.rank).or_insert_with(|| vec![Load::default(); samples]);
-            let (own, excess_ns) = (&mut own[cell.sample], cell.own_ns - peers_ns);
+            let own = &mut loads.get_mut(&cell.rank).expect("it has a total")[cell.sample];
             own.peers_ns += peers_ns;
-            own.excess_ns += excess_ns;
-            own.worst = own.worst.max((excess_ns, cell.region));
+            own.excess_ns += cell.own_ns - peers_ns;
+            own.worst = own.worst.max((cell.own_ns - peers_ns, cell.region));
+            if cell.role != OFF_CPU {
+                own.main = own.main.max((cell.own_ns, total_ns.unwrap_or(0)));
+            }
         }
+    }
+    for own in loads.values_mut().flatten().filter(|_| same_work) {
+        own.excess_ns = own.excess_ns.min(own.total_ns - own.main.1);
     }
     let mut loads: Vec<_> = loads.into_iter().collect();
     loads.retain(|(_, own)| own.iter().any(|load| load.peers_ns > 0));

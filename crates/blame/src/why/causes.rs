@@ -232,7 +232,8 @@ impl Search<'_> {
         Ok(if is_most(added(now.events_in(region) as f64, was.events_in(region) as f64)) {
             CauseKind::MoreWork
         } else if as_usual
-            && share.ranks.len() > 1
+            && share.ranks.len() > usual.ranks.len().max(1)
+            && (!in_calls || target.step == 0)
             && is_most(added(share.pieces(), usual.pieces()))
         {
             CauseKind::OneAfterAnother

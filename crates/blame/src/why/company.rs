@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use rayon::prelude::*;
 use ripplecast_tile::WindowId;
 use ripplecast_trace::{Op, RankId, Unmodelled};
+use rustc_hash::FxHashSet;
 
 use super::search::Search;
 use super::suspect::{Finding, Suspect, kind_of};
@@ -47,7 +48,8 @@ impl Search<'_> {
         let mut late = std::mem::take(&mut finding.held);
         late.insert(0, finding.main.clone());
         if let Some(longest_ns) = sources.first().map(|source| source.excess_ns) {
-            sources.retain(|source| 4 * source.excess_ns >= 3 * longest_ns);
+            let mut ranks = FxHashSet::default();
+            sources.retain(|own| 4 * own.excess_ns >= 3 * longest_ns && ranks.insert(own.rank()));
             late.truncate(MAX_COMPANY);
             finding.main = sources.remove(0);
             (finding.companions, finding.more_companions) = (sources, more);
@@ -113,6 +115,12 @@ impl Search<'_> {
             alike.retain(|other| {
                 kind_of(other) == kind && other.length_ns() >= piece.length_ns() - excess_ns / 2
             });
+            // A rank that stalls in every step has two that overlap this one.
+            let overlap_ns = |other: &Piece| other.within_ns(&(piece.start_ns..piece.end_ns));
+            alike.sort_by_key(|other| {
+                (other.rank(), other.phase != piece.phase, Reverse(overlap_ns(other)))
+            });
+            alike.dedup_by_key(|other| other.rank());
             alike.sort_by_key(|other| other.region != piece.region);
             self.confirm(alike, 0, Self::suspect)?
         };

@@ -183,7 +183,7 @@ impl Run {
             },
             excess_ns: Nanos(finding.excess_ns()),
             gain_ns: Nanos(finding.gain_ns),
-            companions: finding.companions.len() as u32 + finding.more_companions,
+            companions: finding.companion_ranks(),
             pieces: finding.pieces(),
             recurrence: None,
             start_ns: Nanos(piece.start_ns),

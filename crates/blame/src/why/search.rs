@@ -87,7 +87,7 @@ impl<'a> Search<'a> {
         let (target, summary) = (self.target, &self.run.summary);
         let (kind, excess_ns, gain_ns) = (finding.main.kind, finding.excess_ns(), finding.gain_ns);
         // If most ranks computed too long at once, no one of them is to blame.
-        let companions = finding.companions.len() as u32 + finding.more_companions;
+        let companions = finding.companion_ranks();
         let is_everyone =
             kind == OriginKind::Compute && companions >= (summary.plan.ranks() / 2).max(2);
         if gain_ns < target.notable_ns / 2 || is_everyone {
@@ -378,7 +378,7 @@ impl<'a> Search<'a> {
         if let Some(joint) = self.with_companions(&alone)? {
             let gain_ns = self.gain_ns(&joint)?;
             // Among most ranks, one whose removal alone gives a fair part back still stands out.
-            let most = 2 * joint.companions.len() >= self.run.summary.plan.ranks() as usize;
+            let most = 2 * joint.companion_ranks() >= self.run.summary.plan.ranks();
             if gain_ns > 2 * alone.gain_ns && !(most && 10 * alone.gain_ns >= 3 * target.sought_ns)
             {
                 self.tried[index] = Finding { gain_ns, ..joint };

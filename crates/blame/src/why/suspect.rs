@@ -103,6 +103,10 @@ impl Finding {
         self.own().map(|own| own.excess_ns).sum()
     }
 
+    pub fn companion_ranks(&self) -> u32 {
+        self.companions.len() as u32 + self.more_companions
+    }
+
     pub fn pieces(&self) -> u32 {
         self.own().map(|own| own.pieces).sum()
     }
@@ -170,7 +174,8 @@ impl Search<'_> {
         let own = self.history.profile(rank, piece.phase, window)?;
         let usual = self.history.model(rank, piece.phase, window)?;
         // Beside its peers alone, a rank that took on more of the work is not slow.
-        if self.target.alone && own.compute_pieces != usual.compute_pieces {
+        if self.target.alone && (by.peers.is_empty() || own.compute_pieces != usual.compute_pieces)
+        {
             return Ok(None);
         }
         let added_ns = |region| own.compute_ns[region] - usual.compute_ns.get(region).unwrap_or(&0);

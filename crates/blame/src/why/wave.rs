@@ -56,7 +56,7 @@ impl<'a> Wave<'a> {
             least_ns: (origin.excess_ns() / 10).min(origin.gain_ns / 2).max(1),
             latest_ns: vec![0; summary.plan.ranks() as usize],
             hits: Vec::new(),
-            stalled: 1 + origin.companions.len(),
+            stalled: 1 + origin.companion_ranks() as usize,
             victim: None,
             late_phase: own_phase,
             seen_phase: own_phase,
