@@ -6,6 +6,7 @@ mod embedded;
 mod end_to_end;
 mod faults;
 mod http;
+mod judged;
 mod local_cluster;
 mod questions;
 mod real_traces;

@@ -16,7 +16,7 @@ const MPIS: [&str; 2] = ["openmpi", "mpich"];
 const PROGRAMS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/record/programs");
 const RECORDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../recorder");
 
-fn installed(path: &str) -> bool {
+pub fn installed(path: &str) -> bool {
     let there = Path::new(path).exists();
     if !there {
         assert!(std::env::var("CI").as_deref() != Ok("true"), "{path} is missing");
