@@ -294,7 +294,7 @@ impl<'a> Facts<'a> {
                         && (rival.begin_us < sent[0].1.end_us || self.faulty(0, rival))
                 })
             }
-            (ErrorKind::Conflict, Call::Upload { chunks, sealed }) => {
+            (ErrorKind::Conflict, Call::Upload { chunks, .. }) => {
                 chunks.iter().any(|(key, hash)| {
                     let sent = &self.sent[key];
                     // Bytes that were acknowledged may be sent again, whatever else was tried since.
@@ -305,7 +305,7 @@ impl<'a> Facts<'a> {
                     });
                     let rival =
                         |it: &(&String, &Entry)| it.0 != hash && it.1.begin_us < entry.end_us;
-                    sent.iter().any(rival) && (!repeated || !sealed && acknowledged(sent).len() > 1)
+                    sent.iter().any(rival) && !repeated
                 })
             }
             (ErrorKind::Conflict, Call::Ask { run, .. }) => {

@@ -3,6 +3,7 @@
 //! Clients reach servers directly, so they also talk to those that are cut off from their peers.
 
 use std::fs::{self, File};
+use std::mem::swap;
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -20,6 +21,7 @@ use crate::proxy::Network;
 pub struct Server {
     pub data: PathBuf,
     pub log: PathBuf,
+    machine: String,
     listen: SocketAddr,
     pub advertised: String,
     process: Option<Child>,
@@ -47,7 +49,14 @@ impl Cluster {
                 disk::mount_own(&data)?;
             }
             let advertised = network.relay(ip, index, listen)?.to_string();
-            servers.push(Server { data, log, listen, advertised, process: None });
+            servers.push(Server {
+                data,
+                log,
+                machine: format!("m{index}"),
+                listen,
+                advertised,
+                process: None,
+            });
         }
         drop(ports);
         // Another trial's child holds our sockets too, from its fork to its exec.
@@ -67,7 +76,7 @@ impl Cluster {
         let mut command = Command::new(&self.binary);
         command.arg("serve").arg("--data").arg(&server.data).args(extra);
         command.args(["--listen", &server.listen.to_string(), "--advertise", &server.advertised]);
-        command.args(["--machine", &format!("m{index}"), "--threads", "2", "--memory", "1GiB"]);
+        command.args(["--machine", &server.machine, "--threads", "2", "--memory", "1GiB"]);
         command.args([
             "--log-format",
             "text",
@@ -106,6 +115,28 @@ impl Cluster {
         }
     }
 
+    /// Kills all servers, and moves each to the address before its own, as a new allocation may.
+    pub fn reallocate(&mut self) {
+        let all = 0..self.servers.len();
+        all.clone().for_each(|index| self.signal(index, Signal::KILL));
+        all.clone().for_each(|index| self.kill(index));
+        for index in all.clone().skip(1) {
+            let [a, b] = self.servers.get_disjoint_mut([index - 1, index]).expect("they differ");
+            swap(&mut a.data, &mut b.data);
+            swap(&mut a.log, &mut b.log);
+            swap(&mut a.machine, &mut b.machine);
+        }
+        self.network.links.send_modify(|links| {
+            links.servers.values_mut().for_each(|index| *index = (*index + all.end - 1) % all.end)
+        });
+    }
+
+    /// A client of one server, which makes each call once.
+    pub fn client_of(&self, index: usize) -> Client {
+        let client = self.client.at([self.servers[index].listen.to_string()]);
+        client.expect("this address was accepted before").with_patience(Duration::ZERO)
+    }
+
     /// How the server ended, if it has done so by itself since this was last asked.
     pub fn ended(&mut self, index: usize) -> Option<ExitStatus> {
         let status = self.servers[index].process.as_mut()?.try_wait().ok()??;
@@ -118,7 +149,12 @@ impl Cluster {
         let client = self.client.with_patience(Duration::ZERO);
         let status: ClusterStatus = client.get("/v1/cluster", &()).ok()?;
         let index = |address| self.servers.iter().position(|it| &it.advertised == address);
-        let known = status.servers.iter().filter_map(|it| Some((it.id, index(&it.address)?)));
+        // One that is down may be listed at an address that another has taken.
+        let known = status
+            .servers
+            .iter()
+            .filter(|it| it.alive)
+            .filter_map(|it| Some((it.id, index(&it.address)?)));
         self.network.links.send_modify(|links| links.servers.extend(known));
         Some(status)
     }
@@ -142,11 +178,8 @@ impl Cluster {
     }
 
     pub fn leads_a_job(&self, index: usize) -> bool {
-        let client = self.client.at([self.servers[index].listen.to_string()]);
         let mut metrics = Vec::new();
-        let read = client.and_then(|it| {
-            it.with_patience(Duration::ZERO).download("/metrics", &(), &mut metrics)
-        });
+        let read = self.client_of(index).download("/metrics", &(), &mut metrics);
         let metrics = String::from_utf8_lossy(&metrics);
         let led = metrics.lines().find_map(|line| line.strip_prefix("ripplecast_jobs_led "));
         read.is_ok() && led.is_some_and(|count| count != "0")

@@ -9,6 +9,7 @@
 
 mod check;
 mod cluster;
+mod directed;
 mod disk;
 mod history;
 mod load;
@@ -19,5 +20,6 @@ mod reference;
 mod trial;
 
 pub use check::Verdict;
+pub use directed::Directed;
 pub use menu::Size;
 pub use trial::{Trial, judge};

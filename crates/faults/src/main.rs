@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::{Args, Parser, Subcommand};
 use ripplecast_api::{Client, ClientConfig};
-use ripplecast_faults::{Size, Trial, judge};
+use ripplecast_faults::{Directed, Size, Trial, judge};
 
 /// Records what clients see while servers fail, and checks it against the promises
 #[derive(Parser)]
@@ -51,6 +51,13 @@ enum Command {
     },
     /// Load the cluster at RIPPLECAST_URL while you inject faults. Undo them before the time is up
     Watch(Common),
+    /// Line up one fault that random ones seldom reach
+    Direct {
+        which: Directed,
+        /// A new folder for servers' data and logs
+        #[arg(long)]
+        dir: PathBuf,
+    },
     /// Check the histories in a folder again
     Check {
         #[arg(long)]
@@ -92,6 +99,9 @@ fn main() -> anyhow::Result<ExitCode> {
             let config = ClientConfig::from_env().context("RIPPLECAST_URL is not set")?;
             common.trial(0).watch(&Client::new(&config)?)?;
             common.dir
+        }
+        Command::Direct { which, dir } => {
+            return which.run(&binary, &dir).map(|()| ExitCode::SUCCESS);
         }
         Command::Check { dir } => dir,
     };

@@ -22,6 +22,8 @@ const OUTAGES: [Option<Fault>; 5] = [None, None, Some(Kill), Some(Pause), Some(I
 enum Fault {
     Kill,
     KillAll,
+    /// All are killed and start on each other's addresses, up to half of them late.
+    Reallocate,
     Pause,
     /// One server, or two together, from all the others.
     Isolate,
@@ -44,11 +46,12 @@ enum Fault {
 
 use Fault::*;
 
-const PASSING: [Fault; 14] = [
+const PASSING: [Fault; 15] = [
     Kill,
     Kill,
     Kill,
     KillAll,
+    Reallocate,
     Pause,
     Pause,
     Isolate,
@@ -99,7 +102,15 @@ impl Nemesis<'_> {
                 faults.extend(deck.pop());
             }
             injected += faults.len();
-            if !self.round(&faults, false)? || round % CALM_EVERY == 0 && !self.calm()? {
+            // Other faults name servers by their addresses, so this one has a round to itself.
+            let (moves, others): (Vec<_>, Vec<_>) =
+                faults.iter().partition(|&&it| it == Reallocate);
+            for faults in [others, moves].iter().filter(|faults| !faults.is_empty()) {
+                if !self.round(faults, false)? {
+                    return Ok(false);
+                }
+            }
+            if round % CALM_EVERY == 0 && !self.calm()? {
                 return Ok(false);
             }
             std::thread::sleep(Duration::from_millis(self.rng.u64(..2500)));
@@ -135,7 +146,7 @@ impl Nemesis<'_> {
             let mut servers: Vec<_> = all.clone().collect();
             self.rng.shuffle(&mut servers);
             let aim = match (fault, self.rng.u8(..4)) {
-                (KillAll, _) => None,
+                (KillAll | Reallocate, _) => None,
                 (CutPair | CutPairOneWay, _) => {
                     servers.retain(|&it| Some(it) != raft_leader);
                     None
@@ -147,6 +158,7 @@ impl Nemesis<'_> {
             servers.sort_by_key(|&it| aim.is_none_or(|aim| aim.0 != it));
             servers.truncate(match fault {
                 KillAll => all.len(),
+                Reallocate => self.rng.usize(1..=all.len() / 2),
                 CutPair | CutPairOneWay => 2,
                 Isolate | FullDisk if !outage => self.rng.usize(1..=2),
                 _ => 1,
@@ -211,6 +223,12 @@ impl Nemesis<'_> {
             Kill | KillAll => {
                 servers.iter().for_each(|&index| cluster.signal(index, Signal::KILL));
                 servers.iter().for_each(|&index| cluster.kill(index));
+            }
+            Reallocate => {
+                cluster.reallocate();
+                (0..cluster.servers.len())
+                    .filter(|it| !servers.contains(it))
+                    .try_for_each(|it| cluster.revive(it))?;
             }
             FullDisk => servers
                 .iter()

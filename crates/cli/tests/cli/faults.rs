@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use ripplecast_faults::{Size, Trial, judge};
+use ripplecast_faults::{Directed, Size, Trial, judge};
 
 #[test]
 fn the_promises_hold_while_servers_fail_under_load() {
@@ -15,10 +15,35 @@ fn the_promises_hold_while_servers_fail_under_load() {
         seed: 1,
     };
     // Enough for every kind of fault that passes, and for a wiped and an old disk.
-    trial.inject(binary, 4, 15, false).unwrap();
+    trial.inject(binary, 4, 16, false).unwrap();
     let verdict = judge(binary, &[trial.dir], &dir.path().join("reference")).unwrap();
     assert!(verdict.violations.is_empty(), "{verdict}\nin {}", dir.keep().display());
     for checked in ["chunks read back", "runs published", "answers", "faults: Wipe"] {
         assert!(verdict.count(checked) > 0, "no {checked}:\n{verdict}");
     }
+}
+
+fn direct(which: Directed) {
+    let dir = tempfile::tempdir().unwrap();
+    which.run(Path::new(env!("CARGO_BIN_EXE_ripplecast")), dir.path()).unwrap();
+}
+
+#[test]
+fn a_sealed_trace_takes_nothing_new_on_servers_that_are_cut_off() {
+    direct(Directed::CutOff);
+}
+
+#[test]
+fn a_sealed_trace_takes_nothing_new_on_a_server_that_has_just_woken() {
+    direct(Directed::Woken);
+}
+
+#[test]
+fn a_partial_seal_has_every_chunk_that_was_acknowledged_while_it_was_made() {
+    direct(Directed::RacingCut);
+}
+
+#[test]
+fn servers_that_return_late_on_each_others_addresses_are_not_taken_for_lost() {
+    direct(Directed::Reallocated);
 }

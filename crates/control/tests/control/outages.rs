@@ -163,7 +163,7 @@ fn three_hundred_servers_outlast_their_leader_and_a_cut_through_the_middle() {
         let destroyed = cluster.workers()[7];
         world.isolate(destroyed);
         world.kill(destroyed, SimDisk::restart);
-        sleep(ms(45_000)).await;
+        sleep(ms(20_000)).await;
         assert_eq!(cluster.records(), whole, "its copies are made again");
 
         // The next leader has to reach everyone afresh, and that takes seconds.
@@ -183,16 +183,21 @@ fn three_hundred_servers_outlast_their_leader_and_a_cut_through_the_middle() {
         let lost = Instant::now();
         let published =
             witness.until(|c| c.runs.values().find(|it| it.state == RunState::Published).map(drop));
-        let published = timeout(ms(60_000), published).await.map(|()| lost.elapsed());
-        sleep(ms(60_000).saturating_sub(lost.elapsed())).await;
+        let published = timeout(ms(20_000), published).await.map(|()| lost.elapsed());
+        sleep(ms(20_000).saturating_sub(lost.elapsed())).await;
+        while cluster.records() < whole && lost.elapsed() < ms(60_000) {
+            sleep(ms(500)).await;
+        }
         let (down, copies) = (ever_down.lock().len(), cluster.records());
         println!("{down} marked down, {copies} copies for {whole}, published after {published:?}");
         assert!(down == 2 && copies == whole && published.is_ok());
         world.start(fallen, false);
         world.settle().await;
-        sleep(ms(30_000)).await;
-        cluster.repaired().await;
-        assert_eq!(cluster.records(), whole);
+        let returned = Instant::now();
+        while cluster.records() != whole {
+            assert!(returned.elapsed() < ms(30_000), "its copies are handed back");
+            sleep(ms(500)).await;
+        }
 
         // These are marked down in the end, but nothing is copied for so many so soon.
         let far = &cluster.workers()[150..];
@@ -203,7 +208,7 @@ fn three_hundred_servers_outlast_their_leader_and_a_cut_through_the_middle() {
             world.network.cut(&address(near), &address(far));
             world.network.cut(&address(far), &address(near));
         }
-        sleep(ms(60_000)).await;
+        sleep(ms(45_000)).await;
         assert_eq!(world.newest().needed().count(), far.len());
         assert_eq!(cluster.records(), whole);
         world.network.heal();

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{Client, ClientConfig, ErrorKind, TraceId, TraceState};
-use ripplecast_control::{JobId, Trace};
+use ripplecast_control::{Command, JobId, Trace};
 use ripplecast_graph::{MemoryGraph, build_in_memory};
 use ripplecast_server::{Config, Server, build};
 use ripplecast_sim::Read;
 use ripplecast_store::Owner;
 use ripplecast_synth::{Pattern, Spec};
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{ShardId, WindowId};
 use ripplecast_trace::{ChunkSink, MemoryTrace, RankId, TraceBuilder};
 use tokio::task::block_in_place;
 
@@ -102,5 +102,57 @@ async fn a_refusal_fails_the_trace_with_its_cause() {
     upload(&server, &trace.finish());
     let error = build::graph(&server, ended(&server).await.id).await.unwrap_err();
     assert!(error.kind == ErrorKind::Invalid && error.cause.contains("cycle"), "{error}");
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tiles_whose_holders_soon_return_are_not_rebuilt() {
+    let (folder, trace) = (tempfile::tempdir().unwrap(), split());
+    let servers = cluster(folder.path(), 5).await;
+    upload(&servers[0], &trace);
+    let id = ended(&servers[0]).await.id;
+    servers[0].control.until(|c| (c.jobs.is_empty() && c.voters.len() == 5).then_some(())).await;
+    let graph = build::graph(&servers[0], id).await.unwrap();
+    let (window, cell) = (WindowId(0), graph.placement.rows[0].cells[0].clone());
+    let (holders, others): (Vec<_>, Vec<_>) =
+        servers.into_iter().partition(|server| cell.holders.contains(&server.id));
+    let asker = others[0].clone();
+    build::graph(&asker, id).await.unwrap();
+    futures::future::join_all(holders.iter().map(|server| server.stop())).await;
+    asker.control.until(|c| holders.iter().all(|it| !c.is_alive(it.id)).then_some(())).await;
+
+    let come_back = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        futures::future::join_all(holders.iter().map(|it| start(it.config.clone()))).await
+    };
+    let (tiles, back) = tokio::join!(graph.fetch(&asker, window, cell.shards.clone()), come_back);
+    let shard = ShardId(cell.shards.start);
+    assert_eq!(tiles.unwrap().first(), graph.local(&back[0], window, shard).as_ref());
+    assert!(others.iter().all(|server| graph.local(server, window, shard).is_none()));
+    futures::future::join_all(others.iter().chain(&back).map(|server| server.stop())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_build_that_failed_for_lost_chunks_is_tried_again_once_they_are_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let trace = Spec::new(Pattern::Ocean, 16, 2, 9).in_memory();
+    let (packs, aside) = (folder.path().join("store/packs"), folder.path().join("aside"));
+    let server = start(Config::embedded(folder.path())).await;
+    upload(&server, &trace);
+    let built = ended(&server).await;
+    server.stop().await;
+    std::fs::rename(&packs, &aside).unwrap();
+    let server = start(Config::embedded(folder.path())).await;
+    let (build_attempts, needs) = (built.build_attempts, Default::default());
+    let rebuild = Command::Rebuild { trace: built.id, build_attempts, needs };
+    server.control.propose(rebuild).await.unwrap();
+    assert!(ended(&server).await.error.as_ref().unwrap().cause.contains("lost"));
+    server.stop().await;
+
+    std::fs::remove_dir_all(&packs).unwrap();
+    std::fs::rename(&aside, &packs).unwrap();
+    let server = start(Config::embedded(folder.path())).await;
+    upload(&server, &trace);
+    assert_serves(&server, &build_in_memory(&trace).unwrap()).await;
     server.stop().await;
 }
