@@ -27,7 +27,7 @@ of missing copies that every member joined and that came to zero.
 acknowledge the loser too. Each copy therefore records whether its server voted for it. At first
 repair copied that mark. A new holder that copied from the loser's holder then gave the loser the
 majority ([fault-audit.md](fault-audit.md)). Now a repaired copy has no vote, and a holder that was
-outvoted is told who won.
+outvoted is told who won. Moving votes was later dropped too: see [away-is-not-lost.md](away-is-not-lost.md).
 
 **Torn frames.** Checking the last frame of every pack at start would read gigabytes. An empty frame
 after each fsync, itself unsynced, shows that the fsync finished, so only interrupted frames are read.

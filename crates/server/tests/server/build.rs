@@ -10,7 +10,7 @@ use ripplecast_server::{Config, Server, build};
 use ripplecast_sim::Read;
 use ripplecast_store::Owner;
 use ripplecast_synth::{Pattern, Spec};
-use ripplecast_tile::{ShardId, WindowId};
+use ripplecast_tile::WindowId;
 use ripplecast_trace::{ChunkSink, MemoryTrace, RankId, TraceBuilder};
 use tokio::task::block_in_place;
 
@@ -113,7 +113,8 @@ async fn tiles_whose_holders_soon_return_are_not_rebuilt() {
     let id = ended(&servers[0]).await.id;
     servers[0].control.until(|c| (c.jobs.is_empty() && c.voters.len() == 5).then_some(())).await;
     let graph = build::graph(&servers[0], id).await.unwrap();
-    let (window, cell) = (WindowId(0), graph.placement.rows[0].cells[0].clone());
+    let cell = graph.placement.rows[0].cells[0].clone();
+    let read = Read { window: WindowId(0), shards: cell.shards, whole: true };
     let (holders, others): (Vec<_>, Vec<_>) =
         servers.into_iter().partition(|server| cell.holders.contains(&server.id));
     let asker = others[0].clone();
@@ -125,10 +126,9 @@ async fn tiles_whose_holders_soon_return_are_not_rebuilt() {
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         futures::future::join_all(holders.iter().map(|it| start(it.config.clone()))).await
     };
-    let (tiles, back) = tokio::join!(graph.fetch(&asker, window, cell.shards.clone()), come_back);
-    let shard = ShardId(cell.shards.start);
-    assert_eq!(tiles.unwrap().first(), graph.local(&back[0], window, shard).as_ref());
-    assert!(others.iter().all(|server| graph.local(server, window, shard).is_none()));
+    let (tiles, back) = tokio::join!(graph.fetch(&asker, &read), come_back);
+    assert_eq!(tiles.unwrap(), graph.local(&back[0], &read).unwrap());
+    assert!(others.iter().all(|server| graph.local(server, &read).is_none()));
     futures::future::join_all(others.iter().chain(&back).map(|server| server.stop())).await;
 }
 

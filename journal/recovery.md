@@ -1,0 +1,63 @@
+# Recovery that cannot become the outage
+
+## The problem
+
+On 300 one-core machines holding 40 billion events, the Raft leader lost power. Three seconds after its
+election the next one marked 147 healthy servers down. Repair and tile rebuilding began at once, more
+servers missed their probes, and the majority was lost. Six minutes later nothing had recovered.
+
+Reading the code gave a cause for each step.
+
+| Step | Cause |
+|---|---|
+| The first verdicts | A new leader probed everyone in its first tick. A control call that timed out also closed its connection, so a handshake that took over 1.5 s was begun again and again, and never finished. |
+| The load | Repair had no grace period and no rate. A reader skipped holders that counted as down, and tiles without a holder made every server slice its share of the trace again. |
+| No healing | Handlers ran to their end after their callers had left. The backlog outlived its reason, and each retry added to it. |
+
+## Choices
+
+Only the chosen options were built. The others were rejected by argument.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Many servers fall silent | Wait 1 s more for each machine beyond two that missed a probe in the last 30 s, up to 30 s | Never marking more than a share down: after a real cut, jobs would wait for ever. Asking a second server to probe: a server that only the leader cannot reach can still commit nothing, so it must lose its jobs. |
+| A refused connection | Believed at once | It comes from the other machine, so the leader's own trouble cannot cause it. |
+| When a silent control connection is closed | After 4 s, and never while it is being opened | At each timeout, as before: that sees a healed cut up to 4 s sooner, and costs a handshake when both ends can least afford one. |
+| The grace period | 5 s for each machine that is down and needed | A fixed one. Short, it does nothing against 147 wrong verdicts. Long, it leaves two copies for minutes after the commonest fault. |
+| What waits | Only copying and rebuilding. New writes move at once | Keeping a server as a holder during its grace: two of them would block their groups' uploads. |
+| Repair's budget | At the receiver: 8 MiB in flight, 64 MiB/s, and a rest twice as long as each transfer | At the sender: it does not bound what a hundred senders do to one server. A rate alone: no one number suits a disk of 10 MiB/s and one of 2 GB/s. |
+| Stopping | A request can be `CANCELLABLE`: its handler is dropped when the caller leaves or the connection ends | A check of the reason in each handler: one for each kind of work, and none of them sees that the caller is gone. |
+
+A server's other threads now run 3 to 6 steps of niceness behind the control thread. The leader shares one
+round of heartbeats among all reads that are waiting, and servers that have lost touch back off.
+
+## In simulation
+
+`three_hundred_servers_outlast_their_leader_and_a_cut_through_the_middle` runs the control plane and the
+stores of 300 servers on a virtual clock, in about 20 s of one core. One machine is destroyed and repaired.
+Then the leader loses power, and from then on a connection takes up to 5 s to open.
+
+| Code | Marked down (2 is right) | Copies 20 s or more later (900 is right) |
+|---|---|---|
+| `01bac7c` | 190 | 1,026 |
+| Now | 2 | 900 |
+
+The simulation has no model of cores or bandwidth, and no tiles. So it shows the wrong verdicts and the
+repair that they set off, but not the overload that followed. That needed real machines.
+
+## On separate machines
+
+300 servers with one core each, TLS, and the whole hour: 65,536 ranks, 8,400 steps and 80 GB of chunks.
+[scale.md](../docs/scale.md#faults-on-300-machines) has the table. The fault that had caused the collapse
+cost a run about 4 s, and marked only the leader down. The old code was not run again there.
+
+To load recovery itself, the tiles of 140 machines were deleted. About 1,570 blocks were rebuilt in five
+minutes, the leader lost power in the middle, and no other server was marked down.
+
+## What is left
+
+- A rebuilt block stays on the server that made it. It returns to a holder only if that holder asks for it,
+  so the run after the rebuild still took over 90 s instead of 16.
+- Rebuilding one block still slices the whole trace. The budget bounds the harm, and not the work.
+- A real loss of 30 machines or more is acted on only after 30 s, and copied only after 150 s or more.
+- Disk writes have no priority. A voter's fsync can still queue behind its own tiles.
