@@ -45,10 +45,12 @@ impl Profile {
             let held = run.summary.windows_of(&(phase..=phase));
             window = window.max(held.start);
             while window < held.end.min(windows.end) {
-                let sheet = run.sheet(WindowId(window), shard)?;
-                profile.add(&sheet, track, phase);
+                let extent = run.extent(WindowId(window), rank)?;
+                if extent.as_ref().is_some_and(|own| own.contains(&phase)) {
+                    profile.add(&*run.sheet(WindowId(window), shard)?, track, phase);
+                }
                 // The next phase may begin in the window where this one ends.
-                if sheet.last_phase(track) > Some(phase) {
+                if extent.is_some_and(|own| *own.end() > phase) {
                     break;
                 }
                 window += 1;

@@ -2,11 +2,13 @@
 //!
 //! A cache only saves time. No answer depends on what is in it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ripplecast_sim::{Priced, Replayer, SimError, Walk, Walked};
-use ripplecast_tile::{Phase, ShardId, Tile, WindowId};
+use ripplecast_tile::{Phase, ShardId, Span, Tile, WindowId};
+use ripplecast_trace::RankId;
 
 use crate::survey::Survey;
 use crate::view::{Row, View, track_rows};
@@ -15,7 +17,6 @@ use crate::{BlameError, Memo, Removal, Result, Summary};
 /// About what a window in detail takes for each of its events.
 pub const DETAIL_BYTES_PER_EVENT: u64 = 48;
 const SHEET_BYTES_PER_ENTRY: usize = 36;
-const PLACE_BYTES_PER_RANK: usize = 64;
 const PLACES_BYTES: usize = 64 << 20;
 const SURVEY_BYTES: usize = 4 << 20;
 
@@ -32,10 +33,6 @@ impl Sheet {
         let rows = track_rows(&self.tile, track).skip_while(move |row| row.phase < phase);
         rows.take_while(move |row| row.phase == phase)
     }
-
-    pub fn last_phase(&self, track: usize) -> Option<Phase> {
-        Some(self.tile.track_spans().nth(track)?.0.last()?.phase)
-    }
 }
 
 /// Recently used windows and tiles, of any number of runs.
@@ -43,14 +40,17 @@ pub struct Cache {
     /// By run, window, and what was taken out of it.
     views: Memo<(u64, WindowId, Vec<Removal>), View>,
     sheets: Memo<(u64, WindowId, ShardId), Sheet>,
+    /// For each track of a tile, its first and last phase.
+    extents: Memo<(u64, WindowId, ShardId), Vec<Option<RangeInclusive<Phase>>>>,
     surveys: Memo<u64, Survey>,
 }
 
 impl Cache {
     pub fn new(limit_bytes: usize) -> Self {
         Self {
-            views: Memo::new(limit_bytes / 8 * 7),
+            views: Memo::new(limit_bytes / 32 * 27),
             sheets: Memo::new(limit_bytes / 8),
+            extents: Memo::new(limit_bytes / 32),
             surveys: Memo::new(SURVEY_BYTES),
         }
     }
@@ -106,12 +106,31 @@ impl Run {
     pub(crate) fn sheet(&self, window: WindowId, shard: ShardId) -> Result<Arc<Sheet>> {
         self.cache.sheets.get(&(self.key, window, shard), || {
             let sheet = self.read_sheet(window, shard)?;
-            let bytes = (sheet.tile.entries() + sheet.tile.tracks.len()) * SHEET_BYTES_PER_ENTRY;
+            let bytes = (sheet.tile.entries() + sheet.tile.tracks.len()) * SHEET_BYTES_PER_ENTRY
+                + size_of_val(&*sheet.tile.carry);
             Ok((sheet, bytes))
         })
     }
 
-    /// The same past the cache, for a sweep that would empty it.
+    /// A rank's first and last phase in a window. In a pipeline, most windows of a step have none of it.
+    pub(crate) fn extent(
+        &self,
+        window: WindowId,
+        rank: RankId,
+    ) -> Result<Option<RangeInclusive<Phase>>> {
+        let (shard, track) = self.summary.place_of(rank);
+        let extents = self.cache.extents.get(&(self.key, window, shard), || {
+            let sheet = self.sheet(window, shard)?;
+            let extent = |spans: &[Span]| Some(spans.first()?.phase..=spans.last()?.phase);
+            let extents: Vec<_> =
+                sheet.tile.track_spans().map(|(spans, _)| extent(spans)).collect();
+            let bytes = size_of_val(&*extents) + 128;
+            Ok::<_, BlameError>((extents, bytes))
+        })?;
+        Ok(extents[track].clone())
+    }
+
+    /// A sheet past the cache, for a sweep that would empty it.
     pub(crate) fn read_sheet(&self, window: WindowId, shard: ShardId) -> Result<Sheet> {
         self.go_on()?;
         let tile = self.replayer.tile(window, shard)?;
@@ -176,7 +195,7 @@ impl Run {
     }
 
     fn remember(&self, walk: &Walk) {
-        let bytes = 256 + self.summary.plan.ranks() as usize * PLACE_BYTES_PER_RANK;
+        let bytes = walk.bytes();
         let Ok(_) = self
             .places
             .get(&walk.next_window(), || Ok::<_, std::convert::Infallible>((walk.clone(), bytes)));

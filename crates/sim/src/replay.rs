@@ -11,8 +11,8 @@ use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::Nanos;
 
 use crate::{
-    Checkpoint, Keeps, Model, Outline, PhaseOutline, Read, Scenario, Shorten, SimError, Task,
-    Totals, WindowDetail, WindowOutline, run_task,
+    Checkpoint, Keeps, Model, Outline, PhaseOutline, Read, Scenario, SimError, Task, Totals,
+    WindowDetail, WindowOutline, run_task,
 };
 
 /// Fewer events than this are not worth a thread.
@@ -141,11 +141,9 @@ pub struct Walk {
 }
 
 impl Walk {
-    /// The same place in a run where these events, none of them before it, are shorter.
-    pub fn without(&self, removed: &[Shorten]) -> Result<Self, SimError> {
-        let mut scenario = self.run.scenario.clone();
-        removed.iter().for_each(|&shorten| scenario.add_shorten(shorten));
-        self.under(&scenario)
+    /// About what it keeps in memory.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.state.as_deref().map_or(0, Checkpoint::bytes)
     }
 
     /// The same place in a run that goes on under another scenario, which has the same jitter.

@@ -20,7 +20,7 @@ const TILE_RANK_EVENTS: u64 = 64;
 /// compared in more steps with as many others.
 const ENOUGH_STEPS: usize = 12;
 const SUSPECT_SHARDS: usize = 8;
-const LEAST_ROLE_RANKS: usize = 3;
+const LEAST_ROLE_RANKS: usize = 2;
 
 impl Run {
     /// Every rank's load in one phase.
@@ -55,6 +55,10 @@ impl Run {
             for (track, (&rank, (spans, entries))) in
                 ranks.iter().zip(sheet.tile.track_spans()).enumerate()
             {
+                let is_poll = |entry: usize| {
+                    entries.contains(&entry)
+                        && matches!(sheet.tile.action_of(entry).op, Op::Test | Op::Probe)
+                };
                 let mut next = entries.start;
                 for span in spans {
                     let own = next..next + span.entries as usize;
@@ -68,7 +72,12 @@ impl Run {
                             u64::from(matches!(action.op, Op::Collective(_)) && action.events > 0);
                         let body_ns =
                             sheet.priced.body_ns[entry] * i64::from(action.op == Op::Compute);
-                        if let compute_ns @ 1.. = sheet.priced.gap_ns[entry] + body_ns {
+                        // Pauses between polls are longest on the ranks that wait most.
+                        let after = entry + usize::from(action.op == Op::Compute);
+                        let is_pause = entry.checked_sub(1).is_some_and(is_poll) && is_poll(after);
+                        if let (compute_ns @ 1.., false) =
+                            (sheet.priced.gap_ns[entry] + body_ns, is_pause)
+                        {
                             *sums.entry((step, 0, action.region, rank)).or_default() += compute_ns;
                         }
                         if let Op::OffCpu(_) = action.op {

@@ -14,8 +14,11 @@ use crate::answer::{CriticalPath, Efficiency, PathRank, PathRegion, Waits};
 use crate::path::{Leg, Path};
 use crate::{Result, Run};
 
-/// A range of up to this many events is followed whole. A sample takes half as many.
+/// A range of up to this many events is followed whole.
 const WHOLE_EVENTS: u64 = 8_000_000;
+/// What a sample takes, and in how many places. Each may have to be reached from a checkpoint.
+const SAMPLE_EVENTS: u64 = 2_000_000;
+const MOST_PLACES: u64 = 6;
 
 #[derive(Default)]
 struct Tally {
@@ -114,7 +117,7 @@ fn longest_first<K>(times_ns: BTreeMap<K, i64>) -> impl Iterator<Item = (K, i64)
 
 /// Follows the longest legs of evenly spaced runs of steps, leaving out unusual ones if it can.
 ///
-/// A window costs as much for one of its steps as for all, so a run is about a window long.
+/// A window costs as much for one of its steps as for all, so a run is at least a window long.
 fn sample(tally: &mut Tally, run: &Run, phases: &RangeInclusive<Phase>, events: u64) -> Result<()> {
     let summary = &*run.summary;
     let all = || (phases.start().0..=phases.end().0).map(Phase);
@@ -125,12 +128,12 @@ fn sample(tally: &mut Tally, run: &Run, phases: &RangeInclusive<Phase>, events: 
     if steps.is_empty() {
         steps.extend(all());
     }
-    let budget = WHOLE_EVENTS / 2;
+    let budget = SAMPLE_EVENTS;
     let window_events = events / summary.windows_of(phases).len().max(1) as u64;
     let step_events = (events / all().count() as u64).max(1);
-    let run_steps = (window_events / step_events).max(1) as usize;
     let count =
-        (budget / window_events.max(step_events)).clamp(1, steps.len().div_ceil(run_steps) as u64);
+        (budget / window_events.max(step_events)).clamp(1, MOST_PLACES.min(steps.len() as u64));
+    let run_steps = (budget / count / step_events).max(1) as usize;
     for part in 0..count {
         let first = ((2 * part + 1) * steps.len() as u64 / (2 * count)) as usize;
         let own = (steps[first..].iter().zip(steps[first].0..))

@@ -26,6 +26,9 @@ const DEEP_EVENTS: u64 = 400_000_000;
 const QUICK_EVENTS: u64 = 12_000_000;
 /// How many steps before a step are searched for its origin.
 const RECENT_STEPS: usize = 16;
+/// A usual step has room for 200 pieces that are long enough to matter. A longer path, as in a
+/// pipeline, has only its longest compared with their history.
+const MAX_LOOKED_UP: usize = 256;
 /// The most suspects to try, each at the price of a simulation.
 const MAX_TRIALS: usize = 48;
 /// How many of the ranks that hold the path longest are tried as a whole, and with how many pieces.
@@ -197,7 +200,7 @@ impl<'a> Search<'a> {
         let least_ns = self.least_ns();
         let mut long: Vec<_> = pieces.filter(|piece| piece.length_ns() >= least_ns).collect();
         long.sort_by_key(|piece| Reverse(piece.length_ns()));
-        long.into_iter().try_for_each(|piece| self.try_piece(piece))
+        long.into_iter().take(MAX_LOOKED_UP).try_for_each(|piece| self.try_piece(piece))
     }
 
     /// Whether half of the lost time is still to be accounted for.
@@ -302,6 +305,7 @@ impl<'a> Search<'a> {
             return Ok(());
         }
         let mut path = self.path_before(first)?;
+        let mut looked_up = 0;
         let deep = target.unusual && target.wait.is_some();
         // A wave can go on making waits for ever, but it lengthens a step only when it is fresh.
         let recent = summary.group().phase_at(target.step.saturating_sub(RECENT_STEPS));
@@ -313,12 +317,13 @@ impl<'a> Search<'a> {
         let most_events = path.events + if deep { DEEP_EVENTS } else { QUICK_EVENTS };
         while let Some(piece) = path.back_to(i64::MIN)? {
             if piece.length_ns() >= least_ns {
+                looked_up += 1;
                 self.try_piece(&piece)?;
             }
             if !self.is_open() || self.tried.len() >= MAX_TRIALS || is_long_ago(&piece) {
                 break;
             }
-            if path.events > most_events {
+            if path.events > most_events || looked_up > 4 * MAX_LOOKED_UP {
                 let step = crate::words::step(summary.plan.step_of(piece.phase));
                 self.notes.push(format!("The search went back no further than {step}."));
                 break;

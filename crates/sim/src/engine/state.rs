@@ -65,6 +65,13 @@ impl Checkpoint {
         }
     }
 
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        let Self::Shards(shards) = self else { return 0 };
+        let bytes = |own: &ShardState| 8 * size_of_val(&*own.clocks) + size_of_val(&*own.carried);
+        shards.values().flatten().map(bytes).sum()
+    }
+
     pub fn is_whole(&self, plan: &GraphPlan) -> bool {
         !matches!(self, Self::Shards(shards) if shards.len() != plan.shards.len())
     }
