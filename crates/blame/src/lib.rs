@@ -7,6 +7,7 @@ pub mod answer;
 mod groups;
 mod heat;
 mod history;
+mod level;
 mod memo;
 mod norm;
 mod path;

@@ -4,7 +4,8 @@
 //! Being frequent or regular never makes it usual: long steps that are alike only form a [`Kind`],
 //! so that one of them can be explained for all.
 
-use crate::norm::{Norm, median};
+use crate::level;
+use crate::norm::Norm;
 
 /// Steps share a median in blocks of this many, taken over the block and both its neighbours.
 const BLOCK: usize = 64;
@@ -12,6 +13,8 @@ const BLOCK: usize = 64;
 pub const FEW_STEPS: usize = 12;
 /// A kind has at least this many steps.
 const KIND_STEPS: usize = 3;
+/// So many steps in a row are long if each is a standard deviation and a half over.
+const LASTING_STEPS: usize = 5;
 /// Losses that are too small to be notable count if this many steps have them, each loses one part
 /// in `FAINT_PARTS` of its length, and together they make 1% of the run.
 const FAINT_STEPS: usize = 8;
@@ -52,37 +55,38 @@ pub struct Rhythm {
 }
 
 impl Rhythm {
-    /// For the lengths of steps.
+    /// For the lengths of steps, where nothing is known of their waits.
     pub fn of_steps(values: Vec<i64>) -> Self {
-        let catching_up = catching_up(&values);
-        let mut rhythm = Self::new(values, &catching_up, |_, usual_ns| notable_ns(usual_ns));
+        Self::of_lengths(values, None)
+    }
+
+    /// For the lengths of steps, and for their longest waits, which must also double to be long.
+    pub fn of_steps_and_waits(lengths: Vec<i64>, waits: Vec<i64>) -> (Self, Self) {
+        let lengths = Self::of_lengths(lengths, Some(&waits));
+        let catching_up: Vec<_> = lengths.marks.iter().map(|mark| mark.catching_up).collect();
+        let floor_ns = |step, usual_ns: i64| notable_ns(lengths.usual_ns(step)).max(usual_ns);
+        let whole = level::lowest(&waits, &catching_up);
+        let mut waits = Self::new(waits, whole, &catching_up, floor_ns);
+        waits.sort_into_kinds();
+        (lengths, waits)
+    }
+
+    fn of_lengths(values: Vec<i64>, waits: Option<&[i64]>) -> Self {
+        let catching_up = level::catching_up(&values);
+        let whole = level::usual(&values, &catching_up, waits);
+        let mut rhythm = Self::new(values, whole, &catching_up, |_, usual_ns| notable_ns(usual_ns));
+        rhythm.mark_lasting();
         rhythm.mark_faint();
         rhythm.sort_into_kinds();
         rhythm
     }
 
-    /// For another series over the same steps, which must also double to be long.
-    pub fn beside(&self, values: Vec<i64>) -> Self {
-        let catching_up: Vec<_> = self.marks.iter().map(|mark| mark.catching_up).collect();
-        let floor_ns = |step, usual_ns: i64| notable_ns(self.usual_ns(step)).max(usual_ns);
-        let mut rhythm = Self::new(values, &catching_up, floor_ns);
-        rhythm.sort_into_kinds();
-        rhythm
-    }
-
-    fn new(values: Vec<i64>, catching_up: &[bool], floor_ns: impl Fn(usize, i64) -> i64) -> Self {
-        let all = Norm::of_lowest(values.clone()).unwrap_or_default();
-        // Steps that only make up for the one before are no pace that the job could keep.
-        let hurried = |is_so: bool| {
-            let steps = values.iter().zip(catching_up).filter(move |(_, own)| **own == is_so);
-            steps.map(|(&ns, _)| ns)
-        };
-        let lowest =
-            |is_so| hurried(is_so).filter(|&ns| ns <= all.usual_ns + all.scatter_ns).count();
-        let whole = match lowest(true) > 3 * lowest(false) {
-            true => Norm::of_lowest(hurried(false).collect()).unwrap_or_default(),
-            false => all,
-        };
+    fn new(
+        values: Vec<i64>,
+        whole: Norm,
+        catching_up: &[bool],
+        floor_ns: impl Fn(usize, i64) -> i64,
+    ) -> Self {
         let around = |block: usize| {
             let span = block.saturating_sub(1) * BLOCK..((block + 2) * BLOCK).min(values.len());
             Norm::of(&values[span]).filter(|_| values.len() > 2 * BLOCK).unwrap_or(whole)
@@ -102,6 +106,19 @@ impl Rhythm {
             Mark { norm, floor_ns, long, kind: None, catching_up }
         };
         Self { marks: values.iter().enumerate().map(mark).collect(), values, kinds: Vec::new() }
+    }
+
+    /// Where steps vary by nature, several in a row need not be as long as one to stand out.
+    fn mark_lasting(&mut self) {
+        let is_raised = |step: usize| {
+            self.excess_ns(step) >= self.notable_ns(step).max(3 * self.scatter_ns(step) / 8)
+        };
+        let raised: Vec<_> = (0..self.values.len()).map(is_raised).collect();
+        for (first, _) in
+            raised.windows(LASTING_STEPS).enumerate().filter(|own| !own.1.contains(&false))
+        {
+            self.marks[first..first + LASTING_STEPS].iter_mut().for_each(|mark| mark.long = true);
+        }
     }
 
     fn mark_faint(&mut self) {
@@ -206,22 +223,6 @@ impl Rhythm {
     }
 }
 
-/// Marks the short steps that follow a long one, for as long as they only make up for it.
-fn catching_up(values: &[i64]) -> Vec<bool> {
-    let middle_ns = median(values.iter().copied()).unwrap_or(0);
-    // A median that few steps are near is one of many stalls, and no pace to catch up with.
-    let near = values.iter().filter(|&&ns| (ns - middle_ns).abs() <= middle_ns / 8).count();
-    let middle_ns = if 3 * near >= values.len() { middle_ns } else { 0 };
-    let (margin_ns, mut owed_ns) = (notable_ns(middle_ns).min(middle_ns / 2), 0);
-    let mark = |&ns: &i64| {
-        let (short_ns, hurried) = (middle_ns - ns, ns + margin_ns < middle_ns);
-        let hurried = hurried && 2 * owed_ns >= short_ns;
-        owed_ns = if hurried { owed_ns - short_ns } else { -short_ns };
-        hurried
-    };
-    values.iter().map(mark).collect()
-}
-
 /// The one distance between all of some ascending steps, if there are enough of them to tell.
 pub fn period(steps: &[u32]) -> Option<u32> {
     let mut distances = steps.windows(2).map(|pair| pair[1] - pair[0]);
@@ -256,6 +257,22 @@ mod tests {
             let long = long_steps(600, |step| 2 * MS + lost_ns * i64::from(hit(step)));
             assert_eq!(long, (0..600).filter(|&step| hit(step)).collect::<Vec<_>>());
         }
+    }
+
+    #[test]
+    fn steps_in_a_row_stand_out_from_a_scatter_that_would_hide_one() {
+        let slowed = |step: usize| (30..38).contains(&step) || step == 50;
+        let tenths_ms = |step: usize| if slowed(step) { 150 } else { 80 + step as i64 * 17 % 41 };
+        assert_eq!(long_steps(80, |step| tenths_ms(step) * MS / 10), (30..38).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn steps_that_are_longer_without_longer_waits_are_a_matter_of_more_iterations() {
+        let lengths: Vec<i64> = (0..60).map(|step| (8 + step * 3 % 5) * MS).collect();
+        let usual_ms =
+            |waits| Rhythm::of_steps_and_waits(lengths.clone(), waits).0.usual_ns(0) / MS;
+        assert_eq!(usual_ms(vec![MS / 10; 60]), 10);
+        assert_eq!(usual_ms(lengths.iter().map(|ns| ns - 8 * MS).collect()), 8);
     }
 
     #[test]

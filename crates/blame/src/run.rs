@@ -20,6 +20,9 @@ const SHEET_BYTES_PER_ENTRY: usize = 36;
 const PLACES_BYTES: usize = 64 << 20;
 const SURVEY_BYTES: usize = 4 << 20;
 
+/// A track's first and last phase, unless it is empty.
+type Extent = Option<RangeInclusive<Phase>>;
+
 /// One tile with the run's scenario applied.
 #[derive(Debug)]
 pub(crate) struct Sheet {
@@ -40,8 +43,8 @@ pub struct Cache {
     /// By run, window, and what was taken out of it.
     views: Memo<(u64, WindowId, Vec<Removal>), View>,
     sheets: Memo<(u64, WindowId, ShardId), Sheet>,
-    /// For each track of a tile, its first and last phase.
-    extents: Memo<(u64, WindowId, ShardId), Vec<Option<RangeInclusive<Phase>>>>,
+    /// For each track of a tile.
+    extents: Memo<(u64, WindowId, ShardId), Vec<Extent>>,
     surveys: Memo<u64, Survey>,
 }
 
@@ -113,11 +116,7 @@ impl Run {
     }
 
     /// A rank's first and last phase in a window. In a pipeline, most windows of a step have none of it.
-    pub(crate) fn extent(
-        &self,
-        window: WindowId,
-        rank: RankId,
-    ) -> Result<Option<RangeInclusive<Phase>>> {
+    pub(crate) fn extent(&self, window: WindowId, rank: RankId) -> Result<Extent> {
         let (shard, track) = self.summary.place_of(rank);
         let extents = self.cache.extents.get(&(self.key, window, shard), || {
             let sheet = self.sheet(window, shard)?;

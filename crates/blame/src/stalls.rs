@@ -20,7 +20,7 @@ use crate::{BlameError, Result, Run, Summary, words};
 const DEFAULT_STALLS: u32 = 10;
 const MAX_STALLS: u32 = 100;
 /// How many kinds of long step, and of long wait, are judged. The steps of others are all listed.
-const JUDGED_KINDS: usize = 3;
+const JUDGED_KINDS: usize = 5;
 
 /// Something to list.
 struct Entry {

@@ -55,9 +55,10 @@ impl Summary {
         places: Arc<[(ShardId, u32)]>,
     ) -> Self {
         let group = &plan.groups[group_index];
-        let lengths = Rhythm::of_steps(outline.step_durations(group).map(|ns| ns.0).collect());
+        let lengths = outline.step_durations(group).map(|ns| ns.0).collect();
         let steps = outline.phases_of(group).iter().skip(1).take(group.steps.len());
-        let longest_waits = lengths.beside(steps.map(|phase| phase.longest.length.0).collect());
+        let waits = steps.map(|phase| phase.longest.length.0).collect();
+        let (lengths, longest_waits) = Rhythm::of_steps_and_waits(lengths, waits);
         let others = vec![OnceLock::new(); plan.groups.len()];
         Self {
             events: plan.events(),

@@ -108,14 +108,15 @@ impl Search<'_> {
             why.causes.retain(|_| unusual);
         }
         let (holders, mut slow) = (self.holders()?, self.run.always_slow()?);
-        // A wait, or a long step, is about the slow ranks only if it waits for one of them.
+        // A wait, or a step that lost time, is about the slow ranks only if it waits for one of them.
         let is_awaited = |cause: &Cause| match target.wait {
             Some(_) => holders.iter().any(|piece| piece.rank() == cause.rank),
             None => why.causes.iter().any(|own| {
                 (own.rank, own.ranks) == (cause.rank, 1) && 4 * own.excess_ns.0 >= target.lost_ns()
             }),
         };
-        if (unusual || target.wait.is_some()) && !slow.iter().any(is_awaited) {
+        let lost = unusual && !why.is_mostly(CauseKind::MoreWork);
+        if (lost || target.wait.is_some()) && !slow.iter().any(is_awaited) {
             slow.clear();
         }
         if !slow.is_empty() {

@@ -159,3 +159,30 @@ fn nobody_is_always_slow_where_all_take_turns() {
         always_slow(&job(ranks, 100, |rank, step| 2 * MS + scatter(step, rank) * US), &[]);
     }
 }
+
+#[test]
+fn each_part_of_a_coupled_job_is_compared_with_itself() {
+    // No region has a name. Ranks 6 to 9 compute longer, and take `ratio` steps for each of the rest.
+    let coupled = |ratio: u32, slow: u32| {
+        Job::run(10, 100, move |job| {
+            let step = job.step;
+            for rank in 0..6 {
+                job.rank(rank).compute(if rank == slow { 5 * MS } else { 4 * MS });
+            }
+            job.allreduce_of(1, &[0, 1, 2, 3, 4, 5]);
+            for part in 0..ratio {
+                for rank in 6..10 {
+                    let length_ns = if rank == slow { 7 * MS } else { 6 * MS } / i64::from(ratio);
+                    job.rank(rank).step(step * ratio + part).compute(length_ns);
+                }
+                (0..2).for_each(|_| job.allreduce_of(2, &[6, 7, 8, 9]));
+            }
+            job.allreduce();
+        })
+    };
+    for ratio in [1, 3] {
+        always_slow(&coupled(ratio, 2), &[2]);
+        always_slow(&coupled(ratio, 8), &[8]);
+        always_slow(&coupled(ratio, 10), &[]);
+    }
+}

@@ -1,7 +1,7 @@
 //! Time lost inside calls, where the graph does not show who they waited for.
 
 use ripplecast_blame::answer::{CauseKind, OffCpuCause, OriginKind, Verdict, WaitKind, Why};
-use ripplecast_trace::{OffCpu, Op, Part, PartKind, Unmodelled};
+use ripplecast_trace::{OffCpu, Op, Part, PartKind, Step, Unmodelled};
 
 use crate::job::{CALL, FLIGHT, Job};
 use crate::support::{Built, MS, US, assert_near, chain, place};
@@ -152,4 +152,27 @@ fn a_path_through_calls_that_are_not_modelled_says_so() {
     let (stalled, usual) = (built.why(STEP), built.why(2));
     assert_eq!((stalled.verdict, candidates(&stalled)), (Verdict::Undecided, vec![1]));
     assert!(usual.notes[0].starts_with("5.000 ms of the critical path"), "{:?}", usual.notes);
+}
+
+#[test]
+fn a_rank_that_was_stopped_in_start_up_is_listed_but_one_that_read_the_input_is_not() {
+    let lost = Part { bytes: STALL as u64, ..Part::new(PartKind::OffCpu(OffCpu::Stopped)) };
+    let built = Built::new(&Job::run(4, 9, |job| {
+        if job.step == 0 {
+            (0..4).for_each(|rank| _ = job.rank(rank).step(Step::NONE.0).compute(MS));
+            job.rank(0).compute(100 * MS);
+            job.allreduce();
+            let end = job.now(2) + STALL;
+            job.rank(2).call(Op::Other, &[], end).call(Op::OffCpu(OffCpu::Stopped), &[lost], end);
+            job.rank(2).call(Op::Resume, &[], end);
+            job.allreduce();
+            (0..4).for_each(|rank| _ = job.rank(rank).step(0));
+        }
+        job.work("work", &[]);
+        job.allreduce();
+    }));
+    let stalls = built.stalls();
+    let origin = stalls.stalls[0].origin.as_ref().unwrap();
+    assert_eq!((stalls.found, origin.rank.0, origin.step), (1, 2, None));
+    assert_near(origin.gain_ns.0, STALL, 10 * US);
 }
