@@ -8,13 +8,15 @@ use std::sync::Arc;
 use ripplecast_sim::{InstructionSet, MemoryGraph, Model, Protocol, Scenario, Task};
 use ripplecast_sim::{partition, run_alone};
 use ripplecast_synth::Spec;
+use ripplecast_tile::Decoder;
+use ripplecast_tile::program::Code;
 use ripplecast_trace::MemoryTrace;
 
 /// As in the binary.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const REPEATS: usize = 5;
+const REPEATS: usize = 3;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -41,6 +43,26 @@ fn main() -> Result<(), Box<dyn Error>> {
         built.plan.shards.len(),
         tiles().map(|tile| tile.len()).sum::<usize>() as f64 / events,
         programs as f64 / events,
+    );
+    let (mut rows, mut lanes, mut instructions, mut stages, mut repeated) = (0, 0, 0, 0, 0);
+    for shard in 0..built.plan.shards.len() {
+        let (mut decoder, mut last) = (Decoder::default(), Arc::default());
+        for window in &built.tiles {
+            let wiring = decoder.program(&window[shard])?.wiring;
+            for row in wiring.instructions.iter().filter(|it| it.code == Code::Row) {
+                (rows, lanes) = (rows + 1, lanes + u64::from(row.mask.count_ones()));
+            }
+            (instructions, stages) = (instructions + wiring.instructions.len(), stages + wiring.stages.len());
+            repeated += usize::from(Arc::ptr_eq(&wiring, &last));
+            last = wiring;
+        }
+    }
+    println!(
+        "{:.1} lanes a row, {:.1} rows a stage, {:.2} instructions an event, {}% of wiring repeats",
+        lanes as f64 / rows as f64,
+        rows as f64 / stages as f64,
+        instructions as f64 / events,
+        100 * repeated / tiles().count(),
     );
     let graph = MemoryGraph::encoded(built.plan, built.tiles);
     for flags in scenarios {
