@@ -52,7 +52,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             for row in wiring.instructions.iter().filter(|it| it.code == Code::Row) {
                 (rows, lanes) = (rows + 1, lanes + u64::from(row.mask.count_ones()));
             }
-            (instructions, stages) = (instructions + wiring.instructions.len(), stages + wiring.stages.len());
+            (instructions, stages) =
+                (instructions + wiring.instructions.len(), stages + wiring.stages.len());
             repeated += usize::from(Arc::ptr_eq(&wiring, &last));
             last = wiring;
         }

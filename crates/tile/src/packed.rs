@@ -3,6 +3,8 @@
 //! A pack is a byte with its width and the size of its base, the base, and then each value less the
 //! base in that many bits. A stream of packs ends with [`PADDING`], so any pack can be read in words.
 
+use std::hint::cold_path;
+
 use crate::program::LANES;
 
 pub const PADDING: [u8; 8] = [0; 8];
@@ -60,11 +62,26 @@ impl<'a> Pack<'a> {
     /// so a reader need only check that it ends at the padding.
     #[inline(always)]
     pub fn take(stream: &mut &'a [u8], count: u32) -> Self {
-        let head = stream.first_chunk().map_or(0, |&word| u64::from_le_bytes(word));
-        let base_bytes = (1 << (head & 3)) >> 1;
-        let width = width_of((head as u8 >> 2).into());
-        let bits = stream.get(1 + base_bytes..).unwrap_or_default();
-        *stream = bits.get((count * width).div_ceil(8) as usize..).unwrap_or_default();
+        // Each pack's place follows from the one before, so all that is rare stays off that path.
+        let Some(&head) = stream.first_chunk() else {
+            cold_path();
+            *stream = &[];
+            return Self { base: 0, width: 0, bits: &[] };
+        };
+        let head = u64::from_le_bytes(head);
+        let (base_bytes, mut width) = ((1 << (head & 3)) >> 1, u32::from(head as u8 >> 2));
+        if width > MAX_PACKED_BITS {
+            cold_path();
+            width = width_of(std::hint::black_box(width));
+        }
+        let bits = &stream[1 + base_bytes..];
+        match bits.get((count * width + 7) as usize / 8..) {
+            Some(rest) => *stream = rest,
+            None => {
+                cold_path();
+                *stream = std::hint::black_box(&[]);
+            }
+        }
         Self { base: ((head >> 8) & ((1 << (8 * base_bytes)) - 1)) as i64, width, bits }
     }
 

@@ -189,6 +189,7 @@ impl Wiring {
                 }
                 _ if mask == 0 || mask & !row != 0 => false,
                 Code::Edge => matches!(before, Code::Wait | Code::Edge) && !self.links.is_empty(),
+                Code::Wait | Code::Cut if before != Code::Row => false,
                 Code::Wait | Code::Cut | Code::Work => (operand as usize) < self.classes.len(),
                 Code::Enter | Code::Post => true,
             };

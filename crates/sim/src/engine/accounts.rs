@@ -8,8 +8,10 @@ use ripplecast_trace::{Nanos, RankId};
 
 use super::tile_run::Bundle;
 use crate::digest::weight;
-use crate::vector::{Lanes, Vector};
+use crate::vector::{Lanes, Single, Vector, prefetch};
 use crate::{Digest, LongestWait, PhaseOutline, RankTotals, RegionTotals, Totals, Waits};
+
+pub(super) type ByKind = [Lanes; WaitKind::COUNT];
 
 /// What the edges of a wait come to.
 pub(super) struct Causes<V> {
@@ -32,14 +34,14 @@ struct BundleTotals {
 pub(super) struct Ledger {
     plan: std::sync::Arc<GraphPlan>,
     pub regions: Vec<RegionTotals>,
-    /// By rank, for the whole trace, since the cause of a wait can be any rank.
+    /// By rank, for the whole trace, since the cause of a wait can be any rank. One more is for none.
     caused_ns: Vec<i64>,
     /// By shard and bundle. Empty for a shard that has booked nothing.
     ranks: Vec<Vec<BundleTotals>>,
     /// A node may stand here more than once.
     heat: BTreeMap<Phase, Vec<(u32, Nanos)>>,
     /// Room for the latest cause of each kind, for a wait that has several.
-    pub by_kind: Option<Box<[Lanes; WaitKind::COUNT]>>,
+    pub by_kind: Box<ByKind>,
 }
 
 impl Ledger {
@@ -47,10 +49,10 @@ impl Ledger {
         Self {
             plan: plan.clone(),
             regions: vec![RegionTotals::default(); plan.regions.len()],
-            caused_ns: vec![0; plan.rank_node.len()],
+            caused_ns: vec![0; plan.rank_node.len() + 1],
             ranks: vec![Vec::new(); plan.shards.len()],
             heat: BTreeMap::new(),
-            by_kind: Some(Box::default()),
+            by_kind: Box::default(),
         }
     }
 
@@ -59,9 +61,9 @@ impl Ledger {
     pub fn book_wait<V: Vector>(
         &mut self,
         bundle: &mut Bundle,
-        region: RegionId,
-        (start, origin): (V, V),
-        (causes, by_kind): (&Causes<V>, &[Lanes; WaitKind::COUNT]),
+        (region, origins): (RegionId, &[i64]),
+        start: V,
+        causes: &Causes<V>,
         late: Mask,
     ) {
         let length = V::splat(0).with(causes.latest - start, late);
@@ -74,43 +76,48 @@ impl Ledger {
         } else {
             let mut reached = start;
             for kind in lanes_of(causes.kinds.into()) {
-                let more = reached.max(V::load(&by_kind[kind], late)) - reached;
+                let more = reached.max(V::load(&self.by_kind[kind], late)) - reached;
                 bundle.waits[kind].add(more, late);
                 waits[kind].0 = waits[kind].0.wrapping_add(more.sum(late));
                 reached = reached + more;
             }
         }
-        let longer = V::load(&bundle.longest_ns, late).less(length, late);
-        length.store(&mut bundle.longest_ns, longer);
-        origin.store(&mut bundle.longest_origin, longer);
+        let first_lane = late.trailing_zeros() as usize;
+        let first_slot = causes.slot.get(first_lane);
+        let has_one_cause = causes.slot.equal(V::splat(first_slot), late) == late;
+        let first = origins[first_slot as usize];
+        let origin =
+            if has_one_cause { V::splat(first) } else { causes.slot.look_up(origins, late) };
+        let longest_ns = V::load(&bundle.longest_ns, late);
+        let longest_origin =
+            V::load(&bundle.longest_origin, late).with(origin, longest_ns.less(length, late));
+        longest_origin.store_all(&mut bundle.longest_origin, late);
+        longest_ns.max(length).store_all(&mut bundle.longest_ns, late);
 
-        let first = origin.get(late.trailing_zeros() as usize);
-        let (rank, region) = (origin >> 32, origin & V::splat(u32::MAX.into()));
-        if origin.equal(V::splat(first), late) == late {
-            self.add_caused(RankId((first >> 32) as u32), RegionId(first as u32), sum_ns);
-        } else if region.equal(V::splat(first & i64::from(u32::MAX)), late) == late {
-            self.add_to_region(RegionId(first as u32), sum_ns);
-            lanes_of(late)
-                .for_each(|lane| self.add_to_rank(RankId(rank.get(lane) as u32), length.get(lane)));
-        } else {
-            for lane in lanes_of(late) {
-                let (rank, region) = (rank.get(lane) as u32, region.get(lane) as u32);
-                self.add_caused(RankId(rank), RegionId(region), length.get(lane));
-            }
+        if has_one_cause {
+            return self.add_caused(RankId((first >> 32) as u32), RegionId(first as u32), sum_ns);
+        }
+        (V::load(&bundle.rank, late).with(origin, late) >> 32).add_to(
+            &mut self.caused_ns,
+            length,
+            late,
+        );
+        let (regions, mut left) = (origin & V::splat(u32::MAX.into()), late);
+        if regions.equal(V::splat(first & i64::from(u32::MAX)), late) == late {
+            return self.add_to_region(RegionId(first as u32), sum_ns);
+        }
+        while left != 0 {
+            let region = regions.get(left.trailing_zeros() as usize);
+            let same = regions.equal(V::splat(region), left);
+            self.add_to_region(RegionId(region as u32), length.sum(same));
+            left &= !same;
         }
     }
 
     #[inline(always)]
     pub fn add_caused(&mut self, rank: RankId, region: RegionId, ns: i64) {
-        self.add_to_rank(rank, ns);
+        Single(rank.0.into()).add_to(&mut self.caused_ns, Single(ns), 1);
         self.add_to_region(region, ns);
-    }
-
-    #[inline(always)]
-    fn add_to_rank(&mut self, rank: RankId, ns: i64) {
-        if let Some(caused_ns) = self.caused_ns.get_mut(rank.index()) {
-            *caused_ns = caused_ns.wrapping_add(ns);
-        }
     }
 
     #[inline(always)]
@@ -132,7 +139,7 @@ impl Ledger {
 
     pub fn into_totals(mut self) -> Totals {
         let caused = |ns: &i64| RankTotals { caused: Nanos(*ns), ..RankTotals::default() };
-        let mut places = vec![(u32::MAX, 0); self.caused_ns.len()];
+        let mut places = vec![(u32::MAX, 0); self.plan.rank_node.len()];
         for (index, (shard, bundles)) in (0..).zip(self.plan.shards.iter().zip(&self.ranks)) {
             let ranks = shard.ranks.iter().take(bundles.len() * LANES);
             ranks.zip(0..).for_each(|(rank, track)| places[rank.index()] = (index, track));
@@ -273,10 +280,11 @@ impl Accounts {
     #[inline(always)]
     pub fn settle<V: Vector>(&mut self, ledger: &mut Ledger, bundles: &mut [Bundle]) -> Booked {
         for (index, bundle) in bundles.iter_mut().enumerate() {
+            prefetch(std::slice::from_ref(bundle), 1, size_of::<Bundle>());
             let (clock, mask) = (V::load(&bundle.clock, Mask::MAX), bundle.in_span);
             self.book_spans(ledger, (index, bundle), clock, mask);
+            let busy_ns = V::load(&std::mem::take(&mut bundle.busy_ns), mask);
             if self.counts_waiting {
-                let busy_ns = V::load(&std::mem::take(&mut bundle.busy_ns), mask);
                 ledger.totals_of(self.shard, index).busy_ns.add(busy_ns, mask);
             }
         }

@@ -18,7 +18,7 @@ use super::baseline::Baseline;
 use super::levels::{Levels, Staged};
 use super::slots::Batch;
 use super::state::ShardState;
-use super::tile_run::{Setting, TileRun};
+use super::tile_run::{Setting, Spares, TileRun};
 use super::timestamps::Timestamps;
 use super::{Checkpoint, Frame, Keeps, Output, Partition, Poll, SimError, Task, Traffic};
 use crate::{Model, ShardDetail, Tally};
@@ -37,6 +37,7 @@ pub(super) struct Context {
     pub decoders: Vec<Decoder>,
     pub detail: Vec<ShardDetail>,
     pub ledger: Ledger,
+    pub spares: Spares,
     /// By variant.
     tallies: Vec<Tally>,
     baseline: Baseline,
@@ -186,6 +187,7 @@ impl Dense {
                 decoders: vec![Decoder::default(); shards.len()],
                 detail: vec![ShardDetail::default(); detailed],
                 ledger: Ledger::new(model.plan()),
+                spares: Spares::default(),
                 tallies: vec![Tally::default(); variants],
                 baseline: Baseline::default(),
                 outgoing: BTreeMap::new(),

@@ -26,7 +26,7 @@ use super::dense::Turn;
 use super::levels::Staged;
 use super::slots::{InletSlots, STRAY};
 use super::state::ShardState;
-use super::tile_run::{Setting, TileRun};
+use super::tile_run::{Setting, Spares, TileRun};
 use super::{Checkpoint, Frame, Output, Partition, Poll, Read, SimError};
 use crate::model::Rules;
 use crate::vector::Lanes;
@@ -70,6 +70,7 @@ pub fn difference(
         sleepers: BTreeMap::new(),
         awake: BTreeMap::new(),
         queue: BinaryHeap::new(),
+        spares: Spares::default(),
         shifts: Vec::new(),
         counts: [0; 2],
     }))
@@ -79,11 +80,11 @@ pub fn difference(
 pub(super) fn recorded_tile(
     setting: Setting<'_>,
     program: Program,
-    inputs: &Inputs,
-    offset_ns: i64,
+    (inputs, offset_ns): (&Inputs, i64),
+    spares: &mut Spares,
 ) -> Result<Staged, SimError> {
     let state = recorded_state(&program, inputs, Nanos(offset_ns));
-    Ok(with_inlets(TileRun::new(setting, program, state)?, inputs, Nanos(offset_ns)))
+    Ok(with_inlets(TileRun::new(setting, program, (state, spares))?, inputs, Nanos(offset_ns)))
 }
 
 fn moved(value: Arrival, offset: Nanos) -> Arrival {
@@ -154,6 +155,7 @@ struct Difference {
     queue: BinaryHeap<Reverse<(u32, ShardId)>>,
     /// Of the awake tiles, as recorded and as changed.
     ledgers: [Ledger; 2],
+    spares: Spares,
     shifts: Vec<Shift>,
     /// Sections of single tiles: those that woke, and all.
     counts: [u64; 2],
@@ -227,10 +229,14 @@ impl Difference {
             .unwrap_or_else(|| recorded_state(program, inputs, offset));
         let setting = self.turn.setting(model, shard);
         let as_recorded = Setting { rules: &self.as_recorded, ..setting };
-        let mut recorded = recorded_tile(as_recorded, program.clone(), inputs, offset.0)?;
+        let mut recorded =
+            recorded_tile(as_recorded, program.clone(), (inputs, offset.0), &mut self.spares)?;
         let decoder = self.decoders.entry(shard).or_default();
-        let mut changed =
-            with_inlets(TileRun::decode(setting, (decoder, bytes), state)?, inputs, offset);
+        let mut changed = with_inlets(
+            TileRun::decode(setting, (decoder, bytes), (state, &mut self.spares))?,
+            inputs,
+            offset,
+        );
         if let Some(cut) = before {
             for (tile, rules) in [(&mut recorded, as_recorded.rules), (&mut changed, setting.rules)]
             {
@@ -409,6 +415,8 @@ impl Difference {
             }
         }
         self.add(digest, &[(phase, outline)]);
+        let runs = awake.into_values().flat_map(|own| [own.recorded.run, own.changed.run]);
+        runs.for_each(|run| self.spares.keep(run));
         (self.after, self.wave().offset) = (was_last.time, offset + by);
         Ok(())
     }

@@ -7,17 +7,23 @@
 //!
 //! It checks nothing about order. Whoever calls it must know that the slots that it reads are filled.
 
+use std::hint::cold_path;
+
 use ripplecast_tile::packed::Pack;
 use ripplecast_tile::program::{Code, Instruction, LANES, Mask, lanes_of};
-use ripplecast_tile::{Phase, WaitKind, Wiring, WorkKind};
+use ripplecast_tile::{Wiring, WorkKind};
 
-use super::accounts::{Causes, Ledger};
-use super::tile_run::{Cursor, TileRun};
+use super::accounts::{Accounts, ByKind, Causes, Ledger};
+use super::slots::Slots;
+use super::tile_run::{Bundle, Cursor, Prices, State, TileRun};
 use crate::digest::weight;
 use crate::effects::{HALF, ONE, scale};
 use crate::model::Rules;
-use crate::noise;
-use crate::vector::{Lanes, Single, Vector, Vectorised};
+use crate::noise::{self, Detours};
+use crate::vector::{Single, Vector, Vectorised, prefetch};
+
+/// How many edges ahead the slots that they read are asked for.
+const EDGES_AHEAD: usize = 4 * LANES + LANES / 2;
 
 /// Runs the instructions from a cursor up to `until`, which is where a row or a join begins.
 pub(super) struct Execute<'a> {
@@ -29,6 +35,7 @@ pub(super) struct Execute<'a> {
 }
 
 /// A [`Cursor`] as what is left of each list.
+#[derive(Clone, Copy)]
 struct Tape<'a> {
     instructions: &'a [Instruction],
     times: &'a [u8],
@@ -73,20 +80,55 @@ impl Vectorised for Execute<'_> {
 
     #[inline(always)]
     fn run<V: Vector>(self) {
-        let Self { run, rules, ledger, cursor, until } = self;
-        let TileRun { program, state, .. } = run;
+        let State { prices, ready_log, .. } = &self.run.state;
+        match prices.scales
+            || prices.effects.varies
+            || prices.leaves_edges_out
+            || ready_log.is_some()
+        {
+            true => self.rows::<V, false>(),
+            false => self.rows::<V, true>(),
+        }
+    }
+}
+
+impl Execute<'_> {
+    /// It is `PLAIN` if times are as the program has them and nothing is logged.
+    #[inline(always)]
+    fn rows<V: Vector, const PLAIN: bool>(self) {
+        let Self { run: TileRun { program, state, .. }, rules, ledger, cursor, until } = self;
+        let State { bundles, detours, slots, prices, accounts, ready_log } = state;
         let (wiring, times) = (&*program.wiring, &program.times[..]);
         let mut tape = Tape::new(wiring, times, cursor, until);
-        let mut kernel = Kernel { wiring, rules, ledger, state };
+        let sources = if detours.is_empty() { 0 } else { rules.patterns.len() };
+        let mut kernel =
+            Kernel::<PLAIN> { wiring, rules, ledger, slots, prices, accounts, ready_log };
         while let Some(Instruction { code, mask, operand, .. }) = tape.next_if(|_| true) {
             if code == Code::Join {
                 let inputs = &wiring.join_slot[cursor.input as usize..][..operand as usize];
-                kernel.state.slots.join::<V>(cursor.join, inputs);
+                kernel.slots.join::<V>(cursor.join, inputs);
                 (cursor.input, cursor.join) = (cursor.input + operand, cursor.join + 1);
-            } else if mask.is_power_of_two() {
-                kernel.row::<Single>(&mut tape, operand as usize, mask);
+                continue;
+            }
+            assert!(code == Code::Row, "wiring is checked");
+            let index = operand as usize;
+            prefetch(bundles, index + 1, Bundle::HOT_BYTES);
+            prefetch(detours, (index + 1) * sources, size_of::<Detours>() * 2 / 3);
+            prefetch(tape.times, 128, 192);
+            prefetch(tape.instructions, 16, 128);
+            let row = Row {
+                index,
+                mask,
+                bundle: &mut bundles[index],
+                detours: &mut detours[index * sources..][..sources],
+            };
+            if mask.is_power_of_two() {
+                V::apart(
+                    #[inline(always)]
+                    || kernel.row::<Single>(&mut tape, row),
+                );
             } else {
-                kernel.row::<V>(&mut tape, operand as usize, mask);
+                kernel.row::<V>(&mut tape, row);
             }
         }
         cursor.instruction = until;
@@ -97,104 +139,99 @@ impl Vectorised for Execute<'_> {
 }
 
 /// When the wait of a row with one track, at the cursor, will end. It changes nothing.
-pub(super) fn ready_ns(run: &TileRun, cursor: &Cursor) -> i64 {
-    let wiring = &*run.program.wiring;
+pub(super) fn ready_ns(run: &TileRun, cursor: &Cursor, by_kind: &mut ByKind) -> i64 {
+    let (wiring, State { bundles, slots, prices, .. }) = (&*run.program.wiring, &run.state);
     let mut tape = Tape::new(wiring, &run.program.times, cursor, wiring.instructions.len() as u32);
     let [row, wait] = [(); 2].map(|()| tape.next_if(|_| true).expect("a row has its wait"));
-    let clock = Single::load(&run.state.bundles[row.operand as usize].clock, row.mask);
+    let bundle = &bundles[row.operand as usize];
+    let start = Single::load(&bundle.clock, row.mask);
     tape.unpack::<Single>(row.mask);
-    run.state
-        .causes(
-            &mut tape,
-            row.operand as usize,
-            wait,
-            clock,
-            &mut [Lanes::default(); WaitKind::COUNT],
-        )
-        .ready
-        .0
+    causes::<Single, false>((&mut tape, slots, prices), (bundle, wait), start, by_kind).ready.0
 }
 
-struct Kernel<'a> {
+struct Kernel<'a, const PLAIN: bool> {
     wiring: &'a Wiring,
     rules: &'a Rules,
     ledger: &'a mut Ledger,
-    state: &'a mut super::tile_run::State,
+    slots: &'a mut Slots,
+    prices: &'a mut Prices,
+    accounts: &'a mut Accounts,
+    ready_log: &'a mut Option<Vec<Vec<i64>>>,
 }
 
-impl Kernel<'_> {
+/// Some lanes of the bundle at an index.
+struct Row<'a> {
+    index: usize,
+    mask: Mask,
+    bundle: &'a mut Bundle,
+    detours: &'a mut [Detours],
+}
+
+impl<const PLAIN: bool> Kernel<'_, PLAIN> {
     #[inline(always)]
-    fn row<V: Vector>(&mut self, tape: &mut Tape<'_>, bundle: usize, row: Mask) {
-        let sources = self.rules.patterns.len();
-        let noisy = if self.state.detours.is_empty() {
-            0..0
-        } else {
-            bundle * sources..(bundle + 1) * sources
-        };
-        let mut clock = V::load(&self.state.bundles[bundle].clock, row);
-        let mut quiet_ns = noise::quiet_ns::<V>(&self.state.detours[noisy.clone()], row);
-        let (mut busy_ns, mut has_waited) = (V::splat(0), 0);
-        while let Some(instruction) = tape.next_if(|code| !matches!(code, Code::Row | Code::Join)) {
-            let Instruction { code, mask, operand, .. } = instruction;
-            match code {
-                Code::Work => {
-                    let mut work_ns = tape.unpack::<V>(mask);
-                    if self.state.scales {
-                        work_ns = self.scaled(bundle, instruction, work_ns);
-                    }
-                    let mut end = clock + work_ns;
-                    if quiet_ns.less(end, mask) != 0 {
-                        // Work of no length takes no time, but a wait cannot end inside a detour.
-                        let mut left = V::splat(0).less(work_ns, mask) | has_waited & mask;
-                        while left != 0 {
-                            let (same, profile) = self.state.profile::<V>(bundle, left);
-                            let active = self.state.effects.of(profile, operand).noise;
-                            let detours = &mut self.state.detours[noisy.clone()];
-                            let sources = (self.rules.patterns.as_slice(), detours);
-                            end = noise::finish(sources, active, [clock, end], same);
-                            left &= !same;
-                        }
-                        quiet_ns = noise::quiet_ns(&self.state.detours[noisy.clone()], row);
-                    }
-                    if self.wiring.classes[operand as usize].kind == WorkKind::Compute {
-                        busy_ns = busy_ns + (end - clock);
-                    }
-                    (clock, has_waited) = (end, 0);
+    fn row<V: Vector>(&mut self, outer: &mut Tape<'_>, mut row: Row<'_>) {
+        // A copy of its own stays in registers.
+        let mut tape = *outer;
+        let (mut clock, mut has_waited) = (V::load(&row.bundle.clock, row.mask), 0);
+        if let Some(wait) = tape.next_if(|code| matches!(code, Code::Wait | Code::Cut)) {
+            (clock, has_waited) = (self.wait(&mut tape, &mut row, wait, clock), wait.mask);
+        }
+        let mut quiet_ns = noise::quiet_ns::<V>(row.detours, row.mask);
+        let mut busy_ns = V::load(&row.bundle.busy_ns, row.mask);
+        loop {
+            if let Some(work) = tape.next_if(|code| code == Code::Work) {
+                let mut work_ns = tape.unpack::<V>(work.mask);
+                if !PLAIN && self.prices.scales {
+                    work_ns = self.scaled(row.bundle, work, work_ns);
                 }
-                Code::Post => {
-                    let origin =
-                        V::load(&self.state.bundles[bundle].rank, mask) + V::splat(operand.into());
-                    clock.compress(&mut self.state.slots.times[tape.post..], mask);
-                    origin.compress(&mut self.state.slots.origins[tape.post..], mask);
-                    tape.post += mask.count_ones() as usize;
+                let mut end = clock + work_ns;
+                if quiet_ns.less(end, work.mask) != 0 {
+                    cold_path();
+                    // Work of no length takes no time, but a wait cannot end inside a detour.
+                    let mask = V::splat(0).less(work_ns, work.mask) | has_waited & work.mask;
+                    let (work, span) = (Instruction { mask, ..work }, [clock, end]);
+                    [end, quiet_ns] = V::apart(
+                        #[inline(always)]
+                        || self.interrupted(&mut row, work, span),
+                    );
                 }
-                Code::Wait | Code::Cut => {
-                    clock = self.wait(tape, bundle, instruction, clock);
-                    has_waited = mask;
+                if self.wiring.classes[work.operand as usize].kind == WorkKind::Compute {
+                    busy_ns = busy_ns + (end - clock);
                 }
-                Code::Enter => {
-                    let phases = tape.unpack::<V>(mask);
-                    self.enter(bundle, mask, phases, clock);
-                }
-                Code::Edge | Code::Row | Code::Join => unreachable!("wiring is checked"),
+                (clock, has_waited) = (end, 0);
+            } else if let Some(Instruction { mask, operand, .. }) =
+                tape.next_if(|code| code == Code::Post)
+            {
+                let origin = V::load(&row.bundle.rank, mask) + V::splat(operand.into());
+                clock.compress(&mut self.slots.times[tape.post..], mask);
+                origin.compress(&mut self.slots.origins[tape.post..], mask);
+                tape.post += mask.count_ones() as usize;
+            } else if let Some(Instruction { mask, .. }) = tape.next_if(|code| code == Code::Enter)
+            {
+                cold_path();
+                let entered = [tape.unpack::<V>(mask), clock];
+                V::apart(
+                    #[inline(always)]
+                    || self.enter(&mut row, mask, entered),
+                );
+            } else {
+                break;
             }
         }
-        clock.store(&mut self.state.bundles[bundle].clock, row);
-        if self.state.accounts.counts_waiting {
-            self.state.bundles[bundle].busy_ns.add(busy_ns, row);
-        }
+        clock.store_all(&mut row.bundle.clock, row.mask);
+        busy_ns.store_all(&mut row.bundle.busy_ns, row.mask);
+        *outer = tape;
     }
 
     #[inline(always)]
-    fn scaled<V: Vector>(&mut self, bundle: usize, work: Instruction, mut ns: V) -> V {
+    fn scaled<V: Vector>(&self, bundle: &mut Bundle, work: Instruction, mut ns: V) -> V {
         let mut left = work.mask;
         while left != 0 {
-            let (same, profile) = self.state.profile::<V>(bundle, left);
-            let factor = self.state.effects.of(profile, work.operand).work;
-            if factor != ONE {
-                let fraction = &mut self.state.bundles[bundle].fraction;
-                let (scaled_ns, rest) = scale(ns, factor, V::load(fraction, same));
-                rest.store(fraction, same);
+            let (same, effect) = self.prices.effect::<V>(bundle, work.operand, left);
+            if effect.work != ONE {
+                let fraction = V::load(&bundle.fraction, same);
+                let (scaled_ns, rest) = scale(ns, effect.work, fraction);
+                fraction.with(rest, same).store_all(&mut bundle.fraction, same);
                 ns = ns.with(scaled_ns, same);
             }
             left &= !same;
@@ -202,122 +239,125 @@ impl Kernel<'_> {
         ns
     }
 
+    /// When work that would last from one time to another really ends, and when the next detour starts.
+    #[inline(always)]
+    fn interrupted<V: Vector>(
+        &self,
+        row: &mut Row<'_>,
+        work: Instruction,
+        [start, mut end]: [V; 2],
+    ) -> [V; 2] {
+        let mut left = work.mask;
+        while left != 0 {
+            let (same, effect) = self.prices.effect::<V>(row.bundle, work.operand, left);
+            end = noise::finish(
+                (&self.rules.patterns, row.detours),
+                effect.noise,
+                [start, end],
+                same,
+            );
+            left &= !same;
+        }
+        [end, noise::quiet_ns(row.detours, row.mask)]
+    }
+
     #[inline(always)]
     fn wait<V: Vector>(
         &mut self,
         tape: &mut Tape<'_>,
-        bundle: usize,
+        row: &mut Row<'_>,
         wait: Instruction,
         start: V,
     ) -> V {
-        let (state, mask) = (&mut *self.state, wait.mask);
-        let event = V::load(&state.bundles[bundle].event, mask) + tape.unpack(mask);
-        let mut by_kind = std::mem::take(&mut self.ledger.by_kind).expect("it is put back");
-        let causes = state.causes(tape, bundle, wait, start, &mut by_kind);
-        let own = &mut state.bundles[bundle];
-        event.store(&mut own.event, mask);
-        let weight = weight(V::load(&own.rank, mask), event);
-        state.accounts.wait_digest.add(weight * (causes.ready - start), mask);
-        if state.scales {
-            V::splat(HALF).store(&mut own.fraction, mask);
-        }
+        let (bundle, mask) = (&mut *row.bundle, wait.mask);
+        let event = V::load(&bundle.event, mask) + tape.unpack(mask);
+        event.store_all(&mut bundle.event, mask);
+        let by_kind = &mut self.ledger.by_kind;
+        let causes =
+            causes::<V, PLAIN>((tape, self.slots, self.prices), (bundle, wait), start, by_kind);
+        let weight = weight(V::load(&bundle.rank, mask), event);
+        self.accounts.wait_digest.add(weight * (causes.ready - start), mask);
         let late = start.less(causes.latest, mask);
-        if late != 0 && state.accounts.counts_waiting {
+        if late != 0 && self.accounts.counts_waiting {
             let region = self.wiring.classes[wait.operand as usize].region;
-            let origin = causes.slot.look_up(&state.slots.origins, late);
-            self.ledger.book_wait(own, region, (start, origin), (&causes, &by_kind), late);
+            self.ledger.book_wait(bundle, (region, &self.slots.origins), start, &causes, late);
         }
-        self.ledger.by_kind = Some(by_kind);
-        if let Some(log) = state.ready_log.as_mut().filter(|_| wait.code == Code::Wait) {
-            lanes_of(mask).for_each(|lane| log[bundle * LANES + lane].push(causes.ready.get(lane)));
+        if !PLAIN {
+            V::load(&bundle.fraction, mask)
+                .with(V::splat(HALF), mask)
+                .store_all(&mut bundle.fraction, mask);
+            if let Some(log) = self.ready_log.as_mut().filter(|_| wait.code == Code::Wait) {
+                let ready = causes.ready;
+                lanes_of(mask).for_each(|lane| log[row.index * LANES + lane].push(ready.get(lane)));
+            }
         }
         start.with(causes.ready, mask)
     }
 
     #[inline(always)]
-    fn enter<V: Vector>(&mut self, bundle: usize, mask: Mask, phases: V, clock: V) {
-        let state = &mut *self.state;
-        state.accounts.enter(
-            self.ledger,
-            (bundle, &mut state.bundles[bundle]),
-            phases,
-            clock,
-            mask,
-        );
-        if state.effects.varies {
-            state.choose_profiles(self.rules, &self.wiring.classes, bundle, mask, |lane| {
-                Phase(phases.get(lane) as u32)
-            });
+    fn enter<V: Vector>(&mut self, row: &mut Row<'_>, mask: Mask, [phases, clock]: [V; 2]) {
+        self.accounts.enter(self.ledger, (row.index, row.bundle), phases, clock, mask);
+        if !PLAIN && self.prices.effects.varies {
+            self.prices.choose_profiles(self.rules, &self.wiring.classes, row.bundle, mask);
         }
     }
 }
 
-impl super::tile_run::State {
-    /// The profile of the first of some lanes, and all of them that share it.
-    #[inline(always)]
-    fn profile<V: Vector>(&self, bundle: usize, mask: Mask) -> (Mask, usize) {
-        if !self.effects.varies {
-            return (mask, 0);
-        }
-        let profiles = &self.bundles[bundle].profile;
-        let first = profiles.0[mask.trailing_zeros() as usize % LANES];
-        (V::load(profiles, mask).equal(V::splat(first), mask), first as usize)
+/// Reads the edges of a wait. If they are of several kinds, `by_kind` gets the latest of each.
+#[inline(always)]
+fn causes<V: Vector, const PLAIN: bool>(
+    (tape, slots, prices): (&mut Tape<'_>, &Slots, &Prices),
+    (bundle, wait): (&Bundle, Instruction),
+    start: V,
+    by_kind: &mut ByKind,
+) -> Causes<V> {
+    if wait.code == Code::Cut {
+        let slot = tape.edge_slot[0];
+        tape.skip_edges(1);
+        let latest = V::splat(slots.times[slot as usize]);
+        let (ready, kinds) = (start.max(latest), 1 << wait.kind as u8);
+        return Causes { ready, latest, slot: V::splat(slot.into()), kinds };
     }
-
-    /// Reads the edges of a wait. If they are of several kinds, `by_kind` gets the latest of each.
-    #[inline(always)]
-    fn causes<V: Vector>(
-        &self,
-        tape: &mut Tape<'_>,
-        bundle: usize,
-        wait: Instruction,
-        start: V,
-        by_kind: &mut [Lanes; WaitKind::COUNT],
-    ) -> Causes<V> {
-        if wait.code == Code::Cut {
-            let slot = tape.edge_slot[0];
-            tape.skip_edges(1);
-            let latest = V::splat(self.slots.times[slot as usize]);
-            let (ready, kinds) = (start.max(latest), 1 << wait.kind as u8);
-            return Causes { ready, latest, slot: V::splat(slot.into()), kinds };
+    let mut all = Causes { ready: start, latest: start, slot: V::splat(0), kinds: 0 };
+    while let Some(edge) = tape.next_if(|code| code == Code::Edge) {
+        let (mut mask, first) = (edge.mask, tape.edge_slot[0]);
+        let slot = V::expand(tape.edge_slot, mask);
+        slots.prefetch(tape.edge_slot.get(EDGES_AHEAD));
+        let link_ns = V::expand(tape.edge_link, mask).look_up(&prices.link_ns, mask);
+        prefetch(tape.edge_slot, 3 * EDGES_AHEAD, 64);
+        prefetch(tape.edge_link, 2 * EDGES_AHEAD, 64);
+        tape.skip_edges(mask.count_ones() as usize);
+        // The members of a collective all wait for one slot.
+        let time = match edge.operand == 1 && slot.equal(V::splat(first.into()), mask) == mask {
+            true => V::splat(slots.times[first as usize]),
+            false => slot.look_up(&slots.times, mask),
+        };
+        let mut cost_ns = (link_ns - tape.unpack(mask)).max(V::splat(0));
+        let mut left = if !PLAIN && prices.scales { mask } else { 0 };
+        while left != 0 {
+            let (same, effect) = prices.effect::<V>(bundle, wait.operand, left);
+            let factor = effect.edge[edge.operand as usize % 2];
+            if factor != ONE {
+                cost_ns = cost_ns.with(scale(cost_ns, factor, V::splat(HALF)).0, same);
+            }
+            left &= !same;
         }
-        let mut all = Causes { ready: start, latest: start, slot: V::splat(0), kinds: 0 };
-        while let Some(edge) = tape.next_if(|code| code == Code::Edge) {
-            let mut mask = edge.mask;
-            let slot = V::expand(tape.edge_slot, mask);
-            let link_ns = V::expand(tape.edge_link, mask).look_up(&self.link_ns, mask);
-            tape.skip_edges(mask.count_ones() as usize);
-            let time = slot.look_up(&self.slots.times, mask);
-            let mut cost_ns = (link_ns - tape.unpack(mask)).max(V::splat(0));
-            if self.scales {
-                let mut left = mask;
-                while left != 0 {
-                    let (same, profile) = self.profile::<V>(bundle, left);
-                    let factor =
-                        self.effects.of(profile, wait.operand).edge[edge.operand as usize % 2];
-                    if factor != ONE {
-                        cost_ns = cost_ns.with(scale(cost_ns, factor, V::splat(HALF)).0, same);
-                    }
-                    left &= !same;
-                }
-            }
-            if self.leaves_edges_out {
-                mask &= !link_ns.less(V::splat(0), mask);
-            }
-            all.ready = all.ready.with(all.ready.max(time + cost_ns), mask);
-            let kind = 1 << edge.kind as u8;
-            if all.kinds & !kind != 0 {
-                if all.kinds.is_power_of_two() {
-                    by_kind.iter_mut().for_each(|latest| start.store(latest, wait.mask));
-                    all.latest.store(&mut by_kind[all.kinds.ilog2() as usize], wait.mask);
-                }
-                let latest = &mut by_kind[edge.kind as usize];
-                V::load(latest, mask).max(time).store(latest, mask);
-            }
-            let later = all.latest.less(time, mask);
-            (all.latest, all.slot) = (all.latest.with(time, later), all.slot.with(slot, later));
-            all.kinds |= kind;
+        if !PLAIN && prices.leaves_edges_out {
+            mask &= !link_ns.less(V::splat(0), mask);
         }
-        all
+        all.ready = all.ready.with(all.ready.max(time + cost_ns), mask);
+        let kind = 1 << edge.kind as u8;
+        if all.kinds & !kind != 0 {
+            if all.kinds.is_power_of_two() {
+                all.latest.store_all(&mut by_kind[all.kinds.ilog2() as usize], wait.mask);
+            }
+            let own = &mut by_kind[edge.kind as usize];
+            let latest = if all.kinds & kind == 0 { start } else { V::load(own, wait.mask) };
+            latest.with(latest.max(time), mask).store_all(own, wait.mask);
+        }
+        let later = all.latest.less(time, mask);
+        (all.latest, all.slot) = (all.latest.with(time, later), all.slot.with(slot, later));
+        all.kinds |= kind;
     }
+    all
 }

@@ -9,14 +9,16 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use ripplecast_tile::program::Prefix;
+use ripplecast_tile::program::{Cut, Prefix};
 use ripplecast_tile::{Arrival, ShardId, Wiring};
 
-use super::SimError;
+use super::accounts::Ledger;
 use super::dense::{Context, Scheduler, Start, Turn};
 use super::slots::{Batch, InletSlots, STRAY, UNFILLED};
 use super::state::ShardState;
-use super::tile_run::{Cursor, Events, Setting, TileRun};
+use super::tile_run::{Cursor, Events, Parked, Setting, TileRun};
+use super::{Keeps, SimError};
+use crate::Model;
 use crate::detail::expand;
 
 /// A tile's way through its stages.
@@ -58,11 +60,7 @@ impl Staged {
     }
 
     /// Runs the next stage, and gives its part of the list of sends.
-    pub fn step(
-        &mut self,
-        setting: Setting<'_>,
-        ledger: &mut super::accounts::Ledger,
-    ) -> Range<usize> {
+    pub fn step(&mut self, setting: Setting<'_>, ledger: &mut Ledger) -> Range<usize> {
         let until = self.wiring().stages[self.stage].instructions;
         self.run.execute(setting, ledger, &mut self.cursor, until);
         self.pass()
@@ -103,6 +101,13 @@ struct Open {
 }
 
 impl Open {
+    fn lacks_only_its_last_cut(&self) -> bool {
+        let (wiring, stage) = (self.staged.wiring(), self.staged.stage);
+        let is_last =
+            |cut: &Cut| cut.wait_level == wiring.stages[stage].level && wiring.carry == [cut.last];
+        stage + 1 == wiring.stages.len() && wiring.cuts.get(self.cuts).is_some_and(is_last)
+    }
+
     fn can_run(&mut self) -> bool {
         let [needs, _] = self.staged.lists(self.staged.stage);
         let needs = &self.staged.wiring().needs[needs];
@@ -136,6 +141,9 @@ enum Place {
     /// With the values that have come for it.
     Unopened(Bytes, Vec<(ShardId, u32, Arrival)>),
     Open(Box<Open>),
+    /// It only waits for the last entry into the cut that ends its window, or has just got that.
+    /// Meanwhile other tiles use its memory.
+    Parked(Box<Open>, Vec<Parked>, Option<Arrival>),
     /// Also while it runs.
     Done,
 }
@@ -164,19 +172,20 @@ impl Levels {
         }
     }
 
-    fn open_next(&mut self, context: &mut Context) -> Result<bool, SimError> {
+    fn open_next(&mut self, model: &Model, context: &mut Context) -> Result<bool, SimError> {
         let (place, Some(start)) = (self.opened, self.starts.next()) else { return Ok(false) };
         let Place::Unopened(bytes, held) = std::mem::replace(&mut self.places[place], Place::Done)
         else {
             unreachable!("tiles are opened in order")
         };
-        let (model, shard) = (context.model.clone(), context.shard(place));
-        let setting = self.turn.setting(&model, shard);
+        let shard = context.shard(place);
+        let setting = self.turn.setting(model, shard);
         let (decoder, state) = (&mut context.decoders[place], start.state(setting));
-        let mut events = None;
-        let run = if context.task.keeps == super::Keeps::Detail {
-            let (own, began) =
-                (Events::new(setting, decoder.detail(&bytes)?, &state)?, state.clone());
+        let (mut events, began) =
+            (None, (context.task.keeps == Keeps::Detail).then(|| state.clone()));
+        let state = (state, &mut context.spares);
+        let run = if let Some(began) = began {
+            let own = Events::new(setting, decoder.detail(&bytes)?, &began)?;
             let mut run = match setting.rules.changes_an_event(model.plan(), setting.window, shard)
             {
                 true => {
@@ -212,7 +221,7 @@ impl Levels {
     fn deliver(
         &mut self,
         (from, place): (ShardId, usize),
-        values: impl Iterator<Item = (u32, Arrival)>,
+        mut values: impl Iterator<Item = (u32, Arrival)>,
     ) -> Result<(), SimError> {
         match &mut self.places[place] {
             Place::Unopened(_, held) => held.extend(values.map(|(at, value)| (from, at, value))),
@@ -223,18 +232,36 @@ impl Levels {
                     self.runnable.push(place);
                 }
             }
+            Place::Parked(.., last) => {
+                let value = values.next().filter(|_| last.is_none() && values.next().is_none());
+                *last = Some(value.ok_or(STRAY)?.1);
+                self.runnable.push(place);
+            }
             Place::Done => return Err(SimError::Inconsistent("a value came for a finished tile")),
         }
         Ok(())
     }
 
     /// Runs a tile as far as it can go. Returns how many instructions that was.
-    fn run_tile(&mut self, context: &mut Context, place: usize) -> Result<u32, SimError> {
-        let Place::Open(mut open) = std::mem::replace(&mut self.places[place], Place::Done) else {
-            unreachable!("only open tiles are listed")
+    fn run_tile(
+        &mut self,
+        model: &Model,
+        context: &mut Context,
+        place: usize,
+    ) -> Result<u32, SimError> {
+        let mut open = match std::mem::replace(&mut self.places[place], Place::Done) {
+            Place::Open(open) => open,
+            Place::Parked(mut open, parked, Some(last)) => {
+                context.spares.unpark(&mut open.staged.run, parked);
+                let slot = open.staged.wiring().cuts[open.cuts].last;
+                open.staged.run.state.slots.set(slot, last);
+                open.received.fill(u32::MAX);
+                open
+            }
+            _ => unreachable!("only tiles that can run are listed"),
         };
-        let (model, from) = (context.model.clone(), context.shard(place));
-        let (setting, first) = (self.turn.setting(&model, from), open.staged.cursor.instruction);
+        let from = context.shard(place);
+        let (setting, first) = (self.turn.setting(model, from), open.staged.cursor.instruction);
         while open.staged.level().is_some() && open.can_run() {
             open.met = 0;
             let sends = match open.staged.wiring().cuts.get(open.cuts).copied() {
@@ -260,7 +287,14 @@ impl Levels {
         let done = open.staged.cursor.instruction - first;
         if open.staged.level().is_some() {
             open.is_listed = false;
-            self.places[place] = Place::Open(open);
+            self.places[place] =
+                if context.task.keeps == Keeps::Summaries && open.lacks_only_its_last_cut() {
+                    context.book(setting, self.turn, (&mut open.staged.run, open.cuts));
+                    let parked = context.spares.park(&mut open.staged.run);
+                    Place::Parked(open, parked, None)
+                } else {
+                    Place::Open(open)
+                };
             return Ok(done);
         }
         let Open { staged: Staged { mut run, cursor, .. }, cuts, events, .. } = *open;
@@ -272,8 +306,10 @@ impl Levels {
             let slots = (0..run.program.wiring.slots())
                 .map(|slot| run.state.slots.get(events.detail.program_slot(slot)));
             let slots = slots.collect();
-            context.detail[place] = expand(setting, events, began, (slots, run.state.ready_log))?;
+            context.detail[place] =
+                expand(setting, events, began, (slots, run.state.ready_log.take()))?;
         }
+        context.spares.keep(run);
         Ok(done)
     }
 }
@@ -285,11 +321,11 @@ impl Scheduler for Levels {
     }
 
     fn work(&mut self, context: &mut Context, budget: &mut i64) -> Result<bool, SimError> {
-        let mut worked = false;
+        let (model, mut worked) = (context.model.clone(), false);
         while *budget > 0 {
             if let Some(place) = self.runnable.pop() {
-                *budget -= 1 + i64::from(self.run_tile(context, place)?);
-            } else if !self.open_next(context)? {
+                *budget -= 1 + i64::from(self.run_tile(&model, context, place)?);
+            } else if !self.open_next(&model, context)? {
                 break;
             }
             worked = true;

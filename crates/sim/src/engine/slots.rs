@@ -6,7 +6,7 @@ use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
 use super::SimError;
-use crate::vector::Vector;
+use crate::vector::{Vector, prefetch};
 
 /// The time in a slot that a scheduler is waiting for.
 pub(super) const UNFILLED: i64 = i64::MIN;
@@ -21,10 +21,21 @@ pub(super) struct Slots {
 }
 
 impl Slots {
-    pub fn new(count: u32) -> Self {
+    /// They may hold anything.
+    pub fn make_room(&mut self, count: u32) {
         // No table may be empty, and one of exactly a vector's length is taken for a small one.
         let count = (count as usize).max(LANES + 1);
-        Self { times: vec![0; count], origins: vec![0; count] }
+        if self.times.len() < count {
+            *self = Self { times: vec![0; count + count / 8], origins: vec![0; count + count / 8] };
+        }
+    }
+
+    /// Asks for the memory around a slot.
+    #[inline(always)]
+    pub fn prefetch(&self, slot: Option<&u32>) {
+        let first = slot.map_or(0, |&slot| (slot as usize).wrapping_sub(LANES / 2));
+        prefetch(&self.times, first, 192);
+        prefetch(&self.origins, first, 192);
     }
 
     #[inline]

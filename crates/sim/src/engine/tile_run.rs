@@ -11,17 +11,21 @@ use super::accounts::{Accounts, Booked, Ledger};
 use super::kernel::Execute;
 use super::slots::Slots;
 use super::state::{ShardState, after_cut};
-use crate::effects::{Effects, HALF};
+use crate::effects::{Effect, Effects, HALF};
 use crate::model::Rules;
 use crate::noise::Detours;
 use crate::priced::{LEFT_OUT, Pricing, link_price};
-use crate::vector::{Lanes, Vector, Vectorised};
+use crate::vector::{Lanes, Vector, Vectorised, prefetch};
 use crate::{Costs, Model};
 
 /// Up to [`LANES`] ranks, with what every row needs first.
 #[derive(Clone, Debug, Default)]
 #[repr(C)]
 pub(super) struct Bundle {
+    /// The lanes that have entered a phase.
+    pub in_span: Mask,
+    /// A bit for each of `waits` that may not be zero.
+    pub kinds: u8,
     pub clock: Lanes,
     /// Each rank's number, times 2^32.
     pub rank: Lanes,
@@ -38,10 +42,48 @@ pub(super) struct Bundle {
     pub node: Lanes,
     /// The time up to which the span is booked.
     pub booked: Lanes,
-    /// The lanes that have entered a phase.
-    pub in_span: Mask,
-    /// A bit for each of `waits` that may not be zero.
-    pub kinds: u8,
+}
+
+impl Bundle {
+    /// As far as the waiting for senders.
+    pub const HOT_BYTES: usize = std::mem::offset_of!(Self, waits) + size_of::<Lanes>();
+}
+
+/// The memory of tiles that are finished, for those to come. The last is likely still in the cache.
+#[derive(Debug, Default)]
+pub(super) struct Spares(Vec<(Vec<Bundle>, Slots)>);
+
+/// All of a bundle that its wait for a cut needs.
+#[derive(Debug)]
+pub(super) struct Parked([Lanes; 5], Mask);
+
+impl Spares {
+    /// Takes the memory of a settled tile that has only its last cut left to wait for.
+    pub fn park(&mut self, run: &mut TileRun) -> Vec<Parked> {
+        let (bundles, slots) =
+            (std::mem::take(&mut run.state.bundles), std::mem::take(&mut run.state.slots));
+        let park =
+            |it: &Bundle| Parked([it.clock, it.rank, it.event, it.phase, it.node], it.in_span);
+        let parked = bundles.iter().map(park).collect();
+        self.0.push((bundles, slots));
+        parked
+    }
+
+    pub fn unpark(&mut self, run: &mut TileRun, parked: Vec<Parked>) {
+        let State { bundles, slots, .. } = &mut run.state;
+        (*bundles, *slots) = self.0.pop().unwrap_or_default();
+        slots.make_room(run.program.wiring.slots());
+        bundles.resize_with(parked.len(), Bundle::default);
+        for (it, Parked(lanes, in_span)) in bundles.iter_mut().zip(&parked) {
+            [it.clock, it.rank, it.event, it.phase, it.node] = *lanes;
+            (it.booked, it.in_span) = (it.clock, *in_span);
+        }
+    }
+
+    /// It must have been settled, so that its bundles have nothing booked.
+    pub fn keep(&mut self, run: TileRun) {
+        self.0.push((run.state.bundles, run.state.slots));
+    }
 }
 
 /// A place between two rows of a program: how much of each list is done, or the next slot to fill.
@@ -65,19 +107,25 @@ pub(crate) struct Setting<'a> {
     pub counts_waiting: bool,
 }
 
+/// What a variant makes of a program's times.
+#[derive(Debug)]
+pub(super) struct Prices {
+    /// For each link, its dearest cost before any slow-down.
+    pub link_ns: Vec<i64>,
+    pub effects: Effects,
+    /// Whether the times have yet to be scaled.
+    pub scales: bool,
+    /// Whether a negative `link_ns` means that its edges are left out.
+    pub leaves_edges_out: bool,
+}
+
 #[derive(Debug)]
 pub(super) struct State {
     pub bundles: Vec<Bundle>,
     /// By bundle, then by source. Empty if no rank here has noise.
     pub detours: Vec<Detours>,
     pub slots: Slots,
-    /// For each link, its dearest cost before any slow-down.
-    pub link_ns: Vec<i64>,
-    pub effects: Effects,
-    /// Whether the program's times have yet to be scaled.
-    pub scales: bool,
-    /// Whether a negative `link_ns` means that its edges are left out.
-    pub leaves_edges_out: bool,
+    pub prices: Prices,
     pub accounts: Accounts,
     /// If detail is wanted: for each track, when each of its waits ended.
     pub ready_log: Option<Vec<Vec<i64>>>,
@@ -138,14 +186,19 @@ impl TileRun {
     pub fn decode(
         setting: Setting<'_>,
         (decoder, bytes): (&mut Decoder, &Bytes),
-        state: ShardState,
+        (state, spares): (ShardState, &mut Spares),
     ) -> Result<Self, SimError> {
         let Setting { model, rules, window, shard, .. } = setting;
         if !rules.changes_an_event(model.plan(), window, shard) {
-            return Self::new(setting, decoder.program(bytes)?, state);
+            return Self::new(setting, decoder.program(bytes)?, (state, spares));
         }
         let events = Events::new(setting, decoder.detail(bytes)?, &state)?;
-        Self::priced(setting, events.detail.retimed(&events.pricing.lengths), &events, state)
+        Self::priced(
+            setting,
+            events.detail.retimed(&events.pricing.lengths),
+            &events,
+            (state, spares),
+        )
     }
 
     /// With a program whose times are those of `events`.
@@ -153,12 +206,12 @@ impl TileRun {
         setting: Setting<'_>,
         program: Program,
         events: &Events,
-        state: ShardState,
+        (state, spares): (ShardState, &mut Spares),
     ) -> Result<Self, SimError> {
-        let mut run = Self::unpriced(setting, program, state)?;
+        let mut run = Self::unpriced(setting, program, (state, spares))?;
         run.fractions = Some(events.fractions.clone());
-        run.state.leaves_edges_out = setting.model.costs() == Costs::Model;
-        for (link, ns) in run.program.wiring.links.iter().zip(&mut run.state.link_ns) {
+        run.state.prices.leaves_edges_out = setting.model.costs() == Costs::Model;
+        for (link, ns) in run.program.wiring.links.iter().zip(&mut run.state.prices.link_ns) {
             *ns = link_price(setting.model, setting.rules, link).map_or(LEFT_OUT, |_| *ns);
         }
         Ok(run)
@@ -168,13 +221,13 @@ impl TileRun {
     pub fn new(
         setting: Setting<'_>,
         program: Program,
-        state: ShardState,
+        (state, spares): (ShardState, &mut Spares),
     ) -> Result<Self, SimError> {
-        let mut run = Self::unpriced(setting, program, state)?;
-        run.state.scales = run.state.effects.scales;
+        let mut run = Self::unpriced(setting, program, (state, spares))?;
+        run.state.prices.scales = run.state.prices.effects.scales;
         let (changed, recorded) = (&setting.rules.network, &setting.model.plan().network);
         if changed != recorded {
-            for (link, ns) in run.program.wiring.links.iter().zip(&mut run.state.link_ns) {
+            for (link, ns) in run.program.wiring.links.iter().zip(&mut run.state.prices.link_ns) {
                 *ns = ns.wrapping_add(changed.change_ns(recorded, link));
             }
         }
@@ -184,17 +237,20 @@ impl TileRun {
     fn unpriced(
         setting: Setting<'_>,
         program: Program,
-        state: ShardState,
+        (state, spares): (ShardState, &mut Spares),
     ) -> Result<Self, SimError> {
         check_fit(setting, &program, &state)?;
         let Setting { model, rules, window, shard, counts_waiting } = setting;
         let (wiring, preamble) = (&*program.wiring, program.preamble());
-        let (bundles, detours) = model.instructions.run(Prepare {
+        let (mut bundles, mut slots) = spares.0.pop().unwrap_or_default();
+        let first_event = &preamble.first_event;
+        let detours = model.instructions.run(Prepare {
             setting,
             state: &state,
-            first_event: &preamble.first_event,
+            first_event,
+            bundles: &mut bundles,
         });
-        let mut slots = Slots::new(wiring.slots());
+        slots.make_room(wiring.slots());
         (0..).zip(&state.carried).for_each(|(slot, &value)| slots.set(slot, value));
         let start = Cursor {
             times: (program.times.len() - preamble.rest.len()) as u32,
@@ -205,14 +261,12 @@ impl TileRun {
         let mut link_ns = preamble.link_cost_ns;
         // A table of exactly one vector is the fastest to look up.
         link_ns.resize(link_ns.len().max(LANES), 0);
+        let effects = Effects::new(rules, shard, &wiring.classes);
         let state = State {
             bundles,
             detours: if state.detours.is_empty() { detours } else { state.detours },
             slots,
-            link_ns,
-            effects: Effects::new(rules, shard, &wiring.classes),
-            scales: false,
-            leaves_edges_out: false,
+            prices: Prices { link_ns, effects, scales: false, leaves_edges_out: false },
             accounts: Accounts::new(window, shard, counts_waiting),
             ready_log: None,
         };
@@ -256,9 +310,7 @@ impl TileRun {
                     let own = &mut state.bundles[bundle];
                     values.for_each(|(lane, phase)| own.phase.0[lane] = phase);
                     own.in_span |= mask;
-                    let phases = own.phase;
-                    let phase = |lane: usize| Phase(phases.0[lane] as u32);
-                    state.choose_profiles(rules, &wiring.classes, bundle, mask, phase);
+                    state.prices.choose_profiles(rules, &wiring.classes, own, mask);
                 }
                 Code::Enter | Code::Work => {}
             }
@@ -294,7 +346,7 @@ impl TileRun {
         let clocks = column(|bundle| &bundle.clock).into_iter().map(Nanos).collect();
         let mut fractions = match self.fractions.take() {
             Some(fractions) => fractions,
-            None if state.scales => column(|bundle| &bundle.fraction),
+            None if state.prices.scales => column(|bundle| &bundle.fraction),
             None => Vec::new(),
         };
         let mut carried: Vec<_> =
@@ -316,32 +368,47 @@ impl TileRun {
     }
 }
 
-impl State {
+impl Prices {
+    /// For some lanes that have just entered a phase.
     pub fn choose_profiles(
         &mut self,
         rules: &Rules,
         classes: &[Class],
-        bundle: usize,
+        bundle: &mut Bundle,
         mask: Mask,
-        phase: impl Fn(usize) -> Phase,
     ) {
-        let own = &mut self.bundles[bundle];
         for lane in lanes_of(mask) {
-            let rank = RankId((own.rank.0[lane] >> 32) as u32);
-            own.profile.0[lane] = self.effects.profile(rules, rank, phase(lane), classes) as i64;
+            let (rank, phase) =
+                (RankId((bundle.rank.0[lane] >> 32) as u32), Phase(bundle.phase.0[lane] as u32));
+            bundle.profile.0[lane] = self.effects.profile(rules, rank, phase, classes) as i64;
         }
+    }
+
+    /// The effect on a class for the first of some lanes, after all of them that share it.
+    #[inline(always)]
+    pub fn effect<V: Vector>(&self, bundle: &Bundle, class: u32, mask: Mask) -> (Mask, &Effect) {
+        if !self.effects.varies {
+            return (mask, self.effects.of(0, class));
+        }
+        let first = bundle.profile.0[mask.trailing_zeros() as usize % LANES];
+        (
+            V::load(&bundle.profile, mask).equal(V::splat(first), mask),
+            self.effects.of(first as usize, class),
+        )
     }
 }
 
-/// Makes a tile's bundles, and their detours unless the state has them.
+/// Sets a tile's bundles up, and makes their detours unless the state has them.
 struct Prepare<'a> {
     setting: Setting<'a>,
     state: &'a ShardState,
     first_event: &'a [i64],
+    /// With nothing booked.
+    bundles: &'a mut Vec<Bundle>,
 }
 
 impl Vectorised for Prepare<'_> {
-    type Output = (Vec<Bundle>, Vec<Detours>);
+    type Output = Vec<Detours>;
 
     #[inline(always)]
     fn run<V: Vector>(self) -> Self::Output {
@@ -352,13 +419,18 @@ impl Vectorised for Prepare<'_> {
                 None => lanes.0.iter_mut().zip(values).for_each(|(lane, value)| *lane = of(value)),
             }
         }
-        let Self { setting: Setting { model, rules, window, shard, .. }, state, first_event } =
-            self;
+        let Self {
+            setting: Setting { model, rules, window, shard, .. },
+            state,
+            first_event,
+            bundles,
+        } = self;
         let (plan, sources) = (&**model.plan(), rules.patterns.len());
         let ranks = &plan.shards[shard.index()].ranks;
-        let mut bundles = Vec::new();
         bundles.resize_with(ranks.len().div_ceil(LANES), Bundle::default);
         for (bundle, first) in bundles.iter_mut().zip((0..).step_by(LANES)) {
+            prefetch(std::slice::from_ref(bundle), 1, size_of::<Bundle>());
+            bundle.in_span = 0;
             fill(&mut bundle.clock, &state.clocks[first..], |clock| clock.0);
             fill(&mut bundle.rank, &ranks[first..], |rank| i64::from(rank.0) << 32);
             fill(&mut bundle.node, &ranks[first..], |rank| plan.rank_node[rank.index()].into());
@@ -380,7 +452,7 @@ impl Vectorised for Prepare<'_> {
                 }
             }
         }
-        (bundles, detours)
+        detours
     }
 }
 

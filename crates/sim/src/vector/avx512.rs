@@ -16,11 +16,20 @@ use super::{Lanes, Portable, Vector, Vectorised, operators};
 /// A value of up to this many bits lies within four bytes, wherever it begins.
 const NARROW_BITS: u32 = 25;
 
-#[target_feature(
-    enable = "avx2,bmi1,bmi2,lzcnt,popcnt,avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi"
-)]
-pub(super) fn run<W: Vectorised>(work: W) -> W::Output {
-    work.run::<Avx512>()
+#[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
+#[target_feature(enable = "avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi")]
+#[inline(never)]
+fn call<T>(work: impl FnOnce() -> T) -> T {
+    work()
+}
+
+/// # Safety
+/// The processor must have the features that [`call`] enables.
+pub(super) unsafe fn run<W: Vectorised>(work: W) -> W::Output {
+    Avx512::apart(
+        #[inline(always)]
+        || work.run::<Avx512>(),
+    )
 }
 
 #[derive(Clone, Copy)]
@@ -51,18 +60,33 @@ fn first(count: usize) -> u64 {
     unsafe { _bzhi_u64(u64::MAX, count.min(64) as u32) }
 }
 
-/// For each width: the four bytes that hold each value, and how far into them it begins.
-static PLACES: [[[u32; LANES]; 2]; NARROW_BITS as usize + 1] = {
-    let (mut places, mut at) = ([[[0; LANES]; 2]; NARROW_BITS as usize + 1], 0);
+/// For each width: the four bytes that hold each value, how far into them it begins, and its bits.
+#[repr(align(64))]
+struct Places([[[u32; LANES]; 4]; NARROW_BITS as usize + 1]);
+
+const PLACES: &Places = &{
+    let (mut places, mut at) = ([[[0; LANES]; 4]; NARROW_BITS as usize + 1], 0);
     while at < places.len() * LANES {
         let (width, lane) = (at / LANES, at % LANES);
         let bit = (width * lane) as u32;
         places[width][0][lane] = bit / 8 * 0x0101_0101 + 0x0302_0100;
         places[width][1][lane] = bit % 8;
+        places[width][2][lane] = (1 << width) - 1;
         at += 1;
     }
-    places
+    Places(places)
 };
+
+/// The first 64 bytes of some integers, with zeros past their end.
+#[inline(always)]
+fn head<T: Into<u32>>(values: &[T]) -> __m512i {
+    // SAFETY: both read only bytes that the slice has.
+    if size_of_val(values) >= 64 {
+        return unsafe { _mm512_loadu_si512(values.as_ptr().cast()) };
+    }
+    std::hint::cold_path();
+    unsafe { _mm512_maskz_loadu_epi8(first(size_of_val(values)), values.as_ptr().cast()) }
+}
 
 impl Avx512 {
     #[inline(always)]
@@ -79,9 +103,10 @@ impl Avx512 {
 }
 
 #[inline(never)]
-fn unpack_wide(pack: Pack<'_>, mask: Mask) -> Lanes {
+#[cold]
+fn unpack_wide(base: i64, width: u32, bits: &[u8], mask: Mask) -> Lanes {
     let mut lanes = Lanes::default();
-    Portable::unpack(pack, mask).store(&mut lanes, Mask::MAX);
+    Portable::unpack(Pack { base, width, bits }, mask).store(&mut lanes, Mask::MAX);
     lanes
 }
 
@@ -110,6 +135,18 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn store(self, to: &mut Lanes, mask: Mask) {
         to.0 = Self::load(to, mask).with(self, mask).lanes();
+    }
+
+    #[inline(always)]
+    fn store_all(self, to: &mut Lanes, _: Mask) {
+        to.0 = self.lanes();
+    }
+
+    #[inline(always)]
+    fn apart<T>(work: impl FnOnce() -> T) -> T {
+        // A pointer that the compiler cannot follow keeps it from merging the two after all.
+        let call: unsafe fn(_) -> T = call;
+        unsafe { std::hint::black_box(call)(work) }
     }
 
     #[inline(always)]
@@ -178,31 +215,29 @@ impl Vector for Avx512 {
 
     #[inline(always)]
     fn unpack(pack: Pack<'_>, mask: Mask) -> Self {
-        let Some(&places) = PLACES.get(pack.width as usize) else {
-            return Self::load(&unpack_wide(pack, mask), mask);
+        let Pack { base, width, bits } = pack;
+        let Some(&places) = PLACES.0.get(width as usize).filter(|_| base < 1 << 31) else {
+            return Self::load(&unpack_wide(base, width, bits, mask), mask);
         };
-        let words = unsafe {
-            let [bytes, shifts] = transmute::<[[u32; LANES]; 2], [__m512i; 2]>(places);
-            // SAFETY: it reads only the bytes of its mask, which the slice has.
-            let bits = _mm512_maskz_loadu_epi8(first(pack.bits.len()), pack.bits.as_ptr().cast());
-            let words = _mm512_srlv_epi32(_mm512_permutexvar_epi8(bytes, bits), shifts);
-            let words = _mm512_and_si512(words, _mm512_set1_epi32((1 << pack.width) - 1));
-            _mm512_maskz_expand_epi32(mask, words)
-        };
-        Self::splat(0).with(Self::widen(words) + Self::splat(pack.base), mask)
-    }
-
-    #[inline(always)]
-    fn expand(values: &[u32], mask: Mask) -> Self {
         Self::widen(unsafe {
-            // SAFETY: it reads only the values of its mask, which the slice has.
-            let all = _mm512_maskz_loadu_epi32(first(values.len()) as Mask, values.as_ptr().cast());
-            _mm512_maskz_expand_epi32(mask, all)
+            let [bytes, shifts, ones, _] = transmute::<[[u32; LANES]; 4], [__m512i; 4]>(places);
+            let words = _mm512_srlv_epi32(_mm512_permutexvar_epi8(bytes, head(bits)), shifts);
+            let words =
+                _mm512_add_epi32(_mm512_and_si512(words, ones), _mm512_set1_epi32(base as i32));
+            _mm512_maskz_expand_epi32(mask, words)
         })
     }
 
     #[inline(always)]
+    fn expand(values: &[u32], mask: Mask) -> Self {
+        Self::widen(unsafe { _mm512_maskz_expand_epi32(mask, head(values)) })
+    }
+
+    #[inline(always)]
     fn compress(self, to: &mut [i64], mask: Mask) {
+        if mask == Mask::MAX {
+            return to[..LANES].copy_from_slice(&self.lanes());
+        }
         let (a, mask) = (self, split(mask));
         let (low, rest) = to.split_at_mut(mask.0.count_ones() as usize);
         let to = (low, &mut rest[..mask.1.count_ones() as usize]);
@@ -211,6 +246,20 @@ impl Vector for Avx512 {
             let packed = _mm512_maskz_compress_epi64(mask, a);
             _mm512_mask_storeu_epi64(to.as_mut_ptr(), first(to.len()) as u8, packed);
         });
+    }
+
+    #[inline(always)]
+    fn add_to(self, table: &mut [i64], values: Self, _: Mask) {
+        let last = Self::splat(table.len().checked_sub(1).expect("a table is not empty") as i64);
+        let index = self;
+        let index = each!(index, last => _mm512_min_epu64(index, last));
+        // All lanes cost less than a loop whose length cannot be foreseen.
+        let [indices, values] = std::hint::black_box([index.lanes(), values.lanes()]);
+        for (index, value) in indices.into_iter().zip(values) {
+            // SAFETY: no index is past the last.
+            let entry = unsafe { table.get_unchecked_mut(index as usize) };
+            *entry = entry.wrapping_add(value);
+        }
     }
 
     #[inline(always)]

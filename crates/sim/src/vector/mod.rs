@@ -11,7 +11,7 @@ use std::ops::{Add, BitAnd, BitXor, Mul, Shl, Shr, Sub};
 use std::sync::LazyLock;
 
 use ripplecast_tile::packed::Pack;
-use ripplecast_tile::program::{LANES, Mask};
+use ripplecast_tile::program::{LANES, Mask, lanes_of};
 
 pub(crate) use plain::{Portable, Single};
 
@@ -27,7 +27,7 @@ impl Lanes {
 
     #[inline(always)]
     pub fn add<V: Vector>(&mut self, more: V, mask: Mask) {
-        (V::load(self, mask) + more).store(self, mask);
+        (V::load(self, mask) + V::splat(0).with(more, mask)).store_all(self, mask);
     }
 }
 
@@ -45,7 +45,15 @@ pub(crate) trait Vector:
     fn splat(value: i64) -> Self;
     fn load(from: &Lanes, mask: Mask) -> Self;
     fn store(self, to: &mut Lanes, mask: Mask);
+    /// The same, and cheaper, if its other lanes are still as it loaded them from there.
+    #[inline(always)]
+    fn store_all(self, to: &mut Lanes, mask: Mask) {
+        self.store(to, mask);
+    }
     fn get(self, lane: usize) -> i64;
+    /// Does some work in a function of its own, which leaves the registers to the code around it.
+    /// The closure must be `#[inline(always)]`.
+    fn apart<T>(work: impl FnOnce() -> T) -> T;
 
     fn max(self, other: Self) -> Self;
     fn min(self, other: Self) -> Self;
@@ -67,6 +75,33 @@ pub(crate) trait Vector:
     fn compress(self, to: &mut [i64], mask: Mask);
     /// Each lane's entry of a table that is not empty. An index past its end reads the last.
     fn look_up(self, table: &[i64], mask: Mask) -> Self;
+    /// Adds each lane of `values` to that entry. They must be zero outside `mask`.
+    #[inline(always)]
+    fn add_to(self, table: &mut [i64], values: Self, mask: Mask) {
+        for lane in lanes_of(mask) {
+            let entry = &mut table[(self.get(lane) as usize).min(table.len() - 1)];
+            *entry = entry.wrapping_add(values.get(lane));
+        }
+    }
+}
+
+/// Asks for the cache lines of so many bytes from `items[at]` on. That place need not exist.
+///
+/// A tile has often left the cache by the time that its next stage can run, and then reads a little
+/// of each of a dozen lists, which is no pattern that the processor can foresee.
+#[inline(always)]
+pub(crate) fn prefetch<T>(items: &[T], at: usize, bytes: usize) {
+    let first = items.as_ptr().wrapping_add(at).cast::<i8>();
+    for address in (0..bytes).step_by(64).map(|offset| first.wrapping_add(offset)) {
+        #[cfg(target_arch = "x86_64")]
+        #[allow(unsafe_code)]
+        // SAFETY: every x86-64 processor has SSE, and a prefetch of any address has no effect
+        // that a program can see.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address);
+        }
+        let _ = address;
+    }
 }
 
 /// Work that is compiled once for each set of vector instructions.

@@ -45,6 +45,11 @@ impl Vector for Single {
     }
 
     #[inline(always)]
+    fn apart<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+
+    #[inline(always)]
     fn get(self, _: usize) -> i64 {
         self.0
     }
@@ -171,6 +176,16 @@ impl Vector for Portable {
     #[inline(always)]
     fn store(self, to: &mut Lanes, mask: Mask) {
         to.0 = Self(to.0).with(self, mask).0;
+    }
+
+    #[inline(always)]
+    fn store_all(self, to: &mut Lanes, _: Mask) {
+        to.0 = self.0;
+    }
+
+    #[inline(always)]
+    fn apart<T>(work: impl FnOnce() -> T) -> T {
+        work()
     }
 
     #[inline(always)]

@@ -127,9 +127,12 @@ impl Timestamps {
         let setting = self.turn.setting(model, context.shard(place as usize));
         let (tile, mut rows) = (&mut self.tiles[place as usize], 0);
         let stop = loop {
-            if let Some(stop) =
-                tile.stop(track, self.queue.is_some(), std::mem::take(&mut released))
-            {
+            if let Some(stop) = tile.stop(
+                track,
+                &mut context.ledger,
+                self.queue.is_some(),
+                std::mem::take(&mut released),
+            ) {
                 break stop;
             }
             for slot in tile.run_row(setting, &mut context.ledger, track) {

@@ -13,7 +13,7 @@ use crate::engine::accounts::Ledger;
 use crate::engine::difference::recorded_tile;
 use crate::engine::slots::UNFILLED;
 use crate::engine::state::{Calendar, ShardState};
-use crate::engine::tile_run::{Events, Setting};
+use crate::engine::tile_run::{Events, Setting, Spares};
 use crate::model::Rules;
 
 /// A NIC remembers this many busy stretches. A send from before them all finds it free.
@@ -104,7 +104,8 @@ impl Nics {
         calendars.into_iter().for_each(|(nic, own)| self.nics[nic as usize].bookings = own);
 
         let setting = Setting { rules: &Rules::none(plan), counts_waiting: false, ..setting };
-        let (mut recorded, mut stages) = (recorded_tile(setting, program, &inputs, 0)?, Vec::new());
+        let (mut recorded, mut stages) =
+            (recorded_tile(setting, program, (&inputs, 0), &mut Spares::default())?, Vec::new());
         while let Some(level) = recorded.level() {
             recorded.step(setting, ledger);
             stages.push((recorded.cursor.post, level));

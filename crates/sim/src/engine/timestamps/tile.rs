@@ -16,7 +16,7 @@ use crate::engine::accounts::Ledger;
 use crate::engine::kernel::ready_ns;
 use crate::engine::slots::{InletSlots, UNFILLED};
 use crate::engine::state::ShardState;
-use crate::engine::tile_run::{Cursor, Events, Setting, TileRun};
+use crate::engine::tile_run::{Cursor, Events, Setting, Spares, TileRun};
 use crate::vector::Portable;
 
 const NOBODY: u32 = u32::MAX;
@@ -81,8 +81,12 @@ impl Tracked {
         let events = Events::new(setting, detail, &state)?;
         let (tile, lengths) = (&events.detail.tile, &events.pricing.lengths);
         let ends_at_cut = setting.model.plan().windows[setting.window.index()].cut;
-        let mut run =
-            TileRun::priced(setting, events.detail.by_track(lengths, ends_at_cut), &events, state)?;
+        let mut run = TileRun::priced(
+            setting,
+            events.detail.by_track(lengths, ends_at_cut),
+            &events,
+            (state, &mut Spares::default()),
+        )?;
         run.state.slots.times[tile.carried as usize..].fill(UNFILLED);
 
         let (mut tracks, mut posts, mut wait_work_ns) = (Vec::new(), Vec::new(), Vec::new());
@@ -176,12 +180,18 @@ impl Tracked {
     pub fn slot_of(&self, track: u32, edge: usize) -> Option<u32> {
         let (wiring, row) = (self.wiring(), self.tracks[track as usize].cursor.instruction);
         let counts = wiring.instructions[row as usize + 1].code == Code::Cut
-            || self.run.state.link_ns[wiring.edge_link[edge] as usize] >= 0;
+            || self.run.state.prices.link_ns[wiring.edge_link[edge] as usize] >= 0;
         counts.then(|| wiring.edge_slot[edge])
     }
 
     /// Why the track's next row cannot run now, if it cannot. If it is parked, it listens.
-    pub fn stop(&mut self, track: u32, is_ordered: bool, is_released: bool) -> Option<Stop> {
+    pub fn stop(
+        &mut self,
+        track: u32,
+        ledger: &mut Ledger,
+        is_ordered: bool,
+        is_released: bool,
+    ) -> Option<Stop> {
         let Track { cursor, end, known, .. } = self.tracks[track as usize];
         if cursor.instruction == end {
             return Some(Stop::Done);
@@ -200,7 +210,7 @@ impl Tracked {
                 return Some(Stop::Parked(slot));
             }
         }
-        is_ordered.then(|| Stop::Ends(ready_ns(&self.run, &cursor)))
+        is_ordered.then(|| Stop::Ends(ready_ns(&self.run, &cursor, &mut ledger.by_kind)))
     }
 
     /// Returns the slots that it posted.
