@@ -2,6 +2,8 @@
 //!
 //! Wiring that decodes has every index in range, and instructions that use up its lists exactly.
 
+use std::hint::select_unpredictable;
+
 use serde::{Deserialize, Serialize};
 
 use crate::column::{from_deltas, narrow, to_deltas, widen};
@@ -138,7 +140,10 @@ impl Wiring {
         let slots =
             [self.carried, self.posts, self.joins].map(u64::from).iter().sum::<u64>() + inlets;
         let below = |values: &[u32], limit: u64| {
-            values.is_empty() || u64::from(values.iter().fold(0, |a, &b| b.max(a))) < limit
+            // The sign tells, and every processor has vectors for that.
+            let last = (limit.min(MAX_SLOTS) as u32).wrapping_sub(1);
+            values.iter().fold(0, |signs, &value| signs | value | last.wrapping_sub(value)) >> 31
+                == 0
         };
         slots <= MAX_SLOTS
             && self.tracks <= MAX_TRACKS
@@ -171,35 +176,50 @@ impl Wiring {
             && self.sends.iter().all(|send| Some(send.values) <= outlet(send.channel))
     }
 
+    /// Irregular jobs check new wiring in every tile, so this has no branch to mispredict.
     fn has_its_rows(&self) -> bool {
-        let (mut lanes, mut counts) = ([0u64; 8], [0u64; 8]);
-        let (mut inputs, mut row, mut before, mut is_whole) = (0, 0, Code::Join, true);
+        use Code::{Cut, Edge, Join, Post, Row, Wait, Work};
+        /// For each code, a bit for each that it may follow.
+        const FOLLOWS: [u8; 8] = {
+            let mut all = [!(1 << Join as u8); 8];
+            (all[Row as usize], all[Join as usize]) = (!0, !0);
+            (all[Wait as usize], all[Cut as usize]) = (1 << Row as u8, 1 << Row as u8);
+            all[Edge as usize] = 1 << Wait as u8 | 1 << Edge as u8;
+            all
+        };
+        const ONES: [u8; 256] = {
+            let (mut all, mut byte) = ([0; 256], 0);
+            while byte < 256 {
+                (all[byte], byte) = (byte.count_ones() as u8, byte + 1);
+            }
+            all
+        };
+        let mut limits = [u64::MAX; 8];
+        [Wait, Cut, Work]
+            .iter()
+            .for_each(|&code| limits[code as usize] = self.classes.len() as u64);
+        limits[Edge as usize] = if self.links.is_empty() { 0 } else { 2 };
+        let (mut posts, mut edges, mut joins, mut inputs, mut last_track) = (0, 0, 0, 0, 0);
+        let (mut row, mut before, mut is_whole) = (0, Join, true);
         for &Instruction { code, mask, operand, .. } in &self.instructions {
-            lanes[code as usize] += u64::from(mask.count_ones());
-            counts[code as usize] += 1;
-            is_whole &= match code {
-                Code::Row => {
-                    row = mask;
-                    let tracks = u64::from(operand) * LANES as u64 + u64::from(mask.max(1).ilog2());
-                    mask != 0 && tracks < self.tracks.into()
-                }
-                Code::Join => {
-                    (row, inputs) = (0, inputs + u64::from(operand));
-                    operand > 0
-                }
-                _ if mask == 0 || mask & !row != 0 => false,
-                Code::Edge => matches!(before, Code::Wait | Code::Edge) && !self.links.is_empty(),
-                Code::Wait | Code::Cut if before != Code::Row => false,
-                Code::Wait | Code::Cut | Code::Work => (operand as usize) < self.classes.len(),
-                Code::Enter | Code::Post => true,
-            };
+            let (is, operand) = (|wanted| u64::from(code == wanted), u64::from(operand));
+            let lanes = u64::from(ONES[usize::from(mask >> 8)] + ONES[usize::from(mask & 255)]);
+            posts += is(Post) * lanes;
+            edges += is(Edge) * lanes + is(Cut);
+            (joins, inputs) = (joins + is(Join), inputs + is(Join) * operand);
+            last_track = last_track.max(is(Row) * (operand << LANES | u64::from(mask)));
+            row = select_unpredictable(code == Row, mask, row);
+            is_whole &= (FOLLOWS[code as usize] >> before as u8 & 1 == 1)
+                & (operand < limits[code as usize])
+                & (mask & !row == 0)
+                & (is(Join) * operand + (1 - is(Join)) * lanes > 0);
             before = code;
         }
+        let tracks = (last_track >> LANES) * LANES as u64
+            + u64::from(u16::BITS - (last_track as u16).leading_zeros());
         is_whole
-            && lanes[Code::Post as usize] == u64::from(self.posts)
-            && lanes[Code::Edge as usize] + counts[Code::Cut as usize]
-                == self.edge_slot.len() as u64
-            && counts[Code::Join as usize] == u64::from(self.joins)
-            && inputs == self.join_slot.len() as u64
+            && tracks <= self.tracks.into()
+            && [posts, joins] == [self.posts, self.joins].map(u64::from)
+            && [edges, inputs] == [self.edge_slot.len(), self.join_slot.len()].map(|len| len as u64)
     }
 }
