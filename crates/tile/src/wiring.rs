@@ -188,7 +188,7 @@ impl Wiring {
             all
         };
         const ONES: [u8; 256] = {
-            let (mut all, mut byte) = ([0; 256], 0);
+            let (mut all, mut byte) = ([0; 256], 0usize);
             while byte < 256 {
                 (all[byte], byte) = (byte.count_ones() as u8, byte + 1);
             }
