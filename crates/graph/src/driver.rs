@@ -209,9 +209,10 @@ async fn settle_reading(
         let closer =
             SurveySpec { sample_below: sample_below(sampled, survey.events()), ..spec.clone() };
         let samples = look(workers, &closer).await?.samples;
+        let hosts: Vec<_> = survey.ranks.iter().map(|rank| rank.host.clone()).collect();
         let estimate = move || {
             let evidence = Evidence::of(&samples);
-            (evidence.violations(&[]).0, clock::estimate(&evidence, ranks))
+            (evidence.violations(&[]).0, clock::estimate(&evidence, &hosts))
         };
         if let (violations, Some(lines)) = workers.compute(estimate).await {
             let scaled =

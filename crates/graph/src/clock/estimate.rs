@@ -44,7 +44,7 @@ const GUESSES: [Guess; 5] = [
 ];
 
 /// One line for each rank, or `None` if no offsets and drifts make things better.
-pub(crate) fn estimate(evidence: &Evidence, ranks: u32) -> Option<Vec<Line>> {
+pub(super) fn lines(evidence: &Evidence, ranks: u32) -> Option<Vec<Line>> {
     let before = evidence.violations(&[]);
     let mut best = (before, None);
     for guess in GUESSES {

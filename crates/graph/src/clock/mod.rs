@@ -4,12 +4,13 @@
 
 mod estimate;
 mod evidence;
+mod nodes;
 
 use ripplecast_trace::ClockSample;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::estimate::estimate;
 pub(crate) use self::evidence::Evidence;
+pub(crate) use self::nodes::estimate;
 
 const MAX_SAMPLES: usize = 64;
 /// Drift is in units of two to the minus this.

@@ -203,3 +203,16 @@ fn clocks_are_repaired_from_any_kind_of_collective() {
         assert!(error_ns < 1_000_000, "{kind:?}: {error_ns} ns");
     }
 }
+
+#[test]
+fn the_ranks_of_a_node_keep_one_clock() {
+    let truth = Spec::new(Pattern::Ocean, 24, 10, 1).in_memory();
+    let misread = |rank: u32, time_ns| time_ns + i64::from(rank / 8) * 300_000_000;
+    let timeline = as_recorded(&build(&skewed(&truth, false, misread), None));
+    let recorded = recorded(&truth);
+    let error_ns = |rank: usize| timeline[rank][0].end - recorded[rank][0].1;
+    for rank in 0..24 {
+        assert_eq!(error_ns(rank), error_ns(rank / 8 * 8), "rank {rank}");
+    }
+    assert!(worst_error_ns(&timeline, &truth) < 10_000);
+}
