@@ -25,12 +25,14 @@ pub(crate) fn draw<V: Vector>(key: V, counter: V) -> V {
     word ^ (word >> 31)
 }
 
-/// The odd weight of a rank's event or phase. `rank` is the rank's number times 2^32.
+/// `ns` times the weight of a rank's event or phase, which is an odd 32-bit hash. `rank` is the
+/// rank's number times 2^32.
 #[inline(always)]
-pub(crate) fn weight<V: Vector>(rank: V, number: V) -> V {
-    let word = ((rank << 10) ^ number) * V::splat(GOLDEN);
-    let word = (word ^ (word >> 32)) * V::splat(0xd6e8_feb8_6659_fd93_u64 as i64);
-    ((word ^ (word >> 32)) << 1) + V::splat(1)
+pub(crate) fn weighted<V: Vector>(rank: V, number: V, ns: V) -> V {
+    let word = (rank >> 32).mul_words(V::splat(0x9e37_79b1)) + number;
+    let word = word.mul_words(V::splat(0x85eb_ca6b));
+    let word = (word ^ (word >> 23)).mul_words(V::splat(0xc2b2_ae35));
+    ns.mul_by_word((word >> 15 << 1) + V::splat(1))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +53,7 @@ impl Digest {
     }
 
     fn weight(rank: RankId, number: i64) -> i64 {
-        weight(Single(i64::from(rank.0) << 32), Single(number)).0
+        weighted(Single(i64::from(rank.0) << 32), Single(number), Single(1)).0
     }
 
     pub(crate) fn add_times(&mut self, other: Self, times: i64) {
@@ -66,9 +68,11 @@ impl AddAssign for Digest {
     }
 }
 
-/// 32 hexadecimal digits. A change to either sum shows in the first few.
+/// 32 hexadecimal digits. A change to either sum shows in all of them, and nothing is lost.
 impl fmt::Display for Digest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}{:016x}", draw(Single(self.waits), Single(self.phases)).0, self.phases)
+        let phases = Single(self.phases);
+        let first = draw(Single(self.waits), phases);
+        write!(f, "{:016x}{:016x}", first.0, draw(first, phases).0)
     }
 }

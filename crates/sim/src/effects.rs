@@ -19,9 +19,9 @@ pub(crate) const HALF: i64 = ONE / 2;
 /// the new fraction. So a leg scales alike however it is divided.
 #[inline(always)]
 pub(crate) fn scale<V: Vector>(ns: V, factor: i64, fraction: V) -> (V, V) {
-    let (low, below) = (V::splat(ONE - 1), V::splat(factor & (ONE - 1)));
-    let small = (ns & low) * below + fraction;
-    (ns * V::splat(factor >> 32) + (ns >> 32) * below + (small >> 32), small & low)
+    let (whole, part) = (V::splat(factor >> 32), V::splat(factor));
+    let small = ns.mul_words(part) + fraction;
+    (ns.mul_by_word(whole) + (ns >> 32).mul_words(part) + (small >> 32), small & V::splat(ONE - 1))
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -7,7 +7,7 @@ use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId, WaitKind, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
 use super::tile_run::Bundle;
-use crate::digest::weight;
+use crate::digest::weighted;
 use crate::vector::{Lanes, Single, Vector, prefetch};
 use crate::{Digest, LongestWait, PhaseOutline, RankTotals, RegionTotals, Totals, Waits};
 
@@ -71,7 +71,7 @@ impl Ledger {
         bundle.kinds |= causes.kinds;
         if causes.kinds.is_power_of_two() {
             let kind = causes.kinds.ilog2() as usize;
-            bundle.waits[kind].add(length, late);
+            (V::load(&bundle.waits[kind], late) + length).store_all(&mut bundle.waits[kind], late);
             waits[kind].0 = waits[kind].0.wrapping_add(sum_ns);
         } else {
             let mut reached = start;
@@ -90,7 +90,7 @@ impl Ledger {
             if has_one_cause { V::splat(first) } else { causes.slot.look_up(origins, late) };
         let longest_ns = V::load(&bundle.longest_ns, late);
         let longest_origin =
-            V::load(&bundle.longest_origin, late).with(origin, longest_ns.less(length, late));
+            V::load(&bundle.longest_origin, late).with_where_less(origin, longest_ns, length);
         longest_origin.store_all(&mut bundle.longest_origin, late);
         longest_ns.max(length).store_all(&mut bundle.longest_ns, late);
 
@@ -212,8 +212,9 @@ impl Accounts {
         while left != 0 {
             let phase = bundle.phase.0[left.trailing_zeros() as usize % LANES];
             let same = V::load(&bundle.phase, left).equal(V::splat(phase), left);
-            let weight = weight(V::load(&bundle.rank, same), V::splat(phase));
-            self.phase_digest.add(weight * (clock - V::load(&bundle.booked, same)), same);
+            let length = clock - V::load(&bundle.booked, same);
+            self.phase_digest
+                .add(weighted(V::load(&bundle.rank, same), V::splat(phase), length), same);
             clock.store(&mut bundle.booked, same);
             let phase = Phase(phase as u32);
             let at =

@@ -16,10 +16,10 @@ use ripplecast_tile::{Wiring, WorkKind};
 use super::accounts::{Accounts, ByKind, Causes, Ledger};
 use super::slots::Slots;
 use super::tile_run::{Bundle, Cursor, Prices, State, TileRun};
-use crate::digest::weight;
+use crate::digest::weighted;
 use crate::effects::{HALF, ONE, scale};
 use crate::model::Rules;
-use crate::noise::{self, Detours};
+use crate::noise::{self, Detours, NEVER_NS};
 use crate::vector::{Single, Vector, Vectorised, prefetch};
 
 /// How many edges ahead the slots that they read are asked for.
@@ -275,8 +275,10 @@ impl<const PLAIN: bool> Kernel<'_, PLAIN> {
         let by_kind = &mut self.ledger.by_kind;
         let causes =
             causes::<V, PLAIN>((tape, self.slots, self.prices), (bundle, wait), start, by_kind);
-        let weight = weight(V::load(&bundle.rank, mask), event);
-        self.accounts.wait_digest.add(weight * (causes.ready - start), mask);
+        // Outside the mask, `ready` is `start`.
+        let term = weighted(V::load(&bundle.rank, mask), event, causes.ready - start);
+        (V::load(&self.accounts.wait_digest, mask) + term)
+            .store_all(&mut self.accounts.wait_digest, mask);
         let late = start.less(causes.latest, mask);
         if late != 0 && self.accounts.counts_waiting {
             let region = self.wiring.classes[wait.operand as usize].region;
@@ -291,7 +293,7 @@ impl<const PLAIN: bool> Kernel<'_, PLAIN> {
                 lanes_of(mask).for_each(|lane| log[row.index * LANES + lane].push(ready.get(lane)));
             }
         }
-        start.with(causes.ready, mask)
+        causes.ready
     }
 
     #[inline(always)]
@@ -315,7 +317,7 @@ fn causes<V: Vector, const PLAIN: bool>(
         let slot = tape.edge_slot[0];
         tape.skip_edges(1);
         let latest = V::splat(slots.times[slot as usize]);
-        let (ready, kinds) = (start.max(latest), 1 << wait.kind as u8);
+        let (ready, kinds) = (start.with(start.max(latest), wait.mask), 1 << wait.kind as u8);
         return Causes { ready, latest, slot: V::splat(slot.into()), kinds };
     }
     let mut all = Causes { ready: start, latest: start, slot: V::splat(0), kinds: 0 };
@@ -328,7 +330,7 @@ fn causes<V: Vector, const PLAIN: bool>(
         prefetch(tape.edge_link, 2 * EDGES_AHEAD, 64);
         tape.skip_edges(mask.count_ones() as usize);
         // The members of a collective all wait for one slot.
-        let time = match edge.operand == 1 && slot.equal(V::splat(first.into()), mask) == mask {
+        let mut time = match edge.operand == 1 && slot.equal(V::splat(first.into()), mask) == mask {
             true => V::splat(slots.times[first as usize]),
             false => slot.look_up(&slots.times, mask),
         };
@@ -345,7 +347,10 @@ fn causes<V: Vector, const PLAIN: bool>(
         if !PLAIN && prices.leaves_edges_out {
             mask &= !link_ns.less(V::splat(0), mask);
         }
-        all.ready = all.ready.with(all.ready.max(time + cost_ns), mask);
+        if mask != Mask::MAX {
+            time = V::splat(-NEVER_NS).with(time, mask);
+        }
+        all.ready = all.ready.max(time + cost_ns);
         let kind = 1 << edge.kind as u8;
         if all.kinds & !kind != 0 {
             if all.kinds.is_power_of_two() {
@@ -353,10 +358,10 @@ fn causes<V: Vector, const PLAIN: bool>(
             }
             let own = &mut by_kind[edge.kind as usize];
             let latest = if all.kinds & kind == 0 { start } else { V::load(own, wait.mask) };
-            latest.with(latest.max(time), mask).store_all(own, wait.mask);
+            latest.max(time).store_all(own, wait.mask);
         }
-        let later = all.latest.less(time, mask);
-        (all.latest, all.slot) = (all.latest.with(time, later), all.slot.with(slot, later));
+        all.slot = all.slot.with_where_less(slot, all.latest, time);
+        all.latest = all.latest.with_where_less(time, all.latest, time);
         all.kinds |= kind;
     }
     all

@@ -11,10 +11,8 @@ use std::mem::transmute;
 use ripplecast_tile::packed::Pack;
 use ripplecast_tile::program::{LANES, Mask};
 
-use super::{Lanes, Portable, Vector, Vectorised, operators};
-
-/// A value of up to this many bits lies within four bytes, wherever it begins.
-const NARROW_BITS: u32 = 25;
+use super::plain::{NARROW_BITS, unpack_slowly};
+use super::{Lanes, Vector, Vectorised, operators};
 
 #[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
 #[target_feature(enable = "avx512f,avx512dq,avx512bw,avx512vl,avx512vbmi")]
@@ -102,14 +100,6 @@ impl Avx512 {
     }
 }
 
-#[inline(never)]
-#[cold]
-fn unpack_wide(base: i64, width: u32, bits: &[u8], mask: Mask) -> Lanes {
-    let mut lanes = Lanes::default();
-    Portable::unpack(Pack { base, width, bits }, mask).store(&mut lanes, Mask::MAX);
-    lanes
-}
-
 operators!(Avx512:
     Add add(a, b: Self) { each!(a, b => _mm512_add_epi64(a, b)) }
     Sub sub(a, b: Self) { each!(a, b => _mm512_sub_epi64(a, b)) }
@@ -152,6 +142,12 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn get(self, lane: usize) -> i64 {
         self.lanes()[lane % LANES]
+    }
+
+    #[inline(always)]
+    fn mul_words(self, b: Self) -> Self {
+        let a = self;
+        each!(a, b => _mm512_mul_epu32(a, b))
     }
 
     #[inline(always)]
@@ -217,7 +213,7 @@ impl Vector for Avx512 {
     fn unpack(pack: Pack<'_>, mask: Mask) -> Self {
         let Pack { base, width, bits } = pack;
         let Some(&places) = PLACES.0.get(width as usize).filter(|_| base < 1 << 31) else {
-            return Self::load(&unpack_wide(base, width, bits, mask), mask);
+            return Self::load(&unpack_slowly(base, width, bits, mask), mask);
         };
         Self::widen(unsafe {
             let [bytes, shifts, ones, _] = transmute::<[[u32; LANES]; 4], [__m512i; 4]>(places);

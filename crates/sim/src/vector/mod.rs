@@ -4,6 +4,8 @@
 //! lanes of a mask, and may leave anything in the others. Arithmetic wraps.
 
 #[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
 mod avx512;
 mod plain;
 
@@ -55,6 +57,13 @@ pub(crate) trait Vector:
     /// The closure must be `#[inline(always)]`.
     fn apart<T>(work: impl FnOnce() -> T) -> T;
 
+    /// The product of the low 32 bits of each.
+    fn mul_words(self, other: Self) -> Self;
+    /// The product with the low 32 bits of `word`.
+    #[inline(always)]
+    fn mul_by_word(self, word: Self) -> Self {
+        self.mul_words(word) + ((self >> 32).mul_words(word) << 32)
+    }
     fn max(self, other: Self) -> Self;
     fn min(self, other: Self) -> Self;
     /// The lanes of `mask` in which it is less.
@@ -62,6 +71,11 @@ pub(crate) trait Vector:
     fn equal(self, other: Self, mask: Mask) -> Mask;
     /// With the lanes of `mask` taken from `other`.
     fn with(self, other: Self, mask: Mask) -> Self;
+    /// With the lanes in which `a` is less than `b` taken from `other`.
+    #[inline(always)]
+    fn with_where_less(self, other: Self, a: Self, b: Self) -> Self {
+        self.with(other, a.less(b, Mask::MAX))
+    }
     fn sum(self, mask: Mask) -> i64;
     fn greatest(self, mask: Mask) -> i64;
     /// Maps each lane's low 32 bits to a number that is not negative, and drops its fraction.
@@ -73,7 +87,7 @@ pub(crate) trait Vector:
     fn expand(values: &[u32], mask: Mask) -> Self;
     /// Writes the lanes of `mask` to the first places of `to`, and nothing else.
     fn compress(self, to: &mut [i64], mask: Mask);
-    /// Each lane's entry of a table that is not empty. An index past its end reads the last.
+    /// Each lane's entry of a table that is not empty. An index past its end reads any.
     fn look_up(self, table: &[i64], mask: Mask) -> Self;
     /// Adds each lane of `values` to that entry. They must be zero outside `mask`.
     #[inline(always)]
@@ -150,7 +164,7 @@ impl InstructionSet {
             Kind::Baseline => with_baseline(work),
             // SAFETY: only `all` makes a set, after it has found every feature that these enable.
             #[cfg(target_arch = "x86_64")]
-            Kind::Avx2 => unsafe { with_avx2(work) },
+            Kind::Avx2 => unsafe { avx2::run(work) },
             #[cfg(target_arch = "x86_64")]
             Kind::Avx512 => unsafe { avx512::run(work) },
         }
@@ -168,12 +182,6 @@ impl Default for InstructionSet {
 
 #[inline(never)]
 fn with_baseline<W: Vectorised>(work: W) -> W::Output {
-    work.run::<Portable>()
-}
-
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
-fn with_avx2<W: Vectorised>(work: W) -> W::Output {
     work.run::<Portable>()
 }
 

@@ -55,6 +55,11 @@ impl Vector for Single {
     }
 
     #[inline(always)]
+    fn mul_words(self, other: Self) -> Self {
+        Self((u64::from(self.0 as u32) * u64::from(other.0 as u32)) as i64)
+    }
+
+    #[inline(always)]
     fn max(self, other: Self) -> Self {
         Self(self.0.max(other.0))
     }
@@ -115,9 +120,9 @@ impl Vector for Single {
     }
 }
 
-/// Loops of a fixed length, which the compiler turns into whatever vectors it may use.
+/// Loops of a fixed length, for processors that have no vector of their own here.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Portable([i64; LANES]);
+pub(crate) struct Portable(pub(super) [i64; LANES]);
 
 impl Portable {
     #[inline(always)]
@@ -194,6 +199,11 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
+    fn mul_words(self, other: Self) -> Self {
+        self.zip(other, Single::mul_words)
+    }
+
+    #[inline(always)]
     fn max(self, other: Self) -> Self {
         self.zip(other, Single::max)
     }
@@ -261,4 +271,16 @@ impl Vector for Portable {
     fn look_up(self, table: &[i64], mask: Mask) -> Self {
         Self::each(|lane| Single(self.0[lane]).look_up(table, mask).0)
     }
+}
+
+/// A value of up to this many bits lies within four bytes, wherever it begins.
+#[cfg(target_arch = "x86_64")]
+pub(super) const NARROW_BITS: u32 = 25;
+
+/// For the packs that a processor's own vector cannot take.
+#[cfg(target_arch = "x86_64")]
+#[inline(never)]
+#[cold]
+pub(super) fn unpack_slowly(base: i64, width: u32, bits: &[u8], mask: Mask) -> Lanes {
+    Lanes(Portable::unpack(Pack { base, width, bits }, mask).0)
 }

@@ -313,17 +313,17 @@ fn the_model_gives_the_digests_of_its_version() {
         writer.finish(&trace).unwrap();
     }
     let pinned = [
-        ("", "382a5c725d9954181f6a0f069cd06200"),
-        ("--jitter share=2% --seed 3", "5380deefbd5024c23c8f864a7476fe88"),
+        ("", "957cade3821516b97ae18d056cdd9431"),
+        ("--jitter share=2% --seed 3", "de2e457055b3d4bd3639d11f0ebd47a2"),
         (
             "--jitter node=1,detour=50us,period=1ms --slow-compute rank=2,by=7%",
-            "2e4cf4b77ad52bb37d91588f1801e148",
+            "b3f7a1df2f95e4aef9ba1b00b6da4e73",
         ),
         (
             "--slow-comm by=20% --network latency=+1us,bandwidth=50% --delay rank=1,step=9,for=1ms",
-            "ea8c018d2be9e8b44a66b8299fcc0668",
+            "8a6de4aeac31d9cc3d79c5ee23733539",
         ),
-        ("--costs model --loggp g=5us", "a87fc3dc919aad20665cd8e852dd465c"),
+        ("--costs model --loggp g=5us", "b6fe382651a769d2341f842cb36c5d6f"),
     ];
     for graph in [laid_out(&trace, None, 1), laid_out(&trace, Some(50), 2)] {
         let digest =
