@@ -1,9 +1,12 @@
 //! Times the build of a generated trace in memory: `build_speed PATTERN RANKS STEPS THREADS`.
+//! For a trace in a file: `build_speed PATH THREADS`.
 
 use std::error::Error;
 use std::time::Instant;
 
+use ripplecast_formats::{ImportOptions, import};
 use ripplecast_synth::Spec;
+use ripplecast_trace::MemoryTrace;
 
 /// As in the binary.
 #[global_allocator]
@@ -11,10 +14,18 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [pattern, ranks, steps, threads] = arguments.as_slice() else {
-        return Err("usage: build_speed PATTERN RANKS STEPS THREADS".into());
+    let (pattern, trace, threads) = match arguments.as_slice() {
+        [pattern, ranks, steps, threads] => {
+            let spec = Spec::new(pattern.parse()?, ranks.parse()?, steps.parse()?, 1);
+            (pattern, spec.in_memory(), threads)
+        }
+        [path, threads] => {
+            let trace = MemoryTrace::default();
+            import(path.as_ref(), &ImportOptions::default(), &trace, &|_| {})?;
+            (path, trace, threads)
+        }
+        _ => return Err("usage: build_speed (PATTERN RANKS STEPS | PATH) THREADS".into()),
     };
-    let trace = Spec::new(pattern.parse()?, ranks.parse()?, steps.parse()?, 1).in_memory();
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.parse()?);
     let pool = pool.thread_name(|_| "build".into()).build()?;
     let (began, began_cpu) = (Instant::now(), cpu_time::ProcessTime::now());
@@ -29,7 +40,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let sum = |count: fn(&ripplecast_tile::Tile) -> usize| tiles.iter().map(count).sum::<usize>();
     println!(
         "{pattern}: {:.1} M events in {wall_s:.2} s, {:.1} M events per CPU second; {} windows, \
-         {} cuts, {:.1} bytes an event, {}% of edges cross shards, {} neighbours a shard",
+         {} cuts, {:.2} bytes an event, {}% of edges cross shards, {} neighbours a shard",
         events / 1e6,
         events / 1e6 / cpu_s,
         windows.len(),

@@ -43,9 +43,14 @@ impl Input {
     }
 
     /// About the memory that each server of a build takes, as far as is known before reading.
-    pub fn likely_bytes(ranks: u32, events: u64) -> u64 {
+    ///
+    /// `servers` are the threads and the memory of each, and how many there are.
+    pub fn likely_bytes(ranks: u32, events: u64, servers: (u32, u64, usize)) -> u64 {
         let calls = events / 2;
-        windows::window_bytes(ranks, windows::window_calls(ranks, calls, calls), calls, calls)
+        let window_calls = windows::window_calls(ranks, calls, calls);
+        let bytes = windows::window_bytes(ranks, window_calls, calls, calls);
+        let windows = (events / window_calls.max(1)).min(u32::MAX.into()) as u32;
+        bytes * u64::from(crate::recipe::stretches_at_once((windows, bytes), servers))
     }
 
     /// The value of `events` for a trace with so many `declared`, and so many bytes of chunks.

@@ -35,6 +35,6 @@ pub use health::{Finding, Report};
 pub use memory::{MemoryGraph, build_in_memory, build_in_memory_with, build_with_steps};
 pub use read::Chunks;
 pub use recipe::{BUILD_BYTES, Groups, Recipe};
-pub use slice::slice;
+pub use slice::{BLOCK_WINDOWS, slice};
 pub use stretch::{Seam, Stretch, StretchReport, StretchSpec, WindowTiles};
 pub use survey::{Survey, SurveySpec, survey};

@@ -8,7 +8,9 @@ use rayon::prelude::*;
 use ripplecast_tile::{GraphPlan, ShardId, Tile, WindowId};
 use ripplecast_trace::{MemoryTrace, RankId, StepChoice};
 
-use crate::{BuildError, Chunks, Groups, Input, Recipe, Report, Stretch, StretchReport};
+use crate::{
+    BLOCK_WINDOWS, BuildError, Chunks, Groups, Input, Recipe, Report, Stretch, StretchReport,
+};
 use crate::{StretchSpec, Survey, SurveySpec, Tuning, WindowTiles, Workers};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,7 +74,7 @@ struct Threads {
     /// By rank.
     chunks: Vec<Vec<Bytes>>,
     tuning: Tuning,
-    /// By group and then by window.
+    /// By group and then by block.
     slices: Vec<Vec<Bytes>>,
     tiles: Vec<WindowTiles>,
 }
@@ -104,7 +106,7 @@ impl Workers for Threads {
         self.slices = run(recipe.groups().count() as usize, |group| {
             let mut slices = Vec::new();
             crate::slice(recipe, group as u32, self, &mut |_, slice| {
-                slices.push(slice.into());
+                slices.push(Bytes::copy_from_slice(slice));
                 Ok(())
             })?;
             Ok(slices)
@@ -131,8 +133,11 @@ impl Workers for Threads {
             let (mut stretch, mut tiles) =
                 (Stretch::new(recipe.clone(), specs[index].clone()), vec![]);
             while let Some(window) = stretch.next_window() {
-                let slices: Vec<_> =
-                    self.slices.iter().map(|group| group[window as usize].clone()).collect();
+                let slices: Vec<_> = self
+                    .slices
+                    .iter()
+                    .map(|group| group[(window / BLOCK_WINDOWS) as usize].clone())
+                    .collect();
                 tiles.extend(stretch.advance(&slices)?);
             }
             Ok((stretch.finish(), tiles))

@@ -11,10 +11,14 @@ use crate::windows::Boundary;
 
 /// The store keeps this many consecutive ranks together, so a group of them is read where it lies.
 const MAX_GROUP_RANKS: u32 = 16;
-/// More memory than this does not make one build faster on one server.
+/// What short stretches may take of one server together. Long ones may take half of its memory.
 pub const BUILD_BYTES: u64 = 640 << 20;
 /// A shorter stretch would spend too much on its warm-up.
 const MIN_STRETCH_WINDOWS: u32 = 4;
+/// A stretch of large windows is worth its warm-up and its templates if it has this many.
+const LONG_STRETCH_WINDOWS: u32 = 48;
+/// It keeps this many threads busy, despite the parts of a window that take only one.
+const STRETCH_THREADS: u32 = 4;
 
 /// The runs of consecutive ranks that are surveyed and sliced together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +39,12 @@ impl Groups {
 
     pub fn ranks(&self, group: u32) -> Range<u32> {
         group * self.group_ranks..((group + 1) * self.group_ranks).min(self.ranks)
+    }
+
+    /// A rank's group, and its place there.
+    #[inline]
+    pub(crate) fn place(&self, rank: u32) -> (usize, usize) {
+        ((rank / self.group_ranks) as usize, (rank % self.group_ranks) as usize)
     }
 
     pub(crate) fn group_ranks(&self) -> usize {
@@ -85,6 +95,16 @@ impl Recipe {
         self.window_bytes
     }
 
+    /// The part of that which a stretch may spend on templates.
+    pub(crate) fn template_bytes(&self) -> u64 {
+        self.window_bytes / 4
+    }
+
+    /// How many blocks of slices each group has.
+    pub fn blocks(&self) -> u32 {
+        self.windows().div_ceil(crate::BLOCK_WINDOWS)
+    }
+
     /// Cuts the shards into at most `parts` runs with similar numbers of events.
     pub fn shard_bounds(&self, parts: usize) -> Vec<u32> {
         let shards = &self.plan.shards;
@@ -101,11 +121,19 @@ impl Recipe {
         self.boundaries.get(window as usize).is_some_and(|boundary| boundary.quiet)
     }
 
-    /// How many stretches each of `servers` should run side by side. A large window keeps all its threads
-    /// busy alone, and takes all the memory that a build may use.
+    /// How many stretches each of `servers` should run side by side.
     pub fn stretches_at_once(&self, threads: u32, memory_bytes: u64, servers: usize) -> u32 {
-        let by_memory =
-            (memory_bytes.min(BUILD_BYTES) / self.window_bytes.max(1)).min(threads.into()) as u32;
-        by_memory.min(self.windows() / servers as u32 / MIN_STRETCH_WINDOWS).max(1)
+        stretches_at_once((self.windows(), self.window_bytes), (threads, memory_bytes, servers))
     }
+}
+
+pub(crate) fn stretches_at_once(
+    (windows, window_bytes): (u32, u64),
+    (threads, memory_bytes, servers): (u32, u64, usize),
+) -> u32 {
+    let fitting = |bytes: u64| (bytes / window_bytes.max(1)).min(threads.into()) as u32;
+    let own_windows = windows / servers as u32;
+    let short = fitting(memory_bytes.min(BUILD_BYTES)).min(own_windows / MIN_STRETCH_WINDOWS);
+    let long = fitting(memory_bytes / 2).min(own_windows / LONG_STRETCH_WINDOWS);
+    short.max(long.min(threads / STRETCH_THREADS)).max(1)
 }

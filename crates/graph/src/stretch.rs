@@ -29,6 +29,7 @@ pub struct StretchSpec {
     pub warm_up_from: u32,
     /// The seams of an earlier try. On meeting one of them, the rest of that try holds.
     known: Vec<Seam>,
+    is_retry: bool,
 }
 
 impl StretchSpec {
@@ -37,7 +38,7 @@ impl StretchSpec {
         let after_cut =
             windows.start.checked_sub(1).is_some_and(|before| recipe.likely_cut(before));
         let length = if after_cut { 1 } else { recipe.warm_up_windows };
-        Self { warm_up_from: windows.start.saturating_sub(length), windows, known: Vec::new() }
+        Self { warm_up_from: windows.start.saturating_sub(length), windows, known: Vec::new(), is_retry: false }
     }
 
     /// For another try after a wrong guess.
@@ -47,12 +48,17 @@ impl StretchSpec {
         Self {
             windows: self.windows.clone(),
             known: earlier.seams.clone(),
+            is_retry: true,
             warm_up_from: self.windows.start.saturating_sub(length),
         }
     }
 
+    pub fn is_first_try(&self) -> bool {
+        !self.is_retry
+    }
+
     /// The windows whose slices it takes, in order.
-    pub fn input(&self) -> Range<u32> {
+    fn input(&self) -> Range<u32> {
         self.warm_up_from..self.windows.end
     }
 }
@@ -121,11 +127,11 @@ impl Stretch {
         self.next.clone().next()
     }
 
-    /// Takes the next window's slices, by group. A window of the warm-up gives no tiles.
+    /// Takes the blocks that hold the next window, by group. A window of the warm-up gives no tiles.
     ///
     /// # Panics
     /// If the stretch is over.
-    pub fn advance(&mut self, slices: &[Bytes]) -> Result<Option<WindowTiles>, BuildError> {
+    pub fn advance(&mut self, blocks: &[Bytes]) -> Result<Option<WindowTiles>, BuildError> {
         let window = self.next.next().expect("the stretch is not over");
         let kept = self.spec.windows.contains(&window);
         if window == self.spec.windows.start {
@@ -136,7 +142,7 @@ impl Stretch {
             _ if kept => Trust::Guess,
             _ => Trust::WarmUp { stale_ns: self.stale_ns },
         };
-        match self.frontier.advance(window, slices, trust, kept)? {
+        match self.frontier.advance(window, blocks, trust, kept)? {
             Outcome::WarmedUp => Ok(None),
             Outcome::WrongGuess => {
                 (self.next, self.report) = Default::default();

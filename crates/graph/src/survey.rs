@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::{Census, Channel, Counts};
 use crate::fit::Sampling;
-use crate::read::{Batch, Call, Reader, Reading, Role, Route, SPARSE, Source, key};
+use crate::read::{Batch, Call, Keys, Kind, Reader, Reading, Role, Route, SPARSE, Source, key};
 use crate::steps::{Clues, Pace, PaceMeter, Seeker, StepLists};
 use crate::table::mix;
 use crate::{BuildError, Chunks, clock};
@@ -229,7 +229,31 @@ pub(crate) fn binds(kind: Collective, bytes: u64) -> bool {
     kind == Barrier || (bytes > 0 && matches!(kind, Allreduce | Bcast | Reduce))
 }
 
+/// What the survey needs of each half on a route.
+#[derive(Clone, Copy)]
+struct Weight {
+    balance: u64,
+    channel: Keys,
+    /// Whether all its halves need a closer look, and not only the sampled ones.
+    is_watched: bool,
+}
+
+impl Weight {
+    fn of(route: &Route, spec: &SurveySpec, followed: bool) -> Self {
+        let balance = match route.role {
+            Role::Recv => route.channel.wrapping_neg(),
+            role if role.sends() => route.channel,
+            _ => 0,
+        };
+        let is_collective = matches!(route.role, Role::Collective(_));
+        let is_watched = followed || is_collective || spec.census.lists(route.channel);
+        Self { balance, channel: Keys::of(route.channel), is_watched }
+    }
+}
+
 struct Surveyor<'a> {
+    /// By route.
+    weights: Vec<Weight>,
     spec: &'a SurveySpec,
     rank: RankSurvey,
     found: Survey,
@@ -255,6 +279,7 @@ impl<'a> Surveyor<'a> {
         let rank = RankSurvey { rank, ..RankSurvey::default() };
         let seeker = spec.seek_steps.as_ref().map(Seeker::new);
         Self {
+            weights: Vec::new(),
             spec,
             seeker,
             found,
@@ -289,34 +314,57 @@ impl<'a> Surveyor<'a> {
     }
 
     fn read_batch(&mut self, batch: &Batch) {
-        if let (0, Some(first)) = (self.rank.calls, batch.calls.first()) {
-            (self.rank.start_ns, self.end_ns) = (first.start_ns, first.start_ns);
+        if let (0, Some(first)) = (self.rank.calls, batch.start.first()) {
+            (self.rank.start_ns, self.end_ns) = (first.0, first.0);
         }
+        if batch.begins_chunk {
+            self.weights.clear();
+        }
+        let weigh = |route| Weight::of(route, self.spec, self.followed);
+        self.weights.extend(batch.routes[self.weights.len()..].iter().map(weigh));
+        let (first_call, calls) = (self.rank.calls, batch.kind.len());
+        while let Some(start) = batch.start.get((self.next_mark - first_call) as usize) {
+            self.found.marks.push(start.0);
+            self.next_mark += self.spec.mark_calls;
+        }
+        for (step, own) in batch.steps(0..calls) {
+            if step != self.step {
+                self.enter_step(step);
+            }
+            self.rank.last_step_calls += own.len() as u64;
+            self.end_ns = batch.end[own.end - 1].0;
+        }
+        self.read_calls(batch);
+        self.rank.calls += calls as u64;
         self.rank.halves += batch.halves.len() as u64;
-        let (mut half, mut close) = (0, 0);
-        for call in &batch.calls {
-            if call.step != self.step {
-                self.enter_step(call.step);
+    }
+
+    fn read_calls(&mut self, batch: &Batch) {
+        let (mut half, mut close, mut events, mut loops) = (0, 0, 0, 0);
+        let (kinds, sample_below) = (batch.kinds.items.as_slice(), self.spec.sample_below);
+        let (mut balance, mut detached) = (self.found.balance, 0);
+        for (index, &kind) in batch.kind.iter().enumerate() {
+            let Kind { opens, closes, events: own, .. } = kinds[kind as usize];
+            (events, loops) = (events + u64::from(own), loops + u64::from(own > 1));
+            for _ in 0..opens {
+                let opened = batch.halves[half];
+                let weight = self.weights[opened.route as usize];
+                balance = balance.wrapping_add(weight.balance);
+                if weight.is_watched || weight.channel.key(opened.number) <= sample_below {
+                    let open = self.open_requests + half as u64 - detached - close as u64;
+                    self.note(batch, half, index, (balance, open));
+                }
+                (half, detached) = (half + 1, detached + u64::from(opened.detached));
             }
-            if self.rank.calls == self.next_mark {
-                self.found.marks.push(call.start_ns);
-                self.next_mark += self.spec.mark_calls;
+            if closes > 0 && !self.open_samples.is_empty() {
+                self.close_samples(batch, close, index);
             }
-            for index in half..half + call.opens as usize {
-                self.open(batch, index, call);
-            }
-            half += call.opens as usize;
-            self.open_requests = self.open_requests.wrapping_sub(call.closes.into());
-            if !self.open_samples.is_empty() {
-                self.close_samples(&batch.closes[close..close + call.closes as usize], call);
-            }
-            close += call.closes as usize;
-            self.found.polling_loops += u64::from(call.events > 1);
-            self.end_ns = call.end_ns;
-            self.rank.calls += 1;
-            self.rank.last_step_calls += 1;
-            self.rank.events += u64::from(call.events);
+            close += closes as usize;
         }
+        self.open_requests = self.open_requests + half as u64 - detached - close as u64;
+        self.found.balance = balance;
+        self.found.polling_loops += loops;
+        self.rank.events += events;
     }
 
     fn enter_step(&mut self, step: Step) {
@@ -335,21 +383,19 @@ impl<'a> Surveyor<'a> {
         }
     }
 
-    #[inline]
-    fn open(&mut self, batch: &Batch, index: usize, call: &Call) {
-        let half = batch.halves[index];
+    /// Takes a closer look at the half at `index`, when so many requests were `open` before it.
+    #[inline(never)]
+    fn note(&mut self, batch: &Batch, index: usize, call: usize, (balance, open): (u64, u64)) {
+        let (half, calls_before, call) =
+            (batch.halves[index], self.rank.calls + call as u64, batch.call(call));
         let route = &batch.routes[half.route as usize];
-        let balance = &mut self.found.balance;
         match route.role {
-            Role::Void | Role::From | Role::To => {}
-            Role::Send | Role::SyncSend | Role::BufferedSend => {
-                *balance = balance.wrapping_add(route.channel)
-            }
-            Role::Recv => *balance = balance.wrapping_sub(route.channel),
-            Role::Collective(kind) if synchronises(kind) && is_lone_collective(call, route) => {
+            Role::Collective(kind)
+                if synchronises(kind) && is_lone_collective(&call.kind, route) =>
+            {
                 // Other members may list a sparse all-to-all, so it is listed as one that is left early.
                 let is_sparse = route.peer == SPARSE;
-                let open = self.open_requests.wrapping_mul(OPEN_REQUEST_WEIGHT);
+                let open = open.wrapping_mul(OPEN_REQUEST_WEIGHT);
                 self.found.meetings.entry(route.comm).or_default().push(Meeting {
                     number: half.number,
                     first_entry_ns: call.start_ns,
@@ -358,12 +404,11 @@ impl<'a> Surveyor<'a> {
                     last_exit_ns: call.end_ns,
                     binds: binds(kind, route.bytes),
                     balance: balance.wrapping_add(open),
-                    calls_before: self.rank.calls,
+                    calls_before,
                 });
             }
-            Role::Collective(_) | Role::Probe => {}
+            _ => {}
         }
-        self.open_requests = self.open_requests.wrapping_add(u64::from(!half.detached));
         if self.spec.census.lists(route.channel) {
             self.last_posts_ns.insert((route.channel, route.role.sends()), call.start_ns);
         }
@@ -381,7 +426,7 @@ impl<'a> Surveyor<'a> {
                 call: 0,
                 bytes: route.bytes,
                 posted_ns: call.start_ns,
-                post_took_ns: (call.opens == 1).then_some(call.end_ns - call.start_ns),
+                post_took_ns: (call.kind.opens == 1).then_some(call.end_ns - call.start_ns),
                 start_ns: 0,
                 end_ns: 0,
                 closes: 0,
@@ -391,12 +436,14 @@ impl<'a> Surveyor<'a> {
         }
     }
 
-    fn close_samples(&mut self, ordinals: &[u32], call: &Call) {
-        let Call { start_ns, end_ns, closes, receives, .. } = *call;
+    #[inline(never)]
+    fn close_samples(&mut self, batch: &Batch, first_close: usize, index: usize) {
+        let Call { start_ns, end_ns, kind: Kind { closes, receives, .. }, .. } = batch.call(index);
+        let (ordinals, call) =
+            (&batch.closes[first_close..][..closes as usize], self.rank.calls + index as u64);
         let closed = ordinals.iter().filter_map(|ordinal| self.open_samples.remove(ordinal));
         for sample in closed {
-            let sample =
-                Sample { call: self.rank.calls, start_ns, end_ns, closes, receives, ..sample };
+            let sample = Sample { call, start_ns, end_ns, closes, receives, ..sample };
             self.found.samples.extend((sample.key <= self.spec.sample_below).then_some(sample));
             let is_wanted = self.followed && self.spec.sampling.wants(&sample);
             self.found.fit_samples.extend(is_wanted.then_some(sample));
@@ -444,7 +491,7 @@ impl<'a> Surveyor<'a> {
     }
 }
 
-fn is_lone_collective(call: &Call, route: &Route) -> bool {
+fn is_lone_collective(call: &Kind, route: &Route) -> bool {
     matches!(call.op, Op::Collective(_))
         && call.opens == call.closes
         && (call.opens == 1 || route.peer == SPARSE)

@@ -33,10 +33,12 @@ impl<T: Keyed> Table<T> {
         if self.slots[at] == NONE { self.add(at, value) } else { self.slots[at] }
     }
 
-    /// Empties the table, and keeps its memory.
-    pub fn drain(&mut self) -> impl Iterator<Item = T> {
-        self.slots.fill(NONE);
-        self.items.drain(..)
+    /// Keeps its memory.
+    pub fn clear(&mut self) {
+        if !self.items.is_empty() {
+            self.slots.fill(NONE);
+            self.items.clear();
+        }
     }
 
     #[inline]
@@ -122,12 +124,21 @@ pub(crate) fn op_key(op: Op) -> u64 {
 /// A hash of two words that is the same in every release and on every machine.
 #[inline]
 pub(crate) fn mix(a: u64, b: u64) -> u64 {
-    let fold = |x: u64, odd: u64| {
-        let product = u128::from(x) * u128::from(odd);
-        product as u64 ^ (product >> 64) as u64
-    };
-    fold(
-        fold(a ^ 0x243f_6a88_85a3_08d3, 0x9e37_79b9_7f4a_7c15).wrapping_add(b),
-        0xd6e8_feb8_6659_fd93,
-    )
+    mix_second(mix_first(a), b)
+}
+
+#[inline]
+pub(crate) fn mix_first(a: u64) -> u64 {
+    fold(a ^ 0x243f_6a88_85a3_08d3, 0x9e37_79b9_7f4a_7c15)
+}
+
+#[inline]
+pub(crate) fn mix_second(first: u64, b: u64) -> u64 {
+    fold(first.wrapping_add(b), 0xd6e8_feb8_6659_fd93)
+}
+
+#[inline]
+fn fold(x: u64, odd: u64) -> u64 {
+    let product = u128::from(x) * u128::from(odd);
+    product as u64 ^ (product >> 64) as u64
 }

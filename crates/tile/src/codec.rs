@@ -7,15 +7,10 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rayon::prelude::*;
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::column::take;
-use crate::contract::contract;
-use crate::detail::{self, Inputs};
-use crate::schedule::{Schedule, schedule};
-use crate::tracks::{Part, Tracks, set_lengths, write_times};
-use crate::{Arrival, Detail, Lengths, Program, Recorded, Tile, Wiring};
+use crate::{Detail, Inputs, Program, Tile, Wiring};
 
 const VERSION: u8 = 2;
 const HEAD_BYTES: usize = 5;
@@ -37,44 +32,17 @@ pub enum TileError {
     Cycle,
 }
 
-/// Encodes all the tiles of one window, given by shard, on rayon's current pool.
-pub fn encode_window(
-    tiles: Vec<(Tile, Recorded)>,
-    ends_at_cut: bool,
-) -> Result<Vec<Bytes>, TileError> {
-    let schedules = schedule(&tiles, ends_at_cut)?;
-    let each = tiles.into_par_iter().zip(schedules);
-    Ok(each.map(|((tile, recorded), own)| encode(&tile, recorded, &own, ends_at_cut)).collect())
-}
-
-fn encode(tile: &Tile, recorded: Recorded, schedule: &Schedule, ends_at_cut: bool) -> Bytes {
-    let origins = recorded.slots[tile.carried as usize..].iter().map(|post| post.region.0);
-    let mut cuts: Vec<_> = schedule.cuts.iter().map(|cut| cut.last).collect();
-    cuts.sort_unstable();
-    let mut tracks = Tracks::of(tile, origins, (&cuts, ends_at_cut));
-    let (wiring, slot_of) = contract(tile, &tracks, schedule);
-    let (parts, lengths) = (Part::all(tile, &tracks.flags), Lengths::of(tile));
-    let link_cost_ns = set_lengths(&mut tracks.values, tile, &parts, &lengths);
-
+/// A tile's bytes, as far as its times.
+pub(crate) fn begin_program(wiring: &Wiring) -> Vec<u8> {
     let mut bytes = vec![VERSION; HEAD_BYTES];
     compress(&wiring.to_bytes(), &mut bytes);
-    bytes.extend(write_times(
-        &wiring.instructions,
-        &tracks.starts,
-        (tile, &link_cost_ns),
-        &tracks.values,
-    ));
+    bytes
+}
+
+/// Notes that the bytes so far are the program.
+pub(crate) fn end_program(bytes: &mut [u8]) {
     let size = (bytes.len() as u32).to_le_bytes();
     bytes[1..HEAD_BYTES].copy_from_slice(&size);
-
-    let mut slots = recorded.slots[..tile.carried as usize].to_vec();
-    slots.resize((tile.first_join_slot() - tile.posts) as usize, Arrival::default());
-    for slot in tile.first_inlet_slot() as usize..tile.first_join_slot() as usize {
-        slots[(slot_of[slot] - tile.posts) as usize] = schedule.recorded[slot];
-    }
-    let inputs = Inputs { began: recorded.began, slots };
-    detail::encode((tile, &tracks.flags), (&parts, &lengths), &inputs, &mut bytes);
-    bytes.into()
 }
 
 /// How many of an encoded tile's first bytes are its program.

@@ -183,7 +183,7 @@ pub(crate) fn widen(bytes: &mut &[u8]) -> Result<Vec<u32>, TileError> {
 }
 
 /// Differences, folded so that small ones of either sign are small numbers.
-pub(crate) fn to_deltas(values: &[u32]) -> Vec<u32> {
+pub fn to_deltas(values: &[u32]) -> Vec<u32> {
     let mut before = 0;
     let fold = |&value: &u32| {
         let delta = value.wrapping_sub(std::mem::replace(&mut before, value)) as i32;
@@ -192,7 +192,7 @@ pub(crate) fn to_deltas(values: &[u32]) -> Vec<u32> {
     values.iter().map(fold).collect()
 }
 
-pub(crate) fn from_deltas(mut values: Vec<u32>) -> Vec<u32> {
+pub fn from_deltas(mut values: Vec<u32>) -> Vec<u32> {
     let mut sum = 0u32;
     for value in &mut values {
         sum = sum.wrapping_add((*value >> 1) ^ (*value & 1).wrapping_neg());

@@ -9,11 +9,12 @@ use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{compress, decompress};
-use crate::column::{from_deltas, narrow, to_deltas, widen};
+use crate::column::{from_deltas, narrow, take, to_deltas, widen};
 use crate::contract::by_track;
 use crate::packed::{PADDING, push_all, take_all};
 use crate::program::Code;
-use crate::tracks::{self, FLAG_BITS, Part, Start, Tracks, Values, each_lane};
+use crate::times::{Order, Pieces, set_lengths};
+use crate::tracks::{self, FLAG_BITS, Start, Tracks, Values, each_lane};
 use crate::{
     Action, Arrival, Durations, Phase, Program, RegionId, Seen, Span, Tile, TileError, Track,
 };
@@ -51,8 +52,8 @@ pub struct Inputs {
 struct Tables {
     actions: Vec<Action>,
     seen: Vec<Vec<Seen>>,
-    /// The times of the inputs count from here.
-    origin: Nanos,
+    /// The inputs that bring joins. Whose they are depends on the times, and so is stored with those.
+    joins: Vec<u32>,
 }
 
 /// A whole stored tile.
@@ -62,47 +63,108 @@ pub struct Detail {
     pub tile: Tile,
     /// For each of the tile's post slots, the program's slot and the region of its origin.
     posts: Vec<(u32, u32)>,
-    parts: Vec<Part>,
-    starts: Vec<Start>,
+    pieces: Pieces,
+    order: Order,
     values: Values,
 }
 
-/// Which list the division of a piece goes into. Alike pieces share one, so that it packs tightly.
-fn list_of(tile: &Tile, piece: &[Part]) -> usize {
-    tile.action[piece[0].entry as usize] as usize
+/// Where each action's list begins, and the last ends. Alike pieces share a list of how they divide,
+/// so that it packs tightly.
+fn lists_of(pieces: &Pieces, actions: usize) -> Vec<u32> {
+    let mut bounds = vec![0; actions + 1];
+    for (size, &action) in pieces.sizes.iter().filter(|&&size| size > 1).zip(&pieces.actions) {
+        bounds[action as usize + 1] += size - 1;
+    }
+    (0..actions).for_each(|action| bounds[action + 1] += bounds[action]);
+    bounds
 }
 
-pub(crate) fn encode(
-    (tile, flags): (&Tile, &[u8]),
-    (parts, lengths): (&[Part], &Lengths),
-    inputs: &Inputs,
-    out: &mut Vec<u8>,
-) {
-    let times = inputs.began.iter().chain(inputs.slots.iter().map(|slot| &slot.time));
-    let origin = times.clone().copied().min().unwrap_or_default();
-    let tables = Tables { actions: tile.actions.clone(), seen: tile.seen.clone(), origin };
-    let mut plain = postcard::to_stdvec(&tables).expect("tables serialise");
-    let flagged = |(action, &flags): (&u32, &u8)| action << FLAG_BITS | u32::from(flags);
-    let columns: [Vec<u32>; 5] = [
-        to_deltas(&Vec::from_iter(inputs.slots.iter().map(|slot| slot.rank.0))),
-        inputs.slots.iter().map(|slot| slot.region.0).collect(),
-        tile.tracks.iter().map(|track| track.seen).collect(),
-        tile.spans.iter().map(|span| span.entries).collect(),
-        tile.action.iter().zip(flags).map(flagged).collect(),
-    ];
-    columns.iter().for_each(|column| narrow(column, &mut plain));
-    compress(&plain, out);
-    push_all(&Vec::from_iter(times.map(|&time| (time - origin).0)), out);
+/// A detail without its times.
+#[derive(Debug)]
+pub(crate) struct Template {
+    compressed: Vec<u8>,
+    /// For each input, the tile's slot.
+    inputs: Vec<u32>,
+    /// The slots of those that bring joins.
+    joins: Vec<u32>,
+    lists: Vec<u32>,
+}
 
-    let mut lists = vec![Vec::new(); tile.actions.len()];
-    for piece in Part::pieces(parts).filter(|piece| piece.len() > 1) {
-        let own = piece.iter().map(|part| part.length_ns(lengths));
-        let mean_ns = own.clone().sum::<i64>() / piece.len() as i64;
-        let fold = |ns: i64| ((ns - mean_ns) << 1) ^ ((ns - mean_ns) >> 63);
-        lists[list_of(tile, piece)].extend(own.skip(1).map(fold));
+impl Template {
+    /// Each of `inputs` is one of the `slots`, and whether it brings a join.
+    pub fn new(
+        (tile, flags): (&Tile, &[u8]),
+        pieces: &Pieces,
+        inputs: &[(u32, bool)],
+        slots: &[Arrival],
+    ) -> Self {
+        let joins = (0..).zip(inputs).filter(|(_, input)| input.1);
+        let (numbers, joins) = joins.map(|(number, input)| (number, input.0)).unzip();
+        let tables =
+            Tables { actions: tile.actions.clone(), seen: tile.seen.clone(), joins: numbers };
+        let mut plain = postcard::to_stdvec(&tables).expect("tables serialise");
+        let origins = inputs.iter().map(|&(slot, is_join)| match slots[slot as usize] {
+            _ if is_join => (0, 0),
+            Arrival { rank, region, .. } => (rank.0, region.0),
+        });
+        let (ranks, regions): (Vec<_>, _) = origins.unzip();
+        let flagged = |(action, &flags): (&u32, &u8)| action << FLAG_BITS | u32::from(flags);
+        let columns: [Vec<u32>; 5] = [
+            to_deltas(&ranks),
+            regions,
+            tile.tracks.iter().map(|track| track.seen).collect(),
+            tile.spans.iter().map(|span| span.entries).collect(),
+            tile.action.iter().zip(flags).map(flagged).collect(),
+        ];
+        columns.iter().for_each(|column| narrow(column, &mut plain));
+        let mut compressed = Vec::new();
+        compress(&plain, &mut compressed);
+        let (inputs, lists) =
+            (inputs.iter().map(|input| input.0).collect(), lists_of(pieces, tile.actions.len()));
+        Self { compressed, inputs, joins, lists }
     }
-    lists.iter().for_each(|list| push_all(list, out));
-    out.extend(PADDING);
+
+    pub fn encode(
+        &self,
+        pieces: &Pieces,
+        (mut parts_ns, piece_ns): (&[i64], &[i64]),
+        (began, slots): (&[Nanos], &[Arrival]),
+        out: &mut Vec<u8>,
+    ) {
+        out.extend_from_slice(&self.compressed);
+        let inputs = self.inputs.iter().map(|&slot| slots[slot as usize].time.0);
+        let mut times: Vec<_> = began.iter().map(|time| time.0).chain(inputs).collect();
+        let origin_ns = times.iter().copied().min().unwrap_or(0);
+        out.extend(origin_ns.to_le_bytes());
+        times.iter_mut().for_each(|ns| *ns -= origin_ns);
+        push_all(&times, out);
+        let joins = self.joins.iter().map(|&slot| slots[slot as usize]);
+        push_all(&Vec::from_iter(joins.clone().map(|join| join.rank.0.into())), out);
+        push_all(&Vec::from_iter(joins.map(|join| join.region.0.into())), out);
+
+        let (mut next, mut actions) = (self.lists.clone(), pieces.actions.iter());
+        let mut folded = vec![0; next[next.len() - 1] as usize];
+        for (&size, &whole_ns) in pieces.sizes.iter().zip(piece_ns) {
+            let own;
+            (own, parts_ns) = parts_ns.split_at(size as usize);
+            if size > 1 {
+                let next = &mut next[*actions.next().expect("it has an action") as usize];
+                let mean_ns = whole_ns / i64::from(size);
+                for (folded, ns) in folded[*next as usize..].iter_mut().zip(&own[1..]) {
+                    *folded = ((ns - mean_ns) << 1) ^ ((ns - mean_ns) >> 63);
+                }
+                *next += size - 1;
+            }
+        }
+        for list in self.lists.windows(2) {
+            push_all(&folded[list[0] as usize..list[1] as usize], out);
+        }
+        out.extend(PADDING);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.compressed.len() + 4 * (self.inputs.len() + self.joins.len() + self.lists.len())
+    }
 }
 
 /// The detail's bytes, read as far as the end of the inputs.
@@ -118,7 +180,8 @@ impl<'a> Reader<'a> {
     fn new(program: &Program, mut stream: &'a [u8]) -> Result<Self, TileError> {
         let (wiring, plain) = (&program.wiring, decompress(&mut stream)?);
         let (tables, mut columns) = postcard::take_from_bytes::<Tables>(&plain).or(Err(DAMAGED))?;
-        let (ranks, regions) = (from_deltas(widen(&mut columns)?), widen(&mut columns)?);
+        let (mut ranks, mut regions) = (from_deltas(widen(&mut columns)?), widen(&mut columns)?);
+        let origin_ns = i64::from_le_bytes(take(&mut stream, 8)?.as_chunks().0[0]);
         let count = (wiring.first_join_slot() - wiring.posts) as usize;
         let times = take_all(&mut stream, wiring.tracks as usize + count);
         if [ranks.len(), regions.len(), times.len()]
@@ -126,7 +189,13 @@ impl<'a> Reader<'a> {
         {
             return Err(DAMAGED);
         }
-        let mut times = times.into_iter().map(|ns| Nanos(ns.wrapping_add(tables.origin.0)));
+        for column in [&mut ranks, &mut regions] {
+            for (&join, value) in tables.joins.iter().zip(take_all(&mut stream, tables.joins.len()))
+            {
+                *column.get_mut(join as usize).ok_or(DAMAGED)? = value as u32;
+            }
+        }
+        let mut times = times.into_iter().map(|ns| Nanos(ns.wrapping_add(origin_ns)));
         let began = times.by_ref().take(wiring.tracks as usize).collect();
         let slots = (times.zip(ranks).zip(regions))
             .map(|((time, rank), region)| Arrival {
@@ -151,7 +220,8 @@ impl Detail {
         let (wiring, columns) = (&*program.wiring, &mut columns.as_slice());
         let (seen, entries, flagged) = (widen(columns)?, widen(columns)?, widen(columns)?);
         let starts = tracks::starts_of(&wiring.instructions, wiring.tracks as usize);
-        let values = tracks::read_times(&program, &starts).ok_or(DAMAGED)?;
+        let order = Order::of(&wiring.instructions, &starts);
+        let values = order.read(&program, &starts[starts.len() - 1]).ok_or(DAMAGED)?;
         let preamble = program.preamble();
 
         let spans = starts
@@ -172,8 +242,8 @@ impl Detail {
         let posts = rewire(&mut tile, &program, &starts);
         tile.check()?;
         let flags: Vec<u8> = flagged.iter().map(|&word| word as u8).collect();
-        let parts = Part::all(&tile, &flags);
-        let mut lengths = divide(&tile, &parts, &values[Code::Work as usize], &mut stream)?;
+        let pieces = Pieces::of(&tile, &flags);
+        let mut lengths = divide(&tile, &pieces, &values[Code::Work as usize], &mut stream)?;
         lengths.cost_ns = (tile.edge_link.iter().zip(&values[Code::Edge as usize]))
             .map(|(&link, &less_ns)| preamble.link_cost_ns[link as usize].wrapping_sub(less_ns))
             .collect();
@@ -187,7 +257,7 @@ impl Detail {
             return Err(DAMAGED);
         }
         let tile = Tile { gap, residual, edge_cost, ..tile };
-        Ok(Self { program, tile, posts, parts, starts, values })
+        Ok(Self { program, tile, posts, pieces, order, values })
     }
 
     /// The program's number for one of the tile's slots.
@@ -200,7 +270,7 @@ impl Detail {
     /// The same program with other lengths. A gap that is not in a piece of work must stay empty.
     pub fn retimed(&self, lengths: &Lengths) -> Program {
         let mut values = self.values.clone();
-        self.with_times(self.program.wiring.clone(), &self.starts, &mut values, lengths)
+        self.with_times(self.program.wiring.clone(), &self.order, &mut values, lengths)
     }
 
     /// As [`Self::retimed`], but each row has one track, a track's rows stand together, and slots
@@ -209,19 +279,23 @@ impl Detail {
         let origins = self.posts.iter().map(|&(_, region)| region);
         let mut tracks = Tracks::of(&self.tile, origins, (&[], ends_at_cut));
         let wiring = Arc::new(by_track(&self.tile, &tracks));
-        self.with_times(wiring, &tracks.starts, &mut tracks.values, lengths)
+        let order = Order::of(&wiring.instructions, &tracks.starts);
+        self.with_times(wiring, &order, &mut tracks.values, lengths)
     }
 
     fn with_times(
         &self,
         wiring: Arc<crate::Wiring>,
-        starts: &[Start],
+        order: &Order,
         values: &mut Values,
         lengths: &Lengths,
     ) -> Program {
-        let link_cost_ns = tracks::set_lengths(values, &self.tile, &self.parts, lengths);
-        let times =
-            tracks::write_times(&wiring.instructions, starts, (&self.tile, &link_cost_ns), values);
+        let (tile, piece_ns) = (&self.tile, self.pieces.sums_ns(&self.pieces.parts_ns(lengths)));
+        let links = (&tile.edge_link[..], tile.links.len());
+        let link_ns = set_lengths(values, piece_ns, links, &lengths.cost_ns);
+        let first_events: Vec<_> = tile.tracks.iter().map(|it| it.first_event as i64).collect();
+        let mut times = Vec::with_capacity(wiring.instructions.len() * 16 + 256);
+        order.write(&link_ns, &first_events, values, &mut times);
         Program { wiring, times: times.into() }
     }
 }
@@ -270,37 +344,27 @@ fn rewire(tile: &mut Tile, program: &Program, starts: &[Start]) -> Vec<(u32, u32
 /// Divides each piece of work among its entries' gaps and residuals.
 fn divide(
     tile: &Tile,
-    parts: &[Part],
+    pieces: &Pieces,
     piece_ns: &[i64],
     stream: &mut &[u8],
 ) -> Result<Lengths, TileError> {
-    let (mut counts, mut pieces) = (vec![0; tile.actions.len()], 0);
-    for piece in Part::pieces(parts) {
-        counts[list_of(tile, piece)] += piece.len() - 1;
-        pieces += 1;
-    }
-    if pieces != piece_ns.len() {
+    if pieces.sizes.len() != piece_ns.len() {
         return Err(DAMAGED);
     }
-    let mut lists: Vec<_> =
-        counts.iter().map(|&count| take_all(stream, count).into_iter()).collect();
-    let zeros = vec![0; tile.entries()];
-    let mut lengths = Lengths { gap_ns: zeros.clone(), residual_ns: zeros, cost_ns: Vec::new() };
-    let mut set = |part: &Part, ns| {
-        let column = if part.is_gap { &mut lengths.gap_ns } else { &mut lengths.residual_ns };
-        column[part.entry as usize] = ns;
-    };
-    for (piece, &whole_ns) in Part::pieces(parts).zip(piece_ns) {
-        let mut left_ns = whole_ns;
-        if piece.len() > 1 {
-            let mean_ns = whole_ns / piece.len() as i64;
-            for (part, folded) in piece[1..].iter().zip(&mut lists[list_of(tile, piece)]) {
-                let ns = mean_ns.wrapping_add((folded >> 1) ^ -(folded & 1));
-                left_ns = left_ns.wrapping_sub(ns);
-                set(part, ns);
-            }
+    let bounds = lists_of(pieces, tile.actions.len());
+    let list = |bounds: &[u32]| take_all(stream, (bounds[1] - bounds[0]) as usize).into_iter();
+    let mut lists: Vec<_> = bounds.windows(2).map(list).collect();
+    let (mut parts_ns, mut actions) = (Vec::with_capacity(tile.entries()), pieces.actions.iter());
+    for (&size, &whole_ns) in pieces.sizes.iter().zip(piece_ns) {
+        let first = parts_ns.len();
+        parts_ns.push(whole_ns);
+        if size > 1 {
+            let (mean_ns, action) = (whole_ns / i64::from(size), actions.next().ok_or(DAMAGED)?);
+            let own = lists[*action as usize].by_ref().take(size as usize - 1);
+            parts_ns.extend(own.map(|folded| mean_ns.wrapping_add((folded >> 1) ^ -(folded & 1))));
+            parts_ns[first] =
+                parts_ns[first + 1..].iter().fold(whole_ns, |a, &b| a.wrapping_sub(b));
         }
-        set(&piece[0], left_ns);
     }
-    Ok(lengths)
+    Ok(pieces.lengths(&parts_ns))
 }

@@ -16,11 +16,14 @@ pub mod packed;
 mod plan;
 pub mod program;
 mod schedule;
+mod slots;
+mod template;
 mod tile;
+mod times;
 mod tracks;
 mod wiring;
 
-pub use codec::{Decoder, TileError, encode_window, program_bytes};
+pub use codec::{Decoder, TileError, program_bytes};
 pub use column::Durations;
 pub use detail::{Detail, Inputs, Lengths};
 pub use evidence::{Evidence, Parameter};
@@ -29,6 +32,8 @@ pub use plan::{
     GraphPlan, NodeInfo, Phase, RegionId, RegionInfo, Shard, ShardId, StepGroup, Window, WindowId,
 };
 pub use program::Program;
+pub use slots::Filled;
+pub use template::{TileTemplate, TileTimes, WindowTemplate, encode_window};
 pub use tile::{
     Action, Arrival, Group, Inlet, Link, LinkKind, Outlet, Recorded, Seen, Span, Tile, Track,
     WaitKind, WorkKind,

@@ -11,7 +11,9 @@ pub const PADDING: [u8; 8] = [0; 8];
 /// A value of up to this many bits lies within one unaligned word. Wider ones take a word each.
 const MAX_PACKED_BITS: u32 = 56;
 const BASE_BYTES: [usize; 4] = [0, 1, 2, 4];
+const MAX_PACK_BYTES: usize = 5 + 8 * LANES;
 
+#[inline]
 pub fn push(values: &[i64], out: &mut Vec<u8>) {
     let (least, most) = values.iter().fold((i64::MAX, 0), |(a, b), &v| (a.min(v), b.max(v)));
     assert!(least >= 0 && values.len() <= LANES, "a pack cannot hold {values:?}");
@@ -23,20 +25,35 @@ pub fn push(values: &[i64], out: &mut Vec<u8>) {
         _ => (0, 0),
     };
     let code = bits(most - base).min(MAX_PACKED_BITS + 1);
-    let width = width_of(code);
-    let mut bytes = [0; 5 + 8 * LANES + 8];
+    let (width, first) = (width_of(code) as usize, out.len());
+    out.extend_from_slice(&[0; MAX_PACK_BYTES + 8]);
+    let bytes: &mut [u8; MAX_PACK_BYTES + 8] = out.last_chunk_mut().expect("they were just added");
     let head = u64::from(code) << 2 | size as u64 | (base as u64) << 8;
     bytes[..8].copy_from_slice(&head.to_le_bytes());
-    let (mut at, mut word, mut filled) = (1 + BASE_BYTES[size], 0u64, 0);
-    for &value in values.iter().take_while(|_| width > 0) {
-        word |= ((value - base) as u64) << filled;
+    let head_bytes = 1 + BASE_BYTES[size];
+    let (mut at, mut word, mut filled) = (head_bytes, 0u64, 0);
+    let mut put = |value: u64, width: usize| {
+        word |= value << filled;
         bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
         filled += width;
-        at += (filled / 8) as usize;
-        word = word.checked_shr(filled & !7).unwrap_or(0);
-        filled %= 8;
+        (at, word, filled) = (at + filled / 8, word >> (filled & 56), filled % 8);
+    };
+    let above = |value: i64| (value - base) as u64;
+    match width {
+        0 => {}
+        64 => values.iter().for_each(|&value| {
+            put(above(value) & 0xffff_ffff, 32);
+            put(above(value) >> 32, 32);
+        }),
+        // Two at a time halve the chain of shifts.
+        ..=28 => {
+            let (pairs, last) = values.as_chunks();
+            pairs.iter().for_each(|&[a, b]| put(above(a) | above(b) << width, 2 * width));
+            last.iter().for_each(|&value| put(above(value), width));
+        }
+        _ => values.iter().for_each(|&value| put(above(value), width)),
     }
-    out.extend_from_slice(&bytes[..at + usize::from(filled > 0)]);
+    out.truncate(first + head_bytes + (values.len() * width).div_ceil(8));
 }
 
 /// Any number of values, in as many packs as they need.

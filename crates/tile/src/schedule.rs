@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use rayon::prelude::*;
 
 use crate::program::Cut;
-use crate::{Arrival, Recorded, Tile, TileError};
+use crate::slots::Slots;
+use crate::{Recorded, Tile, TileError};
 
 /// Levels go up by this much, which leaves room between them for the stages of a cut.
 const STEP: u32 = 4;
@@ -23,8 +24,6 @@ pub(crate) struct Schedule {
     pub wait_level: Vec<u32>,
     /// For each slot, the level at which it is filled, in whichever shard that is.
     pub slot_level: Vec<u32>,
-    /// For each slot.
-    pub recorded: Vec<Arrival>,
     pub cuts: Vec<Cut>,
 }
 
@@ -102,14 +101,16 @@ struct Window<'a> {
 pub(crate) fn schedule(
     tiles: &[(Tile, Recorded)],
     ends_at_cut: bool,
-) -> Result<Vec<Schedule>, TileError> {
+) -> Result<(Vec<Schedule>, Slots), TileError> {
     let window = Window::new(tiles, ends_at_cut);
     window.find_levels()?;
     let mut schedules: Vec<_> =
         (0..tiles.len()).into_par_iter().map(|shard| window.schedule_of(shard)).collect();
-    window.record_joins(&mut schedules);
-    window.mark_cuts(&mut schedules, ends_at_cut);
-    Ok(schedules)
+    let joins = window.joins(&schedules);
+    window.mark_cuts(&mut schedules, &joins, ends_at_cut);
+    let sources = window.vertices.into_iter().map(|own| own.sources).collect();
+    let joins = joins.into_iter().map(|(_, shard, slot)| (shard as u32, slot));
+    Ok((schedules, Slots::new(tiles, sources, joins)))
 }
 
 impl<'a> Window<'a> {
@@ -198,20 +199,11 @@ impl<'a> Window<'a> {
         })
     }
 
-    /// Joins, and inlets that bring them, are not yet as recorded.
     fn schedule_of(&self, shard: usize) -> Schedule {
-        let (own, (tile, recorded)) = (&self.vertices[shard], &self.tiles[shard]);
-        let far = |&(from, slot): &(u32, u32)| {
-            self.tiles[from as usize].1.slots.get(slot as usize).copied().unwrap_or_default()
-        };
-        let mut slots = Vec::with_capacity(tile.slots() as usize);
-        slots.extend(&recorded.slots);
-        slots.extend(own.sources.iter().map(far));
-        slots.resize(tile.slots() as usize, Arrival::default());
+        let own = &self.vertices[shard];
         Schedule {
             wait_level: (own.first..own.first + own.waits).map(|at| self.level(at)).collect(),
             slot_level: own.slot_vertex.iter().map(|&vertex| self.level(vertex)).collect(),
-            recorded: slots,
             cuts: Vec::new(),
         }
     }
@@ -244,31 +236,22 @@ impl<'a> Window<'a> {
         joins
     }
 
-    /// Copies something of each slot to the inlets that bring it.
-    fn share<T: Copy>(
-        &self,
-        schedules: &mut [Schedule],
-        of: impl Fn(&mut Schedule) -> &mut Vec<T>,
-    ) {
-        for (shard, own) in self.vertices.iter().enumerate() {
-            let inlets = (self.tiles[shard].0.first_inlet_slot() as usize..).zip(&own.sources);
-            for (inlet, &(from, slot)) in inlets {
-                if slot >= self.tiles[from as usize].0.first_inlet_slot() {
-                    let value = of(&mut schedules[from as usize])[slot as usize];
-                    of(&mut schedules[shard])[inlet] = value;
-                }
-            }
+    /// Copies each join's level to the inlets that bring it.
+    fn share_levels(&self, schedules: &mut [Schedule]) {
+        let of_shard = |shard: usize| {
+            let first = self.tiles[shard].0.first_inlet_slot() as usize;
+            let inlets = (first..).zip(&self.vertices[shard].sources);
+            let joins = inlets.filter(|(_, (from, slot))| {
+                *slot >= self.tiles[*from as usize].0.first_inlet_slot()
+            });
+            let level =
+                |&(from, slot): &(u32, u32)| schedules[from as usize].slot_level[slot as usize];
+            joins.map(|(inlet, source)| (inlet, level(source))).collect()
+        };
+        let levels: Vec<Vec<_>> = (0..self.tiles.len()).into_par_iter().map(of_shard).collect();
+        for (schedule, levels) in schedules.iter_mut().zip(levels) {
+            levels.into_iter().for_each(|(inlet, level)| schedule.slot_level[inlet] = level);
         }
-    }
-
-    fn record_joins(&self, schedules: &mut [Schedule]) {
-        for (_, shard, slot) in self.joins(schedules) {
-            let inputs =
-                self.inputs((shard, slot)).iter().map(|&input| self.source((shard, input)));
-            let latest = inputs.map(|(from, slot)| schedules[from].recorded[slot as usize]).max();
-            schedules[shard].recorded[slot as usize] = latest.unwrap_or_default();
-        }
-        self.share(schedules, |schedule| &mut schedule.recorded);
     }
 
     /// If all ranks wait for a join and nothing else, and it is the latest of their entries into
@@ -294,9 +277,14 @@ impl<'a> Window<'a> {
         parts.iter().enumerate().map(of_part).collect()
     }
 
-    fn mark_cuts(&self, schedules: &mut [Schedule], ends_at_cut: bool) {
-        let meeting = |(level, shard, slot)| Some((level, self.meeting((shard, slot))?));
-        let meetings: Vec<_> = self.joins(schedules).into_iter().filter_map(meeting).collect();
+    fn mark_cuts(
+        &self,
+        schedules: &mut [Schedule],
+        joins: &[(u32, usize, u32)],
+        ends_at_cut: bool,
+    ) {
+        let meeting = |&(level, shard, slot)| Some((level, self.meeting((shard, slot))?));
+        let meetings: Vec<_> = joins.iter().filter_map(meeting).collect();
         if meetings.is_empty() {
             return;
         }
@@ -317,7 +305,7 @@ impl<'a> Window<'a> {
                 schedule.cuts.push(Cut { gather_level, wait_level, own_last, last });
             }
         }
-        self.share(schedules, |schedule| &mut schedule.slot_level);
+        self.share_levels(schedules);
     }
 
     /// For each of the meetings at `levels`, whether the shard uses a value from before it after it.

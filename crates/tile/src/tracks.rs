@@ -3,14 +3,13 @@
 //! A program holds the same values in the order of its rows. [`each_lane`] goes from one order to
 //! the other, and is the only thing that does.
 
-use crate::packed::{self, Pack};
 use crate::program::{Class, Code, Instruction, LANES, lanes_of};
-use crate::{Action, Lengths, Link, Program, Tile, WaitKind, WorkKind};
+use crate::{Action, Link, Tile, WaitKind, WorkKind};
 
 /// Flags of an entry: which of its two lengths are in a piece of work, and which begin one.
 pub(crate) const HAS_GAP: u8 = 1;
-const GAP_BEGINS: u8 = 2;
-const RESIDUAL_BEGINS: u8 = 4;
+pub(crate) const GAP_BEGINS: u8 = 2;
+pub(crate) const RESIDUAL_BEGINS: u8 = 4;
 pub(crate) const FLAG_BITS: u32 = 3;
 
 /// An instruction for one lane.
@@ -36,7 +35,7 @@ pub(crate) type Values = [Vec<i64>; 6];
 /// By [`Code`]: where a track's values begin, or its posts.
 pub(crate) type Start = [u32; 6];
 
-fn list_of(code: Code) -> usize {
+pub(crate) fn list_of(code: Code) -> usize {
     (if code == Code::Cut { Code::Wait } else { code }) as usize
 }
 
@@ -49,7 +48,7 @@ pub(crate) struct Tracks {
     pub starts: Vec<Start>,
     /// For each entry.
     pub flags: Vec<u8>,
-    /// Those of work and edges are left to [`set_lengths`].
+    /// Those of work and edges are left to [`set_lengths`](crate::times::set_lengths).
     pub values: Values,
 }
 
@@ -156,54 +155,6 @@ impl Tracks {
     }
 }
 
-/// One of an entry's two lengths.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Part {
-    pub entry: u32,
-    pub is_gap: bool,
-    begins: bool,
-}
-
-impl Part {
-    pub fn all(tile: &Tile, flags: &[u8]) -> Vec<Self> {
-        let mut parts = Vec::with_capacity(flags.len() + flags.len() / 8);
-        for (entry, (&flags, &action)) in (0..).zip(flags.iter().zip(&tile.action)) {
-            if flags & HAS_GAP != 0 {
-                parts.push(Self { entry, is_gap: true, begins: flags & GAP_BEGINS != 0 });
-            }
-            if tile.actions[action as usize].events > 0 {
-                parts.push(Self { entry, is_gap: false, begins: flags & RESIDUAL_BEGINS != 0 });
-            }
-        }
-        parts
-    }
-
-    /// The parts of each piece of work.
-    pub fn pieces(parts: &[Self]) -> impl Iterator<Item = &[Self]> {
-        parts.chunk_by(|_, next| !next.begins)
-    }
-
-    pub fn length_ns(self, lengths: &Lengths) -> i64 {
-        (if self.is_gap { &lengths.gap_ns } else { &lengths.residual_ns })[self.entry as usize]
-    }
-}
-
-/// Sets the values of work and edges, and gives each link's dearest cost.
-pub(crate) fn set_lengths(
-    values: &mut Values,
-    tile: &Tile,
-    parts: &[Part],
-    lengths: &Lengths,
-) -> Vec<i64> {
-    let sum = |piece: &[Part]| piece.iter().map(|part| part.length_ns(lengths)).sum();
-    values[Code::Work as usize] = Part::pieces(parts).map(sum).collect();
-    let edges = || tile.edge_link.iter().map(|&link| link as usize).zip(&lengths.cost_ns);
-    let mut dearest_ns = vec![0; tile.links.len()];
-    edges().for_each(|(link, &ns)| dearest_ns[link] = dearest_ns[link].max(ns));
-    values[Code::Edge as usize] = edges().map(|(link, &ns)| dearest_ns[link] - ns.max(0)).collect();
-    dearest_ns
-}
-
 /// Where each track's values begin, by counting the lanes of a program's instructions. One more
 /// follows the last track.
 pub(crate) fn starts_of(instructions: &[Instruction], tracks: usize) -> Vec<Start> {
@@ -241,39 +192,4 @@ pub(crate) fn each_lane(
             }
         }
     }
-}
-
-pub(crate) fn write_times(
-    instructions: &[Instruction],
-    starts: &[Start],
-    (tile, link_cost_ns): (&Tile, &[i64]),
-    values: &Values,
-) -> Vec<u8> {
-    let mut times = Vec::with_capacity(instructions.len() * 16);
-    packed::push_all(link_cost_ns, &mut times);
-    let first_events: Vec<_> = tile.tracks.iter().map(|track| track.first_event as i64).collect();
-    packed::push_all(&first_events, &mut times);
-    each_lane(instructions, &mut starts.to_vec(), |instruction, indices| {
-        if instruction.code.has_pack() {
-            let (list, mut own) = (&values[list_of(instruction.code)], [0; LANES]);
-            own.iter_mut().zip(indices).for_each(|(own, &index)| *own = list[index as usize]);
-            packed::push(&own[..indices.len()], &mut times);
-        }
-    });
-    times.extend(packed::PADDING);
-    times
-}
-
-/// `None` if the times are not those of the instructions.
-pub(crate) fn read_times(program: &Program, starts: &[Start]) -> Option<Values> {
-    let (mut stream, totals) = (program.preamble().rest, starts.last()?);
-    let mut values = totals.map(|count| vec![0; count as usize]);
-    each_lane(&program.wiring.instructions, &mut starts.to_vec(), |instruction, indices| {
-        if instruction.code.has_pack() {
-            let pack = Pack::take(&mut stream, indices.len() as u32);
-            let list = &mut values[list_of(instruction.code)];
-            (0..).zip(indices).for_each(|(at, &index)| list[index as usize] = pack.get(at));
-        }
-    });
-    (stream == packed::PADDING).then_some(values)
 }

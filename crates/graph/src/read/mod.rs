@@ -4,6 +4,7 @@
 //! channel in posting order, which is MPI's matching order, so both sides of a message derive the
 //! same [`key`] without hearing from each other. Requests end here: later stages never see one.
 
+mod batch;
 mod buffered;
 mod polling;
 mod requests;
@@ -11,19 +12,20 @@ mod source;
 
 use std::ops::Range;
 
-use ripplecast_trace::{ChunkBody, Collective, Op, Part, PartKind, RankId, RegionKey, Shape, Step};
+use ripplecast_trace::{ChunkBody, Collective, Op, Part, PartKind, RankId, Shape};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::batch::{Batch, Call, Half, Kind};
 use self::polling::Polling;
 use self::requests::{Deed, Lookahead, Requests, Verb};
 pub use self::source::Chunks;
 pub(crate) use self::source::{Reading, Source};
 use crate::BuildError;
-use crate::table::mix;
+use crate::table::{mix, mix_first, mix_second};
 
-/// The batches of a whole group fit a core's cache.
-const BATCH_EVENTS: usize = 512;
+/// A batch fits a core's first cache.
+const BATCH_EVENTS: usize = 1024;
 
 /// Whether a rank can move messages during such an event.
 pub(crate) fn is_mpi(op: Op) -> bool {
@@ -76,7 +78,23 @@ pub(crate) fn collective_channel(comm: u64) -> u64 {
 
 /// Names one message or collective in the whole trace.
 pub(crate) fn key(channel: u64, number: u32) -> u64 {
-    mix(channel, number.into())
+    Keys::of(channel).key(number)
+}
+
+/// The part of [`key`] that depends on the channel alone.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Keys(u64);
+
+impl Keys {
+    #[inline]
+    pub fn of(channel: u64) -> Self {
+        Self(mix_first(channel))
+    }
+
+    #[inline]
+    pub fn key(self, number: u32) -> u64 {
+        mix_second(self.0, number.into())
+    }
 }
 
 /// What halves have in common from loop to loop.
@@ -91,6 +109,8 @@ pub(crate) struct Route {
     counter: u32,
     /// For a matched probe or its receive, the rank's number for the message.
     message: Option<u64>,
+    /// Whether each half simply takes the next place on the channel.
+    takes_turn: bool,
 }
 
 const VOID: Route = Route {
@@ -102,48 +122,8 @@ const VOID: Route = Route {
     channel: 0,
     counter: 0,
     message: None,
+    takes_turn: false,
 };
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Half {
-    /// An index into [`Batch::routes`].
-    pub route: u32,
-    /// Its place on its channel.
-    pub number: u32,
-    /// No call waits for it: its request is cancelled, freed or never ended.
-    pub detached: bool,
-    /// A matched probe whose message is received later. It takes that receive's place.
-    claimed: bool,
-}
-
-/// An event, or a polling loop.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Call {
-    pub start_ns: i64,
-    pub end_ns: i64,
-    pub region: RegionKey,
-    pub step: Step,
-    pub events: u32,
-    pub opens: u32,
-    pub closes: u32,
-    /// How long its parts say that the rank was not running.
-    pub off_cpu_us: u32,
-    pub op: Op,
-    /// Whether any half that it closes is not a send.
-    pub receives: bool,
-}
-
-/// Some calls of one chunk. Their halves and closes follow each other in order.
-#[derive(Debug, Default)]
-pub(crate) struct Batch {
-    pub calls: Vec<Call>,
-    pub halves: Vec<Half>,
-    /// Ordinals, which count all the halves of the rank.
-    pub closes: Vec<u32>,
-    pub routes: Vec<Route>,
-    pub first_ordinal: u32,
-    pub begins_chunk: bool,
-}
 
 /// How many halves the rank has posted on one side of one channel.
 #[derive(Clone, Copy, Debug)]
@@ -153,6 +133,15 @@ pub(crate) struct Counter {
     /// Whether a probe saw a message that has not been received since.
     pub probed: bool,
     limit: u32,
+}
+
+/// What the events of one shape do.
+#[derive(Clone, Debug)]
+struct Form {
+    deeds: Range<u32>,
+    /// The kind of the latest of them, and its opens, closes and whether it received.
+    kind: u32,
+    did: (u32, u32, bool),
 }
 
 pub(crate) struct Reader<'a> {
@@ -169,8 +158,8 @@ pub(crate) struct Reader<'a> {
     /// The chunk behind `batch`, and the events of it that have been read.
     pub body: ChunkBody,
     read: Range<usize>,
-    /// For each of the chunk's shapes, a call of that shape and its range of `deeds`.
-    forms: Vec<(Call, Range<u32>)>,
+    /// For each of the chunk's shapes.
+    forms: Vec<Form>,
     deeds: Vec<Deed>,
     has_polls: bool,
     pub batch: Batch,
@@ -204,21 +193,21 @@ impl<'a> Reader<'a> {
         batch.first_ordinal = (batch.first_ordinal.checked_add(batch.halves.len() as u32))
             .filter(|&ordinal| ordinal < u32::MAX - (1 << 28))
             .ok_or_else(|| self.source.refuse("has over four billion messages"))?;
-        batch.calls.clear();
+        batch.clear_calls();
         batch.halves.clear();
         batch.closes.clear();
         batch.begins_chunk = self.read.end == self.body.len();
         if batch.begins_chunk && !self.next_chunk()? {
             self.batch.begins_chunk = false;
-            self.polling.flush(&mut self.batch.calls);
-            return Ok(!self.batch.calls.is_empty());
+            self.polling.finish(&mut self.batch);
+            return Ok(!self.batch.kind.is_empty());
         }
         self.read = self.read.end..self.body.len().min(self.read.end + BATCH_EVENTS);
         self.read_calls();
         self.settle_open_requests()?;
         self.number_halves();
         if self.has_polls || self.polling.is_holding() {
-            self.polling.merge(&mut self.batch.calls);
+            self.polling.merge(&mut self.batch);
         }
         Ok(true)
     }
@@ -231,6 +220,7 @@ impl<'a> Reader<'a> {
         }
         self.batch.routes.clear();
         self.batch.routes.push(VOID);
+        self.batch.kinds.clear();
         self.forms.clear();
         self.deeds.clear();
         for &Shape { op, region, ref parts } in &body.shapes {
@@ -239,20 +229,10 @@ impl<'a> Reader<'a> {
             self.deeds.extend((op == Op::BufferDetach).then_some(Deed::DETACH));
             // Only a call can communicate, and windows end differently for calls.
             let op = if is_mpi(op) || first == self.deeds.len() as u32 { op } else { Op::Other };
-            let (start_ns, end_ns, step, opens, closes, receives) = Default::default();
-            let call = Call {
-                start_ns,
-                end_ns,
-                region,
-                step,
-                events: 1,
-                opens,
-                closes,
-                off_cpu_us,
-                op,
-                receives,
-            };
-            self.forms.push((call, first..self.deeds.len() as u32));
+            let (opens, closes, receives) = Default::default();
+            let kind = Kind { op, region, events: 1, opens, closes, off_cpu_us, receives };
+            let (deeds, kind) = (first..self.deeds.len() as u32, self.batch.kinds.number(kind));
+            self.forms.push(Form { deeds, kind, did: (opens, closes, receives) });
         }
         self.has_polls = body.shapes.iter().any(|shape| polling::polls(shape.op));
         self.polling.learn_regions(&body.notes.regions);
@@ -289,37 +269,41 @@ impl<'a> Reader<'a> {
 
     fn read_calls(&mut self) {
         let (body, batch, events) = (&self.body, &mut self.batch, self.read.clone());
-        let mut calls = std::mem::take(&mut batch.calls);
-        let (shapes, forms) = (&body.shape[events.clone()], self.forms.as_slice());
-        let times = body.start[events.clone()].iter().zip(&body.end[events.clone()]);
-        calls.extend(shapes.iter().zip(&body.step[events]).zip(times).map(
-            |((&shape, &step), (start, end))| Call {
-                start_ns: start.0,
-                end_ns: end.0,
-                step,
-                ..forms[shape as usize].0
-            },
-        ));
-        for (event, (call, &shape)) in (self.events..).zip(calls.iter_mut().zip(shapes)) {
-            let Range { start, end } = forms[shape as usize].1;
-            if start == end {
-                continue;
+        batch.start.extend_from_slice(&body.start[events.clone()]);
+        batch.end.extend_from_slice(&body.end[events.clone()]);
+        batch.step.extend_from_slice(&body.step[events.clone()]);
+        let mut kinds = std::mem::take(&mut batch.kind);
+        kinds.extend_from_slice(&body.shape[events]);
+        let (forms, deeds) = (self.forms.as_mut_slice(), self.deeds.as_slice());
+        for (event, kind) in (self.events..).zip(&mut kinds) {
+            let form = &mut forms[*kind as usize];
+            if !form.deeds.is_empty() {
+                let (halves, closes, mut receives) =
+                    (batch.halves.len(), batch.closes.len(), false);
+                for deed in &deeds[form.deeds.start as usize..form.deeds.end as usize] {
+                    receives |= self.requests.apply(deed, event, batch);
+                }
+                let opens = (batch.halves.len() - halves) as u32;
+                let closes = (batch.closes.len() - closes) as u32;
+                if form.did != (opens, closes, receives) {
+                    let kind = batch.kinds.items[form.kind as usize];
+                    form.kind = batch.kinds.number(Kind { opens, closes, receives, ..kind });
+                    form.did = (opens, closes, receives);
+                }
             }
-            let (halves, closes) = (batch.halves.len(), batch.closes.len());
-            for deed in &self.deeds[start as usize..end as usize] {
-                call.receives |= self.requests.apply(deed, event, batch);
-            }
-            call.opens = (batch.halves.len() - halves) as u32;
-            call.closes = (batch.closes.len() - closes) as u32;
+            *kind = form.kind;
         }
-        self.events += calls.len() as u64;
-        batch.calls = calls;
+        self.events += kinds.len() as u64;
+        batch.kind = kinds;
     }
 
     /// A half's number depends on whether those before it were cancelled, and on whom they
     /// matched, so requests that outlive the batch are followed to their ends first.
     fn settle_open_requests(&mut self) -> Result<(), BuildError> {
         let open = self.requests.opened_since(self.batch.first_ordinal);
+        if open.is_empty() {
+            return Ok(());
+        }
         let numbers: Vec<_> = open.iter().map(|&(request, _)| request).collect();
         let endings =
             self.ahead.endings(&mut self.source, (&self.body, self.read.end), &numbers)?;
@@ -340,6 +324,10 @@ impl<'a> Reader<'a> {
             let counter = &mut self.counters[route.counter as usize];
             let mut limit = counter.limit;
             match (route.role, route.message) {
+                _ if route.takes_turn => {
+                    half.number = counter.posted;
+                    (counter.posted, counter.probed) = (half.number + 1, false);
+                }
                 (Role::From | Role::To, _) => half.number = counter.posted.wrapping_sub(1),
                 (Role::Recv, Some(message))
                     if let Some((probe, number)) = self.reserved.remove(&message) =>
@@ -395,6 +383,8 @@ impl<'a> Reader<'a> {
             PartKind::MatchedProbe | PartKind::MatchedRecv => route.message = part.request,
             _ => {}
         }
+        route.takes_turn =
+            route.message.is_none() && !matches!(role, Role::Probe | Role::From | Role::To);
         let side = (route.channel, route.role.sends());
         route.counter = *self.counter_of.entry(side).or_insert_with(|| {
             let limit = self.source.reading.limits.get(&route.channel).map_or(u32::MAX, |&n| n);

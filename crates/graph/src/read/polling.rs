@@ -8,7 +8,7 @@
 use ripplecast_trace::{Op, RegionKey};
 use rustc_hash::FxHashMap;
 
-use super::Call;
+use super::{Batch, Call, Kind};
 
 /// Time between two polls that is only the loop's own bookkeeping.
 const TIGHT_NS: i64 = 10_000;
@@ -62,13 +62,24 @@ impl Polling {
         self.leads_to.extend(paths.iter().filter_map(keys));
     }
 
-    pub fn merge(&mut self, calls: &mut Vec<Call>) {
-        for call in std::mem::replace(calls, Vec::with_capacity(calls.len())) {
-            self.push(call, calls);
+    pub fn merge(&mut self, batch: &mut Batch) {
+        let empty_poll = |kind: &Kind| polls(kind.op) && kind.opens + kind.closes == 0;
+        let begins_loop = |&kind: &u32| empty_poll(&batch.kinds.items[kind as usize]);
+        if !self.is_holding() && !batch.kind.iter().any(begins_loop) {
+            return;
         }
+        let mut calls = Vec::with_capacity(batch.kind.len());
+        (0..batch.kind.len()).for_each(|index| self.push(batch.call(index), &mut calls));
+        batch.clear_calls();
+        calls.iter().for_each(|call| batch.push(call));
     }
 
-    pub fn flush(&mut self, out: &mut Vec<Call>) {
+    /// Adds what is held back when the rank ends.
+    pub fn finish(&mut self, batch: &mut Batch) {
+        self.held.drain(..).for_each(|call| batch.push(&call));
+    }
+
+    fn flush(&mut self, out: &mut Vec<Call>) {
         out.append(&mut self.held);
         self.pauses.clear();
         self.loop_region = None;
@@ -79,16 +90,17 @@ impl Polling {
     }
 
     fn push(&mut self, call: Call, out: &mut Vec<Call>) {
-        let is_empty = call.opens + call.closes == 0;
+        let is_empty = call.kind.opens + call.kind.closes == 0;
         if let Some(first) = self.held.first() {
-            let goes_on = call.step == first.step && first.events < 1 << 30;
-            let pauses = matches!(call.op, Op::Compute | Op::Other | Op::OffCpu(_) | Op::Resume)
-                && is_empty
-                && self.held.len() - self.last_poll() <= MAX_CALLS_IN_PAUSE;
+            let goes_on = call.step == first.step && first.kind.events < 1 << 30;
+            let pauses =
+                matches!(call.kind.op, Op::Compute | Op::Other | Op::OffCpu(_) | Op::Resume)
+                    && is_empty
+                    && self.held.len() - self.last_poll() <= MAX_CALLS_IN_PAUSE;
             if goes_on && pauses {
                 return self.held.push(call);
             }
-            if goes_on && polls(call.op) {
+            if goes_on && polls(call.kind.op) {
                 self.end_pause(&call);
                 self.held.push(call);
                 if !is_empty || self.held.len() >= MAX_HELD_CALLS {
@@ -101,22 +113,24 @@ impl Polling {
             }
             self.flush(out);
         }
-        if polls(call.op) && is_empty { &mut self.held } else { out }.push(call);
+        if polls(call.kind.op) && is_empty { &mut self.held } else { out }.push(call);
     }
 
     fn end_pause(&mut self, poll: &Call) {
         let (last, between) = self.held[self.last_poll()..].split_first().expect("a poll is held");
-        let blocks = || between.iter().filter(|call| call.op == Op::Compute);
-        let off_cpu_ns: i64 = blocks().map(|block| i64::from(block.off_cpu_us) * 1000).sum();
+        let blocks = || between.iter().filter(|call| call.kind.op == Op::Compute);
+        let off_cpu_ns: i64 = blocks().map(|block| i64::from(block.kind.off_cpu_us) * 1000).sum();
         let mut length_ns = poll.start_ns - last.end_ns - off_cpu_ns;
-        let poll_ns = if last.events == 1 { last.end_ns - last.start_ns } else { 0 };
+        let poll_ns = if last.kind.events == 1 { last.end_ns - last.start_ns } else { 0 };
         if length_ns <= TIGHT_NS + poll_ns {
             length_ns = 0;
-            self.loop_region = blocks().next_back().map(|block| block.region).or(self.loop_region);
+            self.loop_region =
+                blocks().next_back().map(|block| block.kind.region).or(self.loop_region);
         }
         let strays = blocks().any(|block| {
-            let region = *self.leads_to.get(&block.region).unwrap_or(&block.region);
-            ![last.region, poll.region].contains(&region) && Some(block.region) != self.loop_region
+            let region = *self.leads_to.get(&block.kind.region).unwrap_or(&block.kind.region);
+            ![last.kind.region, poll.kind.region].contains(&region)
+                && Some(block.kind.region) != self.loop_region
         });
         let (until, computes) = (self.held.len(), blocks().next().is_some());
         self.pauses.push(Pause { until, length_ns, computes, strays });
@@ -145,7 +159,7 @@ impl Polling {
         self.pauses.clear();
         out.extend(self.held.drain(..first));
         let (start_ns, last) = (self.held[0].start_ns, self.held[self.held.len() - 1]);
-        let events = self.held.drain(..).map(|call| call.events).sum();
-        self.held.push(Call { start_ns, events, ..last });
+        let events = self.held.drain(..).map(|call| call.kind.events).sum();
+        self.held.push(Call { start_ns, kind: Kind { events, ..last.kind }, ..last });
     }
 }

@@ -110,14 +110,44 @@ impl Open {
 pub(super) struct Requests {
     direct: Vec<Option<Open>>,
     hashed: FxHashMap<u64, Open>,
+    /// The requests that went into `hashed` since [`Self::opened_since`].
+    recent: Vec<u64>,
     pub buffered: Buffered,
 }
 
 impl Requests {
     /// Adds what a deed of `event` opens and closes to `batch`, and says whether it closed anything
     /// but a send.
-    #[inline]
+    #[inline(always)]
     pub fn apply(&mut self, deed: &Deed, event: u64, batch: &mut Batch) -> bool {
+        let Deed { request, route, verb, halves, receives } = *deed;
+        let ordinal = batch.first_ordinal + batch.halves.len() as u32;
+        let half = Half { route, number: 0, detached: false, claimed: false };
+        // Nearly all deeds are one of these three.
+        match (verb, self.direct.get_mut(request as usize)) {
+            (Verb::Open, Some(free @ None)) if halves == 1 => {
+                *free = Some(Open { ordinal, halves, receives, reserves: false });
+                batch.halves.push(half);
+                false
+            }
+            (Verb::Complete, Some(known))
+                if let Some(Open { ordinal, halves: 1, receives, reserves: false }) = *known =>
+            {
+                *known = None;
+                batch.closes.push(ordinal);
+                receives
+            }
+            (Verb::Block, _) if halves == 1 => {
+                batch.halves.push(half);
+                batch.closes.push(ordinal);
+                receives
+            }
+            _ => self.apply_any(deed, event, batch),
+        }
+    }
+
+    #[inline(never)]
+    fn apply_any(&mut self, deed: &Deed, event: u64, batch: &mut Batch) -> bool {
         let Deed { request, route, verb, halves, receives } = *deed;
         if verb.ends() && verb != Verb::Claim {
             let Some(open) = self.take(request) else { return false };
@@ -165,6 +195,7 @@ impl Requests {
     #[inline(never)]
     fn put_new(&mut self, request: u64, open: Open) -> Option<Open> {
         if request >= DIRECT_REQUESTS {
+            self.recent.push(request);
             return self.hashed.insert(request, open);
         }
         self.direct.resize(request as usize, None);
@@ -180,13 +211,15 @@ impl Requests {
         }
     }
 
-    /// The requests that are open, from `first_ordinal` on.
-    pub fn opened_since(&self, first_ordinal: u32) -> Vec<(u64, Open)> {
+    /// The open requests of the latest batch, which began with `first_ordinal`.
+    pub fn opened_since(&mut self, first_ordinal: u32) -> Vec<(u64, Open)> {
         let direct =
             (0..).zip(&self.direct).filter_map(|(request, open)| Some((request, (*open)?)));
-        let all = direct.chain(self.hashed.iter().map(|(&request, &open)| (request, open)));
+        let hashed = |request| Some((request, *self.hashed.get(&request)?));
+        let all = direct.chain(self.recent.drain(..).filter_map(hashed));
         let mut open: Vec<_> = all.filter(|(_, open)| open.ordinal >= first_ordinal).collect();
         open.sort_unstable_by_key(|(_, open)| open.ordinal);
+        open.dedup_by_key(|(request, _)| *request);
         open
     }
 }

@@ -4,312 +4,192 @@
 //! halves are numbered, its requests resolved, and its times on the plan's clock. A call belongs
 //! to the window in which it starts, and a compute block to the one in which it ends.
 
-mod codec;
+mod block;
+mod cursor;
+mod lingering;
+mod pattern;
+mod times;
 
-use ripplecast_tile::{Phase, RegionId, Seen};
-use ripplecast_trace::{Op, RankId, RegionKey, Step};
+use std::sync::Arc;
 
-pub(crate) use self::codec::{Head, Kind, OpenHalf, Side, Slice};
-use self::codec::{Label, Lingering};
-use crate::read::{Batch, Call, Half, Reader, Role, Source, is_mpi};
+use ripplecast_tile::Seen;
+use ripplecast_trace::{ChunkHash, Op};
+
+pub use self::block::BLOCK_WINDOWS;
+use self::block::Block;
+pub(crate) use self::block::{Decoded, Slice};
+use self::cursor::Cursor;
+use self::pattern::Label;
+pub(crate) use self::pattern::{Kind, Pattern, Side};
+pub(crate) use self::times::{Head, OpenHalf, Times};
 use crate::table::{Keyed, Table, op_key};
-use crate::windows::Boundary;
 use crate::{BuildError, Chunks, Recipe};
 
-/// More open halves than this are not repeated in every slice. A longer warm-up finds them.
-const MAX_LINGERING: usize = 256;
+/// A loop whose windows differ is still recognised if it has no more patterns than this.
+const KNOWN_PATTERNS: usize = 8;
+/// A group may list this many kinds and sides, beyond twice those that its chunks need.
+const SPARE_ITEMS: usize = 1 << 13;
+const UNUSED: u32 = u32::MAX;
 
-/// Slices a group, and hands `keep` each window's slice in turn.
+/// Slices a group, and hands `keep` each block of [`BLOCK_WINDOWS`] windows in turn, with its number.
 pub fn slice(
     recipe: &Recipe,
     group: u32,
     chunks: &dyn Chunks,
-    keep: &mut dyn FnMut(u32, Vec<u8>) -> Result<(), BuildError>,
+    keep: &mut dyn FnMut(u32, &[u8]) -> Result<(), BuildError>,
 ) -> Result<(), BuildError> {
     let ranks = recipe.groups().ranks(group);
     let mut cursors: Vec<_> = ranks.map(|rank| Cursor::new(recipe, rank, chunks)).collect();
-    let mut draft = Draft::default();
+    let (mut draft, mut known, mut block) =
+        (Draft::default(), Vec::<Known>::new(), Block::default());
+    let mut most_items = SPARE_ITEMS;
     for window in 0..recipe.windows() {
+        if draft.items() > most_items {
+            draft.kinds.clear();
+            draft.sides.clear();
+            known.clear();
+            cursors.iter_mut().for_each(|cursor| cursor.look_up(&mut draft, true));
+            most_items = 2 * draft.items() + SPARE_ITEMS;
+        }
         for cursor in &mut cursors {
             cursor.cut(recipe.boundaries.get(window as usize), &mut draft)?;
         }
-        keep(window, draft.finish(recipe))?;
+        let found = known.iter().position(|known| known.drafted == draft.pattern);
+        let last = found.unwrap_or_else(|| {
+            known.truncate(KNOWN_PATTERNS - 1);
+            known.push(draft.learn());
+            known.len() - 1
+        });
+        known[..=last].rotate_right(1);
+        let Known { kinds, kind, bytes, hash, seen, .. } = &known[0];
+        block.push(*hash, bytes, |out| draft.times.encode(kinds, kind, out));
+        draft.pattern.clear();
+        for (cursor, seen) in cursors.iter_mut().zip(seen) {
+            if !Arc::ptr_eq(&cursor.seen, seen) {
+                cursor.seen = seen.clone();
+            }
+        }
+        if (window + 1) % BLOCK_WINDOWS == 0 || window + 1 == recipe.windows() {
+            keep(window / BLOCK_WINDOWS, block.bytes())?;
+            block.clear();
+        }
     }
     Ok(())
 }
 
-/// A kind of call, before its region has a number.
-type RawKind = (Op, RegionKey, u32, u32, u32, u32);
-
-impl Keyed for RawKind {
+impl Keyed for Kind {
     #[inline]
     fn key(&self) -> u64 {
-        let &(op, region, events, opens, closes, off_cpu_us) = self;
-        region.0
-            ^ op_key(op)
-            ^ u64::from(closes) << 4
-            ^ u64::from(opens) << 16
-            ^ u64::from(events ^ off_cpu_us) << 28
+        u64::from(self.region.0) << 40
+            ^ op_key(self.op)
+            ^ u64::from(self.closes) << 4
+            ^ u64::from(self.opens) << 14
+            ^ u64::from(self.events ^ self.off_cpu_us) << 24
     }
 }
 
-impl Keyed for Label {
-    #[inline]
-    fn key(&self) -> u64 {
-        self.comm.rotate_left(33) ^ u64::from(self.tag as u32) << 1 ^ u64::from(self.role.sends())
-    }
-}
-
-fn region_id(recipe: &Recipe, key: RegionKey) -> RegionId {
-    RegionId(recipe.region_keys.partition_point(|&known| known < key) as u32)
-}
-
-fn raw_kind(call: &Call) -> RawKind {
-    let is_mark = matches!(call.op, Op::OffCpu(_)) && call.start_ns == call.end_ns;
-    let off_cpu_us = if is_mark { call.off_cpu_us } else { 0 };
-    (call.op, call.region, call.events, call.opens, call.closes, off_cpu_us)
-}
-
-fn kind(recipe: &Recipe, (op, key, events, opens, closes, off_cpu_us): RawKind) -> Kind {
-    Kind { op, region: region_id(recipe, key), events, opens, closes, off_cpu_us }
-}
-
-#[inline]
-fn side(batch: &Batch, half: &Half) -> Side {
-    let route = &batch.routes[half.route as usize];
-    let label =
-        Label { role: route.role, tag: route.tag, comm: route.comm, detached: half.detached };
-    Side { label, peer: route.peer, bytes: route.bytes, number: half.number }
-}
-
+/// The slice being cut.
 #[derive(Default)]
 struct Draft {
-    slice: Slice,
-    kinds: Table<RawKind>,
-    labels: Table<Label>,
-    seen: Table<Vec<Seen>>,
-    /// For each of `kinds`.
-    kinds_seen: Vec<Seen>,
-    /// The halves of the rank being cut, with the event before which each is closed.
-    halves: Vec<(OpenHalf, u64)>,
+    /// It has no tables. Its kinds and sides are twice their numbers in those below, and one more
+    /// for a call with a gap or a half that is detached.
+    pattern: Pattern,
+    times: times::Draft,
+    /// These outlast the window, so that a loop's drafts are equal.
+    kinds: Table<Kind>,
+    sides: Table<Side>,
+    /// All [`UNUSED`], except while a column is renumbered.
+    numbers: Vec<u32>,
+}
+
+/// A pattern that the group has had.
+struct Known {
+    drafted: Pattern,
+    /// As stored.
+    kinds: Vec<Kind>,
+    kind: Vec<u32>,
+    bytes: Vec<u8>,
+    hash: u64,
+    /// By rank, what it has started within its phase by the end.
+    seen: Vec<Arc<[Seen]>>,
 }
 
 impl Draft {
-    fn finish(&mut self, recipe: &Recipe) -> Vec<u8> {
-        let tables = &mut self.slice.tables;
-        tables.kinds = self.kinds.drain().map(|raw| kind(recipe, raw)).collect();
-        tables.labels = self.labels.drain().collect();
-        self.kinds_seen.clear();
-        let sorted = |mut seen: Vec<Seen>| {
-            seen.sort_unstable();
-            seen.into()
+    fn items(&self) -> usize {
+        self.kinds.items.len() + self.sides.items.len()
+    }
+
+    #[inline]
+    fn kind(&self, drafted: u32) -> Kind {
+        Kind { has_gap: drafted % 2 == 1, ..self.kinds.items[drafted as usize / 2] }
+    }
+
+    #[inline]
+    fn side(&self, drafted: u32) -> Side {
+        let mut side = self.sides.items[drafted as usize / 2];
+        side.label = Label { detached: drafted % 2 == 1, ..side.label };
+        side
+    }
+
+    /// Lists only the kinds and sides in use, in their order, so that equal patterns have equal bytes.
+    fn learn(&mut self) -> Known {
+        self.numbers.resize(self.numbers.len().max(2 * self.items()), UNUSED);
+        let (kinds, kind) = renumber(&self.pattern.kind, &mut self.numbers);
+        let (sides, side) = renumber(&self.pattern.side, &mut self.numbers);
+        let stored = Pattern {
+            parts: self.pattern.parts.clone(),
+            seen: self.pattern.seen.clone(),
+            phase_changes: self.pattern.phase_changes.clone(),
+            kinds: kinds.into_iter().map(|kind| self.kind(kind)).collect(),
+            sides: sides.into_iter().map(|side| self.side(side)).collect(),
+            kind,
+            side,
+            close: self.pattern.close.clone(),
         };
-        tables.seen = self.seen.drain().map(sorted).collect();
-        let bytes = self.slice.encode();
-        self.slice.clear();
-        bytes
+        let (bytes, seen) = (stored.encode(), seen_after(&stored));
+        let hash = u64::from_le_bytes(ChunkHash::of(&bytes).0.as_chunks().0[0]);
+        let Pattern { kinds, kind, .. } = stored;
+        Known { drafted: self.pattern.clone(), kinds, kind, bytes, hash, seen }
     }
 }
 
-/// One rank's place in its stream.
-struct Cursor<'a> {
-    recipe: &'a Recipe,
-    rank: u32,
-    reader: Reader<'a>,
-    /// Indices into the reader's batch.
-    call: usize,
-    half: usize,
-    close: usize,
-    events: u64,
-    previous_end_ns: i64,
-    left_mpi_ns: i64,
-    worked_in: Option<RegionId>,
-    step: Step,
-    phase: Phase,
-    /// The kinds of event started in this phase, and for each region's two kinds whether they are.
-    seen: Vec<Seen>,
-    is_seen: Vec<[bool; 2]>,
-    /// What was open when the last window ended, as in [`Draft::halves`].
-    open: Vec<(OpenHalf, u64)>,
-    last_call: Option<Call>,
-    last_closes: Vec<u32>,
+/// The distinct values of a column in order of first appearance, and each value's index there.
+fn renumber(column: &[u32], numbers: &mut [u32]) -> (Vec<u32>, Vec<u32>) {
+    let mut distinct = Vec::new();
+    let number = |&value: &u32| {
+        let number = &mut numbers[value as usize];
+        if *number == UNUSED {
+            *number = distinct.len() as u32;
+            distinct.push(value);
+        }
+        *number
+    };
+    let renumbered = column.iter().map(number).collect();
+    distinct.iter().for_each(|&value| numbers[value as usize] = UNUSED);
+    (distinct, renumbered)
 }
 
-impl<'a> Cursor<'a> {
-    fn new(recipe: &'a Recipe, rank: u32, chunks: &'a dyn Chunks) -> Self {
-        let reader = Reader::new(Source::new(RankId(rank), &recipe.reading, chunks));
-        let previous_end_ns = recipe.plan.rank_start[rank as usize].0;
-        let (call, half, close, events, seen, open, last_call, last_closes) = Default::default();
-        let phase = recipe.plan.group_of(RankId(rank)).start_up;
-        let (step, is_seen) = (Step::NONE, vec![[false; 2]; recipe.region_keys.len()]);
-        Self {
-            recipe,
-            rank,
-            reader,
-            call,
-            half,
-            close,
-            events,
-            previous_end_ns,
-            left_mpi_ns: previous_end_ns,
-            worked_in: None,
-            step,
-            phase,
-            seen,
-            is_seen,
-            open,
-            last_call,
-            last_closes,
+fn seen_after(pattern: &Pattern) -> Vec<Arc<[Seen]>> {
+    let (mut kinds, mut changes) = (pattern.kind.as_slice(), pattern.phase_changes.as_slice());
+    let (mut last_user, mut seen) = (vec![usize::MAX; pattern.kinds.len()], Vec::new());
+    let mut all = Vec::<Arc<[Seen]>>::with_capacity(pattern.parts.len());
+    for (place, part) in pattern.parts.iter().enumerate() {
+        let own = kinds.split_off(..part.calls as usize).unwrap_or_default();
+        let began = changes.split_off(..part.phase_changes as usize).and_then(<[u32]>::last);
+        seen.clear();
+        if began.is_none() {
+            seen.extend_from_slice(&pattern.seen[part.seen as usize]);
         }
-    }
-
-    /// Adds this rank's part of the window that ends at `boundary`.
-    fn cut(&mut self, boundary: Option<&Boundary>, draft: &mut Draft) -> Result<(), BuildError> {
-        let mut head = Head {
-            first_event: self.events,
-            first_ordinal: self.reader.batch.first_ordinal + self.half as u32,
-            previous_end_ns: self.previous_end_ns,
-            left_mpi_ns: self.left_mpi_ns,
-            worked_in: self.worked_in,
-            phase: self.phase,
-            seen: draft.seen.number(self.seen.clone()),
-            calls: 0,
-        };
-        // Nothing is open at a cut, so there is no need to follow it.
-        let follows = boundary.is_some_and(|boundary| !boundary.quiet);
-        let meeting = boundary.and_then(|boundary| boundary.meeting);
-        let origin_ns = self.recipe.plan.origin.0;
-        let by_time = boundary.filter(|_| meeting.is_none());
-        let until_ns = by_time.map_or(i64::MAX, |boundary| boundary.time_ns + origin_ns);
-        let mut meets = false;
-        while !meets {
-            let Some(&call) = self.reader.batch.calls.get(self.call) else {
-                (self.call, self.half, self.close) = (0, 0, 0);
-                if self.reader.advance()? { continue } else { break }
-            };
-            if until_ns < if is_mpi(call.op) { call.start_ns } else { call.end_ns } {
-                break;
-            }
-            meets = matches!(call.op, Op::Collective(_))
-                && call.opens == 1
-                && meeting.is_some_and(|number| self.opens_meeting(number));
-            self.push_call(&call, origin_ns, draft);
-            if follows {
-                self.follow(&call, head.first_ordinal, draft);
-            }
-            self.push_halves(&call, draft);
-            head.calls += 1;
-        }
-        let inside = self.last_call.filter(|call| meets || call.end_ns > until_ns);
-        if follows {
-            self.note_open(inside, head.calls == 0, draft);
-        } else {
-            (self.open, self.last_call) = Default::default();
-        }
-        draft.slice.tables.heads.push(head);
-        Ok(())
-    }
-
-    fn opens_meeting(&self, number: u32) -> bool {
-        let half = self.reader.batch.halves[self.half];
-        let route = &self.reader.batch.routes[half.route as usize];
-        half.number == number
-            && route.comm == self.recipe.meeting_comm
-            && matches!(route.role, Role::Collective(_))
-    }
-
-    #[inline]
-    fn push_call(&mut self, call: &Call, origin_ns: i64, draft: &mut Draft) {
-        let slice = &mut draft.slice;
-        if call.step != self.step {
-            let group = self.recipe.plan.group_of(RankId(self.rank));
-            (self.step, self.phase) =
-                (call.step, group.phase_of(call.step).unwrap_or(group.shut_down()));
-            self.seen.drain(..).for_each(|seen| self.is_seen[seen.region.index()] = [false; 2]);
-            slice.tables.phase_changes.push((slice.kind.len() as u32, self.phase));
-        }
-        let kind = draft.kinds.number(raw_kind(call));
-        if kind as usize == draft.kinds_seen.len() {
-            let (region, compute) = (region_id(self.recipe, call.region), call.op == Op::Compute);
-            draft.kinds_seen.push(Seen { region, compute });
-        }
-        let seen = draft.kinds_seen[kind as usize];
-        if !std::mem::replace(
-            &mut self.is_seen[seen.region.index()][usize::from(seen.compute)],
-            true,
-        ) {
-            self.seen.push(seen);
-        }
-        if seen.compute {
-            self.worked_in = Some(seen.region);
-        }
-        slice.kind.push(kind);
-        slice.gap_ns.push((call.start_ns - origin_ns - self.previous_end_ns) as u64);
-        slice.took_ns.push((call.end_ns - call.start_ns) as u64);
-        self.previous_end_ns = call.end_ns - origin_ns;
-        if is_mpi(call.op) {
-            self.left_mpi_ns = self.previous_end_ns;
-        }
-        self.events += u64::from(call.events);
-        self.call += 1;
-    }
-
-    #[inline]
-    fn push_halves(&mut self, call: &Call, draft: &mut Draft) {
-        let batch = &self.reader.batch;
-        for half in &batch.halves[self.half..self.half + call.opens as usize] {
-            let side = side(batch, half);
-            draft.slice.push_half(self.rank, draft.labels.number(side.label), &side);
-        }
-        self.half += call.opens as usize;
-        let posted = batch.first_ordinal + self.half as u32;
-        for &ordinal in &batch.closes[self.close..self.close + call.closes as usize] {
-            draft.slice.close_back.push(posted - ordinal);
-        }
-        self.close += call.closes as usize;
-    }
-
-    /// Keeps track of what the next call opens and closes.
-    #[inline]
-    fn follow(&mut self, call: &Call, first_ordinal: u32, draft: &mut Draft) {
-        let (batch, start_ns) = (&self.reader.batch, call.start_ns - self.recipe.plan.origin.0);
-        for half in &batch.halves[self.half..self.half + call.opens as usize] {
-            let (side, ordinal) = (side(batch, half), first_ordinal + draft.halves.len() as u32);
-            let closed_at =
-                if half.detached || side.label.role == Role::Void { 0 } else { u64::MAX };
-            let origin = self.worked_in.unwrap_or_else(|| region_id(self.recipe, call.region));
-            draft.halves.push((OpenHalf { side, ordinal, start_ns, origin }, closed_at));
-        }
-        self.last_call = Some(*call);
-        self.last_closes.clear();
-        for &ordinal in &batch.closes[self.close..self.close + call.closes as usize] {
-            self.last_closes.push(ordinal);
-            let half = match ordinal.checked_sub(first_ordinal) {
-                Some(index) => Some(&mut draft.halves[index as usize]),
-                None => {
-                    let found = self.open.binary_search_by_key(&ordinal, |(half, _)| half.ordinal);
-                    found.ok().map(|index| &mut self.open[index])
-                }
-            };
-            if let Some((_, closed_at)) = half {
-                *closed_at = self.events.min(*closed_at);
+        for &kind in &own[began.map_or(0, |&call| call as usize)..] {
+            if std::mem::replace(&mut last_user[kind as usize], place) != place {
+                let Kind { region, op, .. } = pattern.kinds[kind as usize];
+                seen.push(Seen { region, compute: op == Op::Compute });
             }
         }
+        seen.sort_unstable();
+        seen.dedup();
+        let same = all.last().filter(|before| ***before == *seen).cloned();
+        all.push(same.unwrap_or_else(|| seen.as_slice().into()));
     }
-
-    /// Notes what stayed open all through the window, which ends `inside` a call or between two.
-    fn note_open(&mut self, inside: Option<Call>, was_idle: bool, draft: &mut Draft) {
-        let first_unfinished = self.events + u64::from(inside.is_none());
-        let is_open = |&(_, closed_at): &(OpenHalf, u64)| closed_at >= first_unfinished;
-        self.open.retain(is_open);
-        let call = inside.filter(|_| was_idle).map(|call| {
-            let start_ns = call.start_ns - self.recipe.plan.origin.0;
-            (kind(self.recipe, raw_kind(&call)), start_ns, self.last_closes.clone())
-        });
-        if call.is_some() || (1..=MAX_LINGERING).contains(&self.open.len()) {
-            let halves = self.open.iter().map(|&(half, _)| half).collect();
-            draft.slice.tables.lingering.push(Lingering { rank: self.rank, halves, call });
-        }
-        self.open.extend(draft.halves.drain(..).filter(is_open));
-    }
+    all
 }

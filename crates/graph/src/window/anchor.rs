@@ -14,9 +14,6 @@ use super::wait::{Edges, Source, Wait};
 use crate::health::Tally;
 use crate::table::Table;
 
-/// A wait that completes nothing and takes longer than this had a request that the trace lacks.
-const BLIND_WAIT_NS: i64 = 100_000;
-
 /// A tile whose slots have no numbers yet.
 #[derive(Default)]
 pub(super) struct Draft {
@@ -168,8 +165,7 @@ impl<'a> Anchor<'a> {
         let call = &self.track.calls[index];
         if !call.may_wait() {
             let length_ns = call.end_ns - call.start_ns;
-            let is_blind = matches!(call.op, Op::Unmodelled(_))
-                || call.op == Op::Wait && length_ns > BLIND_WAIT_NS;
+            let is_blind = matches!(call.op, Op::Unmodelled(_)) || length_ns > call.usual_ns();
             return (length_ns, is_blind);
         }
         (self.index, self.end_ns) = (index, call.end_ns);

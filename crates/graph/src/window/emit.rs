@@ -3,10 +3,11 @@
 //! While calls are anchored, any shard may name any shard's [`Slot`]. Afterwards each shard learns
 //! which of its own were named, and those named from afar become outlets and inlets.
 
-use bytes::Bytes;
+use std::ops::RangeInclusive;
+
 use rayon::prelude::*;
 use ripplecast_tile::{Action, Arrival, Inlet, Outlet, Phase, Recorded, RegionId, Shard, ShardId};
-use ripplecast_tile::{Tile, Window, encode_window};
+use ripplecast_tile::{GraphPlan, Tile, Window};
 use ripplecast_trace::{Collective, Nanos, RankId};
 use rustc_hash::FxHashMap;
 
@@ -15,7 +16,6 @@ use super::collectives::{Instance, Member};
 use super::track::Track;
 use super::wait::Source;
 use super::{Carry, Matched};
-use crate::BuildError;
 use crate::health::Tally;
 use crate::read::{collective_channel, key};
 use crate::survey::synchronises;
@@ -57,7 +57,7 @@ pub(super) struct Layout {
 }
 
 impl Layout {
-    pub fn new(window: &Matched, rank_shard: &[u32], boundary: Option<&Boundary>) -> Self {
+    pub fn new(window: &Matched, places: &[(ShardId, u32)], boundary: Option<&Boundary>) -> Self {
         // The collective at which the window ends may turn out to be a cut.
         let meeting = boundary.and_then(|boundary| boundary.meeting);
         let meeting =
@@ -65,7 +65,7 @@ impl Layout {
         let cut = meeting.and_then(|key| window.collectives.index_of.get(&key).copied());
         let shards = window.recipe.plan.shards.len();
         let (mut carried, mut entries) = (vec![0; shards], vec![0; shards]);
-        let place = |(track, &shard): (&Track, &u32)| {
+        let place = |(track, &(ShardId(shard), _)): (&Track, &(ShardId, u32))| {
             let (carried, entries) = (&mut carried[shard as usize], &mut entries[shard as usize]);
             let after_cut = track.halves.first().is_some_and(|half| half.joined);
             let first_carried = if after_cut { 0 } else { *carried };
@@ -74,7 +74,7 @@ impl Layout {
             *entries += if track.is_idle() { 0 } else { track.calls.len() as u32 };
             place
         };
-        let mut places: Vec<_> = window.tracks.iter().zip(rank_shard).map(place).collect();
+        let mut places: Vec<_> = window.tracks.iter().zip(places).map(place).collect();
         places.iter_mut().for_each(|place| place.first_entry += carried[place.shard as usize]);
         let joins = (0..shards).map(|_| Vec::new()).collect();
         let mut layout =
@@ -180,21 +180,33 @@ struct Named {
     imports: Vec<Slot>,
 }
 
-/// The encoded tiles by shard, and all about the window but its end.
+/// For each step group that has any of `phases`, the lowest and the highest.
+pub(super) fn phase_ranges(
+    plan: &GraphPlan,
+    phases: impl Iterator<Item = Phase>,
+) -> Vec<RangeInclusive<Phase>> {
+    let mut ranges = vec![(Phase(u32::MAX), Phase(0)); plan.groups.len()];
+    for phase in phases {
+        let (first, last) = &mut ranges[plan.group_at(phase)];
+        (*first, *last) = (phase.min(*first), phase.max(*last));
+    }
+    ranges.into_iter().map(|(first, last)| first..=last).filter(|all| !all.is_empty()).collect()
+}
+
+/// The tiles by shard, and all about the window but its end.
 pub(super) fn tiles(
     window: &Matched,
     layout: &Layout,
     drafts: Vec<Draft>,
     carry: &Carry,
     tally: &mut Tally,
-) -> Result<(Vec<Bytes>, Window), BuildError> {
+) -> (Vec<(Tile, Recorded)>, Window) {
     let drafts = drafts.into_par_iter().enumerate();
     let named: Vec<_> =
         drafts.map(|(id, draft)| name(window, layout, carry, id as u32, draft)).collect();
     let mut exports = vec![Vec::new(); named.len()];
     let mut about = Window { cut: carry.cut.is_some(), ..Window::default() };
     let plan = &window.recipe.plan;
-    let mut phases = vec![(Phase(u32::MAX), Phase(0)); plan.groups.len()];
     for (to, Named { draft, imports, .. }) in (0..).zip(&named) {
         for same in imports.chunk_by(|a, b| a.shard == b.shard) {
             exports[same[0].shard as usize]
@@ -202,20 +214,15 @@ pub(super) fn tiles(
         }
         tally.add(&draft.tally);
         about.events += draft.events;
-        for span in &draft.tile.spans {
-            let (first, last) = &mut phases[plan.group_at(span.phase)];
-            (*first, *last) = (span.phase.min(*first), span.phase.max(*last));
-        }
     }
-    let held = phases.into_iter().map(|(first, last)| first..=last);
-    about.phases = held.filter(|phases| !phases.is_empty()).collect();
+    let spans = named.iter().flat_map(|named| &named.draft.tile.spans);
+    about.phases = phase_ranges(plan, spans.map(|span| span.phase));
     let numbered = named.into_par_iter().zip(exports).enumerate().map(|(id, (named, exports))| {
         let tile = number(id as u32, named, exports);
         let recorded = recorded(window, &plan.shards[id], &tile);
         (tile, recorded)
     });
-    let tiles = encode_window(numbered.collect(), about.cut);
-    Ok((tiles.map_err(|error| BuildError::Failed(error.to_string()))?, about))
+    (numbered.collect(), about)
 }
 
 fn recorded(window: &Matched, shard: &Shard, tile: &Tile) -> Recorded {

@@ -5,10 +5,12 @@
 
 mod anchor;
 mod collectives;
+mod cut;
 mod deal;
 mod emit;
 mod held;
 mod repair;
+mod template;
 mod ties;
 mod track;
 mod wait;
@@ -17,14 +19,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{Shard, Window};
+use ripplecast_tile::{Shard, ShardId, Window, encode_window};
 use ripplecast_trace::Collective;
 
 use self::anchor::Draft;
 use self::collectives::Collectives;
+use self::cut::Cut;
 use self::deal::Dealer;
 use self::emit::Layout;
 use self::held::Suspect;
+use self::template::{ShardTemplate, Template};
 use self::ties::Bans;
 use self::track::{Call, Half, Track};
 use self::wait::Source;
@@ -37,6 +41,7 @@ use crate::{BuildError, Recipe};
 
 /// Fewer ranks than this are not worth a thread.
 const RANKS_PER_TASK: usize = 4;
+const MAX_TEMPLATES: usize = 32;
 
 /// How far the state that a window starts from can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,9 +65,23 @@ pub(crate) enum Outcome {
 /// The state between two windows.
 pub(crate) struct Frontier {
     recipe: Arc<Recipe>,
-    rank_shard: Vec<u32>,
+    /// For each rank, its shard and its track there.
+    places: Vec<(ShardId, u32)>,
     tracks: Vec<Track>,
-    fresh: bool,
+    state: State,
+    /// The one used last comes first.
+    templates: Vec<Template>,
+}
+
+#[derive(Default)]
+enum State {
+    /// Nothing is known of the past.
+    Fresh,
+    /// What is open is in the tracks.
+    #[default]
+    Open,
+    /// The tracks are empty.
+    Cut(Cut),
 }
 
 /// A matched window, which the stages after matching only read.
@@ -96,28 +115,63 @@ struct Carry {
 
 impl Frontier {
     pub fn new(recipe: Arc<Recipe>) -> Self {
-        let rank_shard: Vec<_> =
-            recipe.plan.rank_places().iter().map(|(shard, _)| shard.0).collect();
-        let tracks = rank_shard.iter().map(|_| Track::default()).collect();
-        Self { recipe, rank_shard, tracks, fresh: true }
+        let places = recipe.plan.rank_places();
+        let tracks = places.iter().map(|_| Track::default()).collect();
+        Self { recipe, places, tracks, state: State::Fresh, templates: Vec::new() }
     }
 
     /// Equal for equal states. It is 0 before the first window.
     pub fn hash(&self) -> u64 {
-        if self.fresh {
-            return 0;
-        }
         let tracks = self.tracks.par_iter().enumerate().with_min_len(256);
-        tracks.map(|(rank, track)| track.hash(rank as u32)).reduce(|| 0, u64::wrapping_add)
+        match &self.state {
+            State::Fresh => 0,
+            State::Open => {
+                tracks.map(|(rank, track)| track.hash(rank as u32)).reduce(|| 0, u64::wrapping_add)
+            }
+            State::Cut(cut) => cut.hash(),
+        }
     }
 
-    /// Takes a window's slices, by group, and moves on to its end.
+    /// Takes the blocks that hold a window, by group, and moves on to its end.
     pub fn advance(
         &mut self,
         window: u32,
-        slices: &[Bytes],
+        blocks: &[Bytes],
         trust: Trust,
         with_tiles: bool,
+    ) -> Result<Outcome, BuildError> {
+        let groups = self.recipe.groups().count() as usize;
+        assert_eq!(blocks.len(), groups, "a window takes one block of each group");
+        let slices = blocks.iter().map(|block| Slice::of(block, window));
+        let slices = slices.collect::<Result<Vec<_>, _>>()?;
+        let boundary = self.recipe.boundaries.get(window as usize);
+        let mut key = None;
+        if let (State::Cut(cut), Some(&Boundary { meeting: Some(_), fixed, .. }), true) =
+            (&self.state, boundary, with_tiles)
+        {
+            let own = template::key(cut, &slices);
+            if let Some(known) = self.templates.iter().position(|template| template.key == own) {
+                self.templates[..=known].rotate_right(1);
+                if let Some((tiles, about, cut)) =
+                    self.templates[0].build(&self.recipe, cut, &slices)?
+                {
+                    self.state = State::Cut(cut);
+                    return Ok(Outcome::Built(tiles, Window { fixed, ..about }, Tally::default()));
+                }
+            } else {
+                key = Some(own);
+            }
+        }
+        self.match_window(window, &slices, (trust, with_tiles), key)
+    }
+
+    /// Builds a window from all of its slices. If it can serve as a template, that is kept under `key`.
+    fn match_window(
+        &mut self,
+        window: u32,
+        slices: &[Slice],
+        (trust, with_tiles): (Trust, bool),
+        key: Option<u64>,
     ) -> Result<Outcome, BuildError> {
         let recipe = self.recipe.clone();
         let boundary = recipe.boundaries.get(window as usize);
@@ -127,7 +181,7 @@ impl Frontier {
             let collectives = self.link()?;
             let matched =
                 Matched { recipe: &recipe, tracks: &self.tracks, collectives: &collectives };
-            let layout = with_tiles.then(|| Layout::new(&matched, &self.rank_shard, boundary));
+            let layout = with_tiles.then(|| Layout::new(&matched, &self.places, boundary));
             let bans = Bans::default();
             // One shard goes through all of this while it is in the cache.
             let examine = |shard: &Shard| {
@@ -146,12 +200,12 @@ impl Frontier {
                     let mut drafts: Vec<_> = drafts.into_iter().flatten().collect();
                     ties::break_cycles(&matched, &layout, &mut drafts);
                     let (tiles, mut about) =
-                        emit::tiles(&matched, &layout, drafts, &carry, &mut tally)?;
+                        emit::tiles(&matched, &layout, drafts, &carry, &mut tally);
                     about.end.0 = matched.end_ns(boundary);
                     about.fixed = boundary.is_some_and(|boundary| boundary.fixed);
-                    Ok((tiles, about))
+                    (tiles, about)
                 });
-                break (collectives, carry, built.transpose()?);
+                break (collectives, carry, built);
             }
             match repair::repair(&recipe, &mut self.tracks, &collectives, window, trust)? {
                 Some(repairs) => (tally, repaired) = (repairs, true),
@@ -159,22 +213,66 @@ impl Frontier {
             }
             self.tracks.par_iter_mut().with_min_len(RANKS_PER_TASK).for_each(Track::index);
         };
-        let last_entry_ns = carry.cut.map(|cut| collectives.all[cut].last.start_ns);
-        let tracks = self.tracks.par_iter_mut().zip(carry.ranks).zip(&recipe.plan.rank_node);
-        tracks.with_min_len(64).for_each(|((track, (live, suspect)), node)| {
-            track.count_open_sends(|peer| recipe.plan.rank_node[peer as usize] != *node);
-            track.carry_over(&live, suspect.map(|(suspect, _)| suspect));
-            if let Some(last_entry_ns) = last_entry_ns {
-                (track.halves[0].start_ns, track.halves[0].joined) = (last_entry_ns, true);
-            }
-        });
-        Ok(built.map_or(Outcome::WarmedUp, |(tiles, about)| Outcome::Built(tiles, about, tally)))
+        let is_usual = !repaired && tally.dropped + tally.held + tally.unexplained == 0;
+        let key = key.filter(|_| is_usual && carry.cut.is_some());
+        let Some((tiles, about)) = built else {
+            self.carry_over(carry, &collectives);
+            return Ok(Outcome::WarmedUp);
+        };
+        let patterns = slices.par_iter().filter(|_| key.is_some()).map(Slice::pattern);
+        let patterns = patterns.collect::<Result<Vec<_>, _>>()?;
+        let matched = Matched { recipe: &recipe, tracks: &self.tracks, collectives: &collectives };
+        let rules = |(shard, (tile, _)): (&Shard, &(_, _))| {
+            key.and_then(|_| ShardTemplate::of(&matched, shard, tile, &patterns))
+        };
+        let shards: Option<Vec<_>> = recipe.plan.shards.par_iter().zip(&tiles).map(rules).collect();
+        drop(patterns);
+        self.carry_over(carry, &collectives);
+        let (tiles, encoded) = encode_window(tiles, about.cut, shards.is_some())
+            .map_err(|error| BuildError::Failed(error.to_string()))?;
+        if let (Some(key), Some(shards), Some(tiles), State::Cut(cut)) =
+            (key, shards, encoded, &self.state)
+        {
+            self.remember(Template {
+                key,
+                tiles,
+                shards,
+                calls: cut.calls.clone(),
+                events: about.events,
+            });
+        }
+        Ok(Outcome::Built(tiles, about, tally))
     }
 
-    fn load(&mut self, slices: &[Bytes], boundary: Option<&Boundary>) -> Result<(), BuildError> {
-        let (recipe, fresh) = (&*self.recipe, std::mem::take(&mut self.fresh));
+    fn remember(&mut self, template: Template) {
+        self.templates.insert(0, template);
+        let sums = self.templates.iter().scan(0, |bytes, template| {
+            *bytes += template.bytes() as u64;
+            Some(*bytes)
+        });
+        let fitting = sums.take_while(|&bytes| bytes <= self.recipe.template_bytes()).count();
+        self.templates.truncate(fitting.clamp(1, MAX_TEMPLATES));
+    }
+
+    /// Drops all of the window that later ones do not need.
+    fn carry_over(&mut self, carry: Carry, collectives: &Collectives) {
+        let plan = &self.recipe.plan;
+        let tracks = self.tracks.par_iter_mut().zip(carry.ranks).zip(&plan.rank_node);
+        tracks.with_min_len(64).for_each(|((track, (live, suspect)), node)| {
+            track.count_open_sends(|peer| plan.rank_node[peer as usize] != *node);
+            if carry.cut.is_none() {
+                track.carry_over(&live, suspect.map(|(suspect, _)| suspect));
+            }
+        });
+        if let Some(cut) = carry.cut {
+            let last_entry_ns = collectives.all[cut].last.start_ns;
+            self.state = State::Cut(Cut::take(&mut self.tracks, &plan.shards, last_entry_ns));
+        }
+    }
+
+    fn load(&mut self, slices: &[Slice], boundary: Option<&Boundary>) -> Result<(), BuildError> {
+        let (recipe, state) = (&*self.recipe, std::mem::take(&mut self.state));
         let groups = recipe.groups();
-        assert_eq!(slices.len(), groups.count() as usize, "a window takes one slice of each group");
         let stays_open = |track: &Track| match (boundary, track.calls.last()) {
             (Some(Boundary { meeting: Some(_), .. }), Some(_)) => true,
             // The window after a cut always has the cut's closing pieces.
@@ -183,13 +281,19 @@ impl Frontier {
             _ => false,
         };
         let tracks = self.tracks.par_chunks_mut(groups.group_ranks());
-        tracks.zip(slices).enumerate().try_for_each(|(group, (tracks, bytes))| {
-            let slice = Slice::decode(bytes)?;
-            let mut dealer = Dealer::new(recipe, &slice);
-            for ((rank, head), track) in
-                groups.ranks(group as u32).zip(&slice.tables.heads).zip(tracks)
-            {
-                dealer.deal(rank, head, track, fresh)?;
+        tracks.zip(slices).enumerate().try_for_each(|(group, (tracks, slice))| {
+            let slice = slice.decode(tracks.len())?;
+            let mut dealer = Dealer::new(recipe, &slice)?;
+            for (rank, track) in groups.ranks(group as u32).zip(tracks) {
+                let (shard, place) = self.places[rank as usize];
+                match &state {
+                    State::Fresh => dealer.begin(rank, track)?,
+                    State::Open => {}
+                    State::Cut(cut) => {
+                        cut.resume(rank, (shard.index(), place as usize), dealer.head(), track)
+                    }
+                }
+                dealer.deal(rank, track);
                 track.done = track.calls.len() as u32 - u32::from(stays_open(track));
                 track.index();
             }

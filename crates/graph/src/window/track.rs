@@ -16,6 +16,8 @@ use crate::read::{Role, is_mpi};
 use crate::table::mix;
 
 pub(super) const NONE: u32 = u32::MAX;
+/// A wait that completes nothing and takes longer than this had a request that the trace lacks.
+const BLIND_WAIT_NS: i64 = 100_000;
 
 #[derive(Clone, Copy, Debug, Hash)]
 pub(super) struct Call {
@@ -36,11 +38,20 @@ pub(super) struct Call {
 }
 
 impl Call {
+    /// If it closes nothing, how long it can take without having waited.
+    #[inline]
+    pub fn usual_ns(&self) -> i64 {
+        match self.op {
+            Op::Isend | Op::Start => FAR_OVER_NS,
+            Op::Wait => BLIND_WAIT_NS,
+            _ => i64::MAX,
+        }
+    }
+
     /// Whether it can get an edge. Full buffers can hold up even the call that only starts a send.
     #[inline]
     pub fn may_wait(&self) -> bool {
-        self.closes > 0
-            || self.end_ns - self.start_ns > FAR_OVER_NS && matches!(self.op, Op::Isend | Op::Start)
+        self.closes > 0 || self.end_ns - self.start_ns > self.usual_ns() && self.op != Op::Wait
     }
 }
 
@@ -305,7 +316,7 @@ impl Track {
         (self.first_event, self.previous_end_ns, self.left_mpi_ns, self.suspect).hash(&mut hash);
         (&self.calls, &self.closes, self.resumed_sends).hash(&mut hash);
         for half in &self.halves {
-            (half.key, half.start_ns, half.closed_by, half.joined, half.origin).hash(&mut hash);
+            (half.key, half.start_ns, half.closed_by, half.origin).hash(&mut hash);
         }
         if let Some(backlog) = &self.backlog {
             (&backlog.calls, &self.seen).hash(&mut hash);
@@ -314,7 +325,8 @@ impl Track {
     }
 }
 
-struct Mixer(u64);
+#[derive(Default)]
+pub(super) struct Mixer(u64);
 
 impl Hasher for Mixer {
     fn finish(&self) -> u64 {

@@ -60,6 +60,8 @@ pub(super) struct Wait<'a> {
     pub hop_ns: i64,
     /// Causes that did not come before its end.
     pub dropped: u64,
+    /// Whether it left a collective without waiting for its cause.
+    pub refused: bool,
     /// Whether it closes a half that has no partner in the trace.
     pub lacks_partner: bool,
     /// What each of its messages lost to the others.
@@ -79,7 +81,7 @@ impl<'a> Wait<'a> {
         let call = &track.calls[index];
         let closes = first_close..first_close + call.closes as usize;
         let (ready_ns, latest_ns) = (call.start_ns, call.start_ns);
-        let (hop_ns, dropped, lacks_partner, queued_bytes) = Default::default();
+        let (hop_ns, dropped, refused, lacks_partner, queued_bytes) = Default::default();
         Self {
             window,
             rank,
@@ -92,6 +94,7 @@ impl<'a> Wait<'a> {
             latest_ns,
             hop_ns,
             dropped,
+            refused,
             lacks_partner,
             queued_bytes,
         }
@@ -268,7 +271,10 @@ impl<'a> Wait<'a> {
         };
         match cause.filter(|&(source, entry)| self.admits(source, entry.start_ns, firmness)) {
             Some((source, entry)) => _ = self.edge(edges, source, entry, link, firmness),
-            None => self.dropped += u64::from(kind != Collective::Sync),
+            None => {
+                self.refused = true;
+                self.dropped += u64::from(kind != Collective::Sync);
+            }
         }
     }
 }

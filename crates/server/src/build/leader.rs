@@ -1,11 +1,11 @@
 //! Leads a build: deals its tasks to the servers, and publishes the graph.
 //!
 //! A task whose server fails goes to another within the same attempt. A new attempt surveys again,
-//! and finds the slices of the old one in the caches.
+//! and finds in the caches the slices that the old one had not used up.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
@@ -21,7 +21,7 @@ use super::peers::{self, TASK_PATIENCE};
 use super::placement::share;
 use super::progress::Stage;
 use super::ranks::SurveyGroups;
-use super::slices::{Basis, ForgetSlices, SliceGroups, Sliced};
+use super::slices::{BINS, Basis, SliceGroups, Sliced};
 use super::stretches::RunStretch;
 use super::{Graph, Placement, Published, api_error, build_error, encode, find_trace, room, save};
 use crate::Server;
@@ -29,7 +29,6 @@ use crate::memory::room_bytes;
 
 /// Less work than this is not worth another server.
 pub(super) const SERVER_EVENTS: u64 = 250_000;
-const FORGET_PATIENCE: Duration = Duration::from_secs(10);
 
 struct Leader {
     server: Arc<Server>,
@@ -64,7 +63,8 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     if let Some(sliced) =
         leader.sliced.as_ref().filter(|_| !matches!(built, Err(BuildError::Unavailable(_))))
     {
-        forget_slices(&server, sliced.basis);
+        let catalogue = server.control.catalogue();
+        sliced.basis.forget(&server, catalogue.workers().map(|member| member.id), 0..BINS);
     }
     let built = built.map_err(api_error)?;
     let (summary, sliced) = (summarise(&built), leader.sliced.expect("a build slices"));
@@ -96,15 +96,6 @@ async fn input(sealed: &SealedTrace, trace: &ripplecast_control::Trace) -> Resul
         manifests.try_filter_map(|rank| async move { Ok((!rank.declared).then_some(rank.rank)) });
 
     Ok(Input { header, events, undeclared: undeclared.try_collect().await?, steps, tuning })
-}
-
-fn forget_slices(server: &Arc<Server>, basis: Basis) {
-    for id in server.control.catalogue().workers().map(|member| member.id) {
-        let leader = server.clone();
-        server.spawn(async move {
-            _ = leader.net.call(id, &ForgetSlices(basis), FORGET_PATIENCE).await
-        });
-    }
 }
 
 fn summarise(Built { plan, report, .. }: &Built) -> TraceSummary {

@@ -15,9 +15,13 @@ use crate::memory::room_bytes;
 
 /// What a build reserves in the queue. It leaves a quarter of the cluster's memory to others.
 pub(crate) fn reserved_bytes(catalogue: &Catalogue, ranks: u32, events: u64) -> u64 {
-    let likely_bytes = Input::likely_bytes(ranks, events);
-    let servers = catalogue.workers().take(events.div_ceil(SERVER_EVENTS) as usize);
-    servers.map(|member| likely_bytes.min(member.memory_bytes / 4 * 3)).sum()
+    let servers: Vec<_> = catalogue.workers().take(events.div_ceil(SERVER_EVENTS) as usize).collect();
+    let share = |member: &&Arc<Member>| {
+        let (threads, room_bytes) = (member.cores, room_bytes(member.memory_bytes));
+        let likely_bytes = Input::likely_bytes(ranks, events, (threads, room_bytes, servers.len()));
+        likely_bytes.min(member.memory_bytes / 4 * 3)
+    };
+    servers.iter().map(share).sum()
 }
 
 pub(super) fn fits(member: &Member, request_bytes: u64) -> bool {
@@ -52,8 +56,8 @@ pub(super) async fn reserve(
 ) -> Result<OwnedSemaphorePermit, BuildError> {
     check(server, bytes)?;
     // Beside the largest window there is room for small builds.
-    let pool_mib =
-        room_bytes(server.config.memory_bytes).min(BUILD_BYTES * 3 / 2).div_ceil(1 << 20);
+    let room_bytes = room_bytes(server.config.memory_bytes);
+    let pool_mib = room_bytes.min(BUILD_BYTES * 3 / 2).max(room_bytes / 2).div_ceil(1 << 20);
     let new = || Arc::new(Semaphore::new(pool_mib as usize));
     let pool = server.state::<Pool>().0.get_or_init(new).clone();
     let mib = bytes.div_ceil(1 << 20).min(pool_mib);

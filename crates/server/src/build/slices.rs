@@ -1,7 +1,12 @@
 //! Makes, keeps and hands out slices. A server that is asked for one that it lacks makes it.
+//!
+//! A group's slices are kept in blocks of a few windows, and blocks in *bins* of the cache. A stretch
+//! frees each bin that it has used up, so tiles take the place of slices as the build goes on.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -9,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
 use ripplecast_control::Fence;
-use ripplecast_graph::{BuildError, Recipe};
+use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Recipe};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_trace::ServerId;
@@ -20,7 +25,23 @@ use super::peers::{self, TASK_PATIENCE};
 use super::{blocking, build_error, load, progress, ranks, unwritable};
 use crate::Server;
 
-const SLICE_KIND: u32 = u32::from_be_bytes(*b"slic");
+/// The cache's kind for the first bin.
+const SLICE_KIND: u32 = u32::from_be_bytes(*b"slc\0");
+pub(super) const BINS: u32 = 256;
+/// So many groups' blocks are a few megabytes, which one request brings and one thread reads.
+const GROUPS_AT_ONCE: usize = 256;
+const FORGET_PATIENCE: Duration = Duration::from_secs(10);
+
+fn bin_blocks(recipe: &Recipe) -> u32 {
+    recipe.blocks().div_ceil(BINS)
+}
+
+/// The bins that hold none but `windows`.
+pub(super) fn bins_within(recipe: &Recipe, windows: Range<u32>) -> Range<u32> {
+    let bin_windows = bin_blocks(recipe) * BLOCK_WINDOWS;
+    let first = windows.start.div_ceil(bin_windows);
+    first..(windows.end / bin_windows).max(first)
+}
 
 /// Names what is made from one recipe.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,6 +58,18 @@ impl Basis {
     pub fn key(&self, kind: u32, window: u32, index: u32) -> CacheKey {
         let b = u64::from_le_bytes(*self.recipe.hash.0.first_chunk().expect("a hash has 16 bytes"));
         CacheKey { kind, a: u64::from(window) << 32 | u64::from(index), b }
+    }
+
+    fn block_key(&self, recipe: &Recipe, block: u32, group: u32) -> CacheKey {
+        self.key(SLICE_KIND + block / bin_blocks(recipe), block, group)
+    }
+
+    /// Has the `servers` drop some bins, without waiting for them.
+    pub fn forget(self, server: &Arc<Server>, servers: impl Iterator<Item = ServerId>, bins: Range<u32>) {
+        for id in servers {
+            let (asker, request) = (server.clone(), ForgetSlices(self, bins.clone()));
+            server.spawn(async move { _ = asker.net.call(id, &request, FORGET_PATIENCE).await });
+        }
     }
 
     pub async fn recipe(&self, server: &Server) -> Result<Arc<Recipe>, BuildError> {
@@ -67,7 +100,7 @@ impl Request for SliceGroups {
 #[derive(Serialize, Deserialize)]
 pub(super) struct GetSlices {
     basis: Basis,
-    window: u32,
+    block: u32,
     groups: Vec<u32>,
 }
 
@@ -79,7 +112,7 @@ impl Request for GetSlices {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct ForgetSlices(pub Basis);
+pub(super) struct ForgetSlices(Basis, Range<u32>);
 
 impl Request for ForgetSlices {
     const NAME: &'static str = "build.forget_slices";
@@ -92,8 +125,8 @@ pub(super) async fn make(
     request: SliceGroups,
 ) -> Result<(), BuildError> {
     let SliceGroups { fence, basis, groups } = request;
-    let last_window = basis.recipe(&server).await?.windows() - 1;
-    let all = stream::iter(groups).map(|group| ensure(server.clone(), basis, last_window, group));
+    let last_block = basis.recipe(&server).await?.blocks() - 1;
+    let all = stream::iter(groups).map(|group| ensure(server.clone(), basis, last_block, group));
     let all = all.buffer_unordered(ranks::groups_at_once(&server));
     let all = all.map_ok(|()| progress::advance(&server, leader, fence)).try_collect();
     ranks::while_current(&server, fence, all).await
@@ -103,20 +136,19 @@ pub(super) async fn serve(
     server: Arc<Server>,
     request: GetSlices,
 ) -> Result<Vec<Payload>, BuildError> {
-    let GetSlices { basis, window, groups } = request;
+    let GetSlices { basis, block, groups } = request;
+    let recipe = basis.recipe(&server).await?;
+    let keys: Arc<[_]> = groups.iter().map(|&group| basis.block_key(&recipe, block, group)).collect();
     // A slice can be evicted, or found damaged, right after it was seen to be there.
     for _ in 0..3 {
-        let (holder, wanted) = (server.clone(), groups.clone());
-        let get = move |group| {
-            holder.store.cache().get(basis.owner(), basis.key(SLICE_KIND, window, group))
-        };
+        let (holder, keys) = (server.clone(), keys.clone());
         let found = blocking(move || {
-            wanted.iter().map(|group| get(*group)).map(|bytes| bytes.map(Payload)).collect()
+            keys.iter().map(|&key| holder.store.cache().get(basis.owner(), key).map(Payload)).collect()
         });
         if let Some(slices) = found.await {
             return Ok(slices);
         }
-        let tasks = groups.iter().map(|&group| ensure(server.clone(), basis, window, group));
+        let tasks = groups.iter().map(|&group| ensure(server.clone(), basis, block, group));
         try_join_all(tasks).await?;
     }
     Err(BuildError::Unavailable(format!("server {} keeps losing its slices", server.id)))
@@ -124,9 +156,10 @@ pub(super) async fn serve(
 
 pub(super) async fn forget(
     server: Arc<Server>,
-    ForgetSlices(basis): ForgetSlices,
+    ForgetSlices(basis, bins): ForgetSlices,
 ) -> Result<(), BuildError> {
-    blocking(move || server.store.cache().free_kind(basis.owner(), SLICE_KIND)).await;
+    let free = move |bin| server.store.cache().free_kind(basis.owner(), SLICE_KIND + bin);
+    blocking(move || (bins.start..bins.end.min(BINS)).for_each(free)).await;
     Ok(())
 }
 
@@ -150,27 +183,25 @@ impl Turns {
     }
 }
 
-/// Slices a group, unless its slice of `window` is here.
+/// Slices a group, unless its `block` is here.
 async fn ensure(
     server: Arc<Server>,
     basis: Basis,
-    window: u32,
+    block: u32,
     group: u32,
 ) -> Result<(), BuildError> {
     let _turn = Turns::take(&server, basis.key(SLICE_KIND, 0, group)).await;
-    let key = move |window| basis.key(SLICE_KIND, window, group);
-    if server.store.cache().contains(basis.owner(), key(window)) {
+    let (holder, recipe) = (server.clone(), basis.recipe(&server).await?);
+    if server.store.cache().contains(basis.owner(), basis.block_key(&recipe, block, group)) {
         return Ok(());
     }
-    let (recipe, sealed) =
-        tokio::try_join!(basis.recipe(&server), ranks::open(&server, basis.trace))?;
-    let holder = server.clone();
-    let mut keep = move |window, slice: Vec<u8>| {
-        let cache = holder.store.cache();
-        if cache.contains(basis.owner(), key(window)) {
+    let (sealed, keyed_by) = (ranks::open(&server, basis.trace).await?, recipe.clone());
+    let mut keep = move |block, bytes: &[u8]| {
+        let (cache, key) = (holder.store.cache(), basis.block_key(&keyed_by, block, group));
+        if cache.contains(basis.owner(), key) {
             return Ok(());
         }
-        cache.put(basis.owner(), key(window), &slice).map_err(|error| unwritable(&holder, &error))
+        cache.put(basis.owner(), key, bytes).map_err(|error| unwritable(&holder, &error))
     };
     let own = recipe.groups().ranks(group);
     ranks::read(&server, &sealed, own, move |chunks| {
@@ -180,22 +211,31 @@ async fn ensure(
 }
 
 impl Sliced {
-    /// A window's slices, by group. The groups of a server that is gone are spread over the rest.
-    pub async fn gather(self, server: Arc<Server>, window: u32) -> Result<Vec<Bytes>, BuildError> {
-        let mut by_slicer = BTreeMap::<ServerId, Vec<u32>>::new();
-        (0..)
-            .zip(self.slicers.iter())
-            .for_each(|(group, &id)| by_slicer.entry(id).or_default().push(group));
-        let (server, basis) = (&server, self.basis);
+    fn by_slicer(&self) -> BTreeMap<ServerId, Vec<u32>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        (0..).zip(self.slicers.iter()).for_each(|(group, &id)| groups.entry(id).or_default().push(group));
+        groups
+    }
+
+    pub fn forget(&self, server: &Arc<Server>, bins: Range<u32>) {
+        self.basis.forget(server, self.by_slicer().into_keys(), bins);
+    }
+
+    /// One block of each group. The groups of a server that is gone are spread over the rest.
+    pub async fn gather(&self, server: &Server, block: u32) -> Result<Vec<Bytes>, BuildError> {
+        let (basis, mut requests) = (self.basis, Vec::new());
+        for (id, groups) in self.by_slicer() {
+            requests.extend(groups.chunks(GROUPS_AT_ONCE).map(|groups| (id, groups.to_vec())));
+        }
         let from_slicer = |(id, groups): (ServerId, Vec<u32>)| async move {
-            let request = GetSlices { basis, window, groups };
+            let request = GetSlices { basis, block, groups };
             if peers::is_usable(server, id)
                 && let Ok(slices) = peers::call(server, id, &request, TASK_PATIENCE).await
             {
                 return Ok(request.groups.into_iter().zip(slices).collect::<Vec<_>>());
             }
             let from_any = |group| async move {
-                let request = GetSlices { basis, window, groups: vec![group] };
+                let request = GetSlices { basis, block, groups: vec![group] };
                 let (_, mut slices) =
                     peers::call_any(server, None, group.into(), &request, TASK_PATIENCE).await?;
                 Ok::<_, BuildError>((group, slices.swap_remove(0)))
@@ -204,7 +244,7 @@ impl Sliced {
         };
         let mut slices = vec![Bytes::new(); self.slicers.len()];
         for (group, Payload(slice)) in
-            try_join_all(by_slicer.into_iter().map(from_slicer)).await?.into_iter().flatten()
+            try_join_all(requests.into_iter().map(from_slicer)).await?.into_iter().flatten()
         {
             slices[group as usize] = slice;
         }

@@ -1,14 +1,14 @@
-//! Runs a stretch: fetches each window's slices while the one before is built and sent on.
+//! Runs a stretch: fetches slices, and builds each window while the one before is sent on.
 
 use std::sync::Arc;
 
 use ripplecast_control::Fence;
-use ripplecast_graph::{BuildError, Stretch, StretchReport, StretchSpec, WindowTiles};
+use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Stretch, StretchReport, StretchSpec, WindowTiles};
 use ripplecast_net::Request;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
-use super::slices::Sliced;
+use super::slices::{Sliced, bins_within};
 use super::{Placement, progress, ranks, room, tiles};
 use crate::Server;
 
@@ -32,7 +32,18 @@ pub(super) async fn run(
     request: RunStretch,
 ) -> Result<StretchReport, BuildError> {
     let RunStretch { fence, sliced, spec, placement } = request;
-    let deliver = |made| {
+    let (recipe, windows) = (sliced.basis.recipe(&server).await?, spec.windows.clone());
+    // The next stretch warms up on the last windows of this one, and a second try may be followed by a third.
+    let kept_from = match spec.is_first_try() {
+        true => StretchSpec::new(&recipe, windows.end..windows.end).warm_up_from,
+        false => windows.start,
+    };
+    let used_up = |window: u32| bins_within(&recipe, windows.start..window.min(kept_from)).end;
+    let deliver = |made: WindowTiles| {
+        let bins = used_up(made.window)..used_up(made.window + 1);
+        if !bins.is_empty() {
+            sliced.forget(&server, bins);
+        }
         progress::advance(&server, leader, fence);
         tiles::deliver(&server, sliced.basis, &placement, made)
     };
@@ -51,14 +62,8 @@ where
 {
     let recipe = sliced.basis.recipe(server).await?;
     let room = Arc::new(room::reserve(server, recipe.window_bytes()).await?);
-    let input = spec.input();
-    let gather = |window| {
-        let slices = input.contains(&window).then(|| sliced.clone().gather(server.clone(), window));
-        async { if let Some(slices) = slices { slices.await } else { Ok(Vec::new()) } }
-    };
-    let start = async { Ok(server.compute(|| Stretch::new(recipe, spec)).await) };
-    let (mut stretch, mut slices) = tokio::try_join!(start, gather(input.start))?;
-    let mut made = None;
+    let mut stretch = server.compute(|| Stretch::new(recipe, spec)).await;
+    let (mut made, mut held) = (None, None);
     loop {
         let delivery = made.take().map(&deliver);
         let delivery =
@@ -67,12 +72,20 @@ where
             delivery.await?;
             return Ok(server.compute(|| stretch.finish()).await);
         };
-        // The work goes on if this is dropped, and so must its hold on the memory.
-        let room = room.clone();
-        let advance = server.compute(move || {
-            let _room = room;
-            stretch.advance(&slices).map(|made| (stretch, made))
-        });
-        ((stretch, made), slices, ()) = tokio::try_join!(advance, gather(window + 1), delivery)?;
+        let (block, room) = (window / BLOCK_WINDOWS, room.clone());
+        let known = held.take().filter(|&(known, _)| known == block);
+        let advance = async move {
+            let blocks = match known {
+                Some((_, blocks)) => blocks,
+                None => sliced.gather(server, block).await?,
+            };
+            // The work goes on if this is dropped, and so must its hold on the memory.
+            let work = server.compute(move || {
+                let _room = room;
+                stretch.advance(&blocks).map(|made| (stretch, made, Some((block, blocks))))
+            });
+            work.await
+        };
+        ((stretch, made, held), ()) = tokio::try_join!(advance, delivery)?;
     }
 }

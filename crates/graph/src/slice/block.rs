@@ -1,0 +1,207 @@
+//! The bytes of a block: one group's slices of some consecutive windows, with each pattern once.
+//!
+//! After a version come, for each window, its pattern's hash and where its pattern and its times
+//! lie. Stores and networks charge for each item, and a slice by itself is only a few kilobytes.
+
+use std::ops::Range;
+
+use super::pattern::Pattern;
+use super::times::{Lingering, Times};
+use crate::BuildError;
+
+pub const BLOCK_WINDOWS: u32 = 8;
+const VERSION: u8 = 3;
+const ENTRY_BYTES: usize = 24;
+
+/// One window of a block.
+#[derive(Clone, Copy)]
+pub(crate) struct Slice<'a> {
+    /// Of the pattern.
+    pub hash: u64,
+    pattern: &'a [u8],
+    times: &'a [u8],
+}
+
+/// All of a slice.
+pub(crate) struct Decoded<'a> {
+    pub pattern: Pattern,
+    pub times: Times<'a>,
+    pub lingering: Vec<Lingering>,
+    /// For each half, its place on its channel.
+    pub numbers: Vec<u32>,
+}
+
+fn damaged() -> BuildError {
+    BuildError::Failed("a slice of the trace is damaged".into())
+}
+
+impl<'a> Slice<'a> {
+    pub fn of(block: &'a [u8], window: u32) -> Result<Self, BuildError> {
+        let find = || {
+            let entries = block.strip_prefix(&[VERSION])?.as_chunks::<ENTRY_BYTES>().0;
+            let (hash, bounds) =
+                entries.get((window % BLOCK_WINDOWS) as usize)?.split_first_chunk()?;
+            let bound = |at: usize| u32::from_le_bytes(bounds.as_chunks().0[at]) as usize;
+            let [pattern, times] = [0, 2].map(|at| block.get(bound(at)..bound(at + 1)));
+            Some(Self { hash: u64::from_le_bytes(*hash), pattern: pattern?, times: times? })
+        };
+        find().ok_or_else(damaged)
+    }
+
+    pub fn times(&self, ranks: usize) -> Result<Times<'a>, BuildError> {
+        Times::decode(self.times, ranks).ok_or_else(damaged)
+    }
+
+    pub fn pattern(&self) -> Result<Pattern, BuildError> {
+        Pattern::decode(self.pattern).ok_or_else(damaged)
+    }
+
+    pub fn decode(&self, ranks: usize) -> Result<Decoded<'a>, BuildError> {
+        let (pattern, times) = (self.pattern()?, self.times(ranks)?);
+        let (lingering, numbers) = times.rest(pattern.side.len()).ok_or_else(damaged)?;
+        let agrees = pattern.parts.len() == ranks
+            && pattern.kinds.len() == times.kinds()
+            && (pattern.parts.iter().enumerate())
+                .all(|(place, part)| part.phase_changes == times.head(place).phase_changes);
+        agrees.then_some(Decoded { pattern, times, lingering, numbers }).ok_or_else(damaged)
+    }
+}
+
+/// A block being written.
+#[derive(Default)]
+pub(super) struct Block {
+    bytes: Vec<u8>,
+    /// For each window so far, the hash and the place of its pattern.
+    patterns: Vec<(u64, Range<usize>)>,
+}
+
+impl Block {
+    /// Adds the next window. `write_times` appends to the bytes.
+    pub fn push(&mut self, hash: u64, pattern: &[u8], write_times: impl FnOnce(&mut Vec<u8>)) {
+        if self.bytes.is_empty() {
+            self.bytes.resize(1 + BLOCK_WINDOWS as usize * ENTRY_BYTES, 0);
+            self.bytes[0] = VERSION;
+        }
+        let known = self.patterns.iter().find(|(known, _)| *known == hash);
+        let place = known.map(|(_, place)| place.clone()).unwrap_or_else(|| {
+            self.bytes.extend_from_slice(pattern);
+            self.bytes.len() - pattern.len()..self.bytes.len()
+        });
+        let first = self.bytes.len();
+        write_times(&mut self.bytes);
+        let bounds = [place.start, place.end, first, self.bytes.len()];
+        let bounds = bounds.map(|at| u32::try_from(at).expect("a block is small").to_le_bytes());
+        let entry = &mut self.bytes[1 + self.patterns.len() * ENTRY_BYTES..][..ENTRY_BYTES];
+        entry[..8].copy_from_slice(&hash.to_le_bytes());
+        entry[8..].copy_from_slice(bounds.as_flattened());
+        self.patterns.push((hash, place));
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.patterns.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ripplecast_tile::{Phase, RegionId};
+    use ripplecast_trace::Op;
+
+    use super::super::pattern::{Kind, Label, Part, Side};
+    use super::super::times::{Draft, Head};
+    use super::*;
+    use crate::read::Role;
+    use crate::table::mix;
+
+    const CALLS: u32 = 200;
+    const HEAD: Head = Head {
+        first_event: 9,
+        first_ordinal: 4,
+        previous_end_ns: 7,
+        left_mpi_ns: 5,
+        phase: Phase(1),
+        calls: CALLS,
+        phase_changes: 1,
+    };
+
+    /// The gap and the length of a call.
+    fn times_ns(window: u64, call: u64) -> (u64, u64) {
+        (call % 2 * (1 + call), if call == 4 { 1 << 60 } else { mix(window, call) >> 40 })
+    }
+
+    fn pattern() -> Pattern {
+        let (op, region, off_cpu_us) = (Op::Send, RegionId(0), 0);
+        let kind =
+            |has_gap| Kind { op, region, events: 1, opens: 1, closes: 1, off_cpu_us, has_gap };
+        let label = Label { role: Role::Send, tag: 3, comm: 0, detached: false };
+        let (calls, halves, closes) = (CALLS, CALLS, CALLS);
+        Pattern {
+            parts: vec![Part { calls, halves, closes, phase_changes: 1, worked_in: None, seen: 0 }],
+            seen: vec![Arc::new([])],
+            phase_changes: vec![5],
+            kinds: vec![kind(false), kind(true)],
+            sides: (0..40).map(|peer| Side::new(label, 20, peer, 1 << peer)).collect(),
+            kind: (0..CALLS).map(|call| call % 2).collect(),
+            side: (0..CALLS).map(|call| call % 40).collect(),
+            close: (0..CALLS).collect(),
+        }
+    }
+
+    fn block(windows: u64) -> Vec<u8> {
+        let (pattern, mut block, mut draft) = (pattern(), Block::default(), Draft::default());
+        for window in 0..windows {
+            (draft.heads, draft.phases) = (vec![HEAD], vec![Phase(2)]);
+            (draft.gap_ns, draft.took_ns) = (0..200).map(|call| times_ns(window, call)).unzip();
+            draft.numbers = (0..CALLS).map(|call| call % 7).collect();
+            block
+                .push(1, &pattern.encode(), |out| draft.encode(&pattern.kinds, &pattern.kind, out));
+        }
+        block.bytes
+    }
+
+    #[test]
+    fn slices_survive_their_bytes_and_share_a_pattern() {
+        let bytes = block(3);
+        let slices = [0, 1, 2].map(|window| Slice::of(&bytes, BLOCK_WINDOWS + window).unwrap());
+        assert!(slices.iter().all(|slice| std::ptr::eq(slice.pattern, slices[0].pattern)));
+        for (window, slice) in (0..).zip(slices) {
+            let Decoded { pattern: own, times, numbers, .. } = slice.decode(1).unwrap();
+            assert_eq!(
+                (&own, times.head(0), times.phases(0)),
+                (&pattern(), &HEAD, &[Phase(2)][..])
+            );
+            assert_eq!((own.sides[3].peer(20), own.sides[39].bytes, numbers[10]), (3, 1 << 39, 3));
+            let (mut clock, mut before_ns) = (times.clock(0), HEAD.previous_end_ns);
+            for (call, &kind) in (0..).zip(&own.kind) {
+                let (start_ns, end_ns) = clock(kind);
+                let own_ns = ((start_ns - before_ns) as u64, (end_ns - start_ns) as u64);
+                assert_eq!(own_ns, times_ns(window, call));
+                before_ns = end_ns;
+            }
+        }
+    }
+
+    #[test]
+    fn damaged_bytes_never_panic() {
+        let good = block(1);
+        assert!((0..good.len()).all(|length| Slice::of(&good[..length], 0).is_err()));
+        for seed in 0..20_000 {
+            let mut bytes = good.clone();
+            for flip in 0..=seed % 3 {
+                let dice = mix(seed, flip);
+                bytes[dice as usize % good.len()] = (dice >> 32) as u8;
+            }
+            if let Ok(slice) = Slice::of(&bytes, 0).and_then(|slice| slice.decode(1)) {
+                let times = slice.pattern.kind.iter().copied().map(slice.times.clock(0));
+                assert_eq!(times.count(), slice.pattern.parts[0].calls as usize);
+            }
+        }
+    }
+}

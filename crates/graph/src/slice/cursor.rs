@@ -1,0 +1,251 @@
+//! One rank's place in its stream. It copies the rank's calls, a window at a time, into a draft.
+
+use std::sync::Arc;
+
+use ripplecast_tile::{Phase, RegionId, Seen};
+use ripplecast_trace::{Op, RankId, Step};
+
+use super::Draft;
+use super::lingering::Open;
+use super::pattern::{Kind, Label, Part, Side};
+use super::times::Head;
+use crate::read::{self, Reader, Role, Route, Source, is_mpi};
+use crate::windows::Boundary;
+use crate::{BuildError, Chunks, Recipe};
+
+/// One of the reader's kinds.
+#[derive(Clone, Copy)]
+struct Listed {
+    /// As the draft has it, for a call without a gap.
+    kind: u32,
+    events: u32,
+    opens: u32,
+    closes: u32,
+    /// Whether a window can end with such a call's entry.
+    may_meet: bool,
+}
+
+pub(super) struct Cursor<'a> {
+    recipe: &'a Recipe,
+    rank: u32,
+    reader: Reader<'a>,
+    /// Indices into the reader's batch.
+    call: usize,
+    half: usize,
+    close: usize,
+    /// By the batch's kinds, and by its routes.
+    kinds: Vec<Listed>,
+    sides: Vec<u32>,
+    /// Whether the chunk has time off the CPU.
+    has_marks: bool,
+    events: u64,
+    previous_end_ns: i64,
+    left_mpi_ns: i64,
+    step: Step,
+    phase: Phase,
+    worked_in: Option<RegionId>,
+    /// The kinds of event started in this phase, ascending. Whoever stores the draft updates it.
+    pub seen: Arc<[Seen]>,
+    open: Open,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(recipe: &'a Recipe, rank: u32, chunks: &'a dyn Chunks) -> Self {
+        let reader = Reader::new(Source::new(RankId(rank), &recipe.reading, chunks));
+        let previous_end_ns = recipe.plan.rank_start[rank as usize].0;
+        let (call, half, close, kinds, sides, has_marks, events, seen, open) = Default::default();
+        Self {
+            recipe,
+            rank,
+            reader,
+            call,
+            half,
+            close,
+            kinds,
+            sides,
+            has_marks,
+            events,
+            previous_end_ns,
+            left_mpi_ns: previous_end_ns,
+            step: Step::NONE,
+            phase: recipe.plan.group_of(RankId(rank)).start_up,
+            worked_in: None,
+            seen,
+            open,
+        }
+    }
+
+    /// Finds the batch's new kinds and routes in the draft's tables, or `afresh` all of them.
+    pub fn look_up(&mut self, draft: &mut Draft, afresh: bool) {
+        if afresh {
+            self.kinds.clear();
+            self.sides.clear();
+            self.has_marks = false;
+        }
+        let batch = &self.reader.batch;
+        for &read::Kind { op, region, events, opens, closes, .. } in
+            &batch.kinds.items[self.kinds.len()..]
+        {
+            let region = self.recipe.region_keys.partition_point(|&known| known < region);
+            let (region, off_cpu_us, has_gap) = (RegionId(region as u32), 0, false);
+            let kind = Kind { op, region, events, opens, closes, off_cpu_us, has_gap };
+            let (kind, may_meet) =
+                (2 * draft.kinds.number(kind), matches!(op, Op::Collective(_)) && opens == 1);
+            self.kinds.push(Listed { kind, events, opens, closes, may_meet });
+            self.has_marks |= matches!(op, Op::OffCpu(_));
+        }
+        for &Route { role, tag, comm, peer, bytes, .. } in &batch.routes[self.sides.len()..] {
+            let label = Label { role, tag, comm, detached: false };
+            self.sides.push(2 * draft.sides.number(Side::new(label, self.rank, peer, bytes)));
+        }
+    }
+
+    /// Adds this rank's part of the window that ends at `boundary`.
+    pub fn cut(
+        &mut self,
+        boundary: Option<&Boundary>,
+        draft: &mut Draft,
+    ) -> Result<(), BuildError> {
+        let lists = &mut draft.pattern.seen;
+        if lists.last() != Some(&self.seen) {
+            lists.push(self.seen.clone());
+        }
+        let (calls, halves, closes, phase_changes) = Default::default();
+        let (worked_in, seen) = (self.worked_in, lists.len() as u32 - 1);
+        let mut part = Part { calls, halves, closes, phase_changes, worked_in, seen };
+        let head = Head {
+            first_event: self.events,
+            first_ordinal: self.reader.batch.first_ordinal + self.half as u32,
+            previous_end_ns: self.previous_end_ns,
+            left_mpi_ns: self.left_mpi_ns,
+            phase: self.phase,
+            calls,
+            phase_changes,
+        };
+        let meeting = boundary.and_then(|boundary| boundary.meeting);
+        let by_time = boundary.filter(|_| meeting.is_none()).map(|boundary| boundary.time_ns);
+        let mut meets = false;
+        while !meets {
+            let calls = self.reader.batch.kind.len();
+            if self.call == calls {
+                (self.call, self.half, self.close) = (0, 0, 0);
+                if !self.reader.advance()? {
+                    break;
+                }
+                self.look_up(draft, self.reader.batch.begins_chunk);
+                continue;
+            }
+            let end = by_time.map_or(calls, |until_ns| self.first_after(until_ns));
+            if end == self.call {
+                break;
+            }
+            meets = self.copy(end, meeting, (head.first_ordinal, &mut part), draft);
+        }
+        let head = Head { calls: part.calls, phase_changes: part.phase_changes, ..head };
+        // Nothing is open at a cut, so there is no need to follow it.
+        if boundary.is_some_and(|boundary| !boundary.quiet) {
+            let is_inside =
+                meets || by_time.is_some_and(|until_ns| self.previous_end_ns > until_ns);
+            let last = is_inside.then_some(self.previous_end_ns);
+            self.open.follow(self.rank, (&head, &part), last, draft);
+        } else {
+            self.open.clear();
+        }
+        draft.pattern.parts.push(part);
+        draft.times.heads.push(head);
+        Ok(())
+    }
+
+    /// The first of the batch's calls that belongs to a window after `until_ns`.
+    fn first_after(&self, until_ns: i64) -> usize {
+        let (batch, until_ns) = (&self.reader.batch, until_ns + self.recipe.plan.origin.0);
+        let ended = batch.end[self.call..].iter().take_while(|end| end.0 <= until_ns).count();
+        let first = self.call + ended;
+        let begun = batch.start.get(first).is_some_and(|start| start.0 <= until_ns);
+        first + usize::from(begun && is_mpi(batch.call(first).kind.op))
+    }
+
+    /// Copies the batch's calls before `end`, but none after `meeting`. Says whether that came.
+    fn copy(
+        &mut self,
+        mut end: usize,
+        meeting: Option<u32>,
+        (first_ordinal, part): (u32, &mut Part),
+        draft: &mut Draft,
+    ) -> bool {
+        let (batch, first, kinds) = (&self.reader.batch, self.call, self.kinds.as_slice());
+        let (mut half, mut close, mut meets) = (self.half, self.close, false);
+        for (call, &kind) in (first..).zip(&batch.kind[first..end]) {
+            let kind = kinds[kind as usize];
+            meets = kind.may_meet && meeting.is_some_and(|number| self.opens_meeting(half, number));
+            (half, close) = (half + kind.opens as usize, close + kind.closes as usize);
+            self.events += u64::from(kind.events);
+            if meets {
+                end = call + 1;
+                break;
+            }
+        }
+        let (origin_ns, done) = (self.recipe.plan.origin.0, draft.pattern.kind.len());
+        let (starts, ends) = (&batch.start[first..end], &batch.end[first..end]);
+        let (pattern, times) = (&mut draft.pattern, &mut draft.times);
+        times.took_ns.extend(starts.iter().zip(ends).map(|(start, end)| (end.0 - start.0) as u64));
+        times.gap_ns.push((starts[0].0 - origin_ns - self.previous_end_ns) as u64);
+        let gaps = starts[1..].iter().zip(ends).map(|(start, before)| (start.0 - before.0) as u64);
+        times.gap_ns.extend(gaps);
+        let calls = batch.kind[first..end].iter().zip(&times.gap_ns[done..]);
+        pattern.kind.extend(calls.map(|(&at, &ns)| kinds[at as usize].kind | u32::from(ns > 0)));
+        let (halves, sides) = (&batch.halves[self.half..half], self.sides.as_slice());
+        pattern
+            .side
+            .extend(halves.iter().map(|it| sides[it.route as usize] | u32::from(it.detached)));
+        times.numbers.extend(halves.iter().map(|half| half.number));
+        let closes = &batch.closes[self.close..close];
+        pattern.close.extend(closes.iter().map(|ordinal| ordinal.wrapping_sub(first_ordinal)));
+
+        for (call, step) in batch.steps(first..end).map(|(step, calls)| (calls.start, step)) {
+            if step != self.step {
+                let group = self.recipe.plan.group_of(RankId(self.rank));
+                let next = (self.phase.0 - group.start_up.0) as usize;
+                self.step = step;
+                self.phase = match group.steps.get(next) {
+                    Some(&known) if known == step => group.phase_at(next),
+                    _ => group.phase_of(step).unwrap_or(group.shut_down()),
+                };
+                pattern.phase_changes.push(part.calls + (call - first) as u32);
+                times.phases.push(self.phase);
+                part.phase_changes += 1;
+            }
+        }
+        if self.has_marks {
+            for (call, kind) in
+                (first..end).map(|call| batch.call(call)).zip(&mut pattern.kind[done..])
+            {
+                if matches!(call.kind.op, Op::OffCpu(_)) && call.start_ns == call.end_ns {
+                    let (plain, off_cpu_us) =
+                        (draft.kinds.items[*kind as usize / 2], call.kind.off_cpu_us);
+                    *kind = 2 * draft.kinds.number(Kind { off_cpu_us, ..plain }) + *kind % 2;
+                }
+            }
+        }
+        let mut copied = pattern.kind[done..].iter().map(|&it| &draft.kinds.items[it as usize / 2]);
+        if let Some(call) = copied.clone().rposition(|kind| is_mpi(kind.op)) {
+            self.left_mpi_ns = ends[call].0 - origin_ns;
+        }
+        let block = copied.rfind(|kind| kind.op == Op::Compute);
+        self.worked_in = block.map(|kind| kind.region).or(self.worked_in);
+        self.previous_end_ns = ends[ends.len() - 1].0 - origin_ns;
+        part.calls += ends.len() as u32;
+        part.halves += halves.len() as u32;
+        part.closes += closes.len() as u32;
+        (self.call, self.half, self.close) = (end, half, close);
+        meets
+    }
+
+    fn opens_meeting(&self, half: usize, number: u32) -> bool {
+        let half = self.reader.batch.halves[half];
+        let route = &self.reader.batch.routes[half.route as usize];
+        half.number == number
+            && route.comm == self.recipe.meeting_comm
+            && matches!(route.role, Role::Collective(_))
+    }
+}

@@ -1,0 +1,146 @@
+//! What a group of ranks did in a window, without its times. The windows of a loop have the same.
+//!
+//! A pattern that decodes has every index in range, and columns as long as its calls need.
+
+use std::sync::Arc;
+
+use ripplecast_tile::column::{from_deltas, pack, to_deltas, unpack};
+use ripplecast_tile::{RegionId, Seen};
+use ripplecast_trace::Op;
+use serde::{Deserialize, Serialize};
+
+use crate::read::Role;
+use crate::table::{Keyed, mix};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Kind {
+    pub op: Op,
+    pub region: RegionId,
+    pub events: u32,
+    pub opens: u32,
+    pub closes: u32,
+    /// For an [`Op::OffCpu`], how much of the call before it stands for.
+    pub off_cpu_us: u32,
+    /// Whether it starts later than the call before ends.
+    pub has_gap: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub role: Role,
+    pub tag: i32,
+    pub comm: u64,
+    pub detached: bool,
+}
+
+/// One rank's side of a message or collective. The neighbours of a grid share theirs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Side {
+    pub label: Label,
+    /// Counted from [`Side::base`].
+    peer: i32,
+    pub bytes: u64,
+}
+
+impl Side {
+    pub fn new(label: Label, rank: u32, peer: u32, bytes: u64) -> Self {
+        Self { label, peer: peer.wrapping_sub(Self::base(label.role, rank)) as i32, bytes }
+    }
+
+    #[inline]
+    pub fn peer(&self, rank: u32) -> u32 {
+        Self::base(self.label.role, rank).wrapping_add(self.peer as u32)
+    }
+
+    #[inline]
+    fn base(role: Role, rank: u32) -> u32 {
+        if matches!(role, Role::Collective(_) | Role::Void) { 0 } else { rank }
+    }
+}
+
+impl Keyed for Side {
+    #[inline]
+    fn key(&self) -> u64 {
+        let Label { role, tag, comm, .. } = self.label;
+        let place = u64::from(tag as u32) << 32 | u64::from(self.peer as u32);
+        mix(comm ^ self.bytes.rotate_left(33), place) ^ u64::from(role.sends())
+    }
+}
+
+/// One rank's part of a pattern.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub calls: u32,
+    pub halves: u32,
+    pub closes: u32,
+    pub phase_changes: u32,
+    /// The region of its latest compute block before the window.
+    pub worked_in: Option<RegionId>,
+    /// An index into [`Pattern::seen`]: what it had started by then within its phase.
+    pub seen: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Pattern {
+    pub parts: Vec<Part>,
+    pub seen: Vec<Arc<[Seen]>>,
+    /// The calls that begin a phase, by index in their rank's part.
+    pub phase_changes: Vec<u32>,
+    pub kinds: Vec<Kind>,
+    pub sides: Vec<Side>,
+    /// For each call, an index into `kinds`.
+    #[serde(skip)]
+    pub kind: Vec<u32>,
+    /// For each half, an index into `sides`.
+    #[serde(skip)]
+    pub side: Vec<u32>,
+    /// For each close, the ordinal of its half less that of its rank's first in the window.
+    #[serde(skip)]
+    pub close: Vec<u32>,
+}
+
+impl Pattern {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = postcard::to_stdvec(self).expect("tables serialise");
+        for column in [&self.kind, &to_deltas(&self.side), &to_deltas(&self.close)] {
+            pack(column, &mut out);
+        }
+        out
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut all, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        let total = |of: fn(&Part) -> u32| all.parts.iter().map(|it| of(it) as usize).sum();
+        let changes: usize = total(|part| part.phase_changes);
+        all.kind = unpack(&mut rest, total(|part| part.calls)).ok()?;
+        all.side = from_deltas(unpack(&mut rest, total(|part| part.halves)).ok()?);
+        all.close = from_deltas(unpack(&mut rest, total(|part| part.closes)).ok()?);
+        let mut kinds = all.kind.as_slice();
+        for part in &all.parts {
+            let (mut opens, mut closes) = (0, 0);
+            for &kind in kinds.split_off(..part.calls as usize)? {
+                let kind = all.kinds.get(kind as usize)?;
+                (opens, closes) = (opens + u64::from(kind.opens), closes + u64::from(kind.closes));
+            }
+            all.seen.get(part.seen as usize)?;
+            ((opens, closes) == (part.halves.into(), part.closes.into())).then_some(())?;
+        }
+        let last_side = all.side.iter().fold(0, |last, &side| side.max(last)) as usize;
+        let has_sides = all.side.is_empty() || last_side < all.sides.len();
+        (has_sides && changes == all.phase_changes.len()).then_some(all)
+    }
+
+    /// The calls of the rank at `place` in the group.
+    pub fn kinds_of(&self, place: usize) -> &[u32] {
+        let first: usize = self.parts[..place].iter().map(|part| part.calls as usize).sum();
+        &self.kind[first..][..self.parts[place].calls as usize]
+    }
+
+    pub fn clear(&mut self) {
+        self.parts.clear();
+        self.seen.clear();
+        for column in [&mut self.phase_changes, &mut self.kind, &mut self.side, &mut self.close] {
+            column.clear();
+        }
+    }
+}

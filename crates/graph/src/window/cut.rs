@@ -1,0 +1,102 @@
+//! What is carried over a cut: each rank is in one collective, and nothing else is open.
+//!
+//! That takes two times a rank. The calls themselves are the same from loop to loop.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use ripplecast_tile::{Phase, RegionId, Shard};
+
+use super::track::{Call, Half, Mixer, NONE, Track};
+use crate::read::Role;
+use crate::slice::Head;
+
+/// A rank's call, without its times and its phase.
+#[derive(Hash)]
+struct Inside {
+    call: Call,
+    sends: (u32, u32),
+    role: Role,
+    peer: u32,
+    comm: u32,
+    bytes: u64,
+}
+
+pub(super) struct CutCalls {
+    /// By rank.
+    calls: Vec<Inside>,
+    pub hash: u64,
+}
+
+pub(super) struct Cut {
+    pub last_entry_ns: i64,
+    /// By shard and track, when its call starts and ends.
+    pub times_ns: Vec<Vec<(i64, i64)>>,
+    pub calls: Arc<CutCalls>,
+}
+
+fn hash_all<T: Hash + Sync>(items: &[T], least: usize) -> u64 {
+    let hash = |item: (usize, &T)| {
+        let mut hash = Mixer::default();
+        item.hash(&mut hash);
+        hash.finish()
+    };
+    items.par_iter().enumerate().with_min_len(least).map(hash).reduce(|| 0, u64::wrapping_add)
+}
+
+impl Cut {
+    /// Empties the tracks of a window that ends at a cut.
+    pub fn take(tracks: &mut [Track], shards: &[Shard], last_entry_ns: i64) -> Self {
+        let times_of = |shard: &Shard| {
+            let calls = shard.ranks.iter().filter_map(|rank| tracks[rank.index()].calls.last());
+            calls.map(|call| (call.start_ns, call.end_ns)).collect()
+        };
+        let times_ns = shards.par_iter().map(times_of).collect();
+        let inside = |track: &mut Track| {
+            let track = std::mem::take(track);
+            let half = track.closed_half(track.closes.len() - 1).expect("it is in a collective");
+            let Half { role, peer, comm, bytes, .. } = track.halves[half];
+            let (call, phase) = (track.calls[track.done as usize], Phase(0));
+            let call = Call { start_ns: 0, end_ns: 0, phase, opens: 0, tight: false, ..call };
+            Inside { call, sends: track.resumed_sends, role, peer, comm, bytes }
+        };
+        let calls: Vec<_> = tracks.par_iter_mut().with_min_len(64).map(inside).collect();
+        let calls = Arc::new(CutCalls { hash: hash_all(&calls, 256), calls });
+        Self { last_entry_ns, times_ns, calls }
+    }
+
+    /// Puts a rank back in its call. `place` is its shard and its track there.
+    pub fn resume(&self, rank: u32, place: (usize, usize), head: &Head, track: &mut Track) {
+        let Inside { call, sends, role, peer, comm, bytes } = self.calls.calls[rank as usize];
+        let (start_ns, end_ns) = self.times_ns[place.0][place.1];
+        let ordinal = head.first_ordinal.saturating_sub(1);
+        track.calls.reserve_exact(head.calls as usize + 1);
+        track.calls.push(Call { start_ns, end_ns, phase: head.phase, ..call });
+        track.halves.push(Half {
+            key: 0,
+            start_ns: self.last_entry_ns,
+            bytes,
+            peer,
+            call: ordinal,
+            closed_by: NONE,
+            partner: NONE.into(),
+            comm,
+            origin: RegionId(0),
+            role,
+            tight: false,
+            joined: true,
+        });
+        track.closes.push(ordinal);
+        (track.carried, track.first_ordinal) = (1, head.first_ordinal);
+        (track.resumed, track.resumed_sends) = (true, sends);
+        track.first_event = head.first_event.saturating_sub(call.events.into());
+        (track.previous_end_ns, track.left_mpi_ns) = (start_ns, end_ns);
+    }
+
+    pub fn hash(&self) -> u64 {
+        let mut hash = Mixer::default();
+        (self.last_entry_ns, self.calls.hash, hash_all(&self.times_ns, 16)).hash(&mut hash);
+        hash.finish()
+    }
+}

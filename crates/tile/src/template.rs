@@ -1,0 +1,141 @@
+//! Encodes a window in two halves: a template from its structure, and then its times.
+//!
+//! Scheduling, contracting and compressing all go into the template. Another window of the same
+//! structure needs only its times, and gets the bytes that it would have had by itself.
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use ripplecast_trace::Nanos;
+
+use crate::codec::{begin_program, end_program};
+use crate::contract::contract;
+use crate::program::Code;
+use crate::schedule::{Schedule, schedule};
+use crate::slots::{Filled, Slots};
+use crate::times::{Order, Pieces, set_lengths};
+use crate::tracks::{Tracks, Values};
+use crate::{Arrival, Lengths, Recorded, Tile, TileError, detail};
+
+/// All that differs between tiles of one structure. The same gaps must be empty.
+#[derive(Debug)]
+pub struct TileTimes<'a> {
+    pub lengths: &'a Lengths,
+    /// For each span.
+    pub phases: Vec<i64>,
+    /// For each track: its first event, and the end of its previous entry.
+    pub first_events: &'a [i64],
+    pub began: &'a [Nanos],
+    /// From [`Filled::slots`].
+    pub slots: &'a [Arrival],
+}
+
+/// The structure of one window's tiles, encoded.
+#[derive(Debug)]
+pub struct WindowTemplate {
+    slots: Slots,
+    pub tiles: Vec<TileTemplate>,
+}
+
+#[derive(Debug)]
+pub struct TileTemplate {
+    /// The bytes before the program's times.
+    head: Vec<u8>,
+    pieces: Pieces,
+    order: Order,
+    /// The values of the waits.
+    waits: Vec<i64>,
+    links: usize,
+    /// As in the [`Tile`].
+    pub edge_link: Vec<u32>,
+    detail: detail::Template,
+}
+
+/// Encodes all the tiles of one window, given by shard, on rayon's current pool.
+/// Gives their template too if it `is_wanted`.
+pub fn encode_window(
+    mut tiles: Vec<(Tile, Recorded)>,
+    ends_at_cut: bool,
+    is_wanted: bool,
+) -> Result<(Vec<Bytes>, Option<WindowTemplate>), TileError> {
+    let (schedules, slots) = schedule(&tiles, ends_at_cut)?;
+    let recorded: Vec<_> = tiles.iter_mut().map(|(_, own)| std::mem::take(own)).collect();
+    let filled = slots.fill(&recorded);
+    let encode = |(shard, ((tile, _), schedule)): (usize, ((Tile, _), Schedule))| {
+        let (own, joins) = (filled.slots(shard), slots.brings_join(shard));
+        let (template, phases) = TileTemplate::new(&tile, (&own, joins), &schedule, ends_at_cut);
+        let first_events: Vec<_> = tile.tracks.iter().map(|it| it.first_event as i64).collect();
+        let (lengths, began) = (&Lengths::of(&tile), &recorded[shard].began);
+        let times = TileTimes { lengths, phases, first_events: &first_events, began, slots: &own };
+        (template.encode(times), is_wanted.then_some(template))
+    };
+    let (bytes, kept): (_, Vec<_>) =
+        tiles.into_par_iter().zip(schedules).enumerate().map(encode).unzip();
+    let kept: Option<Vec<_>> = kept.into_iter().collect();
+    Ok((bytes, kept.map(|tiles| WindowTemplate { slots, tiles })))
+}
+
+impl WindowTemplate {
+    /// Takes each shard's own slots.
+    pub fn fill<'a>(&'a self, own: &'a [Recorded]) -> Filled<'a> {
+        self.slots.fill(own)
+    }
+
+    /// About the memory that it holds.
+    pub fn bytes(&self) -> usize {
+        let of_tile = |tile: &TileTemplate| {
+            let lists = 8 * tile.waits.len() + 4 * tile.edge_link.len() + tile.head.len();
+            lists + tile.pieces.bytes() + tile.order.bytes() + tile.detail.bytes()
+        };
+        self.slots.bytes() + self.tiles.iter().map(of_tile).sum::<usize>()
+    }
+}
+
+impl TileTemplate {
+    /// Also gives the tile's phases.
+    fn new(
+        tile: &Tile,
+        (slots, brings_join): (&[Arrival], impl Iterator<Item = bool>),
+        schedule: &Schedule,
+        ends_at_cut: bool,
+    ) -> (Self, Vec<i64>) {
+        let origins = slots[tile.carried as usize..].iter().map(|post| post.region.0);
+        let mut cuts: Vec<_> = schedule.cuts.iter().map(|cut| cut.last).collect();
+        cuts.sort_unstable();
+        let mut tracks = Tracks::of(tile, origins, (&cuts, ends_at_cut));
+        let (wiring, slot_of) = contract(tile, &tracks, schedule);
+        let mut inputs: Vec<_> = (0..tile.carried).map(|slot| (slot, false)).collect();
+        inputs.resize((tile.first_join_slot() - tile.posts) as usize, (0, false));
+        for (slot, is_join) in (tile.first_inlet_slot()..).zip(brings_join) {
+            inputs[(slot_of[slot as usize] - tile.posts) as usize] = (slot, is_join);
+        }
+        let mut take = |code: Code| std::mem::take(&mut tracks.values[code as usize]);
+        let (waits, phases) = (take(Code::Wait), take(Code::Enter));
+        let pieces = Pieces::of(tile, &tracks.flags);
+        let template = Self {
+            head: begin_program(&wiring),
+            order: Order::of(&wiring.instructions, &tracks.starts),
+            detail: detail::Template::new((tile, &tracks.flags), &pieces, &inputs, slots),
+            links: tile.links.len(),
+            edge_link: tile.edge_link.clone(),
+            pieces,
+            waits,
+        };
+        (template, phases)
+    }
+
+    pub fn encode(&self, times: TileTimes) -> Bytes {
+        let TileTimes { lengths, phases, first_events, began, slots } = times;
+        let parts_ns = self.pieces.parts_ns(lengths);
+        let mut values = Values::default();
+        (values[Code::Enter as usize], values[Code::Wait as usize]) = (phases, self.waits.clone());
+        let (piece_ns, links) = (self.pieces.sums_ns(&parts_ns), (&self.edge_link[..], self.links));
+        let link_ns = set_lengths(&mut values, piece_ns, links, &lengths.cost_ns);
+        let mut bytes = Vec::with_capacity(self.head.len() + 4 * parts_ns.len() + 256);
+        bytes.extend_from_slice(&self.head);
+        self.order.write(&link_ns, first_events, &values, &mut bytes);
+        end_program(&mut bytes);
+        let lengths = (&parts_ns[..], &values[Code::Work as usize][..]);
+        self.detail.encode(&self.pieces, lengths, (began, slots), &mut bytes);
+        Bytes::copy_from_slice(&bytes)
+    }
+}
