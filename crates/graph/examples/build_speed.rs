@@ -5,6 +5,7 @@ use std::error::Error;
 use std::time::Instant;
 
 use ripplecast_formats::{ImportOptions, import};
+use ripplecast_graph::{Tuning, build_with_effort};
 use ripplecast_synth::Spec;
 use ripplecast_trace::MemoryTrace;
 
@@ -29,7 +30,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.parse()?);
     let pool = pool.thread_name(|_| "build".into()).build()?;
     let (began, began_cpu) = (Instant::now(), cpu_time::ProcessTime::now());
-    let graph = pool.install(|| ripplecast_graph::build_in_memory(&trace))?;
+    let (graph, effort) = pool.install(|| build_with_effort(&trace, Tuning::default()))?;
     let (wall_s, cpu_s) = (began.elapsed().as_secs_f64(), began_cpu.elapsed().as_secs_f64());
 
     let (events, windows) = (graph.plan.events() as f64, &graph.plan.windows);
@@ -40,11 +41,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let sum = |count: fn(&ripplecast_tile::Tile) -> usize| tiles.iter().map(count).sum::<usize>();
     println!(
         "{pattern}: {:.1} M events in {wall_s:.2} s, {:.1} M events per CPU second; {} windows, \
-         {} cuts, {:.2} bytes an event, {}% of edges cross shards, {} neighbours a shard",
+         {} cuts, {} repeated; {:.2} bytes an event of slices and {:.2} of tiles; \
+         {}% of edges cross shards, {} neighbours a shard",
         events / 1e6,
         events / 1e6 / cpu_s,
         windows.len(),
         windows.iter().filter(|window| window.cut).count(),
+        effort.repeated,
+        effort.slice_bytes as f64 / events,
         bytes as f64 / events,
         100 * sum(|tile| tile.outlet_slot.len()) / sum(|tile| tile.edge_slot.len()).max(1),
         sum(|tile| tile.outlets.len()) / tiles.len(),

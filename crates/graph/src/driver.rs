@@ -106,6 +106,8 @@ pub struct Built {
     /// For each window, the hash of those tiles.
     pub hashes: Vec<ChunkHash>,
     pub report: Report,
+    /// How many windows needed only their times. It depends on how the work was divided.
+    pub repeated: u32,
 }
 
 /// Builds a trace's graph. The tiles stay with `workers`.
@@ -124,7 +126,7 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
     let reports = run_stretches(workers, &recipe, stretches).await?;
 
     let (mut plan, mut seams, mut tally) = (recipe.plan.clone(), Vec::new(), Tally::default());
-    let mut hashes = Vec::new();
+    let (mut hashes, repeated) = (Vec::new(), reports.iter().map(|report| report.repeated).sum());
     for report in reports {
         seams.extend(&report.seams[..report.windows.len()]);
         for (window, counted, hash) in report.windows {
@@ -139,7 +141,7 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
         before = window.end;
     }
     let report = findings.report(&plan, &tally);
-    Ok(Built { plan, recipe, seams, hashes, report })
+    Ok(Built { plan, recipe, seams, hashes, report, repeated })
 }
 
 fn window_calls(input: &Input, calls: u64, halves: u64) -> u64 {

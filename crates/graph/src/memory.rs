@@ -21,6 +21,13 @@ pub struct MemoryGraph {
     pub report: Report,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Effort {
+    /// How many windows needed only their times.
+    pub repeated: u32,
+    pub slice_bytes: u64,
+}
+
 impl MemoryGraph {
     pub fn tile(&self, window: WindowId, shard: ShardId) -> Tile {
         Tile::decode(&self.tiles[window.index()][shard.index()]).expect("a built tile decodes")
@@ -35,19 +42,27 @@ pub fn build_in_memory_with(
     trace: &MemoryTrace,
     tuning: Tuning,
 ) -> Result<MemoryGraph, BuildError> {
+    Ok(build(trace, tuning, None)?.0)
+}
+
+/// Also says how the work went.
+pub fn build_with_effort(
+    trace: &MemoryTrace,
+    tuning: Tuning,
+) -> Result<(MemoryGraph, Effort), BuildError> {
     build(trace, tuning, None)
 }
 
 /// With other steps than those that the trace marks.
 pub fn build_with_steps(trace: &MemoryTrace, steps: StepChoice) -> Result<MemoryGraph, BuildError> {
-    build(trace, Tuning::default(), Some(steps))
+    Ok(build(trace, Tuning::default(), Some(steps))?.0)
 }
 
 fn build(
     trace: &MemoryTrace,
     tuning: Tuning,
     steps: Option<StepChoice>,
-) -> Result<MemoryGraph, BuildError> {
+) -> Result<(MemoryGraph, Effort), BuildError> {
     let (header, declarations) = (trace.header(), trace.declarations());
     let ranks = (0..header.ranks).map(RankId);
     let is_undeclared =
@@ -61,13 +76,15 @@ fn build(
     let mut workers = Threads { chunks, tuning, slices: Vec::new(), tiles: Vec::new() };
     let input = Input { header, events, undeclared, steps, tuning };
     let built = futures::executor::block_on(crate::build(&mut workers, &input))?;
+    let slice_bytes = workers.slices.iter().flatten().map(|block| block.len() as u64).sum();
+    let effort = Effort { repeated: built.repeated, slice_bytes };
     let mut tiles = vec![Vec::new(); built.seams.len()];
     for made in
         workers.tiles.into_iter().filter(|made| made.seam == built.seams[made.window as usize])
     {
         tiles[made.window as usize] = made.tiles;
     }
-    Ok(MemoryGraph { plan: built.plan, tiles, report: built.report })
+    Ok((MemoryGraph { plan: built.plan, tiles, report: built.report }, effort))
 }
 
 struct Threads {
@@ -105,7 +122,7 @@ impl Workers for Threads {
     async fn slice(&mut self, recipe: &Arc<Recipe>) -> Result<Vec<Range<u32>>, BuildError> {
         self.slices = run(recipe.groups().count() as usize, |group| {
             let mut slices = Vec::new();
-            crate::slice(recipe, group as u32, self, &mut |_, slice| {
+            crate::slice(recipe, group as u32, self, |_, slice| {
                 slices.push(Bytes::copy_from_slice(slice));
                 Ok(())
             })?;

@@ -38,7 +38,12 @@ impl StretchSpec {
         let after_cut =
             windows.start.checked_sub(1).is_some_and(|before| recipe.likely_cut(before));
         let length = if after_cut { 1 } else { recipe.warm_up_windows };
-        Self { warm_up_from: windows.start.saturating_sub(length), windows, known: Vec::new(), is_retry: false }
+        Self {
+            warm_up_from: windows.start.saturating_sub(length),
+            windows,
+            known: Vec::new(),
+            is_retry: false,
+        }
     }
 
     /// For another try after a wrong guess.
@@ -85,6 +90,8 @@ pub struct StretchReport {
     /// Before each window, and after the last. Empty if the guess was seen to be wrong.
     pub(crate) seams: Vec<Seam>,
     pub(crate) windows: Vec<(Window, Tally, ChunkHash)>,
+    /// How many windows needed only their times.
+    pub(crate) repeated: u32,
 }
 
 impl StretchReport {
@@ -162,6 +169,6 @@ impl Stretch {
     }
 
     pub fn finish(self) -> StretchReport {
-        self.report
+        StretchReport { repeated: self.frontier.repeated, ..self.report }
     }
 }

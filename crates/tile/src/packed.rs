@@ -46,7 +46,7 @@ pub fn push(values: &[i64], out: &mut Vec<u8>) {
             put(above(value) >> 32, 32);
         }),
         // Two at a time halve the chain of shifts.
-        ..=28 => {
+        1..=28 => {
             let (pairs, last) = values.as_chunks();
             pairs.iter().for_each(|&[a, b]| put(above(a) | above(b) << width, 2 * width));
             last.iter().for_each(|&value| put(above(value), width));

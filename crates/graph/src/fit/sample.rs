@@ -19,8 +19,9 @@ pub(crate) enum Sampling {
     Nothing,
     /// All that some calls close, on some of so many ranks.
     Calls { ranks: u32, below: u64 },
-    /// Those with these keys. Only these ranks are read. Both are ascending.
-    Partners { ranks: Vec<u32>, keys: Vec<u64> },
+    /// Those with these keys, whose other sides are on the `sampled` ranks. Only `ranks` are read. All
+    /// three are ascending.
+    Partners { ranks: Vec<u32>, sampled: Vec<u32>, keys: Vec<u64> },
 }
 
 impl Sampling {
@@ -33,9 +34,12 @@ impl Sampling {
     pub fn partners(halves: &[Sample]) -> Option<Self> {
         let lone = halves.chunk_by(|a, b| a.key == b.key).filter(|same| same.len() == 1);
         let (mut ranks, keys): (Vec<_>, Vec<_>) = lone.map(|one| (one[0].peer, one[0].key)).unzip();
-        ranks.sort_unstable();
-        ranks.dedup();
-        (!keys.is_empty()).then_some(Self::Partners { ranks, keys })
+        let mut sampled: Vec<_> = halves.iter().map(|half| half.rank).collect();
+        for list in [&mut ranks, &mut sampled] {
+            list.sort_unstable();
+            list.dedup();
+        }
+        (!keys.is_empty()).then_some(Self::Partners { ranks, sampled, keys })
     }
 
     pub fn reads(&self, rank: u32) -> bool {
@@ -43,7 +47,7 @@ impl Sampling {
     }
 
     /// Whether any half of this rank may be wanted.
-    pub fn follows(&self, rank: u32) -> bool {
+    fn follows(&self, rank: u32) -> bool {
         match self {
             Self::Nothing => false,
             Self::Calls { ranks, .. } => {
@@ -53,13 +57,26 @@ impl Sampling {
         }
     }
 
+    /// If some of the rank's calls are wanted whole, whether the one with a number is.
+    pub fn wanted_calls(&self, rank: u32) -> Option<impl Fn(u64) -> bool> {
+        let &Self::Calls { below, .. } = self else { return None };
+        self.follows(rank).then_some(move |call| mix(rank.into(), call) <= below)
+    }
+
+    /// Whether the rank's halves with this peer may be wanted for their keys.
+    pub fn seeks(&self, rank: u32, peer: u32) -> bool {
+        matches!(self, Self::Partners { sampled, .. } if sampled.binary_search(&peer).is_ok())
+            && self.follows(rank)
+    }
+
+    pub fn has_key(&self, key: u64) -> bool {
+        matches!(self, Self::Partners { keys, .. } if keys.binary_search(&key).is_ok())
+    }
+
     pub fn wants(&self, half: &Sample) -> bool {
-        match self {
-            _ if matches!(half.role, Role::Collective(_) | Role::From | Role::To) => false,
-            Self::Nothing => false,
-            Self::Calls { below, .. } => mix(half.rank.into(), half.call) <= *below,
-            Self::Partners { keys, .. } => keys.binary_search(&half.key).is_ok(),
-        }
+        !matches!(half.role, Role::Collective(_) | Role::From | Role::To)
+            && (self.has_key(half.key)
+                || self.wanted_calls(half.rank).is_some_and(|is_wanted| is_wanted(half.call)))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Some calls of one rank, in columns. What calls have in common is listed once for each chunk.
+//! Some calls of one chunk, in columns. What they have in common is listed once.
 
 use std::ops::Range;
 

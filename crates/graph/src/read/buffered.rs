@@ -36,6 +36,10 @@ impl Buffered {
         Ok(())
     }
 
+    pub fn is_in_use(&self) -> bool {
+        self.detaches.is_some()
+    }
+
     /// Whether a detach waits for a buffered send of this event. Events come in order.
     pub fn is_awaited(&mut self, event: u64) -> bool {
         let Some(detaches) = &mut self.detaches else { return false };

@@ -7,6 +7,7 @@
 mod batch;
 mod buffered;
 mod polling;
+mod repeats;
 mod requests;
 mod source;
 
@@ -18,14 +19,15 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::{Batch, Call, Half, Kind};
 use self::polling::Polling;
+use self::repeats::Repeats;
 use self::requests::{Deed, Lookahead, Requests, Verb};
 pub use self::source::Chunks;
 pub(crate) use self::source::{Reading, Source};
 use crate::BuildError;
 use crate::table::{mix, mix_first, mix_second};
 
-/// A batch fits a core's first cache.
-const BATCH_EVENTS: usize = 1024;
+/// A batch is a whole chunk, unless it reaches this many halves.
+const BATCH_HALVES: usize = 1 << 15;
 
 /// Whether a rank can move messages during such an event.
 pub(crate) fn is_mpi(op: Op) -> bool {
@@ -155,9 +157,10 @@ pub(crate) struct Reader<'a> {
     reserved: FxHashMap<u64, (Route, u32)>,
     /// The events of earlier batches.
     events: u64,
-    /// The chunk behind `batch`, and the events of it that have been read.
-    pub body: ChunkBody,
-    read: Range<usize>,
+    repeats: Repeats,
+    /// The chunk behind `batch`, and how many of its events have been read.
+    body: ChunkBody,
+    read: usize,
     /// For each of the chunk's shapes.
     forms: Vec<Form>,
     deeds: Vec<Deed>,
@@ -168,7 +171,7 @@ pub(crate) struct Reader<'a> {
 impl<'a> Reader<'a> {
     pub fn new(source: Source<'a>) -> Self {
         let (ahead, requests, polling, counters, counter_of, body, batch) = Default::default();
-        let (reserved, events, read, forms, deeds, has_polls) = Default::default();
+        let (reserved, events, repeats, forms, deeds, has_polls) = Default::default();
         Self {
             source,
             ahead,
@@ -179,7 +182,8 @@ impl<'a> Reader<'a> {
             reserved,
             events,
             body,
-            read,
+            read: 0,
+            repeats,
             forms,
             deeds,
             has_polls,
@@ -187,23 +191,38 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// Moves on to the next batch, which may be empty, and says whether there was one.
-    pub fn advance(&mut self) -> Result<bool, BuildError> {
+    /// Moves on to the next batch, which may be empty, and says whether there was one. `look` sees
+    /// each chunk first.
+    pub fn advance(&mut self, look: impl FnOnce(&mut ChunkBody)) -> Result<bool, BuildError> {
         let batch = &mut self.batch;
         batch.first_ordinal = (batch.first_ordinal.checked_add(batch.halves.len() as u32))
             .filter(|&ordinal| ordinal < u32::MAX - (1 << 28))
             .ok_or_else(|| self.source.refuse("has over four billion messages"))?;
-        batch.clear_calls();
         batch.halves.clear();
         batch.closes.clear();
-        batch.begins_chunk = self.read.end == self.body.len();
-        if batch.begins_chunk && !self.next_chunk()? {
-            self.batch.begins_chunk = false;
-            self.polling.finish(&mut self.batch);
-            return Ok(!self.batch.kind.is_empty());
+        batch.begins_chunk = self.read == self.body.len();
+        if batch.begins_chunk {
+            // The chunk takes back the memory that it lent.
+            self.swap_times();
+            if !self.next_chunk()? {
+                self.batch.clear_calls();
+                self.batch.begins_chunk = false;
+                self.polling.finish(&mut self.batch);
+                return Ok(!self.batch.kind.is_empty());
+            }
+            look(&mut self.body);
         }
-        self.read = self.read.end..self.body.len().min(self.read.end + BATCH_EVENTS);
+        self.batch.clear_calls();
         self.read_calls();
+        let events = self.read..self.read + self.batch.kind.len();
+        self.read = events.end;
+        if events.len() == self.body.len() {
+            self.swap_times();
+        } else {
+            self.batch.start.extend_from_slice(&self.body.start[events.clone()]);
+            self.batch.end.extend_from_slice(&self.body.end[events.clone()]);
+            self.batch.step.extend_from_slice(&self.body.step[events]);
+        }
         self.settle_open_requests()?;
         self.number_halves();
         if self.has_polls || self.polling.is_holding() {
@@ -212,9 +231,15 @@ impl<'a> Reader<'a> {
         Ok(true)
     }
 
+    fn swap_times(&mut self) {
+        std::mem::swap(&mut self.batch.start, &mut self.body.start);
+        std::mem::swap(&mut self.batch.end, &mut self.body.end);
+        std::mem::swap(&mut self.batch.step, &mut self.body.step);
+    }
+
     fn next_chunk(&mut self) -> Result<bool, BuildError> {
         let mut body = std::mem::take(&mut self.body);
-        self.read = 0..0;
+        self.read = 0;
         if !self.ahead.next(&mut self.source, &mut body)? {
             return Ok(false);
         }
@@ -268,18 +293,23 @@ impl<'a> Reader<'a> {
     }
 
     fn read_calls(&mut self) {
-        let (body, batch, events) = (&self.body, &mut self.batch, self.read.clone());
-        batch.start.extend_from_slice(&body.start[events.clone()]);
-        batch.end.extend_from_slice(&body.end[events.clone()]);
-        batch.step.extend_from_slice(&body.step[events.clone()]);
-        let mut kinds = std::mem::take(&mut batch.kind);
-        kinds.extend_from_slice(&body.shape[events]);
+        let (shapes, batch) = (&self.body.shape[self.read..], &mut self.batch);
         let (forms, deeds) = (self.forms.as_mut_slice(), self.deeds.as_slice());
-        for (event, kind) in (self.events..).zip(&mut kinds) {
-            let form = &mut forms[*kind as usize];
+        self.repeats.begin_batch(forms.len());
+        batch.kind.reserve(shapes.len());
+        let mut rests = false;
+        while let Some(&shape) = shapes.get(batch.kind.len())
+            && batch.halves.len() < BATCH_HALVES
+        {
+            if rests && self.repeats.copy(shapes, batch) {
+                continue;
+            }
+            let form = &mut forms[shape as usize];
+            rests = false;
             if !form.deeds.is_empty() {
                 let (halves, closes, mut receives) =
                     (batch.halves.len(), batch.closes.len(), false);
+                let event = self.events + batch.kind.len() as u64;
                 for deed in &deeds[form.deeds.start as usize..form.deeds.end as usize] {
                     receives |= self.requests.apply(deed, event, batch);
                 }
@@ -290,11 +320,11 @@ impl<'a> Reader<'a> {
                     form.kind = batch.kinds.number(Kind { opens, closes, receives, ..kind });
                     form.did = (opens, closes, receives);
                 }
+                rests = self.requests.is_at_rest();
             }
-            *kind = form.kind;
+            batch.kind.push(form.kind);
         }
-        self.events += kinds.len() as u64;
-        batch.kind = kinds;
+        self.events += batch.kind.len() as u64;
     }
 
     /// A half's number depends on whether those before it were cancelled, and on whom they
@@ -305,8 +335,7 @@ impl<'a> Reader<'a> {
             return Ok(());
         }
         let numbers: Vec<_> = open.iter().map(|&(request, _)| request).collect();
-        let endings =
-            self.ahead.endings(&mut self.source, (&self.body, self.read.end), &numbers)?;
+        let endings = self.ahead.endings(&mut self.source, (&self.body, self.read), &numbers)?;
         for ((request, open), ending) in open.into_iter().zip(endings) {
             let route = ending.as_ref().map_or(Ok(0), |part| self.route(part))?;
             let verb = ending.as_ref().and_then(Verb::of);
@@ -319,15 +348,22 @@ impl<'a> Reader<'a> {
     }
 
     fn number_halves(&mut self) {
-        for half in self.batch.halves.iter_mut().filter(|half| half.route != 0) {
+        let turn = |route: &Route| if route.takes_turn { route.counter } else { u32::MAX };
+        let turns: Vec<_> = self.batch.routes.iter().map(turn).collect();
+        for half in &mut self.batch.halves {
+            if let Some(counter) = self.counters.get_mut(turns[half.route as usize] as usize) {
+                half.number = counter.posted;
+                (counter.posted, counter.probed) = (half.number + 1, false);
+                half.route = if half.number < counter.limit { half.route } else { 0 };
+                continue;
+            }
+            if half.route == 0 {
+                continue;
+            }
             let route = &self.batch.routes[half.route as usize];
             let counter = &mut self.counters[route.counter as usize];
             let mut limit = counter.limit;
             match (route.role, route.message) {
-                _ if route.takes_turn => {
-                    half.number = counter.posted;
-                    (counter.posted, counter.probed) = (half.number + 1, false);
-                }
                 (Role::From | Role::To, _) => half.number = counter.posted.wrapping_sub(1),
                 (Role::Recv, Some(message))
                     if let Some((probe, number)) = self.reserved.remove(&message) =>

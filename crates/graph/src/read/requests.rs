@@ -112,6 +112,8 @@ pub(super) struct Requests {
     hashed: FxHashMap<u64, Open>,
     /// The requests that went into `hashed` since [`Self::opened_since`].
     recent: Vec<u64>,
+    /// How many requests are in both.
+    open: usize,
     pub buffered: Buffered,
 }
 
@@ -127,6 +129,7 @@ impl Requests {
         match (verb, self.direct.get_mut(request as usize)) {
             (Verb::Open, Some(free @ None)) if halves == 1 => {
                 *free = Some(Open { ordinal, halves, receives, reserves: false });
+                self.open += 1;
                 batch.halves.push(half);
                 false
             }
@@ -134,6 +137,7 @@ impl Requests {
                 if let Some(Open { ordinal, halves: 1, receives, reserves: false }) = *known =>
             {
                 *known = None;
+                self.open -= 1;
                 batch.closes.push(ordinal);
                 receives
             }
@@ -184,12 +188,19 @@ impl Requests {
         closes && receives
     }
 
+    /// Whether what later deeds do is independent of all so far.
     #[inline]
+    pub fn is_at_rest(&self) -> bool {
+        self.open == 0 && !self.buffered.is_in_use()
+    }
+
     fn put(&mut self, request: u64, open: Open) -> Option<Open> {
-        match self.direct.get_mut(request as usize) {
+        let earlier = match self.direct.get_mut(request as usize) {
             Some(known) => known.replace(open),
             None => self.put_new(request, open),
-        }
+        };
+        self.open += usize::from(earlier.is_none());
+        earlier
     }
 
     #[inline(never)]
@@ -203,12 +214,13 @@ impl Requests {
         None
     }
 
-    #[inline]
     pub fn take(&mut self, request: u64) -> Option<Open> {
-        match self.direct.get_mut(request as usize) {
+        let open = match self.direct.get_mut(request as usize) {
             Some(open) => open.take(),
             None => self.hashed.remove(&request),
-        }
+        };
+        self.open -= usize::from(open.is_some());
+        open
     }
 
     /// The open requests of the latest batch, which began with `first_ordinal`.

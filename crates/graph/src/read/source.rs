@@ -95,10 +95,13 @@ impl<'a> Source<'a> {
     }
 
     fn check_steps(&mut self, body: &mut ChunkBody) -> Result<(), BuildError> {
-        for (index, &step) in body.step.iter().enumerate() {
-            if step == self.step {
-                continue;
-            }
+        let mut index = 0;
+        loop {
+            let is_same =
+                |steps: &&[Step; 16]| steps.iter().fold(true, |all, &it| all & (it == self.step));
+            index += 16 * body.step[index..].as_chunks().0.iter().take_while(is_same).count();
+            index += body.step[index..].iter().take_while(|&&step| step == self.step).count();
+            let Some(&step) = body.step.get(index) else { break };
             if let Some(last) = self.last_step
                 && (self.step == Step::NONE || step < last)
             {

@@ -129,7 +129,7 @@ impl<'a> Cursor<'a> {
             let calls = self.reader.batch.kind.len();
             if self.call == calls {
                 (self.call, self.half, self.close) = (0, 0, 0);
-                if !self.reader.advance()? {
+                if !self.reader.advance(|_| {})? {
                     break;
                 }
                 self.look_up(draft, self.reader.batch.begins_chunk);

@@ -36,7 +36,7 @@ pub fn slice(
     recipe: &Recipe,
     group: u32,
     chunks: &dyn Chunks,
-    keep: &mut dyn FnMut(u32, &[u8]) -> Result<(), BuildError>,
+    mut keep: impl FnMut(u32, &[u8]) -> Result<(), BuildError>,
 ) -> Result<(), BuildError> {
     let ranks = recipe.groups().ranks(group);
     let mut cursors: Vec<_> = ranks.map(|rank| Cursor::new(recipe, rank, chunks)).collect();

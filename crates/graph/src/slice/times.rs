@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::pattern::{Kind, Side};
 
-/// Any number is read with one load of this many bytes.
-const LOAD_BYTES: usize = 16;
+/// Zeros at the end, so that the last number too is read by one load.
+const LOAD_BYTES: usize = 8;
+/// A load at any bit holds this many. Wider numbers take two.
+const LOAD_BITS: u8 = 56;
 const HEAD_FIELDS: usize = 7;
 
 /// Where one rank stands when the window begins.
@@ -61,7 +63,10 @@ impl Bounds {
 
     #[inline]
     fn add(&mut self, value: u64) {
-        *self = Self(self.0.min(value), self.1.max(value));
+        // A branch is seldom taken, and spares the next value a wait for this one's store.
+        if value < self.0 || value > self.1 {
+            *self = Self(self.0.min(value), self.1.max(value));
+        }
     }
 
     fn of(values: impl Iterator<Item = u64>) -> Self {
@@ -98,7 +103,7 @@ impl Writer<'_> {
     #[inline(always)]
     fn put(&mut self, value: u64, code: Code) {
         let (value, bits) = (value - code.least, u32::from(code.bits));
-        if bits > 56 {
+        if code.bits > LOAD_BITS {
             self.put_short(value & 0xffff_ffff, 32);
             self.put_short(value >> 32, bits - 32);
         } else {
@@ -136,10 +141,27 @@ struct Reader<'a> {
 impl Reader<'_> {
     #[inline(always)]
     fn take(&mut self, code: Code) -> u64 {
-        let word = self.bytes.get(self.bit / 8..).and_then(<[u8]>::first_chunk::<LOAD_BYTES>);
-        let word = (word.map_or(0, |&word| u128::from_le_bytes(word)) >> (self.bit % 8)) as u64;
-        self.bit += usize::from(code.bits);
-        code.least.wrapping_add(word & (1u64 << (code.bits & 63)).wrapping_sub(1))
+        if code.bits > LOAD_BITS {
+            let value;
+            (*self, value) = self.take_wide(code.bits);
+            return code.least.wrapping_add(value);
+        }
+        code.least.wrapping_add(self.take_short(code.bits))
+    }
+
+    #[inline(always)]
+    fn take_short(&mut self, bits: u8) -> u64 {
+        let word = self.bytes.get(self.bit / 8..self.bit / 8 + LOAD_BYTES);
+        let word =
+            word.map_or(0, |word| u64::from_le_bytes(word.as_chunks().0[0])) >> (self.bit % 8);
+        self.bit += usize::from(bits);
+        word & !(u64::MAX << (bits & 63))
+    }
+
+    #[cold]
+    fn take_wide(mut self, bits: u8) -> (Self, u64) {
+        let value = self.take_short(32) | self.take_short(bits - 32) << 32;
+        (self, value)
     }
 }
 

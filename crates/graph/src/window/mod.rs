@@ -71,6 +71,8 @@ pub(crate) struct Frontier {
     state: State,
     /// The one used last comes first.
     templates: Vec<Template>,
+    /// How many windows they have served.
+    pub repeated: u32,
 }
 
 #[derive(Default)]
@@ -117,7 +119,7 @@ impl Frontier {
     pub fn new(recipe: Arc<Recipe>) -> Self {
         let places = recipe.plan.rank_places();
         let tracks = places.iter().map(|_| Track::default()).collect();
-        Self { recipe, places, tracks, state: State::Fresh, templates: Vec::new() }
+        Self { recipe, places, tracks, state: State::Fresh, templates: Vec::new(), repeated: 0 }
     }
 
     /// Equal for equal states. It is 0 before the first window.
@@ -155,7 +157,7 @@ impl Frontier {
                 if let Some((tiles, about, cut)) =
                     self.templates[0].build(&self.recipe, cut, &slices)?
                 {
-                    self.state = State::Cut(cut);
+                    (self.state, self.repeated) = (State::Cut(cut), self.repeated + 1);
                     return Ok(Outcome::Built(tiles, Window { fixed, ..about }, Tally::default()));
                 }
             } else {

@@ -1,6 +1,8 @@
 //! The generator's patterns.
 
+use ripplecast_graph::{Tuning, build_with_effort};
 use ripplecast_synth::{Pattern, Spec};
+use ripplecast_trace::{ChunkBody, ChunkSink, MemoryTrace, RankId, RankWriter};
 
 use crate::replay::{as_recorded, assert_gives_back, build, end_of, recorded, replay};
 
@@ -49,4 +51,61 @@ fn windows_end_at_cuts_where_there_are_any() {
         let (last, rest) = graph.plan.windows.split_last().unwrap();
         assert!(!last.cut && rest.len() > 3 && rest.iter().all(|window| window.cut), "{pattern}");
     }
+}
+
+/// Every window that is a stretch of its own is matched in full.
+fn repeated_windows(trace: &MemoryTrace, window_events: Option<u64>) -> (u32, u32) {
+    let [(alone, none), (together, effort)] = [1, u32::MAX / 2].map(|windows| {
+        let tuning =
+            Tuning { window_events, stretch_windows: Some(windows), joined_shards: Some(8) };
+        build_with_effort(trace, tuning).unwrap()
+    });
+    assert!(alone == together && none.repeated == 0);
+    (effort.repeated, together.plan.windows.len() as u32)
+}
+
+#[test]
+fn a_loop_is_matched_once_and_gives_the_same_bytes() {
+    let ocean = Spec { ranks_per_node: 8, ..Spec::new(Pattern::Ocean, 96, 16, 5) };
+    // The first window follows no cut, the second is the template, and the last ends at none.
+    assert_eq!(repeated_windows(&ocean.with_stall(7, 9, 300_000_000).in_memory(), None), (13, 16));
+    for (pattern, steps) in [(Pattern::Solver, 2), (Pattern::Hotspot, 16)] {
+        let (repeated, all) =
+            repeated_windows(&Spec::new(pattern, 64, steps, 3).in_memory(), Some(5000));
+        assert!(repeated > all / 3, "{pattern}: {repeated} of {all}");
+    }
+}
+
+/// Changes one event of a loop, in each way that could call for another edge or mark.
+#[test]
+fn a_round_with_unusual_times_is_matched_by_itself() {
+    const STEPS: u32 = 16;
+    let trace = Spec { ranks_per_node: 2, ..Spec::new(Pattern::Ocean, 6, STEPS, 5) }.in_memory();
+    let bodies: Vec<_> = (0..6)
+        .map(|rank| ChunkBody::decode(&trace.chunks(RankId(rank))[0].bytes).unwrap())
+        .collect();
+    let (step_events, mut repeated) = (bodies[2].len() / STEPS as usize, Vec::new());
+    let changes: [fn(&mut ChunkBody, usize); 4] = [
+        |body, at| body.end[at] = body.start[at],
+        |body, at| body.start[at] = body.end[at],
+        |body, at| (body.end[at], body.start[at + 1]) = (body.end[at + 1], body.end[at + 1]),
+        |body, at| (body.end[at], body.start[at + 1]) = (body.start[at], body.start[at]),
+    ];
+    for (event, change) in
+        (8 * step_events..9 * step_events).flat_map(|at| changes.map(|it| (at, it)))
+    {
+        let changed = MemoryTrace::default();
+        changed.begin(&trace.header()).unwrap();
+        for (rank, mut body) in (0..).zip(bodies.clone()) {
+            if rank == 2 {
+                change(&mut body, event);
+            }
+            let mut writer = RankWriter::new(RankId(rank), &(rank / 2).to_string());
+            body.events().for_each(|event| writer.push(event, &changed).unwrap());
+            writer.finish(&changed).unwrap();
+        }
+        repeated.push(repeated_windows(&changed, None).0);
+    }
+    // Some changes leave the template fit for the round, and some do not.
+    assert!(repeated.contains(&(STEPS - 3)) && repeated.contains(&(STEPS - 4)), "{repeated:?}");
 }

@@ -15,7 +15,8 @@ use crate::memory::room_bytes;
 
 /// What a build reserves in the queue. It leaves a quarter of the cluster's memory to others.
 pub(crate) fn reserved_bytes(catalogue: &Catalogue, ranks: u32, events: u64) -> u64 {
-    let servers: Vec<_> = catalogue.workers().take(events.div_ceil(SERVER_EVENTS) as usize).collect();
+    let servers: Vec<_> =
+        catalogue.workers().take(events.div_ceil(SERVER_EVENTS) as usize).collect();
     let share = |member: &&Arc<Member>| {
         let (threads, room_bytes) = (member.cores, room_bytes(member.memory_bytes));
         let likely_bytes = Input::likely_bytes(ranks, events, (threads, room_bytes, servers.len()));

@@ -65,7 +65,12 @@ impl Basis {
     }
 
     /// Has the `servers` drop some bins, without waiting for them.
-    pub fn forget(self, server: &Arc<Server>, servers: impl Iterator<Item = ServerId>, bins: Range<u32>) {
+    pub fn forget(
+        self,
+        server: &Arc<Server>,
+        servers: impl Iterator<Item = ServerId>,
+        bins: Range<u32>,
+    ) {
         for id in servers {
             let (asker, request) = (server.clone(), ForgetSlices(self, bins.clone()));
             server.spawn(async move { _ = asker.net.call(id, &request, FORGET_PATIENCE).await });
@@ -138,12 +143,15 @@ pub(super) async fn serve(
 ) -> Result<Vec<Payload>, BuildError> {
     let GetSlices { basis, block, groups } = request;
     let recipe = basis.recipe(&server).await?;
-    let keys: Arc<[_]> = groups.iter().map(|&group| basis.block_key(&recipe, block, group)).collect();
+    let keys: Arc<[_]> =
+        groups.iter().map(|&group| basis.block_key(&recipe, block, group)).collect();
     // A slice can be evicted, or found damaged, right after it was seen to be there.
     for _ in 0..3 {
         let (holder, keys) = (server.clone(), keys.clone());
         let found = blocking(move || {
-            keys.iter().map(|&key| holder.store.cache().get(basis.owner(), key).map(Payload)).collect()
+            keys.iter()
+                .map(|&key| holder.store.cache().get(basis.owner(), key).map(Payload))
+                .collect()
         });
         if let Some(slices) = found.await {
             return Ok(slices);
@@ -196,7 +204,7 @@ async fn ensure(
         return Ok(());
     }
     let (sealed, keyed_by) = (ranks::open(&server, basis.trace).await?, recipe.clone());
-    let mut keep = move |block, bytes: &[u8]| {
+    let keep = move |block, bytes: &[u8]| {
         let (cache, key) = (holder.store.cache(), basis.block_key(&keyed_by, block, group));
         if cache.contains(basis.owner(), key) {
             return Ok(());
@@ -205,7 +213,7 @@ async fn ensure(
     };
     let own = recipe.groups().ranks(group);
     ranks::read(&server, &sealed, own, move |chunks| {
-        ripplecast_graph::slice(&recipe, group, chunks, &mut keep)
+        ripplecast_graph::slice(&recipe, group, chunks, keep)
     })
     .await
 }
@@ -213,7 +221,9 @@ async fn ensure(
 impl Sliced {
     fn by_slicer(&self) -> BTreeMap<ServerId, Vec<u32>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        (0..).zip(self.slicers.iter()).for_each(|(group, &id)| groups.entry(id).or_default().push(group));
+        (0..)
+            .zip(self.slicers.iter())
+            .for_each(|(group, &id)| groups.entry(id).or_default().push(group));
         groups
     }
 

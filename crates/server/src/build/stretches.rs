@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use ripplecast_control::Fence;
-use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Stretch, StretchReport, StretchSpec, WindowTiles};
+use ripplecast_graph::{
+    BLOCK_WINDOWS, BuildError, Stretch, StretchReport, StretchSpec, WindowTiles,
+};
 use ripplecast_net::Request;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};

@@ -166,15 +166,17 @@ pub(crate) fn decode(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeErr
 
 /// Turns gaps and lengths, none of them negative, into starts and ends.
 fn accumulate(origin: Nanos, starts: &mut [Nanos], ends: &mut [Nanos]) -> Result<(), DecodeError> {
-    // The sum is wide enough never to wrap, so only its last value needs checking.
-    let mut now_ns = i128::from(origin.0);
+    // The sum cannot wrap unless it or a length has set the highest bit.
+    let (mut since_ns, mut any_bits) = (0u64, 0);
     for (start, end) in starts.iter_mut().zip(ends) {
         for time in [start, end] {
-            now_ns += i128::from(time.0 as u64);
-            time.0 = now_ns as i64;
+            since_ns = since_ns.wrapping_add(time.0 as u64);
+            any_bits |= since_ns | time.0 as u64;
+            time.0 = origin.0.wrapping_add(since_ns as i64);
         }
     }
-    if origin.0 < -MAX_TIME.0 || now_ns > i128::from(MAX_TIME.0) {
+    let last_ns = i128::from(origin.0) + i128::from(since_ns);
+    if origin.0 < -MAX_TIME.0 || any_bits >> 63 != 0 || last_ns > i128::from(MAX_TIME.0) {
         return Err(DecodeError::Damaged("a time is out of range"));
     }
     Ok(())

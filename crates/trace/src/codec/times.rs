@@ -99,7 +99,9 @@ pub fn read(
     codes: &[Code],
     values: &mut Vec<Nanos>,
 ) -> Result<(), DecodeError> {
-    values.clear();
+    if codes.is_empty() {
+        values.clear();
+    }
     values.resize(shape.len(), Nanos::ZERO);
     let is_sound = match codes {
         [] => bytes.is_empty(),
@@ -112,23 +114,51 @@ pub fn read(
 
 /// Returns how many bits were read.
 fn read_codes(bytes: &[u8], shape: &[u32], codes: &[Code], values: &mut [Nanos]) -> Option<usize> {
-    let mut position = 0;
-    for (value, &shape) in values.iter_mut().zip(shape) {
-        let Code { least_ns, order } = *codes.get(shape as usize)?;
-        let word = load(bytes, position)?;
-        let zeros = word.trailing_zeros();
-        let low_bits = zeros + u32::from(order);
+    let (mut position, mut done) = (0, 0);
+    loop {
+        done += read_short_codes(bytes, &mut position, &shape[done..], codes, &mut values[done..]);
+        let Some(value) = values.get_mut(done) else { return Some(position) };
+        let Code { least_ns, order } = *codes.get(shape[done] as usize)?;
         let above_ns;
-        if zeros + low_bits < WORD_BITS {
-            let highest = 1 << low_bits;
-            above_ns = (word >> (zeros + 1) & (highest - 1) | highest) - (1 << order);
-            position += (zeros + 1 + low_bits) as usize;
-        } else {
-            (above_ns, position) = read_long_code(bytes, position, order)?;
-        }
-        value.0 = (least_ns + above_ns) as i64;
+        (above_ns, position) = read_any_code(bytes, position, order)?;
+        (value.0, done) = ((least_ns + above_ns) as i64, done + 1);
     }
-    Some(position)
+}
+
+/// Reads as far as a code is too long for a word, or too near the end. Returns how many it read.
+fn read_short_codes(
+    bytes: &[u8],
+    position: &mut usize,
+    shape: &[u32],
+    codes: &[Code],
+    values: &mut [Nanos],
+) -> usize {
+    let Some(first) = load(bytes, *position) else { return 0 };
+    // `word` holds at least `bits` of those before the byte `next`. Where the next load is from
+    // does not depend on the code being read, so the two overlap.
+    let (mut word, mut bits, mut next) =
+        (first, WORD_BITS - *position as u32 % 8, *position / 8 + 7);
+    let mut count = 0;
+    for (value, &shape) in values.iter_mut().zip(shape) {
+        let (Some(code), Some(more)) = (codes.get(shape as usize), bytes.get(next..next + 8))
+        else {
+            break;
+        };
+        word |= u64::from_le_bytes(more.as_chunks().0[0]) << bits;
+        (next, bits) = (next + (63 - bits as usize) / 8, bits | WORD_BITS);
+        let zeros = word.trailing_zeros();
+        let low_bits = zeros + u32::from(code.order);
+        let length = zeros + 1 + low_bits;
+        if length > WORD_BITS {
+            break;
+        }
+        let highest = 1 << low_bits;
+        let above_ns = (word >> (zeros + 1) & (highest - 1) | highest) - (1 << code.order);
+        value.0 = (code.least_ns + above_ns) as i64;
+        (word, bits, count) = (word >> length, bits - length, count + 1);
+    }
+    *position = 8 * next - bits as usize;
+    count
 }
 
 #[inline(always)]
@@ -137,9 +167,9 @@ fn load(bytes: &[u8], position: usize) -> Option<u64> {
     Some(u64::from_le_bytes(word) >> (position % 8))
 }
 
-/// Reads a code that does not fit one load. Returns its value and the position after it.
+/// Returns a code's value and the position after it.
 #[cold]
-fn read_long_code(bytes: &[u8], mut position: usize, order: u8) -> Option<(u64, usize)> {
+fn read_any_code(bytes: &[u8], mut position: usize, order: u8) -> Option<(u64, usize)> {
     let mut bit = || {
         position += 1;
         load(bytes, position - 1).map(|word| word & 1)

@@ -1,0 +1,223 @@
+//! The first pass: what must be known about the whole trace before any of it can be sliced.
+//!
+//! Surveys merge in any order to the same result. Their size depends on the ranks, and on the
+//! trace's length only through a few numbers for each window.
+
+mod rank;
+mod samples;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepChoice};
+use serde::{Deserialize, Serialize};
+
+use self::rank::Surveyor;
+use crate::census::{Census, Counts};
+use crate::fit::Sampling;
+use crate::read::{Reader, Reading, Role, Source};
+use crate::steps::{Clues, Pace, StepLists};
+use crate::{BuildError, Chunks};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SurveySpec {
+    pub(crate) reading: Reading,
+    /// Messages and collectives whose key is at most this are sampled, by all their ranks alike.
+    pub(crate) sample_below: u64,
+    /// One call in this many leaves a mark.
+    pub(crate) mark_calls: u64,
+    pub(crate) max_meetings: u64,
+    pub(crate) census: Census,
+    pub(crate) sampling: Sampling,
+    /// How to look for steps, until they are settled.
+    pub(crate) seek_steps: Option<StepChoice>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RankSurvey {
+    pub rank: u32,
+    pub host: Option<String>,
+    pub events: u64,
+    pub calls: u64,
+    pub halves: u64,
+    pub start_ns: i64,
+    pub end_ns: i64,
+    pub pace: Pace,
+    pub last_step: Option<Step>,
+    /// Whether anything follows the last step.
+    pub left_last_step: bool,
+    /// Its calls in its last step, and the fewest in any earlier one.
+    pub last_step_calls: u64,
+    pub fewest_step_calls: Option<u64>,
+    /// Whether its writer said that it is cut off.
+    pub cut_off: bool,
+    /// Ranks that it sends to, and how often.
+    pub peers: Vec<(u32, u32)>,
+    /// Its communicators, and its collectives on each.
+    pub comms: Vec<(u64, u32)>,
+    pub clock: Vec<ClockSample>,
+    /// Unless it marks its steps.
+    pub clues: Option<Box<Clues>>,
+}
+
+/// One half and its calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub key: u64,
+    pub role: Role,
+    pub rank: u32,
+    /// For a scan, the rank's place in its order.
+    pub peer: u32,
+    pub bytes: u64,
+    pub posted_ns: i64,
+    /// How long the posting call took, if it posted nothing else.
+    pub post_took_ns: Option<i64>,
+    /// The call that closes it, by its number in the rank.
+    pub call: u64,
+    pub start_ns: i64,
+    pub end_ns: i64,
+    pub closes: u32,
+    pub receives: bool,
+}
+
+/// A blocking collective that makes all its members wait for each other.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Meeting {
+    pub number: u32,
+    pub first_entry_ns: i64,
+    pub last_entry_ns: i64,
+    pub first_exit_ns: i64,
+    pub last_exit_ns: i64,
+    pub binds: bool,
+    /// Zero over all ranks if no message or request is open across it.
+    pub balance: u64,
+    pub calls_before: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Survey {
+    pub(crate) ranks: Vec<RankSurvey>,
+    pub(crate) paths: BTreeMap<RegionKey, String>,
+    /// The regions in use, and whether each has compute.
+    pub(crate) regions: BTreeMap<RegionKey, bool>,
+    /// Runs of consecutive steps.
+    pub(crate) steps: Vec<Range<u32>>,
+    pub(crate) step_lists: StepLists,
+    pub(crate) counters: BTreeMap<String, u64>,
+    pub(crate) sends: u64,
+    pub(crate) polling_loops: u64,
+    /// The sum of the channels of all sends, less those of all receives. Zero if all match.
+    pub(crate) balance: u64,
+    pub(crate) counts: Counts,
+    /// Start times of evenly spaced calls.
+    pub(crate) marks: Vec<i64>,
+    pub(crate) samples: Vec<Sample>,
+    /// The halves that the spec's `sampling` wants.
+    pub(crate) fit_samples: Vec<Sample>,
+    /// Their other sides, from a survey of their own.
+    pub(crate) partners: Vec<Sample>,
+    /// For the communicators that hold every rank surveyed.
+    pub(crate) meetings: BTreeMap<u64, Vec<Meeting>>,
+}
+
+/// The limit on a hash that so many of all `events` meet.
+pub(crate) fn sample_below(sampled: u64, events: u64) -> u64 {
+    (u64::MAX / events.max(1)).saturating_mul(sampled)
+}
+
+/// Surveys some ranks.
+pub fn survey(
+    spec: &SurveySpec,
+    ranks: Range<u32>,
+    chunks: &dyn Chunks,
+) -> Result<Survey, BuildError> {
+    let mut all = Survey::default();
+    for rank in ranks.filter(|&rank| spec.sampling.reads(rank)) {
+        let mut reader = Reader::new(Source::new(RankId(rank), &spec.reading, chunks));
+        let mut surveyor = Surveyor::new(spec, rank);
+        while reader.advance(|body| surveyor.read_notes(body))? {
+            surveyor.read_batch(&reader.batch);
+        }
+        all.merge(surveyor.finish(&reader));
+    }
+    Ok(all)
+}
+
+impl Survey {
+    /// Adds the survey of other ranks.
+    pub fn merge(&mut self, other: Self) {
+        if self.ranks.is_empty() || other.ranks.is_empty() {
+            *self = if self.ranks.is_empty() { other } else { std::mem::take(self) };
+            return;
+        }
+        self.ranks.extend(other.ranks);
+        self.paths.extend(other.paths);
+        for (region, has_compute) in other.regions {
+            *self.regions.entry(region).or_default() |= has_compute;
+        }
+        self.step_lists.extend(other.step_lists);
+        self.steps.extend(other.steps);
+        self.steps.sort_unstable_by_key(|run| run.start);
+        self.steps.dedup_by(|next, run| {
+            let joins = next.start <= run.end;
+            run.end = if joins { run.end.max(next.end) } else { run.end };
+            joins
+        });
+        other.counters.into_iter().for_each(|(name, amount)| self.count(name, amount));
+        self.sends += other.sends;
+        self.polling_loops += other.polling_loops;
+        self.balance = self.balance.wrapping_add(other.balance);
+        self.counts.merge(other.counts);
+        self.marks.extend(other.marks);
+        self.samples.extend(other.samples);
+        self.fit_samples.extend(other.fit_samples);
+        self.meetings.retain(|comm, ours| {
+            let Some(theirs) = other.meetings.get(comm) else { return false };
+            ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.merge(theirs));
+            ours.iter().map(|ours| ours.number).eq(theirs.iter().map(|theirs| theirs.number))
+        });
+    }
+
+    /// Removes all trace of the order of merging.
+    pub(crate) fn sorted(mut self) -> Self {
+        self.ranks.sort_unstable_by_key(|rank| rank.rank);
+        self.marks.sort_unstable();
+        self.samples.sort_unstable();
+        self.fit_samples.sort_unstable();
+        self
+    }
+
+    pub(crate) fn events(&self) -> u64 {
+        self.ranks.iter().map(|rank| rank.events).sum()
+    }
+
+    fn count(&mut self, name: String, amount: u64) {
+        let total = self.counters.entry(name).or_default();
+        *total = total.saturating_add(amount);
+    }
+}
+
+impl Meeting {
+    fn merge(&mut self, other: &Self) {
+        self.first_entry_ns = self.first_entry_ns.min(other.first_entry_ns);
+        self.last_entry_ns = self.last_entry_ns.max(other.last_entry_ns);
+        self.first_exit_ns = self.first_exit_ns.min(other.first_exit_ns);
+        self.last_exit_ns = self.last_exit_ns.max(other.last_exit_ns);
+        self.binds &= other.binds;
+        self.balance = self.balance.wrapping_add(other.balance);
+        self.calls_before += other.calls_before;
+    }
+}
+
+/// Whether every member of such a collective waits for every other.
+pub(crate) fn synchronises(kind: Collective) -> bool {
+    use Collective::{Allgather, Allreduce, Alltoall, Barrier, Sync};
+    matches!(kind, Barrier | Allreduce | Allgather | Alltoall | Sync)
+}
+
+/// Whether leaving such a collective early proves a clock wrong. The others may have nothing to
+/// move between two members, and then MPI lets them leave.
+pub(crate) fn binds(kind: Collective, bytes: u64) -> bool {
+    use Collective::{Allreduce, Barrier, Bcast, Reduce};
+    kind == Barrier || (bytes > 0 && matches!(kind, Allreduce | Bcast | Reduce))
+}

@@ -1,0 +1,269 @@
+//! Surveys one rank, a chunk at a time. Only a few of its halves get more than a glance.
+
+use std::collections::BTreeMap;
+
+use ripplecast_trace::{ChunkBody, MAX_TIME, Op, RegionKey, Step};
+use rustc_hash::FxHashMap;
+
+use super::samples::Samples;
+use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
+use crate::census::Channel;
+use crate::clock;
+use crate::read::{Batch, Keys, Kind, Reader, Role, Route, SPARSE};
+use crate::steps::{PaceMeter, Seeker};
+use crate::table::mix;
+
+/// Only a rank's busiest peers guide the shards.
+const MAX_PEERS: usize = 32;
+const OPEN_REQUEST_WEIGHT: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// What the survey needs of each half on a route.
+#[derive(Clone, Copy)]
+struct Weight {
+    balance: u64,
+    channel: Keys,
+    /// Halves with keys up to this need a closer look.
+    watched_below: u64,
+}
+
+impl Weight {
+    fn of(route: &Route, spec: &SurveySpec, rank: u32) -> Self {
+        let balance = match route.role {
+            Role::Recv => route.channel.wrapping_neg(),
+            role if role.sends() => route.channel,
+            _ => 0,
+        };
+        let is_collective = matches!(route.role, Role::Collective(_));
+        let is_watched = is_collective
+            || spec.census.lists(route.channel)
+            || spec.sampling.seeks(rank, route.peer);
+        let watched_below = if is_watched { u64::MAX } else { spec.sample_below };
+        Self { balance, channel: Keys::of(route.channel), watched_below }
+    }
+}
+
+pub(super) struct Surveyor<'a> {
+    /// By route.
+    weights: Vec<Weight>,
+    spec: &'a SurveySpec,
+    rank: RankSurvey,
+    found: Survey,
+    step: Step,
+    meter: PaceMeter,
+    /// When the latest call ended.
+    end_ns: i64,
+    seeker: Option<Seeker>,
+    next_mark: u64,
+    open_requests: u64,
+    /// For the channels that are listed, by whether the rank sends on them.
+    last_posts_ns: FxHashMap<(u64, bool), i64>,
+    samples: Samples,
+    /// For each call of the batch, how many halves and closes there are by its end.
+    ends: Vec<[u32; 2]>,
+}
+
+impl<'a> Surveyor<'a> {
+    pub fn new(spec: &'a SurveySpec, rank: u32) -> Self {
+        let next_mark = mix(rank.into(), 0) % spec.mark_calls;
+        let (found, meter, end_ns, open_requests, samples) = Default::default();
+        let rank = RankSurvey { rank, ..RankSurvey::default() };
+        let seeker = spec.seek_steps.as_ref().map(Seeker::new);
+        Self {
+            weights: Vec::new(),
+            spec,
+            seeker,
+            found,
+            step: Step::NONE,
+            meter,
+            end_ns,
+            next_mark,
+            open_requests,
+            last_posts_ns: FxHashMap::default(),
+            samples,
+            ends: Vec::new(),
+            rank,
+        }
+    }
+
+    pub fn read_notes(&mut self, body: &mut ChunkBody) {
+        self.seeker.take_if(|_| body.step.iter().any(|&step| step != Step::NONE));
+        if let Some(seeker) = &mut self.seeker {
+            seeker.read(body);
+        }
+        let notes = std::mem::take(&mut body.notes);
+        self.rank.host = self.rank.host.take().or(notes.host);
+        self.rank.clock.extend(notes.clock);
+        self.found.paths.extend(notes.regions.into_iter().map(|path| (RegionKey::of(&path), path)));
+        for (name, amount) in notes.counters {
+            self.rank.cut_off |= name == "defect: ranks cut off" && amount > 0;
+            self.found.count(name, amount);
+        }
+        for shape in &body.shapes {
+            *self.found.regions.entry(shape.region).or_default() |= shape.op == Op::Compute;
+        }
+    }
+
+    pub fn read_batch(&mut self, batch: &Batch) {
+        if let (0, Some(first)) = (self.rank.calls, batch.start.first()) {
+            (self.rank.start_ns, self.end_ns) = (first.0, first.0);
+        }
+        if batch.begins_chunk {
+            self.weights.clear();
+        }
+        let weigh = |route| Weight::of(route, self.spec, self.rank.rank);
+        self.weights.extend(batch.routes[self.weights.len()..].iter().map(weigh));
+        let (first_call, calls) = (self.rank.calls, batch.kind.len());
+        while let Some(start) = batch.start.get((self.next_mark - first_call) as usize) {
+            self.found.marks.push(start.0);
+            self.next_mark += self.spec.mark_calls;
+        }
+        for (step, own) in batch.steps(0..calls) {
+            if step != self.step {
+                self.enter_step(step);
+            }
+            self.rank.last_step_calls += own.len() as u64;
+            self.end_ns = batch.end[own.end - 1].0;
+        }
+        self.read_calls(batch);
+        self.rank.calls += calls as u64;
+        self.rank.halves += batch.halves.len() as u64;
+    }
+
+    fn read_calls(&mut self, batch: &Batch) {
+        let (kinds, mut sums) = (batch.kinds.items.as_slice(), [0; 2]);
+        self.ends.clear();
+        self.ends.extend(batch.kind.iter().map(|&kind| {
+            let Kind { opens, closes, .. } = kinds[kind as usize];
+            sums = [sums[0] + opens, sums[1] + closes];
+            sums
+        }));
+        self.rank.events += batch.kind.len() as u64;
+        if kinds.iter().any(|kind| kind.events > 1) {
+            for more in batch.kind.iter().map(|&kind| kinds[kind as usize].events - 1) {
+                self.rank.events += u64::from(more);
+                self.found.polling_loops += u64::from(more > 0);
+            }
+        }
+        let (weights, mut balance) = (std::mem::take(&mut self.weights), self.found.balance);
+        let (mut call, mut detached) = (0, 0);
+        for (index, half) in batch.halves.iter().enumerate() {
+            let weight = &weights[half.route as usize];
+            let key = weight.channel.key(half.number);
+            balance = balance.wrapping_add(weight.balance);
+            if key <= weight.watched_below {
+                call += self.ends[call..].iter().take_while(|end| end[0] as usize <= index).count();
+                let closed = call.checked_sub(1).map_or(0, |before| self.ends[before][1]);
+                let open = self.open_requests + index as u64 - detached - u64::from(closed);
+                self.note(batch, (index, call), key, (balance, open));
+            }
+            detached += u64::from(half.detached);
+        }
+        (self.weights, self.found.balance) = (weights, balance);
+        self.open_requests =
+            self.open_requests + u64::from(sums[0]) - detached - u64::from(sums[1]);
+        let (rank, first_call) = (self.rank.rank, self.rank.calls);
+        self.samples.read(self.spec, (rank, first_call), (batch, &self.ends), &mut self.found);
+    }
+
+    fn enter_step(&mut self, step: Step) {
+        self.step = step;
+        self.meter.enter(step, self.end_ns);
+        self.rank.left_last_step = step == Step::NONE;
+        if step != Step::NONE {
+            let calls = std::mem::take(&mut self.rank.last_step_calls);
+            let before = self.rank.last_step.replace(step).map(|_| calls);
+            self.rank.fewest_step_calls =
+                self.rank.fewest_step_calls.into_iter().chain(before).min();
+            match self.found.steps.last_mut() {
+                Some(run) if run.end == step.0 => run.end += 1,
+                _ => self.found.steps.push(step.0..step.0 + 1),
+            }
+        }
+    }
+
+    /// Takes a closer look at the half at `index`, when so many requests were `open` before it.
+    #[inline(never)]
+    fn note(
+        &mut self,
+        batch: &Batch,
+        (index, call): (usize, usize),
+        key: u64,
+        (balance, open): (u64, u64),
+    ) {
+        let (half, calls_before, call) =
+            (batch.halves[index], self.rank.calls + call as u64, batch.call(call));
+        let route = &batch.routes[half.route as usize];
+        match route.role {
+            Role::Collective(kind)
+                if synchronises(kind) && is_lone_collective(&call.kind, route) =>
+            {
+                // Other members may list a sparse all-to-all, so it is listed as one that is left early.
+                let is_sparse = route.peer == SPARSE;
+                let open = open.wrapping_mul(OPEN_REQUEST_WEIGHT);
+                self.found.meetings.entry(route.comm).or_default().push(Meeting {
+                    number: half.number,
+                    first_entry_ns: call.start_ns,
+                    last_entry_ns: call.start_ns,
+                    first_exit_ns: if is_sparse { -MAX_TIME.0 } else { call.end_ns },
+                    last_exit_ns: call.end_ns,
+                    binds: binds(kind, route.bytes),
+                    balance: balance.wrapping_add(open),
+                    calls_before,
+                });
+            }
+            _ => {}
+        }
+        if self.spec.census.lists(route.channel) {
+            self.last_posts_ns.insert((route.channel, route.role.sends()), call.start_ns);
+        }
+        if key <= self.spec.sample_below || self.spec.sampling.has_key(key) {
+            self.samples.want(index);
+        }
+    }
+
+    pub fn finish(mut self, reader: &Reader) -> Survey {
+        let (rank, mut peers) = (self.rank.rank, BTreeMap::<u32, u32>::new());
+        let mut unreceived_probes = 0;
+        for counter in &reader.counters {
+            let (route, posted, probed) = (counter.route, counter.posted, counter.probed);
+            let last_post_ns =
+                [true, false].map(|sends| self.last_posts_ns.get(&(route.channel, sends)).copied());
+            let side = Channel { tag: route.tag, probed, last_post_ns, ..Channel::default() };
+            let side = match route.role {
+                Role::Collective(_) => {
+                    self.rank.comms.extend((posted > 0).then_some((route.comm, posted)));
+                    continue;
+                }
+                role if role.sends() => {
+                    self.found.sends += u64::from(posted);
+                    *peers.entry(route.peer).or_default() += posted;
+                    Channel { from: rank, to: route.peer, sends: posted, ..side }
+                }
+                _ => Channel { from: route.peer, to: rank, receives: posted, ..side },
+            };
+            unreceived_probes += u64::from(probed);
+            self.found.counts.count(&self.spec.census, route.channel, side);
+        }
+        self.found.balance = self.found.balance.wrapping_add(unreceived_probes);
+        self.rank.end_ns = self.end_ns;
+        self.rank.peers = peers.into_iter().collect();
+        self.rank.peers.sort_by_key(|&(_, messages)| std::cmp::Reverse(messages));
+        self.rank.peers.truncate(MAX_PEERS);
+        self.rank.pace =
+            self.meter.finish(self.end_ns, &self.found.steps, &mut self.found.step_lists);
+        self.rank.clues = self.seeker.map(|seeker| Box::new(seeker.finish()));
+        clock::thin(&mut self.rank.clock);
+        for meetings in self.found.meetings.values_mut() {
+            // An odd stride visits both collectives of a loop that has two.
+            let stride = (meetings.len() as u64).div_ceil(self.spec.max_meetings) | 1;
+            *meetings = meetings.iter().copied().step_by(stride as usize).collect();
+        }
+        Survey { ranks: vec![self.rank], ..self.found }
+    }
+}
+
+fn is_lone_collective(call: &Kind, route: &Route) -> bool {
+    matches!(call.op, Op::Collective(_))
+        && call.opens == call.closes
+        && (call.opens == 1 || route.peer == SPARSE)
+}

@@ -1,0 +1,98 @@
+//! Follows a rank's sampled halves from the calls that post them to those that close them.
+
+use ripplecast_trace::Collective;
+use rustc_hash::FxHashMap;
+
+use super::{Sample, Survey, SurveySpec};
+use crate::read::{Batch, Call, Role, key};
+
+#[derive(Default)]
+pub(super) struct Samples {
+    /// Indices of the batch's halves that may be sampled.
+    wanted: Vec<u32>,
+    /// By ordinal.
+    open: FxHashMap<u32, Sample>,
+    /// For each of the batch's halves.
+    flags: Vec<bool>,
+}
+
+impl Samples {
+    pub fn want(&mut self, half: usize) {
+        self.wanted.push(half as u32);
+    }
+
+    /// `ends` has, for each call, how many halves and closes there are by its end.
+    pub fn read(
+        &mut self,
+        spec: &SurveySpec,
+        (rank, first_call): (u32, u64),
+        (batch, ends): (&Batch, &[[u32; 2]]),
+        found: &mut Survey,
+    ) {
+        let index_of = |ordinal: &u32| ordinal.checked_sub(batch.first_ordinal);
+        if let Some(is_wanted) = spec.sampling.wanted_calls(rank) {
+            let mut first = 0;
+            for (call, &[_, end]) in (first_call..).zip(ends) {
+                if end > first && is_wanted(call) {
+                    let closes = &batch.closes[first as usize..end as usize];
+                    self.wanted.extend(closes.iter().filter_map(index_of));
+                }
+                first = end;
+            }
+            // Any call of a later batch may be wanted.
+            self.flag(batch, batch.closes.iter().filter_map(index_of));
+            self.wanted
+                .extend((0..).zip(&self.flags).filter(|(_, closed)| !**closed).map(|it| it.0));
+        }
+        if self.wanted.is_empty() && self.open.is_empty() {
+            return;
+        }
+        let wanted = std::mem::take(&mut self.wanted);
+        self.flag(batch, wanted.iter().copied());
+        for index in wanted {
+            let call = batch.call(ends.partition_point(|end| end[0] <= index));
+            let sample = posted(batch, index as usize, &call, rank);
+            self.open.extend(sample.map(|sample| (batch.first_ordinal + index, sample)));
+        }
+        for (close, ordinal) in (0..).zip(&batch.closes) {
+            if index_of(ordinal).is_none_or(|index| self.flags[index as usize])
+                && let Some(sample) = self.open.remove(ordinal)
+            {
+                let index = ends.partition_point(|end| end[1] <= close);
+                let (Call { start_ns, end_ns, kind, .. }, call) =
+                    (batch.call(index), first_call + index as u64);
+                let (closes, receives) = (kind.closes, kind.receives);
+                let sample = Sample { call, start_ns, end_ns, closes, receives, ..sample };
+                found.samples.extend((sample.key <= spec.sample_below).then_some(sample));
+                found.fit_samples.extend(spec.sampling.wants(&sample).then_some(sample));
+            }
+        }
+    }
+
+    fn flag(&mut self, batch: &Batch, halves: impl Iterator<Item = u32>) {
+        self.flags.clear();
+        self.flags.resize(batch.halves.len(), false);
+        halves.for_each(|index| self.flags[index as usize] = true);
+    }
+}
+
+/// A half's sample as far as its post tells, unless no call will wait for it.
+fn posted(batch: &Batch, index: usize, call: &Call, rank: u32) -> Option<Sample> {
+    let half = batch.halves[index];
+    let route = &batch.routes[half.route as usize];
+    let is_scan = route.role == Role::Collective(Collective::Scan);
+    (!half.detached && !matches!(route.role, Role::Probe | Role::Void)).then(|| Sample {
+        key: key(route.channel, half.number),
+        role: route.role,
+        rank,
+        peer: if is_scan { route.tag as u32 } else { route.peer },
+        call: 0,
+        bytes: route.bytes,
+        posted_ns: call.start_ns,
+        post_took_ns: (call.kind.opens == 1).then_some(call.end_ns - call.start_ns),
+        start_ns: 0,
+        end_ns: 0,
+        closes: 0,
+        receives: false,
+    })
+}
