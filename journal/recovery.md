@@ -28,7 +28,9 @@ Only the chosen options were built. The others were rejected by argument.
 | Repair's budget | At the receiver: 8 MiB in flight, 64 MiB/s, and a rest twice as long as each transfer | At the sender: it does not bound what a hundred senders do to one server. A rate alone: no one number suits a disk of 10 MiB/s and one of 2 GB/s. |
 | Stopping | A request can be `CANCELLABLE`: its handler is dropped when the caller leaves or the connection ends | A check of the reason in each handler: one for each kind of work, and none of them sees that the caller is gone. |
 
-A server's other threads now run 3 to 6 steps of niceness behind the control thread. The leader shares one
+A server's other threads now run at least 3 steps of niceness behind the control thread. On the 300
+machines the compute and engine threads were 2 and 3 steps further behind than now, which on a shared machine
+only slowed runs. The leader shares one
 round of heartbeats among all reads that are waiting, and servers that have lost touch back off.
 
 ## In simulation

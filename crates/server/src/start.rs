@@ -177,18 +177,18 @@ fn settings(config: &Config, address: &str) -> Settings {
 
 /// Puts the calling thread behind the control plane's, however many such threads share its core.
 pub fn yield_to_control() {
-    // A thread starts at its maker's priority, which may have been lowered already.
-    let own = rustix::process::getpriority_process(None);
-    let first = rustix::process::getpriority_process(Some(rustix::process::getpid()));
-    if let (Ok(own), Ok(first)) = (own, first) {
-        lower_priority((first + 3 - own).max(0));
-    }
+    lower_priority(3);
 }
 
+/// Puts the calling thread this far behind the process's first, whichever thread started it.
+///
 /// Linux gives each thread its own priority. Failing to lower it only costs latency.
 pub(crate) fn lower_priority(by: i32) {
-    if cfg!(target_os = "linux") {
-        rustix::process::nice(by).ok();
+    use rustix::process::{getpid, getpriority_process, setpriority_process};
+    if cfg!(target_os = "linux")
+        && let Ok(first) = getpriority_process(Some(getpid()))
+    {
+        setpriority_process(None, first + by).ok();
     }
 }
 
@@ -196,14 +196,10 @@ pub(crate) fn worker_pool(
     name: &'static str,
     config: &Config,
 ) -> Result<rayon::ThreadPool, ApiError> {
-    let (threads, has_peers) = (config.threads, !config.embedded);
     rayon::ThreadPoolBuilder::new()
-        .num_threads(threads.max(1))
+        .num_threads(config.threads.max(1))
         .thread_name(move |index| format!("{name}-{index}"))
-        .start_handler(move |_| {
-            has_peers.then(yield_to_control);
-            lower_priority(3);
-        })
+        .start_handler(|_| lower_priority(4))
         .panic_handler(|_| tracing::error!("work on the compute pool hit a bug"))
         .build()
         .map_err(cannot("start the compute threads"))
