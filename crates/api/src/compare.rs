@@ -167,6 +167,6 @@ pub struct Tolerance {
 pub struct LatencyPoint {
     pub added_latency_ns: Nanos,
     pub mean_step: Change,
-    /// The sweep that it was a part of.
+    /// The run that tried it.
     pub run: RunId,
 }

@@ -16,6 +16,7 @@ mod outline;
 mod priced;
 mod replay;
 mod scenario;
+mod tolerance;
 mod totals;
 mod vector;
 
@@ -34,6 +35,7 @@ pub use ripplecast_tile::{Arrival, WaitKind};
 pub use scenario::{
     Clause, Costs, Scenario, ScenarioError, Shorten, Sweep, Variant, duration_ns, percent,
 };
+pub use tolerance::LatencySearch;
 pub use totals::{RankTotals, RegionTotals, Totals};
 pub use vector::InstructionSet;
 

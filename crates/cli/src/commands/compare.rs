@@ -85,7 +85,7 @@ impl Tolerance {
         let request = ToleranceRequest { trace: self.trace, slowdown_percent };
         let session = Session::open()?;
         let reply: Reply<ripplecast_api::Tolerance> =
-            while_busy("sweeping the latency", || session.client.post("/v1/tolerance", &request))?;
+            while_busy("trying latencies", || session.client.post("/v1/tolerance", &request))?;
         output.show(&reply, |text, Reply { run, trace, partial, body }| {
             let percent = body.slowdown_percent;
             text.line(match body.tolerated_latency_ns {
@@ -99,12 +99,7 @@ impl Tolerance {
                 ),
             });
             let mut table = Table::new(&[">latency", ">mean step", ">change", "run"]);
-            let mut shown = body.points.iter().collect::<Vec<_>>();
-            // The first sweep shows the shape of the curve. The others only close in on the limit.
-            let edges = [body.tolerated_latency_ns, Some(body.limit_ns)];
-            let first_sweep = shown.last().map(|point| point.run);
-            shown.retain(|point| Some(point.run) == first_sweep || edges.contains(&Some(point.added_latency_ns)));
-            for point in shown {
+            for point in &body.points {
                 let (latency, step) = (signed_time(point.added_latency_ns), point.mean_step);
                 table.row(&[&latency, &time(step.other_ns), &signed_percent(step.change_percent), &point.run]);
             }

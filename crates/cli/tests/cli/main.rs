@@ -2,6 +2,7 @@
 
 mod accidents;
 mod capacity;
+mod difference;
 mod embedded;
 mod end_to_end;
 mod faults;

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use ripplecast_api::{Client, ClientConfig};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -67,6 +68,13 @@ impl Site {
             output.status
         );
         stderr
+    }
+
+    /// For the cluster's HTTP interface.
+    pub fn client(&self) -> Client {
+        let [url, token] = ["url", "token"].map(|key| &self.cluster.as_ref().unwrap()[key]);
+        let config = ClientConfig::new(url.as_str().unwrap(), token.as_str().map(String::from));
+        Client::new(&config).unwrap()
     }
 
     pub fn signal(&self, server: usize, signal: Signal) {

@@ -10,6 +10,7 @@ mod metrics;
 mod questions;
 mod runs;
 mod tokens;
+mod tolerance;
 mod traces;
 mod what_if;
 
@@ -59,6 +60,7 @@ fn routes() -> Routes {
         .merge(tokens::routes())
         .merge(traces::routes())
         .merge(what_if::routes())
+        .merge(tolerance::routes())
 }
 
 pub fn router(server: Arc<Server>) -> Router {

@@ -51,6 +51,8 @@ pub(super) enum Question {
 pub(super) enum Work {
     /// Reads stored totals.
     Totals,
+    /// Re-simulates a few windows without their detail.
+    Sample,
     /// Re-simulates a few windows, and these events besides.
     Detail { events: u64 },
     /// Lasts as long as its client takes to read, and holds this much beside its windows.
@@ -153,6 +155,7 @@ impl Opened {
         let Desk { quick, wide, exports, .. } = &*self.desk;
         let (queue, bytes, threads) = match work {
             Work::Totals => (quick, 0, 1),
+            Work::Sample => (quick, window_bytes / 4, all),
             // One window as it was, beside the same window without a stall.
             Work::Detail { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),
             Work::Detail { .. } => (wide, 2 * window_bytes, half),

@@ -16,6 +16,7 @@ use ripplecast_api::queries::{
     TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
 };
 use ripplecast_api::{ApiError, RunId};
+use ripplecast_sim::LatencySearch;
 
 use self::desk::{Question, Work};
 pub use self::export::export;
@@ -101,4 +102,19 @@ pub async fn timelines(
     let windows = opened.summary.windows_during(&(query.from_ns.0..query.to_ns.0));
     let work = Work::Detail { events: opened.summary.events_in(windows) };
     opened.ask(Question::Timelines(query.clone()), work, move |_, run| run?.timelines(&query)).await
+}
+
+/// The search for the latency that slows the `recorded` run by a share, with its first guess.
+pub(crate) async fn latency_search(
+    server: &Arc<Server>,
+    recorded: RunId,
+    slowdown: f64,
+) -> Answered<LatencySearch> {
+    let opened = Arc::new(Opened::new(server, recorded).await?);
+    let ticket = opened.admit(Work::Sample).await?;
+    let (search, _leaving) = opened.start(ticket, move |opened, _| {
+        let search = LatencySearch::sampled(&opened.replayer.clone()?, slowdown);
+        Ok(opened.reply(search.map_err(crate::run::failure)?))
+    });
+    search.await
 }
