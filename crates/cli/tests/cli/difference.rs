@@ -15,8 +15,7 @@ const QUESTIONS: [&str; 7] = [
     "why?step=8",
 ];
 
-/// Gives the bytes of tiles that the dense run read.
-fn assert_same_as_dense(site: &Site, scenario: &str, run: &Value) -> i64 {
+fn assert_same_as_dense(site: &Site, scenario: &str, run: &Value) {
     let dense = site.json(&format!("run {scenario} --partitions 3"));
     assert_eq!(dense["simulated_events"], int(&dense["events"]) * passes(&dense));
     assert_eq!(run["variants"], dense["variants"], "{scenario}");
@@ -31,7 +30,6 @@ fn assert_same_as_dense(site: &Site, scenario: &str, run: &Value) -> i64 {
         });
         assert!(own == dense, "{scenario}: {question} differs");
     }
-    int(&dense["effort"]["tile_bytes"])
 }
 
 fn passes(run: &Value) -> i64 {
@@ -42,11 +40,13 @@ fn passes(run: &Value) -> i64 {
 fn a_local_change_reads_few_tiles_and_gives_the_dense_runs_answers_through_a_crash() {
     let site = Site::cluster(3);
     site.json("generate ocean --name sea --ranks 4096 --steps 12 --seed 3");
+    // This protocol reads the whole of every tile.
+    let graph_bytes = int(&site.json("run sea --protocol ordered")["effort"]["tile_bytes"]);
     for scenario in ["sea --jitter node=17,share=2%", "sea --slow-compute rank=600,by=-30%"] {
         let run = site.json(&format!("run {scenario}"));
         assert_ne!(run["digest"], site.json("wait sea")["digest"]);
-        let dense_bytes = assert_same_as_dense(&site, scenario, &run);
-        assert!(int(&run["effort"]["tile_bytes"]) * 2 < dense_bytes, "{run}");
+        assert_same_as_dense(&site, scenario, &run);
+        assert!(int(&run["effort"]["tile_bytes"]) * 5 < graph_bytes, "{run}");
         assert!(int(&run["simulated_events"]) * 6 < int(&run["events"]), "{run}");
     }
 
