@@ -75,8 +75,8 @@ class Cluster:
         return runs
 
     def cpu_seconds(self) -> float:
-        stats = [Path(f"/proc/{pid}/stat").read_text().rsplit(")")[-1].split() for pid in self.pids]
-        return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+        # Linux numbers a process's CPU clock thus. It counts nanoseconds, where /proc has ticks.
+        return sum(time.clock_gettime(~pid << 3 | 2) for pid in self.pids)
 
     def take_peak_mib(self) -> int:
         """The most memory that any one server has held since the last call."""
@@ -119,14 +119,14 @@ def cluster(
 
 
 @contextmanager
-def embedded(options: argparse.Namespace, home: str, core: int | None = None) -> Iterator[Cluster]:
+def embedded(binary: Path, home: str, core: int | None = None) -> Iterator[Cluster]:
     """Keeps one embedded server alive on `home`, on one core or on all."""
     environment = {**os.environ, "RIPPLECAST_HOME": home, "RIPPLECAST_URL": ""}
-    site = Cluster(options.binary, environment, [])
+    site = Cluster(binary, environment, [])
     # The first command runs the server, and one that waits for half a trace never ends.
     site.call("generate ring --name half --ranks 2 --steps 1 --seed 1 --part 0/2")
     allowed = ",".join(map(str, CORES if core is None else [core]))
-    words = ["taskset", "--cpu-list", allowed, str(options.binary), "wait", "half"]
+    words = ["taskset", "--cpu-list", allowed, str(binary), "wait", "half"]
     with subprocess.Popen(words, env=environment, stderr=subprocess.DEVNULL) as keeper:
         try:
             address = Path(home) / "server.json"

@@ -82,7 +82,7 @@ def main() -> None:
 
     with tempfile.TemporaryDirectory(dir=options.dir) as name:
         folder, home = Path(name), f"{name}/home"
-        with embedded(options, home) as site:
+        with embedded(options.binary, home) as site:
             events = site.call(trace.command()).reply["events"]
             print(f"{trace.command()}: {events:,} events")
             if options.loggopsim:
@@ -90,7 +90,7 @@ def main() -> None:
             else:
                 command = prepare_simgrid(site, trace, folder, options.smpirun)
         seconds: dict[str, list[float]] = {who: [] for who in ["peer", *SCENARIOS]}
-        with embedded(options, home, CORES[-1]) as site:
+        with embedded(options.binary, home, CORES[-1]) as site:
             for _ in range(options.repeats):
                 before = children_cpu_seconds()
                 done = subprocess.run(command, cwd=folder, capture_output=True, text=True)

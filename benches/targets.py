@@ -1,181 +1,291 @@
 #!/usr/bin/env python3
-"""Measures the speed targets of docs/performance.md, all or those of the named layouts.
+"""Times this build against another binary, alternately, on the speed targets of runs.
 
-A run's line has each repeat's seconds from submit to answer, and for the median one: events a
-second; the servers' CPU time; the partitions' seconds of work, reading, waiting for a peer and
-waiting for a core; partitions and servers; lone nulls for each message between partitions; the
-share of the events that was simulated; and the peak memory of any one server.
+Times are medians, from submit to answer. Each scenario must give one digest on any partitions, and
+about the same step time in both binaries, whose noise is drawn differently. The table comes last.
 """
 
 from __future__ import annotations
 
 import argparse
+import random
 import shutil
 import sys
 import tempfile
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import (
-    CORES,
-    Cluster,
-    arguments,
-    cluster,
-    cluster_in,
-    embedded,
-    meanwhile,
-    quarter_speed,
-)
-from measure import JITTER, STEP_EVENTS, Bench, Trace
+from cluster import CORES, Cluster, Timed, arguments, cluster_in, embedded, median
+from measure import JITTER, STEP_EVENTS, Trace
 
-ORDERED = "--protocol ordered"
-MODEL = f"{JITTER} --costs model"
-SWEEP = f"{JITTER} --sweep jitter.share=0.5%,1%,1.5%,2%,2.5%,3%,3.5%,4%"
+HALOS = "--slow-comm region=halo,by=20%"
+SLOW_RANK = "--slow-compute rank=7,by=10%"
+PERIODIC = "--jitter period=50ms,detour=1ms"
+# How far the binaries' mean steps may differ, with and without noise.
+NOISY, EXACT = 0.05, 0.001
 
 
-class Layouts(Bench):
-    """Each public method measures one arrangement of servers."""
+@dataclass
+class Row:
+    name: str
+    # This build's figure first.
+    figures: list[float]
+    unit: str
+    note: str = ""
+
+    def __str__(self) -> str:
+        own, other = self.figures[0], self.figures[1:]
+        against = "".join(f"{it:7.3g}{it / own:6.1f}x" for it in other)
+        return f"{self.name:<19}{own:6.3g}{against} {self.unit} {self.note}".rstrip()
+
+
+def check(holds: bool, failure: str) -> None:
+    if not holds:
+        raise SystemExit(failure)
+
+
+class Targets:
+    """Each public method measures one group of targets."""
 
     def __init__(self, options: argparse.Namespace) -> None:
-        super().__init__(options.repeats)
         self.options = options
-        self.ocean = self._trace("ocean", stall=True)
-        self.short = self._trace("ocean", 0.1, stall=True)
-        self.tiny = self._trace("ocean", 0.025, stall=True)
+        self.binaries: list[Path] = [options.binary, *filter(None, [options.against])]
+        self.node = f"--jitter node={min(417, options.ranks // 64)},share=2%"
+        self.rows: list[Row] = []
 
-    def _trace(self, pattern: str, share: float = 1, stall: bool = False) -> Trace:
-        ranks = self.options.ranks
-        steps = round(share * self.options.events / ranks / STEP_EVENTS[pattern])
-        return Trace(pattern, ranks, max(steps, 2), self.options.seed, stall)
+    def _add(self, name: str, figures: list[float], unit: str = "s", note: str = "") -> None:
+        self.rows.append(Row(name, figures, unit, note))
+        print(self.rows[-1], flush=True)
 
-    def _home(self) -> tempfile.TemporaryDirectory[str]:
-        return tempfile.TemporaryDirectory(dir=self.options.dir)
+    def _trace(self, pattern: str, share: float, stall: bool = False) -> Trace:
+        steps = share * self.options.events / self.options.ranks / STEP_EVENTS[pattern]
+        return Trace(pattern, self.options.ranks, max(round(steps), 1), self.options.seed, stall)
 
-    def _patterns(self, site: Cluster) -> None:
-        for pattern in self.options.pattern or STEP_EVENTS:
-            trace = self._trace(pattern, 0.25)
-            self.generate(site, trace)
-            self.run(site, trace)
-            site.call(f"delete {trace.name}")
+    @contextmanager
+    def _folders(self) -> Iterator[list[str]]:
+        with tempfile.TemporaryDirectory(dir=self.options.dir) as folder:
+            yield [f"{folder}/{number}" for number, _ in enumerate(self.binaries)]
 
-    def _protocols(self, site: Cluster) -> None:
-        self.generate(site, self.tiny)
-        for scenario in JITTER, MODEL:
-            self.run(site, self.tiny, scenario)
-            self.run(site, self.tiny, scenario, ORDERED)
+    @contextmanager
+    def _servers(self, homes: list[str], core: int | None = None) -> Iterator[list[Cluster]]:
+        with ExitStack() as stack:
+            pairs = zip(self.binaries, homes, strict=True)
+            yield [stack.enter_context(embedded(binary, home, core)) for binary, home in pairs]
 
-    def _queries(self, site: Cluster) -> None:
-        self.queries(site, self.ocean, "alone", self.options.queries)
-        with meanwhile(lambda: site.call(f"run {self.ocean.name} {JITTER} --fresh")):
-            self.queries(site, self.ocean, "during runs", self.options.queries)
+    @contextmanager
+    def _one_core(self, *commands: str) -> Iterator[list[Cluster]]:
+        """Servers on one core, with traces that were made on all."""
+        with self._folders() as homes:
+            with self._servers(homes) as sites:
+                for site in sites:
+                    for command in commands:
+                        site.call(command)
+            with self._servers(homes, CORES[-1]) as sites:
+                yield sites
 
-    def _delayed(self, folder: str, trace: Trace) -> None:
-        with cluster_in(folder, self.options.binary, 32, threads=1, delay_us=500) as site:
-            self.run(site, trace, label="1 ms more a round trip")
+    def _alternate(self, sites: list[Cluster], call: Callable[[Cluster], Timed]) -> list[Timed]:
+        rounds = [[call(site) for site in sites] for _ in range(self.options.repeats)]
+        for own in zip(*rounds, strict=True):
+            check(len({it.reply.get("digest") for it in own}) == 1, "repeats gave other digests")
+        return [median(list(own)) for own in zip(*rounds, strict=True)]
 
-    def core(self) -> None:
-        """One server on one core, and then a copy of it on every core at once."""
-        with self._home() as folder, ExitStack() as copies:
-            with embedded(self.options, f"{folder}/one", CORES[-1]) as site:
-                self._protocols(site)
-            homes = {core: shutil.copytree(f"{folder}/one", f"{folder}/{core}") for core in CORES}
-            sites = [copies.enter_context(embedded(self.options, homes[c], c)) for c in CORES]
-            command = f"run {self.tiny.name} {JITTER} --fresh"
-            with ThreadPoolExecutor(len(sites)) as pool:
-                for _ in range(self.repeats):
-                    runs = list(pool.map(lambda copy: copy.call(command), sites))
-                    rate = sum(run.reply["events"] / run.seconds for run in runs)
-                    print(f"  {len(runs)} independent runs: {rate / 1e6:.1f} M/s in all")
+    def _runs(self, sites: list[Cluster], scenario: str, how: str = "") -> list[Timed]:
+        runs = self._alternate(sites, lambda site: site.call(f"run {scenario} {how} --fresh"))
+        dense = sites[0].call(f"run {scenario} --partitions 2").reply
+        check(dense["digest"] == runs[0].reply["digest"], f"{scenario}: digests differ")
+        steps = [run.reply["step_times"]["mean_ns"] for run in runs]
+        limit = NOISY if "jitter" in scenario else EXACT
+        check(max(steps) <= min(steps) * (1 + limit), f"{scenario}: mean steps of {steps} ns")
+        return runs
 
-    def machine(self) -> None:
-        """One server on all cores."""
-        with self._home() as home, embedded(self.options, home) as site:
-            self.generate(site, self.short)
-            for scenario in JITTER, f"{JITTER} --seeds 8", SWEEP:
-                self.run(site, self.short, scenario)
-            self.generate(site, self.ocean)
-            self.run(site, self.ocean)
-            self.run(site, self.ocean, f"--delay rank=7,step={self.ocean.steps // 2},for=300ms")
+    def _rate(self, sites: list[Cluster], name: str, scenario: str, how: str = "") -> Timed:
+        runs = self._runs(sites, scenario, how)
+        rate = runs[0].reply["events"] / runs[0].seconds / 1e6
+        self._add(name, [run.seconds for run in runs], note=f"{rate:.0f} M/s")
+        return runs[0]
 
-    def processes(self) -> None:
-        """32 servers of one thread."""
-        with self._home() as folder:
-            with cluster_in(folder, self.options.binary, 32, threads=1) as site:
-                self._protocols(site)
-                self.generate(site, self.short)
-                self.run(site, self.short)
-                self.generate(site, self.ocean)
-                self.run(site, self.ocean)
-                with quarter_speed(site.pids[17]):
-                    self.run(site, self.ocean, label="one server at a quarter speed")
-                self._queries(site)
-            self._delayed(folder, self.ocean)
+    def _local(self, sites: list[Cluster], trace: Trace, dense: Timed) -> None:
+        for name, scenario in ("node", self.node), ("rank", SLOW_RANK):
+            runs = self._runs(sites, f"{trace.name} {scenario}")
+            share = runs[0].reply["effort"]["tile_bytes"] / dense.reply["effort"]["tile_bytes"]
+            cpu = [run.server_cpu_seconds for run in runs]
+            self._add(f"{trace.pattern} {name}", cpu, "CPU s", f"{share:.1%} of dense reads")
 
-    def solver(self) -> None:
-        """32 servers of one thread, on the pattern with the most rounds."""
-        trace = self._trace("solver")
-        with self._home() as folder:
-            with cluster_in(folder, self.options.binary, 32, threads=1) as site:
-                self.generate(site, trace)
-                self.run(site, trace)
-            self._delayed(folder, trace)
+    def ocean(self) -> None:
+        """One core: changes everywhere, and on one node."""
+        trace = self._trace("ocean", 0.2)
+        with self._one_core(trace.command()) as sites:
+            plain = self._rate(sites, "ocean jitter", f"{trace.name} {JITTER}")
+            self._rate(sites, "ocean halos", f"{trace.name} {HALOS}")
+            self._local(sites, trace, plain)
+
+    def extras(self) -> None:
+        """One core: other noise, and `tolerance`, against a plain run."""
+        trace = self._trace("ocean", 0.1)
+        with self._one_core(trace.command()) as sites, tempfile.NamedTemporaryFile("w") as file:
+            draw = random.Random(self.options.seed)
+            for cell in range(1000):
+                print(f"{cell * 5000 + draw.randrange(4000)}us {draw.randint(1, 200)}us", file=file)
+            file.flush()
+            plain = self._runs(sites, f"{trace.name} {JITTER}")[0].seconds
+            shares = iter(range(100, 1000))
+
+            def search(site: Cluster) -> Timed:
+                # Each share is new, so that no try finds its run published.
+                share = next(shares) / 100
+                found = site.call(f"tolerance {trace.name} --slowdown {share}%")
+                low, high = found.reply["tolerated_latency_ns"], found.reply["limit_ns"]
+                change = {
+                    point["added_latency_ns"]: point["mean_step"]["change_percent"]
+                    for point in found.reply["points"]
+                }
+                is_right = change[low] <= share < change[high] and high <= low * 1.02 + 1
+                check(is_right, f"tolerance gave {low} to {high} ns")
+                return found
+
+            for name, calls in [
+                ("periodic noise", self._runs(sites, f"{trace.name} {PERIODIC}")),
+                ("measured noise", self._runs(sites, f"{trace.name} --jitter file={file.name}")),
+                ("tolerance", self._alternate(sites, search)),
+            ]:
+                note = f"{calls[0].seconds / plain:.1f} plain runs"
+                self._add(name, [call.seconds for call in calls], note=note)
 
     def patterns(self) -> None:
-        """32 servers of one thread, on each pattern."""
-        with cluster(self.options, 32, threads=1) as site:
-            self._patterns(site)
+        """One core: the other patterns, and a wave that covers everyone."""
+        for pattern in "solver", "split", "coupled", "hotspot":
+            trace = self._trace(pattern, 0.1)
+            with self._one_core(trace.command()) as sites:
+                plain = self._rate(sites, f"{pattern} jitter", f"{trace.name} {JITTER}")
+                if pattern == "solver":
+                    self._local(sites, trace, plain)
+                elif pattern == "split":
+                    wave = f"{trace.name} --slow-compute rank=7,by=400%"
+                    own, dense = (
+                        self._runs(sites[:1], wave, it)[0] for it in ("", "--partitions 1")
+                    )
+                    self._add("wide wave", [own.seconds / dense.seconds], "dense runs")
 
-    def machine_patterns(self) -> None:
-        """One server on all cores, on each pattern."""
-        with self._home() as home, embedded(self.options, home) as site:
-            self._patterns(site)
+    def imported(self) -> None:
+        """One core: the traces given with --trace."""
+        for path in self.options.trace:
+            with self._one_core(f"import {path} --name t") as sites:
+                self._rate(sites, path.stem[:18], f"t {JITTER}")
 
-    def eight(self) -> None:
-        """8 servers of one thread."""
-        with cluster(self.options, 8, threads=1) as site:
-            self._protocols(site)
+    def protocols(self) -> None:
+        """One core: going by timestamp."""
+        trace = self._trace("ocean", 0.02)
+        with self._one_core(trace.command()) as sites:
+            self._rate(sites, "ordered", f"{trace.name} {JITTER}", "--protocol ordered")
+            self._rate(sites, "model costs", f"{trace.name} {JITTER} --costs model")
 
-    def imports(self) -> None:
-        """A real OTF2 archive, embedded."""
-        archive = self.options.otf2
-        if archive is None:
-            print("skipped: give --otf2")
-            return
-        for _ in range(self.repeats):
-            with self._home() as home:
-                alone = Cluster(self.options.binary, {"RIPPLECAST_HOME": home}, [])
-                made = alone.call(f"import {archive} --name t")
-                why = alone.call(f"why t --step {made.reply['last_step']}")
-                print(f"import {made.seconds:.2f} s, why {why.seconds:.2f} s")
-        with self._home() as home, embedded(self.options, home) as site:
-            site.environment["RAYON_NUM_THREADS"] = "1"
-            for number in range(self.repeats):
-                self.load(site, f"t{number}", f"import {archive} --name t{number}")
+    def machine(self) -> None:
+        """All cores: a build, a run, questions from cold, and independent one-core runs."""
+        trace = self._trace("ocean", 1, stall=True)
+        with self._folders() as homes:
+            with self._servers(homes) as sites:
+                made = [site.call(trace.command()) for site in sites]
+                events = made[0].reply["events"]
+                self._add(
+                    "build", [it.server_cpu_seconds / events * 1e9 for it in made], "ns/event"
+                )
+                self._add("build memory", [site.take_peak_mib() for site in sites], "MiB")
+                caches = [Path(home).rglob("*.cache") for home in homes]
+                sizes = [sum(file.stat().st_size for file in own) / events for own in caches]
+                self._add("derived data", sizes, "B/event")
+            self._questions(homes, trace)
+            with self._servers(homes) as sites:
+                whole = self._rate(sites, "all cores", f"{trace.name} {JITTER}")
+                self._add("run memory", [site.take_peak_mib() for site in sites], "MiB")
+        apart = self._independent(self._trace("ocean", 0.1))
+        share = 100 * events / whole.seconds / apart
+        self._add("of independent", [share], "%", f"{apart / 1e6:.0f} M/s")
+
+    def _questions(self, homes: list[str], trace: Trace) -> None:
+        (rank, stalled), draw = trace.origin, random.Random(trace.seed)
+        worst: dict[str, list[float]] = {}
+        for _ in range(self.options.repeats):
+            steps = "{}..{}".format(*sorted(draw.randrange(trace.steps) for _ in range(2)))
+            for name, command in {
+                "why": f"why {trace.name} --step {stalled}",
+                "stalls": f"stalls {trace.name}",
+                "waits": f"waits {trace.name}",
+                "waits A..B": f"waits {trace.name} --steps {steps}",
+            }.items():
+                with self._servers(homes) as sites:
+                    calls = [site.call(command) for site in sites]
+                found = all(name != "why" or it.reply["origin"]["rank"] == rank for it in calls)
+                check(found, "`why` missed the planted stall")
+                before = worst.get(name, [0.0] * len(calls))
+                worst[name] = [max(a, b.seconds) for a, b in zip(before, calls, strict=True)]
+        for name, seconds in worst.items():
+            self._add(f"worst {name}", seconds)
+
+    def _independent(self, trace: Trace) -> float:
+        """The events a second of one-core runs on every core at once."""
+        binary, command = self.options.binary, f"run {trace.name} {JITTER} --fresh"
+        with self._folders() as (home, *_), ExitStack() as stack:
+            with embedded(binary, home) as site:
+                site.call(trace.command())
+            copies = {core: shutil.copytree(home, f"{home}-{core}") for core in CORES}
+            sites = [stack.enter_context(embedded(binary, copies[core], core)) for core in CORES]
+            with ThreadPoolExecutor(len(sites)) as pool:
+                rounds = [
+                    list(pool.map(lambda copy: copy.call(command), sites))
+                    for _ in range(self.options.repeats)
+                ]
+        rates = sorted(sum(run.reply["events"] / run.seconds for run in own) for own in rounds)
+        return float(rates[len(rates) // 2])
+
+    def network(self) -> None:
+        """`split` with no cuts on eight one-thread servers, with and without 1 ms a round trip."""
+        trace = Trace("split", self.options.ranks, 2, self.options.seed)
+        with self._folders() as folders:
+            for delay_us, name in (0, "8 servers"), (500, "8 servers, +1 ms"):
+                with ExitStack() as stack:
+                    sites = [
+                        stack.enter_context(cluster_in(folder, binary, 8, 1, delay_us))
+                        for folder, binary in zip(folders, self.binaries, strict=True)
+                    ]
+                    for site in sites if delay_us == 0 else []:
+                        site.call(trace.command())
+                    self._rate(sites, name, f"{trace.name} {JITTER}")
+        with self._one_core(trace.command()) as sites:
+            self._rate(sites, "1 server", f"{trace.name} {JITTER}")
+
+    def cliffs(self) -> None:
+        """One core: 64 ranks with ten times the steps."""
+        traces = [Trace("ring", 64, steps, self.options.seed) for steps in (4000, 40000)]
+        with self._one_core(*(trace.command() for trace in traces)) as sites:
+            runs = [self._runs(sites, f"{trace.name} {JITTER}") for trace in traces]
+            waits = [[site.call(f"waits {trace.name}") for site in sites] for trace in traces]
+        for name, (short, long) in ("run", runs), ("waits", waits):
+            growth = [b.seconds / a.seconds for a, b in zip(short, long, strict=True)]
+            self._add(f"10x steps: {name}", growth, "times")
 
 
 def main() -> None:
-    names = [name for name in vars(Layouts) if not name.startswith("_")]
+    names = [name for name in vars(Targets) if not name.startswith("_")]
     parser = arguments(__doc__)
-    parser.add_argument("layouts", nargs="*", default=names, help=", ".join(names))
-    parser.add_argument("--events", type=float, default=2e9, help="in the longest traces")
-    parser.add_argument("--pattern", action="append", choices=STEP_EVENTS, help="default: all")
-    parser.add_argument("--queries", type=int, default=100, help="of each kind")
-    parser.add_argument("--otf2", type=Path, help="a real trace to import")
+    parser.add_argument("groups", nargs="*", default=names, help=", ".join(names))
+    parser.add_argument("--against", type=Path, help="the binary to compare with")
+    parser.add_argument("--events", type=float, default=1e9, help="in the longest trace")
+    parser.add_argument("--trace", type=Path, action="append", default=[], help="one to import")
     options = parser.parse_args()
-    if unknown := set(options.layouts) - set(names):
-        parser.error(f"there is no layout {unknown.pop()}")
+    if unknown := set(options.groups) - set(names):
+        parser.error(f"there is no group {unknown.pop()}")
 
-    layouts, failed = Layouts(options), False
-    for name in options.layouts:
-        layout = getattr(layouts, name)
-        print(f"# {layout.__doc__} Seed {options.seed}.")
+    targets, failures = Targets(options), []
+    for name in options.groups:
         try:
-            layout()
+            getattr(targets, name)()
         except SystemExit as failure:
-            print(f"FAILED: {failure}")
-            failed = True
-    sys.exit(failed)
+            failures.append(f"FAILED {name}: {failure}")
+    print(f"\n{f'seed {options.seed}':<19}  this  other  gain", *targets.rows, *failures, sep="\n")
+    sys.exit(bool(failures))
 
 
 if __name__ == "__main__":

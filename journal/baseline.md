@@ -50,7 +50,7 @@ Chunks took 1.99 bytes an event at 100 steps, and 2.63 at 10. From `generate` to
   servers took it one after another. The planner now joins crews when segments are few.
 - **32 virtual CPUs are not 32 cores.** The same events cost twice the CPU time on 32 threads as on
   one, which looked like contention in the engine. But 32 processes that share nothing slowed each
-  other just as much: 3.2 s each against 1.7 s alone. `benches/targets.py core` now measures that ceiling.
+  other just as much: 3.2 s each against 1.7 s alone. `benches/layouts.py core` now measures that ceiling.
 - **Joining crews had a price.** It took those five steps of `solver` from 13.3 s to 5.0 s. But over
   the same commits `hotspot` went from crews of 4 servers to crews of 16, and from 2.6 s to 4.3 s.
   Its digest under jitter changed too, somewhere before `7ffcb85`, while one build gives one

@@ -10,7 +10,7 @@ const QUESTIONS: [&str; 7] = [
     "waits",
     "waits?steps=3..9",
     "heat-map",
-    "heat-map?steps=5..6&nodes=16..23",
+    "heat-map?steps=5..6&nodes=2..17",
     "why?step=4",
     "why?step=8",
 ];
