@@ -24,8 +24,12 @@ from measure import JITTER, STEP_EVENTS, Trace
 HALOS = "--slow-comm region=halo,by=20%"
 SLOW_RANK = "--slow-compute rank=7,by=10%"
 PERIODIC = "--jitter period=50ms,detour=1ms"
-# How far the binaries' mean steps may differ, with and without noise.
-NOISY, EXACT = 0.05, 0.001
+# How far the binaries' mean steps may differ: by one node's few draws, by many, and with no noise.
+DIFFERENCES = {"--jitter node": 0.3, "--jitter": 0.05, "": 0.001}
+
+
+def figure(value: float) -> str:
+    return f" {value:6.0f}" if value >= 100 else f" {value:6.3g}"
 
 
 @dataclass
@@ -38,8 +42,8 @@ class Row:
 
     def __str__(self) -> str:
         own, other = self.figures[0], self.figures[1:]
-        against = "".join(f"{it:7.3g}{it / own:6.1f}x" for it in other)
-        return f"{self.name:<19}{own:6.3g}{against} {self.unit} {self.note}".rstrip()
+        against = "".join(f"{figure(it)}{it / own:6.1f}x" for it in other)
+        return f"{self.name:<18}{figure(own)}{against} {self.unit} {self.note}".rstrip()
 
 
 def check(holds: bool, failure: str) -> None:
@@ -97,7 +101,7 @@ class Targets:
         dense = sites[0].call(f"run {scenario} --partitions 2").reply
         check(dense["digest"] == runs[0].reply["digest"], f"{scenario}: digests differ")
         steps = [run.reply["step_times"]["mean_ns"] for run in runs]
-        limit = NOISY if "jitter" in scenario else EXACT
+        limit = next(share for flag, share in DIFFERENCES.items() if flag in scenario)
         check(max(steps) <= min(steps) * (1 + limit), f"{scenario}: mean steps of {steps} ns")
         return runs
 
@@ -128,7 +132,7 @@ class Targets:
         with self._one_core(trace.command()) as sites, tempfile.NamedTemporaryFile("w") as file:
             draw = random.Random(self.options.seed)
             for cell in range(1000):
-                print(f"{cell * 5000 + draw.randrange(4000)}us {draw.randint(1, 200)}us", file=file)
+                print(f"{cell * 5000 + draw.randrange(4000)}us,{draw.randint(1, 200)}us", file=file)
             file.flush()
             plain = self._runs(sites, f"{trace.name} {JITTER}")[0].seconds
             shares = iter(range(100, 1000))
@@ -284,7 +288,9 @@ def main() -> None:
             getattr(targets, name)()
         except SystemExit as failure:
             failures.append(f"FAILED {name}: {failure}")
-    print(f"\n{f'seed {options.seed}':<19}  this  other  gain", *targets.rows, *failures, sep="\n")
+    print(
+        f"\n{f'seed {options.seed}':<18}   this  other   gain", *targets.rows, *failures, sep="\n"
+    )
     sys.exit(bool(failures))
 
 
