@@ -36,7 +36,7 @@ pub use scenario::{
     Clause, Costs, Scenario, ScenarioError, Shorten, Sweep, Variant, duration_ns, percent,
 };
 pub use tolerance::LatencySearch;
-pub use totals::{RankTotals, RegionTotals, Totals};
+pub use totals::{RankTotals, RegionTotals, Totals, TotalsPlan};
 pub use vector::InstructionSet;
 
 /// Goes up whenever the same trace and scenario would give another timeline.

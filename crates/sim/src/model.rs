@@ -241,12 +241,15 @@ impl Model {
                 .all(|(start, end)| end - start <= MAX_UNCUT_WINDOWS)
     }
 
+    /// Those that any rule of any variant selects.
+    pub fn selected_shards(&self) -> impl Iterator<Item = ShardId> {
+        let all = (0..self.plan.shards.len() as u32).map(ShardId);
+        all.filter(|&shard| self.variants.iter().any(|own| own.in_shard(shard).next().is_some()))
+    }
+
     /// Whether it selects so few shards that simulating only what differs may pay.
     pub fn is_local(&self) -> bool {
-        let is_selected =
-            |shard| self.variants.iter().any(|own| own.in_shard(ShardId(shard)).next().is_some());
-        let selected =
-            (0..self.plan.shards.len() as u32).filter(|&shard| is_selected(shard)).count();
+        let selected = self.selected_shards().count();
         self.has_only_rules()
             && (1..=self.plan.shards.len() / (2 * RARITY as usize)).contains(&selected)
     }

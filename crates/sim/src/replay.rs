@@ -17,6 +17,8 @@ use crate::{
 
 /// Fewer events than this are not worth a thread.
 const PARTITION_EVENTS: u64 = 200_000;
+/// So many windows take less memory than one in detail.
+const TOTALS_PARTS: usize = 4;
 
 /// Where a run's tiles and checkpoints are kept. Calls may block.
 pub trait Source: Send + Sync {
@@ -74,14 +76,28 @@ impl Replayer {
         walked.and_then(|walked| walked.detail).ok_or(SimError::Inconsistent("no such window"))
     }
 
-    /// The totals of some windows, by simulating them again.
-    pub fn totals(&self, windows: Range<u32>) -> Result<Totals, SimError> {
-        let (mut walk, mut parts) = (self.walk(WindowId(windows.start))?, Vec::new());
-        for _ in windows {
-            parts.extend(walk.step(false)?.map(|walked| walked.totals));
-            parts = vec![Totals::sum(parts)];
-        }
-        Ok(Totals::sum(parts))
+    /// The totals of some windows, by simulating them again, or else their negation.
+    pub fn totals(&self, (windows, is_negated): (Range<u32>, bool)) -> Result<Totals, SimError> {
+        // While one part reads its tiles, another has work for the pool.
+        let parts = rayon::current_num_threads().min(TOTALS_PARTS);
+        let bound = |part: usize| {
+            let ideal = WindowId(windows.start + (windows.len() * part / parts) as u32);
+            self.model.fresh_start(ideal).0.max(windows.start)
+        };
+        let mut bounds = Vec::from_iter((0..parts).map(bound).chain([windows.end]));
+        bounds.dedup();
+        let of_part = |part: &[u32]| {
+            let (mut walk, mut sum) = (self.walk(WindowId(part[0]))?, Totals::default());
+            while walk.next < part[1]
+                && let Some(walked) = walk.step(false)?
+            {
+                sum = Totals::sum([sum, walked.totals]);
+            }
+            Ok(sum)
+        };
+        let sums: Result<Vec<_>, SimError> = bounds.par_windows(2).map(of_part).collect();
+        let sum = Totals::sum(sums?);
+        Ok(if is_negated { sum.negated() } else { sum })
     }
 
     /// A walk through the run as it was, from `window` on.

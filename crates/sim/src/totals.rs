@@ -1,7 +1,7 @@
 //! Where the time of some windows went, by rank, region and node. Totals add up in any order.
 
 use std::collections::BTreeMap;
-use std::ops::AddAssign;
+use std::ops::{AddAssign, Range};
 
 use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, RankId};
@@ -50,6 +50,35 @@ pub struct Totals {
     pub heat: BTreeMap<Phase, Vec<(u32, Nanos)>>,
 }
 
+/// How the totals of some windows come from those that are stored, with the least simulation.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TotalsPlan {
+    /// Indices of stored totals.
+    pub stored: Vec<usize>,
+    /// Windows to simulate again, and whether their totals are to be taken off.
+    pub replayed: Vec<(Range<u32>, bool)>,
+}
+
+impl TotalsPlan {
+    /// `stored` has the windows of each stored total, ascending. There may be gaps.
+    pub fn new(wanted: Range<u32>, stored: impl IntoIterator<Item = Range<u32>>) -> Self {
+        let (mut plan, mut next) = (Self::default(), wanted.start);
+        for (index, own) in stored.into_iter().enumerate() {
+            let shared = own.start.max(wanted.start)..own.end.min(wanted.end);
+            if shared.len() * 2 > own.len() {
+                plan.stored.push(index);
+                plan.replayed.push((next..shared.start, false));
+                plan.replayed.push((own.start..shared.start, true));
+                plan.replayed.push((shared.end..own.end, true));
+                next = shared.end;
+            }
+        }
+        plan.replayed.push((next..wanted.end, false));
+        plan.replayed.retain(|(windows, _)| !windows.is_empty());
+        plan
+    }
+}
+
 impl Totals {
     /// Adds up any number of totals in one sweep.
     pub fn sum(parts: impl IntoIterator<Item = Self>) -> Self {
@@ -68,7 +97,8 @@ impl Totals {
         sum
     }
 
-    pub(crate) fn negated(mut self) -> Self {
+    #[must_use]
+    pub fn negated(mut self) -> Self {
         let less = |ns: &mut Nanos| *ns = Nanos::ZERO - *ns;
         for (_, RankTotals { waits, busy, caused }) in &mut self.ranks {
             waits.0.iter_mut().chain([busy, caused]).for_each(less);
@@ -93,5 +123,27 @@ impl Totals {
             same
         });
         pairs.retain(|(_, value)| *value != V::default());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plan_counts_each_wanted_window_once_and_replays_at_most_half_of_a_stored_range() {
+        let stored = [0..5, 5..6, 8..14, 14..16];
+        for wanted in (0..18).flat_map(|start| (start..18).map(move |end| start..end)) {
+            let (plan, mut counts) = (TotalsPlan::new(wanted.clone(), stored.clone()), [0; 18]);
+            let read = plan.stored.iter().map(|&at| (stored[at].clone(), false));
+            for (windows, is_negated) in read.chain(plan.replayed.clone()) {
+                windows.for_each(|at| counts[at as usize] += if is_negated { -1 } else { 1 });
+            }
+            assert!((0..).zip(counts).all(|(at, count)| count == wanted.contains(&at).into()));
+            let replayed = || plan.replayed.iter().flat_map(|(windows, _)| windows.clone());
+            for own in &stored {
+                assert!(replayed().filter(|at| own.contains(at)).count() * 2 <= own.len());
+            }
+        }
     }
 }

@@ -1,10 +1,12 @@
 //! Data that can be recomputed, packed into one server's files without fsync.
 //!
-//! A `get` returns bytes that were `put` under that key, or nothing. An entry is a header
-//! (version, key, length, checksum of the value, checksum of the header) and then the value.
+//! A `get` returns bytes that were `put` under that key, or nothing. A file is a list of batches.
+//! Each has a head (version, count), an index (each entry's key, length and checksum), a checksum of
+//! both, and then the values. So opening a file takes two reads a batch.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -13,11 +15,12 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
 use crate::Owner;
-use crate::disk::{Disk, Space};
+use crate::disk::{Disk, DiskFile, Space};
 
 const EXTENSION: &str = "cache";
-const VERSION: u32 = 1;
-const HEADER_BYTES: usize = 36;
+const VERSION: u32 = 2;
+const HEAD_BYTES: usize = 8;
+const INDEX_ENTRY_BYTES: usize = 28;
 const FILE_BYTES: u64 = 1 << 30;
 const READ_BYTES: u64 = 1 << 18;
 
@@ -35,6 +38,12 @@ struct Entry {
     file: u32,
     bytes: u32,
     checksum: u32,
+}
+
+impl Entry {
+    fn end(&self) -> u64 {
+        self.offset + u64::from(self.bytes)
+    }
 }
 
 /// A file that one writer at a time appends to.
@@ -112,18 +121,15 @@ impl Cache {
                 (Tail { file, size_bytes: 0 }, self.disk.create(&file_name(label, file))?)
             }
         };
-        let (mut size_bytes, mut added) = (tail.size_bytes, Vec::with_capacity(values.len()));
+        let mut size_bytes = tail.size_bytes + index_bytes(values.len()) as u64;
+        let mut added = Vec::with_capacity(values.len());
         for &(key, value) in values {
-            let (offset, checksum) = (size_bytes + HEADER_BYTES as u64, checksum(value));
-            added.push((
-                key,
-                Entry { offset, file: tail.file, bytes: value.len() as u32, checksum },
-            ));
-            size_bytes = offset + value.len() as u64;
+            let (bytes, checksum) = (value.len() as u32, checksum(value));
+            added.push((key, Entry { offset: size_bytes, file: tail.file, bytes, checksum }));
+            size_bytes += u64::from(bytes);
         }
-        let headers: Vec<_> = added.iter().map(|&(key, entry)| encode_header(key, entry)).collect();
-        let parts =
-            headers.iter().zip(values).flat_map(|(header, &(_, value))| [header.as_slice(), value]);
+        let index = encode_index(&added);
+        let parts = [&index[..]].into_iter().chain(values.iter().map(|&(_, value)| value));
         handle.append(&Vec::from_iter(parts))?;
         entries.write().extend(added);
         if size_bytes < FILE_BYTES {
@@ -146,17 +152,16 @@ impl Cache {
             let entries = entries.read();
             keys.iter().map(|key| Some((key, *entries.get(key)?))).collect::<Option<_>>()?
         };
-        let end = |entry: &Entry| entry.offset + u64::from(entry.bytes);
         // Pieces stay small enough to be checked while they are still in the processor's cache.
         let follows = |(_, a): &(_, Entry), (_, b): &(_, Entry)| {
-            (a.file, end(a) + HEADER_BYTES as u64, a.offset / READ_BYTES)
-                == (b.file, b.offset, b.offset / READ_BYTES)
+            (a.end()..=a.end() + index_bytes(1) as u64).contains(&b.offset)
+                && a.offset / READ_BYTES == b.offset / READ_BYTES
         };
         let mut values = Vec::with_capacity(keys.len());
         for same_file in wanted.chunk_by(|(_, a), (_, b)| a.file == b.file) {
             let file = self.disk.open(&file_name(label, same_file[0].1.file)).ok();
             for together in same_file.chunk_by(follows) {
-                let (start, end) = (together[0].1.offset, end(&together[together.len() - 1].1));
+                let (start, end) = (together[0].1.offset, together[together.len() - 1].1.end());
                 let read =
                     file.as_ref().and_then(|file| file.read_at(start, (end - start) as usize).ok());
                 let read = read.map(Bytes::from);
@@ -256,12 +261,9 @@ impl Cache {
                 };
                 let size_bytes = handle.size_bytes().unwrap_or(0);
                 let mut offset = 0;
-                while let Ok(header) = handle.read_at(offset, HEADER_BYTES)
-                    && let Some((key, entry)) = decode_header(&header, file, offset)
-                    && entry.offset + u64::from(entry.bytes) <= size_bytes
-                {
-                    offset = entry.offset + u64::from(entry.bytes);
-                    entries.insert(key, entry);
+                while let Some(batch) = read_index(&*handle, file, offset..size_bytes) {
+                    offset = batch.last().map_or(size_bytes, |(_, last)| last.end());
+                    entries.extend(batch.into_iter().filter(|(_, own)| own.end() <= size_bytes));
                 }
             }
             entries.into()
@@ -284,24 +286,46 @@ fn parse_name(name: &str) -> Option<(Label, u32)> {
     Some(((owner, kind), file))
 }
 
-fn encode_header(key: CacheKey, entry: Entry) -> Vec<u8> {
-    let mut header = Vec::with_capacity(HEADER_BYTES);
-    header.put_u32_le(VERSION);
-    header.put_u32_le(key.kind);
-    header.put_u64_le(key.a);
-    header.put_u64_le(key.b);
-    header.put_u32_le(entry.bytes);
-    header.put_u32_le(entry.checksum);
-    header.put_u32_le(crc32c::crc32c(&header));
-    header
+/// All that comes before a batch's values.
+fn index_bytes(count: usize) -> usize {
+    HEAD_BYTES + count * INDEX_ENTRY_BYTES + size_of::<u32>()
 }
 
-fn decode_header(mut header: &[u8], file: u32, offset: u64) -> Option<(CacheKey, Entry)> {
-    let expected = crc32c::crc32c(&header[..HEADER_BYTES - 4]);
-    let version = header.get_u32_le();
-    let key =
-        CacheKey { kind: header.get_u32_le(), a: header.get_u64_le(), b: header.get_u64_le() };
-    let (bytes, checksum) = (header.get_u32_le(), header.get_u32_le());
-    let entry = Entry { offset: offset + HEADER_BYTES as u64, file, bytes, checksum };
-    (version == VERSION && header.get_u32_le() == expected).then_some((key, entry))
+fn encode_index(batch: &[(CacheKey, Entry)]) -> Vec<u8> {
+    let mut index = Vec::with_capacity(index_bytes(batch.len()));
+    index.put_u32_le(VERSION);
+    index.put_u32_le(batch.len() as u32);
+    for (key, entry) in batch {
+        index.put_u32_le(key.kind);
+        index.put_u64_le(key.a);
+        index.put_u64_le(key.b);
+        index.put_u32_le(entry.bytes);
+        index.put_u32_le(entry.checksum);
+    }
+    index.put_u32_le(checksum(&index));
+    index
+}
+
+/// The entries of the batch with which the `rest` of a file starts, unless its index is damaged.
+fn read_index(
+    handle: &dyn DiskFile,
+    file: u32,
+    rest: Range<u64>,
+) -> Option<Vec<(CacheKey, Entry)>> {
+    let mut head = &handle.read_at(rest.start, HEAD_BYTES).ok()?[..];
+    let (version, size) = (head.get_u32_le(), index_bytes(head.get_u32_le() as usize));
+    let mut offset = rest.start + size as u64;
+    if version != VERSION || offset > rest.end {
+        return None;
+    }
+    let index = handle.read_at(rest.start, size).ok()?;
+    let (index, expected) = index.split_last_chunk()?;
+    let entry = |mut own: &[u8]| {
+        let key = CacheKey { kind: own.get_u32_le(), a: own.get_u64_le(), b: own.get_u64_le() };
+        let entry = Entry { offset, file, bytes: own.get_u32_le(), checksum: own.get_u32_le() };
+        offset = entry.end();
+        (key, entry)
+    };
+    let is_whole = checksum(index) == u32::from_le_bytes(*expected);
+    is_whole.then(|| index[HEAD_BYTES..].chunks(INDEX_ENTRY_BYTES).map(entry).collect())
 }

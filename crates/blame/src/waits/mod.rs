@@ -1,14 +1,14 @@
 //! Waiting over a range of steps, by kind, rank, node and region.
 //!
-//! Stretches that lie wholly within the range come from the totals that the run stored. Only the
-//! windows at its edges are simulated again, and both ways give the same sums.
+//! Most of it comes from the totals that the run stored. Only windows near the range's edges are
+//! simulated again, and both ways give the same sums.
 
 mod critical;
 
 use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
 
-use ripplecast_sim::{RankTotals, RegionTotals, Totals, WaitKind};
+use ripplecast_sim::{RankTotals, RegionTotals, Totals, TotalsPlan, WaitKind};
 use ripplecast_tile::{Phase, RegionId, WindowId};
 use ripplecast_trace::{Nanos, Op, RankId};
 
@@ -68,17 +68,19 @@ impl Sums {
 }
 
 impl Summary {
-    /// The stored stretches that lie within some phases, and the other windows that hold any.
-    fn split(&self, phases: &RangeInclusive<Phase>, stored: &dyn Stored) -> (Vec<usize>, Vec<u32>) {
-        let (held, mut whole, mut rest) = (self.windows_of(phases), Vec::new(), Vec::new());
-        for (index, stretch) in stored.stretches().into_iter().enumerate() {
-            if stretch.clone().all(|window| self.lies_within(window, phases)) {
-                whole.push(index);
-            } else {
-                rest.extend(stretch.filter(|window| held.contains(window)));
-            }
-        }
-        (whole, rest)
+    /// How to sum each run of windows that lie within some phases, and the windows that hold a part.
+    fn split(
+        &self,
+        phases: &RangeInclusive<Phase>,
+        stored: &dyn Stored,
+    ) -> (Vec<TotalsPlan>, Vec<u32>) {
+        let (held, stretches) = (self.windows_of(phases), stored.stretches());
+        let all = 0..self.plan.windows.len() as u32;
+        let (within, mut rest): (Vec<_>, Vec<_>) =
+            all.partition(|&at| self.lies_within(at, phases));
+        rest.retain(|window| held.contains(window));
+        let plan = |run: &[u32]| TotalsPlan::new(run[0]..run[run.len() - 1] + 1, stretches.clone());
+        (within.chunk_by(|a, b| a + 1 == *b).map(plan).collect(), rest)
     }
 
     fn lies_within(&self, window: u32, phases: &RangeInclusive<Phase>) -> bool {
@@ -92,7 +94,9 @@ impl Summary {
         if query.whole_path == Some(true) {
             return Ok(2 * self.events_in(self.windows_of(&phases)));
         }
-        Ok(self.split(&phases, stored).1.into_iter().map(|at| self.events_in(at..at + 1)).sum())
+        let (plans, rest) = self.split(&phases, stored);
+        let replayed = plans.into_iter().flat_map(|plan| plan.replayed).flat_map(|(own, _)| own);
+        Ok(replayed.chain(rest).map(|at| self.events_in(at..at + 1)).sum())
     }
 
     /// With no `run` it leaves out the critical path, and fails if the range needs a simulation.
@@ -107,15 +111,16 @@ impl Summary {
             ranks: vec![RankTotals::default(); self.plan.ranks() as usize],
             regions: vec![RegionTotals::default(); self.plan.regions.len()],
         };
-        let (whole, rest) = self.split(&phases, stored);
-        stored.totals(&whole, &mut |totals| sums.add(&totals))?;
-        for window in rest {
-            let run = run.ok_or(BlameError::NeedsDetail)?;
-            if self.lies_within(window, &phases) {
-                sums.add(&run.pass(WindowId(window))?.totals);
-            } else {
-                sums.add_part(&*run.view(WindowId(window))?, &phases);
+        let ((plans, rest), detailed) =
+            (self.split(&phases, stored), || run.ok_or(BlameError::NeedsDetail));
+        for plan in plans {
+            stored.totals(&plan.stored, &mut |totals| sums.add(&totals))?;
+            for windows in plan.replayed {
+                sums.add(&detailed()?.replayer.totals(windows)?);
             }
+        }
+        for window in rest {
+            sums.add_part(&*detailed()?.view(WindowId(window))?, &phases);
         }
         let (steps, span_ns) =
             (&self.group().steps[self.step_indices(query.steps)?], self.span_ns(&phases));

@@ -49,7 +49,7 @@ pub(super) enum Question {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Work {
-    /// Reads stored totals.
+    /// Reads stored totals, and may re-simulate some of those that a run took from the recording.
     Totals,
     /// Re-simulates a few windows without their detail.
     Sample,
@@ -154,7 +154,7 @@ impl Opened {
             (threads(self.server.config.threads), threads(self.server.config.threads / 2));
         let Desk { quick, wide, exports, .. } = &*self.desk;
         let (queue, bytes, threads) = match work {
-            Work::Totals => (quick, 0, 1),
+            Work::Totals => (quick, 0, all),
             Work::Sample => (quick, window_bytes / 4, all),
             // One window as it was, beside the same window without a stall.
             Work::Detail { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),

@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::StreamExt;
 use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_blame::{BlameError, Stored, Summary};
@@ -19,8 +18,6 @@ use crate::build;
 use crate::run::{self, PublishedRun};
 
 const SUMMARY_BYTES_PER_ITEM: usize = 128;
-/// How many stretches' totals are fetched and decoded at once.
-const TOTALS_AHEAD: usize = 8;
 
 pub(super) struct Opened {
     pub server: Arc<Server>,
@@ -79,14 +76,11 @@ impl Stored for Opened {
     }
 
     fn totals(&self, stretches: &[usize], take: &mut dyn FnMut(Totals)) -> Result<(), BlameError> {
-        let loads = futures::stream::iter(self.run.totals(&self.server, stretches));
-        let mut loaded = loads.buffer_unordered(TOTALS_AHEAD);
-        while let Some(totals) = self.runtime.block_on(loaded.next()) {
-            take(totals.map_err(|error| match self.replayer.as_ref().err() == Some(&error) {
+        self.run.totals(&self.server, stretches, take).map_err(|error| {
+            match self.replayer.as_ref().err() == Some(&error) {
                 true => BlameError::NeedsDetail,
                 false => run::source_failure(error).into(),
-            })?);
-        }
-        Ok(())
+            }
+        })
     }
 }

@@ -17,10 +17,15 @@ use crate::build::{CREW_SERVERS, Placement, Row, SERVER_RANKS};
 const PARTITION_RANKS: usize = 512;
 /// In a run with fewer events than this for each rank, a rank counts for less.
 const RANK_EVENTS: u64 = 400;
-/// Stretches that a crew takes beyond those that fill its cores.
-const SPARE_SLOTS: u64 = 2;
-/// What one run may hold in open windows on one server.
+/// A server with more cores than this shares them between two stretches, if the run has them.
+const STRETCH_CORES: u32 = 16;
+/// Stretches that a crew of several servers takes beyond those that fill its cores.
+const SPARE_SLOTS: u64 = 1;
+/// What one run may hold in open windows on one server, or for each core if that is more.
 const SERVER_BYTES: u64 = 560 << 20;
+const CORE_BYTES: u64 = 32 << 20;
+/// Segments that a partition may have open. Without a network between partitions, a few will do.
+const LOCAL_IN_FLIGHT: u64 = 4;
 const MAX_IN_FLIGHT: u64 = 64;
 
 /// Roughly the memory of the largest window while it is open, in one variant.
@@ -68,6 +73,8 @@ pub(super) struct Planner<'a> {
     pub speeds: &'a Speeds,
     /// Never empty.
     pub workers: &'a [&'a Member],
+    /// How many runs share their memory now.
+    pub runs: u64,
 }
 
 impl Planner<'_> {
@@ -148,21 +155,26 @@ impl Planner<'_> {
         }
     }
 
-    /// Every server by itself, with one partition a stretch and a stretch for each core.
+    /// For following a difference: the servers that hold the tiles where it begins, each by itself,
+    /// with one partition a stretch and a stretch for each core.
     pub fn singles(&self) -> Vec<Crew> {
-        let bounds = vec![0, self.model.plan().shards.len() as u32];
-        let single = |member: &Member, home: &Range<u32>| Crew {
-            servers: vec![member.id],
-            bounds: bounds.clone(),
-            home: home.clone(),
-            cores: member.cores,
-            slots: member.cores as usize + 1,
-            in_flight: 1,
+        let first = self.model.selected_shards().next().unwrap_or_default();
+        let single = |(at, row): (usize, &Row)| {
+            let cells = row.cells.iter().filter(|cell| cell.shards.contains(&first.0));
+            let mut holders = cells.flat_map(|cell| &cell.holders);
+            let holder = holders.find_map(|&id| self.workers.iter().find(|own| own.id == id));
+            let member = *holder.unwrap_or(&self.workers[at % self.workers.len()]);
+            Crew {
+                servers: vec![member.id],
+                bounds: vec![0, self.model.plan().shards.len() as u32],
+                home: row.windows.clone(),
+                cores: member.cores,
+                // The tiles that are awake run twice, and are whole.
+                slots: (2 * self.open_windows(&[member])).min(member.cores.into()) as usize,
+                in_flight: 1,
+            }
         };
-        let rows = self.rows();
-        rows.iter()
-            .flat_map(|row| row.members.iter().map(|member| single(member, &row.home)))
-            .collect()
+        self.placement.rows.iter().enumerate().map(single).collect()
     }
 
     /// One server by itself, which no fault between servers can stop.
@@ -181,18 +193,22 @@ impl Planner<'_> {
     fn crew(&self, members: &[&Member], shares: &[Range<u32>], home: Range<u32>) -> Crew {
         let shards = &self.model.plan().shards;
         let (mut servers, mut bounds) = (Vec::new(), vec![0]);
+        let open = self.open_windows(members);
+        let has_two_stretches = open >= 2 && self.parallel_segments() >= 4;
         for (member, share) in members.iter().zip(shares) {
+            let halves = has_two_stretches && members.len() == 1 && member.cores > STRETCH_CORES;
+            let cores = if halves { member.cores / 2 } else { member.cores };
             let ranks: usize = share.clone().map(|shard| shards[shard as usize].ranks.len()).sum();
-            let partitions = self.worth(ranks, PARTITION_RANKS).min(member.cores as usize);
+            let partitions = self.worth(ranks, PARTITION_RANKS).min(cores as usize);
             servers.extend(std::iter::repeat_n(member.id, partitions));
             bounds.extend(&split_shards(self.model, share.clone(), &vec![1; partitions])[1..]);
         }
         let cores: u32 = members.iter().map(|member| member.cores).sum();
-        let open = self.open_windows(members);
-        // A lone partition never waits for a peer, so it has no pauses to fill.
-        let spare = if servers.len() > 1 { SPARE_SLOTS } else { 0 };
-        let slots = (u64::from(cores) / servers.len() as u64 + spare).min(open.max(2));
-        let in_flight = (open / slots).clamp(1, MAX_IN_FLIGHT) as u32;
+        // Only partitions that wait for the network have pauses worth filling.
+        let (spare, most_in_flight) =
+            if members.len() > 1 { (SPARE_SLOTS, MAX_IN_FLIGHT) } else { (0, LOCAL_IN_FLIGHT) };
+        let slots = (u64::from(cores) / servers.len() as u64 + spare).min(open);
+        let in_flight = (open / slots).clamp(1, most_in_flight) as u32;
         Crew { servers, bounds, home, cores, slots: slots as usize, in_flight }
     }
 
@@ -202,8 +218,12 @@ impl Planner<'_> {
 
     /// How many windows fit in the members' memory at once.
     fn open_windows(&self, members: &[&Member]) -> u64 {
-        let least = members.iter().map(|member| member.memory_bytes / 4).min().unwrap_or(0);
+        let budget = |member: &&Member| {
+            let wanted = SERVER_BYTES.max(CORE_BYTES * u64::from(member.cores));
+            wanted.min(member.memory_bytes / 2 / self.runs.max(2))
+        };
+        let least = members.iter().map(budget).min().unwrap_or(0);
         let bytes = window_bytes(self.model.plan(), self.goes_by_timestamp());
-        (least.min(SERVER_BYTES) * members.len() as u64 / bytes.max(1)).max(1)
+        (least * members.len() as u64 / bytes.max(1)).max(1)
     }
 }

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use ripplecast_api::{ApiError, Progress, RunId};
-use ripplecast_control::{Attempt, Finished, JobId, Member};
+use ripplecast_control::{Attempt, Finished, Job, JobId, Member};
 use ripplecast_sim::{Keeps, MODEL_VERSION, Model, Task};
 use ripplecast_store::Owner;
 use ripplecast_trace::ServerId;
@@ -26,12 +26,13 @@ use super::{Spec, resume};
 use crate::Server;
 use crate::build::{self, Graph};
 
-/// For each core of a crew: a stretch should outweigh its start, and be cheap to lose.
-const CORE_EVENTS: Range<u64> = 10_000_000..600_000_000;
+/// For each core of a crew: a stretch should outweigh its start.
+const CORE_EVENTS: u64 = 10_000_000;
 /// Going by timestamp takes about this many times as long, and following a difference as much less.
 const PACE_STEP: u64 = 10;
-/// A question about a part of a stretch simulates that part again, however many cores made it.
-const MAX_EVENTS: u64 = 800_000_000;
+/// The most events in a stretch, from one core up to many. Each has totals to save and to read, but
+/// a question about a part of it simulates up to half of it again, on one server.
+const MAX_EVENTS: Range<u64> = 150_000_000..400_000_000;
 const PATIENCE: Duration = Duration::from_secs(8);
 /// A server that failed a task is left out until the cluster has had time to notice too.
 const SUSPICION: Duration = Duration::from_secs(5);
@@ -134,6 +135,7 @@ impl Leader<'_> {
         if workers.is_empty() {
             return Err(ApiError::unavailable("no server is up and not draining"));
         }
+        let is_going = |job: &&Arc<Job>| job.admitted && matches!(job.id, JobId::Run(_));
         let (protocol, placement) = (self.spec.protocol(), &self.graph.placement);
         Ok(plan(Planner {
             model,
@@ -142,6 +144,7 @@ impl Leader<'_> {
             placement,
             speeds: &self.speeds,
             workers,
+            runs: catalogue.jobs.values().filter(is_going).count() as u64,
         }))
     }
 
@@ -152,6 +155,10 @@ impl Leader<'_> {
             None => planner.crews(),
         })
     }
+}
+
+fn is_one_server(crews: &[Crew]) -> bool {
+    crews.iter().flat_map(|crew| &crew.servers).all(|&server| server == crews[0].servers[0])
 }
 
 struct Going {
@@ -171,8 +178,8 @@ struct Pass<'a, 'b> {
     /// The stretches of the run as recorded, if it simulates only what differs from them.
     recorded: &'a [Stretch],
     agenda: Agenda,
-    /// The events that a stretch may have.
-    sizes: Range<u64>,
+    /// In a stretch of several segments.
+    most_events: u64,
     crews: Vec<Crew>,
     going: BTreeMap<TaskId, Going>,
     replies: FuturesUnordered<Abortable<BoxFuture<'static, Reply>>>,
@@ -197,15 +204,17 @@ impl<'a, 'b> Pass<'a, 'b> {
         } else {
             1
         };
-        let most = (CORE_EVENTS.end * threads / pace).min(MAX_EVENTS);
-        let sizes = match recorded {
-            [] => (CORE_EVENTS.start * threads / pace).min(most / 2)..most,
+        let least = CORE_EVENTS * threads;
+        let most = least.clamp(MAX_EVENTS.start, MAX_EVENTS.end) / pace;
+        let (sizes, most_events) = match recorded {
+            // There `portion` makes equal stretches, of small parts.
+            [] if is_one_server(&crews) => ((CORE_EVENTS / pace, 2 * most), most),
+            [] => (((least / pace).min(most), 2 * most), most),
             // It keeps no checkpoints, so it takes whole segments.
-            _ => CORE_EVENTS.start * PACE_STEP..u64::MAX,
+            _ => ((CORE_EVENTS * PACE_STEP, u64::MAX), MAX_EVENTS.end),
         };
         let edges: BTreeSet<u32> = crews.iter().map(|crew| crew.home.start).collect();
-        let agenda =
-            Agenda::new(model.clone(), done, (sizes.start, sizes.end), &Vec::from_iter(edges));
+        let agenda = Agenda::new(model.clone(), done, sizes, &Vec::from_iter(edges));
         let done_events = agenda.done.values().map(|s| agenda.events(s.windows.clone())).sum();
         let (going, replies, failures, paces) = Default::default();
         Ok(Self {
@@ -214,7 +223,7 @@ impl<'a, 'b> Pass<'a, 'b> {
             model,
             recorded,
             agenda,
-            sizes,
+            most_events,
             crews,
             going,
             replies,
@@ -296,16 +305,14 @@ impl<'a, 'b> Pass<'a, 'b> {
     /// How many events the next stretch should have. The first are small, to learn who is slow,
     /// and so are the last, so that the crews end together.
     fn portion(&self, slots: u64) -> u64 {
-        let left = self.agenda.waiting_events;
-        let wanted = match &self.crews[..] {
-            [_] if slots == 1 => left,
-            [crew] if crew.servers.iter().all(|&server| server == crew.servers[0]) => {
-                self.model.plan().events().div_ceil(slots)
-            }
-            _ if self.paces.is_empty() => 0,
-            _ => left / slots,
-        };
-        wanted.min(self.sizes.end / 2)
+        if is_one_server(&self.crews) {
+            // As many for each slot, with room for the last part, so that no remainder is left.
+            let events = self.model.plan().events();
+            let count = slots * events.div_ceil(slots * self.most_events).max(1);
+            return events / count + events / count / 8;
+        }
+        let wanted = if self.paces.is_empty() { 0 } else { self.agenda.waiting_events / slots };
+        wanted.min(self.most_events)
     }
 
     /// A stretch that only one other crew has, and has had for too long.
@@ -397,7 +404,9 @@ impl<'a, 'b> Pass<'a, 'b> {
         let events = self.agenda.events(windows.clone());
         let pace = going.since.elapsed().as_secs_f64() / events.max(1) as f64;
         self.paces.insert(self.paces.partition_point(|&other| other < pace), pace);
-        self.leader.speeds.measure(self.model.plan(), &going.order, events, &report.efforts);
+        if self.recorded.is_empty() {
+            self.leader.speeds.measure(self.model.plan(), &going.order, events, &report.efforts);
+        }
         self.done_events += events;
         self.agenda.done.insert(windows.start, report.stretch.clone());
         self.leader.finished.send(report.stretch.clone()).ok();

@@ -3,35 +3,40 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
 use ripplecast_api::ApiError;
-use ripplecast_sim::{Shift, Totals};
+use ripplecast_sim::{Replayer, Shift, Totals, TotalsPlan};
 use ripplecast_store::BlobRef;
+use tokio::runtime::Handle;
 
 use super::record::{self, Sums};
 use super::{PublishedRun, failure};
 use crate::Server;
 use crate::upgrade::v1;
 
-type Part<'a> = BoxFuture<'a, Result<Totals, ApiError>>;
+/// How many stored totals are fetched and decoded at once.
+const LOADS_AHEAD: usize = 8;
 
 impl PublishedRun {
-    /// `stretches` are ascending indices.
-    pub fn totals<'a>(
-        self: &'a Arc<Self>,
-        server: &'a Arc<Server>,
+    /// Hands over the parts for `stretches`, which are ascending indices. It blocks, and may
+    /// simulate on rayon's current pool.
+    pub fn totals(
+        self: &Arc<Self>,
+        server: &Arc<Server>,
         stretches: &[usize],
-    ) -> Vec<Part<'a>> {
+        take: &mut dyn FnMut(Totals),
+    ) -> Result<(), ApiError> {
         let stored = |blob: BlobRef| {
             async move { record::load_any::<v1::Totals, _>(server, &blob).await }.boxed()
         };
-        let (mut parts, mut relative) = (Vec::new(), Vec::<Range<u32>>::new());
+        let mut loads = Vec::<BoxFuture<'_, Result<Totals, ApiError>>>::new();
+        let (mut relative, mut replayed) = (Vec::<Range<u32>>::new(), Vec::new());
         for stretch in stretches.iter().map(|&at| &self.stretches[at]) {
             match stretch.totals {
-                Sums::Own(blob) => parts.push(stored(blob)),
+                Sums::Own(blob) => loads.push(stored(blob)),
                 Sums::Relative(difference) => {
-                    parts.extend(difference.map(|blob| self.difference(server, blob).boxed()));
+                    loads.extend(difference.map(|blob| self.difference(server, blob).boxed()));
                     match relative.last_mut().filter(|last| last.end == stretch.windows.start) {
                         Some(last) => last.end = stretch.windows.end,
                         None => relative.push(stretch.windows.clone()),
@@ -39,18 +44,23 @@ impl PublishedRun {
                 }
             }
         }
-        for mut left in relative {
-            let is_within = |own: &Range<u32>| left.start <= own.start && own.end <= left.end;
-            for (windows, blob) in
-                Vec::from_iter(self.recorded.iter().filter(|(own, _)| is_within(own)))
-            {
-                parts.extend(self.as_recorded(server, left.start..windows.start));
-                parts.push(stored(*blob));
-                left.start = windows.end;
-            }
-            parts.extend(self.as_recorded(server, left));
+        for windows in relative {
+            let plan = TotalsPlan::new(windows, self.recorded.iter().map(|own| own.0.clone()));
+            loads.extend(plan.stored.into_iter().map(|at| stored(self.recorded[at].1)));
+            replayed.extend(plan.replayed);
         }
-        parts
+        let (runtime, mut loaded) =
+            (Handle::current(), stream::iter(loads).buffer_unordered(LOADS_AHEAD));
+        while let Some(totals) = runtime.block_on(loaded.next()) {
+            take(totals?);
+        }
+        if !replayed.is_empty() {
+            let recorded = runtime.block_on(self.as_recorded(server))?;
+            for windows in replayed {
+                take(recorded.totals(windows).map_err(failure)?);
+            }
+        }
+        Ok(())
     }
 
     async fn difference(&self, server: &Server, blob: BlobRef) -> Result<Totals, ApiError> {
@@ -59,22 +69,12 @@ impl PublishedRun {
         Ok(server.compute(move || Totals::sum([Shift::totals(&shifts, &plan), totals])).await)
     }
 
-    /// Simulates some windows of the run as recorded again.
-    fn as_recorded<'a>(
-        self: &'a Arc<Self>,
-        server: &'a Arc<Server>,
-        windows: Range<u32>,
-    ) -> Option<Part<'a>> {
-        let is_needed = !windows.is_empty();
-        let replay = async move {
-            self.replayer(server)?;
-            let recorded = server.control.catalogue().trace(self.graph.trace)?.recorded_run;
-            let recorded =
-                recorded.ok_or_else(|| ApiError::unavailable("the trace is being built again"))?;
-            let replayer = super::open(server, recorded).await?.replayer(server)?;
-            let totals = tokio::task::spawn_blocking(move || replayer.totals(windows)).await;
-            totals.map_err(ApiError::internal)?.map_err(failure)
-        };
-        is_needed.then(|| replay.boxed())
+    /// Fails as this run's own replayer would, if its graph has been replaced.
+    async fn as_recorded(self: &Arc<Self>, server: &Arc<Server>) -> Result<Replayer, ApiError> {
+        self.replayer(server)?;
+        let recorded = server.control.catalogue().trace(self.graph.trace)?.recorded_run;
+        let recorded =
+            recorded.ok_or_else(|| ApiError::unavailable("the trace is being built again"))?;
+        super::open(server, recorded).await?.replayer(server)
     }
 }

@@ -25,10 +25,14 @@ fn entries_outlast_a_restart_and_damage_only_loses_them() {
     for seed in 0..500 {
         let disk = SimDisk::new(seed);
         let cache = open(&disk);
-        (0..20).for_each(|a| cache.put(OWNER, key(a), &value(a)).unwrap());
+        let values = Vec::from_iter((0..20).map(value));
+        let entries = Vec::from_iter((0..).map(key).zip(values.iter().map(Vec::as_slice)));
+        let batches = entries.chunks(1 + seed as usize % 7);
+        batches.for_each(|batch| cache.put_many(OWNER, batch).unwrap());
         let disk = disk.restart();
         let cache = open(&disk);
         assert!((0..20).all(|a| cache.get(OWNER, key(a)).unwrap() == value(a)));
+        assert_eq!(cache.get_many(OWNER, &Vec::from_iter((0..20).map(key))).unwrap(), values);
 
         disk.flip_bit();
         let cache = open(&if seed % 2 == 0 { disk.power_loss() } else { disk });
