@@ -57,7 +57,10 @@ fn a_local_change_reads_few_tiles_and_gives_the_dense_runs_answers_through_a_cra
     assert!(int(&run["simulated_events"]) * 2 > int(&run["events"]), "{run}");
     assert_same_as_dense(&site, wide, &run);
 
-    let long = ["sea --jitter node=17,share=2% --seeds 48".to_owned(), format!("{wide} --seeds 9")];
+    let long = [
+        format!("{wide} --jitter rank=70,share=2% --seeds 9"),
+        "sea --jitter node=17,share=2% --seeds 32".to_owned(),
+    ];
     let going = long.each_ref().map(|scenario| site.json(&format!("run {scenario} --detach")));
     site.signal(1, Signal::KILL);
     for (scenario, run) in long.iter().zip(going) {
