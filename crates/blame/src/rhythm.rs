@@ -78,6 +78,13 @@ impl Rhythm {
         rhythm.mark_lasting();
         rhythm.mark_faint();
         rhythm.sort_into_kinds();
+        // A slight loss that is like no other is scatter.
+        for step in 0..rhythm.values.len() {
+            if rhythm.is_faint(step) && rhythm.kind(step).is_none() {
+                let mark = &mut rhythm.marks[step];
+                (mark.long, mark.floor_ns) = (false, notable_ns(mark.norm.usual_ns));
+            }
+        }
         rhythm
     }
 

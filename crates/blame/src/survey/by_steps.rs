@@ -88,9 +88,9 @@ impl Run {
                 }
             }
         }
-        // Where regions have no names, only a rank's calls tell which part of the job it is in.
+        // Regions may have no names, or the same in all parts of a job. A rank's calls tell those apart.
         let cell = |((sample, mut role, region, rank), own_ns)| {
-            if role != OFF_CPU && self.summary.region_path(region).is_empty() {
+            if role != OFF_CPU {
                 let track = self.summary.place_of(rank).1;
                 role = FxBuildHasher.hash_one(calls[track * phases.len() + sample]) >> 1;
             }
@@ -132,7 +132,7 @@ fn call_bit(op: Op) -> u64 {
 /// A root or the end of a pipeline makes other calls than the rest, but does the same work.
 fn merge_small_roles(cells: &mut [Cell]) {
     let mut sizes = BTreeMap::<_, BTreeMap<u64, usize>>::new();
-    for cell in cells.iter().filter(|cell| ![0, OFF_CPU].contains(&cell.role)) {
+    for cell in cells.iter().filter(|cell| cell.role != OFF_CPU) {
         *sizes.entry((cell.sample, cell.region)).or_default().entry(cell.role).or_default() += 1;
     }
     for cell in cells {

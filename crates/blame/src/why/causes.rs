@@ -115,7 +115,9 @@ impl Search<'_> {
                 (own.rank, own.ranks) == (cause.rank, 1) && 4 * own.excess_ns.0 >= target.lost_ns()
             }),
         };
-        let lost = unusual && !why.is_mostly(CauseKind::MoreWork);
+        let slight =
+            summary.lengths.is_faint(target.step) && !why.is_mostly(CauseKind::SlowTransfers);
+        let lost = unusual && !slight && !why.is_mostly(CauseKind::MoreWork);
         if (lost || target.wait.is_some()) && !slow.iter().any(is_awaited) {
             slow.clear();
         }
