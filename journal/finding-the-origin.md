@@ -22,6 +22,8 @@ Pruning pieces that also lie on the previous step's path was considered and drop
 
 ## What counts as a stall
 
+These were the first rules. [what-is-usual.md](what-is-usual.md) says why they were replaced.
+
 Steps given an origin, in traces with no planted stall:
 
 | Rule | LAMMPS, 8 ranks (251 steps) | Jacobi on GPUs (997 steps) |

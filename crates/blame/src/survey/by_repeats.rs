@@ -191,15 +191,17 @@ fn long_pieces(mut repeats: Vec<Repeats>, least_ns: i64) -> Vec<LongPiece> {
         for own in alike {
             let repeated =
                 Some(own.norm).filter(|_| own.count >= LEAST_REPEATS).unwrap_or_default();
+            let (missing, is_work) =
+                (count - own.count as i64, own.sort.2 || own.sort.1 == Op::Compute);
             let usual_ns = common_ns.max(repeated.usual_ns);
             let limit_ns = usual_ns + usual_ns.max(repeated.scatter_ns).max(least_ns);
             found.extend(own.long.iter().filter(|long| long.0 >= limit_ns).map(
                 |&(length_ns, place)| LongPiece {
                     place,
                     gap: own.sort.2,
-                    taken_over: 2 * (own.count as i64) <= count
-                        && 8 * middle_ns * count >= length_ns
-                        || 2 * (count - own.count as i64) * middle_ns >= length_ns - middle_ns,
+                    taken_over: is_work
+                        && (2 * missing >= count && 8 * middle_ns * count >= length_ns
+                            || 2 * missing * middle_ns >= length_ns - middle_ns),
                     excess_ns: length_ns - middle_ns.max(repeated.usual_ns),
                 },
             ));

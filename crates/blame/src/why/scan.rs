@@ -117,8 +117,7 @@ impl Search<'_> {
     fn long_suspect(&mut self, long: &LongPiece, piece: &Piece) -> Result<Option<Suspect>> {
         // A server's long call that no rank with steps waits for has cost nothing.
         let is_asked = self.run.summary.group().phases().contains(&piece.phase);
-        let matters =
-            |own: &Suspect| own.kind != OriginKind::Transfer || is_asked || long.taken_over;
+        let matters = |own: &Suspect| own.kind != OriginKind::Transfer || is_asked;
         let found = self.suspect(piece)?;
         Ok(found
             .filter(matters)
