@@ -139,7 +139,7 @@ mod tests {
             for (windows, is_negated) in read.chain(plan.replayed.clone()) {
                 windows.for_each(|at| counts[at as usize] += if is_negated { -1 } else { 1 });
             }
-            assert!((0..).zip(counts).all(|(at, count)| count == wanted.contains(&at).into()));
+            assert!((0..).zip(counts).all(|(at, count)| count == i32::from(wanted.contains(&at))));
             let replayed = || plan.replayed.iter().flat_map(|(windows, _)| windows.clone());
             for own in &stored {
                 assert!(replayed().filter(|at| own.contains(at)).count() * 2 <= own.len());
