@@ -65,6 +65,10 @@ The cost is that other bytes get "unavailable" rather than a conflict while need
 | The store's simulation, now resending after rivals | 35 of 200 seeds refuse acknowledged bytes; now none of 3,000 |
 | `outages`: late on other addresses, and off for 13 minutes | 6 and 5 of 8 servers listed |
 | `voters_find_each_other_when_all_servers_have_changed_places` | No leader in 120 s |
+| `tiles_whose_holders_soon_return_are_not_rebuilt` | They are rebuilt |
 
 The harness no longer excuses a refused resend, and moves all servers to each other's addresses as one of
 its faults. On 4 clusters with full disks, 411 faults and 30,826 acknowledged chunks gave no violation.
+That was with the first engine. With the new one, two runs of about 250 faults at a load of over 100 lost no chunk
+and gave no wrong answer, but had 5 and 6 violations: runs with 18 seeds outlasted the 180 s limit, and
+questions on a trace that was being deleted got a conflict instead of "not found".
