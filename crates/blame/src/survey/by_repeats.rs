@@ -57,10 +57,10 @@ struct Repeats {
 impl Run {
     pub(super) fn survey_by_repeats(&self) -> Result<Survey> {
         let (summary, plan) = (&*self.summary, &*self.summary.plan);
-        // A farm's turns can pass for steps, with its workers in small groups or all in one.
+        // A farm's turns can pass for steps, with its workers in one group or each in its own.
         let is_loose = |group: usize| {
             plan.groups[group].steps.len() < LEAST_STEPS
-                || plan.groups.len() > 1 && plan.group_ranks(group).nth(2).is_none()
+                || plan.groups.len() > 1 && plan.group_ranks(group).nth(1).is_none()
         };
         let loose: Vec<_> = (0..plan.groups.len()).map(is_loose).collect();
         let searched =

@@ -1,5 +1,6 @@
 //! Compares the ranks of a group by what they compute in the same steps.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
@@ -21,6 +22,8 @@ const TILE_RANK_EVENTS: u64 = 64;
 const ENOUGH_STEPS: usize = 12;
 const SUSPECT_SHARDS: usize = 8;
 const LEAST_ROLE_RANKS: usize = 2;
+/// A role has a bit for each kind of call, and above those its number of collectives.
+const CALL_BITS: u64 = 56;
 
 impl Run {
     /// Every rank's load in one phase.
@@ -92,7 +95,8 @@ impl Run {
         let cell = |((sample, mut role, region, rank), own_ns)| {
             if role != OFF_CPU {
                 let track = self.summary.place_of(rank).1;
-                role = FxBuildHasher.hash_one(calls[track * phases.len() + sample]) >> 1;
+                let (made, collectives) = calls[track * phases.len() + sample];
+                role = made | ((collectives % 127) << CALL_BITS);
             }
             Cell { sample, role, region, rank, own_ns, pace_ns: own_ns }
         };
@@ -126,10 +130,11 @@ impl Run {
 /// Polls and marks come and go with the timing, and say nothing of a rank's role.
 fn call_bit(op: Op) -> u64 {
     let passing = matches!(op, Op::Test | Op::Probe | Op::Flush | Op::OffCpu(_) | Op::Resume);
-    u64::from(!passing) << (FxBuildHasher.hash_one(op) >> 58)
+    u64::from(!passing) << ((FxBuildHasher.hash_one(op) >> 32) % CALL_BITS)
 }
 
-/// A root or the end of a pipeline makes other calls than the rest, but does the same work.
+/// A root or the end of a pipeline makes other calls than the rest, but does the same work as
+/// those whose calls are most like its own.
 fn merge_small_roles(cells: &mut [Cell]) {
     let mut sizes = BTreeMap::<_, BTreeMap<u64, usize>>::new();
     for cell in cells.iter().filter(|cell| cell.role != OFF_CPU) {
@@ -138,7 +143,10 @@ fn merge_small_roles(cells: &mut [Cell]) {
     for cell in cells {
         let Some(roles) = sizes.get(&(cell.sample, cell.region)) else { continue };
         if roles.get(&cell.role).is_some_and(|&size| size < LEAST_ROLE_RANKS) {
-            cell.role = roles.iter().max_by_key(|own| own.1).map_or(0, |own| *own.0);
+            let large = roles.iter().filter(|own| *own.1 >= LEAST_ROLE_RANKS);
+            let nearest =
+                large.min_by_key(|&(role, &size)| ((role ^ cell.role).count_ones(), Reverse(size)));
+            cell.role = nearest.map_or(0, |own| *own.0);
         }
     }
 }
