@@ -12,6 +12,8 @@ use crate::menu::Job;
 use crate::reference::{Reference, runs_of};
 
 const SHOWN_VIOLATIONS: usize = 30;
+/// For so long after a disk got room again, servers may still take it for full.
+const FULL_FOR_US: u64 = 10_000_000;
 
 #[derive(Debug, Default)]
 pub struct Verdict {
@@ -58,10 +60,11 @@ impl Verdict {
             (_, Reply::Answer { .. }) => "answers",
             (
                 Call::AwaitRun { run },
-                Reply::Run { state: RunState::Published, attempt, servers, .. },
+                Reply::Run { state: RunState::Published, attempt, servers, spared, .. },
             ) if facts.first_await[run] == entry.begin_us => {
                 self.add("runs that lost their leader", usize::from(*attempt > 1));
                 self.add("runs on several servers", usize::from(*servers > 1));
+                self.add("runs that skipped events", usize::from(*spared));
                 let hit = facts.faulty(entry.begin_us, entry);
                 let asks = |it: &&Entry| matches!(it.call, Call::Submit { ordered: true, .. });
                 let ordered = facts.about[run].iter().any(asks);
@@ -71,11 +74,16 @@ impl Verdict {
                     (", ordered", ordered),
                     (", ordered with several seeds", ordered && has("seeds")),
                     (", with model costs", has("costs")),
+                    (", that skipped events", *spared),
                 ] {
                     self.add(&format!("runs hit by a fault{kind}"), usize::from(hit && is));
                 }
                 "runs published"
             }
+            (_, Reply::Away) => "calls to one server that it did not answer",
+            (Call::Restep { .. }, _) => "traces derived",
+            (Call::Revoke { .. }, _) => "users revoked",
+            (Call::Intrude { .. }, _) => "chunks that a seal lacks",
             (Call::Expect { what }, _) => &format!("waits until {what}"),
             (_, Reply::Error(error)) => &format!("refusals: {:?}", error.kind),
             _ => "other calls",
@@ -113,6 +121,7 @@ struct Facts<'a> {
     about: BTreeMap<RunId, Vec<&'a Entry>>,
     first_await: BTreeMap<RunId, u64>,
     trace_deletions: BTreeMap<TraceId, &'a Entry>,
+    revocations: BTreeMap<&'a String, &'a Entry>,
     faults: Vec<&'a Entry>,
 }
 
@@ -162,6 +171,9 @@ impl<'a> Facts<'a> {
                 (Call::DeleteTrace { trace }, _) => {
                     facts.trace_deletions.insert(*trace, entry);
                 }
+                (Call::Revoke { user }, _) => {
+                    facts.revocations.insert(user, entry);
+                }
                 (Call::Fault { .. }, _) => facts.faults.push(entry),
                 _ => {}
             }
@@ -182,6 +194,14 @@ impl<'a> Facts<'a> {
             (_, Reply::Error(error)) => {
                 unless(self.excuses(entry, error), "an error with no excuse")
             }
+            (_, Reply::Away) => Ok(()),
+            (Call::Intrude { .. }, _) => {
+                Err("promise 1: a sealed trace took a chunk that it lacks")
+            }
+            (Call::UseToken { user }, _) => unless(
+                self.revocations.get(user).is_none_or(|it| it.end_us >= entry.begin_us),
+                "a revoked token works",
+            ),
             (Call::Upload { chunks, sealed }, _) => chunks
                 .iter()
                 .try_for_each(|(key, hash)| self.check_taken(key, hash, *sealed, entry)),
@@ -240,7 +260,10 @@ impl<'a> Facts<'a> {
     }
 
     fn is_deleted_before(&self, run: RunId, entry: &Entry) -> bool {
-        self.deletions(run).any(|it| it.end_us < entry.begin_us && matches!(it.reply, Reply::Done))
+        let is_gone = |it: &&Entry| matches!(&it.reply, Reply::Error(error) if error.kind == ErrorKind::NotFound);
+        let seen_gone = self.about.get(&run).into_iter().flatten().copied().filter(is_gone);
+        let done = self.deletions(run).filter(|it| matches!(it.reply, Reply::Done));
+        done.chain(seen_gone).any(|it| it.end_us < entry.begin_us)
     }
 
     fn may_be_deleted(&self, run: RunId, entry: &Entry) -> bool {
@@ -281,8 +304,26 @@ impl<'a> Facts<'a> {
         let run = run_of(entry);
         let deleted = run.is_some_and(|run| self.may_be_deleted(run, entry));
         match (error.kind, &entry.call) {
-            (ErrorKind::Full, Call::Upload { .. } | Call::Send { .. } | Call::Submit { .. }) => {
-                error.refusal.is_some() && self.faulty(0, entry)
+            (
+                ErrorKind::Full,
+                Call::Upload { .. }
+                | Call::Send { .. }
+                | Call::Submit { .. }
+                | Call::Intrude { .. },
+            ) => {
+                let fills = |fault: &&Entry| {
+                    matches!(&fault.call, Call::Fault { kind, .. } if kind.starts_with("FullDisk") || kind == "Outside")
+                        && fault.begin_us < entry.end_us
+                        && fault.end_us + FULL_FOR_US > entry.begin_us
+                };
+                error.refusal.is_some() && self.faults.iter().any(fills)
+            }
+            (ErrorKind::Conflict, Call::Intrude { .. }) => true,
+            (ErrorKind::NotFound, Call::Intrude { trace }) => {
+                self.trace_deletions.get(trace).is_some_and(|it| it.begin_us < entry.end_us)
+            }
+            (ErrorKind::Unauthenticated, Call::UseToken { user }) => {
+                self.revocations.get(user).is_some_and(|it| it.begin_us < entry.end_us)
             }
             (ErrorKind::NotFound, _) => deleted,
             // After a race, a read must say which bytes it means.

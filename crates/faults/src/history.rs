@@ -40,8 +40,19 @@ pub enum Call {
         key: Key,
         hash: Option<String>,
     },
+    /// A chunk that the trace's seal lacks.
+    Intrude {
+        trace: TraceId,
+    },
     Send {
         name: String,
+    },
+    Restep {
+        name: String,
+    },
+    /// Asks again for the build of a trace whose build has not failed.
+    Rebuild {
+        trace: TraceId,
     },
     AwaitTrace {
         name: String,
@@ -75,6 +86,17 @@ pub enum Call {
         run: RunId,
         question: Question,
     },
+    /// With the harness's own token.
+    Grant {
+        user: String,
+    },
+    /// With a token of that user, which may be one that it made with another.
+    UseToken {
+        user: String,
+    },
+    Revoke {
+        user: String,
+    },
     /// Lasts until the fault is undone.
     Fault {
         kind: String,
@@ -91,11 +113,28 @@ pub enum Call {
 pub enum Reply {
     Done,
     Hash(String),
-    Trace { trace: TraceId, run: RunId, summary: String },
-    Run { run: RunId, state: RunState, attempt: u32, servers: u32, result: Option<String> },
+    Trace {
+        trace: TraceId,
+        run: RunId,
+        summary: String,
+    },
+    Run {
+        run: RunId,
+        state: RunState,
+        attempt: u32,
+        servers: u32,
+        /// Whether it simulated fewer events than its timelines have.
+        spared: bool,
+        result: Option<String>,
+    },
     Runs(Vec<RunId>),
-    Answer { run: RunId, hash: String },
+    Answer {
+        run: RunId,
+        hash: String,
+    },
     Error(ApiError),
+    /// The one server that was asked, once, was silent or said "unavailable".
+    Away,
     Hung,
 }
 

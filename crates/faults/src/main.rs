@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Args, Parser, Subcommand};
-use ripplecast_api::{Client, ClientConfig};
+use ripplecast_api::ClientConfig;
 use ripplecast_faults::{Directed, Size, Trial, judge};
 
 /// Records what clients see while servers fail, and checks it against the promises
@@ -97,7 +97,7 @@ fn main() -> anyhow::Result<ExitCode> {
         }
         Command::Watch(common) => {
             let config = ClientConfig::from_env().context("RIPPLECAST_URL is not set")?;
-            common.trial(0).watch(&Client::new(&config)?)?;
+            common.trial(0).watch(&config)?;
             common.dir
         }
         Command::Direct { which, dir } => {

@@ -5,6 +5,7 @@
 use fastrand::Rng;
 use ripplecast_api::Scenario;
 use ripplecast_synth::Spec;
+use ripplecast_trace::StepChoice;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -22,6 +23,8 @@ pub struct Workload {
     pattern: String,
     ranks: u32,
     steps: u32,
+    /// Whether it is made by `restep`, with two steps as one.
+    pub is_derived: bool,
 }
 
 impl Workload {
@@ -48,8 +51,17 @@ impl Workload {
             pattern: pattern.into(),
             ranks,
             steps,
+            is_derived: false,
         };
         table.iter().map(workload).collect()
+    }
+
+    pub fn derived(&self) -> Self {
+        Self { is_derived: true, ..self.clone() }
+    }
+
+    pub fn step_choice(&self) -> StepChoice {
+        StepChoice::Count(self.steps / 2)
     }
 
     pub fn spec(&self) -> Spec {
@@ -83,7 +95,25 @@ impl Job {
             // The order at shared network cards matters.
             &[("costs", "model")],
         ];
-        let flags = SCENARIOS[rng.usize(..SCENARIOS.len())].iter();
+        Self::with(workload, SCENARIOS[rng.usize(..SCENARIOS.len())])
+    }
+
+    /// One that selects few ranks, so that the planner may simulate only what differs.
+    pub fn draw_local(workload: Workload, rng: &mut Rng) -> Self {
+        const SCENARIOS: [&[(&str, &str)]; 5] = [
+            &[("jitter", "rank=32..39,share=2%"), ("seed", "1")],
+            &[("jitter", "rank=9,share=5%"), ("seeds", "10")],
+            // Takes out the stall, so the differences are negative.
+            &[("slow-compute", "rank=7,by=-90%")],
+            &[("delay", "rank=5,step=3,for=100ms"), ("slow-comm", "rank=100,by=300%")],
+            // May spread too far, so that the run goes on over all ranks.
+            &[("slow-compute", "rank=3,70,130,by=200%")],
+        ];
+        Self::with(workload, SCENARIOS[rng.usize(..SCENARIOS.len())])
+    }
+
+    fn with(workload: Workload, flags: &[(&str, &str)]) -> Self {
+        let flags = flags.iter();
         Self { workload, flags: flags.map(|&(name, text)| (name.into(), text.into())).collect() }
     }
 

@@ -15,6 +15,7 @@ use crate::history::{Call, History, Reply};
 
 /// After so many rounds, everything that is under way must end before the next.
 const CALM_EVERY: u32 = 12;
+const FORGET_PATIENCE: Duration = Duration::from_secs(15);
 /// What that must happen in spite of, if anything.
 const OUTAGES: [Option<Fault>; 5] = [None, None, Some(Kill), Some(Pause), Some(Isolate)];
 
@@ -42,6 +43,8 @@ enum Fault {
     FlipPacks,
     FlipRaftLog,
     Drain,
+    /// Killed and declared lost. It returns with its disk, or with an empty one.
+    Forget,
 }
 
 use Fault::*;
@@ -63,7 +66,7 @@ const PASSING: [Fault; 15] = [
     FlipCache,
     FullDisk,
 ];
-const LASTING: [Fault; 7] = [Wipe, OldDisk, FlipPacks, Wipe, FlipRaftLog, OldDisk, Drain];
+const LASTING: [Fault; 8] = [Wipe, OldDisk, FlipPacks, Wipe, FlipRaftLog, OldDisk, Drain, Forget];
 
 pub struct Nemesis<'a> {
     pub cluster: &'a mut Cluster,
@@ -182,6 +185,7 @@ impl Nemesis<'_> {
             return Ok(false);
         }
         let drained = going.iter().find(|it| it.1 == Drain).map(|it| it.2[0]);
+        let forgotten = going.iter().find(|it| it.1 == Forget).map(|it| it.2[0]);
         self.cluster.network.links.send_modify(|links| links.cut.clear());
         for (number, fault, servers) in going {
             for &index in servers.iter().filter(|_| fault == FullDisk) {
@@ -198,9 +202,15 @@ impl Nemesis<'_> {
                     Err(ApiError::internal(format!("server {index} ended with {status}")))
                 });
             }
-            self.cluster.revive(index)?;
+            if Some(index) != forgotten {
+                self.cluster.revive(index)?;
+            }
         }
-        drained.map_or(Ok(true), |index| self.replace_drained(index))
+        match (drained, forgotten) {
+            (Some(index), _) => self.replace_drained(index),
+            (_, Some(index)) => self.forget(index),
+            _ => Ok(true),
+        }
     }
 
     fn inject(&mut self, fault: Fault, servers: &[usize]) -> anyhow::Result<()> {
@@ -220,7 +230,7 @@ impl Nemesis<'_> {
                 cluster.network.links.send_modify(|it| *it.resets.entry(first).or_default() += 1)
             }
             Pause => cluster.signal(first, Signal::STOP),
-            Kill | KillAll => {
+            Kill | KillAll | Forget => {
                 servers.iter().for_each(|&index| cluster.signal(index, Signal::KILL));
                 servers.iter().for_each(|&index| cluster.kill(index));
             }
@@ -251,6 +261,20 @@ impl Nemesis<'_> {
             Drain => drop(cluster.client.drain(&cluster.servers[first].advertised)?),
         }
         Ok(())
+    }
+
+    /// Of three voters, one that has restarted too waits for this one, so it may not get done.
+    fn forget(&mut self, index: usize) -> anyhow::Result<bool> {
+        let (server, began) = (&self.cluster.servers[index], Instant::now());
+        let client = self.cluster.client.with_patience(Duration::ZERO);
+        while began.elapsed() < FORGET_PATIENCE && client.forget(&server.advertised).is_err() {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        if self.rng.bool() {
+            disk::wipe(&server.data)?;
+        }
+        self.cluster.revive(index)?;
+        Ok(true)
     }
 
     fn replace_drained(&mut self, index: usize) -> anyhow::Result<bool> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use ripplecast_api::{ApiError, Client};
+use ripplecast_api::{ApiError, Client, ClientConfig};
 
 use crate::check::Verdict;
 use crate::cluster::Cluster;
@@ -31,11 +31,12 @@ pub struct Trial {
 
 impl Trial {
     /// Loads a cluster while somebody else injects faults, which must stop when `length` is over.
-    pub fn watch(&self, client: &Client) -> anyhow::Result<()> {
+    pub fn watch(&self, config: &ClientConfig) -> anyhow::Result<()> {
+        let client = Client::new(config)?;
         client.status()?;
         let history = Arc::new(History::create(&self.dir)?);
         let faults = history.begin(Call::Fault { kind: "Outside".into(), servers: Vec::new() });
-        let load = Load::start(client, history.clone(), self.size, self.seed);
+        let load = Load::start(config, history.clone(), self.size, self.seed)?;
         std::thread::sleep(self.length);
         history.end(faults, Reply::Done);
         load.finish(LIMIT);
@@ -60,16 +61,27 @@ impl Trial {
         let history = Arc::new(History::create(&self.dir)?);
         let mut cluster = Cluster::start(binary, &self.dir, servers, own_disks)?;
         if cluster.expect_whole(&history, LIMIT) {
-            let load = Load::start(&cluster.client, history.clone(), self.size, self.seed);
+            let config = ClientConfig::new(cluster.client.servers().join(","), None);
+            let load = Load::start(&config, history.clone(), self.size, self.seed)?;
             let rng = Rng::with_seed(!self.seed);
             let nemesis = Nemesis { cluster: &mut cluster, history: &history, rng, limit: LIMIT };
             if nemesis.run(self.length, least_faults)? {
                 load.finish(LIMIT);
                 cluster.expect_whole(&history, LIMIT);
+                history.record(Call::Expect { what: "no deleted trace is back".into() }, || {
+                    match cluster.client.traces()?.traces.first() {
+                        Some(trace) => Err(ApiError::internal(format!("{trace:?}"))),
+                        None => Ok(Reply::Done),
+                    }
+                });
                 let stored = cluster.servers.iter().map(|server| server.data.join("store"));
                 history.expect("deleting frees the space", LIMIT, || {
                     stored.clone().all(|store| disk::used_bytes(&store) == 0)
                 });
+            } else if let Ok(mut list) = cluster.client.runs(None) {
+                // Their progress tells a slow run from a stuck one.
+                list.runs.retain(|run| !run.state.is_final());
+                std::fs::write(self.dir.join("unfinished.json"), serde_json::to_vec(&list)?)?;
             }
         }
         for server in &cluster.servers {

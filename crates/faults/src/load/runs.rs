@@ -6,6 +6,7 @@ use ripplecast_api::RunId;
 use ripplecast_synth::Spec;
 use ripplecast_trace::RankId;
 
+use super::stale::News;
 use super::user::{Trace, User, key_of};
 use crate::menu::{Job, Workload};
 
@@ -24,6 +25,7 @@ pub(super) fn keep_running(mut user: User, workloads: &[Workload]) {
         if kept.len() > KEPT_RUNS {
             let (trace, run) = kept.pop_front().expect("there are several");
             user.race(|user| user.ask_anything(trace, run), |user| user.delete_run(run));
+            user.team.tell(News::Run(trace.clone(), run));
             user.look(run);
         }
         if !user.goes_on(400) {
@@ -57,6 +59,7 @@ fn run_once(user: &mut User, trace: &Trace) -> Option<RunId> {
         _ => {}
     }
     user.await_run(run);
+    user.team.tell(News::Run(trace.clone(), run));
     user.ask_anything(trace, run);
     user.look(run);
     Some(run)
@@ -79,6 +82,7 @@ pub(super) fn keep_importing(mut user: User, workloads: &[Workload]) {
             );
         }
         let Some(trace) = user.await_trace(&name, workload) else { continue };
+        user.team.tell(News::Sealed(trace.id));
         contradict(&mut user, &trace, &part("0/64"));
         user.ask_anything(&trace, trace.recorded);
         if workload == &workloads[workloads.len() - 1] && user.rng.bool() {
@@ -91,6 +95,7 @@ pub(super) fn keep_importing(mut user: User, workloads: &[Workload]) {
             |user| user.ask_anything(&trace, trace.recorded),
             |user| user.delete_trace(&name, trace.id),
         );
+        user.team.tell(News::Run(trace.clone(), trace.recorded));
         last.into_iter().for_each(|run| user.look(run));
     }
 }

@@ -1,20 +1,23 @@
 //! One client's calls, each recorded, and each sent to the servers in a new random order.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use ripplecast_api::upload::{BatchWriter, UploadInfo, UploadLimits, UploadRequest, Uploader};
+use ripplecast_api::upload::{
+    BatchWriter, SealReply, UploadInfo, UploadLimits, UploadRequest, Uploader,
+};
 use ripplecast_api::{
-    ApiError, Client, Deleted, ErrorKind, Protocol, RunId, RunInfo, RunRequest, TraceId, Wait,
-    request_key,
+    ApiError, Client, Deleted, ErrorKind, Protocol, RestepRequest, RunId, RunInfo, RunRequest,
+    TraceId, TraceInfo, Wait, request_key,
 };
 use ripplecast_synth::Spec;
 use ripplecast_trace::{Chunk, TraceHeader};
 use serde_json::json;
 
+use super::Team;
 use crate::history::{Call, History, Key, Reply, hash};
 use crate::menu::{Job, Question, Workload};
 
@@ -33,12 +36,32 @@ pub struct User {
     pub rng: Rng,
     client: Client,
     history: Arc<History>,
-    stopping: Arc<AtomicBool>,
+    pub(super) team: Arc<Team>,
+    /// Whether it asks one server, and each thing once.
+    is_pinned: bool,
 }
 
 impl User {
-    pub fn new(client: &Client, history: Arc<History>, rng: Rng, stop: Arc<AtomicBool>) -> Self {
-        Self { rng, client: client.with_patience(PATIENCE), history, stopping: stop }
+    pub fn new(client: &Client, history: Arc<History>, rng: Rng, team: Arc<Team>) -> Self {
+        Self { rng, client: client.with_patience(PATIENCE), history, team, is_pinned: false }
+    }
+
+    /// Another user, with this client as it is.
+    pub(super) fn twin(&mut self, client: Client) -> Self {
+        let (history, team) = (self.history.clone(), self.team.clone());
+        Self { rng: self.rng.fork(), client, history, team, is_pinned: self.is_pinned }
+    }
+
+    /// Asks only this server, whatever state it is in.
+    pub(super) fn pinned(self, url: &str) -> Self {
+        let client = self.client.at([url]).expect("this address was accepted before");
+        Self { client: client.with_patience(Duration::ZERO), is_pinned: true, ..self }
+    }
+
+    /// The same user with another token.
+    pub(super) fn holding(&mut self, token: &Client) -> Self {
+        let client = token.at(self.client.servers().iter()).expect("these were accepted before");
+        self.twin(client.with_patience(if self.is_pinned { Duration::ZERO } else { PATIENCE }))
     }
 
     /// Does two things at once, the second after a short random while.
@@ -47,8 +70,7 @@ impl User {
         first: impl FnOnce(&mut Self) -> A + Send,
         second: impl FnOnce(&mut Self) -> B,
     ) -> (A, B) {
-        let (history, stopping) = (self.history.clone(), self.stopping.clone());
-        let mut twin = Self::new(&self.client, history, self.rng.fork(), stopping);
+        let mut twin = self.twin(self.client.clone());
         std::thread::scope(|scope| {
             let first = scope.spawn(move || first(&mut twin));
             let most_us = 1 << self.rng.u32(..17);
@@ -61,17 +83,25 @@ impl User {
     /// Rests a little, and says whether there is more to do.
     pub fn goes_on(&mut self, most_rest_ms: u64) -> bool {
         std::thread::sleep(Duration::from_millis(self.rng.u64(..=most_rest_ms)));
-        !self.stopping.load(Ordering::Relaxed)
+        !self.team.stopping.load(Ordering::Relaxed)
     }
 
     /// A refusal for lack of room is recorded, and the call made again.
-    fn call(&mut self, call: Call, make: impl Fn(&Client) -> Result<Reply, ApiError>) -> Reply {
+    pub(super) fn call(
+        &mut self,
+        call: Call,
+        make: impl Fn(&Client) -> Result<Reply, ApiError>,
+    ) -> Reply {
         let mut urls = self.client.servers().to_vec();
         self.rng.shuffle(&mut urls);
         let client = self.client.at(urls).expect("these addresses were accepted before");
+        let make = || match make(&client) {
+            Err(error) if self.is_pinned && error.is_transient() => Ok(Reply::Away),
+            reply => reply,
+        };
         loop {
-            match self.history.record(call.clone(), || make(&client)) {
-                Reply::Error(error) if error.kind == ErrorKind::Full => {
+            match self.history.record(call.clone(), make) {
+                Reply::Error(error) if error.kind == ErrorKind::Full && !self.is_pinned => {
                     std::thread::sleep(Duration::from_millis(500));
                 }
                 reply => return reply,
@@ -95,12 +125,15 @@ impl User {
 
     /// Whether the chunks were acknowledged.
     pub fn upload(&mut self, trace: TraceId, chunks: &[Chunk], sealed: bool) -> bool {
+        let keys = chunks.iter().map(|chunk| (key_of(trace, chunk), hash(&chunk.bytes))).collect();
+        self.post_chunks(Call::Upload { chunks: keys, sealed }, trace, chunks)
+    }
+
+    pub(super) fn post_chunks(&mut self, call: Call, trace: TraceId, chunks: &[Chunk]) -> bool {
         let mut batch = BatchWriter::default();
         chunks.iter().for_each(|chunk| batch.chunk(chunk));
         let body: Bytes = batch.finish();
-        let chunks =
-            chunks.iter().map(|chunk| (key_of(trace, chunk), hash(&chunk.bytes))).collect();
-        let reply = self.call(Call::Upload { chunks, sealed }, |client| {
+        let reply = self.call(call, |client| {
             client.post_bytes(&format!("/v1/uploads/{trace}/chunks"), body.clone())?;
             Ok(Reply::Done)
         });
@@ -149,7 +182,31 @@ impl User {
     pub fn import(&mut self, workload: &Workload) -> Option<Trace> {
         let name = Self::new_name();
         self.send(&name, &workload.spec(), true);
-        self.await_trace(&name, workload)
+        if !workload.is_derived {
+            return self.await_trace(&name, workload);
+        }
+        // The source goes before either is built, so only the copy keeps the chunks.
+        let copy = self.restep(&name, workload);
+        self.delete_trace(&name, self.client.trace(&name).ok()?.id);
+        self.await_trace(&copy, workload)
+    }
+
+    /// Gives the new trace's name.
+    pub fn restep(&mut self, source: &str, workload: &Workload) -> String {
+        let (name, steps) = (Self::new_name(), workload.step_choice());
+        let request = RestepRequest { name: name.clone(), steps, first_step: None };
+        self.call(Call::Restep { name: name.clone() }, |client| {
+            client.post::<TraceInfo>(&format!("/v1/traces/{source}/restep"), &request)?;
+            Ok(Reply::Done)
+        });
+        name
+    }
+
+    pub fn rebuild(&mut self, trace: TraceId) {
+        self.call(Call::Rebuild { trace }, |client| {
+            client.post::<SealReply>(&format!("/v1/uploads/{trace}/seal"), &json!({}))?;
+            Ok(Reply::Done)
+        });
     }
 
     pub fn delete_trace(&mut self, name: &str, trace: TraceId) {
@@ -211,12 +268,15 @@ impl User {
         self.call(call, |client| {
             let RunInfo { run, state, attempt, summary, error, .. } = make(client)?;
             let servers = summary.as_ref().map_or(0, |summary| summary.servers);
+            let spared = summary.as_ref().is_some_and(|it| {
+                it.simulated_events < it.events && it.variants.len() == 1 && attempt == 1
+            });
             let result = summary.map(|it| {
                 let result = json!([it.digest, it.total_ns, it.events, it.variants]).to_string();
                 history.keep(result.as_bytes())
             });
             let result = result.or(error.map(|error| error.to_string()));
-            Ok(Reply::Run { run, state, attempt, servers, result })
+            Ok(Reply::Run { run, state, attempt, servers, spared, result })
         })
     }
 
