@@ -125,6 +125,7 @@ fn clients_that_stop_reading_their_exports_do_not_block_others() {
     // Without help, the others would hold their places for two minutes.
     socket.set_read_timeout(Some(Duration::from_secs(90))).unwrap();
     assert_eq!(status(&mut socket), *b"HTTP/1.1 200");
+    assert!(BufReader::new(socket).lines().any(|line| line.unwrap().contains("allreduce")));
 
     // The export got its place because one of them lost theirs, and that one's file has no end.
     let is_cut_short = |socket: &mut TcpStream| {

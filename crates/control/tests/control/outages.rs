@@ -184,10 +184,8 @@ fn three_hundred_servers_outlast_their_leader_and_a_cut_through_the_middle() {
         let published =
             witness.until(|c| c.runs.values().find(|it| it.state == RunState::Published).map(drop));
         let published = timeout(ms(20_000), published).await.map(|()| lost.elapsed());
-        sleep(ms(20_000).saturating_sub(lost.elapsed())).await;
-        while cluster.records() < whole && lost.elapsed() < ms(60_000) {
-            sleep(ms(500)).await;
-        }
+        // A leader that doubts itself takes up to 30 s to mark a server down.
+        sleep(ms(60_000).saturating_sub(lost.elapsed())).await;
         let (down, copies) = (ever_down.lock().len(), cluster.records());
         println!("{down} marked down, {copies} copies for {whole}, published after {published:?}");
         assert!(down == 2 && copies == whole && published.is_ok());
@@ -198,6 +196,8 @@ fn three_hundred_servers_outlast_their_leader_and_a_cut_through_the_middle() {
             assert!(returned.elapsed() < ms(30_000), "its copies are handed back");
             sleep(ms(500)).await;
         }
+        cluster.repaired().await;
+        assert_eq!(cluster.records(), whole);
 
         // These are marked down in the end, but nothing is copied for so many so soon.
         let far = &cluster.workers()[150..];
@@ -208,7 +208,7 @@ fn three_hundred_servers_outlast_their_leader_and_a_cut_through_the_middle() {
             world.network.cut(&address(near), &address(far));
             world.network.cut(&address(far), &address(near));
         }
-        sleep(ms(45_000)).await;
+        sleep(ms(60_000)).await;
         assert_eq!(world.newest().needed().count(), far.len());
         assert_eq!(cluster.records(), whole);
         world.network.heal();

@@ -25,7 +25,8 @@ impl Dice {
 
 /// Messages and collectives in one global order, at times that fit it loosely or not at all.
 /// `chaos` is the percentage of parts that are replaced by any part whatever.
-fn program(seed: u64, chaos: u64) -> MemoryTrace {
+/// Without `places`, a scan does not give its rank in the communicator, as a table need not.
+fn program(seed: u64, chaos: u64, places: bool) -> MemoryTrace {
     use Collective::*;
     use PartKind::{
         BufferedSend, Cancelled, Complete, Freed, Matched, MatchedProbe, MatchedRecv, Probe, Recv,
@@ -50,7 +51,7 @@ fn program(seed: u64, chaos: u64) -> MemoryTrace {
                 Op::Collective(kind),
                 Part {
                     comm: CommId(comm.into()),
-                    tag: (rank - comm) as i32,
+                    tag: if places { (rank - comm) as i32 } else { 0 },
                     ..part(PartKind::Collective(kind), from)
                 },
             )
@@ -130,7 +131,11 @@ fn program(seed: u64, chaos: u64) -> MemoryTrace {
 
 /// Whether the trace was built.
 fn check(seed: u64, chaos: u64) -> bool {
-    let trace = program(seed, chaos);
+    check_one(seed, chaos, true) & check_one(seed, chaos, false)
+}
+
+fn check_one(seed: u64, chaos: u64, places: bool) -> bool {
+    let trace = program(seed, chaos, places);
     let whole = match build_in_memory(&trace) {
         Ok(graph) => graph,
         Err(BuildError::Refused { .. }) => return false,
@@ -151,7 +156,11 @@ fn check(seed: u64, chaos: u64) -> bool {
 #[test]
 fn a_possible_program_is_built_whatever_its_clocks_say() {
     (0..seeds()).for_each(|seed| {
-        assert!(check(seed, 0), "seed {seed}: {}", build_in_memory(&program(seed, 0)).unwrap_err())
+        assert!(
+            check(seed, 0),
+            "seed {seed}: {}",
+            build_in_memory(&program(seed, 0, false)).unwrap_err()
+        )
     });
 }
 

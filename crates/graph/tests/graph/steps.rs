@@ -2,7 +2,11 @@
 
 use ripplecast_graph::{MemoryGraph, build_in_memory, build_with_steps};
 use ripplecast_synth::{Pattern, Spec, Stall};
-use ripplecast_trace::{MemoryTrace, Nanos, Op, RankId, Step, StepChoice, TraceBuilder};
+use ripplecast_trace::{
+    ChunkSink, MemoryTrace, Nanos, Op, RankId, Step, StepChoice, TraceBuilder, TraceHeader,
+};
+
+use crate::replay::as_recorded;
 
 const US: i64 = 1_000;
 const MS: i64 = 1_000_000;
@@ -90,9 +94,20 @@ fn every_pattern_gives_its_number_of_steps_despite_a_stall() {
     for (name, pattern) in Pattern::NAMES {
         let stall = Stall { rank: RankId(5), step: Step(9), length: Nanos(300 * MS) };
         let spec = Spec { stalls: vec![stall], ..Spec::new(pattern, 32, 33, 11) };
-        let graph = build_with_steps(&spec.in_memory(), StepChoice::Pattern).unwrap();
+        let trace = spec.in_memory();
+        trace.begin(&TraceHeader { first_step: Some(100), ..trace.header() }).unwrap();
+        let graph = build_with_steps(&trace, StepChoice::Pattern).unwrap();
         let (ranks, steps) = groups(&graph)[0];
         assert!(steps == 33 && ranks >= 28, "{name}: {}", graph.report.steps_from);
+        let timeline = as_recorded(&graph);
+        for (rank, entries) in
+            timeline.iter().enumerate().filter(|it| graph.plan.rank_group[it.0] == 0)
+        {
+            let steps = entries.iter().filter_map(|entry| graph.plan.step_of(entry.phase));
+            let mut found: Vec<_> = steps.map(|step| step.0).collect();
+            found.dedup();
+            assert!(found.iter().copied().eq(100..133), "{name}, rank {rank}: {found:?}");
+        }
     }
 }
 

@@ -21,6 +21,7 @@ fn matches_the_oracle_in(graphs: &[MemoryGraph], cases: &[Case], splits: &[u32],
     for case in cases {
         let (expected, mut first) = (oracle::replay(&graphs[0], case), None);
         for (layout, graph) in graphs.iter().enumerate() {
+            let mut own_outline = None;
             for (&partitions, protocol) in
                 splits.iter().flat_map(|n| [(n, Protocol::Ahead), (n, Protocol::Ordered)])
             {
@@ -37,6 +38,7 @@ fn matches_the_oracle_in(graphs: &[MemoryGraph], cases: &[Case], splits: &[u32],
                     "{place}"
                 );
                 assert!(run.traffic.data_messages == 0 || partitions > 1, "{place}");
+                assert!(own_outline.get_or_insert_with(|| outline.clone()) == outline, "{place}");
                 let waits = outline
                     .phases
                     .iter()
@@ -53,8 +55,12 @@ fn matches_the_oracle(pattern: Pattern) {
     let graphs = [graph(&trace), laid_out(&trace, None, 23), laid_out(&trace, Some(700), 5)];
     matches_the_oracle_in(&graphs[..1], &Case::all(), &[1, 2, 7, 64], &pattern.to_string());
     matches_the_oracle_in(&graphs, &Case::all(), &[2], &pattern.to_string());
-    let split = graphs[0].run(&scenario(""), 7, Protocol::Ahead).unwrap();
-    assert!(split.traffic.data_messages > 0);
+    for (partitions, protocol) in
+        [(2, Protocol::Ordered), (7, Protocol::Ahead), (64, Protocol::Ahead)]
+    {
+        let split = graphs[0].run(&scenario(""), partitions, protocol).unwrap();
+        assert!(split.traffic.data_messages > 0);
+    }
 }
 
 pub fn random_program(seed: u64) -> MemoryTrace {
