@@ -93,6 +93,16 @@ fn one_way_messages(members: &[Sample]) -> Vec<Message> {
     pairs.into_iter().map(message).collect()
 }
 
+/// The pairs of a sparse all-to-all. Its halves are sorted by role, and then by rank.
+fn sparse_messages(halves: &[Sample]) -> impl Iterator<Item = Message> {
+    let members =
+        &halves[..halves.partition_point(|half| matches!(half.role, Role::Collective(_)))];
+    halves.iter().filter(|half| half.role == Role::From).filter_map(|receive| {
+        let sender = members.binary_search_by_key(&receive.peer, |member| member.rank).ok()?;
+        Some(Message { bytes: receive.bytes, ..Message::between(&members[sender], receive) })
+    })
+}
+
 impl<'a> Evidence<'a> {
     /// `samples` are sorted.
     pub fn of(samples: &'a [Sample]) -> Self {
@@ -105,7 +115,7 @@ impl<'a> Evidence<'a> {
             Role::Collective(kind) => synchronises(kind) && member.peer != SPARSE,
             _ => false,
         };
-        let is_source = |half: &Sample| half.role.sends() || half.role == Role::To;
+        let is_source = |half: &Sample| half.role.sends();
         for same in samples.chunk_by(|a, b| a.key == b.key) {
             match same {
                 [a, b] if a.rank != b.rank && is_source(a) != is_source(b) => {
@@ -114,7 +124,9 @@ impl<'a> Evidence<'a> {
                 }
                 [_, _, ..] if same.iter().all(meets) => meetings.push(same),
                 [_, _, ..] if same.iter().all(may_meet) => loose.push(same),
-                _ => messages.extend(one_way_messages(same)),
+                _ => {
+                    messages.extend(one_way_messages(same).into_iter().chain(sparse_messages(same)))
+                }
             }
         }
         messages.sort_by_key(|message| (message.to, message.from, message.sent_ns));

@@ -2,8 +2,8 @@
 
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{
-    ChunkBody, ChunkSink, ClockSample, Collective, Event, MemoryTrace, Nanos, RankId, RankWriter,
-    TraceBuilder,
+    ChunkBody, ChunkSink, ClockSample, Collective, Event, MemoryTrace, Nanos, Op, PartKind, RankId,
+    RankWriter, TraceBuilder,
 };
 
 use crate::replay::{Timeline, as_recorded, build, recorded};
@@ -215,4 +215,28 @@ fn the_ranks_of_a_node_keep_one_clock() {
         assert_eq!(error_ns(rank), error_ns(rank / 8 * 8), "rank {rank}");
     }
     assert!(worst_error_ns(&timeline, &truth) < 10_000);
+}
+
+#[test]
+fn clocks_are_repaired_from_sparse_all_to_alls() {
+    let mut trace = TraceBuilder::new(4);
+    for step in 0..40 {
+        let work_ns = |rank| 1_000_000 + dice(rank, step) % 200_000;
+        let entries = [0, 1, 2, 3].map(|rank| trace.rank(rank).compute(work_ns(rank)).now_ns());
+        for rank in 0..4 {
+            let (own, peers) = (trace.rank(rank), [(rank + 1) % 4, (rank + 3) % 4]);
+            let mut parts = vec![own.part(PartKind::SparseAlltoall, RankId::NONE.0, None)];
+            for kind in [PartKind::From, PartKind::To] {
+                parts.extend(peers.map(|peer| own.part(kind, peer, None)));
+            }
+            let last_ns =
+                peers.iter().fold(own.now_ns(), |ns, &peer| ns.max(entries[peer as usize]));
+            own.call(Op::Collective(Collective::Alltoall), &parts, last_ns + 2000);
+        }
+    }
+    let truth = trace.finish();
+    let misread = |rank, time_ns| time_ns + i64::from(rank) * 300_000_000;
+    let error_ns =
+        worst_error_ns(&as_recorded(&build(&skewed(&truth, false, misread), None)), &truth);
+    assert!(error_ns < 10_000, "{error_ns} ns");
 }
