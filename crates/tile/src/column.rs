@@ -156,10 +156,10 @@ pub fn unpack(bytes: &mut &[u8], count: usize) -> Result<Vec<u32>, TileError> {
 
 /// A count, then each value in the fewest of 1, 2 or 4 bytes that holds them all.
 pub(crate) fn narrow(values: &[u32], out: &mut Vec<u8>) {
-    let width = match values.iter().max() {
-        None | Some(0..=0xff) => 1,
-        Some(0x100..=0xffff) => 2,
-        Some(_) => 4,
+    let width = match values.iter().fold(0, |any, value| any | value) {
+        0..=0xff => 1,
+        0x100..=0xffff => 2,
+        _ => 4,
     };
     out.extend((values.len() as u32).to_le_bytes());
     out.push(width);

@@ -5,6 +5,8 @@
 
 use std::hint::cold_path;
 
+use ripplecast_trace::with_newer_instructions;
+
 use crate::program::LANES;
 
 pub const PADDING: [u8; 8] = [0; 8];
@@ -13,9 +15,13 @@ const MAX_PACKED_BITS: u32 = 56;
 const BASE_BYTES: [usize; 4] = [0, 1, 2, 4];
 const MAX_PACK_BYTES: usize = 5 + 8 * LANES;
 
-#[inline]
+#[inline(always)]
 pub fn push(values: &[i64], out: &mut Vec<u8>) {
-    let (least, most) = values.iter().fold((i64::MAX, 0), |(a, b), &v| (a.min(v), b.max(v)));
+    let bounds = |(least, most): (i64, i64), &value: &i64| (least.min(value), most.max(value));
+    let (least, most) = match values.as_array::<LANES>() {
+        Some(all) => all.iter().fold((i64::MAX, 0), bounds),
+        None => values.iter().fold((i64::MAX, 0), bounds),
+    };
     assert!(least >= 0 && values.len() <= LANES, "a pack cannot hold {values:?}");
     let bits = |value: i64| i64::BITS - value.leading_zeros();
     let size = [0, 1, 2, 3, 3, 0, 0, 0, 0][bits(least).div_ceil(8) as usize];
@@ -58,7 +64,14 @@ pub fn push(values: &[i64], out: &mut Vec<u8>) {
 
 /// Any number of values, in as many packs as they need.
 pub fn push_all(values: &[i64], out: &mut Vec<u8>) {
-    values.chunks(LANES).for_each(|values| push(values, out));
+    with_newer_instructions(
+        #[inline(always)]
+        || {
+            for values in values.chunks(LANES) {
+                push(values, out);
+            }
+        },
+    );
 }
 
 #[inline(always)]

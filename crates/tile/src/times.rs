@@ -2,6 +2,8 @@
 //!
 //! [`Pieces`] and [`Order`] follow from a tile's structure alone, so a loop needs them only once.
 
+use ripplecast_trace::with_newer_instructions;
+
 use crate::packed::{self, Pack};
 use crate::program::{Code, Instruction, LANES};
 use crate::tracks::{GAP_BEGINS, HAS_GAP, RESIDUAL_BEGINS, Start, Values, each_lane, list_of};
@@ -128,11 +130,18 @@ impl Order {
     pub fn write(&self, link_ns: &[i64], first_events: &[i64], values: &Values, out: &mut Vec<u8>) {
         packed::push_all(link_ns, out);
         packed::push_all(first_events, out);
-        for (list, indices) in self.packs() {
-            let (list, mut own) = (values[list].as_slice(), [0; LANES]);
-            own.iter_mut().zip(indices).for_each(|(own, &index)| *own = list[index as usize]);
-            packed::push(&own[..indices.len()], out);
-        }
+        with_newer_instructions(
+            #[inline(always)]
+            || {
+                for (list, indices) in self.packs() {
+                    let (list, mut own) = (values[list].as_slice(), [0; LANES]);
+                    own.iter_mut()
+                        .zip(indices)
+                        .for_each(|(own, &index)| *own = list[index as usize]);
+                    packed::push(&own[..indices.len()], out);
+                }
+            },
+        );
         out.extend(packed::PADDING);
     }
 

@@ -1,14 +1,12 @@
 //! One rank's place in its stream. It copies the rank's calls, a window at a time, into a draft.
 
-use std::sync::Arc;
+use ripplecast_tile::{Phase, RegionId};
+use ripplecast_trace::{Op, RankId, Step, with_newer_instructions};
 
-use ripplecast_tile::{Phase, RegionId, Seen};
-use ripplecast_trace::{Op, RankId, Step};
-
-use super::Draft;
 use super::lingering::Open;
 use super::pattern::{Kind, Label, Part, Side};
 use super::times::Head;
+use super::{Draft, Tables};
 use crate::read::{self, Reader, Role, Route, Source, is_mpi};
 use crate::windows::Boundary;
 use crate::{BuildError, Chunks, Recipe};
@@ -44,8 +42,6 @@ pub(super) struct Cursor<'a> {
     step: Step,
     phase: Phase,
     worked_in: Option<RegionId>,
-    /// The kinds of event started in this phase, ascending. Whoever stores the draft updates it.
-    pub seen: Arc<[Seen]>,
     open: Open,
 }
 
@@ -53,7 +49,7 @@ impl<'a> Cursor<'a> {
     pub fn new(recipe: &'a Recipe, rank: u32, chunks: &'a dyn Chunks) -> Self {
         let reader = Reader::new(Source::new(RankId(rank), &recipe.reading, chunks));
         let previous_end_ns = recipe.plan.rank_start[rank as usize].0;
-        let (call, half, close, kinds, sides, has_marks, events, seen, open) = Default::default();
+        let (call, half, close, kinds, sides, has_marks, events, open) = Default::default();
         Self {
             recipe,
             rank,
@@ -70,13 +66,12 @@ impl<'a> Cursor<'a> {
             step: Step::NONE,
             phase: recipe.plan.group_of(RankId(rank)).start_up,
             worked_in: None,
-            seen,
             open,
         }
     }
 
-    /// Finds the batch's new kinds and routes in the draft's tables, or `afresh` all of them.
-    pub fn look_up(&mut self, draft: &mut Draft, afresh: bool) {
+    /// Finds the batch's new kinds and routes in the tables, or `afresh` all of them.
+    pub fn look_up(&mut self, tables: &mut Tables, afresh: bool) {
         if afresh {
             self.kinds.clear();
             self.sides.clear();
@@ -90,13 +85,13 @@ impl<'a> Cursor<'a> {
             let (region, off_cpu_us, has_gap) = (RegionId(region as u32), 0, false);
             let kind = Kind { op, region, events, opens, closes, off_cpu_us, has_gap };
             let (kind, may_meet) =
-                (2 * draft.kinds.number(kind), matches!(op, Op::Collective(_)) && opens == 1);
+                (2 * tables.kinds.number(kind), matches!(op, Op::Collective(_)) && opens == 1);
             self.kinds.push(Listed { kind, events, opens, closes, may_meet });
             self.has_marks |= matches!(op, Op::OffCpu(_));
         }
         for &Route { role, tag, comm, peer, bytes, .. } in &batch.routes[self.sides.len()..] {
             let label = Label { role, tag, comm, detached: false };
-            self.sides.push(2 * draft.sides.number(Side::new(label, self.rank, peer, bytes)));
+            self.sides.push(2 * tables.sides.number(Side::new(label, self.rank, peer, bytes)));
         }
     }
 
@@ -104,15 +99,12 @@ impl<'a> Cursor<'a> {
     pub fn cut(
         &mut self,
         boundary: Option<&Boundary>,
+        tables: &mut Tables,
         draft: &mut Draft,
     ) -> Result<(), BuildError> {
-        let lists = &mut draft.pattern.seen;
-        if lists.last() != Some(&self.seen) {
-            lists.push(self.seen.clone());
-        }
-        let (calls, halves, closes, phase_changes) = Default::default();
-        let (worked_in, seen) = (self.worked_in, lists.len() as u32 - 1);
-        let mut part = Part { calls, halves, closes, phase_changes, worked_in, seen };
+        let (calls, halves, closes, phase_changes, seen) = Default::default();
+        let mut part =
+            Part { calls, halves, closes, phase_changes, worked_in: self.worked_in, seen };
         let head = Head {
             first_event: self.events,
             first_ordinal: self.reader.batch.first_ordinal + self.half as u32,
@@ -132,14 +124,17 @@ impl<'a> Cursor<'a> {
                 if !self.reader.advance(|_| {})? {
                     break;
                 }
-                self.look_up(draft, self.reader.batch.begins_chunk);
+                self.look_up(tables, self.reader.batch.begins_chunk);
                 continue;
             }
             let end = by_time.map_or(calls, |until_ns| self.first_after(until_ns));
             if end == self.call {
                 break;
             }
-            meets = self.copy(end, meeting, (head.first_ordinal, &mut part), draft);
+            meets = with_newer_instructions(
+                #[inline(always)]
+                || self.copy(end, meeting, (head.first_ordinal, &mut part), tables, draft),
+            );
         }
         let head = Head { calls: part.calls, phase_changes: part.phase_changes, ..head };
         // Nothing is open at a cut, so there is no need to follow it.
@@ -147,7 +142,7 @@ impl<'a> Cursor<'a> {
             let is_inside =
                 meets || by_time.is_some_and(|until_ns| self.previous_end_ns > until_ns);
             let last = is_inside.then_some(self.previous_end_ns);
-            self.open.follow(self.rank, (&head, &part), last, draft);
+            self.open.follow(self.rank, (&head, &part), last, tables, draft);
         } else {
             self.open.clear();
         }
@@ -166,25 +161,28 @@ impl<'a> Cursor<'a> {
     }
 
     /// Copies the batch's calls before `end`, but none after `meeting`. Says whether that came.
+    #[inline(always)]
     fn copy(
         &mut self,
         mut end: usize,
         meeting: Option<u32>,
         (first_ordinal, part): (u32, &mut Part),
+        tables: &mut Tables,
         draft: &mut Draft,
     ) -> bool {
         let (batch, first, kinds) = (&self.reader.batch, self.call, self.kinds.as_slice());
         let (mut half, mut close, mut meets) = (self.half, self.close, false);
+        let mut events = 0;
         for (call, &kind) in (first..).zip(&batch.kind[first..end]) {
-            let kind = kinds[kind as usize];
-            meets = kind.may_meet && meeting.is_some_and(|number| self.opens_meeting(half, number));
+            let kind = &kinds[kind as usize];
             (half, close) = (half + kind.opens as usize, close + kind.closes as usize);
-            self.events += u64::from(kind.events);
-            if meets {
-                end = call + 1;
+            events += u64::from(kind.events);
+            if kind.may_meet && meeting.is_some_and(|number| self.opens_meeting(half - 1, number)) {
+                (end, meets) = (call + 1, true);
                 break;
             }
         }
+        self.events += events;
         let (origin_ns, done) = (self.recipe.plan.origin.0, draft.pattern.kind.len());
         let (starts, ends) = (&batch.start[first..end], &batch.end[first..end]);
         let (pattern, times) = (&mut draft.pattern, &mut draft.times);
@@ -222,12 +220,13 @@ impl<'a> Cursor<'a> {
             {
                 if matches!(call.kind.op, Op::OffCpu(_)) && call.start_ns == call.end_ns {
                     let (plain, off_cpu_us) =
-                        (draft.kinds.items[*kind as usize / 2], call.kind.off_cpu_us);
-                    *kind = 2 * draft.kinds.number(Kind { off_cpu_us, ..plain }) + *kind % 2;
+                        (tables.kinds.items[*kind as usize / 2], call.kind.off_cpu_us);
+                    *kind = 2 * tables.kinds.number(Kind { off_cpu_us, ..plain }) + *kind % 2;
                 }
             }
         }
-        let mut copied = pattern.kind[done..].iter().map(|&it| &draft.kinds.items[it as usize / 2]);
+        let mut copied =
+            pattern.kind[done..].iter().map(|&it| &tables.kinds.items[it as usize / 2]);
         if let Some(call) = copied.clone().rposition(|kind| is_mpi(kind.op)) {
             self.left_mpi_ns = ends[call].0 - origin_ns;
         }

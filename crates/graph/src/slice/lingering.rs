@@ -2,10 +2,9 @@
 
 use ripplecast_trace::Op;
 
-use super::Draft;
 use super::pattern::{Kind, Part};
 use super::times::{Head, Lingering, OpenHalf};
-use crate::read::Role;
+use super::{Draft, Tables};
 
 /// More open halves than this are not repeated in every slice. A longer warm-up finds them.
 const MAX_LINGERING: usize = 256;
@@ -34,6 +33,7 @@ impl Open {
         rank: u32,
         (head, part): (&Head, &Part),
         inside_until_ns: Option<i64>,
+        tables: &Tables,
         draft: &mut Draft,
     ) {
         let last = |column: &[u32], count: u32| column.len() - count as usize;
@@ -43,7 +43,7 @@ impl Open {
         let closes = pattern.close[last(&pattern.close, part.closes)..].iter();
         self.closes.extend(closes.map(|close| close.wrapping_add(head.first_ordinal)));
         self.call = inside_until_ns.and_then(|end_ns| match pattern.kind[first_call..].last() {
-            Some(&kind) => Some((draft.kind(kind), end_ns - *times.took_ns.last()? as i64)),
+            Some(&kind) => Some((tables.kind(kind), end_ns - *times.took_ns.last()? as i64)),
             None => self.call,
         });
         let finished = self.closes.len() - self.call.map_or(0, |(kind, _)| kind.closes as usize);
@@ -74,17 +74,17 @@ impl Open {
             if half >= until {
                 break;
             }
-            let Kind { op, region, opens, .. } = draft.kind(pattern.kind[call]);
+            let Kind { op, region, opens, .. } = tables.kind(pattern.kind[call]);
             start_ns += times.gap_ns[call] as i64;
             worked_in = if op == Op::Compute { Some(region) } else { worked_in };
             for index in (half..half + opens as usize).filter(|&index| !self.is_closed[index]) {
                 let (side, number) = (
-                    draft.side(pattern.side[first_half + index]),
+                    tables.side(pattern.side[first_half + index]),
                     times.numbers[first_half + index],
                 );
                 let (ordinal, origin) =
                     (head.first_ordinal + index as u32, worked_in.unwrap_or(region));
-                if !side.label.detached && side.label.role != Role::Void {
+                if !side.label.detached {
                     self.halves.push(OpenHalf { side, number, ordinal, start_ns, origin });
                 }
             }

@@ -13,7 +13,7 @@ mod times;
 use std::sync::Arc;
 
 use ripplecast_tile::Seen;
-use ripplecast_trace::{ChunkHash, Op};
+use ripplecast_trace::{ChunkHash, Op, with_newer_instructions};
 
 pub use self::block::BLOCK_WINDOWS;
 use self::block::Block;
@@ -40,39 +40,49 @@ pub fn slice(
 ) -> Result<(), BuildError> {
     let ranks = recipe.groups().ranks(group);
     let mut cursors: Vec<_> = ranks.map(|rank| Cursor::new(recipe, rank, chunks)).collect();
-    let (mut draft, mut known, mut block) =
-        (Draft::default(), Vec::<Known>::new(), Block::default());
-    let mut most_items = SPARE_ITEMS;
-    for window in 0..recipe.windows() {
-        if draft.items() > most_items {
-            draft.kinds.clear();
-            draft.sides.clear();
+    let (mut tables, mut known, mut block) =
+        (Tables::default(), Vec::<Known>::new(), Block::default());
+    let mut drafts: [Draft; BLOCK_WINDOWS as usize] = Default::default();
+    let (mut seen, mut most_items) = (vec![Arc::default(); cursors.len()], SPARE_ITEMS);
+    for number in 0..recipe.blocks() {
+        if tables.items() > most_items {
+            tables.kinds.clear();
+            tables.sides.clear();
             known.clear();
-            cursors.iter_mut().for_each(|cursor| cursor.look_up(&mut draft, true));
-            most_items = 2 * draft.items() + SPARE_ITEMS;
+            cursors.iter_mut().for_each(|cursor| cursor.look_up(&mut tables, true));
+            most_items = 2 * tables.items() + SPARE_ITEMS;
         }
+        let windows = number * BLOCK_WINDOWS..recipe.windows().min((number + 1) * BLOCK_WINDOWS);
+        let drafts = &mut drafts[..windows.len()];
+        // A rank's calls are read in longer runs this way than window by window.
         for cursor in &mut cursors {
-            cursor.cut(recipe.boundaries.get(window as usize), &mut draft)?;
-        }
-        let found = known.iter().position(|known| known.drafted == draft.pattern);
-        let last = found.unwrap_or_else(|| {
-            known.truncate(KNOWN_PATTERNS - 1);
-            known.push(draft.learn());
-            known.len() - 1
-        });
-        known[..=last].rotate_right(1);
-        let Known { kinds, kind, bytes, hash, seen, .. } = &known[0];
-        block.push(*hash, bytes, |out| draft.times.encode(kinds, kind, out));
-        draft.pattern.clear();
-        for (cursor, seen) in cursors.iter_mut().zip(seen) {
-            if !Arc::ptr_eq(&cursor.seen, seen) {
-                cursor.seen = seen.clone();
+            for (window, draft) in windows.clone().zip(&mut *drafts) {
+                cursor.cut(recipe.boundaries.get(window as usize), &mut tables, draft)?;
             }
         }
-        if (window + 1) % BLOCK_WINDOWS == 0 || window + 1 == recipe.windows() {
-            keep(window / BLOCK_WINDOWS, block.bytes())?;
-            block.clear();
+        for draft in drafts {
+            draft.pattern.set_seen(&seen);
+            let found = known.iter().position(|known| known.drafted == draft.pattern);
+            let last = found.unwrap_or_else(|| {
+                known.truncate(KNOWN_PATTERNS - 1);
+                known.push(tables.learn(&draft.pattern));
+                known.len() - 1
+            });
+            known[..=last].rotate_right(1);
+            let Known { kinds, kind, bytes, hash, .. } = &known[0];
+            block.push(*hash, bytes, |out| {
+                with_newer_instructions(
+                    #[inline(always)]
+                    || draft.times.encode(kinds, kind, out),
+                )
+            });
+            draft.pattern.clear();
+            if seen != known[0].seen {
+                seen.clone_from(&known[0].seen);
+            }
         }
+        keep(number, block.bytes())?;
+        block.clear();
     }
     Ok(())
 }
@@ -88,14 +98,18 @@ impl Keyed for Kind {
     }
 }
 
-/// The slice being cut.
+/// A slice being cut.
 #[derive(Default)]
 struct Draft {
-    /// It has no tables. Its kinds and sides are twice their numbers in those below, and one more
+    /// It has no tables. Its kinds and sides are twice their numbers in the [`Tables`], and one more
     /// for a call with a gap or a half that is detached.
     pattern: Pattern,
     times: times::Draft,
-    /// These outlast the window, so that a loop's drafts are equal.
+}
+
+/// They outlast a window, so that a loop's drafts are equal.
+#[derive(Default)]
+struct Tables {
     kinds: Table<Kind>,
     sides: Table<Side>,
     /// All [`UNUSED`], except while a column is renumbered.
@@ -114,7 +128,7 @@ struct Known {
     seen: Vec<Arc<[Seen]>>,
 }
 
-impl Draft {
+impl Tables {
     fn items(&self) -> usize {
         self.kinds.items.len() + self.sides.items.len()
     }
@@ -132,24 +146,24 @@ impl Draft {
     }
 
     /// Lists only the kinds and sides in use, in their order, so that equal patterns have equal bytes.
-    fn learn(&mut self) -> Known {
+    fn learn(&mut self, drafted: &Pattern) -> Known {
         self.numbers.resize(self.numbers.len().max(2 * self.items()), UNUSED);
-        let (kinds, kind) = renumber(&self.pattern.kind, &mut self.numbers);
-        let (sides, side) = renumber(&self.pattern.side, &mut self.numbers);
+        let (kinds, kind) = renumber(&drafted.kind, &mut self.numbers);
+        let (sides, side) = renumber(&drafted.side, &mut self.numbers);
         let stored = Pattern {
-            parts: self.pattern.parts.clone(),
-            seen: self.pattern.seen.clone(),
-            phase_changes: self.pattern.phase_changes.clone(),
+            parts: drafted.parts.clone(),
+            seen: drafted.seen.clone(),
+            phase_changes: drafted.phase_changes.clone(),
             kinds: kinds.into_iter().map(|kind| self.kind(kind)).collect(),
             sides: sides.into_iter().map(|side| self.side(side)).collect(),
             kind,
             side,
-            close: self.pattern.close.clone(),
+            close: drafted.close.clone(),
         };
         let (bytes, seen) = (stored.encode(), seen_after(&stored));
         let hash = u64::from_le_bytes(ChunkHash::of(&bytes).0.as_chunks().0[0]);
         let Pattern { kinds, kind, .. } = stored;
-        Known { drafted: self.pattern.clone(), kinds, kind, bytes, hash, seen }
+        Known { drafted: drafted.clone(), kinds, kind, bytes, hash, seen }
     }
 }
 

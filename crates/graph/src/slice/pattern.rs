@@ -136,6 +136,16 @@ impl Pattern {
         &self.kind[first..][..self.parts[place].calls as usize]
     }
 
+    /// Takes what each rank has started within its phase.
+    pub fn set_seen(&mut self, seen: &[Arc<[Seen]>]) {
+        for (part, seen) in self.parts.iter_mut().zip(seen) {
+            if self.seen.last() != Some(seen) {
+                self.seen.push(seen.clone());
+            }
+            part.seen = self.seen.len() as u32 - 1;
+        }
+    }
+
     pub fn clear(&mut self) {
         self.parts.clear();
         self.seen.clear();

@@ -1,6 +1,6 @@
 //! What differs between windows of one pattern: where each rank stands, and its calls' times.
 //!
-//! Each kind of number has one width in a slice, so a rank is read without those before it. Bits
+//! Each kind of number has one width in a slice, so a rank is read without those before it. Bytes
 //! past the end read as zeros.
 
 use ripplecast_tile::column::{from_deltas, pack, to_deltas, unpack};
@@ -11,8 +11,6 @@ use super::pattern::{Kind, Side};
 
 /// Zeros at the end, so that the last number too is read by one load.
 const LOAD_BYTES: usize = 8;
-/// A load at any bit holds this many. Wider numbers take two.
-const LOAD_BITS: u8 = 56;
 const HEAD_FIELDS: usize = 7;
 
 /// Where one rank stands when the window begins.
@@ -48,11 +46,21 @@ pub(crate) struct Lingering {
     pub call: Option<(Kind, i64, Vec<u32>)>,
 }
 
-/// Numbers are stored less the least of them, in as many bits as the greatest needs.
+/// Numbers are stored less the least of them, in as many bytes as the greatest needs.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Code {
     least: u64,
-    bits: u8,
+    bytes: u8,
+    /// Of those bytes. It is set once the code has been read.
+    #[serde(skip)]
+    mask: u64,
+}
+
+impl Code {
+    fn with_mask(self) -> Self {
+        let mask = u64::MAX.checked_shl(8 * u32::from(self.bytes)).map_or(u64::MAX, |high| !high);
+        Self { mask, ..self }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -75,14 +83,14 @@ impl Bounds {
 
     fn code(self) -> Code {
         let least = self.0.min(self.1);
-        Code { least, bits: (u64::BITS - (self.1 - least).leading_zeros()) as u8 }
+        Code { least, bytes: 8 - ((self.1 - least).leading_zeros() / 8) as u8, mask: 0 }
     }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Codes {
     head: [Code; HEAD_FIELDS],
-    /// For the bits of each rank's calls.
+    /// For the bytes of each rank's calls.
     size: Code,
     phase: Code,
     /// By kind: for gaps, and for lengths.
@@ -93,75 +101,29 @@ struct Codes {
 
 struct Writer<'a> {
     bytes: &'a mut [u8],
-    full: usize,
-    /// Fewer than 8 bits that do not yet fill a byte.
-    word: u64,
-    bits: u32,
+    at: usize,
 }
 
 impl Writer<'_> {
     #[inline(always)]
-    fn put(&mut self, value: u64, code: Code) {
-        let (value, bits) = (value - code.least, u32::from(code.bits));
-        if code.bits > LOAD_BITS {
-            self.put_short(value & 0xffff_ffff, 32);
-            self.put_short(value >> 32, bits - 32);
-        } else {
-            self.put_short(value, bits);
-        }
-    }
-
-    #[inline(always)]
-    fn put_short(&mut self, value: u64, bits: u32) {
-        self.word |= value << self.bits;
-        self.bits += bits;
-        self.bytes[self.full..self.full + 8].copy_from_slice(&self.word.to_le_bytes());
-        self.full += self.bits as usize / 8;
-        self.word >>= self.bits & 56;
-        self.bits &= 7;
-    }
-
-    fn position(&self) -> u64 {
-        self.full as u64 * 8 + u64::from(self.bits)
-    }
-
-    /// Goes on to a whole byte, and gives its index.
-    fn align(&mut self) -> usize {
-        self.put_short(0, (8 - self.bits) % 8);
-        self.full
+    fn put(&mut self, value: u64, code: &Code) {
+        self.bytes[self.at..self.at + 8].copy_from_slice(&(value - code.least).to_le_bytes());
+        self.at += usize::from(code.bytes);
     }
 }
 
-#[derive(Clone, Copy)]
 struct Reader<'a> {
     bytes: &'a [u8],
-    bit: usize,
+    at: usize,
 }
 
 impl Reader<'_> {
     #[inline(always)]
-    fn take(&mut self, code: Code) -> u64 {
-        if code.bits > LOAD_BITS {
-            let value;
-            (*self, value) = self.take_wide(code.bits);
-            return code.least.wrapping_add(value);
-        }
-        code.least.wrapping_add(self.take_short(code.bits))
-    }
-
-    #[inline(always)]
-    fn take_short(&mut self, bits: u8) -> u64 {
-        let word = self.bytes.get(self.bit / 8..self.bit / 8 + LOAD_BYTES);
-        let word =
-            word.map_or(0, |word| u64::from_le_bytes(word.as_chunks().0[0])) >> (self.bit % 8);
-        self.bit += usize::from(bits);
-        word & !(u64::MAX << (bits & 63))
-    }
-
-    #[cold]
-    fn take_wide(mut self, bits: u8) -> (Self, u64) {
-        let value = self.take_short(32) | self.take_short(bits - 32) << 32;
-        (self, value)
+    fn take(&mut self, code: &Code) -> u64 {
+        let word = self.bytes.get(self.at..self.at + LOAD_BYTES);
+        let word = word.map_or(0, |word| u64::from_le_bytes(word.as_chunks().0[0]));
+        self.at += usize::from(code.bytes);
+        code.least.wrapping_add(word & code.mask)
     }
 }
 
@@ -177,7 +139,7 @@ pub(crate) struct Draft {
     /// For each half, its place on its channel.
     pub numbers: Vec<u32>,
     pub lingering: Vec<Lingering>,
-    bits: Vec<u8>,
+    bytes: Vec<u8>,
 }
 
 impl Head {
@@ -210,50 +172,56 @@ impl Head {
 
 impl Draft {
     /// Appends the bytes, and empties the draft. `kind` has each call's index into `kinds`.
+    #[inline(always)]
     pub fn encode(&mut self, kinds: &[Kind], kind: &[u32], out: &mut Vec<u8>) {
         let mut bounds = vec![[Bounds::EMPTY; 2]; kinds.len()];
         let has_gaps = kinds.iter().any(|kind| kind.has_gap);
-        for (column, values) in [&self.gap_ns, &self.took_ns].into_iter().enumerate() {
-            if has_gaps || column == 1 {
-                kind.iter().zip(values).for_each(|(&at, &ns)| bounds[at as usize][column].add(ns));
-            }
+        for (&kind, &ns) in kind.iter().zip(&self.took_ns) {
+            bounds[kind as usize][1].add(ns);
+        }
+        if has_gaps {
+            kind.iter().zip(&self.gap_ns).for_each(|(&kind, &ns)| bounds[kind as usize][0].add(ns));
         }
         let kinds: Vec<_> = bounds.iter().map(|both| both.map(Bounds::code)).collect();
         let most = 2 * kind.len() + (HEAD_FIELDS + 1) * self.heads.len() + self.phases.len() + 2;
-        self.bits.resize(self.bits.len().max(8 * most), 0);
-        let mut writer = Writer { bytes: &mut self.bits, full: 0, word: 0, bits: 0 };
+        self.bytes.resize(self.bytes.len().max(8 * most), 0);
+        let mut writer = Writer { bytes: &mut self.bytes, at: 0 };
         let (mut sizes, mut first) = (Vec::with_capacity(self.heads.len()), 0);
         for head in &self.heads {
-            let (calls, before) = (first..first + head.calls as usize, writer.position());
-            let times = self.gap_ns[calls.clone()].iter().zip(&self.took_ns[calls.clone()]);
-            for (&kind, (&gap_ns, &took_ns)) in kind[calls.clone()].iter().zip(times) {
-                let [gap, took] = kinds[kind as usize];
-                if gap.least > 0 {
+            let (calls, before) = (first..first + head.calls as usize, writer.at);
+            let own = kind[calls.clone()].iter().zip(&self.took_ns[calls.clone()]);
+            if has_gaps {
+                for ((&kind, &took_ns), &gap_ns) in own.zip(&self.gap_ns[calls.clone()]) {
+                    let [gap, took] = &kinds[kind as usize];
                     writer.put(gap_ns, gap);
+                    writer.put(took_ns, took);
                 }
-                writer.put(took_ns, took);
+            } else {
+                own.for_each(|(&kind, &ns)| writer.put(ns, &kinds[kind as usize][1]));
             }
-            sizes.push(writer.position() - before);
+            sizes.push((writer.at - before) as u64);
             first = calls.end;
         }
-        let call_bytes = writer.align();
-        let field = |at: usize| Bounds::of(self.heads.iter().map(|head| head.fields()[at])).code();
-        let (head, size) = (std::array::from_fn(field), Bounds::of(sizes.iter().copied()).code());
-        let phase = Bounds::of(self.phases.iter().map(|phase| phase.0.into())).code();
-        let phase = Code { bits: phase.bits.max(1), ..phase };
-        for (own, bits) in self.heads.iter().zip(sizes) {
-            own.fields().into_iter().zip(head).for_each(|(value, code)| writer.put(value, code));
-            writer.put(bits, size);
+        let (call_bytes, mut head) = (writer.at, [Bounds::EMPTY; HEAD_FIELDS]);
+        for own in &self.heads {
+            head.iter_mut().zip(own.fields()).for_each(|(bounds, value)| bounds.add(value));
         }
-        self.phases.iter().for_each(|own| writer.put(own.0.into(), phase));
-        let all_bytes = writer.align();
+        let (head, size) = (head.map(Bounds::code), Bounds::of(sizes.iter().copied()).code());
+        let phase = Bounds::of(self.phases.iter().map(|phase| phase.0.into())).code();
+        let phase = Code { bytes: phase.bytes.max(1), ..phase };
+        for (own, bytes) in self.heads.iter().zip(sizes) {
+            own.fields().into_iter().zip(&head).for_each(|(value, code)| writer.put(value, code));
+            writer.put(bytes, &size);
+        }
+        self.phases.iter().for_each(|own| writer.put(own.0.into(), &phase));
+        let all_bytes = writer.at;
         let bytes = [call_bytes as u32, (all_bytes - call_bytes) as u32];
         let append = |value: &dyn Fn(Vec<u8>) -> postcard::Result<Vec<u8>>, out: &mut Vec<u8>| {
             *out = value(std::mem::take(out)).expect("a slice serialises");
         };
         let codes = Codes { head, size, phase, kinds, bytes };
         append(&|out| postcard::to_extend(&codes, out), out);
-        out.extend_from_slice(&self.bits[..all_bytes]);
+        out.extend_from_slice(&self.bytes[..all_bytes]);
         append(&|out| postcard::to_extend(&self.lingering, out), out);
         pack(&to_deltas(&self.numbers), out);
         out.extend([0; LOAD_BYTES]);
@@ -269,33 +237,34 @@ impl Draft {
 
 /// A slice's times, read as far as its heads.
 pub(crate) struct Times<'a> {
-    /// Each with its first bit, and where its `phases` begin.
+    /// Each with its first byte, and where its `phases` begin.
     heads: Vec<(Head, usize, usize)>,
     phases: Vec<Phase>,
     codes: Vec<[Code; 2]>,
-    bits: &'a [u8],
+    bytes: &'a [u8],
     rest: &'a [u8],
 }
 
 impl<'a> Times<'a> {
     pub fn decode(bytes: &'a [u8], ranks: usize) -> Option<Self> {
-        let (codes, bits) = postcard::take_from_bytes::<Codes>(bytes).ok()?;
+        let (mut codes, bytes) = postcard::take_from_bytes::<Codes>(bytes).ok()?;
+        let single = codes.head.iter_mut().chain([&mut codes.size, &mut codes.phase]);
+        single.chain(codes.kinds.as_flattened_mut()).for_each(|code| *code = code.with_mask());
         let [call_bytes, head_bytes] = codes.bytes.map(|bytes| bytes as usize);
-        let rest = bits.get(call_bytes + head_bytes..).filter(|rest| rest.len() > LOAD_BYTES)?;
-        let (mut reader, mut bit, mut changes) =
-            (Reader { bytes: bits, bit: call_bytes * 8 }, 0, 0);
+        let rest = bytes.get(call_bytes + head_bytes..).filter(|rest| rest.len() > LOAD_BYTES)?;
+        let (mut reader, mut at, mut changes) = (Reader { bytes, at: call_bytes }, 0, 0);
         let next = |_| {
-            let (head, before) =
-                (Head::of(codes.head.map(|code| reader.take(code))), (bit, changes));
-            bit += reader.take(codes.size) as u32 as usize;
+            let head = Head::of(std::array::from_fn(|field| reader.take(&codes.head[field])));
+            let before = (head, at, changes);
+            at += reader.take(&codes.size) as u32 as usize;
             changes += head.phase_changes as usize;
-            (head, before.0, before.1)
+            before
         };
         let heads = (0..ranks).map(next).collect();
-        // Each takes at least a bit.
-        (changes <= 8 * head_bytes).then_some(())?;
-        let phases = (0..changes).map(|_| Phase(reader.take(codes.phase) as u32)).collect();
-        Some(Self { heads, phases, codes: codes.kinds, bits, rest })
+        // Each takes at least a byte.
+        (changes <= head_bytes).then_some(())?;
+        let phases = (0..changes).map(|_| Phase(reader.take(&codes.phase) as u32)).collect();
+        Some(Self { heads, phases, codes: codes.kinds, bytes, rest })
     }
 
     pub fn kinds(&self) -> usize {
@@ -316,14 +285,14 @@ impl<'a> Times<'a> {
     }
 
     /// Gives the start and the end of each of the rank's calls in turn, for the index of its kind.
-    #[inline]
+    #[inline(always)]
     pub fn clock(&self, place: usize) -> impl FnMut(u32) -> (i64, i64) + '_ {
-        let (head, bit, _) = self.heads[place];
-        let (mut reader, mut end_ns) = (Reader { bytes: self.bits, bit }, head.previous_end_ns);
+        let (head, at, _) = self.heads[place];
+        let (mut reader, mut end_ns) = (Reader { bytes: self.bytes, at }, head.previous_end_ns);
         let codes = self.codes.as_slice();
         #[inline(always)]
         move |kind| {
-            let [gap, took] = codes[kind as usize];
+            let [gap, took] = &codes[kind as usize];
             let gap_ns = if gap.least > 0 { reader.take(gap) } else { 0 };
             let start_ns = end_ns.wrapping_add(gap_ns as i64);
             end_ns = start_ns.wrapping_add(reader.take(took) as i64);

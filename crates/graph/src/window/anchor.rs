@@ -28,27 +28,41 @@ pub(super) struct Draft {
     link_cost_ns: Vec<i64>,
 }
 
-impl Draft {
-    pub fn of(window: &Matched, layout: &Layout, bans: &Bans, shard: &Shard) -> Self {
-        let tracks = shard.ranks.iter().map(|rank| (rank.0, &window.tracks[rank.index()]));
-        let entries = tracks.clone().map(|(_, track)| track.calls.len()).sum();
-        let (mut draft, mut seen) = (Self::default(), Table::<&[Seen]>::default());
+/// Makes a shard's draft, rank by rank.
+pub(super) struct Drafter<'a> {
+    window: &'a Matched<'a>,
+    layout: &'a Layout,
+    bans: &'a Bans,
+    draft: Draft,
+    seen: Table<&'a [Seen]>,
+}
+
+impl<'a> Drafter<'a> {
+    pub fn new(window: &'a Matched, layout: &'a Layout, bans: &'a Bans, shard: &Shard) -> Self {
+        let tracks = shard.ranks.iter().map(|rank| &window.tracks[rank.index()]);
+        let entries = tracks.clone().map(|track| track.calls.len()).sum();
+        let edges = tracks.map(|track| track.closes.len()).sum::<usize>() * 9 / 16;
+        let mut draft = Draft::default();
         draft.tile.action.reserve_exact(entries);
         draft.tile.gap = Durations::with_capacity(entries);
         draft.tile.residual = Durations::with_capacity(entries);
-        for (rank, track) in tracks {
-            let spans = Anchor::add_track(window, layout, bans, &mut draft, rank);
-            let same_phase = spans > 0 && track.calls[0].phase == track.seen.0;
-            let seen = seen.number(if same_phase { &track.seen.1 } else { &[] });
-            draft.tile.tracks.push(ripplecast_tile::Track {
-                first_event: track.first_event,
-                spans,
-                seen,
-            });
-        }
-        // All shards' drafts are held at once.
-        draft.edge_slot.shrink_to_fit();
-        draft.tile.edge_link.shrink_to_fit();
+        draft.tile.edge_cost = Durations::with_capacity(edges);
+        draft.tile.edge_link.reserve_exact(edges);
+        draft.edge_slot.reserve_exact(edges);
+        Self { window, layout, bans, draft, seen: Table::default() }
+    }
+
+    pub fn add(&mut self, rank: u32) {
+        let track = &self.window.tracks[rank as usize];
+        let spans = Anchor::add_track(self.window, self.layout, self.bans, &mut self.draft, rank);
+        let same_phase = spans > 0 && track.calls[0].phase == track.seen.0;
+        let seen = self.seen.number(if same_phase { &track.seen.1 } else { &[] });
+        let first_event = track.first_event;
+        self.draft.tile.tracks.push(ripplecast_tile::Track { first_event, spans, seen });
+    }
+
+    pub fn finish(self) -> Draft {
+        let Self { mut draft, seen, .. } = self;
         draft.tile.seen = seen.items.into_iter().map(<[Seen]>::to_vec).collect();
         draft
     }

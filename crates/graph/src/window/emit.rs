@@ -242,10 +242,16 @@ fn recorded(window: &Matched, shard: &Shard, tile: &Tile) -> Recorded {
         let suspect = track.suspect.iter();
         all.slots.extend(suspect.map(|it| arrival(it.entry.start_ns, RankId(it.rank), it.origin)));
     }
+    let mut filled = all.slots.len();
+    all.slots.resize(filled + tile.posts as usize + 1, Arrival::default());
     for ((rank, track), (_, entries)) in tracks.zip(tile.track_spans()) {
-        let posts = entries.zip(&track.calls).filter(|&(entry, _)| tile.action_of(entry).posts);
-        all.slots.extend(posts.map(|(_, call)| arrival(call.start_ns, rank, call.origin)));
+        for (&action, call) in tile.action[entries].iter().zip(&track.calls) {
+            // Without a branch, the loads of the calls overlap.
+            all.slots[filled] = arrival(call.start_ns, rank, call.origin);
+            filled += usize::from(tile.actions[action as usize].posts);
+        }
     }
+    all.slots.truncate(filled);
     assert_eq!(all.slots.len(), tile.first_inlet_slot() as usize, "every own slot is recorded");
     all
 }

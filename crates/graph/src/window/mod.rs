@@ -20,9 +20,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_tile::{Shard, ShardId, Window, encode_window};
-use ripplecast_trace::Collective;
+use ripplecast_trace::{Collective, RankId};
 
-use self::anchor::Draft;
+use self::anchor::Drafter;
 use self::collectives::Collectives;
 use self::cut::Cut;
 use self::deal::Dealer;
@@ -30,7 +30,7 @@ use self::emit::Layout;
 use self::held::Suspect;
 use self::template::{ShardTemplate, Template};
 use self::ties::Bans;
-use self::track::{Call, Half, Track};
+use self::track::{Half, Track};
 use self::wait::Source;
 use crate::health::Tally;
 use crate::read::{Role, SPARSE, is_mpi};
@@ -187,12 +187,16 @@ impl Frontier {
             let bans = Bans::default();
             // One shard goes through all of this while it is in the cache.
             let examine = |shard: &Shard| {
-                if !repaired && !shard.ranks.iter().all(|rank| matched.is_causal(rank.0)) {
-                    return None;
+                matched.warm(shard);
+                let mut drafter =
+                    layout.as_ref().map(|it| Drafter::new(&matched, it, &bans, shard));
+                let mut live = Vec::with_capacity(shard.ranks.len());
+                for &RankId(rank) in &shard.ranks {
+                    (repaired || matched.is_causal(rank)).then_some(())?;
+                    live.push(matched.live(rank, boundary, trust));
+                    drafter.iter_mut().for_each(|drafter| drafter.add(rank));
                 }
-                let live = shard.ranks.iter().map(|rank| matched.live(rank.0, boundary, trust));
-                let draft = layout.as_ref().map(|layout| Draft::of(&matched, layout, &bans, shard));
-                Some((live.collect::<Vec<_>>(), draft))
+                Some((live, drafter.map(Drafter::finish)))
             };
             let examined: Option<Vec<_>> = recipe.plan.shards.par_iter().map(examine).collect();
             if let Some(examined) = examined {
@@ -286,7 +290,7 @@ impl Frontier {
         tracks.zip(slices).enumerate().try_for_each(|(group, (tracks, slice))| {
             let slice = slice.decode(tracks.len())?;
             let mut dealer = Dealer::new(recipe, &slice)?;
-            for (rank, track) in groups.ranks(group as u32).zip(tracks) {
+            for (rank, track) in groups.ranks(group as u32).zip(&mut *tracks) {
                 let (shard, place) = self.places[rank as usize];
                 match &state {
                     State::Fresh => dealer.begin(rank, track)?,
@@ -299,6 +303,9 @@ impl Frontier {
                 track.done = track.calls.len() as u32 - u32::from(stays_open(track));
                 track.index();
             }
+            // Many partners are in the group, which is in the cache now.
+            let first = groups.ranks(group as u32).start;
+            tracks.iter().for_each(|track| link_receives((tracks, first), track));
             Ok(())
         })
     }
@@ -307,7 +314,8 @@ impl Frontier {
     fn link(&self) -> Result<Collectives, BuildError> {
         let tracks = &self.tracks;
         let link_shard = |(id, shard): (usize, &Shard)| {
-            shard.ranks.iter().for_each(|rank| link_receives(tracks, &tracks[rank.index()]));
+            shard.ranks.iter().for_each(|rank| tracks[rank.index()].warm_halves());
+            shard.ranks.iter().for_each(|rank| link_receives((tracks, 0), &tracks[rank.index()]));
             collectives::in_shard(&self.recipe, tracks, id as u32, shard)
         };
         let shares = self.recipe.plan.shards.par_iter().enumerate().map(link_shard).collect();
@@ -315,10 +323,13 @@ impl Frontier {
     }
 }
 
-fn link_receives(tracks: &[Track], track: &Track) {
+/// Looks for partners among the `tracks` of the ranks from `first` on.
+fn link_receives((tracks, first): (&[Track], u32), track: &Track) {
     for (index, half) in track.halves.iter().enumerate() {
-        if matches!(half.role, Role::Recv | Role::Probe | Role::From | Role::To) {
-            let peer = &tracks[half.peer as usize];
+        if matches!(half.role, Role::Recv | Role::Probe | Role::From | Role::To)
+            && half.partner().is_none()
+            && let Some(peer) = tracks.get(half.peer.wrapping_sub(first) as usize)
+        {
             let Some(send) = peer.find_send(half.key) else { continue };
             half.set_partner(send);
             if half.role == Role::Recv {
@@ -329,6 +340,15 @@ fn link_receives(tracks: &[Track], track: &Track) {
 }
 
 impl Matched<'_> {
+    fn warm(&self, shard: &Shard) {
+        shard.ranks.iter().for_each(|rank| self.tracks[rank.index()].warm_halves());
+    }
+
+    #[inline]
+    fn is_eager(&self, rank: u32, half: &Half) -> bool {
+        half.bytes <= self.recipe.plan.network.path(self.is_off_node(rank, half.peer)).eager_bytes
+    }
+
     #[inline]
     fn is_off_node(&self, rank: u32, peer: u32) -> bool {
         let nodes = &self.recipe.plan.rank_node;
@@ -381,21 +401,25 @@ impl Matched<'_> {
             start_ns + i64::from(tight) <= end_ns
         };
         let track = &self.tracks[rank as usize];
-        let mut end_ns = track.previous_end_ns;
-        let in_order = |call: &Call| call.start_ns >= std::mem::replace(&mut end_ns, call.end_ns);
         let mut closed =
             track.halves.iter().filter(|half| half.closed_by > 0 && track.has_closed(half));
-        track.calls.iter().all(in_order)
+        track.is_in_order
             && closed.all(|half| in_time(half, track.calls[half.closed_by as usize - 1].end_ns))
     }
 
     /// What a later window may need of a rank.
     fn live(&self, rank: u32, boundary: Option<&Boundary>, trust: Trust) -> Live {
         let stale_ns = if let Trust::WarmUp { stale_ns } = trust { stale_ns } else { i64::MIN };
+        // Once an eager message is received, whatever closes its send gets no edge from it.
+        let is_local = |half: &Half| half.role == Role::Send && self.is_eager(rank, half);
         let is_live = |track: &Track, half: &Half| match (half.role, half.partner()) {
-            (Role::Void, _) => false,
+            (Role::Send, None) if half.start_ns < stale_ns && is_local(half) => false,
+            (Role::Send, Some(index)) if is_local(half) => {
+                let peer = &self.tracks[half.peer as usize];
+                !peer.has_closed(&peer.halves[index])
+            }
             _ if !track.has_closed(half) => true,
-            (Role::Probe | Role::From | Role::To, _) => false,
+            (Role::Void | Role::Probe | Role::From | Role::To, _) => false,
             (Role::Collective(_), None) => false,
             (Role::Collective(_), Some(index)) => {
                 let collective = &self.collectives.all[index];
@@ -406,7 +430,9 @@ impl Matched<'_> {
             (_, None) => half.start_ns >= stale_ns,
             (_, Some(index)) => {
                 let peer = &self.tracks[half.peer as usize];
-                !peer.has_closed(&peer.halves[index])
+                let other = &peer.halves[index];
+                let is_received = || other.role == Role::Send && self.is_eager(half.peer, other);
+                !peer.has_closed(other) && !is_received()
             }
         };
         if boundary.is_none() {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_tile::{Arrival, Filled, Lengths, Link, Phase, Recorded, RegionId, Shard, Tile};
 use ripplecast_tile::{TileTemplate, TileTimes, Window, WindowTemplate};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::{Nanos, RankId, with_newer_instructions};
 
 use super::collectives::Entry;
 use super::cut::{Cut, CutCalls};
@@ -142,6 +142,7 @@ impl ShardTemplate {
         })
     }
 
+    #[inline(always)]
     fn recorded(&self, recipe: &Recipe, shard: &Shard, times: &[Times], cut_ns: i64) -> Recorded {
         let mut slots = Vec::with_capacity(self.rule.len() / 2);
         slots.push(Arrival { time: Nanos(cut_ns), rank: RankId::NONE, region: RegionId(0) });
@@ -192,12 +193,21 @@ impl Template {
         let times = &times.collect::<Result<Vec<_>, _>>()?;
         let own = self.shards.par_iter().zip(&recipe.plan.shards);
         let recorded: &Vec<_> = &own
-            .map(|(own, shard)| own.recorded(recipe, shard, times, cut.last_entry_ns))
+            .map(|(own, shard)| {
+                with_newer_instructions(
+                    #[inline(always)]
+                    || own.recorded(recipe, shard, times, cut.last_entry_ns),
+                )
+            })
             .collect();
         let window = Filling { recipe, cut, times, recorded, filled: self.tiles.fill(recorded) };
         let shards = self.shards.par_iter().zip(&self.tiles.tiles).enumerate();
-        let made =
-            shards.map_init(Lengths::default, |lengths, (id, own)| window.make(id, own, lengths));
+        let made = shards.map_init(Lengths::default, |lengths, (id, own)| {
+            with_newer_instructions(
+                #[inline(always)]
+                || window.make(id, own, lengths),
+            )
+        });
         let Some(made) = made.collect::<Option<Vec<_>>>() else { return Ok(None) };
 
         let last_entry_ns = made[0].last_entry_ns;
@@ -221,6 +231,7 @@ impl Template {
 }
 
 impl Filling<'_> {
+    #[inline(always)]
     fn make(
         &self,
         id: usize,

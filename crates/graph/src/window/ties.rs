@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::Matched;
-use super::anchor::Draft;
+use super::anchor::{Draft, Drafter};
 use super::emit::{Layout, Slot};
 use super::wait::{Source, Wait};
 use crate::read::{Role, SPARSE};
@@ -102,7 +102,9 @@ pub(super) fn break_cycles(window: &Matched, layout: &Layout, drafts: &mut [Draf
         }
         let shards = drafts.par_iter_mut().zip(&window.recipe.plan.shards).zip(is_stale);
         shards.filter(|&(_, is_stale)| is_stale).for_each(|((draft, shard), _)| {
-            *draft = Draft::of(window, layout, &bans, shard);
+            let mut drafter = Drafter::new(window, layout, &bans, shard);
+            shard.ranks.iter().for_each(|rank| drafter.add(rank.0));
+            *draft = drafter.finish();
         });
     }
 }

@@ -122,6 +122,10 @@ pub(super) struct Track {
     pub first_ordinal: u32,
     /// How many calls end in this window. At most one more starts in it.
     pub done: u32,
+    /// Whether no call starts before the one before it ends.
+    pub is_in_order: bool,
+    /// Of all its calls.
+    events: u64,
     /// Whether the first call started in an earlier window.
     pub resumed: bool,
     /// If so, how many messages it started, and how many of those left the node.
@@ -150,8 +154,11 @@ impl Track {
     pub fn index(&mut self) {
         self.returns.take();
         let (mut half, mut close, mut wait_end_ns) = (self.carried as usize, 0, i64::MIN);
+        let (mut end_ns, mut is_in_order, mut events) = (self.previous_end_ns, true, 0);
         for index in 0..self.calls.len() {
             let call = &mut self.calls[index];
+            is_in_order &= call.start_ns >= std::mem::replace(&mut end_ns, call.end_ns);
+            events += u64::from(call.events);
             call.tight = call.start_ns == wait_end_ns;
             if call.may_wait() {
                 wait_end_ns = call.end_ns;
@@ -169,8 +176,9 @@ impl Track {
             }
             close += closes as usize;
         }
+        (self.is_in_order, self.events) = (is_in_order, events);
         let sends = self.halves.iter().filter(|half| half.is_sought()).count();
-        self.sends = vec![NONE; (2 * sends + 1).next_power_of_two()];
+        self.sends = vec![NONE; (3 * sends + 1).next_power_of_two()];
         let mask = self.sends.len() - 1;
         for (index, half) in (0..).zip(&mut self.halves) {
             *half.partner.get_mut() = NONE;
@@ -182,6 +190,14 @@ impl Track {
                 self.sends[at] = index;
             }
         }
+    }
+
+    /// Brings what peers will look at into the cache. Loads in a row overlap, and theirs would not.
+    #[inline]
+    pub fn warm_halves(&self) {
+        let keys = self.halves.iter().fold(0, |any, half| any | half.key);
+        let sends = self.sends.iter().step_by(16).fold(0, |any, send| any | send);
+        std::hint::black_box((keys, sends));
     }
 
     #[inline]
@@ -197,7 +213,7 @@ impl Track {
         }
     }
 
-    /// The half that a close is for. It is gone if it was void, or before a warm-up.
+    /// The half that a close is for. It is gone if no edge can come of it, or was before a warm-up.
     #[inline]
     pub fn closed_half(&self, close: usize) -> Option<usize> {
         let (ordinal, carried) = (self.closes[close], self.carried as usize);
@@ -281,17 +297,16 @@ impl Track {
         if self.backlog.is_some() {
             self.see_calls();
         }
-        for call in self.calls.drain(..done as usize) {
-            self.first_event += u64::from(call.events);
-            self.previous_end_ns = call.end_ns;
-        }
+        let (ended, open) = self.calls.split_at(done as usize);
+        self.first_event += self.events - open.first().map_or(0, |call| u64::from(call.events));
+        self.previous_end_ns = ended.last().map_or(self.previous_end_ns, |call| call.end_ns);
+        self.calls = open.to_vec();
         self.resumed = !self.calls.is_empty();
         let open_closes = self.calls.first_mut().map_or(0, |call| {
             (call.opens, call.tight, self.previous_end_ns) = (0, false, call.start_ns);
             call.closes
         });
         self.closes.drain(..self.closes.len() - open_closes as usize);
-        release(&mut self.calls);
         release(&mut self.halves);
         release(&mut self.closes);
         self.sends = Vec::new();

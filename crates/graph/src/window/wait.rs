@@ -131,8 +131,7 @@ impl<'a> Wait<'a> {
 
     #[inline]
     pub fn is_eager(&self, half: &Half) -> bool {
-        let off_node = self.window.is_off_node(self.rank, half.peer);
-        half.bytes <= self.window.recipe.plan.network.path(off_node).eager_bytes
+        self.window.is_eager(self.rank, half)
     }
 
     /// Whether the call leaves `half` to the library, without waiting for it.
@@ -171,7 +170,8 @@ impl<'a> Wait<'a> {
         let track = self.track;
         for close in self.closes.clone() {
             match track.closed_half(close).map(|index| (index, track.halves[index].role)) {
-                None | Some((_, Role::Void)) => self.lacks_partner = true,
+                None => {}
+                Some((_, Role::Void)) => self.lacks_partner = true,
                 Some((index, Role::Collective(kind))) => self.close_collective(edges, index, kind),
                 Some((index, _)) => self.close_message(edges, index),
             }

@@ -1,7 +1,7 @@
 //! Makes tiles again when no holder has them.
 //!
 //! Windows are rebuilt in fixed blocks, each by the server that is first in line for it, which
-//! keeps them for whoever asks next. The graph's stored hashes prove that they are the same.
+//! keeps them for whoever asks next and sends them to their holders. The graph's stored hashes prove that they are the same.
 //!
 //! A server gives half of its threads to this at most, and stops when nobody waits for the block.
 
@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::peers::{self, TASK_PATIENCE};
 use super::slices::Turns;
-use super::tiles::{self, KeepTiles};
+use super::tiles::{self, KeepTiles, Shelf};
 use super::{Graph, build_error, stretches};
 use crate::Server;
 
@@ -108,6 +108,14 @@ pub(super) async fn serve(
             if is_wanted && !tiles.is_empty() {
                 *wanted.lock() =
                     tiles.get(shards.start as usize..shards.end as usize).map(<[_]>::to_vec);
+            }
+            if !tiles.is_empty() {
+                let (sender, graph, Shelf { basis, window, seam }) =
+                    (server.clone(), graph.clone(), shelf);
+                let made = WindowTiles { window, seam, tiles: tiles.clone(), hash };
+                server.spawn(async move {
+                    _ = tiles::deliver(&sender, basis, &graph.placement, made).await
+                });
             }
             tiles::keep(server.clone(), KeepTiles::new(shelf, 0, tiles))
         });

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
 use self::times::Code;
-use crate::{ChunkBody, Nanos, Notes, Op, Part, RegionKey, Shape, Step};
+use crate::{ChunkBody, Nanos, Notes, Op, Part, RegionKey, Shape, Step, with_newer_instructions};
 
 const VERSION: u8 = 2;
 const ZSTD_LEVEL: i32 = 1;
@@ -113,6 +113,14 @@ pub(crate) fn encode(columns: Columns<'_>) -> Result<Bytes, TooLarge> {
 
 /// Replaces `body`, keeping its columns' memory. After an error its contents mean nothing.
 pub(crate) fn decode(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError> {
+    with_newer_instructions(
+        #[inline(always)]
+        || decode_columns(bytes, body),
+    )
+}
+
+#[inline(always)]
+fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError> {
     use DecodeError::Damaged;
     let (&version, rest) = bytes.split_first().ok_or(Damaged("it is empty"))?;
     if version != VERSION {
@@ -157,26 +165,47 @@ pub(crate) fn decode(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeErr
     if events > 0 && body.shape.iter().copied().fold(0, u32::max) as usize >= shapes.len() {
         return Err(Damaged("an event has no shape"));
     }
-    times::read(gaps, &body.shape, &gap_codes, &mut body.start)?;
     times::read(lengths, &body.shape, &length_codes, &mut body.end)?;
+    if gap_codes.is_empty() && gaps.is_empty() {
+        body.start.clear();
+    } else {
+        times::read(gaps, &body.shape, &gap_codes, &mut body.start)?;
+    }
     accumulate(origin, &mut body.start, &mut body.end)?;
     (body.notes, body.first_event, body.shapes) = (notes, first_event, shapes);
     Ok(())
 }
 
-/// Turns gaps and lengths, none of them negative, into starts and ends.
-fn accumulate(origin: Nanos, starts: &mut [Nanos], ends: &mut [Nanos]) -> Result<(), DecodeError> {
-    // The sum cannot wrap unless it or a length has set the highest bit.
-    let (mut since_ns, mut any_bits) = (0u64, 0);
-    for (start, end) in starts.iter_mut().zip(ends) {
-        for time in [start, end] {
-            since_ns = since_ns.wrapping_add(time.0 as u64);
-            any_bits |= since_ns | time.0 as u64;
-            time.0 = origin.0.wrapping_add(since_ns as i64);
+/// Turns gaps and lengths, none of them negative, into starts and ends. No gaps stand for zeros.
+#[inline(always)]
+fn accumulate(
+    origin: Nanos,
+    starts: &mut Vec<Nanos>,
+    ends: &mut [Nanos],
+) -> Result<(), DecodeError> {
+    let any_bits = |times: &[Nanos]| times.iter().fold(0, |any, time| any | time.0);
+    // A chunk has too few events for such lengths to wrap a sum, so only others need a wide one.
+    let total_ns = || starts.iter().chain(&*ends).map(|time| i128::from(time.0 as u64)).sum();
+    let wide_ns: Option<i128> = ((any_bits(starts) | any_bits(ends)) >> 44 != 0).then(total_ns);
+    let mut now_ns = origin.0;
+    if starts.is_empty() {
+        for end in &mut *ends {
+            now_ns = now_ns.wrapping_add(end.0);
+            end.0 = now_ns;
+        }
+        if let Some((_, before)) = ends.split_last() {
+            starts.push(origin);
+            starts.extend_from_slice(before);
+        }
+    } else {
+        for (start, end) in starts.iter_mut().zip(ends) {
+            start.0 = now_ns.wrapping_add(start.0);
+            now_ns = start.0.wrapping_add(end.0);
+            end.0 = now_ns;
         }
     }
-    let last_ns = i128::from(origin.0) + i128::from(since_ns);
-    if origin.0 < -MAX_TIME.0 || any_bits >> 63 != 0 || last_ns > i128::from(MAX_TIME.0) {
+    let last_ns = i128::from(origin.0) + wide_ns.unwrap_or(now_ns.wrapping_sub(origin.0).into());
+    if origin.0 < -MAX_TIME.0 || last_ns > i128::from(MAX_TIME.0) {
         return Err(DecodeError::Damaged("a time is out of range"));
     }
     Ok(())

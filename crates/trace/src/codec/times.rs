@@ -93,6 +93,7 @@ impl BitWriter<'_> {
 }
 
 /// Replaces `values` with one for each of `shape`. A value of 2^63 or more comes out negative.
+#[inline(always)]
 pub fn read(
     bytes: &[u8],
     shape: &[u32],
@@ -113,6 +114,7 @@ pub fn read(
 }
 
 /// Returns how many bits were read.
+#[inline(always)]
 fn read_codes(bytes: &[u8], shape: &[u32], codes: &[Code], values: &mut [Nanos]) -> Option<usize> {
     let (mut position, mut done) = (0, 0);
     loop {
@@ -126,6 +128,7 @@ fn read_codes(bytes: &[u8], shape: &[u32], codes: &[Code], values: &mut [Nanos])
 }
 
 /// Reads as far as a code is too long for a word, or too near the end. Returns how many it read.
+#[inline(always)]
 fn read_short_codes(
     bytes: &[u8],
     position: &mut usize,
