@@ -49,6 +49,19 @@ fn a_one_off_delay_replays_only_its_own_segments() {
 }
 
 #[test]
+fn passes_that_go_side_by_side_give_each_seed_its_own_runs_result() {
+    let site = Site::cluster(2);
+    site.json("generate coupled --name t --ranks 64 --steps 6");
+    let variants =
+        |flags: &str| site.json(&format!("run t --jitter share=5% {flags}"))["variants"].take();
+    let together = variants("--seeds 18 --partitions 3");
+    assert_eq!(variants("--seeds 18 --partitions 2 --protocol ordered"), together);
+    for at in [0, 9, 17] {
+        assert_eq!(variants(&format!("--seed {}", together[at]["seed"]))[0], together[at]);
+    }
+}
+
+#[test]
 fn a_list_gives_each_runs_mean_over_its_seeds_and_the_ends_of_a_sweep() {
     let site = Site::embedded();
     site.text("generate ring --name ring --ranks 8 --steps 10 --seed 1");

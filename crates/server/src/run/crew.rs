@@ -27,11 +27,18 @@ const CORE_BYTES: u64 = 32 << 20;
 /// Segments that a partition may have open. Without a network between partitions, a few will do.
 const LOCAL_IN_FLIGHT: u64 = 4;
 const MAX_IN_FLIGHT: u64 = 64;
+/// The partitions of all the passes that go side by side.
+const MAX_PASS_THREADS: u64 = 128;
 
 /// Roughly the memory of the largest window while it is open, in one variant.
 pub(super) fn window_bytes(plan: &GraphPlan, by_timestamp: bool) -> u64 {
     let events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
     events * if by_timestamp { 56 } else { 12 } + u64::from(plan.ranks()) * 400
+}
+
+/// How many variants share a pass. Each may have a window open, and they must fit in any server.
+pub(super) fn pass_variants(plan: &GraphPlan) -> usize {
+    (SERVER_BYTES / 2 / window_bytes(plan, false).max(1)).max(1) as usize
 }
 
 /// Servers that simulate a stretch together. The first is their head.
@@ -73,8 +80,9 @@ pub(super) struct Planner<'a> {
     pub speeds: &'a Speeds,
     /// Never empty.
     pub workers: &'a [&'a Member],
-    /// How many runs share their memory now.
+    /// How many runs share their memory now, and how many passes share this run's.
     pub runs: u64,
+    pub passes: u64,
 }
 
 impl Planner<'_> {
@@ -212,6 +220,14 @@ impl Planner<'_> {
         Crew { servers, bounds, home, cores, slots: slots as usize, in_flight }
     }
 
+    /// How many passes may go side by side, so that their round trips overlap. Each must still
+    /// have room for a few windows in each variant, on one server by itself.
+    pub fn passes_at_once(&self, partitions: u32) -> usize {
+        let open = self.workers.iter().map(|&worker| self.open_windows(&[worker])).min();
+        let fitting = open.unwrap_or(1) / LOCAL_IN_FLIGHT / self.model.variants() as u64;
+        fitting.min(MAX_PASS_THREADS / u64::from(partitions.max(4))).max(1) as usize
+    }
+
     pub fn goes_by_timestamp(&self) -> bool {
         self.protocol == Protocol::Ordered || self.model.costs() == Costs::Model
     }
@@ -220,7 +236,7 @@ impl Planner<'_> {
     fn open_windows(&self, members: &[&Member]) -> u64 {
         let budget = |member: &&Member| {
             let wanted = SERVER_BYTES.max(CORE_BYTES * u64::from(member.cores));
-            wanted.min(member.memory_bytes / 2 / self.runs.max(2))
+            wanted.min(member.memory_bytes / 2 / self.runs.max(2)) / self.passes
         };
         let least = members.iter().map(budget).min().unwrap_or(0);
         let bytes = window_bytes(self.model.plan(), self.goes_by_timestamp());

@@ -1,15 +1,17 @@
 //! Runs: from a submitted scenario to a published timeline, and back to its detail.
 //!
-//! A run is cut into **stretches** of windows. Its `leader` hands each to a `crew` of servers,
+//! A run is cut into **stretches** of windows. A `pass` hands each to a `crew` of servers,
 //! whose head has every `member` simulate its partitions of the ranks, and then saves the result.
 //! A saved stretch is never redone, and doing one twice gives the same result. Only the leader's
 //! fenced commit publishes anything.
 
 mod agenda;
+mod attempt;
 mod crew;
 mod leader;
 mod member;
 mod partition;
+mod pass;
 mod published;
 mod record;
 mod results;
@@ -34,7 +36,7 @@ use crate::Server;
 pub(crate) fn register(server: &Arc<Server>) {
     member::register(server);
     published::register(server);
-    server.lead(JobKind::Run, leader::lead);
+    server.lead(JobKind::Run, attempt::lead);
 }
 
 /// Why tiles or totals could not be had, as the engine passes it on.
@@ -42,7 +44,7 @@ pub fn source_failure(error: ApiError) -> SimError {
     if error.is_transient() {
         SimError::Unavailable(error.cause)
     } else {
-        SimError::Failed(error.to_string())
+        SimError::Failed(Arc::new(error))
     }
 }
 
@@ -51,7 +53,23 @@ pub fn failure(error: impl Into<SimError>) -> ApiError {
     match error.into() {
         SimError::Scenario(cause) => ApiError::invalid(cause),
         SimError::Unavailable(cause) => ApiError::unavailable(cause),
-        SimError::Failed(cause) => ApiError::conflict(cause),
+        SimError::Failed(cause) => {
+            cause.downcast_ref().cloned().unwrap_or_else(|| ApiError::internal(cause))
+        }
         other => ApiError::internal(other),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sources_final_error_passes_through_the_engine_whole() {
+        for error in
+            [ApiError::not_found("it was deleted"), ApiError::conflict("lost").cure("mend")]
+        {
+            assert_eq!(failure(source_failure(error.clone())), error);
+        }
     }
 }

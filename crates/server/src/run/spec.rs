@@ -8,7 +8,7 @@ use ripplecast_sim::{Costs, MODEL_VERSION, Model, Protocol, Scenario};
 use ripplecast_tile::GraphPlan;
 use serde::{Deserialize, Serialize};
 
-use super::crew::window_bytes;
+use super::crew::{pass_variants, window_bytes};
 use super::failure;
 use crate::{Server, build};
 
@@ -40,15 +40,18 @@ impl Spec {
 
     /// One model for each pass over the graph.
     pub(super) fn passes(&self, plan: &Arc<GraphPlan>) -> Result<Vec<Arc<Model>>, ApiError> {
-        let passes = Model::passes(plan, &self.scenario, self.protocol().variants());
+        let variants = self.protocol().variants().min(pass_variants(plan));
+        let passes = Model::passes(plan, &self.scenario, variants);
         Ok(passes.map_err(failure)?.into_iter().map(Arc::new).collect())
     }
 
-    fn submission(&self, plan: &GraphPlan, passes: usize) -> Result<Submission, ApiError> {
+    /// `variants` has those of each pass.
+    fn submission(&self, plan: &GraphPlan, variants: &[usize]) -> Result<Submission, ApiError> {
         let scenario = self.scenario.identity().map_err(failure)?;
         let identity =
             format!("{MODEL_VERSION} {:?} {:?} {scenario}", self.partitions, self.protocol());
-        let events = plan.events().saturating_mul(passes as u64);
+        let events = plan.events().saturating_mul(variants.iter().sum::<usize>() as u64);
+        let open_windows = variants.iter().max().map_or(1, |&most| most as u64);
         Ok(Submission {
             spec: serde_json::to_string(self).map_err(ApiError::internal)?,
             identity: blake3::hash(identity.as_bytes()).to_string(),
@@ -57,8 +60,8 @@ impl Spec {
             // Summaries and checkpoints take far less than a byte for each eight events.
             needs: Needs {
                 events,
-                memory_bytes: window_bytes(plan, self.goes_by_timestamp()),
-                disk_bytes: events / 8,
+                memory_bytes: open_windows * window_bytes(plan, self.goes_by_timestamp()),
+                disk_bytes: plan.events() / 8,
             },
         })
     }
@@ -66,7 +69,7 @@ impl Spec {
 
 /// The run that gives a trace back as it was recorded.
 pub fn as_recorded(plan: &GraphPlan) -> Submission {
-    Spec::default().submission(plan, 1).expect("the empty scenario is valid")
+    Spec::default().submission(plan, &[1]).expect("the empty scenario is valid")
 }
 
 /// Checks a request against its trace and queues it, unless an identical run can stand in.
@@ -85,7 +88,10 @@ pub async fn submit(
     let spec = Spec { scenario, partitions, protocol };
     spec.scenario.check().map_err(failure)?;
     let plan = build::graph(server, trace.id).await?.plan.clone();
-    let check = move || spec.submission(&plan, spec.passes(&plan)?.len());
+    let check = move || {
+        let variants = Vec::from_iter(spec.passes(&plan)?.iter().map(|pass| pass.variants()));
+        spec.submission(&plan, &variants)
+    };
     let submission = tokio::task::spawn_blocking(check).await.map_err(ApiError::internal)??;
     let submission = Submission { key, fresh, ..submission };
     Ok(server.control.propose(Command::Submit { by, trace: trace.id, submission }).await?.run())

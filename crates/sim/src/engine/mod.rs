@@ -45,9 +45,9 @@ pub enum SimError {
     /// Tiles cannot be had just now.
     #[error("{0}")]
     Unavailable(String),
-    /// Nor later.
+    /// Nor later. It holds the source's own error.
     #[error("{0}")]
-    Failed(String),
+    Failed(Arc<dyn std::error::Error + Send + Sync>),
     /// It is cheaper to simulate every tile.
     #[error("the change reaches too many ranks to follow it alone")]
     TooWide,

@@ -1,0 +1,91 @@
+//! One attempt at a run: starts its passes, saves what is finished, and joins it all into one result.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use ripplecast_api::ApiError;
+use ripplecast_control::{Attempt, Finished, JobId};
+use ripplecast_sim::Keeps;
+use ripplecast_store::Owner;
+use tokio::sync::mpsc;
+
+use super::leader::{Leader, Shared};
+use super::pass::Pass;
+use super::record::Stretch;
+use super::results::Results;
+use super::{Spec, resume};
+use crate::{Server, build};
+
+pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finished, ApiError> {
+    let mut results = Results::new();
+    let catalogue = server.control.catalogue();
+    let JobId::Run(run) = attempt.job.id else { unreachable!("only runs are led here") };
+    let run = catalogue.run(run)?;
+    let (spec, graph) = (Spec::of(run)?, build::graph(&server, run.trace).await?);
+    let passes = spec.passes(&graph.plan)?;
+    // Later runs build on the as-recorded one, so its results last as long as the trace.
+    let recorded = catalogue.trace(run.trace)?.recorded_run;
+    let owner =
+        if recorded == Some(run.id) { Owner::Trace(run.trace.0) } else { Owner::Run(run.id.0) };
+    let is_recorded = recorded == Some(run.id);
+    let recorded = resume::recorded(&server, recorded, &spec, &passes).await;
+    let mut done = resume::saved(&server, &attempt).await?;
+    if attempt.job.saved.is_empty() {
+        done.extend(resume::untouched(&recorded, &passes));
+    }
+    results.load(&server, &done).await?;
+
+    let (finished, to_save) = mpsc::unbounded_channel();
+    let saving = resume::keep_saving(&server, &attempt, owner, done.clone(), to_save);
+    let events = |stretch: &Stretch| -> u64 {
+        stretch.windows.clone().map(|at| graph.plan.windows[at as usize].events).sum()
+    };
+    let mut leader = Leader {
+        server: &server,
+        attempt: &attempt,
+        run: run.id,
+        spec: &spec,
+        graph: &graph,
+        owner,
+        keeps: if is_recorded && passes[0].is_worth_a_baseline() {
+            Keeps::Baseline
+        } else {
+            Keeps::Summaries
+        },
+        finished,
+        all_events: graph.plan.events() * passes.len() as u64,
+        passes_at_once: 1,
+        shared: Mutex::new(Shared {
+            results,
+            next_task: 0,
+            done_events: done.iter().map(events).sum(),
+            suspects: Default::default(),
+            speeds: Default::default(),
+        }),
+    };
+    let partitions = spec.partitions.unwrap_or(1);
+    leader.passes_at_once = leader
+        .planning(&passes[0], |planner| planner.passes_at_once(partitions))?
+        .min(passes.len());
+    let has_baselines = !recorded.is_empty() && recorded.iter().all(|own| own.baseline.is_some());
+    let simulate = |pass: u32| {
+        let (leader, model, recorded) = (&leader, &passes[pass as usize], &recorded);
+        let mut own = Vec::from_iter(done.iter().filter(|stretch| stretch.pass == pass).cloned());
+        async move {
+            if has_baselines && model.is_local() {
+                own = Pass::new(leader, pass, (model, recorded), own)?.run().await?;
+            }
+            Pass::new(leader, pass, (model, &[]), own)?.run().await.map(drop)
+        }
+    };
+    let simulating =
+        stream::iter(0..passes.len() as u32).map(simulate).buffer_unordered(leader.passes_at_once);
+    tokio::select! {
+        outcome = simulating.try_collect::<()>() => outcome?,
+        error = saving => return Err(error),
+    }
+    let results = leader.shared.into_inner().results;
+    let result = results.publish(&server, owner, &spec, (passes, &recorded)).await?;
+    Ok(Finished { result, then: None })
+}
