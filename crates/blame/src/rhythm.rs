@@ -13,7 +13,7 @@ const BLOCK: usize = 64;
 pub const FEW_STEPS: usize = 12;
 /// A kind has at least this many steps.
 const KIND_STEPS: usize = 3;
-/// So many steps in a row are long if each is a standard deviation and a half over.
+/// Raised steps are long if they are most of so many in a row that are all over the usual.
 const LASTING_STEPS: usize = 5;
 /// Losses that are too small to be notable count if this many steps have them, each loses one part
 /// in `FAINT_PARTS` of its length, and together they make 1% of the run.
@@ -117,15 +117,18 @@ impl Rhythm {
 
     /// Where steps vary by nature, several in a row need not be as long as one to stand out.
     fn mark_lasting(&mut self) {
-        let is_raised = |step: usize| {
-            self.excess_ns(step) >= self.notable_ns(step).max(3 * self.scatter_ns(step) / 8)
-        };
-        let raised: Vec<_> = (0..self.values.len()).map(is_raised).collect();
-        for (first, _) in
-            raised.windows(LASTING_STEPS).enumerate().filter(|own| !own.1.contains(&false))
-        {
-            self.marks[first..first + LASTING_STEPS].iter_mut().for_each(|mark| mark.long = true);
+        for first in 0..(self.values.len() + 1).saturating_sub(LASTING_STEPS) {
+            let steps = first..first + LASTING_STEPS;
+            let raised = steps.clone().filter(|&step| self.is_raised(step)).count();
+            if 2 * raised > LASTING_STEPS && steps.clone().all(|step| self.excess_ns(step) > 0) {
+                steps.for_each(|step| self.marks[step].long |= self.is_raised(step));
+            }
         }
+    }
+
+    /// Whether a step is notably over, by a standard deviation and a half. Alone that means little.
+    pub fn is_raised(&self, step: usize) -> bool {
+        self.excess_ns(step) >= self.notable_ns(step).max(3 * self.scatter_ns(step) / 8)
     }
 
     fn mark_faint(&mut self) {

@@ -115,6 +115,12 @@ impl Search<'_> {
             alike.retain(|other| {
                 kind_of(other) == kind && other.length_ns() >= piece.length_ns() - excess_ns / 2
             });
+            // What a server does at the same time is its own job.
+            let groups = &self.run.summary.plan.rank_group;
+            alike.retain(|other| {
+                other.region == piece.region
+                    || groups[other.rank().index()] == groups[piece.rank().index()]
+            });
             // A rank that stalls in every step has two that overlap this one.
             let overlap_ns = |other: &Piece| other.within_ns(&(piece.start_ns..piece.end_ns));
             alike.sort_by_key(|other| {

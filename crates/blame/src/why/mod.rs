@@ -82,17 +82,18 @@ impl Run {
         if target.wait.is_none() && target.unusual && found.take_if(is_network).is_some() {
             why.causes = search.spread_causes()?;
         }
-        // One slight overrun is an interrupt like any other, unless it keeps coming.
+        // One slight overrun is an interrupt like any other, unless it keeps coming outside MPI.
         if target.wait.is_none() && lengths.is_faint(target.step) {
             let alike = lengths.kind(target.step).map_or(0, |kind| kind.steps.len());
-            if recurrence.as_ref().is_none_or(|own| 3 * (own.steps as usize) < alike.max(24))
+            let is_call = found.as_ref().is_some_and(|own| own.main.kind == OriginKind::Transfer);
+            if (is_call || recurrence.is_none_or(|own| 3 * (own.steps as usize) < alike.max(24)))
                 && found.take().is_some()
             {
                 why.causes = search.spread_causes()?;
             }
         }
 
-        if found.is_none() && target.wait.is_none() && !target.unusual {
+        if found.is_none() && target.wait.is_none() {
             found = search.taken_over()?;
         }
 

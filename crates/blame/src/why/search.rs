@@ -124,7 +124,8 @@ impl<'a> Search<'a> {
         let shortest_ns = summary.lengths.usual_ns(step) - summary.lengths.scatter_ns(step);
         let fits = target.alone || target.duration_ns() - gain_ns / 2 >= shortest_ns;
         let plain = steps < FEW_STEPS || 4 * gain_ns >= target.duration_ns();
-        summary.longest_waits.is_long(step) || fits && plain
+        let raised = summary.lengths.is_raised(step) && 2 * gain_ns >= target.lost_ns();
+        summary.longest_waits.is_long(step) || fits && (plain || raised)
     }
 
     /// A leg's pieces, latest first.
@@ -373,10 +374,15 @@ impl<'a> Search<'a> {
             (open || *gain_ns == best_ns)
                 && ![OriginKind::Noise, OriginKind::Transfer].contains(&main.kind)
                 && (main.piece.phase == target.phase
+                    || target.wait.is_some()
                     || main.piece.within_ns(&target.span_ns).max(*gain_ns) > 0)
                 && *gain_ns < self.tried[index].excess_ns().min(target.sought_ns) / 2
         });
-        let Some(index) = hidden.max_by_key(|&index| self.tried[index].excess_ns()) else {
+        // Of stalls that are about as large, the latest is the one that still matters.
+        let largest_ns =
+            hidden.clone().map(|index| self.tried[index].excess_ns()).max().unwrap_or(0);
+        let large = hidden.filter(|&index| 8 * self.tried[index].excess_ns() >= 7 * largest_ns);
+        let Some(index) = large.max_by_key(|&index| self.tried[index].main.piece.end_ns) else {
             return Ok(());
         };
         let alone = self.tried[index].clone();
