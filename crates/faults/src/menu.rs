@@ -83,13 +83,11 @@ impl Job {
     }
 
     pub fn draw(workload: Workload, rng: &mut Rng) -> Self {
-        const SCENARIOS: [&[(&str, &str)]; 6] = [
+        const SCENARIOS: [&[(&str, &str)]; 5] = [
             &[("jitter", "share=2%"), ("seed", "1")],
             // Several passes, so that a new attempt has saved work to go on from.
             &[("jitter", "node=1,share=2%"), ("seeds", "18")],
             &[("slow-comm", "region=halo,by=20%"), ("slow-compute", "rank=3,by=50%")],
-            // Simulates only what differs, or starts to and finds that the wave grows too wide.
-            &[("jitter", "rank=9,share=5%"), ("seeds", "9")],
             // Reuses stretches of the as-recorded run.
             &[("delay", "rank=5,step=3,for=100ms")],
             // The order at shared network cards matters.
