@@ -9,7 +9,7 @@ Usual was the median of the 130 to 190 steps around, or the other steps of a per
 for. Both forgive whatever is common. A daemon that woke every tenth step was "healthy: such a step comes
 every 10 steps". With stalls in 40% of steps some period always fitted, and it was invented. A slowdown
 that lasted became the median. "Always slow" looked at three ranks of one step's path, so it changed from
-step to step. Seven small cases failed, and 61 of 76 variations of them.
+step to step. Seven small cases failed, and 61 of 76 variations of them; 2 of those still do.
 
 ## The design
 
@@ -44,8 +44,8 @@ observation about an origin's steps, and is given only if every distance is the 
 
 ## How the count of wrong answers fell
 
-The random programs of [docs/accuracy.md](../docs/accuracy.md). The rules were adjusted on these seeds, so
-these are no measure of accuracy. The generator was widened after the fourth row, and the graph and step
+The random programs of [docs/accuracy.md](../docs/accuracy.md). The rules were adjusted on all but the
+last row, so these are no measure of accuracy. The generator was widened after the fourth row, and the graph and step
 finder changed meanwhile too.
 
 | After | Programs | Wrong rank | False healthy | Cannot tell |
@@ -55,6 +55,7 @@ finder changed meanwhile too.
 | The survey of other groups and of ranks without steps | 400 | 2 | 5 | 2 |
 | Causes from the ranks' own work; a rank's losses as one | 1,000 | 3 | 1 | 4 |
 | Roles by calls; companions by rank | 1,000 | 2 | 2 | 5 |
+| Raised steps in a row; fresh seeds | 600 | 0 | 1 | 3 |
 
 Wrong guesses on the way:
 
@@ -105,6 +106,9 @@ dearer one, since only the survey can show that nobody is slow.
 
 - The rest of the isend case is the graph's: every tile carries every open request.
 - Ranks of a pipeline that stall in turn are separate origins, and removing one gives back its part only.
+- Ranks that hide each other in every step can leave a later wait with no origin, and its first cause is
+  then the rank that passed the delay on.
+- A slower network for a few steps of a solver is not always listed by `stalls`.
 - A stall in start-up is listed only if the recorder saw its rank stopped inside a call. In compute it
   looks like reading the input.
 - A rank that is 10% slow among ranks whose work scatters by 30% is missed at times in 60 steps.

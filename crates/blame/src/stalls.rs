@@ -193,9 +193,9 @@ impl Listing<'_> {
         }
         // A stall can be as long as the kind by chance, but then someone waits for it.
         let is_aside = |entry: &Entry| {
-            is_member(entry)
-                && entry.excess_ns < 2 * excess_ns
-                && 2 * (waits.value_ns(entry.step) - waits.value_ns(step)) < entry.excess_ns
+            let waited_ns = waits.value_ns(entry.step) - waits.value_ns(step);
+            let is_alike = entry.excess_ns < 2 * excess_ns && 2 * waited_ns < entry.excess_ns;
+            is_member(entry) && (is_alike || lengths.is_faint(entry.step))
         };
         let aside = self.entries.iter().filter(|entry| is_aside(entry));
         let numbers: Vec<_> = aside.map(|entry| summary.group().steps[entry.step].0).collect();
