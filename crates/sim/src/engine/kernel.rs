@@ -322,18 +322,14 @@ fn causes<V: Vector, const PLAIN: bool>(
     }
     let mut all = Causes { ready: start, latest: start, slot: V::splat(0), kinds: 0 };
     while let Some(edge) = tape.next_if(|code| code == Code::Edge) {
-        let (mut mask, first) = (edge.mask, tape.edge_slot[0]);
+        let mut mask = edge.mask;
         let slot = V::expand(tape.edge_slot, mask);
+        let mut time = V::gather(&slots.times, tape.edge_slot, mask);
+        let link_ns = V::gather(&prices.link_ns, tape.edge_link, mask);
         slots.prefetch(tape.edge_slot.get(EDGES_AHEAD));
-        let link_ns = V::expand(tape.edge_link, mask).look_up(&prices.link_ns, mask);
         prefetch(tape.edge_slot, 3 * EDGES_AHEAD, 64);
         prefetch(tape.edge_link, 2 * EDGES_AHEAD, 64);
         tape.skip_edges(mask.count_ones() as usize);
-        // The members of a collective all wait for one slot.
-        let mut time = match edge.operand == 1 && slot.equal(V::splat(first.into()), mask) == mask {
-            true => V::splat(slots.times[first as usize]),
-            false => slot.look_up(&slots.times, mask),
-        };
         let mut cost_ns = (link_ns - tape.unpack(mask)).max(V::splat(0));
         let mut left = if !PLAIN && prices.scales { mask } else { 0 };
         while left != 0 {

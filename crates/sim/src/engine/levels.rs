@@ -14,7 +14,7 @@ use ripplecast_tile::{Arrival, ShardId, Wiring};
 
 use super::accounts::Ledger;
 use super::dense::{Context, Scheduler, Start, Turn};
-use super::slots::{Batch, InletSlots, STRAY, UNFILLED};
+use super::slots::{Batch, InletSlots, STRAY, Slots, UNFILLED};
 use super::state::ShardState;
 use super::tile_run::{Cursor, Events, Parked, Setting, TileRun};
 use super::{Keeps, SimError};
@@ -135,6 +135,30 @@ impl Open {
             .count() as u32;
         Ok(())
     }
+
+    /// The same from a tile of this partition, whose values come in order from the `first` on.
+    #[inline]
+    fn copy(
+        &mut self,
+        from: ShardId,
+        first: u32,
+        (slots, own): (&Slots, &[u32]),
+    ) -> Result<(), SimError> {
+        let (inlet, places) = self.inlets.find(from)?;
+        if self.received[inlet] != first || first as usize + own.len() > places.len() {
+            return Err(STRAY);
+        }
+        self.received[inlet] += own.len() as u32;
+        self.staged.run.state.slots.copy(places.start + first, slots, own);
+        Ok(())
+    }
+
+    /// Whether it has just become able to run.
+    fn wakes(&mut self) -> bool {
+        let wakes = !self.is_listed && self.can_run();
+        self.is_listed |= wakes;
+        wakes
+    }
 }
 
 enum Place {
@@ -227,10 +251,7 @@ impl Levels {
             Place::Unopened(_, held) => held.extend(values.map(|(at, value)| (from, at, value))),
             Place::Open(open) => {
                 open.receive(from, values)?;
-                if !open.is_listed && open.can_run() {
-                    open.is_listed = true;
-                    self.runnable.push(place);
-                }
+                self.runnable.extend(open.wakes().then_some(place));
             }
             Place::Parked(.., last) => {
                 let value = values.next().filter(|_| last.is_none() && values.next().is_none());
@@ -274,10 +295,14 @@ impl Levels {
             for send in sends {
                 let (to, first, own) = open.staged.send(send);
                 let TileRun { program, state, .. } = &open.staged.run;
-                let values = (first..)
-                    .zip(program.wiring.outlet_slot[own].iter().map(|&slot| state.slots.get(slot)));
-                match context.place(to) {
-                    Some(place) => self.deliver((from, place), values)?,
+                let own = &program.wiring.outlet_slot[own];
+                let values = (first..).zip(own.iter().map(|&slot| state.slots.get(slot)));
+                match context.place(to).map(|place| (place, &mut self.places[place])) {
+                    Some((place, Place::Open(other))) => {
+                        other.copy(from, first, (&state.slots, own))?;
+                        self.runnable.extend(other.wakes().then_some(place));
+                    }
+                    Some((place, _)) => self.deliver((from, place), values)?,
                     None => {
                         context.frame_for(to).data.push(self.turn.batch(from, to, values.collect()))
                     }

@@ -23,8 +23,7 @@ pub(super) struct Slots {
 impl Slots {
     /// They may hold anything.
     pub fn make_room(&mut self, count: u32) {
-        // No table may be empty, and one of exactly a vector's length is taken for a small one.
-        let count = (count as usize).max(LANES + 1);
+        let count = (count as usize).max(LANES);
         if self.times.len() < count {
             *self = Self { times: vec![0; count + count / 8], origins: vec![0; count + count / 8] };
         }
@@ -50,6 +49,17 @@ impl Slots {
         self.origins[slot as usize] = i64::from(rank.0) << 32 | i64::from(region.0);
     }
 
+    /// Fills the slots from `first` on with some of another tile's.
+    #[inline]
+    pub fn copy(&mut self, first: u32, from: &Self, slots: &[u32]) {
+        let own = first as usize..first as usize + slots.len();
+        let origins = &from.origins[..from.times.len()];
+        let places = self.times[own.clone()].iter_mut().zip(&mut self.origins[own]);
+        for ((time, origin), &slot) in places.zip(slots) {
+            (*time, *origin) = (from.times[slot as usize], origins[slot as usize]);
+        }
+    }
+
     #[inline]
     pub fn is_filled(&self, slot: u32) -> bool {
         self.times[slot as usize] != UNFILLED
@@ -61,7 +71,7 @@ impl Slots {
         let mut latest = Arrival { time: Nanos(i64::MIN), ..Arrival::default() };
         for inputs in inputs.chunks(LANES) {
             let mask = Mask::MAX >> (LANES - inputs.len());
-            let times = V::expand(inputs, mask).look_up(&self.times, mask);
+            let times = V::gather(&self.times, inputs, mask);
             let greatest = times.greatest(mask);
             if greatest >= latest.time.0 {
                 for lane in

@@ -305,6 +305,35 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn gather(table: &[i64], indices: &[u32], mask: Mask) -> Self {
+        /// A bit for each index that is so many steps past the first.
+        #[inline(always)]
+        fn are_at(indices: [u32; LANES], steps: [u32; LANES]) -> u32 {
+            unsafe {
+                let first = _mm256_set1_epi32(indices[0] as i32);
+                let [indices, steps]: [[__m256i; 2]; 2] = transmute([indices, steps]);
+                let low = _mm256_cmpeq_epi32(indices[0], _mm256_add_epi32(steps[0], first));
+                let high = _mm256_cmpeq_epi32(indices[1], _mm256_add_epi32(steps[1], first));
+                let low = _mm256_movemask_ps(_mm256_castsi256_ps(low));
+                (_mm256_movemask_ps(_mm256_castsi256_ps(high)) << 8 | low) as u32
+            }
+        }
+        if let Some(&all) = indices.first_chunk() {
+            let first = all[0] as usize;
+            if are_at(all, [0; LANES]).trailing_ones() >= mask.count_ones() {
+                return Self::splat(table[first.min(table.len() - 1)]);
+            }
+            let in_a_row = are_at(all, [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15]);
+            if in_a_row as Mask & mask == Mask::MAX
+                && let Some(&near) = table.get(first..).and_then(<[i64]>::first_chunk)
+            {
+                return Self::load(&Lanes(near), mask);
+            }
+        }
+        Self::expand(indices, mask).look_up(table, mask)
+    }
+
+    #[inline(always)]
     fn look_up(self, table: &[i64], _: Mask) -> Self {
         let last = table.len().checked_sub(1).expect("a table is not empty");
         let (index, last) = (self, Self::splat(i64::from(last as u32)));

@@ -259,14 +259,26 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn gather(table: &[i64], indices: &[u32], mask: Mask) -> Self {
+        let (index, first) = (Self::expand(indices, mask), indices[0] as usize);
+        let first = if table.len() == LANES { 0 } else { first };
+        let offset = index - Self::splat(first as i64);
+        let limit = Self::splat(LANES as i64);
+        let (low, high) = halves!(offset, limit => _mm512_cmpge_epu64_mask(offset, limit));
+        match table.get(first..).and_then(<[i64]>::first_chunk) {
+            Some(&near) if mask & unsafe { _mm512_kunpackb(high.into(), low.into()) } == 0 => {
+                let Self(low, high) = Self::load(&Lanes(near), 0);
+                each!(offset => _mm512_permutex2var_epi64(low, offset, high))
+            }
+            _ => index.look_up(table, mask),
+        }
+    }
+
+    #[inline(always)]
     fn look_up(self, table: &[i64], mask: Mask) -> Self {
         let last = Self::splat(table.len().checked_sub(1).expect("a table is not empty") as i64);
         let (index, mask) = (self, split(mask));
         let index = each!(index, last => _mm512_min_epu64(index, last));
-        if let Ok(&small) = <&[i64; LANES]>::try_from(table) {
-            let Self(low, high) = Self::load(&Lanes(small), 0);
-            return each!(index => _mm512_permutex2var_epi64(low, index, high));
-        }
         // SAFETY: no index is past the last.
         each!(index, mask => {
             _mm512_mask_i64gather_epi64::<8>(_mm512_setzero_si512(), mask, index, table.as_ptr())

@@ -89,6 +89,12 @@ pub(crate) trait Vector:
     fn compress(self, to: &mut [i64], mask: Mask);
     /// Each lane's entry of a table that is not empty. An index past its end reads any.
     fn look_up(self, table: &[i64], mask: Mask) -> Self;
+    /// The entries at the first of `indices`, one for each lane of `mask`. Neighbouring ranks often
+    /// read neighbouring entries, or all the same one, and that is far cheaper.
+    #[inline(always)]
+    fn gather(table: &[i64], indices: &[u32], mask: Mask) -> Self {
+        Self::expand(indices, mask).look_up(table, mask)
+    }
     /// Adds each lane of `values` to that entry. They must be zero outside `mask`.
     #[inline(always)]
     fn add_to(self, table: &mut [i64], values: Self, mask: Mask) {
