@@ -8,8 +8,8 @@ use std::sync::Arc;
 use ripplecast_sim::{InstructionSet, MemoryGraph, Model, Protocol, Scenario, Task};
 use ripplecast_sim::{partition, run_alone};
 use ripplecast_synth::Spec;
-use ripplecast_tile::Decoder;
 use ripplecast_tile::program::Code;
+use ripplecast_tile::{Decoder, ShardId};
 use ripplecast_trace::MemoryTrace;
 
 /// As in the binary.
@@ -45,17 +45,17 @@ fn main() -> Result<(), Box<dyn Error>> {
         programs as f64 / events,
     );
     let (mut rows, mut lanes, mut instructions, mut stages, mut repeated) = (0, 0, 0, 0, 0);
-    for shard in 0..built.plan.shards.len() {
-        let (mut decoder, mut last) = (Decoder::default(), Arc::default());
-        for window in &built.tiles {
-            let wiring = decoder.program(&window[shard])?.wiring;
+    let (mut decoder, mut seen) = (Decoder::default(), Vec::new());
+    for window in &built.tiles {
+        for (shard, tile) in (0..).map(ShardId).zip(window) {
+            let wiring = decoder.program(shard, tile)?.wiring;
             for row in wiring.instructions.iter().filter(|it| it.code == Code::Row) {
                 (rows, lanes) = (rows + 1, lanes + u64::from(row.mask.count_ones()));
             }
             (instructions, stages) =
                 (instructions + wiring.instructions.len(), stages + wiring.stages.len());
-            repeated += usize::from(Arc::ptr_eq(&wiring, &last));
-            last = wiring;
+            repeated += usize::from(Arc::weak_count(&wiring) > 0);
+            seen.push(Arc::downgrade(&wiring));
         }
     }
     println!(

@@ -1,16 +1,18 @@
 //! The bytes of a tile: a format version, the size of its program, the program, and its detail.
 //!
-//! The program is its compressed wiring and then its times. A tile that decodes has every index in
-//! range.
+//! The program is its compressed wiring, the shards of its inlets and outlets, and its times. A tile
+//! that decodes has every index in range.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::column::take;
-use crate::{Detail, Inputs, Program, Tile, Wiring};
+use crate::packed::{push_all, take_all};
+use crate::{Detail, Inlet, Inputs, Outlet, Program, ShardId, Tile, Wiring};
 
 const VERSION: u8 = 2;
 const HEAD_BYTES: usize = 5;
@@ -33,9 +35,11 @@ pub enum TileError {
 }
 
 /// A tile's bytes, as far as its times.
-pub(crate) fn begin_program(wiring: &Wiring) -> Vec<u8> {
+pub(crate) fn begin_program(wiring: &Wiring, tile: &Tile) -> Vec<u8> {
     let mut bytes = vec![VERSION; HEAD_BYTES];
     compress(&wiring.to_bytes(), &mut bytes);
+    let peers = tile.inlets.iter().map(|it| it.from).chain(tile.outlets.iter().map(|it| it.to));
+    push_all(&Vec::from_iter(peers.map(|shard| shard.0.into())), &mut bytes);
     bytes
 }
 
@@ -56,43 +60,72 @@ pub fn program_bytes(tile: &[u8]) -> Result<usize, TileError> {
     }
 }
 
-/// Decodes the programs of one shard. It keeps the last wiring, which a loop's windows repeat.
-#[derive(Clone, Debug, Default)]
+type Stored = Arc<[u8]>;
+
+/// Decodes programs. It keeps each shard's last wiring, which other windows and shards may repeat.
+#[derive(Debug, Default)]
 pub struct Decoder {
-    last: Option<(Vec<u8>, Arc<Wiring>)>,
+    /// By its stored bytes.
+    known: BTreeMap<Stored, Arc<Wiring>>,
+    /// By shard, one of those.
+    last: Vec<Option<(Stored, Arc<Wiring>)>>,
 }
 
 impl Decoder {
     /// Takes a whole tile, or only its program.
-    pub fn program(&mut self, tile: &Bytes) -> Result<Program, TileError> {
-        let all = &tile[HEAD_BYTES.min(tile.len())..program_bytes(tile)?];
-        let (stored, wiring) = match self.last.take().filter(|(stored, _)| all.starts_with(stored))
-        {
-            Some(last) => self.last.insert(last),
-            None => {
-                let mut rest = all;
-                let wiring = Wiring::from_bytes(&decompress(&mut rest)?)?;
-                self.last.insert((all[..all.len() - rest.len()].to_vec(), Arc::new(wiring)))
-            }
-        };
-        Ok(Program { wiring: wiring.clone(), times: tile.slice_ref(&all[stored.len()..]) })
+    pub fn program(&mut self, shard: ShardId, tile: &Bytes) -> Result<Program, TileError> {
+        let mut rest = &tile[HEAD_BYTES.min(tile.len())..program_bytes(tile)?];
+        let size = 8 + frame(&mut { rest })?.0.len();
+        let wiring = self.wiring(shard, take(&mut rest, size)?)?;
+        let count = wiring.inlets.len() + wiring.outlets.len();
+        let peers = take_all(&mut rest, count);
+        let mut shards = peers.iter().map(|&shard| ShardId(shard as u32));
+        let inlet = |(&values, from)| Inlet { from, values };
+        let inlets: Vec<_> = wiring.inlets.iter().zip(&mut shards).map(inlet).collect();
+        let outlet = |(&values, to)| Outlet { to, values };
+        let outlets: Vec<_> = wiring.outlets.iter().zip(shards).map(outlet).collect();
+        let is_whole = peers.len() == count
+            && !rest.is_empty()
+            && inlets.is_sorted_by(|a, b| a.from < b.from)
+            && outlets.is_sorted_by(|a, b| a.to < b.to);
+        if !is_whole {
+            return Err(TileError::Damaged("its peers do not add up"));
+        }
+        Ok(Program { wiring, inlets, outlets, times: tile.slice_ref(rest) })
     }
 
-    pub fn inputs(&mut self, tile: &Bytes) -> Result<(Program, Inputs), TileError> {
-        let program = self.program(tile)?;
+    fn wiring(&mut self, shard: ShardId, stored: &[u8]) -> Result<Arc<Wiring>, TileError> {
+        self.last.resize(self.last.len().max(shard.index() + 1), None);
+        let last = &mut self.last[shard.index()];
+        if let Some((_, wiring)) = last.as_ref().filter(|(own, _)| **own == *stored) {
+            return Ok(wiring.clone());
+        }
+        if let Some((unused, _)) = last.take().filter(|(own, _)| Arc::strong_count(own) == 2) {
+            self.known.remove(&unused);
+        }
+        let (stored, wiring) = match self.known.get_key_value(stored) {
+            Some((stored, wiring)) => (stored.clone(), wiring.clone()),
+            None => (stored.into(), Arc::new(Wiring::from_bytes(&decompress(&mut { stored })?)?)),
+        };
+        self.known.insert(stored.clone(), wiring.clone());
+        Ok(last.insert((stored, wiring)).1.clone())
+    }
+
+    pub fn inputs(&mut self, shard: ShardId, tile: &Bytes) -> Result<(Program, Inputs), TileError> {
+        let program = self.program(shard, tile)?;
         let inputs = Inputs::read(&program, &tile[program_bytes(tile)?..])?;
         Ok((program, inputs))
     }
 
-    pub fn detail(&mut self, tile: &Bytes) -> Result<Detail, TileError> {
-        Detail::read(self.program(tile)?, &tile[program_bytes(tile)?..])
+    pub fn detail(&mut self, shard: ShardId, tile: &Bytes) -> Result<Detail, TileError> {
+        Detail::read(self.program(shard, tile)?, &tile[program_bytes(tile)?..])
     }
 }
 
 impl Tile {
     /// Inlets, outlets and joins come back in the order of their levels.
     pub fn decode(bytes: &Bytes) -> Result<Self, TileError> {
-        Ok(Decoder::default().detail(bytes)?.tile)
+        Ok(Decoder::default().detail(ShardId(0), bytes)?.tile)
     }
 }
 
@@ -105,10 +138,15 @@ pub(crate) fn compress(plain: &[u8], out: &mut Vec<u8>) {
     out.extend(frame);
 }
 
-pub(crate) fn decompress(bytes: &mut &[u8]) -> Result<Vec<u8>, TileError> {
+/// Takes what [`compress`] wrote: the frame, and its size when plain.
+fn frame<'a>(bytes: &mut &'a [u8]) -> Result<(&'a [u8], usize), TileError> {
     let sizes = take(bytes, 8)?.as_chunks().0;
     let [plain_size, size] = [0, 1].map(|index| u32::from_le_bytes(sizes[index]) as usize);
-    let frame = take(bytes, size)?;
+    Ok((take(bytes, size)?, plain_size))
+}
+
+pub(crate) fn decompress(bytes: &mut &[u8]) -> Result<Vec<u8>, TileError> {
+    let (frame, plain_size) = frame(bytes)?;
     DECOMPRESSOR
         .with_borrow_mut(|zstd| zstd.decompress(frame, plain_size.min(MAX_PLAIN_BYTES)))
         .map_err(|_| TileError::Damaged("it does not decompress"))

@@ -79,8 +79,8 @@ fn tables(tile: &Tile, tracks: &Tracks) -> Wiring {
         joins: tile.join_inputs.len() as u32,
         classes: tracks.classes.clone(),
         links: tile.links.clone(),
-        inlets: tile.inlets.clone(),
-        outlets: tile.outlets.clone(),
+        inlets: tile.inlets.iter().map(|inlet| inlet.values).collect(),
+        outlets: tile.outlets.iter().map(|outlet| outlet.values).collect(),
         ..Wiring::default()
     }
 }
@@ -235,9 +235,8 @@ fn number_slots(
 /// A stage begins wherever more inlet values are needed, and at each part of a cut.
 fn add_stages(wiring: &mut Wiring, units: &[Unit], schedule: &Schedule, slot_of: &[u32]) {
     let inlet_slots = wiring.first_inlet_slot()..wiring.first_join_slot();
-    let place = |(channel, inlet): (u32, &crate::Inlet)| {
-        (1..=inlet.values).map(move |values| Prefix { channel, values })
-    };
+    let place =
+        |(channel, &all): (u32, &u32)| (1..=all).map(move |values| Prefix { channel, values });
     let places: Vec<Prefix> = (0..).zip(&wiring.inlets).flat_map(place).collect();
     let mut marks: Vec<u32> = (schedule.cuts.iter())
         .flat_map(|cut| [cut.gather_level, cut.wait_level, cut.wait_level + 1])
@@ -296,9 +295,9 @@ fn add_sends(wiring: &mut Wiring, schedule: &Schedule, slot_of: &[u32]) {
         .zip(&schedule.slot_level)
         .for_each(|(&slot, &level)| levels[slot as usize] = level);
     let (mut sends, mut slots) = (Vec::new(), wiring.outlet_slot.iter());
-    for (channel, outlet) in (0..).zip(&wiring.outlets) {
+    for (channel, &all) in (0..).zip(&wiring.outlets) {
         let mut stage = 0;
-        for (values, &slot) in (1..=outlet.values).zip(slots.by_ref()) {
+        for (values, &slot) in (1..=all).zip(slots.by_ref()) {
             let level = levels[slot as usize];
             let later = wiring.stages[stage + 1..].partition_point(|stage| stage.level <= level);
             stage += later;

@@ -296,7 +296,7 @@ impl Detail {
         let first_events: Vec<_> = tile.tracks.iter().map(|it| it.first_event as i64).collect();
         let mut times = Vec::with_capacity(wiring.instructions.len() * 16 + 256);
         order.write(&link_ns, &first_events, values, &mut times);
-        Program { wiring, times: times.into() }
+        Program { wiring, times: times.into(), ..self.program.clone() }
     }
 }
 
@@ -336,7 +336,7 @@ fn rewire(tile: &mut Tile, program: &Program, starts: &[Start]) -> Vec<(u32, u32
     tile.carry = renumber(&wiring.carry);
     tile.join_inputs = joins.map(|join| join.operand).collect();
     (tile.carried, tile.posts) = (wiring.carried, wiring.posts);
-    (tile.inlets, tile.outlets) = (wiring.inlets.clone(), wiring.outlets.clone());
+    (tile.inlets, tile.outlets) = (program.inlets.clone(), program.outlets.clone());
     tile.links.clone_from(&wiring.links);
     posts
 }

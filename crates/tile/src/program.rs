@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::packed::take_all;
-use crate::{RegionId, WaitKind, Wiring, WorkKind};
+use crate::{Inlet, Outlet, RegionId, WaitKind, Wiring, WorkKind};
 
 pub const LANES: usize = 16;
 /// A bit for each lane.
@@ -116,10 +116,14 @@ pub struct Cut {
     pub last: u32,
 }
 
-/// What a run reads of a tile. Windows of a loop have the same wiring and other times.
+/// What a run reads of a tile. Windows of a loop have the same wiring and other times, and so do
+/// shards that play the same part.
 #[derive(Clone, Debug)]
 pub struct Program {
     pub wiring: Arc<Wiring>,
+    /// The wiring's, with the shards at their other ends. Ascending by shard.
+    pub inlets: Vec<Inlet>,
+    pub outlets: Vec<Outlet>,
     /// A stream of packs: each link's dearest cost, each track's first event, and then those of the
     /// instructions.
     pub times: Bytes,

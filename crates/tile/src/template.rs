@@ -112,7 +112,7 @@ impl TileTemplate {
         let (waits, phases) = (take(Code::Wait), take(Code::Enter));
         let pieces = Pieces::of(tile, &tracks.flags);
         let template = Self {
-            head: begin_program(&wiring),
+            head: begin_program(&wiring, tile),
             order: Order::of(&wiring.instructions, &tracks.starts),
             detail: detail::Template::new((tile, &tracks.flags), &pieces, &inputs, slots),
             links: tile.links.len(),

@@ -1,4 +1,4 @@
-//! All of a [`Program`](crate::Program) but its times, and its bytes before compression.
+//! All of a [`Program`](crate::Program) but its peers and times, and its bytes before compression.
 //!
 //! Wiring that decodes has every index in range, and instructions that use up its lists exactly.
 
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::column::{from_deltas, narrow, to_deltas, widen};
 use crate::program::{Class, Code, Cut, Instruction, LANES, Prefix, Stage};
-use crate::{Inlet, Link, Outlet, TileError, WaitKind};
+use crate::{Link, TileError, WaitKind};
 
 const MAX_SLOTS: u64 = 1 << 27;
 const MAX_TRACKS: u32 = 1 << 24;
@@ -21,9 +21,9 @@ pub struct Wiring {
     pub joins: u32,
     pub classes: Vec<Class>,
     pub links: Vec<Link>,
-    /// Ascending by shard. Within each, values are in the order in which they become known.
-    pub inlets: Vec<Inlet>,
-    pub outlets: Vec<Outlet>,
+    /// How many values each has. They are in the order in which they become known.
+    pub inlets: Vec<u32>,
+    pub outlets: Vec<u32>,
     pub cuts: Vec<Cut>,
 
     #[serde(skip)]
@@ -57,7 +57,7 @@ impl Wiring {
     }
 
     pub fn first_join_slot(&self) -> u32 {
-        self.first_inlet_slot() + self.inlets.iter().map(|inlet| inlet.values).sum::<u32>()
+        self.first_inlet_slot() + self.inlets.iter().sum::<u32>()
     }
 
     pub fn slots(&self) -> u32 {
@@ -135,8 +135,8 @@ impl Wiring {
     }
 
     fn has_its_slots(&self) -> bool {
-        let inlets: u64 = self.inlets.iter().map(|inlet| u64::from(inlet.values)).sum();
-        let outlets: u64 = self.outlets.iter().map(|outlet| u64::from(outlet.values)).sum();
+        let [inlets, outlets]: [u64; 2] =
+            [&self.inlets, &self.outlets].map(|values| values.iter().copied().map(u64::from).sum());
         let slots =
             [self.carried, self.posts, self.joins].map(u64::from).iter().sum::<u64>() + inlets;
         let below = |values: &[u32], limit: u64| {
@@ -148,8 +148,6 @@ impl Wiring {
         slots <= MAX_SLOTS
             && self.tracks <= MAX_TRACKS
             && outlets == self.outlet_slot.len() as u64
-            && self.inlets.is_sorted_by(|a, b| a.from < b.from)
-            && self.outlets.is_sorted_by(|a, b| a.to < b.to)
             && self.edge_link.len() == self.edge_slot.len()
             && below(&self.edge_link, self.links.len().max(1) as u64)
             && self.cuts.iter().all(|cut| below(&[cut.own_last, cut.last], slots))
@@ -166,8 +164,8 @@ impl Wiring {
             let first = self.instructions.get(stage.instructions as usize);
             first.is_none_or(|first| matches!(first.code, Code::Row | Code::Join))
         };
-        let inlet = |channel: u32| self.inlets.get(channel as usize).map(|inlet| inlet.values);
-        let outlet = |channel: u32| self.outlets.get(channel as usize).map(|outlet| outlet.values);
+        let inlet = |channel: u32| self.inlets.get(channel as usize).copied();
+        let outlet = |channel: u32| self.outlets.get(channel as usize).copied();
         self.stages.is_sorted_by(rises)
             && self.stages.last().map(ends)
                 == Some([self.instructions.len(), self.needs.len(), self.sends.len()])

@@ -33,8 +33,8 @@ pub(super) struct Context {
     pub model: Arc<Model>,
     pub task: Arc<Task>,
     pub shards: Range<u32>,
+    pub decoder: Decoder,
     /// By place: a shard's number, counted from the partition's first.
-    pub decoders: Vec<Decoder>,
     pub detail: Vec<ShardDetail>,
     pub ledger: Ledger,
     pub spares: Spares,
@@ -184,7 +184,7 @@ impl Dense {
             traffic: Traffic::default(),
             drained: false,
             context: Context {
-                decoders: vec![Decoder::default(); shards.len()],
+                decoder: Decoder::default(),
                 detail: vec![ShardDetail::default(); detailed],
                 ledger: Ledger::new(model.plan()),
                 spares: Spares::default(),

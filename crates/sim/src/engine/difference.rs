@@ -66,7 +66,7 @@ pub fn difference(
         section: None,
         after: Nanos::ZERO,
         tiles: BTreeMap::new(),
-        decoders: BTreeMap::new(),
+        decoder: Decoder::default(),
         sleepers: BTreeMap::new(),
         awake: BTreeMap::new(),
         queue: BinaryHeap::new(),
@@ -148,7 +148,7 @@ struct Difference {
     waves: Vec<Wave>,
     /// Those of the window that have been read.
     tiles: BTreeMap<ShardId, Arc<(Bytes, Program, Inputs)>>,
-    decoders: BTreeMap<ShardId, Decoder>,
+    decoder: Decoder,
     /// Shards to wake, with the values that have come for them.
     sleepers: BTreeMap<ShardId, Vec<(ShardId, u32, Arrival)>>,
     awake: BTreeMap<ShardId, Awake>,
@@ -231,7 +231,7 @@ impl Difference {
         let as_recorded = Setting { rules: &self.as_recorded, ..setting };
         let mut recorded =
             recorded_tile(as_recorded, program.clone(), (inputs, offset.0), &mut self.spares)?;
-        let decoder = self.decoders.entry(shard).or_default();
+        let decoder = &mut self.decoder;
         let mut changed = with_inlets(
             TileRun::decode(setting, (decoder, bytes), (state, &mut self.spares))?,
             inputs,
@@ -248,7 +248,7 @@ impl Difference {
             recorded.step(as_recorded, &mut self.ledgers[0]);
         }
         self.counts[0] += 1;
-        let inlets = InletSlots::new(&program.wiring.inlets, program.wiring.first_inlet_slot());
+        let inlets = InletSlots::new(&program.inlets, program.wiring.first_inlet_slot());
         Ok(Some(Awake { recorded, changed, inlets, cut }))
     }
 
@@ -458,7 +458,7 @@ fn begin_after(tile: &mut Staged, rules: &Rules, (stage, cut): (usize, &Cut), ti
 impl Partition for Difference {
     fn handle_tiles(&mut self, tiles: Vec<Bytes>) -> Result<(), SimError> {
         for (shard, bytes) in Vec::from_iter(self.unread()).into_iter().zip(tiles) {
-            let (program, inputs) = self.decoders.entry(shard).or_default().inputs(&bytes)?;
+            let (program, inputs) = self.decoder.inputs(shard, &bytes)?;
             self.tiles.insert(shard, Arc::new((bytes, program, inputs)));
         }
         Ok(())

@@ -35,7 +35,7 @@ pub(super) struct Staged {
 impl Staged {
     pub fn new(run: TileRun) -> Self {
         let mut end = 0;
-        let outlets = run.program.wiring.outlets.iter().map(|outlet| {
+        let outlets = run.program.outlets.iter().map(|outlet| {
             end += outlet.values;
             end - outlet.values..end
         });
@@ -79,7 +79,7 @@ impl Staged {
         let wiring = &self.run.program.wiring;
         let Prefix { channel, values } = wiring.sends[index];
         let (outlet, unsent) =
-            (wiring.outlets[channel as usize], &mut self.unsent[channel as usize]);
+            (self.run.program.outlets[channel as usize], &mut self.unsent[channel as usize]);
         let (first, start) = (unsent.end - outlet.values, unsent.start);
         unsent.start = start.max(first + values);
         (outlet.to, start - first, start as usize..unsent.start as usize)
@@ -204,12 +204,12 @@ impl Levels {
         };
         let shard = context.shard(place);
         let setting = self.turn.setting(model, shard);
-        let (decoder, state) = (&mut context.decoders[place], start.state(setting));
+        let (decoder, state) = (&mut context.decoder, start.state(setting));
         let (mut events, began) =
             (None, (context.task.keeps == Keeps::Detail).then(|| state.clone()));
         let state = (state, &mut context.spares);
         let run = if let Some(began) = began {
-            let own = Events::new(setting, decoder.detail(&bytes)?, &began)?;
+            let own = Events::new(setting, decoder.detail(shard, &bytes)?, &began)?;
             let mut run = match setting.rules.changes_an_event(model.plan(), setting.window, shard)
             {
                 true => {
@@ -225,7 +225,7 @@ impl Levels {
         };
         let mut staged = Staged::new(run);
         let wiring = &*staged.run.program.wiring;
-        let inlets = InletSlots::new(&wiring.inlets, wiring.first_inlet_slot());
+        let inlets = InletSlots::new(&staged.run.program.inlets, wiring.first_inlet_slot());
         let received = vec![0; wiring.inlets.len()];
         staged.run.state.slots.times
             [wiring.first_inlet_slot() as usize..staged.cursor.join as usize]

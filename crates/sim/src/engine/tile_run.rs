@@ -177,7 +177,7 @@ fn check_fit(setting: Setting<'_>, program: &Program, state: &ShardState) -> Res
         && wiring.carried as usize == state.carried.len()
         && (wiring.carry.len() == 1 || !plan.windows[setting.window.index()].cut)
         && wiring.classes.iter().all(|class| class.region.index() < plan.regions.len())
-        && wiring.outlets.iter().all(|outlet| outlet.to.index() < plan.shards.len());
+        && program.outlets.iter().all(|outlet| outlet.to.index() < plan.shards.len());
     if fits { Ok(()) } else { Err(MISFIT) }
 }
 
@@ -190,9 +190,9 @@ impl TileRun {
     ) -> Result<Self, SimError> {
         let Setting { model, rules, window, shard, .. } = setting;
         if !rules.changes_an_event(model.plan(), window, shard) {
-            return Self::new(setting, decoder.program(bytes)?, (state, spares));
+            return Self::new(setting, decoder.program(shard, bytes)?, (state, spares));
         }
-        let events = Events::new(setting, decoder.detail(bytes)?, &state)?;
+        let events = Events::new(setting, decoder.detail(shard, bytes)?, &state)?;
         Self::priced(
             setting,
             events.detail.retimed(&events.pricing.lengths),

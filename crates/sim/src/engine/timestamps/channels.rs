@@ -91,7 +91,7 @@ impl Channels {
             Self { outlooks: tiles.iter().map(outlook).collect(), ..Self::default() };
         for (place, tile) in (0..).zip(tiles) {
             let mut slots = tile.wiring().outlet_slot.iter().copied();
-            for outlet in &tile.wiring().outlets {
+            for outlet in &tile.run.program.outlets {
                 let own = (0..outlet.values).zip(slots.by_ref());
                 let Some(to) = context.place(outlet.to) else {
                     let debts = own.map(|(place, slot)| Debt { place, slot, promised_ns: 0 });

@@ -68,11 +68,12 @@ impl Timestamps {
         let (mut nics, mut open) = (Nics::default(), Vec::with_capacity(tiles.len()));
         for (place, (bytes, start)) in tiles.iter().zip(starts).enumerate() {
             let setting = turn.setting(&model, context.shard(place));
-            let (mut state, decoder) = (start.state(setting), &mut context.decoders[place]);
+            let (mut state, decoder) = (start.state(setting), &mut context.decoder);
             let calendars = std::mem::take(&mut state.nics);
-            let (tile, events) = Tracked::new(setting, decoder.detail(bytes)?, state.clone())?;
+            let (tile, events) =
+                Tracked::new(setting, decoder.detail(setting.shard, bytes)?, state.clone())?;
             if model.costs() == Costs::Model {
-                let recorded = decoder.inputs(bytes)?;
+                let recorded = decoder.inputs(setting.shard, bytes)?;
                 nics.add_tile(
                     setting,
                     place as u32,

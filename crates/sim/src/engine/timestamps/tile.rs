@@ -233,7 +233,7 @@ impl Tracked {
         };
         let (owner, at) = self.owners[index];
         if index < self.wiring().outlet_slot.len() {
-            return Some(Listener::Outlet(self.wiring().outlets[owner as usize].to, at));
+            return Some(Listener::Outlet(self.run.program.outlets[owner as usize].to, at));
         }
         let ((inputs, missing), slot) =
             (&mut self.joins[owner as usize], self.run.start.join + owner);
