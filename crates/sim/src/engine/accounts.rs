@@ -282,6 +282,7 @@ impl Accounts {
     pub fn settle<V: Vector>(&mut self, ledger: &mut Ledger, bundles: &mut [Bundle]) -> Booked {
         for (index, bundle) in bundles.iter_mut().enumerate() {
             prefetch(std::slice::from_ref(bundle), 1, size_of::<Bundle>());
+            prefetch(&ledger.ranks[self.shard.index()], index + 2, size_of::<BundleTotals>());
             let (clock, mask) = (V::load(&bundle.clock, Mask::MAX), bundle.in_span);
             self.book_spans(ledger, (index, bundle), clock, mask);
             let busy_ns = V::load(&std::mem::take(&mut bundle.busy_ns), mask);

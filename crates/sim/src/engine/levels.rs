@@ -20,6 +20,7 @@ use super::tile_run::{Cursor, Events, Parked, Setting, TileRun};
 use super::{Keeps, SimError};
 use crate::Model;
 use crate::detail::expand;
+use crate::vector::prefetch;
 
 /// A tile's way through its stages.
 #[derive(Debug)]
@@ -202,6 +203,9 @@ impl Levels {
         else {
             unreachable!("tiles are opened in order")
         };
+        if let Some(Place::Unopened(next, _)) = self.places.get(place + 1) {
+            prefetch(next, 0, 2048);
+        }
         let shard = context.shard(place);
         let setting = self.turn.setting(model, shard);
         let (decoder, state) = (&mut context.decoder, start.state(setting));

@@ -15,7 +15,7 @@ use crate::effects::{Effect, Effects, HALF};
 use crate::model::Rules;
 use crate::noise::Detours;
 use crate::priced::{LEFT_OUT, Pricing, link_price};
-use crate::vector::{Lanes, Vector, Vectorised, prefetch};
+use crate::vector::{Lanes, Vector, Vectorised, prefetch, prefetch_list};
 use crate::{Costs, Model};
 
 /// Up to [`LANES`] ranks, with what every row needs first.
@@ -181,6 +181,23 @@ fn check_fit(setting: Setting<'_>, program: &Program, state: &ShardState) -> Res
     if fits { Ok(()) } else { Err(MISFIT) }
 }
 
+/// Asks for all at once what the scheduler would otherwise miss one list after another.
+fn prefetch_program(Program { wiring, times, .. }: &Program) {
+    prefetch(times, 0, 1024);
+    prefetch_list(&wiring.classes);
+    prefetch_list(&wiring.inlets);
+    prefetch_list(&wiring.carry);
+    prefetch_list(&wiring.cuts);
+    prefetch_list(&wiring.stages);
+    prefetch_list(&wiring.needs);
+    prefetch_list(&wiring.sends);
+    prefetch(&wiring.instructions, 0, 256);
+    prefetch(&wiring.edge_slot, 0, 512);
+    prefetch(&wiring.edge_link, 0, 512);
+    prefetch_list(&wiring.join_slot);
+    prefetch_list(&wiring.outlet_slot);
+}
+
 impl TileRun {
     /// Takes a tile's program, or the whole tile if the variant changes single events in it.
     pub fn decode(
@@ -239,6 +256,7 @@ impl TileRun {
         program: Program,
         (state, spares): (ShardState, &mut Spares),
     ) -> Result<Self, SimError> {
+        prefetch_program(&program);
         check_fit(setting, &program, &state)?;
         let Setting { model, rules, window, shard, counts_waiting } = setting;
         let (wiring, preamble) = (&*program.wiring, program.preamble());

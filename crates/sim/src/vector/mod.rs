@@ -124,6 +124,12 @@ pub(crate) fn prefetch<T>(items: &[T], at: usize, bytes: usize) {
     }
 }
 
+/// The same for the start of a list.
+#[inline(always)]
+pub(crate) fn prefetch_list<T>(items: &[T]) {
+    prefetch(items, 0, size_of_val(items).min(4096));
+}
+
 /// Work that is compiled once for each set of vector instructions.
 pub(crate) trait Vectorised {
     type Output;
