@@ -48,3 +48,52 @@ which is safe because both give the same result.
 
 Clusters of 14, 32 and 56 machines were measured. Two requests for more came up short, and one for 245
 more was refused, so 300 and 1,000 were only tried as processes on one machine.
+
+## With the contracted engine
+
+All on a quiet 32-core machine with `ocean`, 65,536 ranks, 160 steps and jitter everywhere: medians of
+three, in seconds, which scatter by about a tenth. The first two tables are from before the AVX2 kernel,
+when a core did 57 M events/s.
+
+On one server, by partitions a stretch, with as many stretches at once as cores and memory allow:
+
+| Spare stretches, open segments | 1 | 2 | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|---|---|
+| 0, 1 | 2.18 | 1.38 | 1.24 | 0.90 | 0.80 | 0.78 |
+| **0, 4** | 2.12 | 1.40 | 1.08 | 0.80 | **0.69** | 0.71 |
+| 2, 1 | 2.13 | 1.40 | 1.00 | 0.86 | 0.80 | 0.89 |
+| 2, 4 | 2.32 | 1.72 | 0.99 | 0.93 | 0.85 | 0.82 |
+
+We expected stretches of one partition to win, since they need no frames. They used no less CPU time
+(17.8 s against 16.6 s), and each holds a whole window, so memory probably kept most cores idle.
+Spare stretches, which the old engine liked, cost up to a fifth more. So a large server takes two
+stretches of half its cores, and no spare.
+
+On eight servers of four threads, in crews of four:
+
+| Partitions a server, spare stretches, open segments | 1, 0, 1 | 1, 2, 4 | 2, 2, 4 | 4, 0, 1 | 4, 0, 4 | 4, 2, 64 |
+|---|---|---|---|---|---|---|
+| Seconds | 1.39 | 1.09 | 1.06 | 1.16 | 0.89 | 0.95 |
+
+Crews keep one spare, for a real network and for `hotspot`. Crews of one server were not measured.
+
+With those choices and the AVX2 kernel, 32 cores did 1,539 M events/s on 0.7 billion events, which is
+79% of what 32 independent runs did together. Each stretch ends with about 20 ms of merging and encoding
+on one thread, so a server's stretches now grow with its cores; that was not timed again.
+
+**A stretch's size** is also what a question pays. Totals are stored by stretch, and `waits` over a part
+of one simulates the smaller side again: the part, or the rest, which it subtracts. So a stretch has at
+most 150 to 400 million events, by its cores. `waits` over 50 steps took 1.1 s on one server and 1.9 s
+on the eight. Most of its CPU time went to the two windows at the ends, which are needed in detail.
+
+**A difference** runs on the server that holds the first selected shard's tiles. Jitter on one node cost
+1.1 CPU seconds on the eight servers when any of them took it, and 0.2 s after; the kernel also became
+faster in between.
+
+**Passes side by side.** Under fault injection, runs with 18 seeds over several partitions overran their
+limit: passes went one after another, and each paid all its round trips. Now as many go at once as
+memory allows, which for a large trace is one. For `solver` with 64 ranks on three servers of a busy
+machine, 3.2 s became 1.1 s, and 15.7 s became 3.8 s with `--protocol ordered`.
+
+**Periodic noise** needs one unbroken clock, so it has one stretch at a time and no segment to fill a
+wait. It costs 0.8 to 0.9 times a plain run on one server, but 2.2 times on the eight.

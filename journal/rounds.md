@@ -73,6 +73,25 @@ graph is built, so the thinnest fringe there would be a ring of whole shards, an
 solver and costs much where I/O servers talk to everyone. It is the next thing to try if traces without
 cuts matter on a slow network.
 
+### Again, with the contracted engine
+
+`split` with no cuts and jitter, on eight one-thread servers of a quiet machine. Seconds, before the AVX2
+kernel; the planner's are medians of three, the others single runs.
+
+| Ranks, steps | Round trip | 1 partition | 2 | 4 | 8 | 16 | The planner's |
+|---|---|---|---|---|---|---|---|
+| 65,536, 2 | Loopback | 4.38 | 2.44 | 1.46 | 1.06 | 1.34 | 0.97 |
+| | 1 ms more | 4.20 | 2.49 | 1.99 | 1.28 | 1.42 | 1.16 |
+| 8,192, 8 | Loopback | 2.02 | 2.02 | 1.65 | 1.20 | 1.06 | 1.52 |
+| | 1 ms more | 1.93 | 3.08 | 2.61 | 2.42 | 2.28 | 2.63 |
+
+With AVX2 the first trace took 0.61 s, 0.83 s with the delay, and 2.22 s on one server. The delay adds
+about half a millisecond for each of the 240 exchanges a step. A fringe four messages deep would save
+seven eighths of that, 0.19 s, by the counts above. But the thinnest fringe that tiles allow is a ring of
+whole shards, and around a square of 64 shards that is 36 more: 56% more work, or about 0.3 s. That is
+an estimate; it was not built. Fewer partitions win only on the smaller trace, where one beats any
+number over the slow network. The planner does not know the round trip, and so loses a third there.
+
 ## How often to send
 
 A partition looks at the network after a budget of entries. We replayed `coupled` (65,536 ranks, no cuts,

@@ -82,7 +82,8 @@ impl TotalsPlan {
 impl Totals {
     /// Adds up any number of totals in one sweep.
     pub fn sum(parts: impl IntoIterator<Item = Self>) -> Self {
-        let mut sum = Self::default();
+        let (parts, mut sum) = (Vec::from_iter(parts), Self::default());
+        sum.ranks.reserve_exact(parts.iter().map(|part| part.ranks.len()).sum());
         for part in parts {
             sum.ranks.extend(part.ranks);
             sum.regions.resize(sum.regions.len().max(part.regions.len()), RegionTotals::default());

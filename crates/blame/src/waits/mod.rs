@@ -16,6 +16,9 @@ use crate::answer::{NodeWaits, RankWaits, RegionWaits, Waiting, Waits, WaitsQuer
 use crate::view::View;
 use crate::{BlameError, Result, Run, Summary};
 
+/// A window in detail takes at least this many times as long as its totals alone.
+const DETAIL_COST: u64 = 8;
+
 /// The totals that a run stored, one for each stretch of windows. Calls may block.
 pub trait Stored {
     /// In order, covering every window.
@@ -88,7 +91,8 @@ impl Summary {
         window.phases.iter().all(|own| phases.contains(own.start()) && phases.contains(own.end()))
     }
 
-    /// How many events `waits` must re-simulate, apart from a sample of the critical path.
+    /// How many events `waits` must re-simulate in detail, or as much work, apart from a sample of
+    /// the critical path.
     pub fn waits_events(&self, query: &WaitsQuery, stored: &dyn Stored) -> Result<u64> {
         let phases = self.phases(query.steps)?;
         if query.whole_path == Some(true) {
@@ -96,7 +100,9 @@ impl Summary {
         }
         let (plans, rest) = self.split(&phases, stored);
         let replayed = plans.into_iter().flat_map(|plan| plan.replayed).flat_map(|(own, _)| own);
-        Ok(replayed.chain(rest).map(|at| self.events_in(at..at + 1)).sum())
+        let events = |at| self.events_in(at..at + 1);
+        Ok(replayed.map(events).sum::<u64>() / DETAIL_COST
+            + rest.into_iter().map(events).sum::<u64>())
     }
 
     /// With no `run` it leaves out the critical path, and fails if the range needs a simulation.

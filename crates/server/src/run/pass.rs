@@ -81,7 +81,8 @@ impl<'a> Pass<'a> {
             1
         };
         let least = CORE_EVENTS * threads;
-        let most = least.clamp(MAX_EVENTS.start, MAX_EVENTS.end) / pace;
+        let cores = if is_one_server(&crews) { crews[0].cores.into() } else { threads };
+        let most = (CORE_EVENTS * cores).clamp(MAX_EVENTS.start, MAX_EVENTS.end) / pace;
         let (sizes, most_events) = match recorded {
             // There `portion` makes equal stretches, of small parts.
             [] if is_one_server(&crews) => ((CORE_EVENTS / pace, 2 * most), most),

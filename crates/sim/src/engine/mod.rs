@@ -222,7 +222,10 @@ pub struct Output {
 
 impl Output {
     /// Merges the outputs of consecutive partitions, given in order.
-    pub fn merge(outputs: Vec<Self>) -> Self {
+    pub fn merge(mut outputs: Vec<Self>) -> Self {
+        if outputs.len() == 1 {
+            return outputs.swap_remove(0);
+        }
         let mut all = Self::default();
         let mut totals = Vec::new();
         for output in outputs {
