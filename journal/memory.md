@@ -43,6 +43,10 @@ that nobody had told the servers of, they died 18 times in 45 s and the build we
 killed for its size is always at its peak and growing, and dies at the same size each time. With that as a
 second sign, the build failed with its cause after 9 deaths, in 31 s.
 
+That sign was too wide at first. The fault harness killed servers four times during one build, when they
+held about 320 of 1,024 MiB, and the build failed: like servers at like work are often of one size. Now
+the deaths must follow each other with none of another kind between, among those that died together too.
+
 Servers that die together count once, or one power loss would fail every job. Blaming the largest job
 would fail an innocent one whenever a small one is the killer, so suspects run one at a time.
 

@@ -118,7 +118,8 @@ impl Catalogue {
             Command::Save { fence, saved } => {
                 check_size("the job's saved state", saved.len())?;
                 let job = self.fenced(fence)?;
-                (job.saved, job.crashes.weight) = (saved, 0);
+                job.saved = saved;
+                job.crashes.forgive();
             }
             Command::End { fence, ending } => self.end(fence, ending, unix_ms)?,
             Command::Join { profile, free_disk_bytes } => {

@@ -18,6 +18,7 @@ const OVER_MEMORY_WEIGHT: u32 = 4;
 const SUSPECT_WEIGHT: u32 = 8;
 const FATAL_WEIGHT: u32 = 12;
 /// Servers that keep dying as they grow past one size have met a limit that they were not told of.
+/// Like servers at like work are often of one size, so any death of another kind disproves that.
 const LOWEST_CEILING_BYTES: u64 = 192 << 20;
 
 /// A server's memory just before it died.
@@ -35,15 +36,25 @@ pub struct Crashes {
     /// Servers that die together count once.
     pub count: u32,
     /// Of those since the job last saved progress.
-    pub(super) weight: u32,
+    weight: u32,
+    /// What they weigh more, for as long as all that follow die at the same ceiling.
+    ceiling_weight: u32,
     servers: BTreeSet<ServerId>,
-    /// What the last of them held.
-    resident_bytes: u64,
+    /// What the last of them held, if it was growing.
+    ceiling_bytes: u64,
 }
 
 impl Crashes {
     pub(super) fn is_suspect(&self) -> bool {
-        self.weight >= SUSPECT_WEIGHT
+        self.weight() >= SUSPECT_WEIGHT
+    }
+
+    pub(super) fn forgive(&mut self) {
+        (self.weight, self.ceiling_weight) = (0, 0);
+    }
+
+    fn weight(&self) -> u32 {
+        self.weight + self.ceiling_weight
     }
 }
 
@@ -59,20 +70,26 @@ impl Catalogue {
         for (id, count) in jobs {
             let Some(job) = self.jobs.get_mut(id).filter(|job| job.admitted) else { continue };
             let crashes = &mut Arc::make_mut(job).crashes;
-            let before = std::mem::replace(&mut crashes.resident_bytes, resident_bytes);
-            let is_at_ceiling = growing
-                && resident_bytes >= LOWEST_CEILING_BYTES
-                && resident_bytes.abs_diff(before) <= before / 8;
-            let is_over = resident_bytes > limit_bytes || is_at_ceiling;
+            let ceiling_bytes = if growing { resident_bytes } else { 0 };
+            let before = std::mem::replace(&mut crashes.ceiling_bytes, ceiling_bytes);
+            let is_at_ceiling = ceiling_bytes >= LOWEST_CEILING_BYTES
+                && ceiling_bytes.abs_diff(before) <= before / 8;
+            if !is_at_ceiling {
+                crashes.ceiling_weight = 0;
+            }
+            let is_over = resident_bytes > limit_bytes;
             let is_second = !crashes.servers.insert(server);
-            if crashes.count == *count && (is_over || is_second) {
+            if crashes.count == *count && (is_over || is_at_ceiling || is_second) {
                 crashes.count += 1;
                 crashes.weight += if is_over { OVER_MEMORY_WEIGHT } else { 1 };
+                if is_at_ceiling && !is_over {
+                    crashes.ceiling_weight += OVER_MEMORY_WEIGHT - 1;
+                }
             }
         }
         let going = self.jobs.values().filter(|job| job.admitted && job.crashes.is_suspect());
         let mut suspects: Vec<_> = going.cloned().collect();
-        suspects.sort_by_key(|job| Reverse((job.crashes.weight, job.needs.memory_bytes)));
+        suspects.sort_by_key(|job| Reverse((job.crashes.weight(), job.needs.memory_bytes)));
         let Some((worst, others)) = suspects.split_first() else { return };
         for other in others {
             let job = Arc::make_mut(self.jobs.get_mut(&other.id).expect("it was just listed"));
@@ -81,7 +98,7 @@ impl Catalogue {
                 self.run_mut(run).state = RunState::Queued;
             }
         }
-        if worst.crashes.weight >= FATAL_WEIGHT {
+        if worst.crashes.weight() >= FATAL_WEIGHT {
             let cause = format!(
                 "it keeps killing servers: they died {} times while it ran, and the last, server \
                  {server}, held {} MiB and took its limit to be {} MiB",

@@ -276,6 +276,27 @@ fn deaths_with_no_sign_of_a_cause_fail_a_job_only_if_they_recur_and_it_saves_not
     assert_eq!(catalogue.runs[&run].state, RunState::Failed);
 }
 
+/// What a build's servers held when they were killed from outside: all of them twice, two, and one.
+#[test]
+fn servers_of_like_size_have_met_no_limit_if_others_died_otherwise() {
+    let mut catalogue = catalogue();
+    let run = submit(&mut catalogue, "ana", fresh(LARGE)).unwrap();
+    let deaths: [&[(u64, bool)]; 4] = [
+        &[(331, false), (314, true), (136, false), (366, true), (300, false)],
+        &[(308, false), (298, true), (225, false), (225, false), (328, false)],
+        &[(316, true), (339, false)],
+        &[(311, true)],
+    ];
+    for together in deaths {
+        let jobs = Vec::from_iter(catalogue.jobs.values().map(|job| (job.id, job.crashes.count)));
+        for (server, &(mib, growing)) in (0..).map(ServerId).zip(together) {
+            let memory = LastMemory { resident_bytes: mib << 20, limit_bytes: 1 << 30, growing };
+            apply(&mut catalogue, Command::Crashed { server, jobs: jobs.clone(), memory }).unwrap();
+        }
+    }
+    assert_eq!(catalogue.runs[&run].state, RunState::Running);
+}
+
 #[test]
 fn servers_that_keep_growing_into_one_size_have_met_a_limit() {
     let state_after = |sizes_mib: [u64; 4], growing| {

@@ -99,9 +99,11 @@ impl User {
             Err(error) if self.is_pinned && error.is_transient() => Ok(Reply::Away),
             reply => reply,
         };
+        // A build that has failed stays so.
+        let repeats = !self.is_pinned && !matches!(call, Call::AwaitTrace { .. });
         loop {
             match self.history.record(call.clone(), make) {
-                Reply::Error(error) if error.kind == ErrorKind::Full && !self.is_pinned => {
+                Reply::Error(error) if error.kind == ErrorKind::Full && repeats => {
                     std::thread::sleep(Duration::from_millis(500));
                 }
                 reply => return reply,
