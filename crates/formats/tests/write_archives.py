@@ -131,7 +131,9 @@ def eight(job: Job) -> None:
     collective("MPI_Comm_create_group", ops.CREATE_HANDLE, world._ref, *[nothing] * 2)
     collective("MPI_Reduce", ops.REDUCE, world._ref, (0, 0, 2000), (0, 1000, 0), (0, 1000, 0))
     collective("MPI_Allreduce", ops.ALLREDUCE, world._ref, *[(NO_ROOT, 16, 16)] * 3)
-    collective("MPI_Alltoallv", ops.ALLTOALLV, world._ref, nothing, (NO_ROOT, 90, 0), (NO_ROOT, 0, 90))
+    collective(
+        "MPI_Alltoallv", ops.ALLTOALLV, world._ref, nothing, (NO_ROOT, 90, 0), (NO_ROOT, 0, 90)
+    )
     collective("MPI_Bcast", ops.BCAST, bridge, (own, 40, 0), (own - 1, 0, 0), (0, 0, 40))
     collective("MPI_Barrier", ops.BARRIER, bridge, *[nothing] * 3)
     for _, thread in calls("MPI_Win_fence"):
