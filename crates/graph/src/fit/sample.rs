@@ -69,8 +69,26 @@ impl Sampling {
             && self.follows(rank)
     }
 
+    pub fn is_of_partners(&self) -> bool {
+        matches!(self, Self::Partners { .. })
+    }
+
+    #[inline]
     pub fn has_key(&self, key: u64) -> bool {
-        matches!(self, Self::Partners { keys, .. } if keys.binary_search(&key).is_ok())
+        let Self::Partners { keys, .. } = self else { return false };
+        // Keys are spread evenly, so each guess at the place lands far nearer than the last.
+        let places = |distance: u64| ((u128::from(distance) * keys.len() as u128) >> 64) as usize;
+        let mut at = places(key);
+        for _ in 0..3 {
+            at = match key.checked_sub(keys[at]) {
+                Some(above) => (at + places(above)).min(keys.len() - 1),
+                None => at.saturating_sub(places(keys[at] - key)),
+            };
+        }
+        match keys[at] <= key {
+            true => keys[at..].iter().find(|&&other| other >= key) == Some(&key),
+            false => keys[..at].iter().rfind(|&&other| other <= key) == Some(&key),
+        }
     }
 
     pub fn wants(&self, half: &Sample) -> bool {

@@ -13,7 +13,7 @@ mod times;
 use std::sync::Arc;
 
 use ripplecast_tile::Seen;
-use ripplecast_trace::{ChunkHash, Op, with_newer_instructions};
+use ripplecast_trace::{ChunkHash, Op};
 
 pub use self::block::BLOCK_WINDOWS;
 use self::block::Block;
@@ -38,30 +38,55 @@ pub fn slice(
     chunks: &dyn Chunks,
     mut keep: impl FnMut(u32, &[u8]) -> Result<(), BuildError>,
 ) -> Result<(), BuildError> {
-    let ranks = recipe.groups().ranks(group);
-    let mut cursors: Vec<_> = ranks.map(|rank| Cursor::new(recipe, rank, chunks)).collect();
-    let (mut tables, mut known, mut block) =
-        (Tables::default(), Vec::<Known>::new(), Block::default());
-    let mut drafts: [Draft; BLOCK_WINDOWS as usize] = Default::default();
-    let (mut seen, mut most_items) = (vec![Arc::default(); cursors.len()], SPARE_ITEMS);
-    for number in 0..recipe.blocks() {
-        if tables.items() > most_items {
+    let mut slicer = Slicer::new(recipe, group, chunks);
+    (0..recipe.blocks()).try_for_each(|number| keep(number, slicer.block(number)?))
+}
+
+/// A group's place in the trace.
+pub(crate) struct Slicer<'a> {
+    recipe: &'a Recipe,
+    cursors: Vec<Cursor<'a>>,
+    /// By rank, the kinds of event that it has started within its phase.
+    seen: Vec<Arc<[Seen]>>,
+    tables: Tables,
+    /// The tables are emptied when they have more.
+    most_items: usize,
+    /// The one used last comes first.
+    known: Vec<Known>,
+    drafts: [Draft; BLOCK_WINDOWS as usize],
+    block: Block,
+}
+
+impl<'a> Slicer<'a> {
+    pub fn new(recipe: &'a Recipe, group: u32, chunks: &'a dyn Chunks) -> Self {
+        let ranks = recipe.groups().ranks(group);
+        let cursors: Vec<_> = ranks.map(|rank| Cursor::new(recipe, rank, chunks)).collect();
+        let (seen, most_items) = (vec![Arc::default(); cursors.len()], SPARE_ITEMS);
+        let (tables, known, drafts, block) = Default::default();
+        Self { recipe, cursors, seen, tables, most_items, known, drafts, block }
+    }
+
+    /// Blocks must be asked for in order.
+    pub fn block(&mut self, number: u32) -> Result<&[u8], BuildError> {
+        let Self { recipe, cursors, seen, tables, most_items, known, drafts, block } = self;
+        if tables.items() > *most_items {
             tables.kinds.clear();
             tables.sides.clear();
             known.clear();
-            cursors.iter_mut().for_each(|cursor| cursor.look_up(&mut tables, true));
-            most_items = 2 * tables.items() + SPARE_ITEMS;
+            cursors.iter_mut().for_each(|cursor| cursor.look_up(tables, true));
+            *most_items = 2 * tables.items() + SPARE_ITEMS;
         }
         let windows = number * BLOCK_WINDOWS..recipe.windows().min((number + 1) * BLOCK_WINDOWS);
         let drafts = &mut drafts[..windows.len()];
         // A rank's calls are read in longer runs this way than window by window.
-        for cursor in &mut cursors {
+        for cursor in cursors {
             for (window, draft) in windows.clone().zip(&mut *drafts) {
-                cursor.cut(recipe.boundaries.get(window as usize), &mut tables, draft)?;
+                cursor.cut(recipe.boundaries.get(window as usize), tables, draft)?;
             }
         }
+        block.clear();
         for draft in drafts {
-            draft.pattern.set_seen(&seen);
+            draft.pattern.set_seen(seen);
             let found = known.iter().position(|known| known.drafted == draft.pattern);
             let last = found.unwrap_or_else(|| {
                 known.truncate(KNOWN_PATTERNS - 1);
@@ -70,21 +95,14 @@ pub fn slice(
             });
             known[..=last].rotate_right(1);
             let Known { kinds, kind, bytes, hash, .. } = &known[0];
-            block.push(*hash, bytes, |out| {
-                with_newer_instructions(
-                    #[inline(always)]
-                    || draft.times.encode(kinds, kind, out),
-                )
-            });
+            block.push(*hash, bytes, |out| draft.times.encode(kinds, kind, out));
             draft.pattern.clear();
-            if seen != known[0].seen {
+            if *seen != known[0].seen {
                 seen.clone_from(&known[0].seen);
             }
         }
-        keep(number, block.bytes())?;
-        block.clear();
+        Ok(block.bytes())
     }
-    Ok(())
 }
 
 impl Keyed for Kind {

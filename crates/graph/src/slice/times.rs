@@ -170,9 +170,12 @@ impl Head {
     }
 }
 
+fn append(value: &impl Serialize, out: &mut Vec<u8>) {
+    *out = postcard::to_extend(value, std::mem::take(out)).expect("a slice serialises");
+}
+
 impl Draft {
     /// Appends the bytes, and empties the draft. `kind` has each call's index into `kinds`.
-    #[inline(always)]
     pub fn encode(&mut self, kinds: &[Kind], kind: &[u32], out: &mut Vec<u8>) {
         let mut bounds = vec![[Bounds::EMPTY; 2]; kinds.len()];
         let has_gaps = kinds.iter().any(|kind| kind.has_gap);
@@ -216,13 +219,9 @@ impl Draft {
         self.phases.iter().for_each(|own| writer.put(own.0.into(), &phase));
         let all_bytes = writer.at;
         let bytes = [call_bytes as u32, (all_bytes - call_bytes) as u32];
-        let append = |value: &dyn Fn(Vec<u8>) -> postcard::Result<Vec<u8>>, out: &mut Vec<u8>| {
-            *out = value(std::mem::take(out)).expect("a slice serialises");
-        };
-        let codes = Codes { head, size, phase, kinds, bytes };
-        append(&|out| postcard::to_extend(&codes, out), out);
+        append(&Codes { head, size, phase, kinds, bytes }, out);
         out.extend_from_slice(&self.bytes[..all_bytes]);
-        append(&|out| postcard::to_extend(&self.lingering, out), out);
+        append(&self.lingering, out);
         pack(&to_deltas(&self.numbers), out);
         out.extend([0; LOAD_BYTES]);
 

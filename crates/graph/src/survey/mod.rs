@@ -125,22 +125,29 @@ pub(crate) fn sample_below(sampled: u64, events: u64) -> u64 {
     (u64::MAX / events.max(1)).saturating_mul(sampled)
 }
 
+impl SurveySpec {
+    /// Whether the survey needs a rank's chunks.
+    pub fn reads(&self, rank: u32) -> bool {
+        self.sampling.reads(rank)
+    }
+}
+
 /// Surveys some ranks.
 pub fn survey(
     spec: &SurveySpec,
     ranks: Range<u32>,
     chunks: &dyn Chunks,
 ) -> Result<Survey, BuildError> {
-    let mut all = Survey::default();
-    for rank in ranks.filter(|&rank| spec.sampling.reads(rank)) {
+    let (mut all, mut counts) = (Survey::default(), Counts::default());
+    for rank in ranks.filter(|&rank| spec.reads(rank)) {
         let mut reader = Reader::new(Source::new(RankId(rank), &spec.reading, chunks));
         let mut surveyor = Surveyor::new(spec, rank);
         while reader.advance(|body| surveyor.read_notes(body))? {
             surveyor.read_batch(&reader.batch);
         }
-        all.merge(surveyor.finish(&reader));
+        all.merge(surveyor.finish(&reader, &mut counts));
     }
-    Ok(all)
+    Ok(Survey { counts, ..all })
 }
 
 impl Survey {

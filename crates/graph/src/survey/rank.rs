@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::samples::Samples;
 use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
-use crate::census::Channel;
+use crate::census::{Channel, Counts};
 use crate::clock;
 use crate::read::{Batch, Keys, Kind, Reader, Role, Route, SPARSE};
 use crate::steps::{PaceMeter, Seeker};
@@ -33,7 +33,8 @@ impl Weight {
             role if role.sends() => route.channel,
             _ => 0,
         };
-        let is_collective = matches!(route.role, Role::Collective(_));
+        let is_collective =
+            matches!(route.role, Role::Collective(_)) && !spec.sampling.is_of_partners();
         let is_watched = is_collective
             || spec.census.lists(route.channel)
             || spec.sampling.seeks(rank, route.peer);
@@ -221,7 +222,12 @@ impl<'a> Surveyor<'a> {
         }
     }
 
-    pub fn finish(mut self, reader: &Reader) -> Survey {
+    /// Its channels go straight into `counts`.
+    pub fn finish(mut self, reader: &Reader, counts: &mut Counts) -> Survey {
+        if self.spec.sampling.is_of_partners() {
+            let (ranks, fit_samples) = (vec![self.rank], self.found.fit_samples);
+            return Survey { ranks, fit_samples, ..Survey::default() };
+        }
         let (rank, mut peers) = (self.rank.rank, BTreeMap::<u32, u32>::new());
         let mut unreceived_probes = 0;
         for counter in &reader.counters {
@@ -242,7 +248,7 @@ impl<'a> Surveyor<'a> {
                 _ => Channel { from: route.peer, to: rank, receives: posted, ..side },
             };
             unreceived_probes += u64::from(probed);
-            self.found.counts.count(&self.spec.census, route.channel, side);
+            counts.count(&self.spec.census, route.channel, side);
         }
         self.found.balance = self.found.balance.wrapping_add(unreceived_probes);
         self.rank.end_ns = self.end_ns;

@@ -1,6 +1,5 @@
 //! Runs the tasks that read a group of ranks from the store.
 
-use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -47,7 +46,8 @@ pub(super) async fn survey(
     let all = Groups::of(sealed.seal().ranks);
     let of_group = |group| {
         let spec = spec.clone();
-        read(&server, &sealed, all.ranks(group), move |chunks| {
+        let ranks: Vec<_> = all.ranks(group).filter(|&rank| spec.reads(rank)).collect();
+        read(&server, &sealed, ranks, move |chunks| {
             ripplecast_graph::survey(&spec, all.ranks(group), chunks)
         })
     };
@@ -96,7 +96,7 @@ struct Readers(OnceCell<(rayon::ThreadPool, Semaphore)>);
 pub(super) async fn read<T: Send + 'static>(
     server: &Server,
     sealed: &SealedTrace,
-    ranks: Range<u32>,
+    ranks: Vec<u32>,
     task: impl FnOnce(&dyn Chunks) -> Result<T, BuildError> + Send + 'static,
 ) -> Result<T, BuildError> {
     let readers = server.state::<Readers>();
@@ -107,7 +107,7 @@ pub(super) async fn read<T: Send + 'static>(
     let (pool, room) = readers.0.get_or_try_init(start).await?;
     let _room = room.acquire().await.expect("it is never closed");
     let mut ahead = FxHashMap::default();
-    for rank in ranks.map(RankId) {
+    for rank in ranks.into_iter().map(RankId) {
         ahead.insert(rank, Run::read(sealed.clone(), rank, 0).await?);
     }
     let (sender, result) = oneshot::channel();

@@ -211,7 +211,7 @@ async fn ensure(
         }
         cache.put(basis.owner(), key, bytes).map_err(|error| unwritable(&holder, &error))
     };
-    let own = recipe.groups().ranks(group);
+    let own = recipe.groups().ranks(group).collect();
     ranks::read(&server, &sealed, own, move |chunks| {
         ripplecast_graph::slice(&recipe, group, chunks, keep)
     })

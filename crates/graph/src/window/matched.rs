@@ -1,0 +1,202 @@
+//! A window whose halves have their partners: whether its times are causal, and what it leaves open.
+
+use rayon::prelude::*;
+use ripplecast_tile::Shard;
+use ripplecast_trace::Collective;
+
+use super::Trust;
+use super::collectives::Collectives;
+use super::held::Suspect;
+use super::track::{Half, Track};
+use super::wait::Source;
+use crate::Recipe;
+use crate::read::{Role, SPARSE};
+use crate::survey::{binds, synchronises};
+use crate::windows::Boundary;
+
+/// A matched window, which the stages after matching only read.
+pub(super) struct Matched<'a> {
+    pub recipe: &'a Recipe,
+    pub tracks: &'a [Track],
+    pub collectives: &'a Collectives,
+}
+
+/// What must have started before a half can be closed, if the clocks are right.
+pub(super) enum Need {
+    Nothing,
+    /// A rank, and the index of one of its halves.
+    Half(u32, usize),
+    /// Every member of a collective.
+    All(usize),
+    Time(i64),
+    /// Something that is not in the window.
+    Missing,
+}
+
+/// The indices of a rank's halves that are still needed, and what may be holding its open call.
+pub(super) type Live = (Vec<u32>, Option<(Suspect, Source)>);
+
+/// What is carried out of a window.
+pub(super) struct Carry {
+    pub ranks: Vec<Live>,
+    /// The collective that is a cut.
+    pub cut: Option<usize>,
+}
+
+impl Matched<'_> {
+    /// Brings a shard's halves and their partners into the cache.
+    pub fn warm(&self, shard: &Shard) {
+        let mut any = 0;
+        for half in shard.ranks.iter().flat_map(|rank| &self.tracks[rank.index()].halves) {
+            let peer = self.tracks.get(half.peer as usize);
+            if let Some(partner) = peer.and_then(|peer| peer.halves.get(half.partner()?)) {
+                any |= partner.start_ns | i64::from(partner.closed_by);
+            }
+        }
+        std::hint::black_box(any);
+    }
+
+    #[inline]
+    pub fn is_eager(&self, rank: u32, half: &Half) -> bool {
+        half.bytes <= self.recipe.plan.network.path(self.is_off_node(rank, half.peer)).eager_bytes
+    }
+
+    #[inline]
+    pub fn is_off_node(&self, rank: u32, peer: u32) -> bool {
+        let nodes = &self.recipe.plan.rank_node;
+        nodes[peer as usize] != nodes[rank as usize]
+    }
+
+    #[inline]
+    pub fn need(&self, rank: u32, half: &Half) -> Need {
+        let kind = match half.role {
+            Role::Void | Role::Send | Role::BufferedSend | Role::From | Role::To => {
+                return Need::Nothing;
+            }
+            Role::Recv | Role::Probe | Role::SyncSend => {
+                return half
+                    .partner()
+                    .map_or(Need::Missing, |partner| Need::Half(half.peer, partner));
+            }
+            Role::Collective(_) if half.joined => return Need::Time(half.start_ns),
+            Role::Collective(kind) => kind,
+        };
+        let Some(index) = half.partner().filter(|_| binds(kind, half.bytes)) else {
+            return Need::Nothing;
+        };
+        let collective = &self.collectives.all[index];
+        match (kind, collective.root) {
+            (Collective::Bcast, Some(root)) => Need::Half(root.rank, root.half as usize),
+            (Collective::Bcast, None) if collective.is_whole() => Need::Nothing,
+            (Collective::Reduce, _) if half.peer != rank => Need::Nothing,
+            _ if collective.is_whole() => Need::All(index),
+            _ => Need::Missing,
+        }
+    }
+
+    /// Whether each call of a rank ends after all that it needs has started, with no room for a cycle.
+    pub fn is_causal(&self, rank: u32) -> bool {
+        let in_time = |half: &Half, end_ns: i64| {
+            let (start_ns, tight) = match self.need(rank, half) {
+                Need::Nothing => return true,
+                Need::Missing => return false,
+                Need::Time(time_ns) => (time_ns, false),
+                Need::All(index) => {
+                    let last = self.collectives.all[index].last;
+                    (last.start_ns, last.tight)
+                }
+                Need::Half(peer, index) => {
+                    let cause = &self.tracks[peer as usize].halves[index];
+                    (cause.start_ns, cause.tight)
+                }
+            };
+            start_ns + i64::from(tight) <= end_ns
+        };
+        let track = &self.tracks[rank as usize];
+        let mut closed =
+            track.halves.iter().filter(|half| half.closed_by > 0 && track.has_closed(half));
+        track.is_in_order
+            && closed.all(|half| in_time(half, track.calls[half.closed_by as usize - 1].end_ns))
+    }
+
+    /// What a later window may need of a rank.
+    pub fn live(&self, rank: u32, boundary: Option<&Boundary>, trust: Trust) -> Live {
+        let stale_ns = if let Trust::WarmUp { stale_ns } = trust { stale_ns } else { i64::MIN };
+        // Once an eager message is received, whatever closes its send gets no edge from it.
+        let is_local = |half: &Half| half.role == Role::Send && self.is_eager(rank, half);
+        let is_live = |track: &Track, half: &Half| match (half.role, half.partner()) {
+            (Role::Send, None) if half.start_ns < stale_ns && is_local(half) => false,
+            (Role::Send, Some(index)) if is_local(half) => {
+                let peer = &self.tracks[half.peer as usize];
+                !peer.has_closed(&peer.halves[index])
+            }
+            _ if !track.has_closed(half) => true,
+            (Role::Void | Role::Probe | Role::From | Role::To, _) => false,
+            (Role::Collective(_), None) => false,
+            (Role::Collective(_), Some(index)) => {
+                let collective = &self.collectives.all[index];
+                let stale = !collective.is_whole() && collective.first_start_ns < stale_ns;
+                !stale && collective.closed < collective.group.members
+            }
+            (Role::Recv, None) if half.closed_by > 0 => false,
+            (_, None) => half.start_ns >= stale_ns,
+            (_, Some(index)) => {
+                let peer = &self.tracks[half.peer as usize];
+                let other = &peer.halves[index];
+                let is_received = || other.role == Role::Send && self.is_eager(half.peer, other);
+                !peer.has_closed(other) && !is_received()
+            }
+        };
+        if boundary.is_none() {
+            return Live::default();
+        }
+        let track = &self.tracks[rank as usize];
+        let live = (0..).zip(&track.halves).filter(|(_, half)| is_live(track, half));
+        (live.map(|(index, _)| index).collect(), self.suspect_so_far(rank))
+    }
+
+    pub fn carry(&self, by_shard: Vec<Vec<Live>>, boundary: Option<&Boundary>) -> Carry {
+        let mut ranks = vec![Live::default(); self.tracks.len()];
+        for (shard, live) in self.recipe.plan.shards.iter().zip(by_shard) {
+            shard.ranks.iter().zip(live).for_each(|(rank, live)| ranks[rank.index()] = live);
+        }
+        let cut = boundary.and_then(|boundary| boundary.meeting).and_then(|_| self.cut(&ranks));
+        Carry { ranks, cut }
+    }
+
+    /// The world collective that every rank has just entered, if nothing else is open.
+    fn cut(&self, live: &[Live]) -> Option<usize> {
+        let only = |rank: usize| {
+            let (track, (halves, None)) = (&self.tracks[rank], &live[rank]) else { return None };
+            let &[index] = halves.as_slice() else {
+                return None;
+            };
+            let (half, call) =
+                (&track.halves[index as usize], track.calls.get(track.done as usize)?);
+            let Role::Collective(kind) = half.role else { return None };
+            let last_entry_ns = self.collectives.all[half.partner()?].last.start_ns;
+            let opens_here = index >= track.carried && half.call == track.done && call.closes == 1;
+            let waits = synchronises(kind)
+                && half.peer != SPARSE
+                && (binds(kind, half.bytes) || call.end_ns >= last_entry_ns);
+            half.partner().filter(|_| {
+                opens_here && waits && half.closed_by == track.done + 1 && !track.has_backlog()
+            })
+        };
+        let cut = only(0)?;
+        let ranks = (0..self.tracks.len()).into_par_iter().with_min_len(256);
+        ranks.all(|rank| only(rank) == Some(cut)).then_some(cut)
+    }
+
+    pub fn end_ns(&self, boundary: Option<&Boundary>) -> i64 {
+        let last_calls = self.tracks.iter().map(|track| (track, track.calls.last()));
+        let latest = match boundary {
+            Some(Boundary { meeting: None, time_ns, .. }) => Some(*time_ns),
+            Some(_) => last_calls.filter_map(|(_, last)| Some(last?.start_ns)).max(),
+            None => last_calls
+                .map(|(track, last)| last.map_or(track.previous_end_ns, |c| c.end_ns))
+                .max(),
+        };
+        latest.unwrap_or(0)
+    }
+}
