@@ -11,8 +11,8 @@ use crate::survey::{Meeting, Sample, Survey};
 const RANK_CALLS: u64 = 76;
 /// Bounds the memory that building one window takes. A half takes about twice as much as a call.
 const MAX_WINDOW_WEIGHT: u64 = 9_000_000;
-/// Measured, with some slack: for each unit of a window's weight, and for each rank.
-const WEIGHT_BYTES: u64 = 64;
+/// Measured, with a block of slices and templates: for each unit of a window's weight, and for each rank.
+const WEIGHT_BYTES: u64 = 84;
 pub(crate) const RANK_BYTES: u64 = 1024;
 const TILE_CALLS: u64 = 4096;
 const MIN_WINDOWS: u64 = 16;

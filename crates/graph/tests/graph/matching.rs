@@ -1,10 +1,12 @@
 //! Matching in MPI's order, and traces that are refused or trimmed.
 
 use ripplecast_graph::build_in_memory;
+use ripplecast_tile::Tile;
 use ripplecast_trace::{
     ChunkSink, Collective, MemoryTrace, Op, Part, PartKind, RankId, TraceBuilder, TraceHeader,
 };
 
+use crate::layout::assert_same_in_any_windows;
 use crate::replay::{as_recorded, assert_gives_back, build, replay};
 
 const DELAY: i64 = 1_000_000_000;
@@ -250,4 +252,27 @@ fn a_missing_rank_is_refused_or_labelled() {
         (graph.report.partial.as_deref(), graph.report.unmatched),
         (Some("rank 2 is missing"), 20)
     );
+}
+
+#[test]
+fn a_received_eager_send_is_not_carried_until_its_wait() {
+    const STEPS: i64 = 400;
+    let mut trace = TraceBuilder::new(2);
+    for (rank, peer) in [(0, 1), (1, 0)] {
+        let own = trace.rank(rank);
+        for step in 0..STEPS {
+            let sent_ns = step * 10_000 + 8000;
+            own.compute_until(sent_ns)
+                .isend(peer, step as u64, sent_ns + 200)
+                .recv(peer, sent_ns + 2000);
+        }
+        own.wait(&Vec::from_iter(0..STEPS as u64), STEPS * 10_000 + 500);
+    }
+    let trace = trace.finish();
+    assert_same_in_any_windows(&trace, &[7, 100, 5000], "one wait at the end");
+    let graph = build(&trace, Some(100));
+    let tiles = graph.tiles.iter().flatten().map(|tile| Tile::decode(tile).unwrap());
+    let tiles: Vec<_> = tiles.collect();
+    assert!(graph.tiles.len() > 20 && tiles.iter().all(|tile| tile.carried <= 4));
+    assert!(tiles.iter().flat_map(|tile| &tile.actions).all(|action| !action.unlinked));
 }
