@@ -6,7 +6,7 @@ needs every member. Any machine may die, and the result must not depend on the c
 
 ## Two designs
 
-Only the first was built. The second was rejected by argument.
+Only the first was built. The second was rejected by argument, and [later by numbers](graph-build-speed.md).
 
 | | Transpose: slice by window, build each window for all ranks in one memory | Stream each shard through time, and swap boundary records |
 |---|---|---|

@@ -11,6 +11,12 @@ use crate::table::mix;
 
 const SAMPLED_RANKS: u32 = 128;
 const SAMPLED_EVENTS: u64 = 1 << 16;
+const FILTER_WORDS: usize = 1 << 13;
+
+/// A key's word of the filter, and its bit there.
+fn filter_bit(key: u64) -> (usize, u64) {
+    (key as usize / 64 % FILTER_WORDS, 1 << (key % 64))
+}
 
 /// Which halves a survey notes for the fit.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,8 +26,8 @@ pub(crate) enum Sampling {
     /// All that some calls close, on some of so many ranks.
     Calls { ranks: u32, below: u64 },
     /// Those with these keys, whose other sides are on the `sampled` ranks. Only `ranks` are read. All
-    /// three are ascending.
-    Partners { ranks: Vec<u32>, sampled: Vec<u32>, keys: Vec<u64> },
+    /// three are ascending. `filter` has a bit set for each key.
+    Partners { ranks: Vec<u32>, sampled: Vec<u32>, keys: Vec<u64>, filter: Vec<u64> },
 }
 
 impl Sampling {
@@ -39,7 +45,9 @@ impl Sampling {
             list.sort_unstable();
             list.dedup();
         }
-        (!keys.is_empty()).then_some(Self::Partners { ranks, sampled, keys })
+        let mut filter = vec![0; FILTER_WORDS];
+        keys.iter().map(|&key| filter_bit(key)).for_each(|(word, bit)| filter[word] |= bit);
+        (!keys.is_empty()).then_some(Self::Partners { ranks, sampled, keys, filter })
     }
 
     pub fn reads(&self, rank: u32) -> bool {
@@ -75,20 +83,10 @@ impl Sampling {
 
     #[inline]
     pub fn has_key(&self, key: u64) -> bool {
-        let Self::Partners { keys, .. } = self else { return false };
-        // Keys are spread evenly, so each guess at the place lands far nearer than the last.
-        let places = |distance: u64| ((u128::from(distance) * keys.len() as u128) >> 64) as usize;
-        let mut at = places(key);
-        for _ in 0..3 {
-            at = match key.checked_sub(keys[at]) {
-                Some(above) => (at + places(above)).min(keys.len() - 1),
-                None => at.saturating_sub(places(keys[at] - key)),
-            };
-        }
-        match keys[at] <= key {
-            true => keys[at..].iter().find(|&&other| other >= key) == Some(&key),
-            false => keys[..at].iter().rfind(|&&other| other <= key) == Some(&key),
-        }
+        let (Self::Partners { keys, filter, .. }, (word, bit)) = (self, filter_bit(key)) else {
+            return false;
+        };
+        filter[word] & bit != 0 && keys.binary_search(&key).is_ok()
     }
 
     pub fn wants(&self, half: &Sample) -> bool {

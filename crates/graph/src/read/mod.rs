@@ -248,6 +248,12 @@ impl<'a> Reader<'a> {
         self.batch.kinds.clear();
         self.forms.clear();
         self.deeds.clear();
+        let parts = body.shapes.iter().flat_map(|shape| &shape.parts);
+        let routes = parts.filter(|part| part.kind != PartKind::Complete).count();
+        self.batch.routes.reserve(routes);
+        // Later chunks mostly use the channels of the first.
+        self.counters.reserve(routes.saturating_sub(self.counters.len()));
+        self.counter_of.reserve(routes.saturating_sub(self.counters.len()));
         for &Shape { op, region, ref parts } in &body.shapes {
             let first = self.deeds.len() as u32;
             let off_cpu_us = self.add_deeds(parts)?;

@@ -33,8 +33,7 @@ impl Weight {
             role if role.sends() => route.channel,
             _ => 0,
         };
-        let is_collective =
-            matches!(route.role, Role::Collective(_)) && !spec.sampling.is_of_partners();
+        let is_collective = matches!(route.role, Role::Collective(_));
         let is_watched = is_collective
             || spec.census.lists(route.channel)
             || spec.sampling.seeks(rank, route.peer);
@@ -146,12 +145,12 @@ impl<'a> Surveyor<'a> {
             }
         }
         let (weights, mut balance) = (std::mem::take(&mut self.weights), self.found.balance);
-        let (mut call, mut detached) = (0, 0);
+        let (mut call, mut detached, of_partners) = (0, 0, self.spec.sampling.is_of_partners());
         for (index, half) in batch.halves.iter().enumerate() {
             let weight = &weights[half.route as usize];
             let key = weight.channel.key(half.number);
             balance = balance.wrapping_add(weight.balance);
-            if key <= weight.watched_below {
+            if key <= weight.watched_below && (!of_partners || self.spec.sampling.has_key(key)) {
                 call += self.ends[call..].iter().take_while(|end| end[0] as usize <= index).count();
                 let closed = call.checked_sub(1).map_or(0, |before| self.ends[before][1]);
                 let open = self.open_requests + index as u64 - detached - u64::from(closed);

@@ -95,7 +95,8 @@ impl Collectives {
                 let instance = &this.all[index];
                 let first = this.part(&instance.parts[0])[0];
                 let members = this.part(&instance.parts[part]).iter();
-                let mut members = members.inspect(|&&member| half(member).set_partner(index));
+                let mut members =
+                    members.inspect(|&&member| half(member).set_partner(index, false, false));
                 Some([first, *members.find(|&&member| half(member).role != half(first).role)?])
             })
         });

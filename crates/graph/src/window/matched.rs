@@ -44,16 +44,8 @@ pub(super) struct Carry {
 }
 
 impl Matched<'_> {
-    /// Brings a shard's halves and their partners into the cache.
     pub fn warm(&self, shard: &Shard) {
-        let mut any = 0;
-        for half in shard.ranks.iter().flat_map(|rank| &self.tracks[rank.index()].halves) {
-            let peer = self.tracks.get(half.peer as usize);
-            if let Some(partner) = peer.and_then(|peer| peer.halves.get(half.partner()?)) {
-                any |= partner.start_ns | i64::from(partner.closed_by);
-            }
-        }
-        std::hint::black_box(any);
+        shard.ranks.iter().for_each(|rank| self.tracks[rank.index()].warm_halves());
     }
 
     #[inline]
@@ -113,8 +105,9 @@ impl Matched<'_> {
             start_ns + i64::from(tight) <= end_ns
         };
         let track = &self.tracks[rank as usize];
-        let mut closed =
-            track.halves.iter().filter(|half| half.closed_by > 0 && track.has_closed(half));
+        let is_sure = |half: &Half| half.role == Role::Send || half.is_in_time();
+        let is_closed = |half: &Half| half.closed_by > 0 && track.has_closed(half);
+        let mut closed = track.halves.iter().filter(|half| !is_sure(half) && is_closed(half));
         track.is_in_order
             && closed.all(|half| in_time(half, track.calls[half.closed_by as usize - 1].end_ns))
     }
@@ -125,11 +118,13 @@ impl Matched<'_> {
         // Once an eager message is received, whatever closes its send gets no edge from it.
         let is_local = |half: &Half| half.role == Role::Send && self.is_eager(rank, half);
         let is_live = |track: &Track, half: &Half| match (half.role, half.partner()) {
-            (Role::Send, None) if half.start_ns < stale_ns && is_local(half) => false,
-            (Role::Send, Some(index)) if is_local(half) => {
-                let peer = &self.tracks[half.peer as usize];
-                !peer.has_closed(&peer.halves[index])
+            (Role::Send | Role::Recv, Some(_))
+                if track.has_closed(half) && !half.has_open_partner() =>
+            {
+                false
             }
+            (Role::Send, None) if half.start_ns < stale_ns && is_local(half) => false,
+            (Role::Send, Some(_)) if is_local(half) => half.has_open_partner(),
             _ if !track.has_closed(half) => true,
             (Role::Void | Role::Probe | Role::From | Role::To, _) => false,
             (Role::Collective(_), None) => false,
@@ -141,10 +136,9 @@ impl Matched<'_> {
             (Role::Recv, None) if half.closed_by > 0 => false,
             (_, None) => half.start_ns >= stale_ns,
             (_, Some(index)) => {
-                let peer = &self.tracks[half.peer as usize];
-                let other = &peer.halves[index];
+                let other = &self.tracks[half.peer as usize].halves[index];
                 let is_received = || other.role == Role::Send && self.is_eager(half.peer, other);
-                !peer.has_closed(other) && !is_received()
+                half.has_open_partner() && !is_received()
             }
         };
         if boundary.is_none() {

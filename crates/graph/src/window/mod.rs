@@ -301,9 +301,12 @@ fn link_receives((tracks, first): (&[Track], u32), track: &Track) {
             && let Some(peer) = tracks.get(half.peer.wrapping_sub(first) as usize)
         {
             let Some(send) = peer.find_send(half.key) else { continue };
-            half.set_partner(send);
+            let (sent, closer) = (&peer.halves[send], (half.closed_by as usize).wrapping_sub(1));
+            let is_in_time =
+                track.calls.get(closer).is_some_and(|call| sent.start_ns < call.end_ns);
+            half.set_partner(send, !peer.has_closed(sent), is_in_time);
             if half.role == Role::Recv {
-                peer.halves[send].set_partner(index);
+                sent.set_partner(index, !track.has_closed(half), false);
             }
         }
     }

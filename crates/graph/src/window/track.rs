@@ -16,6 +16,9 @@ use crate::read::{Role, is_mpi};
 use crate::table::mix;
 
 pub(super) const NONE: u32 = u32::MAX;
+/// Marks in a half's `partner`, which spare later stages a look at another rank.
+const IS_OPEN: u32 = 1 << 31;
+const IS_IN_TIME: u32 = 1 << 30;
 /// A wait that completes nothing and takes longer than this had a request that the trace lacks.
 const BLIND_WAIT_NS: i64 = 100_000;
 
@@ -66,7 +69,7 @@ pub(super) struct Half {
     pub call: u32,
     /// One more than the index of the call that closes it; 0 if that is past, [`NONE`] if to come.
     pub closed_by: u32,
-    /// An index into the peer's halves, or into the window's collectives, or [`NONE`].
+    /// An index into the peer's halves, or into the window's collectives, with marks. Or [`NONE`].
     pub partner: AtomicU32,
     /// An index into the recipe's communicators.
     pub comm: u32,
@@ -90,12 +93,28 @@ impl Half {
         self.role.sends() || self.role == Role::Collective(Collective::Alltoall)
     }
 
+    #[inline]
     pub fn partner(&self) -> Option<usize> {
-        Some(self.partner.load(Relaxed)).filter(|&partner| partner != NONE).map(|p| p as usize)
+        let partner = self.partner.load(Relaxed);
+        (partner != NONE).then_some((partner & !(IS_OPEN | IS_IN_TIME)) as usize)
     }
 
-    pub fn set_partner(&self, partner: usize) {
-        self.partner.store(partner as u32, Relaxed);
+    /// Whether it has a partner that is not closed by the end of this window.
+    #[inline]
+    pub fn has_open_partner(&self) -> bool {
+        self.partner.load(Relaxed) & IS_OPEN != 0 && self.partner().is_some()
+    }
+
+    /// Whether it is known to be closed only after its partner has started.
+    #[inline]
+    pub fn is_in_time(&self) -> bool {
+        self.partner.load(Relaxed) & IS_IN_TIME != 0 && self.partner().is_some()
+    }
+
+    #[inline]
+    pub fn set_partner(&self, partner: usize, is_open: bool, is_in_time: bool) {
+        let marks = (u32::from(is_open) * IS_OPEN) | (u32::from(is_in_time) * IS_IN_TIME);
+        self.partner.store(partner as u32 | marks, Relaxed);
     }
 }
 
