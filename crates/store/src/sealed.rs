@@ -72,8 +72,17 @@ impl SealedTrace {
 
     /// Those of a rank's chunks whose numbers are in `numbers`, in order.
     pub async fn read(&self, rank: RankId, numbers: Range<u32>) -> Result<Vec<Chunk>, StoreError> {
+        self.read_ranks(&[rank], numbers).await
+    }
+
+    /// The same for several ranks, in their order. They must be of one group, so that one request serves many.
+    pub async fn read_ranks(
+        &self,
+        ranks: &[RankId],
+        numbers: Range<u32>,
+    ) -> Result<Vec<Chunk>, StoreError> {
         let mut chunks = Vec::new();
-        for batch in self.plan(rank, numbers).await? {
+        for batch in self.plan(ranks, numbers).await? {
             chunks.extend(self.read_batch(batch).await?);
         }
         Ok(chunks)
@@ -84,7 +93,7 @@ impl SealedTrace {
         let (planner, reader) = (self.clone(), self.clone());
         let plan = move |rank| {
             let trace = planner.clone();
-            async move { trace.plan(RankId(rank), 0..u32::MAX).await.map(items) }
+            async move { trace.plan(&[RankId(rank)], 0..u32::MAX).await.map(items) }
         };
         let read = move |batch| {
             let trace = reader.clone();
@@ -94,26 +103,29 @@ impl SealedTrace {
         batches.map_ok(read).try_buffered(RANKS_AHEAD).try_flatten().boxed()
     }
 
-    async fn plan(&self, rank: RankId, numbers: Range<u32>) -> Result<Vec<Batch>, StoreError> {
-        let manifest = self.rank(rank).await?;
-        let all = manifest::chunk_ids(&manifest).zip(&manifest.chunks);
-        let wanted: Vec<_> = all.skip(numbers.start as usize).take(numbers.len()).collect();
-        let mut first = numbers.start;
-        let runs = batches(&wanted, |(_, chunk)| chunk.bytes as usize).into_iter().map(|run| {
-            let ids = run.iter().map(|(id, _)| *id).collect();
-            let size_bytes = run.iter().map(|(_, chunk)| chunk.bytes as usize).sum();
-            let batch = Batch { rank, first, ids, size_bytes };
-            first += run.len() as u32;
-            batch
+    async fn plan(&self, ranks: &[RankId], numbers: Range<u32>) -> Result<Vec<Batch>, StoreError> {
+        let mut wanted = Vec::new();
+        for &rank in ranks {
+            let manifest = self.rank(rank).await?;
+            let all = manifest::chunk_ids(&manifest).zip(&manifest.chunks);
+            let own = numbers.clone().zip(all.skip(numbers.start as usize));
+            wanted.extend(
+                own.map(|(number, (id, chunk))| ((rank, number), id, chunk.bytes as usize)),
+            );
+        }
+        let runs = batches(&wanted, |&(.., bytes)| bytes).into_iter().map(|run| Batch {
+            places: run.iter().map(|&(place, ..)| place).collect(),
+            ids: run.iter().map(|&(_, id, _)| id).collect(),
+            size_bytes: run.iter().map(|&(.., bytes)| bytes).sum(),
         });
         Ok(runs.collect())
     }
 
     async fn read_batch(&self, batch: Batch) -> Result<Vec<Chunk>, StoreError> {
-        let Batch { rank, first, ids, size_bytes } = batch;
+        let Batch { places, ids, size_bytes } = batch;
         let wanted = Wanted { owner: self.seal.root.owner, ids: &ids, size_bytes };
-        let found = (first..).zip(self.store.read(wanted).await?);
-        Ok(found.map(|(number, bytes)| Chunk { rank, number, bytes }).collect())
+        let found = places.into_iter().zip(self.store.read(wanted).await?);
+        Ok(found.map(|((rank, number), bytes)| Chunk { rank, number, bytes }).collect())
     }
 
     /// Whether a chunk or declaration is the one that was sealed.
@@ -132,10 +144,10 @@ impl SealedTrace {
     }
 }
 
-/// Consecutive chunks of one rank that are read together.
+/// Chunks of one group that are read together.
 struct Batch {
-    rank: RankId,
-    first: u32,
+    /// Each chunk's rank and number.
+    places: Vec<(RankId, u32)>,
     ids: Vec<Id>,
     size_bytes: usize,
 }

@@ -92,7 +92,7 @@ pub(super) fn groups_at_once(server: &Server) -> usize {
 #[derive(Default)]
 struct Readers(OnceCell<(rayon::ThreadPool, Semaphore)>);
 
-/// Runs `task` over the chunks of `ranks`, when a core is free. It stops early if this is dropped.
+/// Runs `task` over the chunks of some `ranks` of a group, when a core is free. It stops early if this is dropped.
 pub(super) async fn read<T: Send + 'static>(
     server: &Server,
     sealed: &SealedTrace,
@@ -106,9 +106,10 @@ pub(super) async fn read<T: Send + 'static>(
     };
     let (pool, room) = readers.0.get_or_try_init(start).await?;
     let _room = room.acquire().await.expect("it is never closed");
-    let mut ahead = FxHashMap::default();
-    for rank in ranks.into_iter().map(RankId) {
-        ahead.insert(rank, Run::read(sealed.clone(), rank, 0).await?);
+    let ranks: Vec<_> = ranks.into_iter().map(RankId).collect();
+    let mut ahead: FxHashMap<_, _> = ranks.iter().map(|&rank| (rank, Run::default())).collect();
+    for chunk in sealed.read_ranks(&ranks, 0..CHUNKS_AT_ONCE).await.map_err(build_error)? {
+        ahead.entry(chunk.rank).or_default().chunks.push(chunk);
     }
     let (sender, result) = oneshot::channel();
     let (sealed, runtime, wanted) = (sealed.clone(), Handle::current(), Arc::new(()));
@@ -121,6 +122,7 @@ pub(super) async fn read<T: Send + 'static>(
 }
 
 /// Consecutive chunks of a rank. Fewer than were asked for means that the rank has no more.
+#[derive(Default)]
 struct Run {
     first: u32,
     chunks: Vec<Chunk>,
