@@ -4,8 +4,8 @@
 event of slices on disk until it ended. Levelling and contracting tiles then added about a quarter to its
 work. The aim was 20 million on `ocean`, gains on irregular jobs, and 2 bytes an event on disk.
 
-All figures are CPU time of `build_speed` on a machine with two to five runnable threads a core, with the
-two sides of each comparison run at the same time. They differ by 10% or more from run to run.
+Unless said otherwise, figures are CPU time of `build_speed` on a machine with two to five runnable threads a core, with the
+two sides of each comparison run at the same time. They differ by up to 40% from run to run.
 
 ## Designs
 
@@ -35,16 +35,22 @@ Times decide structure in a few places: ties, causes that come too late, and cal
 template checks for each and gives up, and the window is then matched in full. Patching such calls into
 a template was not tried. One hidden wait changes levels in the whole window.
 
-| Trace | Windows from templates | Before, M events/s | After |
-|---|---|---|---|
-| `solver`, 4,096 ranks, 12 steps | 271 of 300 | | 7.9 |
-| `hotspot`, 4,096 ranks, 48 steps | 23 of 48 | | 2.6 |
-| `split`, 16,384 ranks | none: it has no cuts | 1.7 | 2.1 |
-| GROMACS, FD4 | none | | 1.0, 0.5 |
+These are the CPU seconds of an embedded server's reading and building threads, against release 0.1.0, which
+had no levelling or contracting to do:
 
-"Before" is the first build with the new encoder. So irregular jobs gained about what the encoder costs
-them. FD4 spends a sixth of its time in finding steps, and another sixth in reading shapes that never
-repeat, once in each pass.
+| Trace | Million events | Windows from templates | 0.1.0 | Now |
+|---|---|---|---|---|
+| `ocean`, 65,536 ranks, 100 steps | 477 | all but 3 | 146 | 47 |
+| `solver`, 16,384 ranks, 4 steps | | nine in ten | 32 | 10 |
+| `hotspot`, 16,384 ranks, 32 steps | | about half | 17.5 | 15.6 |
+| `coupled`, 16,384 ranks, 64 steps | 43 | none: it has no cuts | 13.8 | 20.4 |
+| `split`, 16,384 ranks, 2 steps | 39 | none: it has no cuts | 12.2 | 19.4 |
+| FD4 | 13 | none | 16.8 | 25.5 |
+
+So loops between cuts build three times as fast, and other jobs take half as long again. Their profile is
+flat. For `split` a fifth is the encoder, two fifths are matching and anchoring, and a seventh is reading and
+slicing. FD4 spends a sixth in finding steps, and about as much in reading shapes that never repeat, once
+in each pass. In memory, `ocean` ranged from 10 to 16.5 M events/s as the machine's load changed.
 
 ## Wrong guesses
 
