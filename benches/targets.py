@@ -59,10 +59,16 @@ class Targets:
         self.binaries: list[Path] = [options.binary, *filter(None, [options.against])]
         self.node = f"--jitter node={min(417, options.ranks // 64)},share=2%"
         self.rows: list[Row] = []
+        # How each binary made the last trace for one core.
+        self.made: list[Timed] = []
 
     def _add(self, name: str, figures: list[float], unit: str = "s", note: str = "") -> None:
         self.rows.append(Row(name, figures, unit, note))
         print(self.rows[-1], flush=True)
+
+    def _build(self, name: str, made: list[Timed]) -> None:
+        cost = [it.server_cpu_seconds / it.reply["events"] * 1e9 for it in made]
+        self._add(name, cost, "ns/event")
 
     def _trace(self, pattern: str, share: float, stall: bool = False) -> Trace:
         steps = share * self.options.events / self.options.ranks / STEP_EVENTS[pattern]
@@ -84,9 +90,8 @@ class Targets:
         """Servers on one core, with traces that were made on all."""
         with self._folders() as homes:
             with self._servers(homes) as sites:
-                for site in sites:
-                    for command in commands:
-                        site.call(command)
+                for command in commands:
+                    self.made = [site.call(command) for site in sites]
             with self._servers(homes, CORES[-1]) as sites:
                 yield sites
 
@@ -163,6 +168,7 @@ class Targets:
         for pattern in "solver", "split", "coupled", "hotspot":
             trace = self._trace(pattern, 0.1)
             with self._one_core(trace.command()) as sites:
+                self._build(f"{pattern} build", self.made)
                 plain = self._rate(sites, f"{pattern} jitter", f"{trace.name} {JITTER}")
                 if pattern == "solver":
                     self._local(sites, trace, plain)
@@ -193,9 +199,7 @@ class Targets:
             with self._servers(homes) as sites:
                 made = [site.call(trace.command()) for site in sites]
                 events = made[0].reply["events"]
-                self._add(
-                    "build", [it.server_cpu_seconds / events * 1e9 for it in made], "ns/event"
-                )
+                self._build("build", made)
                 self._add("build memory", [site.take_peak_mib() for site in sites], "MiB")
                 caches = [Path(home).rglob("*.cache") for home in homes]
                 sizes = [sum(file.stat().st_size for file in own) / events for own in caches]
