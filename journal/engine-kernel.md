@@ -1,5 +1,7 @@
 # The kernel: 216 instructions an event
 
+This kernel has been replaced by [the contracted engine](contracted-engine.md).
+
 **Problem.** 100 times LogGOPSim's rate at 65,536 ranks is 35 million events a second on one core, with
 decoding, noise, the digest and the totals of waiting included. That is about 100 cycles an event.
 

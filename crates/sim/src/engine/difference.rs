@@ -192,13 +192,18 @@ impl Difference {
 
     fn begin_section(&mut self, model: &Model, section: usize) {
         let (plan, rules) = (model.plan(), &model.variants[self.turn.variant as usize].rules);
+        self.section = Some(section);
+        // Nothing follows the cut that ends a window.
+        let is_last = self.sections().is_ok_and(|all| all.len() == section + 1);
+        if section > 0 && is_last && plan.windows[self.turn.window.index()].cut {
+            return;
+        }
         for rule in rules.iter().filter(|rule| rule.reaches(plan, self.turn.window)) {
             let selected = (0..plan.shards.len() as u32)
                 .map(ShardId)
                 .filter(|&shard| rule.selection.has_shard(shard));
             self.sleepers.extend(selected.map(|shard| (shard, Vec::new())));
         }
-        self.section = Some(section);
         self.counts[1] += plan.shards.len() as u64;
     }
 
