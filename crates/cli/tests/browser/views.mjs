@@ -216,7 +216,10 @@ test('a step group is chosen once, and every view follows it', async () => {
     { ranks: [3, 4], steps: 10, workNs: (rank, step) => (rank === 4 && step === 7 ? 56e6 : 6e6) },
   ]);
   await open('/runs/pair');
-  assert.match(await text(region('Stalls')), /No stall.*Group 1, ranks 3..4, has 10 steps, 1 of them unusual/s);
+  const stalls = await text(region('Stalls'));
+  assert.equal(await region('Stalls').locator('tbody tr').count(), 1);
+  assert.match(stalls, /Around step 29, rank 4 on node 2 computed 50.00 ms too long in work during step 7/);
+  assert.match(stalls, /those of group 0, ranks 0..2. Group 1, ranks 3..4, has 10 steps, 1 of them unusual/);
   await page.getByLabel('Step group').selectOption('1');
   await arrive(/group=1/);
   // Node 1 holds a rank of each group, and only this group's counts.
