@@ -10,14 +10,14 @@ case $1 in
 up)
     ip netns add $prefix-hub
     ip -n $prefix-hub link add switch type bridge
-    ip -n $prefix-hub address add 10.77.0.100/24 dev switch
+    ip -n $prefix-hub address add 192.0.2.100/24 dev switch
     ip -n $prefix-hub link set switch up
     ip -n $prefix-hub link set lo up
     for host in 1 2 3 4; do
         ip netns add $prefix-$host
         ip -n $prefix-hub link add port$host type veth peer name wire netns $prefix-$host
         ip -n $prefix-hub link set port$host master switch up
-        ip -n $prefix-$host address add 10.77.0.$host/24 dev wire
+        ip -n $prefix-$host address add 192.0.2.$host/24 dev wire
         ip -n $prefix-$host link set wire up
         ip -n $prefix-$host link set lo up
     done

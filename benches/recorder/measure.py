@@ -183,7 +183,7 @@ def main() -> None:
         hosts = str(HERE / "hosts.sh")
         tcp = ["--mca", "plm_rsh_agent", hosts, "--mca", "plm_rsh_no_tree_spawn", "1"]
         tcp += ["--mca", "pml", "ob1", "--mca", "btl", "tcp,self"]
-        tcp += ["--host", ",".join(f"10.77.0.{host}" for host in range(1, 5))]
+        tcp += ["--host", ",".join(f"192.0.2.{host}" for host in range(1, 5))]
         run([hosts, "up"])
         try:
             accuracy(Program([*local, *tcp], ["./ocean", "60", "128"], 60, 2400), rounds)
