@@ -1,0 +1,68 @@
+# Judging answers with random programs
+
+## The problem
+
+Release 0.1.0 named the right rank in 1,000 seeded stalls, and gave dozens of wrong answers on ordinary
+jobs. Its test had five patterns, one kind of fault, and a generator written with the same ideas of MPI
+as the graph. Each wrong answer could be mended and given a case, but cases cover only what someone
+thought of.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where truth comes from | The pattern generator; a new executor; real runs only | A new executor, checked against times worked out by hand. Real runs give about 15 programs a minute on eight cores and the executor 180 to 350, and a busy machine hides any fault under about 100 ms. The same programs also run under two real MPIs, through one interpreter |
+| What is asked | Library calls; the binary | The binary, on a cluster of three servers, so that import, steps, clocks and wording are all in the test. Window and shard sizes have no flag, so that one check calls the library |
+| Faults that cost nothing | Count them as right; drop the seed; grow the fault | Grow it until it clearly costs time. Otherwise slack makes "healthy" true, and the count measures the generator |
+| Injecting into real programs | Wrap MPI calls; signals from outside | Signals and real hogs. They land inside MPI calls too, which a wrapper never does. Only the writer is a wrapper, and it ends in a jump so that the recorder still sees the true caller |
+| A busy machine | Accept it; drop bad results; repeat by a rule | Repeat by a rule that reads the kernel's run-queue times, before any question is asked |
+
+## Rounds
+
+Each round ran on the code of its moment. Rounds 1 and 2 share seeds, and the others had new ones.
+
+| Round | Programs | Wrong rank | False healthy | Cannot tell | Most of the misses |
+|---|---|---|---|---|---|
+| 1 | 400 | 2 | 161 | 17 | Frequent stalls called periodic and healthy; slow ranks missing from `stalls` |
+| 2 | 600 | 1 | 58 | 15 | Farms got invented steps that left the stalled worker out; a slower network |
+| 3 | 800 | 3 | 2 | 4 | Clocks of nodes that meet only in fences or scans; polls that oversleep |
+| 4, wider | 600 | 5 | 10 | 4 | Companions counted by piece; tables with no regions or no compute rows |
+| 5 | 1,000 | 4 | 2 | 5 | Pauses between polls counted as load |
+| 6 | 800 | 1 | 5 | 9 | A slower network under a solver whose iterations vary |
+| Published | 2,000 | 4 | 6 | 12 | Small stalls in many steps, mostly in disguise |
+
+Round 4 added short, long and large runs, stalls of whole nodes, `why --rank`, drift, and tables of calls
+alone or without regions. The share of misses nearly tripled, from 1.1% to 3.2%. So the counts hold for
+the programs drawn here, and another generator will find more.
+
+| Injections | Wrong rank | False healthy | Cannot tell | Most of the misses |
+|---|---|---|---|---|
+| 19 | 2 | 2 | 2 | A rank stopped inside a call; throttling in every step |
+| 36 | 3 | 0 | 3 | Stalls ordered by step length and not by gain; a stop during start-up |
+| 39 new | 0 | 0 | 0 | |
+| 100, published | 3 | 0 | 0 | LAMMPS throttled throughout: other ranks are called slow. The cause is not known |
+
+Only a real MPI showed one fault: under MPICH the root of a small broadcast ran 13 turns ahead of a stalled
+member and was then held by full buffers. The executor's buffers have no limit.
+
+## Clocks
+
+With offsets between nodes, 12 of 300 traces came out over 2% too long, one by 24 times. Only barriers,
+allreduces and messages were evidence. Counting scans, broadcasts and reductions as one-way messages, and
+collectives that may be left early where their members are seen to leave together, left 2. In the one that
+was examined, data goes one way into a rank with several sources. Sparse all-to-alls were meant to count
+as messages, but their halves share one key and were never paired; now they are.
+
+Ranks of one node were estimated one by one and ended up to 0.16 ms apart, which dropped edges between them.
+Trying one clock a node first took the traces that were over 30 us off from 26 of 225 to 17.
+
+## Where the judge was wrong
+
+- It counted naming rank 0's start-up as a wrong rank in traces without marks. That delay is real, so such
+  an answer is now passed over. It never makes a trace right.
+- It expected two coupled groups with the same steps to be timed apart.
+- Its table of calls alone kept each rank's first compute block, which then had no like in later steps.
+- Open MPI 4.1 fails when disjoint communicators make windows at once. A barrier between them cured that,
+  and also hid the held broadcast by connecting all pairs early, so only programs with fences have it.
+- It took any undecided entry of `stalls` as "cannot tell". One whose candidates lack the culprit is now
+  a wrong rank.
