@@ -112,7 +112,7 @@ impl Trace {
 
     fn seal(&self, client: &Client, cut: bool) -> Result<bool, ApiError> {
         let path = format!("/v1/uploads/{}/seal", self.0);
-        Ok(client.post::<SealReply>(&path, &SealRequest { cut })?.sealed)
+        Ok(client.post::<SealReply>(&path, &SealRequest { cut, keep_failure: false })?.sealed)
     }
 
     fn read(&self, client: &Client, chunk: &Chunk) -> Result<(), ApiError> {

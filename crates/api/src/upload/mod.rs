@@ -48,6 +48,10 @@ pub struct SealRequest {
     /// header must say `partial`.
     #[serde(default)]
     pub cut: bool,
+    /// Leaves a failed build as it is. Set it for a trace that was open when the upload began, so
+    /// that a seal which is sent again cannot restart the build that it set off.
+    #[serde(default)]
+    pub keep_failure: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

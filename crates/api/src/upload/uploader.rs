@@ -117,7 +117,9 @@ impl Uploader {
 
     fn seal(&self, cut: bool) -> Result<SealReply, ApiError> {
         self.flush()?;
-        self.client.post(&format!("/v1/uploads/{}/seal", self.begun()?.0.id), &SealRequest { cut })
+        let UploadInfo { id, sealed, .. } = self.begun()?.0;
+        let request = SealRequest { cut, keep_failure: !sealed };
+        self.client.post(&format!("/v1/uploads/{id}/seal"), &request)
     }
 
     fn begun(&self) -> Result<&(UploadInfo, bool), ApiError> {

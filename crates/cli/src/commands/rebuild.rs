@@ -24,7 +24,7 @@ impl Rebuild {
             bail!("the trace {:?} is still open; finish its upload", self.trace);
         }
         let path = format!("/v1/uploads/{}/seal", trace.id);
-        let _: SealReply = session.client.post(&path, &SealRequest { cut: false })?;
+        let _: SealReply = session.client.post(&path, &SealRequest::default())?;
         show(&session, &follow(&session.client, &self.trace)?, output)
     }
 }

@@ -96,6 +96,10 @@ fn a_build_during_which_servers_keep_dying_over_their_memory_fails_with_that_cau
     }
     let error = String::from_utf8(upload.wait_with_output().unwrap().stderr).unwrap();
     assert!(error.contains("keeps killing servers"), "{error}");
+    // The upload's seal may come again this late, if a kill lost its reply.
+    let (client, resent) = (site.client(), json!({ "keep_failure": true }));
+    assert_eq!(client.post::<Value>("/v1/uploads/1/seal", &resent).unwrap()["sealed"], true);
+    assert_eq!(site.json("traces")["traces"][0]["state"], "failed");
 
     let _servers = serve(&mut site, "1GiB", &addresses(servers));
     assert_eq!(site.json(generate)["state"], "ready");

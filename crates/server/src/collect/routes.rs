@@ -211,7 +211,7 @@ fn parse_hash(text: &str) -> Result<ChunkHash, ApiError> {
 
 /// Seals the trace if every rank is whole, which queues its build.
 ///
-/// If it is sealed and its build has failed, that is tried again.
+/// If it is sealed and its build has failed, that is tried again, unless `keep_failure` is set.
 #[utoipa::path(post, path = "/v1/uploads/{id}/seal", tag = "uploads", request_body = SealRequest,
     params(("id" = u64, Path, description = "The trace's id")),
     responses((status = 200, body = SealReply)))]
@@ -219,16 +219,16 @@ async fn seal_trace(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
     Path(id): Path<u64>,
-    Json(SealRequest { cut }): Json<SealRequest>,
+    Json(request): Json<SealRequest>,
 ) -> Answer<SealReply> {
     // Its build may have just failed, or another server have just marked it as partial.
     server.control.read_paced().await?;
     let trace = uploadable(&server, &by, id).await?;
-    if cut && !trace.header.partial {
+    if request.cut && !trace.header.partial {
         let cause = format!("the trace {:?} is not marked as partial", trace.name);
         return Err(ApiError::conflict(cause).cure("import it with --partial").into());
     }
-    Ok(Json(super::seal::seal(&server, by, &trace, cut).await?))
+    Ok(Json(super::seal::seal(&server, by, &trace, request).await?))
 }
 
 async fn uploadable(server: &Server, by: &Caller, id: u64) -> Result<Arc<Trace>, ApiError> {

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ripplecast_api::upload::SealReply;
+use ripplecast_api::upload::{SealReply, SealRequest};
 use ripplecast_api::{ApiError, TraceState};
 use ripplecast_control::{Caller, Command, Needs, Trace};
 use ripplecast_store::{Owner, Seal, Sealing};
@@ -20,11 +20,13 @@ pub(super) async fn seal(
     server: &Server,
     by: Caller,
     trace: &Trace,
-    cut: bool,
+    SealRequest { cut, keep_failure }: SealRequest,
 ) -> Result<SealReply, ApiError> {
     let recorded =
         trace.recorded_run.and_then(|run| server.control.catalogue().runs.get(&run).cloned());
-    if trace.state == TraceState::Failed || recorded.is_some_and(|run| run.error.is_some()) {
+    let has_failed =
+        trace.state == TraceState::Failed || recorded.is_some_and(|run| run.error.is_some());
+    if has_failed && !keep_failure {
         let (needs, build_attempts) =
             (build_needs(server, &super::seal_of(trace)?), trace.build_attempts);
         server.control.propose(Command::Rebuild { trace: trace.id, build_attempts, needs }).await?;
@@ -74,7 +76,8 @@ pub(super) async fn seal_whole_traces(server: Arc<Server>) {
                 && server.store.is_steward(Owner::Trace(trace.id.0))
         });
         for trace in open {
-            if let Err(error) = seal(&server, Caller::admin(), &trace, false).await {
+            if let Err(error) = seal(&server, Caller::admin(), &trace, SealRequest::default()).await
+            {
                 tracing::debug!(trace = trace.name, %error, "a trace could not be checked");
             }
         }
