@@ -76,7 +76,7 @@ within a tile, slots that are reused, and a wiring format that needs no decoding
 
 Both go a rank at a time, so they turn each tile's detail back into a program with one lane a row, and run
 that through the same kernel. That leaves one recurrence, but `ordered` fell from 7 to between 2 and 3, and
-model costs from 13 to 5. Preparing the tiles is about half of the time under model costs, with no part over
+model costs from 13 to 5. Side by side on a quiet machine, they take 2.0 and 2.4 times as long. Preparing the tiles is about half of the time under model costs, with no part over
 3%. [Prefetching a woken rank's lists](paths/engine-prefetch-tracks.patch) changed nothing.
 
 Model costs could run in vectors if a NIC were booked by level. Levels depend on where windows end, though,
