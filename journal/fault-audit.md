@@ -209,3 +209,68 @@ before it rebuilt them. Finding 5's fix covers only uploads and chunk reads. Not
 | Giving up on a cut-off server (`reach.rs`) | Sound. It drops the work as a crash would, and can only turn it into "unavailable" |
 | Trying a silent server last | Right for users, but it weakens the harness. A cluster's clients share the list, so for 10 s all avoid a server that was paused or died in mid-call, just when it is likeliest to be stale. Cut-off servers still answer, and are asked as before. The history names no server, so the loss was not measured. The harness should give each call its own list |
 | Failing a run whose graph is stuck | The same rule as the in-memory driver's. No run failed in either row, nor in 30 one-partition runs over five patterns, both costs and both protocols. It came with no test that reaches the failure |
+
+## The audit of 0.2.0
+
+Again apart from the code under test, on one 32-core machine that other work held at a load average of 30
+to 270. Four clients were added, and the earlier ones, their scenarios and the limit of 180 s were kept.
+
+| Promise | Now also checked by |
+|---|---|
+| A run that simulates only what differs has the dense run's timeline | Five local scenarios, with a speed-up and several seeds, against one partition |
+| A derived trace outlives its source, and the last to go frees the chunks | One whose source is deleted at the start, and which is built again at the end; pairs deleted in either order |
+| A stale server answers nothing stale, and takes nothing for a sealed trace | A client for each server that never moves on |
+| A revoked token reads nothing and makes no other | Revoking it while one server is asked to use it |
+| `cluster forget` of one server loses nothing | A new fault |
+| Once anyone has seen a run gone, it stays gone | A "not found" now counts as the deletion |
+| "Full" has a cause | Only a disk that was full in the last 10 s excuses it |
+
+A script, which is not in the suite, did the rest while it killed and paused five servers:
+
+- It upgraded a cluster of 0.1.0 that was killed with 15 runs unfinished, an open trace and a revoked token, and
+  compared all with an upgrade without faults.
+- It sent 230 runs of one user. Refusals gave 200 of 200, and every run that was taken outlived a kill of all servers.
+- It built a trace and a derived one again after both had failed for lack of memory.
+- It ran seven local scenarios on 237 million events, and compared digests and answers with `--partitions 3`.
+- It built loops of 300 and 40 steps, and compared them with two servers' build.
+
+### Runs
+
+ROWS
+
+A hang ends its cluster's trial, and calls under way then count as violations too. In no row did a chunk, a
+digest or an answer differ.
+
+### Findings
+
+1. **A question whose trace was deleted under it got 409, not 404.** The engine passed on a source's error as
+   text. It now keeps its kind.
+2. **Runs of 18 seeds on several partitions took over 180 s.** The new engine has no lanes, and its passes went one
+   after another, so each paid all its round trips: 7.1 s on three servers, where 0.1.0 took 1.3 s. Small passes now
+   go side by side. The machine's load had its share: one run of a single seed took 123 s.
+3. **Four kills from outside failed a build** with "it keeps killing servers". [memory.md](memory.md) has the cause
+   and the fix. Under a ceiling of 400 MiB that nobody was told of, a build still failed with that cause, after 9 deaths.
+
+### Changed tests
+
+| Change | Verdict | Done |
+|---|---|---|
+| Random programs give scans their places, since seed 1046 failed | That seed gave all members one false place, so the test was wrong. But tables may leave places out, which was no longer tried | Each program is also built with none |
+| The tests of finding steps moved | They had lost `first_step`, and that each rank passes every step in order | Restored |
+| A delayed `Ssend` ends 1.5 µs sooner | As exact. The request travels during the stall | |
+| The oracle follows the new digest, NIC rule and rounding | Stricter: it compares every event's times, on three layouts. But whole outlines were no longer compared between splits, and messages were counted on one split | Restored |
+| Damaged tiles | Ten times the cases, on both parts of a tile. A decoded tile cannot be encoded any more, so bounds replace the round trip | |
+| Halved bandwidth | Stricter: 2% and 1%, from 10% and 11%. The recorded events are now compared in the engine's tests, one by one | |
+| Blame under jitter loops over seeds | Stricter: at least three runs must be right, not one | |
+| Stalls that recur; ranks that leave a collective late; work that moves | The answers changed on purpose, and are checked as exactly or more | |
+| Exports that nobody reads | Stricter in statuses, but it no longer read the export that got through | Restored |
+| 300 servers lose their leader | Its deadlines were shorter, but so were its watches: 20 s for servers wrongly marked down, where marking can take 30 s, and 45 s for the cut | Both 60 s again, with the shorter deadlines. It passes |
+| A resend after other bytes; a folder in use again | Stricter, as their promises are | |
+| Every family of recorded calls; `odd.csv` | As exact, with more calls | |
+| A local run reads under a fifth of all tiles, where it was half of the dense run's reads | Looser: a fifth is 66% of those. Jitter on a node reads 50.6%, so it still misses the first limit | A sixth, and a 25th for one rank |
+| The web view lists another group's stall | The answer changed on purpose, and is checked more exactly | |
+| The harness got a sixth scenario | That changed every seed's runs, just after one had failed | Taken out. The new client has local scenarios |
+
+`eight.csv`, the launcher that drops the environment and the other tests of capacity have no earlier version in
+the history, so only their present form was read. They assert what their names say. The test of a crash during a
+local run does not check that the kill came before the run ended.

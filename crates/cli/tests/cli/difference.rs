@@ -42,11 +42,13 @@ fn a_local_change_reads_few_tiles_and_gives_the_dense_runs_answers_through_a_cra
     site.json("generate ocean --name sea --ranks 4096 --steps 12 --seed 3");
     // This protocol reads the whole of every tile.
     let graph_bytes = int(&site.json("run sea --protocol ordered")["effort"]["tile_bytes"]);
-    for scenario in ["sea --jitter node=17,share=2%", "sea --slow-compute rank=600,by=-30%"] {
+    for (scenario, part) in
+        [("sea --jitter node=17,share=2%", 6), ("sea --slow-compute rank=600,by=-30%", 25)]
+    {
         let run = site.json(&format!("run {scenario}"));
         assert_ne!(run["digest"], site.json("wait sea")["digest"]);
         assert_same_as_dense(&site, scenario, &run);
-        assert!(int(&run["effort"]["tile_bytes"]) * 5 < graph_bytes, "{run}");
+        assert!(int(&run["effort"]["tile_bytes"]) * part < graph_bytes, "{run}");
         assert!(int(&run["simulated_events"]) * 6 < int(&run["events"]), "{run}");
     }
 
