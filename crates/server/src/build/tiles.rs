@@ -185,11 +185,23 @@ impl Graph {
         });
         let parts = tokio::select! {
             biased;
-            parts = try_join_all(parts.collect::<Vec<_>>()) => parts.map_err(api_error)?,
+            parts = try_join_all(parts.collect::<Vec<_>>()) => parts,
             // Every holder would seem lost from here, and another server can answer at once.
             error = server.control.cut_off() => return Err(error),
         };
-        Ok(parts.into_iter().flatten().map(|tile| tile.0).collect())
+        match parts {
+            Ok(parts) => Ok(parts.into_iter().flatten().map(|tile| tile.0).collect()),
+            // Making tiles again takes disk space, and whoever needs them can wait for it.
+            Err(BuildError::Full(cause)) if !server.config.embedded => {
+                Err(ApiError::unavailable(cause))
+            }
+            // A deletion shows in many ways on the servers that were asked.
+            Err(error @ BuildError::Failed(_)) => {
+                server.control.read().await?.trace(self.trace)?;
+                Err(api_error(error))
+            }
+            Err(error) => Err(api_error(error)),
+        }
     }
 
     async fn fetch_from(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{Client, ClientConfig, ErrorKind, TraceId, TraceState};
-use ripplecast_control::{Command, JobId, Trace};
+use ripplecast_control::{Caller, Command, JobId, Trace};
 use ripplecast_graph::{MemoryGraph, build_in_memory};
 use ripplecast_server::{Config, Server, build};
 use ripplecast_sim::Read;
@@ -154,5 +154,21 @@ async fn a_build_that_failed_for_lost_chunks_is_tried_again_once_they_are_back()
     let server = start(Config::embedded(folder.path())).await;
     upload(&server, &trace);
     assert_serves(&server, &build_in_memory(&trace).unwrap()).await;
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_tiles_of_a_deleted_trace_are_not_found() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = start(Config::embedded(folder.path())).await;
+    upload(&server, &Spec::new(Pattern::Ocean, 16, 2, 9).in_memory());
+    let trace = ended(&server).await.id;
+    let graph = build::graph(&server, trace).await.unwrap();
+    server.control.propose(Command::DeleteTrace { by: Caller::admin(), trace }).await.unwrap();
+    let read = Read { window: WindowId(0), shards: 0..1, whole: true };
+    while graph.local(&server, &read).is_some() {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    assert_eq!(graph.fetch(&server, &read).await.unwrap_err().kind, ErrorKind::NotFound);
     server.stop().await;
 }
