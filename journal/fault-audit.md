@@ -213,7 +213,7 @@ before it rebuilt them. Finding 5's fix covers only uploads and chunk reads. Not
 ## The audit of 0.2.0
 
 Again apart from the code under test, on one 32-core machine that other work held at a load average of 30
-to 270. Four clients were added, and the earlier ones, their scenarios and the limit of 180 s were kept.
+to 610. Four clients were added, and the earlier ones, their scenarios and the limit of 180 s were kept.
 
 | Promise | Now also checked by |
 |---|---|
@@ -234,9 +234,21 @@ A script, which is not in the suite, did the rest while it killed and paused fiv
 - It ran seven local scenarios on 237 million events, and compared digests and answers with `--partitions 3`.
 - It built loops of 300 and 40 steps, and compared them with two servers' build.
 
+It once saw a paused server end of SIGHUP, when the shell that had started the script ended. In a session of its own
+it found nothing.
+
 ### Runs
 
-ROWS
+Four clusters with full disks, and medium traces, but for three clusters and small traces in the second row.
+
+| Code | Seed | Faults | Runs | Answers | Violations |
+|---|---|---|---|---|---|
+| `4012c91` | 850768 | 122 | 644 | 1,718 | Finding 1 once, and finding 2 in three clusters |
+| The same | 4101 | 209 | 926 | 2,382 | Finding 2 in one cluster |
+| `179602d` | 850768 | 166 | 470 | 1,313 | Finding 3 once |
+| `ef40e00` | 850768 | 451 | 1,679 | 4,481 | 0. The longest run took 178 s |
+| `08660a9` | 20252 | 287 | 1,001 | 2,748 | 0 |
+| `972fec1` | 850768 | 454 | 1,857 | 4,750 | Finding 4 once, and finding 5 twice |
 
 A hang ends its cluster's trial, and calls under way then count as violations too. In no row did a chunk, a
 digest or an answer differ.
@@ -250,6 +262,10 @@ digest or an answer differ.
    go side by side. The machine's load had its share: one run of a single seed took 123 s.
 3. **Four kills from outside failed a build** with "it keeps killing servers". [memory.md](memory.md) has the cause
    and the fix. Under a ceiling of 400 MiB that nobody was told of, a build still failed with that cause, after 9 deaths.
+4. **A question got 500 when its tiles were lost and its trace was deleted under it.** A failure to get tiles now
+   asks whether the trace is still there.
+5. **A question was refused for good because a disk was full for a moment,** since making its tiles again takes space.
+   It is now "unavailable", so clients wait. Only the harness reaches this.
 
 ### Changed tests
 
