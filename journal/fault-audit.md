@@ -249,6 +249,9 @@ Four clusters with full disks, and medium traces, but for three clusters and sma
 | `ef40e00` | 850768 | 451 | 1,679 | 4,481 | 0. The longest run took 178 s |
 | `08660a9` | 20252 | 287 | 1,001 | 2,748 | 0 |
 | `972fec1` | 850768 | 454 | 1,857 | 4,750 | Finding 4 once, and finding 5 twice |
+| The same | 178000 | 287 | 1,177 | 3,098 | Finding 4 once, and finding 6 once |
+| `9ceb88e` | 850768 | 205 | 777 | 2,037 | 0 |
+| The same | 178000 | 163 | 729 | 1,815 | 0 |
 
 A hang ends its cluster's trial, and calls under way then count as violations too. In no row did a chunk, a
 digest or an answer differ.
@@ -266,6 +269,12 @@ digest or an answer differ.
    asks whether the trace is still there.
 5. **A question was refused for good because a disk was full for a moment,** since making its tiles again takes space.
    It is now "unavailable", so clients wait. Only the harness reaches this.
+6. **A deleted trace's name came back as an empty open trace. Not fixed.** A client opened its upload on a paused
+   server and moved on. The trace was built and deleted, and 1.8 s later the server woke and passed the call on.
+   Opening an upload needs a key, as a submit has; so does `restep`. The checker still counts it.
+
+Findings 4 to 6 each came once or twice in 741 faults, so the last two rows, which are shorter, prove little about
+them. The fixes of findings 3 to 5 have had no second reader. The script last ran whole on `972fec1`.
 
 ### Changed tests
 
