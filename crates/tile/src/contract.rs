@@ -47,30 +47,6 @@ pub(crate) fn contract(tile: &Tile, tracks: &Tracks, schedule: &Schedule) -> (Wi
     (wiring, slot_of)
 }
 
-/// Wiring in which every row has one track, with the rows of a track together and the tile's own
-/// slots. It has no stages and no joins, so whoever runs it must see to both.
-pub(crate) fn by_track(tile: &Tile, tracks: &Tracks) -> Wiring {
-    let mut wiring = tables(tile, tracks);
-    let mut edges = tile.edge_slot.iter().copied().zip(tile.edge_link.iter().copied());
-    for track in 0..tile.tracks.len() {
-        let (bundle, mask) = ((track / LANES) as u32, 1 << (track % LANES));
-        for (index, item) in tracks.items_of(track).iter().enumerate() {
-            if index == 0 || matches!(item.code, Code::Wait | Code::Cut) {
-                wiring.instructions.push(Item::new(Code::Row, bundle).on(mask));
-            }
-            wiring.instructions.push(item.on(mask));
-            let edge = match item.code {
-                Code::Edge => edges.next(),
-                Code::Cut => Some((tile.carry[0], 0)),
-                _ => None,
-            };
-            wiring.edge_slot.extend(edge.map(|(slot, _)| slot));
-            wiring.edge_link.extend(edge.map(|(_, link)| link));
-        }
-    }
-    Wiring { outlet_slot: tile.outlet_slot.clone(), carry: tile.carry.clone(), ..wiring }
-}
-
 fn tables(tile: &Tile, tracks: &Tracks) -> Wiring {
     Wiring {
         tracks: tile.tracks.len() as u32,

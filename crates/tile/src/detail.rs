@@ -3,18 +3,15 @@
 //! Nothing is stored twice. The program has the wiring and each piece's length, so this has the
 //! actions and how a piece divides among its events.
 
-use std::sync::Arc;
-
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{compress, decompress};
 use crate::column::{from_deltas, narrow, take, to_deltas, widen};
-use crate::contract::by_track;
 use crate::packed::{PADDING, push_all, take_all};
 use crate::program::Code;
 use crate::times::{Order, Pieces, set_lengths};
-use crate::tracks::{self, FLAG_BITS, Start, Tracks, Values, each_lane};
+use crate::tracks::{self, FLAG_BITS, Start, Values, each_lane};
 use crate::{
     Action, Arrival, Durations, Phase, Program, RegionId, Seen, Span, Tile, TileError, Track,
 };
@@ -61,8 +58,8 @@ struct Tables {
 pub struct Detail {
     pub program: Program,
     pub tile: Tile,
-    /// For each of the tile's post slots, the program's slot and the region of its origin.
-    posts: Vec<(u32, u32)>,
+    /// For each of the tile's post slots, the program's.
+    posts: Vec<u32>,
     pieces: Pieces,
     order: Order,
     values: Values,
@@ -264,47 +261,27 @@ impl Detail {
     pub fn program_slot(&self, slot: u32) -> u32 {
         let post =
             slot.checked_sub(self.tile.carried).and_then(|post| self.posts.get(post as usize));
-        post.map_or(slot, |&(slot, _)| slot)
+        post.copied().unwrap_or(slot)
     }
 
     /// The same program with other lengths. A gap that is not in a piece of work must stay empty.
     pub fn retimed(&self, lengths: &Lengths) -> Program {
-        let mut values = self.values.clone();
-        self.with_times(self.program.wiring.clone(), &self.order, &mut values, lengths)
-    }
-
-    /// As [`Self::retimed`], but each row has one track, a track's rows stand together, and slots
-    /// are the tile's. It has no stages and no joins, so whoever runs it must see to both.
-    pub fn by_track(&self, lengths: &Lengths, ends_at_cut: bool) -> Program {
-        let origins = self.posts.iter().map(|&(_, region)| region);
-        let mut tracks = Tracks::of(&self.tile, origins, (&[], ends_at_cut));
-        let wiring = Arc::new(by_track(&self.tile, &tracks));
-        let order = Order::of(&wiring.instructions, &tracks.starts);
-        self.with_times(wiring, &order, &mut tracks.values, lengths)
-    }
-
-    fn with_times(
-        &self,
-        wiring: Arc<crate::Wiring>,
-        order: &Order,
-        values: &mut Values,
-        lengths: &Lengths,
-    ) -> Program {
+        let (wiring, values) = (&self.program.wiring, &mut self.values.clone());
         let (tile, piece_ns) = (&self.tile, self.pieces.sums_ns(&self.pieces.parts_ns(lengths)));
         let links = (&tile.edge_link[..], tile.links.len());
         let link_ns = set_lengths(values, piece_ns, links, &lengths.cost_ns);
         let first_events: Vec<_> = tile.tracks.iter().map(|it| it.first_event as i64).collect();
         let mut times = Vec::with_capacity(wiring.instructions.len() * 16 + 256);
-        order.write(&link_ns, &first_events, values, &mut times);
-        Program { wiring, times: times.into(), ..self.program.clone() }
+        self.order.write(&link_ns, &first_events, values, &mut times);
+        Program { times: times.into(), ..self.program.clone() }
     }
 }
 
 /// Gives a tile its program's wiring, with posts and edges back in the order of its entries.
-fn rewire(tile: &mut Tile, program: &Program, starts: &[Start]) -> Vec<(u32, u32)> {
+fn rewire(tile: &mut Tile, program: &Program, starts: &[Start]) -> Vec<u32> {
     let wiring = &*program.wiring;
     let edges = starts[starts.len() - 1][Code::Edge as usize] as usize;
-    let mut posts = vec![(0, 0); wiring.posts as usize];
+    let mut posts = vec![0; wiring.posts as usize];
     let mut slot_of: Vec<u32> = (0..wiring.slots()).collect();
     (tile.edge_slot, tile.edge_link) = (vec![0; edges], vec![0; edges]);
     let (mut post, mut edge) = (wiring.carried, 0);
@@ -313,7 +290,7 @@ fn rewire(tile: &mut Tile, program: &Program, starts: &[Start]) -> Vec<(u32, u32
     {
         Code::Post => {
             for &index in indices {
-                posts[index as usize] = (post, instruction.operand);
+                posts[index as usize] = post;
                 slot_of[post as usize] = wiring.carried + index;
                 post += 1;
             }

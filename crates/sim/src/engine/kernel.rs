@@ -34,38 +34,79 @@ pub(super) struct Execute<'a> {
     pub until: u32,
 }
 
-/// A [`Cursor`] as what is left of each list.
+/// The same for one lane of one row.
+pub(super) struct ExecuteLane<'a>(pub Execute<'a>, pub Mask);
+
+/// A [`Cursor`] as what is left of each list. If `PART`, it shows only what one lane does.
 #[derive(Clone, Copy)]
-struct Tape<'a> {
+struct Tape<'a, const PART: bool> {
     instructions: &'a [Instruction],
     times: &'a [u8],
     edge_slot: &'a [u32],
     edge_link: &'a [u32],
     post: usize,
+    /// That lane, and all the lanes of the last instruction.
+    lane: Mask,
+    lanes: Mask,
 }
 
-impl<'a> Tape<'a> {
+impl<'a, const PART: bool> Tape<'a, PART> {
     #[inline(always)]
-    fn new(wiring: &'a Wiring, times: &'a [u8], at: &Cursor, until: u32) -> Self {
+    fn new(wiring: &'a Wiring, times: &'a [u8], at: &Cursor, until: u32, lane: Mask) -> Self {
         Self {
             instructions: &wiring.instructions[at.instruction as usize..until as usize],
             times: &times[at.times as usize..],
             edge_slot: &wiring.edge_slot[at.edge as usize..],
             edge_link: &wiring.edge_link[at.edge as usize..],
             post: at.post as usize,
+            lane,
+            lanes: 0,
         }
     }
 
     #[inline(always)]
     fn next_if(&mut self, wanted: impl Fn(Code) -> bool) -> Option<Instruction> {
+        while PART
+            && let Some(other) = self.instructions.first().filter(|it| it.mask & self.lane == 0)
+        {
+            if other.code.has_pack() {
+                Pack::take(&mut self.times, other.mask.count_ones());
+            }
+            self.skip_lanes(other.code, other.mask);
+            self.instructions = &self.instructions[1..];
+        }
         let (&next, rest) =
             self.instructions.split_first().filter(|(next, _)| wanted(next.code))?;
         self.instructions = rest;
+        if PART {
+            self.lanes = next.mask;
+            self.skip_lanes(next.code, next.mask & (self.lane - 1));
+            return Some(Instruction { mask: self.lane, ..next });
+        }
         Some(next)
+    }
+
+    /// Passes the edges or posts of the last instruction.
+    #[inline(always)]
+    fn pass(&mut self, code: Code, mask: Mask) {
+        self.skip_lanes(code, if PART { self.lanes & !(self.lane - 1) } else { mask });
+    }
+
+    #[inline(always)]
+    fn skip_lanes(&mut self, code: Code, mask: Mask) {
+        match code {
+            Code::Edge => self.skip_edges(mask.count_ones() as usize),
+            Code::Post => self.post += mask.count_ones() as usize,
+            _ => {}
+        }
     }
 
     #[inline(always)]
     fn unpack<V: Vector>(&mut self, mask: Mask) -> V {
+        if PART {
+            let pack = Pack::take(&mut self.times, self.lanes.count_ones());
+            return V::splat(pack.get((self.lanes & (self.lane - 1)).count_ones()));
+        }
         V::unpack(Pack::take(&mut self.times, mask.count_ones()), mask)
     }
 
@@ -80,26 +121,40 @@ impl Vectorised for Execute<'_> {
 
     #[inline(always)]
     fn run<V: Vector>(self) {
+        self.any_rows::<V, false>(0);
+    }
+}
+
+impl Vectorised for ExecuteLane<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<V: Vector>(self) {
+        self.0.any_rows::<Single, true>(self.1);
+    }
+}
+
+impl Execute<'_> {
+    #[inline(always)]
+    fn any_rows<V: Vector, const PART: bool>(self, lane: Mask) {
         let State { prices, ready_log, .. } = &self.run.state;
         match prices.scales
             || prices.effects.varies
             || prices.leaves_edges_out
             || ready_log.is_some()
         {
-            true => self.rows::<V, false>(),
-            false => self.rows::<V, true>(),
+            true => self.rows::<V, false, PART>(lane),
+            false => self.rows::<V, true, PART>(lane),
         }
     }
-}
 
-impl Execute<'_> {
     /// It is `PLAIN` if times are as the program has them and nothing is logged.
     #[inline(always)]
-    fn rows<V: Vector, const PLAIN: bool>(self) {
+    fn rows<V: Vector, const PLAIN: bool, const PART: bool>(self, lane: Mask) {
         let Self { run: TileRun { program, state, .. }, rules, ledger, cursor, until } = self;
         let State { bundles, detours, slots, prices, accounts, ready_log } = state;
         let (wiring, times) = (&*program.wiring, &program.times[..]);
-        let mut tape = Tape::new(wiring, times, cursor, until);
+        let mut tape = Tape::<PART>::new(wiring, times, cursor, until, lane);
         let sources = if detours.is_empty() { 0 } else { rules.patterns.len() };
         let mut kernel =
             Kernel::<PLAIN> { wiring, rules, ledger, slots, prices, accounts, ready_log };
@@ -112,8 +167,10 @@ impl Execute<'_> {
             }
             assert!(code == Code::Row, "wiring is checked");
             let index = operand as usize;
-            prefetch(bundles, index + 1, Bundle::HOT_BYTES);
-            prefetch(detours, (index + 1) * sources, size_of::<Detours>() * 2 / 3);
+            if !PART {
+                prefetch(bundles, index + 1, Bundle::HOT_BYTES);
+                prefetch(detours, (index + 1) * sources, size_of::<Detours>() * 2 / 3);
+            }
             prefetch(tape.times, 128, 192);
             prefetch(tape.instructions, 16, 128);
             let row = Row {
@@ -122,13 +179,13 @@ impl Execute<'_> {
                 bundle: &mut bundles[index],
                 detours: &mut detours[index * sources..][..sources],
             };
-            if mask.is_power_of_two() {
+            if !PART && mask.is_power_of_two() {
                 V::apart(
                     #[inline(always)]
-                    || kernel.row::<Single>(&mut tape, row),
+                    || kernel.row::<Single, PART>(&mut tape, row),
                 );
             } else {
-                kernel.row::<V>(&mut tape, row);
+                kernel.row::<V, PART>(&mut tape, row);
             }
         }
         cursor.instruction = until;
@@ -138,15 +195,22 @@ impl Execute<'_> {
     }
 }
 
-/// When the wait of a row with one track, at the cursor, will end. It changes nothing.
-pub(super) fn ready_ns(run: &TileRun, cursor: &Cursor, by_kind: &mut ByKind) -> i64 {
+/// When the wait of one lane of the row from the cursor to `until` will end. It changes nothing.
+#[inline(always)]
+pub(super) fn ready_ns(
+    run: &TileRun,
+    (cursor, until, lane): (&Cursor, u32, Mask),
+    by_kind: &mut ByKind,
+) -> i64 {
     let (wiring, State { bundles, slots, prices, .. }) = (&*run.program.wiring, &run.state);
-    let mut tape = Tape::new(wiring, &run.program.times, cursor, wiring.instructions.len() as u32);
+    let mut tape = Tape::<true>::new(wiring, &run.program.times, cursor, until, lane);
     let [row, wait] = [(); 2].map(|()| tape.next_if(|_| true).expect("a row has its wait"));
     let bundle = &bundles[row.operand as usize];
     let start = Single::load(&bundle.clock, row.mask);
     tape.unpack::<Single>(row.mask);
-    causes::<Single, false>((&mut tape, slots, prices), (bundle, wait), start, by_kind).ready.0
+    causes::<Single, false, true>((&mut tape, slots, prices), (bundle, wait), start, by_kind)
+        .ready
+        .0
 }
 
 struct Kernel<'a, const PLAIN: bool> {
@@ -169,7 +233,7 @@ struct Row<'a> {
 
 impl<const PLAIN: bool> Kernel<'_, PLAIN> {
     #[inline(always)]
-    fn row<V: Vector>(&mut self, outer: &mut Tape<'_>, mut row: Row<'_>) {
+    fn row<V: Vector, const PART: bool>(&mut self, outer: &mut Tape<'_, PART>, mut row: Row<'_>) {
         // A copy of its own stays in registers.
         let mut tape = *outer;
         let (mut clock, mut has_waited) = (V::load(&row.bundle.clock, row.mask), 0);
@@ -205,7 +269,7 @@ impl<const PLAIN: bool> Kernel<'_, PLAIN> {
                 let origin = V::load(&row.bundle.rank, mask) + V::splat(operand.into());
                 clock.compress(&mut self.slots.times[tape.post..], mask);
                 origin.compress(&mut self.slots.origins[tape.post..], mask);
-                tape.post += mask.count_ones() as usize;
+                tape.pass(Code::Post, mask);
             } else if let Some(Instruction { mask, .. }) = tape.next_if(|code| code == Code::Enter)
             {
                 cold_path();
@@ -262,9 +326,9 @@ impl<const PLAIN: bool> Kernel<'_, PLAIN> {
     }
 
     #[inline(always)]
-    fn wait<V: Vector>(
+    fn wait<V: Vector, const PART: bool>(
         &mut self,
-        tape: &mut Tape<'_>,
+        tape: &mut Tape<'_, PART>,
         row: &mut Row<'_>,
         wait: Instruction,
         start: V,
@@ -273,8 +337,12 @@ impl<const PLAIN: bool> Kernel<'_, PLAIN> {
         let event = V::load(&bundle.event, mask) + tape.unpack(mask);
         event.store_all(&mut bundle.event, mask);
         let by_kind = &mut self.ledger.by_kind;
-        let causes =
-            causes::<V, PLAIN>((tape, self.slots, self.prices), (bundle, wait), start, by_kind);
+        let causes = causes::<V, PLAIN, PART>(
+            (tape, self.slots, self.prices),
+            (bundle, wait),
+            start,
+            by_kind,
+        );
         // Outside the mask, `ready` is `start`.
         let term = weighted(V::load(&bundle.rank, mask), event, causes.ready - start);
         (V::load(&self.accounts.wait_digest, mask) + term)
@@ -307,8 +375,8 @@ impl<const PLAIN: bool> Kernel<'_, PLAIN> {
 
 /// Reads the edges of a wait. If they are of several kinds, `by_kind` gets the latest of each.
 #[inline(always)]
-fn causes<V: Vector, const PLAIN: bool>(
-    (tape, slots, prices): (&mut Tape<'_>, &Slots, &Prices),
+fn causes<V: Vector, const PLAIN: bool, const PART: bool>(
+    (tape, slots, prices): (&mut Tape<'_, PART>, &Slots, &Prices),
     (bundle, wait): (&Bundle, Instruction),
     start: V,
     by_kind: &mut ByKind,
@@ -326,10 +394,12 @@ fn causes<V: Vector, const PLAIN: bool>(
         let slot = V::expand(tape.edge_slot, mask);
         let mut time = V::gather(&slots.times, tape.edge_slot, mask);
         let link_ns = V::gather(&prices.link_ns, tape.edge_link, mask);
-        slots.prefetch(tape.edge_slot.get(EDGES_AHEAD));
-        prefetch(tape.edge_slot, 3 * EDGES_AHEAD, 64);
-        prefetch(tape.edge_link, 2 * EDGES_AHEAD, 64);
-        tape.skip_edges(mask.count_ones() as usize);
+        if !PART {
+            slots.prefetch(tape.edge_slot.get(EDGES_AHEAD));
+            prefetch(tape.edge_slot, 3 * EDGES_AHEAD, 64);
+            prefetch(tape.edge_link, 2 * EDGES_AHEAD, 64);
+        }
+        tape.pass(Code::Edge, mask);
         let mut cost_ns = (link_ns - tape.unpack(mask)).max(V::splat(0));
         let mut left = if !PLAIN && prices.scales { mask } else { 0 };
         while left != 0 {

@@ -132,7 +132,7 @@ impl Task {
 
     /// What a partition reads of a window, in the order of its shards.
     pub fn reads(&self, model: &Model, window: WindowId, partition: u32) -> Vec<Read> {
-        let all_whole = self.keeps == Keeps::Detail || self.goes_by_timestamp(model);
+        let all_whole = self.keeps == Keeps::Detail || model.costs() == Costs::Model;
         let mut reads = Vec::<Read>::new();
         for shard in self.shards(partition) {
             let mut variants = model.variants.iter();

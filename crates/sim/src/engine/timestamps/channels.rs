@@ -15,6 +15,7 @@ use std::collections::BinaryHeap;
 use ripplecast_tile::{Arrival, ShardId};
 use ripplecast_trace::Nanos;
 
+use super::lookahead::Lookahead;
 use super::nic::Nics;
 use super::tile::{Stop, Tracked};
 use crate::engine::SimError;
@@ -42,6 +43,7 @@ struct Debt {
 /// What is known about the future of one tile.
 #[derive(Debug, Default)]
 struct Outlook {
+    lookahead: Lookahead,
     /// For each inlet slot, the place and slot that it copies, if that is in this partition.
     sources: Vec<Option<(u32, u32)>>,
     /// For each slot, whether it can be filled by a frame, with no event here.
@@ -78,8 +80,9 @@ pub(super) struct Channels {
 
 impl Channels {
     /// Takes the tiles of a window before any has run.
-    pub fn new(context: &Context, tiles: &[Tracked]) -> Result<Self, SimError> {
-        let outlook = |tile: &Tracked| Outlook {
+    pub fn new(context: &Context, turn: Turn, tiles: &[Tracked]) -> Result<Self, SimError> {
+        let outlook = |(place, tile): (usize, &Tracked)| Outlook {
+            lookahead: Lookahead::new(turn.setting(&context.model, context.shard(place)), tile),
             sources: vec![None; (tile.run.start.join - tile.wiring().first_inlet_slot()) as usize],
             foreign: vec![false; tile.wiring().slots() as usize],
             slots: vec![Bound::default(); tile.wiring().slots() as usize],
@@ -88,7 +91,7 @@ impl Channels {
             debts: Vec::new(),
         };
         let mut channels =
-            Self { outlooks: tiles.iter().map(outlook).collect(), ..Self::default() };
+            Self { outlooks: tiles.iter().enumerate().map(outlook).collect(), ..Self::default() };
         for (place, tile) in (0..).zip(tiles) {
             let mut slots = tile.wiring().outlet_slot.iter().copied();
             for outlet in &tile.run.program.outlets {
@@ -279,10 +282,9 @@ impl Channels {
         (place, slot): (u32, u32),
         stack: &mut Vec<Node>,
     ) -> i64 {
-        let tile = &graph.0[place as usize];
-        let (track, work_ns) = tile.posts[(slot - tile.wiring().carried) as usize];
-        let done_ns = tile.wait_work_ns[tile.tracks[track as usize].wait as usize];
-        self.known(graph, Node::Track(place, track), stack) + work_ns - done_ns
+        let lookahead = &self.outlooks[place as usize].lookahead;
+        let (track, work_ns) = lookahead.until(&graph.0[place as usize], slot);
+        self.known(graph, Node::Track(place, track), stack) + work_ns
     }
 
     fn derive(&mut self, graph: Graph<'_>, node: Node, stack: &mut Vec<Node>) -> i64 {
@@ -307,20 +309,18 @@ impl Channels {
                         .fold(0, i64::max),
                 }
             }
-            Node::Track(_, track) => {
-                let edges = tile.edges(track).unwrap_or_default();
-                let causes = edges.filter_map(|edge| Some((tile.slot_of(track, edge)?, edge)));
-                causes
-                    .map(|(slot, edge)| {
-                        self.known(graph, Node::Slot(place, slot), stack) + tile.cost_ns[edge]
-                    })
-                    .fold(tile.run.clock(track as usize).0, i64::max)
-            }
+            Node::Track(_, track) => tile
+                .edges(track)
+                .map(|(slot, edge)| {
+                    self.known(graph, Node::Slot(place, slot), stack)
+                        + self.outlooks[place as usize].lookahead.cost_ns[edge]
+                })
+                .fold(tile.run.clock(track as usize).0, i64::max),
         }
     }
 }
 
 fn inputs(tile: &Tracked, join_slot: u32) -> &[u32] {
     let (inputs, _) = &tile.joins[(join_slot - tile.run.start.join) as usize];
-    &tile.join_slot[inputs.start as usize..inputs.end as usize]
+    &tile.wiring().join_slot[inputs.start as usize..inputs.end as usize]
 }

@@ -5,6 +5,7 @@
 //! Chandy-Misra-Bryant algorithm. Otherwise a wait ends as soon as its causes are known.
 
 mod channels;
+mod lookahead;
 mod nic;
 mod tile;
 
@@ -13,7 +14,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use bytes::Bytes;
 use ripplecast_tile::{Arrival, ShardId};
-use ripplecast_trace::RankId;
+use ripplecast_trace::{RankId, with_newer_instructions};
 
 use self::channels::Channels;
 use self::nic::Nics;
@@ -21,6 +22,7 @@ use self::tile::{Listener, Stop, Tracked};
 use super::dense::{Context, Scheduler, Start, Turn};
 use super::slots::{Batch, STRAY};
 use super::state::ShardState;
+use super::tile_run::{Events, TileRun};
 use super::{Keeps, Protocol, SimError};
 use crate::noise::NEVER_NS;
 use crate::{Costs, Model};
@@ -70,9 +72,15 @@ impl Timestamps {
             let setting = turn.setting(&model, context.shard(place));
             let (mut state, decoder) = (start.state(setting), &mut context.decoder);
             let calendars = std::mem::take(&mut state.nics);
-            let (tile, events) =
-                Tracked::new(setting, decoder.detail(setting.shard, bytes)?, state.clone())?;
-            if model.costs() == Costs::Model {
+            let (by_model, in_detail) =
+                (model.costs() == Costs::Model, context.task.keeps == Keeps::Detail);
+            if !by_model && !in_detail {
+                let run = TileRun::decode(setting, (decoder, bytes), (state, &mut context.spares))?;
+                open.push(Tracked::new(setting, run)?);
+                continue;
+            }
+            let events = Events::new(setting, decoder.detail(setting.shard, bytes)?, &state)?;
+            if by_model {
                 let recorded = decoder.inputs(setting.shard, bytes)?;
                 nics.add_tile(
                     setting,
@@ -82,10 +90,15 @@ impl Timestamps {
                     &mut context.ledger,
                 )?;
             }
-            open.push(if context.task.keeps == Keeps::Detail {
-                tile.in_detail(events, state)
-            } else {
-                tile
+            let (program, began) =
+                (events.detail.retimed(&events.pricing.lengths), in_detail.then(|| state.clone()));
+            let tile = Tracked::new(
+                setting,
+                TileRun::priced(setting, program, &events, (state, &mut context.spares))?,
+            )?;
+            open.push(match began {
+                Some(began) => tile.in_detail(events, began),
+                None => tile,
             });
         }
         nics.order(&mut open);
@@ -103,7 +116,9 @@ impl Timestamps {
         let is_alone = tiles.len() == model.plan().shards.len();
         Ok(Self {
             turn,
-            channels: (ordered && !is_alone).then(|| Channels::new(context, &open)).transpose()?,
+            channels: (ordered && !is_alone)
+                .then(|| Channels::new(context, turn, &open))
+                .transpose()?,
             unfinished: woken.len() as u64 + inlets.sum::<u64>(),
             ranks: woken.len() as u64,
             tiles: open,
@@ -119,6 +134,7 @@ impl Timestamps {
     }
 
     /// Runs a track until it has to stop. `released` lets its first wait end without the queue.
+    #[inline(always)]
     fn run_track(
         &mut self,
         (model, context): (&Model, &mut Context),
@@ -128,19 +144,16 @@ impl Timestamps {
         let setting = self.turn.setting(model, context.shard(place as usize));
         let (tile, mut rows) = (&mut self.tiles[place as usize], 0);
         let stop = loop {
-            if let Some(stop) = tile.stop(
-                track,
-                &mut context.ledger,
-                self.queue.is_some(),
-                std::mem::take(&mut released),
-            ) {
+            if !std::mem::take(&mut released)
+                && let Some(stop) = tile.stop(track, &mut context.ledger, self.queue.is_some())
+            {
                 break stop;
             }
-            for slot in tile.run_row(setting, &mut context.ledger, track) {
-                if !self.nics.take(tile, slot) {
+            tile.run_row((setting, &mut context.ledger), track, |tile, slot| {
+                if !self.nics.take(tile, slot) && tile.has_listeners(slot) {
                     self.filled.push((place, slot));
                 }
-            }
+            });
             rows += 1;
         };
         match (stop, &mut self.queue) {
@@ -165,18 +178,19 @@ impl Timestamps {
         rows
     }
 
+    #[inline(always)]
     fn tell_listeners(
         &mut self,
         context: &Context,
         (place, slot): (u32, u32),
     ) -> Result<(), SimError> {
-        let value = self.tiles[place as usize].run.state.slots.get(slot);
         while let Some(listener) = self.tiles[place as usize].next_listener(slot) {
             match listener {
                 Listener::Track(track) => self.woken.push((place, track)),
                 Listener::Join(Some(slot)) => self.filled.push((place, slot)),
                 Listener::Join(None) => {}
                 Listener::Outlet(to, at) => {
+                    let value = self.tiles[place as usize].run.state.slots.get(slot);
                     match (context.shard(place as usize), context.place(to)) {
                         (from, Some(to)) => self.deliver((from, to), at, value)?,
                         (from, None) => {
@@ -220,15 +234,39 @@ impl Timestamps {
         Some((place, track))
     }
 
+    /// Returns whether it did anything.
+    #[inline(always)]
+    fn run_tracks(
+        &mut self,
+        model: &Model,
+        context: &mut Context,
+        budget: &mut i64,
+    ) -> Result<bool, SimError> {
+        let mut worked = false;
+        while *budget > 0 {
+            if let Some(slot) = self.filled.pop() {
+                self.tell_listeners(context, slot)?;
+            } else {
+                let woken = self.woken.pop();
+                let Some(track) = woken.or_else(|| self.release()) else { break };
+                *budget -= 1 + ROW_COST * self.run_track((model, context), track, woken.is_none());
+            }
+            self.channels.iter_mut().for_each(Channels::note_change);
+            worked = true;
+        }
+        Ok(worked)
+    }
+
     fn finish(&mut self, model: &Model, context: &mut Context) -> Result<(), SimError> {
         let mut ends = Vec::with_capacity(self.tiles.len());
         for (place, mut tile) in self.tiles.drain(..).enumerate() {
             let setting = self.turn.setting(model, context.shard(place));
             context.book(setting, self.turn, (&mut tile.run, 0));
             ends.push(tile.run.end(setting));
-            if let Some(detail) = tile.into_detail(setting)? {
+            if let Some(detail) = tile.take_detail(setting)? {
                 context.detail[place] = detail;
             }
+            context.spares.keep(tile.run);
         }
         std::mem::take(&mut self.nics).keep(&mut ends);
         (self.ends, self.channels) = (Some(ends), None);
@@ -267,20 +305,11 @@ impl Scheduler for Timestamps {
     }
 
     fn work(&mut self, context: &mut Context, budget: &mut i64) -> Result<bool, SimError> {
-        let (model, mut worked) = (context.model.clone(), false);
-        while *budget > 0 {
-            if let Some(slot) = self.filled.pop() {
-                self.tell_listeners(context, slot)?;
-            } else if let Some(track) = self.woken.pop() {
-                *budget -= 1 + ROW_COST * self.run_track((&model, context), track, false);
-            } else if let Some(track) = self.release() {
-                *budget -= 1 + ROW_COST * self.run_track((&model, context), track, true);
-            } else {
-                break;
-            }
-            self.channels.iter_mut().for_each(Channels::note_change);
-            worked = true;
-        }
+        let model = context.model.clone();
+        let worked = with_newer_instructions(
+            #[inline(always)]
+            || self.run_tracks(&model, context, budget),
+        )?;
         for ((from, to), values) in std::mem::take(&mut self.outgoing) {
             context.frame_for(to).data.push(self.turn.batch(from, to, values));
         }

@@ -24,9 +24,11 @@ const NO_SEND: u32 = u32::MAX;
 struct Send {
     nic: u32,
     /// Its recorded time. Then, only if it may wait for another at that instant, its level and its
-    /// slot in the program. Then its rank and its slot.
+    /// slot in the program. Then its rank and its slot in the tile.
     order: (i64, (u32, u32), u32, u32),
     place: u32,
+    /// In the program.
+    slot: u32,
     length_ns: i64,
     /// When its call started, once that is known.
     start_ns: i64,
@@ -126,7 +128,14 @@ impl Nics {
                         || (stages[stages.partition_point(|&(end, _)| end <= own)].1, own + 1);
                     let level = if last_cause_ns == time_ns(slot) { level() } else { (0, 0) };
                     let order = (time_ns(slot), level, rank.0, slot);
-                    self.sends.push(Send { nic, order, place, length_ns, start_ns: UNFILLED });
+                    self.sends.push(Send {
+                        nic,
+                        order,
+                        place,
+                        slot: own,
+                        length_ns,
+                        start_ns: UNFILLED,
+                    });
                 }
                 slot += u32::from(action.posts);
                 let causes = edges.by_ref().take(action.edges as usize);
@@ -144,7 +153,7 @@ impl Nics {
         for (index, send) in self.sends.iter().enumerate().rev() {
             let tile = &mut tiles[send.place as usize];
             tile.sends.resize(tile.wiring().first_inlet_slot() as usize, NO_SEND);
-            tile.sends[send.order.3 as usize] = index as u32;
+            tile.sends[send.slot as usize] = index as u32;
             self.nics[send.nic as usize].next = index as u32;
         }
     }
@@ -172,8 +181,8 @@ impl Nics {
             let is_due = |send: &&Send| send.nic == index && send.start_ns != UNFILLED;
             while let Some(send) = self.sends.get(nic.next as usize).filter(is_due) {
                 let slots = &mut tiles[send.place as usize].run.state.slots;
-                slots.times[send.order.3 as usize] = nic.book(send.start_ns, send.length_ns);
-                filled.push((send.place, send.order.3));
+                slots.times[send.slot as usize] = nic.book(send.start_ns, send.length_ns);
+                filled.push((send.place, send.slot));
                 nic.next += 1;
             }
         }
@@ -184,7 +193,7 @@ impl Nics {
     pub fn blocker(&self, tile: &Tracked, slot: u32) -> Option<(Option<i64>, (u32, u32))> {
         let send = self.send_of(tile, slot)?;
         let next = &self.sends[self.nics[send.nic as usize].next as usize];
-        Some((Some(send.start_ns).filter(|&ns| ns != UNFILLED), (next.place, next.order.3)))
+        Some((Some(send.start_ns).filter(|&ns| ns != UNFILLED), (next.place, next.slot)))
     }
 
     /// Hands each NIC's bookings on to the next window, without those that no rank can still meet.

@@ -1,25 +1,26 @@
 //! A tile whose tracks each go their own way, and who is waiting for each of its slots.
 //!
-//! A slot is filled once. Until then it has a list of listeners, which are numbered in three
-//! consecutive groups: tracks, places in outlets, and inputs of joins.
+//! A track runs its own lane of the stored program's rows. A slot is filled once. Until then it has
+//! a list of listeners, which are numbered in three consecutive groups: tracks, places in outlets,
+//! and inputs of joins.
 
 use std::iter::repeat_n;
 use std::ops::Range;
 
-use ripplecast_tile::program::{Code, LANES};
-use ripplecast_tile::{Detail, ShardId, Wiring};
+use ripplecast_tile::program::{Code, LANES, Mask};
+use ripplecast_tile::{ShardId, Wiring};
 
 use crate::ShardDetail;
 use crate::detail::expand;
 use crate::engine::SimError;
 use crate::engine::accounts::Ledger;
-use crate::engine::kernel::ready_ns;
+use crate::engine::kernel::{Execute, ExecuteLane, ready_ns};
 use crate::engine::slots::{InletSlots, UNFILLED};
 use crate::engine::state::ShardState;
-use crate::engine::tile_run::{Cursor, Events, Setting, Spares, TileRun};
+use crate::engine::tile_run::{Cursor, Events, Setting, TileRun};
 use crate::vector::Portable;
 
-const NOBODY: u32 = u32::MAX;
+const NONE: u32 = u32::MAX;
 
 /// Why a track cannot go on.
 #[derive(Clone, Copy, Debug)]
@@ -39,31 +40,42 @@ pub(super) enum Listener {
     Join(Option<u32>),
 }
 
+/// Some first instructions of a wait, as where they end and where their edges do.
+#[derive(Clone, Copy, Debug, Default)]
+struct Edges {
+    instruction: u32,
+    edge: u32,
+}
+
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Track {
+pub(super) struct Row {
     pub cursor: Cursor,
-    end: u32,
-    /// How many of the edges of its next wait are known to be filled.
-    known: u32,
-    /// Its next wait, as an index into [`Tracked::wait_work_ns`].
-    pub wait: u32,
+    pub until: u32,
+    pub bundle: u32,
+    pub mask: Mask,
+    waits: bool,
+    edges: Edges,
+    /// The next of its bundle.
+    next: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Track {
+    /// The next that it runs.
+    pub row: u32,
+    /// Those of that row which are not known to be filled.
+    unknown: Edges,
 }
 
 pub(super) struct Tracked {
     pub run: TileRun,
+    pub rows: Vec<Row>,
     pub tracks: Vec<Track>,
     pub inlets: InletSlots,
-    /// For each post, its track and that track's work in the window before it. Then the same work
-    /// for each wait.
-    pub posts: Vec<(u32, i64)>,
-    pub wait_work_ns: Vec<i64>,
-    /// For each of the wiring's edges, its cost.
-    pub cost_ns: Vec<i64>,
     /// For each post that goes through a NIC, the index of its send.
     pub sends: Vec<u32>,
     /// For each join, its part of `join_slot` and how many of those are not filled.
     pub joins: Vec<(Range<u32>, u32)>,
-    pub join_slot: Vec<u32>,
     /// For each slot its first listener, and for each listener the next on its slot.
     heads: Vec<u32>,
     next: Vec<u32>,
@@ -72,80 +84,77 @@ pub(super) struct Tracked {
     detail: Option<(Events, ShardState)>,
 }
 
-impl Tracked {
-    pub fn new(
-        setting: Setting<'_>,
-        detail: Detail,
-        state: ShardState,
-    ) -> Result<(Self, Events), SimError> {
-        let events = Events::new(setting, detail, &state)?;
-        let (tile, lengths) = (&events.detail.tile, &events.pricing.lengths);
-        let ends_at_cut = setting.model.plan().windows[setting.window.index()].cut;
-        let mut run = TileRun::priced(
-            setting,
-            events.detail.by_track(lengths, ends_at_cut),
-            &events,
-            (state, &mut Spares::default()),
-        )?;
-        run.state.slots.times[tile.carried as usize..].fill(UNFILLED);
+#[inline(always)]
+fn lane_of(track: u32) -> Mask {
+    1 << (track as usize % LANES)
+}
 
-        let (mut tracks, mut posts, mut wait_work_ns) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut cursor, mut cost_ns, mut costs) = (run.start, Vec::new(), lengths.cost_ns.iter());
-        for (track, (_, entries)) in (0..).zip(tile.track_spans()) {
-            let rest = &run.program.wiring.instructions[cursor.instruction as usize..];
-            let is_own = |bundle, mask| {
-                bundle == track / LANES as u32 && mask == 1 << (track as usize % LANES)
-            };
-            let own =
-                rest.iter().take_while(|it| it.code != Code::Row || is_own(it.operand, it.mask));
-            let end = cursor.instruction + own.count() as u32;
-            tracks.push(Track { cursor, end, known: 0, wait: wait_work_ns.len() as u32 });
-            run.skip(setting.rules, &mut cursor, end, false);
-            let mut work_ns = 0;
-            for entry in entries.clone() {
-                let action = tile.action_of(entry);
-                work_ns += lengths.gap_ns[entry];
-                posts.extend(action.posts.then_some((track, work_ns)));
-                let is_cut = ends_at_cut && entry + 1 == entries.end;
-                wait_work_ns.extend((action.edges > 0 || is_cut).then_some(work_ns));
-                cost_ns
-                    .extend(costs.by_ref().take(action.edges as usize).chain(is_cut.then_some(&0)));
-                work_ns += lengths.residual_ns[entry];
-            }
+/// How many lanes of a mask come before one.
+#[inline(always)]
+pub(super) fn place_in(mask: Mask, track: u32) -> u32 {
+    (mask & (lane_of(track) - 1)).count_ones()
+}
+
+/// A program's rows, and each join's part of `join_slot`.
+fn rows_of(
+    setting: Setting<'_>,
+    run: &mut TileRun,
+) -> Result<(Vec<Row>, Vec<Range<u32>>), SimError> {
+    let (wiring, mut cursor) = (run.program.wiring.clone(), run.start);
+    let (mut rows, mut joins) = (Vec::new(), Vec::new());
+    for unit in wiring.instructions.chunk_by(|_, it| !matches!(it.code, Code::Row | Code::Join)) {
+        let (from, until) = (cursor, cursor.instruction + unit.len() as u32);
+        run.skip(setting.rules, &mut cursor, until, false);
+        if unit[0].code == Code::Join {
+            joins.push(from.input..cursor.input);
+            continue;
+        }
+        let wait = unit[1..]
+            .iter()
+            .take_while(|it| matches!(it.code, Code::Wait | Code::Cut | Code::Edge));
+        let (count, bundle, mask) = (wait.count() as u32, unit[0].operand, unit[0].mask);
+        let edges = Edges { instruction: from.instruction + 1 + count, edge: cursor.edge };
+        rows.push(Row { cursor: from, until, bundle, mask, waits: count > 0, edges, next: NONE });
+    }
+    run.check_end(&cursor)?;
+    Ok((rows, joins))
+}
+
+impl Tracked {
+    pub fn new(setting: Setting<'_>, mut run: TileRun) -> Result<Self, SimError> {
+        let (mut rows, joins) = rows_of(setting, &mut run)?;
+        let wiring = run.program.wiring.clone();
+        run.state.slots.times[wiring.carried as usize..wiring.slots() as usize].fill(UNFILLED);
+        let mut firsts = vec![NONE; wiring.bundles()];
+        for (index, row) in rows.iter_mut().enumerate().rev() {
+            row.next = std::mem::replace(&mut firsts[row.bundle as usize], index as u32);
         }
 
-        let outlets = (0..).zip(&tile.outlets);
+        let outlets = (0..).zip(&wiring.outlets);
         let mut owners: Vec<_> =
-            outlets.flat_map(|(index, it)| (0..it.values).map(move |at| (index, at))).collect();
-        let (mut joins, mut first) = (Vec::new(), 0);
-        for (join, &inputs) in (0..).zip(&tile.join_inputs) {
-            owners.extend(repeat_n((join, 0), inputs as usize));
-            joins.push((first..first + inputs, inputs));
-            first += inputs;
+            outlets.flat_map(|(index, &values)| (0..values).map(move |at| (index, at))).collect();
+        for (join, inputs) in (0..).zip(&joins) {
+            owners.extend(repeat_n((join, 0), inputs.len()));
         }
         let (mut heads, mut next) =
-            (vec![NOBODY; tile.slots() as usize], vec![NOBODY; tracks.len()]);
-        for &slot in tile.outlet_slot.iter().chain(&tile.join_slot) {
+            (vec![NONE; wiring.slots() as usize], vec![NONE; wiring.tracks as usize]);
+        for &slot in wiring.outlet_slot.iter().chain(&wiring.join_slot) {
             next.push(std::mem::replace(&mut heads[slot as usize], next.len() as u32));
         }
-        let inlets = InletSlots::new(&tile.inlets, tile.first_inlet_slot());
-        let (join_slot, sends, detail) = (tile.join_slot.clone(), Vec::new(), None);
-        let own = Self {
+        let mut own = Self {
+            inlets: InletSlots::new(&run.program.inlets, wiring.first_inlet_slot()),
             run,
-            tracks,
-            inlets,
-            posts,
-            wait_work_ns,
-            cost_ns,
-            sends,
-            joins,
-            join_slot,
+            rows,
+            tracks: vec![Track::default(); wiring.tracks as usize],
+            sends: Vec::new(),
+            joins: joins.into_iter().map(|inputs| (inputs.clone(), inputs.len() as u32)).collect(),
             heads,
             next,
             owners,
-            detail,
+            detail: None,
         };
-        Ok((own, events))
+        (0..wiring.tracks).for_each(|track| own.move_to(track, firsts[track as usize / LANES]));
+        Ok(own)
     }
 
     pub fn in_detail(mut self, events: Events, began: ShardState) -> Self {
@@ -153,78 +162,115 @@ impl Tracked {
         Self { detail: Some((events, began)), ..self }
     }
 
-    pub fn into_detail(self, setting: Setting<'_>) -> Result<Option<ShardDetail>, SimError> {
-        let slots = (0..self.wiring().slots()).map(|slot| self.run.state.slots.get(slot));
-        let slots = if self.detail.is_some() { slots.collect() } else { Vec::new() };
-        let log = self.run.state.ready_log;
-        self.detail.map(|(events, began)| expand(setting, events, began, (slots, log))).transpose()
+    pub fn take_detail(&mut self, setting: Setting<'_>) -> Result<Option<ShardDetail>, SimError> {
+        let Some((events, began)) = self.detail.take() else { return Ok(None) };
+        let slots = (0..self.wiring().slots())
+            .map(|slot| self.run.state.slots.get(events.detail.program_slot(slot)));
+        let slots = slots.collect();
+        expand(setting, events, began, (slots, self.run.state.ready_log.take())).map(Some)
     }
 
     pub fn wiring(&self) -> &Wiring {
         &self.run.program.wiring
     }
 
-    /// The edges of a track's next wait, as indices. `None` if it does not stand at one.
-    pub fn edges(&self, track: u32) -> Option<Range<usize>> {
-        let Track { cursor, end, .. } = self.tracks[track as usize];
-        let row = &self.wiring().instructions[cursor.instruction as usize..end as usize];
-        let count = match row.get(1)?.code {
-            Code::Wait => row[2..].iter().take_while(|it| it.code == Code::Edge).count(),
-            Code::Cut => 1,
-            _ => return None,
-        };
-        Some(cursor.edge as usize..cursor.edge as usize + count)
+    /// Puts a track before its first row, from this one of its bundle on.
+    #[inline(always)]
+    fn move_to(&mut self, track: u32, mut row: u32) {
+        let mut unknown = Edges::default();
+        while let Some(own) = self.rows.get(row as usize) {
+            if own.mask & lane_of(track) != 0 {
+                unknown = own.edges;
+                break;
+            }
+            row = own.next;
+        }
+        self.tracks[track as usize] = Track { row, unknown };
     }
 
-    /// An edge's slot, unless model costs leave it out.
-    pub fn slot_of(&self, track: u32, edge: usize) -> Option<u32> {
-        let (wiring, row) = (self.wiring(), self.tracks[track as usize].cursor.instruction);
-        let counts = wiring.instructions[row as usize + 1].code == Code::Cut
-            || self.run.state.prices.link_ns[wiring.edge_link[edge] as usize] >= 0;
-        counts.then(|| wiring.edge_slot[edge])
+    /// Takes a track's last edge off some, and gives its slot and its index. It passes over those
+    /// that model costs leave out.
+    #[inline(always)]
+    fn pop_edge(&self, track: u32, edges: &mut Edges) -> Option<(u32, usize)> {
+        let (wiring, prices) = (self.wiring(), &self.run.state.prices);
+        loop {
+            let last = wiring.instructions[edges.instruction as usize - 1];
+            let (count, place) = match last.code {
+                Code::Edge => (last.mask.count_ones(), place_in(last.mask, track)),
+                Code::Cut => (1, 0),
+                _ => return None,
+            };
+            *edges = Edges { instruction: edges.instruction - 1, edge: edges.edge - count };
+            let edge = (edges.edge + place) as usize;
+            let may_be_left_out = prices.leaves_edges_out && last.code == Code::Edge;
+            if last.mask & lane_of(track) != 0
+                && !(may_be_left_out && prices.link_ns[wiring.edge_link[edge] as usize] < 0)
+            {
+                return Some((wiring.edge_slot[edge], edge));
+            }
+        }
+    }
+
+    /// The slot and the index of each edge of a track's next wait.
+    pub fn edges(&self, track: u32) -> impl Iterator<Item = (u32, usize)> {
+        let row = self.rows.get(self.tracks[track as usize].row as usize);
+        let mut edges = row.map(|row| row.edges);
+        std::iter::from_fn(move || self.pop_edge(track, edges.as_mut()?))
     }
 
     /// Why the track's next row cannot run now, if it cannot. If it is parked, it listens.
-    pub fn stop(
-        &mut self,
-        track: u32,
-        ledger: &mut Ledger,
-        is_ordered: bool,
-        is_released: bool,
-    ) -> Option<Stop> {
-        let Track { cursor, end, known, .. } = self.tracks[track as usize];
-        if cursor.instruction == end {
-            return Some(Stop::Done);
-        } else if is_released {
-            return None;
-        }
-        let edges = self.edges(track)?;
+    #[inline(always)]
+    pub fn stop(&mut self, track: u32, ledger: &mut Ledger, is_ordered: bool) -> Option<Stop> {
+        let Track { row, mut unknown } = self.tracks[track as usize];
+        let Some(row) = self.rows.get(row as usize) else { return Some(Stop::Done) };
         // The last edge is likely to be the last one filled.
-        for (known, edge) in (known..).zip(edges.rev().skip(known as usize)) {
-            if let Some(slot) =
-                self.slot_of(track, edge).filter(|&slot| !self.run.state.slots.is_filled(slot))
-            {
-                self.tracks[track as usize].known = known;
+        while let Some((slot, _)) = self.pop_edge(track, &mut unknown) {
+            if !self.run.state.slots.is_filled(slot) {
+                self.tracks[track as usize].unknown = unknown;
                 self.next[track as usize] =
                     std::mem::replace(&mut self.heads[slot as usize], track);
                 return Some(Stop::Parked(slot));
             }
         }
-        is_ordered.then(|| Stop::Ends(ready_ns(&self.run, &cursor, &mut ledger.by_kind)))
+        if !(is_ordered && row.waits) {
+            return None;
+        }
+        let own = (&row.cursor, row.until, lane_of(track));
+        Some(Stop::Ends(ready_ns(&self.run, own, &mut ledger.by_kind)))
     }
 
-    /// Returns the slots that it posted.
-    pub fn run_row(&mut self, setting: Setting<'_>, ledger: &mut Ledger, track: u32) -> Range<u32> {
-        let own = &mut self.tracks[track as usize];
-        let (first, first_post) = (own.cursor.instruction + 1, own.cursor.post);
-        let row = &self.run.program.wiring.instructions[first as usize..own.end as usize];
-        let until = first + row.iter().take_while(|it| it.code != Code::Row).count() as u32;
-        (own.known, own.wait) = (0, own.wait + u32::from(row[0].code != Code::Enter));
-        self.run.execute(setting, ledger, &mut own.cursor, until);
-        first_post..own.cursor.post
+    /// Runs a track's next row, and hands each slot that it posted to `posted`.
+    #[inline(always)]
+    pub fn run_row(
+        &mut self,
+        (Setting { model, rules, .. }, ledger): (Setting<'_>, &mut Ledger),
+        track: u32,
+        mut posted: impl FnMut(&mut Self, u32),
+    ) {
+        let Row { mut cursor, until, edges, next, .. } =
+            self.rows[self.tracks[track as usize].row as usize];
+        let mut post = cursor.post;
+        let row = Execute { run: &mut self.run, rules, ledger, cursor: &mut cursor, until };
+        model.instructions.run(ExecuteLane(row, lane_of(track)));
+        for at in edges.instruction..until {
+            let own = self.wiring().instructions[at as usize];
+            if own.code == Code::Post {
+                if own.mask & lane_of(track) != 0 {
+                    posted(self, post + place_in(own.mask, track));
+                }
+                post += own.mask.count_ones();
+            }
+        }
+        self.move_to(track, next);
+    }
+
+    #[inline(always)]
+    pub fn has_listeners(&self, slot: u32) -> bool {
+        self.heads[slot as usize] != NONE
     }
 
     /// Takes a listener off a slot that has been filled.
+    #[inline(always)]
     pub fn next_listener(&mut self, slot: u32) -> Option<Listener> {
         let listener = self.heads[slot as usize];
         self.heads[slot as usize] = *self.next.get(listener as usize)?;
@@ -239,7 +285,8 @@ impl Tracked {
             (&mut self.joins[owner as usize], self.run.start.join + owner);
         *missing -= 1;
         Some(Listener::Join((*missing == 0).then(|| {
-            let inputs = &self.join_slot[inputs.start as usize..inputs.end as usize];
+            let inputs =
+                &self.run.program.wiring.join_slot[inputs.start as usize..inputs.end as usize];
             self.run.state.slots.join::<Portable>(slot, inputs);
             slot
         })))

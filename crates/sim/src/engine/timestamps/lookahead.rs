@@ -1,0 +1,70 @@
+//! The least time that a tile's work and edges can take under a scenario. Promises rest on it.
+
+use ripplecast_tile::packed::Pack;
+use ripplecast_tile::program::{Code, LANES, lanes_of};
+
+use super::tile::{Tracked, place_in};
+use crate::effects::{ONE, scale};
+use crate::engine::Setting;
+use crate::scenario::changes::Change;
+use crate::vector::Single;
+
+#[derive(Debug, Default)]
+pub(super) struct Lookahead {
+    /// For each post, its track and that track's work in the window before it.
+    posts: Vec<(u32, i64)>,
+    /// The same work before each lane of each row, and where each row's lanes begin.
+    before_ns: Vec<i64>,
+    firsts: Vec<u32>,
+    /// For each of the wiring's edges.
+    pub cost_ns: Vec<i64>,
+}
+
+impl Lookahead {
+    pub fn new(setting: Setting<'_>, tile: &Tracked) -> Self {
+        let (wiring, prices) = (tile.wiring(), &tile.run.state.prices);
+        let factor = if prices.scales { least_factor(setting) } else { ONE };
+        let least_ns = |ns: i64| scale(Single(ns.max(0)), factor, Single(0)).0.0;
+        let (mut all, mut work_ns) = (Self::default(), vec![0; wiring.bundles() * LANES]);
+        for row in &tile.rows {
+            let mut times = &tile.run.program.times[row.cursor.times as usize..];
+            all.firsts.push(all.before_ns.len() as u32);
+            for own in &wiring.instructions[row.cursor.instruction as usize..row.until as usize] {
+                let pack =
+                    own.code.has_pack().then(|| Pack::take(&mut times, own.mask.count_ones()));
+                all.cost_ns.extend((own.code == Code::Cut).then_some(0));
+                for (lane, at) in lanes_of(own.mask).zip(0..) {
+                    let track = row.bundle as usize * LANES + lane;
+                    match (own.code, pack) {
+                        (Code::Row, _) => all.before_ns.push(work_ns[track]),
+                        (Code::Post, _) => all.posts.push((track as u32, work_ns[track])),
+                        (Code::Work, Some(pack)) => work_ns[track] += least_ns(pack.get(at)),
+                        (Code::Edge, Some(pack)) => {
+                            let link = wiring.edge_link[all.cost_ns.len()] as usize;
+                            all.cost_ns.push(least_ns(prices.link_ns[link] - pack.get(at)));
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+        all
+    }
+
+    /// The track of a slot that is yet to be posted, and its work from its present wait until then.
+    pub fn until(&self, tile: &Tracked, slot: u32) -> (u32, i64) {
+        let (track, work_ns) = self.posts[(slot - tile.wiring().carried) as usize];
+        let row = tile.tracks[track as usize].row as usize;
+        let lane = self.firsts[row] + place_in(tile.rows[row].mask, track);
+        (track, work_ns - self.before_ns[lane as usize])
+    }
+}
+
+/// All of a shard's speed-ups together, and a little more against rounding.
+fn least_factor(Setting { rules, shard, .. }: Setting<'_>) -> i64 {
+    let factors = rules.in_shard(shard).map(|(_, rule)| match rule.change {
+        Change::SlowCompute { factor } | Change::SlowComm { factor, .. } => factor.min(1.),
+        _ => 1.,
+    });
+    ((factors.product::<f64>() * ONE as f64) as i64 - 1).max(0)
+}
