@@ -195,22 +195,27 @@ impl Execute<'_> {
     }
 }
 
-/// When the wait of one lane of the row from the cursor to `until` will end. It changes nothing.
+/// When the wait of one lane of the row from the cursor to `until` will end, and the work
+/// that the program shows from then until its next post or wait. It changes nothing.
 #[inline(always)]
 pub(super) fn ready_ns(
     run: &TileRun,
     (cursor, until, lane): (&Cursor, u32, Mask),
     by_kind: &mut ByKind,
-) -> i64 {
+) -> [i64; 2] {
     let (wiring, State { bundles, slots, prices, .. }) = (&*run.program.wiring, &run.state);
     let mut tape = Tape::<true>::new(wiring, &run.program.times, cursor, until, lane);
     let [row, wait] = [(); 2].map(|()| tape.next_if(|_| true).expect("a row has its wait"));
     let bundle = &bundles[row.operand as usize];
     let start = Single::load(&bundle.clock, row.mask);
     tape.unpack::<Single>(row.mask);
-    causes::<Single, false, true>((&mut tape, slots, prices), (bundle, wait), start, by_kind)
-        .ready
-        .0
+    let causes =
+        causes::<Single, false, true>((&mut tape, slots, prices), (bundle, wait), start, by_kind);
+    let mut work_ns = 0;
+    while let Some(next) = tape.next_if(|code| matches!(code, Code::Work | Code::Enter)) {
+        work_ns += tape.unpack::<Single>(lane).0 * i64::from(next.code == Code::Work);
+    }
+    [causes.ready.0, work_ns]
 }
 
 struct Kernel<'a, const PLAIN: bool> {

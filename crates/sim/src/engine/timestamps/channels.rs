@@ -80,9 +80,9 @@ pub(super) struct Channels {
 
 impl Channels {
     /// Takes the tiles of a window before any has run.
-    pub fn new(context: &Context, turn: Turn, tiles: &[Tracked]) -> Result<Self, SimError> {
-        let outlook = |(place, tile): (usize, &Tracked)| Outlook {
-            lookahead: Lookahead::new(turn.setting(&context.model, context.shard(place)), tile),
+    pub fn new(context: &Context, tiles: &[Tracked]) -> Result<Self, SimError> {
+        let outlook = |tile: &Tracked| Outlook {
+            lookahead: Lookahead::new(tile),
             sources: vec![None; (tile.run.start.join - tile.wiring().first_inlet_slot()) as usize],
             foreign: vec![false; tile.wiring().slots() as usize],
             slots: vec![Bound::default(); tile.wiring().slots() as usize],
@@ -91,7 +91,7 @@ impl Channels {
             debts: Vec::new(),
         };
         let mut channels =
-            Self { outlooks: tiles.iter().enumerate().map(outlook).collect(), ..Self::default() };
+            Self { outlooks: tiles.iter().map(outlook).collect(), ..Self::default() };
         for (place, tile) in (0..).zip(tiles) {
             let mut slots = tile.wiring().outlet_slot.iter().copied();
             for outlet in &tile.run.program.outlets {
@@ -155,7 +155,7 @@ impl Channels {
     pub fn note_stop(&mut self, (place, track): (u32, u32), earliest_ns: i64, stop: Stop) {
         let outlook = &mut self.outlooks[place as usize];
         match stop {
-            Stop::Ends(time_ns) => outlook.tracks[track as usize].ns = time_ns.max(earliest_ns),
+            Stop::Ends(time_ns, _) => outlook.tracks[track as usize].ns = time_ns.max(earliest_ns),
             Stop::Parked(slot) if outlook.foreign[slot as usize] => {
                 if outlook.parked[track as usize].replace(slot).is_none() {
                     let time_ns = earliest_ns.max(outlook.slots[slot as usize].ns);

@@ -4,10 +4,6 @@ use ripplecast_tile::packed::Pack;
 use ripplecast_tile::program::{Code, LANES, lanes_of};
 
 use super::tile::{Tracked, place_in};
-use crate::effects::{ONE, scale};
-use crate::engine::Setting;
-use crate::scenario::changes::Change;
-use crate::vector::Single;
 
 #[derive(Debug, Default)]
 pub(super) struct Lookahead {
@@ -21,10 +17,8 @@ pub(super) struct Lookahead {
 }
 
 impl Lookahead {
-    pub fn new(setting: Setting<'_>, tile: &Tracked) -> Self {
+    pub fn new(tile: &Tracked) -> Self {
         let (wiring, prices) = (tile.wiring(), &tile.run.state.prices);
-        let factor = if prices.scales { least_factor(setting) } else { ONE };
-        let least_ns = |ns: i64| scale(Single(ns.max(0)), factor, Single(0)).0.0;
         let (mut all, mut work_ns) = (Self::default(), vec![0; wiring.bundles() * LANES]);
         for row in &tile.rows {
             let mut times = &tile.run.program.times[row.cursor.times as usize..];
@@ -38,10 +32,10 @@ impl Lookahead {
                     match (own.code, pack) {
                         (Code::Row, _) => all.before_ns.push(work_ns[track]),
                         (Code::Post, _) => all.posts.push((track as u32, work_ns[track])),
-                        (Code::Work, Some(pack)) => work_ns[track] += least_ns(pack.get(at)),
+                        (Code::Work, Some(pack)) => work_ns[track] += tile.least_ns(pack.get(at)),
                         (Code::Edge, Some(pack)) => {
                             let link = wiring.edge_link[all.cost_ns.len()] as usize;
-                            all.cost_ns.push(least_ns(prices.link_ns[link] - pack.get(at)));
+                            all.cost_ns.push(tile.least_ns(prices.link_ns[link] - pack.get(at)));
                         }
                         _ => {}
                     }
@@ -58,13 +52,4 @@ impl Lookahead {
         let lane = self.firsts[row] + place_in(tile.rows[row].mask, track);
         (track, work_ns - self.before_ns[lane as usize])
     }
-}
-
-/// All of a shard's speed-ups together, and a little more against rounding.
-fn least_factor(Setting { rules, shard, .. }: Setting<'_>) -> i64 {
-    let factors = rules.in_shard(shard).map(|(_, rule)| match rule.change {
-        Change::SlowCompute { factor } | Change::SlowComm { factor, .. } => factor.min(1.),
-        _ => 1.,
-    });
-    ((factors.product::<f64>() * ONE as f64) as i64 - 1).max(0)
 }

@@ -7,17 +7,18 @@
 mod channels;
 mod lookahead;
 mod nic;
+mod queue;
 mod tile;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ripplecast_tile::{Arrival, ShardId};
-use ripplecast_trace::{RankId, with_newer_instructions};
+use ripplecast_trace::with_newer_instructions;
 
 use self::channels::Channels;
 use self::nic::Nics;
+use self::queue::{Event, Queue};
 use self::tile::{Listener, Stop, Tracked};
 use super::dense::{Context, Scheduler, Start, Turn};
 use super::slots::{Batch, STRAY};
@@ -32,9 +33,6 @@ const THOROUGH_ROWS: u64 = 2;
 /// A row costs about as much as this many instructions of a whole bundle.
 const ROW_COST: i64 = 16;
 
-/// The end of a wait: its time, its rank, and its place and track. Those at one time go by rank.
-type Event = (i64, RankId, u32, u32);
-
 pub(super) struct Timestamps {
     turn: Turn,
     /// By place.
@@ -45,8 +43,7 @@ pub(super) struct Timestamps {
     /// By place and slot: those that are filled, and whose listeners have yet to hear of it.
     filled: Vec<(u32, u32)>,
     /// `None` unless waits end in timestamp order.
-    queue: Option<BinaryHeap<Reverse<Event>>>,
-    now_ns: i64,
+    queue: Option<Queue>,
     /// `None` without a queue, or if this partition has every shard.
     channels: Option<Channels>,
     /// Values for other partitions, by the shards that they go from and to.
@@ -116,17 +113,14 @@ impl Timestamps {
         let is_alone = tiles.len() == model.plan().shards.len();
         Ok(Self {
             turn,
-            channels: (ordered && !is_alone)
-                .then(|| Channels::new(context, turn, &open))
-                .transpose()?,
+            channels: (ordered && !is_alone).then(|| Channels::new(context, &open)).transpose()?,
             unfinished: woken.len() as u64 + inlets.sum::<u64>(),
             ranks: woken.len() as u64,
             tiles: open,
             nics,
             woken,
             filled,
-            queue: ordered.then(BinaryHeap::new),
-            now_ns: 0,
+            queue: ordered.then(Queue::default),
             outgoing: BTreeMap::new(),
             unpromised_rows: 0,
             ends: None,
@@ -158,18 +152,18 @@ impl Timestamps {
         };
         match (stop, &mut self.queue) {
             (Stop::Done, _) => self.unfinished -= 1,
-            (Stop::Ends(time_ns), Some(queue)) => {
+            (Stop::Ends(time_ns, work_ns), Some(queue)) => {
                 // A NIC takes its sends in their recorded order, so one may be known only late.
-                assert!(time_ns >= self.now_ns || model.costs() == Costs::Model, "time went back");
-                let rank = model.plan().shards[setting.shard.index()].ranks[track as usize];
-                queue.push(Reverse((time_ns.max(self.now_ns), rank, place, track)));
+                assert!(time_ns >= queue.now_ns || model.costs() == Costs::Model, "time went back");
+                let (time_ns, effect_ns) = (time_ns.max(queue.now_ns), time_ns + work_ns);
+                queue.push(Event { time_ns, effect_ns, track: (place, track) });
             }
             _ => {}
         }
-        if let Some(channels) = &mut self.channels {
+        if let (Some(channels), Some(queue)) = (&mut self.channels, &self.queue) {
             channels.note_stop(
                 (place, track),
-                tile.run.clock(track as usize).0.max(self.now_ns),
+                tile.run.clock(track as usize).0.max(queue.now_ns),
                 stop,
             );
         }
@@ -218,20 +212,12 @@ impl Timestamps {
         Ok(())
     }
 
-    /// Takes the earliest wait out of the queue, if that is safe.
+    /// A track whose wait the queue has let end.
+    #[inline(always)]
     fn release(&mut self) -> Option<(u32, u32)> {
-        let queue = self.queue.as_mut()?;
-        let &Reverse((time_ns, _, place, track)) = queue.peek()?;
-        if self
-            .channels
-            .as_mut()
-            .is_some_and(|clocks| !clocks.have_reached((&self.tiles, &self.nics), time_ns))
-        {
-            return None;
-        }
-        queue.pop();
-        self.now_ns = time_ns;
-        Some((place, track))
+        let (graph, channels) = ((&self.tiles[..], &self.nics), &mut self.channels);
+        let is_safe = |ns| channels.as_mut().is_none_or(|clocks| clocks.have_reached(graph, ns));
+        self.queue.as_mut()?.pop(is_safe)
     }
 
     /// Returns whether it did anything.
@@ -292,8 +278,10 @@ impl Scheduler for Timestamps {
 
     /// Most times it looks only at those that may hold up the earliest event of all.
     fn promise(&mut self, context: &mut Context, wanted: &dyn Fn(&Context, u32) -> bool) {
-        let next = self.queue.as_ref().and_then(BinaryHeap::peek);
-        let mut horizon_ns = next.map_or(NEVER_NS, |Reverse(event)| event.0);
+        let Some(queue) = self.queue.as_ref().filter(|queue| !queue.has_legs_to_run()) else {
+            return;
+        };
+        let mut horizon_ns = queue.next_ns();
         if self.unpromised_rows >= THOROUGH_ROWS * self.ranks {
             (horizon_ns, self.unpromised_rows) = (NEVER_NS, 0);
         }

@@ -12,21 +12,23 @@ use ripplecast_tile::{ShardId, Wiring};
 
 use crate::ShardDetail;
 use crate::detail::expand;
+use crate::effects::{ONE, scale};
 use crate::engine::SimError;
 use crate::engine::accounts::Ledger;
 use crate::engine::kernel::{Execute, ExecuteLane, ready_ns};
 use crate::engine::slots::{InletSlots, UNFILLED};
 use crate::engine::state::ShardState;
 use crate::engine::tile_run::{Cursor, Events, Setting, TileRun};
-use crate::vector::Portable;
+use crate::scenario::changes::Change;
+use crate::vector::{Portable, Single};
 
 const NONE: u32 = u32::MAX;
 
 /// Why a track cannot go on.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Stop {
-    /// Its wait can end at this time.
-    Ends(i64),
+    /// Its wait can end at a time, and at least this much work follows before a post or a wait.
+    Ends(i64, i64),
     /// It waits for this slot.
     Parked(u32),
     Done,
@@ -82,6 +84,8 @@ pub(super) struct Tracked {
     /// For each listener that is no track: its outlet and its place there, or its join.
     owners: Vec<(u32, u32)>,
     detail: Option<(Events, ShardState)>,
+    /// No time is scaled by less.
+    least_factor: i64,
 }
 
 #[inline(always)]
@@ -120,6 +124,15 @@ fn rows_of(
     Ok((rows, joins))
 }
 
+/// All of a shard's speed-ups together, and a little more against rounding.
+fn least_factor(Setting { rules, shard, .. }: Setting<'_>) -> i64 {
+    let factors = rules.in_shard(shard).map(|(_, rule)| match rule.change {
+        Change::SlowCompute { factor } | Change::SlowComm { factor, .. } => factor.min(1.),
+        _ => 1.,
+    });
+    ((factors.product::<f64>() * ONE as f64) as i64 - 1).max(0)
+}
+
 impl Tracked {
     pub fn new(setting: Setting<'_>, mut run: TileRun) -> Result<Self, SimError> {
         let (mut rows, joins) = rows_of(setting, &mut run)?;
@@ -143,6 +156,7 @@ impl Tracked {
         }
         let mut own = Self {
             inlets: InletSlots::new(&run.program.inlets, wiring.first_inlet_slot()),
+            least_factor: if run.state.prices.scales { least_factor(setting) } else { ONE },
             run,
             rows,
             tracks: vec![Track::default(); wiring.tracks as usize],
@@ -172,6 +186,12 @@ impl Tracked {
 
     pub fn wiring(&self) -> &Wiring {
         &self.run.program.wiring
+    }
+
+    /// The least that the scenario can make of a time in the program, or of a sum of them.
+    #[inline(always)]
+    pub fn least_ns(&self, ns: i64) -> i64 {
+        scale(Single(ns.max(0)), self.least_factor, Single(0)).0.0
     }
 
     /// Puts a track before its first row, from this one of its bundle on.
@@ -236,7 +256,8 @@ impl Tracked {
             return None;
         }
         let own = (&row.cursor, row.until, lane_of(track));
-        Some(Stop::Ends(ready_ns(&self.run, own, &mut ledger.by_kind)))
+        let [time_ns, work_ns] = ready_ns(&self.run, own, &mut ledger.by_kind);
+        Some(Stop::Ends(time_ns, self.least_ns(work_ns)))
     }
 
     /// Runs a track's next row, and hands each slot that it posted to `posted`.
