@@ -174,7 +174,9 @@ pub fn replay(graph: &MemoryGraph, case: &Case) -> Replayed {
     let mut network = plan.network;
     let mut recorded = Timeline::new();
     if case.model_costs {
-        network = Network { on_node: MODEL, off_node: MODEL };
+        // No flag sets whether large messages have a handshake.
+        let path = |fitted: LogGps| LogGps { skips_handshake: fitted.skips_handshake, ..MODEL };
+        network = Network { on_node: path(network.on_node), off_node: path(network.off_node) };
         recorded = replay(graph, &Case::default()).timeline;
     }
     network.off_node.latency_ns += case.more_latency_ns;
@@ -355,6 +357,7 @@ impl Oracle<'_> {
         let large = link.bytes > MODEL.eager_bytes;
         let synchronous = link.bytes <= self.plan.network.path(link.off_node).eager_bytes;
         let crossing = |times: i64| {
+            let times = if self.network.path(link.off_node).skips_handshake { 1 } else { times };
             Some(MODEL.overhead_ns + times * MODEL.latency_ns + MODEL.transfer_ns(link.bytes))
         };
         match link.kind {
