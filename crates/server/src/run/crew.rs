@@ -33,7 +33,7 @@ const MAX_PASS_THREADS: u64 = 128;
 /// Roughly the memory of the largest window while it is open, in one variant.
 pub(super) fn window_bytes(plan: &GraphPlan, by_timestamp: bool) -> u64 {
     let events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
-    events * if by_timestamp { 56 } else { 12 } + u64::from(plan.ranks()) * 400
+    events * if by_timestamp { 32 } else { 12 } + u64::from(plan.ranks()) * 400
 }
 
 /// How many variants share a pass. Each may have a window open, and they must fit in any server.
