@@ -112,6 +112,12 @@ impl ApiError {
         Self { refusal: Some(Box::new(refusal)), ..Self::new(ErrorKind::Full, cause) }
     }
 
+    /// The refusal of a change that may have been on its way since before one that it would undo.
+    pub fn overtaken() -> Self {
+        Self::unavailable("what this call names has changed since it was sent")
+            .cure("send it again if it is still wanted")
+    }
+
     /// Whether a disk is full, which deleting or waiting may cure.
     pub fn waits_for_room(&self) -> bool {
         self.kind == ErrorKind::Full && self.refusal.as_ref().is_none_or(|it| it.resource != MEMORY)

@@ -31,3 +31,7 @@ pub use tokens::{Revoked, Token, TokenRequest};
 pub use traces::{
     Deleted, Finding, Health, RestepRequest, TraceInfo, TraceList, TraceState, TraceSummary,
 };
+
+/// In a reply, the version that the server's catalogue has reached. In a call that changes
+/// something, one from an earlier reply: the change then undoes nothing that happened later.
+pub const VERSION_HEADER: &str = "ripplecast-version";

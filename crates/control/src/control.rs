@@ -89,6 +89,8 @@ pub(crate) struct Node {
     pub reads: Coalescer<Result<(), ApiError>>,
     /// When the next of those may begin.
     pub next_read: Mutex<Instant>,
+    /// The local copy has all that was committed before this.
+    pub confirmed: Mutex<Option<Instant>>,
     pub raft_wanted: Notify,
     pub lost_touch: Notify,
     pub offered: Notify,
@@ -118,7 +120,7 @@ impl Node {
     /// Has the leader commit a command, or with none confirm that it still leads, and catches up.
     pub async fn ask_leader(&self, command: Option<Command>) -> Result<Outcome, ApiError> {
         let mut ask = Ask { id: self.dice.roll(), command, cluster: self.cluster(), have: 0 };
-        let mut leader = self.leader.subscribe();
+        let (mut leader, asked) = (self.leader.subscribe(), Instant::now());
         let tries = async {
             let mut pause_ms = 2;
             loop {
@@ -138,6 +140,8 @@ impl Node {
                 let answer = tokio::select! { biased; answer = attempt => answer, _ = leader.changed() => None };
                 if let Some((outcome, delta)) = answer.filter(|_| self.cluster() == ask.cluster) {
                     self.replica.absorb(delta);
+                    let mut confirmed = self.confirmed.lock();
+                    *confirmed = confirmed.max(Some(asked));
                     return outcome;
                 }
                 pause_ms = (2 * pause_ms).min(250);
@@ -187,6 +191,7 @@ impl Control {
             confirmations: Coalescer::default(),
             reads: Coalescer::default(),
             next_read: Mutex::new(Instant::now()),
+            confirmed: Mutex::default(),
             raft_wanted: Notify::new(),
             lost_touch: Notify::new(),
             offered: Notify::new(),
@@ -271,6 +276,12 @@ impl Control {
         Ok(self.catalogue())
     }
 
+    /// A copy with everything that was committed more than `age` ago.
+    pub async fn read_within(&self, age: Duration) -> Result<Arc<Catalogue>, ApiError> {
+        let is_recent = self.0.confirmed.lock().is_some_and(|since| since.elapsed() < age);
+        if is_recent { Ok(self.catalogue()) } else { self.read_paced().await }
+    }
+
     /// Resolves once this server finds that it cannot reach a majority. It first looks after 3 s.
     pub async fn cut_off(&self) -> ApiError {
         loop {
@@ -294,7 +305,7 @@ impl Control {
 
     /// Commits a command. After a transient error it may still be committed.
     pub async fn propose(&self, command: Command) -> Result<Outcome, ApiError> {
-        self.0.ask_leader(Some(command.with_token())).await
+        self.0.ask_leader(Some(command.tied_to_call())).await
     }
 
     /// Waits until `look` finds something in the local copy.

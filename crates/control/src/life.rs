@@ -148,8 +148,9 @@ async fn take_part(node: &Node) {
     let join = || async {
         let (profile, free_disk_bytes) =
             (node.settings.profile.clone(), free_disk_bytes(node).await);
-        let command = Command::Join { profile, free_disk_bytes };
-        while let Err(error) = node.ask_leader(Some(command.clone())).await {
+        let command = Box::new(Command::Join { profile, free_disk_bytes });
+        let now = || Command::AsOf { version: node.replica.version(), command: command.clone() };
+        while let Err(error) = node.ask_leader(Some(now())).await {
             let trouble = node.last_trouble.lock().as_ref().map(ToString::to_string);
             tracing::warn!(%error, trouble, "cannot join yet");
         }

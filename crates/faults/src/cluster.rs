@@ -22,7 +22,7 @@ pub struct Server {
     pub data: PathBuf,
     pub log: PathBuf,
     machine: String,
-    listen: SocketAddr,
+    pub listen: SocketAddr,
     pub advertised: String,
     process: Option<Child>,
 }

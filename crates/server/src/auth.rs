@@ -10,17 +10,18 @@ use axum::extract::FromRequestParts;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Uri};
+use futures::future::{FutureExt, OptionFuture};
 use ripplecast_api::ApiError;
 use ripplecast_control::TokenHash;
 pub use ripplecast_control::{Caller, Role};
 
 use crate::Server;
-use crate::http::Failure;
+use crate::http::{Failure, arrival};
 
 /// Extracts the caller of a request, or refuses it. It knows of every revocation before the request.
 pub struct Auth(pub Caller);
 
-/// The same by this server's own copy of the catalogue, for calls that must not need the leader.
+/// The same by this server's own copy of the catalogue, for calls that check it later by themselves.
 pub struct LocalAuth(pub Caller);
 
 /// Marks the requests that a server with no secret gets from its own user.
@@ -31,9 +32,17 @@ impl FromRequestParts<Arc<Server>> for Auth {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> Result<Self, Failure> {
-        let LocalAuth(caller) = LocalAuth::from_request_parts(parts, server).await?;
-        let Some(hash) = caller.token else { return Ok(Self(caller)) };
-        Ok(Self(server.control.read().await?.caller(hash)?))
+        let as_of = async {
+            let changes = !parts.method.is_safe();
+            OptionFuture::from(changes.then(|| arrival::version(server, &parts.headers))).await
+        };
+        let caller = async {
+            let caller = authenticate(server, parts).await?;
+            let Some(hash) = caller.token else { return Ok(caller) };
+            server.control.read().await?.caller(hash)
+        };
+        let (as_of, caller) = tokio::try_join!(biased; as_of.map(Option::transpose), caller)?;
+        Ok(Self(Caller { as_of, ..caller }))
     }
 }
 

@@ -61,8 +61,10 @@ impl Folder {
             }
             let claim = reserve.lend(is_full, || Claim::take(path, &host_name()))?;
             let disk = |name| RealDisk::open(path.join(name)).map(|it| it.under(claim.clone()));
-            let control = Arc::new(disk(CONTROL)?.drawing_on(reserve.clone()));
-            let (packs, cache) = (Arc::new(disk(PACKS)?), Arc::new(disk(CACHE)?));
+            let (mut packs, mut cache) = (disk(PACKS)?, disk(CACHE)?);
+            let control = disk(CONTROL)?.drawing_on(reserve.clone());
+            let control = Arc::new(control.ahead_of([&mut packs, &mut cache]));
+            let (packs, cache) = (Arc::new(packs), Arc::new(cache));
             Ok((Self { path: path.to_owned(), claim, reserve, control, packs, cache }, lock))
         };
         open().map_err(|error| unusable(path, &error))

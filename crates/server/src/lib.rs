@@ -34,6 +34,7 @@ fn register(server: &Arc<Server>) {
     build::register(server);
     run::register(server);
     upgrade::register(server);
+    http::arrival::register(server);
     memory::crashes::register(server);
     // Last, since it may start a job at once.
     scheduler::register(server);

@@ -6,6 +6,7 @@
 
 use std::io::{self, Read};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use ureq::Agent;
 use ureq::http::{HeaderValue, Method, Request, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
-use crate::{ApiError, ClientConfig, ErrorKind};
+use crate::{ApiError, ClientConfig, ErrorKind, VERSION_HEADER};
 
 const QUIET_BEFORE_PROBE: Duration = Duration::from_millis(1500);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -48,6 +49,8 @@ enum Piece {
 pub(super) struct Transport {
     agent: Agent,
     authorization: Option<HeaderValue>,
+    /// The catalogue's, in the latest reply. By it the cluster knows a try that was abandoned.
+    version: Arc<AtomicU64>,
 }
 
 impl Transport {
@@ -88,7 +91,7 @@ impl Transport {
             .build()
             .new_agent();
         let authorization = config.token.as_deref().map(bearer).transpose()?;
-        Ok(Self { agent, authorization })
+        Ok(Self { agent, authorization, version: Arc::default() })
     }
 
     /// Hands the body of a successful reply to `take`, piece by piece.
@@ -98,20 +101,36 @@ impl Transport {
         call: &Call,
         take: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<(), Failure> {
+        match self.send(server, call, take) {
+            // The refusal has brought this client up to date.
+            Err(Failure::Error(error)) if error == ApiError::overtaken() => {
+                self.send(server, call, take)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn send(
+        &self,
+        server: &str,
+        call: &Call,
+        take: &mut dyn FnMut(&[u8]) -> io::Result<()>,
+    ) -> Result<(), Failure> {
         let mut request = Request::builder()
             .method(call.method.clone())
             .uri(format!("{server}{}", call.path))
-            .header(header::CONTENT_TYPE, call.content_type);
+            .header(header::CONTENT_TYPE, call.content_type)
+            .header(VERSION_HEADER, self.version.load(Relaxed));
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }
         let request = request.body(()).map_err(|error| Failure::Error(ApiError::invalid(error)))?;
-        let (agent, body) = (self.agent.clone(), call.body.clone());
+        let (agent, body, version) = (self.agent.clone(), call.body.clone(), self.version.clone());
         let (sender, pieces) = sync_channel(8);
         std::thread::Builder::new()
             .name("ripplecast-http".into())
             .spawn(move || {
-                let outcome = exchange(&agent, request, &body, &sender);
+                let outcome = exchange(&agent, request, &body, &sender, &version);
                 // Nobody listens any more if the call was abandoned.
                 let _ = sender.send(Piece::End(outcome));
             })
@@ -159,12 +178,15 @@ fn exchange(
     request: Request<()>,
     body: &[u8],
     pieces: &SyncSender<Piece>,
+    version: &AtomicU64,
 ) -> Result<(), Failure> {
     let reply = match *request.method() {
         Method::POST => agent.run(request.map(|()| body)),
         _ => agent.run(request),
     };
     let (head, body) = reply.map_err(silent)?.into_parts();
+    let reached = head.headers.get(VERSION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+    reached.into_iter().for_each(|reached| version.store(reached, Relaxed));
     let mut body = body.into_reader();
     if !head.status.is_success() {
         let mut text = Vec::new();

@@ -47,3 +47,13 @@ fn a_partial_seal_has_every_chunk_that_was_acknowledged_while_it_was_made() {
 fn servers_that_return_late_on_each_others_addresses_are_not_taken_for_lost() {
     direct(Directed::Reallocated);
 }
+
+#[test]
+fn calls_that_arrive_late_undo_nothing() {
+    direct(Directed::Late);
+}
+
+#[test]
+fn a_revoked_token_does_nothing_on_a_server_that_is_cut_off() {
+    direct(Directed::Revoked);
+}

@@ -71,7 +71,9 @@ impl Catalogue {
 
     pub(super) fn apply_by_present_rules(&mut self, change: &Change) -> Result<Outcome, ApiError> {
         self.version += 1;
+        let slot = self.slot_of(&change.command);
         let outcome = self.execute(change.command.clone(), change.unix_ms)?;
+        slot.into_iter().for_each(|slot| self.note(slot));
         self.schedule();
         Ok(outcome)
     }
@@ -152,6 +154,10 @@ impl Catalogue {
             }
             Command::WithToken { hash, command } => {
                 self.caller(hash)?;
+                return self.execute(*command, unix_ms);
+            }
+            Command::AsOf { version, command } => {
+                self.check_timely(&command, version)?;
                 return self.execute(*command, unix_ms);
             }
             Command::Rebuild { trace, build_attempts, needs } => {

@@ -26,6 +26,9 @@ pub struct Caller {
     /// The token that the caller gave, unless it is the first one, which cannot be revoked.
     #[serde(skip)]
     pub token: Option<TokenHash>,
+    /// A version that the catalogue had reached when the call was made.
+    #[serde(skip)]
+    pub as_of: Option<u64>,
 }
 
 impl Catalogue {
@@ -35,11 +38,16 @@ impl Catalogue {
             self.tokens.get(&hash).ok_or_else(|| Caller::unknown("the token is not known"))?;
         Ok(Caller { token: Some(hash), ..Caller::clone(grant) })
     }
+
+    /// Refuses a caller whose token has been revoked since it was looked up.
+    pub fn check_token(&self, by: &Caller) -> Result<(), ApiError> {
+        by.token.map_or(Ok(()), |hash| self.caller(hash).map(drop))
+    }
 }
 
 impl Caller {
     pub fn new(user: &str, role: Role) -> Self {
-        Self { user: user.to_owned(), role, token: None }
+        Self { user: user.to_owned(), role, token: None, as_of: None }
     }
 
     pub fn admin() -> Self {

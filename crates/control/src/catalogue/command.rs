@@ -168,11 +168,16 @@ pub enum Command {
         by: Caller,
         derivation: Derivation,
     },
+    /// A command that stands only if it undoes nothing that happened after this version.
+    AsOf {
+        version: u64,
+        command: Box<Command>,
+    },
 }
 
 impl Command {
-    /// Ties the command to the token that its caller gave, if there is one.
-    pub(crate) fn with_token(self) -> Self {
+    /// Ties the command to the token that its caller gave, and to the time of the call.
+    pub(crate) fn tied_to_call(self) -> Self {
         let by = match &self {
             Self::CreateTrace { by, .. }
             | Self::SealTrace { by, .. }
@@ -199,11 +204,17 @@ impl Command {
             | Self::Rebuild { .. }
             | Self::Crashed { .. }
             | Self::Cover { .. }
-            | Self::WithToken { .. } => return self,
+            | Self::WithToken { .. }
+            | Self::AsOf { .. } => return self,
         };
-        match by.token {
-            Some(hash) => Self::WithToken { hash, command: Box::new(self) },
+        let (token, as_of) = (by.token, by.as_of);
+        let command = match as_of {
+            Some(version) => Self::AsOf { version, command: Box::new(self) },
             None => self,
+        };
+        match token {
+            Some(hash) => Self::WithToken { hash, command: Box::new(command) },
+            None => command,
         }
     }
 }

@@ -8,6 +8,7 @@ mod builds;
 mod caller;
 mod command;
 mod crashes;
+mod late;
 mod members;
 mod queue;
 mod steps;
@@ -239,6 +240,8 @@ pub struct Catalogue {
     spent_keys: Arc<VecDeque<[u8; 16]>>,
     /// The same for the latest submissions that were given an existing run, each with that run.
     reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
+    /// The version at which each kind of event last happened that a late change could undo.
+    happened: Arc<BTreeMap<u16, u64>>,
     /// False while changes of release 0.1.0 are replayed, which must keep the effect that they had.
     upgraded: bool,
 }

@@ -313,3 +313,23 @@ fn servers_that_keep_growing_into_one_size_have_met_a_limit() {
     assert_eq!(state_after([500, 480, 505, 490], false), RunState::Running);
     assert_eq!(state_after([500, 300, 700, 400], true), RunState::Running);
 }
+
+#[test]
+fn a_late_change_to_a_server_undoes_nothing() {
+    let (mut catalogue, by, server) = (catalogue(), Caller::admin(), ServerId(2));
+    let profile = Profile { id: server, address: "other".into(), ..Profile::default() };
+    let join = Command::Join { profile, free_disk_bytes: 0 };
+    let declare_lost = Command::DeclareLost { by: by.clone(), server };
+    let as_of =
+        |version, command: &Command| Command::AsOf { version, command: command.clone().into() };
+    let sent = catalogue.version;
+    apply(&mut catalogue, as_of(sent, &join)).unwrap();
+    apply(&mut catalogue, Command::SetAlive { server, boot: 0, alive: false }).unwrap();
+    for late in [&declare_lost, &Command::Drain { by, server, draining: true }] {
+        assert_eq!(apply(&mut catalogue, as_of(sent, late)), Err(ApiError::overtaken()));
+    }
+    let now = catalogue.version;
+    apply(&mut catalogue, as_of(now, &declare_lost)).unwrap();
+    assert_eq!(apply(&mut catalogue, as_of(sent, &join)), Err(ApiError::overtaken()));
+    assert!(!catalogue.members.contains_key(&server));
+}

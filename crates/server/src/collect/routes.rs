@@ -31,6 +31,8 @@ use crate::http::{Answer, Failure, Routes};
 const COLLECTORS: usize = 8;
 /// A client that stalls in mid-body gives its admission back after this long.
 const BODY_PATIENCE: Duration = Duration::from_secs(30);
+/// How old the leader's word on a token may be before a batch is stored. It is asked again after.
+const TOKEN_AGE: Duration = Duration::from_secs(1);
 /// What a server's bookkeeping for one item takes, and the least that an item takes in a body.
 const ITEM_MEMORY_BYTES: usize = 400;
 const ITEM_BODY_BYTES: usize = 13;
@@ -53,14 +55,7 @@ async fn create_upload(
 ) -> Answer<UploadInfo> {
     steps.iter().try_for_each(|steps| steps.check().map_err(ApiError::invalid))?;
     let catalogue = server.control.read().await?;
-    let has_peer = catalogue.members.values().any(|it| it.machine != server.config.machine);
-    if !has_peer && !server.config.embedded {
-        return Err(ApiError::conflict(
-            "saving data needs servers on 2 machines, and this cluster has 1",
-        )
-        .cure("add a server on another machine, or unset RIPPLECAST_URL to keep one copy here")
-        .into());
-    }
+    server.check_has_peer(&catalogue)?;
     // All ranks of a job ask at once, and only the first needs an entry in the log.
     let known = catalogue.trace_named(&name).cloned();
     let trace = match known.filter(|trace| trace.header == header) {
@@ -99,10 +94,13 @@ async fn upload_chunks(
     let size_bytes = body.size_hint().exact().map_or(MAX_BATCH_BYTES, |size| size as usize);
     let admitted = async {
         let LocalAuth(by) = by.map_err(|failure| failure.0)?;
+        if by.token.is_some() {
+            server.control.read_within(TOKEN_AGE).await?.check_token(&by)?;
+        }
         let trace = uploadable(&server, &by, id).await?;
-        Ok::<_, ApiError>((trace, admit(&server, size_bytes).await?))
+        Ok::<_, ApiError>((by, trace, admit(&server, size_bytes).await?))
     };
-    let (trace, admission) = match admitted.await {
+    let (by, trace, admission) = match admitted.await {
         Ok(admitted) => admitted,
         Err(error) => {
             // A client that is cut off while it writes never sees the reason.
@@ -119,6 +117,7 @@ async fn upload_chunks(
     let ranks: Vec<_> = ranks.collect();
     let save = super::save::save(&server, &trace, Upload { chunks, declarations }, admission);
     server.store.unless_cut_off(Owner::Trace(id), ranks, save).await?;
+    server.control.catalogue().check_token(&by)?;
     Ok(Json(reply))
 }
 

@@ -60,7 +60,8 @@ async fn ready(State(server): State<Arc<Server>>, Query(wait): Query<Wait>) -> A
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct Freshness {
-    /// Lets a server that reaches no majority answer with what it last knew.
+    /// Lets a server that reaches no majority answer with what it last knew, if the caller is its
+    /// own user or has the first token.
     #[serde(default)]
     stale: bool,
 }
@@ -81,12 +82,17 @@ async fn status(
     if !confirmed && !stale {
         return Err(ApiError::unavailable(NO_MAJORITY).into());
     }
+    if !confirmed && caller.token.is_some() {
+        let cause = format!("{NO_MAJORITY}, so it cannot tell whether the token still holds");
+        let cure = "start the other servers; the admin's first token shows what this one last knew";
+        return Err(ApiError::unavailable(cause).cure(cure).into());
+    }
     let stored = match confirmed {
         true => server.control.count_copies(&server.store).await,
         false => server.store.health().await,
     };
     let catalogue = server.control.catalogue();
-    caller.token.map(|hash| catalogue.caller(hash)).transpose()?;
+    catalogue.check_token(&caller)?;
     let Unreachable { chunks, open_traces } = unreachable(&catalogue, &stored);
     let missing_copies = stored.under_replicated;
     let missing_voters = catalogue.missing_voters() as u64;

@@ -1,4 +1,6 @@
 //! Prometheus metrics, read from this server alone, so that they work while its cluster does not.
+//!
+//! A token that can be revoked still needs the leader's word.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +16,7 @@ use utoipa_axum::routes;
 
 use super::{Failure, Routes};
 use crate::Server;
-use crate::auth::LocalAuth;
+use crate::auth::Auth;
 
 const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -29,7 +31,7 @@ pub(super) fn routes() -> Routes {
 )]
 async fn metrics(
     State(server): State<Arc<Server>>,
-    LocalAuth(caller): LocalAuth,
+    Auth(caller): Auth,
 ) -> Result<impl IntoResponse, Failure> {
     caller.may_read()?;
     let mut text = String::new();

@@ -18,6 +18,9 @@ use super::{Spec, resume};
 use crate::{Server, build};
 
 pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finished, ApiError> {
+    if server.control.catalogue().machines_up() < 2 {
+        resume::until_saving_works(&server, &attempt).await;
+    }
     let mut results = Results::new();
     let catalogue = server.control.catalogue();
     let JobId::Run(run) = attempt.job.id else { unreachable!("only runs are led here") };

@@ -308,6 +308,9 @@ impl<'a> Pass<'a> {
         *failures += 1;
         // A fault that lasts should not be tried against at full speed.
         tokio::time::sleep(TICK * (*failures - 1).min(20)).await;
+        if *failures > SHARED_TRIES {
+            super::resume::until_saving_works(self.leader.server, self.leader.attempt).await;
+        }
         if let Some(suspect) = suspect {
             self.leader.shared.lock().suspects.insert(suspect, Instant::now());
             self.leader.server.control.suspect(suspect);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use ripplecast_api::{ApiError, RunId};
-use ripplecast_control::Attempt;
+use ripplecast_api::{ApiError, Progress, RunId};
+use ripplecast_control::{Attempt, Catalogue};
 use ripplecast_sim::{MODEL_VERSION, Model, Scenario};
 use ripplecast_store::Owner;
 use ripplecast_tile::WindowId;
@@ -28,6 +28,16 @@ pub(super) async fn saved(server: &Server, attempt: &Attempt) -> Result<Vec<Stre
     let blobs = saved_before(attempt).stretches;
     let lists = blobs.iter().map(|blob| record::load::<Vec<Stretch>>(server, blob));
     Ok(try_join_all(lists).await?.concat())
+}
+
+/// Waits until a majority answers and two machines are up, since work that cannot be saved is wasted.
+pub(super) async fn until_saving_works(server: &Server, attempt: &Attempt) {
+    let has_two = |catalogue: &Arc<Catalogue>| catalogue.machines_up() >= 2;
+    while !server.config.embedded && !server.control.read().await.is_ok_and(|it| has_two(&it)) {
+        let doing = "waiting for servers on 2 machines, which saving its results needs".into();
+        attempt.report(Progress { doing, done: 0, total: 0 });
+        server.control.until(|catalogue| has_two(catalogue).then_some(())).await;
+    }
 }
 
 /// Records finished stretches in the catalogue, off the run's path. Ends only if that fails.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ripplecast_api::{ApiError, RunId, RunRequest};
+use ripplecast_api::{ApiError, RunId, RunRequest, RunState};
 use ripplecast_control::{Caller, Command, Needs, Run, Submission, Trace};
 use ripplecast_sim::{Costs, MODEL_VERSION, Model, Protocol, Scenario};
 use ripplecast_tile::GraphPlan;
@@ -94,5 +94,13 @@ pub async fn submit(
     };
     let submission = tokio::task::spawn_blocking(check).await.map_err(ApiError::internal)??;
     let submission = Submission { key, fresh, ..submission };
+    let catalogue = server.control.catalogue();
+    let stands_in = |run: &Arc<Run>| {
+        let same = run.trace == trace.id && run.submission.identity == submission.identity;
+        same && run.state == RunState::Published
+    };
+    if fresh || !catalogue.runs.values().any(stands_in) {
+        server.check_has_peer(&catalogue)?;
+    }
     Ok(server.control.propose(Command::Submit { by, trace: trace.id, submission }).await?.run())
 }

@@ -16,7 +16,7 @@ use tokio::task::block_in_place;
 
 use crate::common::{cluster, start};
 
-fn upload(server: &Server, trace: &MemoryTrace) {
+pub fn upload(server: &Server, trace: &MemoryTrace) {
     let config = ClientConfig::new(server.url(), Some(server.admin_token()));
     block_in_place(|| {
         let uploader = Uploader::new(Client::new(&config).unwrap(), "t");
@@ -29,13 +29,13 @@ fn upload(server: &Server, trace: &MemoryTrace) {
     });
 }
 
-async fn ended(server: &Server) -> Arc<Trace> {
+pub async fn ended(server: &Server) -> Arc<Trace> {
     let has_ended =
         |trace: &&Arc<Trace>| matches!(trace.state, TraceState::Ready | TraceState::Failed);
     server.control.until(|catalogue| catalogue.trace_named("t").filter(has_ended).cloned()).await
 }
 
-async fn assert_serves(server: &Arc<Server>, expected: &MemoryGraph) {
+pub async fn assert_serves(server: &Arc<Server>, expected: &MemoryGraph) {
     let trace = ended(server).await;
     let graph = build::graph(server, trace.id).await.unwrap();
     assert!(*graph.plan == expected.plan);
@@ -48,7 +48,7 @@ async fn assert_serves(server: &Arc<Server>, expected: &MemoryGraph) {
 }
 
 /// Large enough for every server to take part. It has no cut, and a stall keeps messages waiting.
-fn split() -> MemoryTrace {
+pub fn split() -> MemoryTrace {
     Spec::new(Pattern::Split, 256, 4, 9).with_stall(5, 2, 300_000_000).in_memory()
 }
 

@@ -5,3 +5,4 @@ mod build;
 mod collect;
 mod common;
 mod lifecycle;
+mod recovery;

@@ -4,6 +4,7 @@
 //! and the creation, renaming or removal of a name by [`Disk::sync_names`].
 
 mod claim;
+mod priority;
 mod real;
 mod reserve;
 mod simulated;

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use super::priority::Priority;
 use super::{Claim, Disk, DiskFile, Reserve, Space, is_full};
 
 #[derive(Debug)]
@@ -18,9 +19,19 @@ pub struct RealDisk {
 struct Guards {
     claim: Option<Arc<Claim>>,
     reserve: Option<Arc<Reserve>>,
+    priority: Arc<Priority>,
+    is_urgent: bool,
 }
 
 impl Guards {
+    fn in_turn<T>(&self, write: impl FnOnce() -> T) -> T {
+        if self.is_urgent {
+            return self.priority.urgently(write);
+        }
+        self.priority.give_way();
+        write()
+    }
+
     fn check(&self) -> io::Result<()> {
         self.claim.as_deref().map_or(Ok(()), Claim::check)
     }
@@ -58,6 +69,14 @@ impl RealDisk {
     #[must_use]
     pub fn drawing_on(mut self, reserve: Arc<Reserve>) -> Self {
         self.guards.reserve = Some(reserve);
+        self
+    }
+
+    /// Its writes then go before those of `others`.
+    #[must_use]
+    pub fn ahead_of<'a>(mut self, others: impl IntoIterator<Item = &'a mut Self>) -> Self {
+        others.into_iter().for_each(|other| other.guards.priority = self.guards.priority.clone());
+        self.guards.is_urgent = true;
         self
     }
 
@@ -101,7 +120,7 @@ impl Disk for RealDisk {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        File::open(&self.folder)?.sync_all()?;
+        self.guards.in_turn(|| File::open(&self.folder)?.sync_all())?;
         self.guards.reserve.iter().for_each(|reserve| reserve.fill(0));
         self.guards.check()
     }
@@ -125,7 +144,7 @@ impl DiskFile for RealFile {
             parts.iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
         let (mut file, mut rest) = (&self.0, &mut slices[..]);
         while !rest.is_empty() {
-            match self.1.with_room(|| file.write_vectored(rest)) {
+            match self.1.in_turn(|| self.1.with_room(|| file.write_vectored(rest))) {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Ok(written) => IoSlice::advance_slices(&mut rest, written),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -144,7 +163,7 @@ impl DiskFile for RealFile {
     fn sync(&self) -> io::Result<()> {
         // Some file systems find out only now that they are full. A failed sync is never repeated,
         // but the caller's next try has the reserve.
-        let mut synced = Some(self.0.sync_data());
+        let mut synced = Some(self.1.in_turn(|| self.0.sync_data()));
         self.1.with_room(|| synced.take().unwrap_or(Err(io::ErrorKind::StorageFull.into())))?;
         if let Some(reserve) = &self.1.reserve {
             reserve.fill(self.size_bytes()?);

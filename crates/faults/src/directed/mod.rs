@@ -2,6 +2,8 @@
 //!
 //! Calls here go to one chosen server and are made once, so they reach a server while it is stale.
 
+mod late;
+
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -28,6 +30,10 @@ pub enum Directed {
     RacingCut,
     /// Eight servers return on each other's addresses, three of them late
     Reallocated,
+    /// A paused server and a slow link pass calls on after their clients have undone them
+    Late,
+    /// A revoked token is used on a server that is cut off
+    Revoked,
 }
 
 impl Directed {
@@ -41,6 +47,8 @@ impl Directed {
             Self::Woken => woken(&cluster),
             Self::RacingCut => racing_cut(&cluster),
             Self::Reallocated => reallocated(&mut cluster),
+            Self::Late => late::late_calls(&cluster),
+            Self::Revoked => late::revoked(&cluster),
         }
     }
 }
@@ -135,12 +143,17 @@ fn down(status: &ClusterStatus) -> usize {
     status.servers.iter().filter(|server| !server.alive).count()
 }
 
+fn cut_off_two(cluster: &Cluster) -> anyhow::Result<()> {
+    let links = (0..3).flat_map(|near| (3..5).flat_map(move |far| [(near, far), (far, near)]));
+    cluster.network.links.send_modify(|it| it.cut.extend(links));
+    let majority = cluster.client_of(0).with_patience(LIMIT);
+    wait("two servers are down", || (down(&status(&majority)?) == 2).then_some(()))
+}
+
 fn cut_off(cluster: &Cluster) -> anyhow::Result<()> {
     let (trace, majority) =
         (Trace::create(cluster, "t")?, cluster.client_of(0).with_patience(LIMIT));
-    let links = (0..3).flat_map(|near| (3..5).flat_map(move |far| [(near, far), (far, near)]));
-    cluster.network.links.send_modify(|it| it.cut.extend(links));
-    wait("two servers are down", || (down(&status(&majority)?) == 2).then_some(()))?;
+    cut_off_two(cluster)?;
     trace.fill(&majority, &chunks(0, "sealed"))?;
     let late = [&chunks(0, "other")[..32], &chunks(1, "new")[..32]].concat();
     let taken = trace.taken(&cluster.client_of(3), &late);

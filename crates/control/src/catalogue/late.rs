@@ -1,0 +1,124 @@
+//! Refuses a change that was overtaken on its way here.
+//!
+//! A paused server or a slow link may pass a call on long after its client has repeated it
+//! elsewhere and moved on. Ids are never reused, so a late change that names one is harmless. Names
+//! and addresses are, so a change says which version of the catalogue it was asked for under, and
+//! stands only if nothing that it could undo has happened since. A client that still waits repeats it.
+
+use std::sync::Arc;
+
+use ripplecast_api::{ApiError, RunId, TraceId};
+use ripplecast_trace::{ChunkHash, ServerId};
+use serde::Serialize;
+
+use super::{Catalogue, Command};
+use crate::records;
+
+/// Events share this many slots, so that none is ever forgotten. Sharing one only costs a retry.
+const SLOTS: u16 = 4096;
+
+#[derive(Serialize)]
+enum Event<'a> {
+    TraceMade(&'a str),
+    TraceDeleted(&'a str),
+    StepsChosen(TraceId),
+    /// One of the trace's runs was cancelled or deleted.
+    RunRemoved(TraceId),
+    TokensRevoked(&'a str),
+    /// It joined, went down or came back.
+    ServerChanged(ServerId),
+    ServerDeclaredLost(ServerId),
+}
+
+impl Event<'_> {
+    fn slot(&self) -> u16 {
+        let [low, high, ..] = ChunkHash::of(&records::encode(self)).0;
+        u16::from_le_bytes([low, high]) % SLOTS
+    }
+}
+
+impl Catalogue {
+    /// Refuses a command that could undo something which happened after `version`.
+    pub(super) fn check_timely(&self, command: &Command, version: u64) -> Result<(), ApiError> {
+        let is_later =
+            |event: &Event| self.happened.get(&event.slot()).is_some_and(|&at| at > version);
+        if self.undone_by(command).iter().flatten().any(is_later) {
+            return Err(ApiError::overtaken());
+        }
+        Ok(())
+    }
+
+    fn undone_by<'a>(&'a self, command: &'a Command) -> [Option<Event<'a>>; 2] {
+        let name = |id| self.traces.get(id).map(|trace| trace.name.as_str());
+        let deleted = |id| name(id).map(Event::TraceDeleted);
+        match command {
+            Command::CreateTrace { name, .. } => [Some(Event::TraceDeleted(name)), None],
+            Command::DeriveTrace { derivation, .. } => {
+                [Some(Event::TraceDeleted(&derivation.name)), deleted(&derivation.from)]
+            }
+            Command::ChooseSteps { trace, steps, .. } => {
+                let differs =
+                    self.traces.get(trace).is_some_and(|it| it.steps.as_ref() != Some(steps));
+                [deleted(trace), differs.then_some(Event::StepsChosen(*trace))]
+            }
+            Command::DeleteTrace { trace, .. } => [name(trace).map(Event::TraceMade), None],
+            // A key already ties a repeat to its run.
+            Command::Submit { trace, submission, .. } => {
+                [deleted(trace), submission.key.is_none().then_some(Event::RunRemoved(*trace))]
+            }
+            Command::AddToken { grant: super::Caller { user, .. }, .. }
+            | Command::RevokeTokens { user, .. } => [Some(Event::TokensRevoked(user)), None],
+            Command::Drain { server, .. } | Command::DeclareLost { server, .. } => {
+                [Some(Event::ServerChanged(*server)), None]
+            }
+            Command::Join { profile, .. } => [Some(Event::ServerDeclaredLost(profile.id)), None],
+            // No catch-all, so that a new command must be put on one side. These name an id, an
+            // attempt, a start or a version, or are checked against the state that they meet.
+            Command::SealTrace { .. }
+            | Command::CloseTrace { .. }
+            | Command::CancelRun { .. }
+            | Command::DeleteRun { .. }
+            | Command::Save { .. }
+            | Command::End { .. }
+            | Command::Rebuild { .. }
+            | Command::Crashed { .. }
+            | Command::SetAlive { .. }
+            | Command::SetFreeDisk { .. }
+            | Command::Retire { .. }
+            | Command::Forget { .. }
+            | Command::Cover { .. }
+            | Command::SetVoters(_)
+            | Command::WithToken { .. }
+            | Command::AsOf { .. } => [None, None],
+        }
+    }
+
+    /// The slot of what a command does if it stands.
+    pub(super) fn slot_of(&self, command: &Command) -> Option<u16> {
+        let removed = |run: &RunId| Some(Event::RunRemoved(self.runs.get(run)?.trace));
+        let made = |name| self.trace_named(name).is_none().then_some(Event::TraceMade(name));
+        let event = match command {
+            Command::CreateTrace { name, .. } => made(name)?,
+            Command::DeriveTrace { derivation, .. } => made(&derivation.name)?,
+            Command::DeleteTrace { trace, .. } => {
+                Event::TraceDeleted(&self.traces.get(trace)?.name)
+            }
+            Command::ChooseSteps { trace, .. } => Event::StepsChosen(*trace),
+            Command::CancelRun { run, .. } | Command::DeleteRun { run, .. } => removed(run)?,
+            Command::RevokeTokens { user, .. } => Event::TokensRevoked(user),
+            Command::Join { profile, .. } => Event::ServerChanged(profile.id),
+            Command::SetAlive { server, .. } => Event::ServerChanged(*server),
+            Command::DeclareLost { server, .. } => Event::ServerDeclaredLost(*server),
+            Command::WithToken { command, .. } | Command::AsOf { command, .. } => {
+                return self.slot_of(command);
+            }
+            _ => return None,
+        };
+        // A snapshot of release 0.1.0 has none, so replaying its changes must note none either.
+        self.upgraded.then(|| event.slot())
+    }
+
+    pub(super) fn note(&mut self, slot: u16) {
+        Arc::make_mut(&mut self.happened).insert(slot, self.version);
+    }
+}

@@ -1,0 +1,88 @@
+//! Finds the version of the catalogue under which a change was asked for, so that a late one is refused.
+//!
+//! A client may name it, from an earlier reply. For any other, a call may have lain unread for as
+//! long as this server was paused, so it gets a version from before that.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use axum::extract::{Request, State};
+use axum::http::HeaderMap;
+use axum::middleware::Next;
+use axum::response::Response;
+use parking_lot::Mutex;
+use ripplecast_api::{ApiError, VERSION_HEADER};
+
+use crate::Server;
+
+const TICK: Duration = Duration::from_millis(100);
+/// The command line leaves a silent server after 4 s.
+const PAUSE: Duration = Duration::from_secs(1);
+/// What came during a pause has been read after this many ticks. They are slow if the server is.
+const BACKLOG_TICKS: u32 = 20;
+
+/// The last tick. Unlike the monotonic clock, the wall clock also counts a machine's sleep.
+#[derive(Default)]
+struct Pauses(Mutex<Option<Tick>>);
+
+#[derive(Clone, Copy)]
+struct Tick {
+    time: SystemTime,
+    /// The catalogue's at that time, or before the pause while there is a backlog.
+    version: u64,
+    backlog_ticks: u32,
+}
+
+fn is_long_ago(time: SystemTime) -> bool {
+    time.elapsed().ok().is_none_or(|elapsed| elapsed > PAUSE)
+}
+
+pub(crate) fn register(server: &Arc<Server>) {
+    let (pauses, control) = (server.state::<Pauses>(), server.control.clone());
+    server.spawn(async move {
+        loop {
+            let (time, version) = (SystemTime::now(), control.catalogue().version);
+            let last = *pauses.0.lock();
+            *pauses.0.lock() = Some(match last {
+                Some(last) if is_long_ago(last.time) => {
+                    Tick { time, backlog_ticks: BACKLOG_TICKS, ..last }
+                }
+                Some(last @ Tick { backlog_ticks: 2.., .. }) => {
+                    Tick { time, backlog_ticks: last.backlog_ticks - 1, ..last }
+                }
+                _ => Tick { time, version, backlog_ticks: 0 },
+            });
+            tokio::time::sleep(TICK).await;
+        }
+    });
+}
+
+/// Call it before anything else that may wait.
+pub(crate) async fn version(server: &Server, headers: &HeaderMap) -> Result<u64, ApiError> {
+    if let Some(named) = headers.get(VERSION_HEADER) {
+        let named = named.to_str().ok().and_then(|text| text.parse().ok());
+        return named.ok_or_else(|| {
+            ApiError::invalid(format!("{VERSION_HEADER} must hold a number"))
+                .cure("copy it from an earlier reply, or leave it out")
+        });
+    }
+    let (arrived, local) = (SystemTime::now(), server.control.catalogue().version);
+    let tick = *server.state::<Pauses>().0.lock();
+    if let Some(tick) = tick.filter(|it| it.backlog_ticks > 0 || is_long_ago(it.time)) {
+        return Ok(tick.version);
+    }
+    // The local copy may lack what this client has just done through another server.
+    let latest = server.control.read().await?.version;
+    Ok(if is_long_ago(arrived) { local } else { latest })
+}
+
+/// Gives every reply the version that this server has reached.
+pub(super) async fn stamp(
+    State(server): State<Arc<Server>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let mut response = next.run(request).await;
+    response.headers_mut().insert(VERSION_HEADER, server.control.catalogue().version.into());
+    response
+}

@@ -1,0 +1,144 @@
+//! Making tiles again, and going on with too few servers or too little disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ripplecast_api::{ErrorKind, RunRequest, RunState, TraceId};
+use ripplecast_control::{Caller, Command, JobId, Submission};
+use ripplecast_graph::build_in_memory;
+use ripplecast_server::{Config, Server, build, run};
+use ripplecast_sim::Read;
+use ripplecast_store::Owner;
+use ripplecast_synth::{Pattern, Spec};
+use ripplecast_tile::WindowId;
+
+use crate::build::{assert_serves, ended, split, upload};
+use crate::common::{cluster, member, start};
+
+async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let look = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), look).await.expect(what);
+}
+
+async fn idle(server: &Server) {
+    ended(server).await;
+    server.control.until(|catalogue| catalogue.jobs.is_empty().then_some(())).await;
+}
+
+async fn stop(servers: &[Arc<Server>]) {
+    join_all(servers.iter().map(|server| server.stop())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebuilt_tiles_return_to_all_their_holders() {
+    let (folder, trace) = (tempfile::tempdir().unwrap(), split());
+    let servers = cluster(folder.path(), 4).await;
+    upload(&servers[0], &trace);
+    idle(&servers[0]).await;
+    let graph = build::graph(&servers[0], TraceId(1)).await.unwrap();
+    let mut held = Vec::new();
+    for cell in &graph.placement.rows[0].cells {
+        let read = Read { window: WindowId(0), shards: cell.shards.clone(), whole: true };
+        for holder in servers.iter().filter(|server| cell.holders.contains(&server.id)) {
+            held.push((holder, read.clone(), graph.local(holder, &read).unwrap()));
+        }
+    }
+    assert_eq!(held.len(), 8);
+    servers.iter().for_each(|server| server.store.cache().free(Owner::Trace(1)));
+    graph.fetch(&servers[0], &held[0].1).await.unwrap();
+    for (holder, read, tiles) in held {
+        eventually("a holder has its tiles", async || graph.local(holder, &read).is_some()).await;
+        assert!(graph.local(holder, &read) == Some(tiles));
+    }
+    stop(&servers).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_tiles_come_back_whole_after_disks_that_took_no_writes() {
+    let (folder, trace) =
+        (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 16, 2, 9).in_memory());
+    let (servers, expected) = (cluster(folder.path(), 2).await, build_in_memory(&trace).unwrap());
+    upload(&servers[0], &trace);
+    idle(&servers[0]).await;
+    let caches = Vec::from_iter(servers.iter().map(|it| it.config.data.join("store/cache")));
+    servers.iter().for_each(|server| server.store.cache().free(Owner::Trace(1)));
+    // Filling a disk takes the right to mount. To a build, any write that fails is the same.
+    caches.iter().for_each(|cache| std::fs::remove_dir_all(cache).unwrap());
+    let graph = build::graph(&servers[0], TraceId(1)).await.unwrap();
+    let read = Read { window: WindowId(0), shards: 0..expected.tiles[0].len() as u32, whole: true };
+    match graph.fetch(&servers[0], &read).await {
+        Ok(tiles) => assert!(tiles == expected.tiles[0]),
+        Err(error) => {
+            assert!(error.is_transient() && error.cause.contains("disk space"), "{error}")
+        }
+    }
+    caches.iter().for_each(|cache| std::fs::create_dir(cache).unwrap());
+    assert_serves(&servers[0], &expected).await;
+    stop(&servers).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_dies_after_slices_were_freed_costs_only_time() {
+    let (folder, trace) =
+        (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 128, 600, 9).in_memory());
+    let (mut servers, expected) =
+        (cluster(folder.path(), 3).await, build_in_memory(&trace).unwrap());
+    servers[0].control.until(|catalogue| (catalogue.voters.len() == 3).then_some(())).await;
+    upload(&servers[0], &trace);
+    let job = JobId::Build(TraceId(1));
+    let leader = servers[0].control.read().await.unwrap().jobs[&job].leader.unwrap();
+    let victim = servers.remove(servers.iter().position(|it| it.id != leader).unwrap());
+    let files = || {
+        let cache = std::fs::read_dir(victim.config.data.join("store/cache")).unwrap();
+        Vec::from_iter(cache.map(|file| file.unwrap().path()))
+    };
+    let mut seen = std::collections::BTreeSet::new();
+    eventually("slices are freed", async || {
+        seen.extend(files());
+        seen.iter().any(|file| !file.exists())
+    })
+    .await;
+    victim.stop().await;
+    eprintln!("{} windows {:?}", expected.tiles.len(), servers[0].progress(job).await);
+    assert_serves(&servers[0], &expected).await;
+    stop(&servers).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_server_refuses_new_runs_and_holds_queued_ones_until_it_has_a_peer() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = member(folder.path(), 0, None);
+    let embedded = start(Config::embedded(&config.data)).await;
+    upload(&embedded, &Spec::new(Pattern::Ocean, 16, 2, 9).in_memory());
+    idle(&embedded).await;
+    embedded.stop().await;
+
+    let (server, by) = (start(config).await, Caller::admin());
+    let trace = ended(&server).await;
+    let submit = |fresh| {
+        run::submit(&server, by.clone(), &trace, RunRequest { fresh, ..RunRequest::default() })
+    };
+    assert_eq!(submit(false).await.ok(), trace.recorded_run);
+    let refusal = submit(true).await.unwrap_err();
+    assert!(
+        refusal.kind == ErrorKind::Conflict && refusal.cause.contains("2 machines"),
+        "{refusal}"
+    );
+
+    // As one that was queued before the other machines left.
+    let plan = build::graph(&server, trace.id).await.unwrap().plan.clone();
+    let submission = Submission { fresh: true, ..run::as_recorded(&plan) };
+    let command = Command::Submit { by: by.clone(), trace: trace.id, submission };
+    let run = server.control.propose(command).await.unwrap().run();
+    let doing = async || server.progress(JobId::Run(run)).await.unwrap().doing;
+    eventually("the run waits", async || doing().await.contains("waiting for servers on 2")).await;
+    let peer = start(member(folder.path(), 1, Some(&server))).await;
+    idle(&server).await;
+    assert_eq!(server.control.catalogue().runs[&run].state, RunState::Published);
+    stop(&[server.clone(), peer]).await;
+}
