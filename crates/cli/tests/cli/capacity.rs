@@ -58,7 +58,7 @@ fn failure(site: &Site, line: &str) -> Value {
 }
 
 #[test]
-fn a_build_or_a_question_that_no_server_has_room_for_is_refused_with_figures() {
+fn a_build_a_run_or_a_question_that_no_server_has_room_for_is_refused_with_figures() {
     let (mut site, generate) = (Site::embedded(), "generate ocean --name t --ranks 2048 --steps 3");
     let servers = serve(&mut site, "8MiB", &[]);
     let settings = std::fs::read(format!("/proc/{}/environ", servers[0].0.id())).unwrap();
@@ -71,6 +71,9 @@ fn a_build_or_a_question_that_no_server_has_room_for_is_refused_with_figures() {
     site.json(generate);
     let _servers = serve(&mut site, "2MiB", &addresses(servers));
     assert_eq!(failure(&site, "why t --step 1")["refusal"]["limit"], 1 << 20);
+    let refusal = &failure(&site, "run t --jitter share=2%")["refusal"];
+    assert!(refusal["limit"] == 1 << 20 && int(&refusal["request"]) > 1 << 20, "{refusal}");
+    site.json("run small --jitter share=2%");
     site.json("why small --step 1");
 }
 

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::slices::{Sliced, bins_within};
 use super::{Placement, progress, ranks, room, tiles};
 use crate::Server;
+use crate::memory::{self, User};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct RunStretch {
@@ -49,7 +50,12 @@ pub(super) async fn run(
         progress::advance(&server, leader, fence);
         tiles::deliver(&server, sliced.basis, &placement, made)
     };
-    ranks::while_current(&server, fence, drive(&server, &sliced, spec, deliver)).await
+    // A rebuild reserves nothing, since whoever waits for it may hold the memory.
+    let build = async {
+        let _held = memory::reserve(&server, User::Other, recipe.window_bytes()).await;
+        drive(&server, &sliced, spec, deliver).await
+    };
+    ranks::while_current(&server, fence, build).await
 }
 
 /// Hands each window's tiles to `deliver`.

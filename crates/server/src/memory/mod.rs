@@ -3,8 +3,11 @@
 //! Memory decides where and when work runs, and never what comes of it.
 
 pub(crate) mod crashes;
+mod ledger;
 
 use ripplecast_api::ApiError;
+
+pub(crate) use self::ledger::{Reservation, User, held_bytes, is_wanted, reserve};
 
 /// What a server takes with no work: its threads, buffers and the allocator's spare pages.
 const IDLE_BYTES: u64 = 128 << 20;

@@ -7,21 +7,24 @@
 use std::any::Any;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use ripplecast_api::queries::{
     HeatMapQuery, Reply, StallsQuery, StepsQuery, TimelinesQuery, WaitsQuery,
 };
-use ripplecast_api::{ApiError, RunId};
+use ripplecast_api::{ApiError, Refusal, RunId};
 use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Memo, Run, Summary};
 use ripplecast_trace::{RankId, Step};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tokio::sync::OnceCell;
+use tokio::time::timeout;
 
 use super::opened::Opened;
-use super::queue::{Queue, Ticket};
-use crate::{Server, memory};
+use super::queue::{Queue, RETRY_AFTER_MS, Ticket};
+use crate::Server;
+use crate::memory::{self, User};
 
 const MIB: u64 = 1 << 20;
 /// Work that re-simulates more events than this is wide.
@@ -33,6 +36,8 @@ const SWEEP_THREAD_EVENTS: u64 = 500_000;
 const MOST_SWEEP_THREADS: u64 = 8;
 /// Room for one of the largest windows with and without a stall, and for some tiles.
 const CACHE_BYTES: u64 = 672 * MIB;
+/// How long a question waits for other work's memory, before its client is sent elsewhere.
+const MEMORY_WAIT: Duration = Duration::from_secs(10);
 const ANSWER_BYTES: usize = 64 << 20;
 const SUMMARY_BYTES: usize = 64 << 20;
 
@@ -66,12 +71,22 @@ type Kept = Arc<dyn Any + Send + Sync>;
 
 pub(super) struct Desk {
     pub summaries: Memo<RunId, Summary>,
-    cache: Arc<Cache>,
+    cache: Mutex<Arc<Cache>>,
     answers: Memo<Key, Kept>,
     asked: Mutex<FxHashMap<Key, Weak<OnceCell<Kept>>>>,
     quick: Queue,
     wide: Queue,
     pub exports: Queue,
+}
+
+fn new_cache(server: &Server) -> Arc<Cache> {
+    Arc::new(Cache::new(CACHE_BYTES.min(server.config.memory_bytes / 4) as usize))
+}
+
+/// Frees the windows that earlier questions left behind, once those under way have ended.
+pub(crate) fn drop_cache(server: &Server) {
+    let old = std::mem::replace(&mut *Desk::of(server).cache.lock(), new_cache(server));
+    drop(old);
 }
 
 impl Desk {
@@ -83,9 +98,7 @@ impl Desk {
         let new = || {
             Arc::new(Self {
                 summaries: Memo::new(SUMMARY_BYTES),
-                cache: Arc::new(Cache::new(
-                    CACHE_BYTES.min(server.config.memory_bytes / 4) as usize
-                )),
+                cache: Mutex::new(new_cache(server)),
                 answers: Memo::new(ANSWER_BYTES),
                 asked: Mutex::default(),
                 quick: Queue::new("places for questions", share(8, 256)),
@@ -165,7 +178,18 @@ impl Opened {
         if bytes > room_bytes {
             return Err(memory::refusal("this question", bytes, room_bytes));
         }
-        queue.admit(bytes, threads).await
+        let mut ticket = queue.admit(bytes, threads).await?;
+        let reserved = timeout(MEMORY_WAIT, memory::reserve(&self.server, User::Other, bytes));
+        ticket.memory = Some(reserved.await.map_err(|_| {
+            ApiError::full(Refusal {
+                resource: "bytes of this server's memory".into(),
+                usage: memory::held_bytes(&self.server),
+                limit: room_bytes,
+                request: bytes,
+                retry_after_ms: Some(RETRY_AFTER_MS),
+            })
+        })?);
+        Ok(ticket)
     }
 
     /// Starts admitted work on threads of its own, where it may block.
@@ -187,7 +211,7 @@ impl Opened {
                 Run::new(
                     self.summary.clone(),
                     replayer.clone(),
-                    self.desk.cache.clone(),
+                    self.desk.cache.lock().clone(),
                     self.run.id.0,
                 )
                 .until(abandoned)

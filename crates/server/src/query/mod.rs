@@ -18,6 +18,7 @@ use ripplecast_api::queries::{
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_sim::LatencySearch;
 
+pub(crate) use self::desk::drop_cache;
 use self::desk::{Question, Work};
 pub use self::export::export;
 use self::opened::Opened;

@@ -18,6 +18,7 @@ use tokio::sync::mpsc::{self, error::SendTimeoutError};
 
 use super::desk::{Desk, Work};
 use super::opened::Opened;
+use crate::{Server, memory};
 
 const PIECES_AHEAD: usize = 8;
 const PIECE_BYTES: usize = 256 << 10;
@@ -61,7 +62,7 @@ impl Opened {
         let pipe = Pipe {
             sender,
             runtime: self.runtime.clone(),
-            desk: self.desk.clone(),
+            server: self.server.clone(),
             has_left: Arc::default(),
         };
         let has_left = pipe.has_left.clone();
@@ -87,8 +88,14 @@ impl Opened {
 struct Pipe {
     sender: mpsc::Sender<Bytes>,
     runtime: Handle,
-    desk: Arc<Desk>,
+    server: Arc<Server>,
     has_left: Arc<OnceLock<()>>,
+}
+
+impl Pipe {
+    fn is_in_the_way(&self) -> bool {
+        Desk::of(&self.server).exports.has_waiting() || memory::is_wanted(&self.server)
+    }
 }
 
 impl Write for Pipe {
@@ -99,7 +106,7 @@ impl Write for Pipe {
             match self.runtime.block_on(self.sender.send_timeout(piece.clone(), CROWDED_PATIENCE)) {
                 Ok(()) => return Ok(length),
                 Err(SendTimeoutError::Timeout(_))
-                    if since.elapsed() < CLIENT_PATIENCE && !self.desk.exports.has_waiting() => {}
+                    if since.elapsed() < CLIENT_PATIENCE && !self.is_in_the_way() => {}
                 Err(_) => _ = self.has_left.set(()),
             }
         }

@@ -6,11 +6,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use ripplecast_api::{ApiError, Refusal};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::memory::Reservation;
+
 /// How many pieces of work may run or wait.
 const LENGTH: usize = 128;
 /// How many may run at once, however little memory they take.
 const MOST_RUNNING: u64 = 8;
-const RETRY_AFTER_MS: u64 = 1_000;
+pub(super) const RETRY_AFTER_MS: u64 = 1_000;
 
 pub(super) struct Queue {
     name: &'static str,
@@ -26,6 +28,7 @@ pub(super) struct Ticket {
     _permits: [OwnedSemaphorePermit; 2],
     running: Arc<AtomicUsize>,
     pub threads: usize,
+    pub memory: Option<Reservation>,
 }
 
 impl Drop for Ticket {
@@ -48,7 +51,7 @@ impl Queue {
         let memory = self.memory.clone().acquire_many_owned(mib as u32).await;
         self.running.fetch_add(1, Relaxed);
         let permits = [place, memory.expect("a queue never closes")];
-        Ok(Ticket { _permits: permits, running: self.running.clone(), threads })
+        Ok(Ticket { _permits: permits, running: self.running.clone(), threads, memory: None })
     }
 
     pub fn has_waiting(&self) -> bool {

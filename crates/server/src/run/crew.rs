@@ -6,13 +6,15 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_control::Member;
-use ripplecast_sim::{Costs, Model, Protocol, split_shards};
+use ripplecast_api::ApiError;
+use ripplecast_control::{Catalogue, Member};
+use ripplecast_sim::{Costs, Model, Protocol, Task, split_shards};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::ServerId;
 
 use super::speeds::Speeds;
 use crate::build::{CREW_SERVERS, Placement, Row, SERVER_RANKS};
+use crate::memory::{self, room_bytes};
 
 const PARTITION_RANKS: usize = 512;
 /// In a run with fewer events than this for each rank, a rank counts for less.
@@ -34,6 +36,35 @@ const MAX_PASS_THREADS: u64 = 128;
 pub(super) fn window_bytes(plan: &GraphPlan, by_timestamp: bool) -> u64 {
     let events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
     events * if by_timestamp { 32 } else { 12 } + u64::from(plan.ranks()) * 400
+}
+
+/// What a pass needs of a server that simulates it alone, as one may have to after faults.
+pub(super) fn least_bytes(model: &Model, protocol: Protocol) -> u64 {
+    model.variants() as u64 * window_bytes(model.plan(), goes_by_timestamp(model, protocol))
+}
+
+/// What these partitions of a task hold at most.
+pub(super) fn share_bytes(model: &Model, task: &Task, own: impl Iterator<Item = usize>) -> u64 {
+    let shards: u32 = own.map(|index| task.bounds[index + 1] - task.bounds[index]).sum();
+    let open = (task.in_flight as usize).min(task.windows.len() * model.variants());
+    let window_bytes = window_bytes(model.plan(), goes_by_timestamp(model, task.protocol));
+    let all_bytes = open.max(model.variants()) as u64 * window_bytes;
+    all_bytes * u64::from(shards) / model.plan().shards.len().max(1) as u64
+}
+
+fn goes_by_timestamp(model: &Model, protocol: Protocol) -> bool {
+    protocol == Protocol::Ordered || model.costs() == Costs::Model
+}
+
+/// Refuses a run that no member has room for, not even one that is down.
+pub(super) fn check_room(catalogue: &Catalogue, least_bytes: u64) -> Result<(), ApiError> {
+    let members = catalogue.members.values().filter(|member| !member.draining);
+    match members.map(|member| room_bytes(member.memory_bytes)).max() {
+        Some(room_bytes) if room_bytes < least_bytes => {
+            Err(memory::refusal("this run", least_bytes, room_bytes))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// How many variants share a pass. Each may have a window open, and they must fit in any server.
@@ -229,7 +260,7 @@ impl Planner<'_> {
     }
 
     pub fn goes_by_timestamp(&self) -> bool {
-        self.protocol == Protocol::Ordered || self.model.costs() == Costs::Model
+        goes_by_timestamp(self.model, self.protocol)
     }
 
     /// How many windows fit in the members' memory at once.

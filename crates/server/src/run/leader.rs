@@ -13,12 +13,13 @@ use ripplecast_trace::ServerId;
 use tokio::sync::mpsc;
 
 use super::Spec;
-use super::crew::{Crew, Planner};
+use super::crew::{Crew, Planner, check_room, least_bytes};
 use super::record::Stretch;
 use super::results::Results;
 use super::speeds::Speeds;
 use crate::Server;
 use crate::build::Graph;
+use crate::memory::room_bytes;
 
 /// A server that failed a task is left out until the cluster has had time to notice too.
 const SUSPICION: Duration = Duration::from_secs(5);
@@ -62,7 +63,9 @@ impl Leader<'_> {
         plan: impl FnOnce(Planner<'_>) -> T,
     ) -> Result<T, ApiError> {
         let (catalogue, shared) = (self.server.control.catalogue(), self.shared.lock());
-        let all: Vec<&Member> = catalogue.workers().map(|member| &**member).collect();
+        let least_bytes = least_bytes(model, self.spec.protocol());
+        let mut all: Vec<&Member> = catalogue.workers().map(|member| &**member).collect();
+        all.retain(|member| room_bytes(member.memory_bytes) >= least_bytes);
         let trusted: Vec<&Member> = all
             .iter()
             .filter(|member| !shared.suspects.contains_key(&member.id))
@@ -70,7 +73,10 @@ impl Leader<'_> {
             .collect();
         let workers = if trusted.is_empty() { &all } else { &trusted };
         if workers.is_empty() {
-            return Err(ApiError::unavailable("no server is up and not draining"));
+            check_room(&catalogue, least_bytes)?;
+            return Err(ApiError::unavailable(
+                "no server with enough memory is up and not draining",
+            ));
         }
         let is_going = |job: &&Arc<Job>| job.admitted && matches!(job.id, JobId::Run(_));
         let (protocol, placement) = (self.spec.protocol(), &self.graph.placement);

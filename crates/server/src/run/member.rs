@@ -23,10 +23,12 @@ use tokio::sync::{OnceCell, Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::Spec;
+use super::crew::share_bytes;
 use super::partition::{Driver, Mail};
 use super::record::{self, Stretch, Sums, TaskId};
 use crate::Server;
 use crate::build::{self, Graph};
+use crate::memory::{self, User};
 
 /// Calls end when a server is lost or a partition runs out of patience, never by this clock.
 const UNHURRIED: Duration = Duration::from_secs(24 * 3600);
@@ -317,6 +319,9 @@ async fn simulate(server: &Arc<Server>, order: Order) -> Result<(Output, Effort)
     let _closing = Closing(desk.clone());
     let work = async {
         let shared = prepare(server, &office, order).await?;
+        let own = (0..).zip(&shared.order.servers).filter(|(_, to)| **to == server.id);
+        let bytes = share_bytes(&shared.model, &shared.task, own.map(|(index, _)| index));
+        let _held = memory::reserve(server, User::Run, bytes).await;
         let mut outlets = BTreeMap::new();
         for peer in shared.order.members().into_iter().filter(|&peer| peer != server.id) {
             outlets.insert(peer, Arc::new(server.net.outlet(peer).map_err(Setback::of(peer))?));

@@ -8,7 +8,7 @@ use ripplecast_sim::{Costs, MODEL_VERSION, Model, Protocol, Scenario};
 use ripplecast_tile::GraphPlan;
 use serde::{Deserialize, Serialize};
 
-use super::crew::{pass_variants, window_bytes};
+use super::crew::{check_room, pass_variants, window_bytes};
 use super::failure;
 use crate::{Server, build};
 
@@ -101,6 +101,7 @@ pub async fn submit(
     };
     if fresh || !catalogue.runs.values().any(stands_in) {
         server.check_has_peer(&catalogue)?;
+        check_room(&catalogue, submission.needs.memory_bytes)?;
     }
     Ok(server.control.propose(Command::Submit { by, trace: trace.id, submission }).await?.run())
 }

@@ -85,7 +85,7 @@ async fn lost_tiles_come_back_whole_after_disks_that_took_no_writes() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_dies_after_slices_were_freed_costs_only_time() {
     let (folder, trace) =
-        (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 128, 600, 9).in_memory());
+        (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 128, 1800, 9).in_memory());
     let (mut servers, expected) =
         (cluster(folder.path(), 3).await, build_in_memory(&trace).unwrap());
     servers[0].control.until(|catalogue| (catalogue.voters.len() == 3).then_some(())).await;

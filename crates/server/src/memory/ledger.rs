@@ -1,0 +1,105 @@
+//! What builds, runs and questions hold of one server's room. Each waits until its part fits.
+//!
+//! A run's members wait for each other, so a run waits only for builds and questions, which wait
+//! for no run once they have their memory. Runs among themselves are bounded by their planner.
+
+use tokio::sync::{Mutex, watch};
+
+use super::room_bytes;
+use crate::Server;
+
+/// Work up to this size comes out of what a server keeps for itself, and never waits.
+const SMALL_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum User {
+    Run,
+    /// A build or a question.
+    Other,
+}
+
+#[derive(Default)]
+struct Ledger {
+    /// By [`User`].
+    held_bytes: watch::Sender<[u64; 2]>,
+    /// Keeps builds and questions in order, so that a large one is not passed for ever.
+    line: Mutex<()>,
+}
+
+/// Gives its memory back when it is dropped.
+pub(crate) struct Reservation {
+    held_bytes: watch::Sender<[u64; 2]>,
+    user: User,
+    bytes: u64,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.held_bytes.send_modify(|held| held[self.user as usize] -= self.bytes);
+    }
+}
+
+impl Ledger {
+    /// Work that is larger than the room goes alone.
+    async fn reserve(&self, user: User, bytes: u64, room_bytes: u64) -> Reservation {
+        let bytes = if bytes > SMALL_BYTES { bytes } else { 0 };
+        let _turn = match user {
+            User::Other if bytes > 0 => Some(self.line.lock().await),
+            _ => None,
+        };
+        let take = |held: &mut [u64; 2]| {
+            let [runs, others] = *held;
+            let awaited = if user == User::Run { others } else { runs + others };
+            let may_go = bytes == 0 || awaited == 0 || runs + others + bytes <= room_bytes;
+            held[user as usize] += if may_go { bytes } else { 0 };
+            may_go
+        };
+        let mut changes = self.held_bytes.subscribe();
+        while !self.held_bytes.send_if_modified(take) {
+            changes.changed().await.expect("the ledger has the sender");
+        }
+        Reservation { held_bytes: self.held_bytes.clone(), user, bytes }
+    }
+}
+
+/// Waits until the server has this much free. What questions have cached goes if memory gets short.
+pub(crate) async fn reserve(server: &Server, user: User, bytes: u64) -> Reservation {
+    let room_bytes = room_bytes(server.config.memory_bytes);
+    let reservation = server.state::<Ledger>().reserve(user, bytes, room_bytes).await;
+    if reservation.bytes > 0 && held_bytes(server) > room_bytes / 2 {
+        crate::query::drop_cache(server);
+    }
+    reservation
+}
+
+pub(crate) fn held_bytes(server: &Server) -> u64 {
+    server.state::<Ledger>().held_bytes.borrow().iter().sum()
+}
+
+/// Whether any work is waiting for memory.
+pub(crate) fn is_wanted(server: &Server) -> bool {
+    server.state::<Ledger>().held_bytes.receiver_count() > 0
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn work_waits_until_it_fits_and_runs_never_wait_for_each_other() {
+        let ledger = Ledger::default();
+        let reserve = |user, mib: u64| Box::pin(ledger.reserve(user, mib << 20, 800 << 20));
+        let build = reserve(User::Other, 790).await;
+        let (mut question, mut run) = (reserve(User::Other, 450), reserve(User::Run, 500));
+        assert!((&mut question).now_or_never().is_none() && (&mut run).now_or_never().is_none());
+        assert!(reserve(User::Other, 16).now_or_never().is_some());
+        drop(build);
+        let runs = (run.await, reserve(User::Run, 500).now_or_never().unwrap());
+        assert!((&mut question).now_or_never().is_none());
+        drop(runs);
+        drop(question.await);
+        assert_eq!(*ledger.held_bytes.borrow(), [0, 0]);
+    }
+}
