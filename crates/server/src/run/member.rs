@@ -404,8 +404,6 @@ async fn run_partitions(
         let recorded = recorded.take();
         let drive = move || {
             let (shared, post, start) = &*common;
-            // Below the compute pool, so that queries stay quick while a run is going.
-            crate::start::lower_priority(8);
             let turns =
                 offices.turns.get_or_init(|| Semaphore::new(shared.server.config.threads.max(1)));
             sender

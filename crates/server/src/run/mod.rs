@@ -9,6 +9,7 @@ mod agenda;
 mod attempt;
 mod crew;
 mod leader;
+mod manners;
 mod member;
 mod partition;
 mod pass;

@@ -21,13 +21,12 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::manners::Manners;
 use super::member::{Post, Setback, Shared};
 use super::{failure, record};
 
 /// A thread lets others have its turn this often, so that a small run is not stuck behind a large.
 const TURN: Duration = Duration::from_millis(50);
-/// Waking a thread takes about this long, so it is worth looking for a frame this long first.
-const SPIN: Duration = Duration::from_micros(50);
 
 pub(super) enum Mail {
     Frame(Frame),
@@ -74,10 +73,12 @@ impl Driver<'_> {
         };
         let (mut effort, mut laps) = (Effort::default(), Laps(Instant::now()));
         let mut ahead = BTreeMap::new();
+        let mut manners = Manners::new();
         let mut turn: Option<(SemaphorePermit<'_>, Instant)> = None;
         loop {
             if turn.as_ref().is_none_or(|(_, since)| since.elapsed() > TURN) {
                 drop(turn.take());
+                manners.step_back_if_busy(&effort);
                 turn = Some((self.take_turn(), Instant::now()));
                 laps.book(&mut effort.queued_ns);
             }
@@ -111,7 +112,7 @@ impl Driver<'_> {
                 }
                 Poll::Idle => {
                     // Data that is about to come would make a null needless.
-                    if !self.spin() {
+                    if !manners.spin(|| !self.inbox.is_empty()) {
                         self.send(&mut *partition, true, &mut effort)?;
                         turn = None;
                         let mail = self.inbox.recv_timeout(order.patience);
@@ -132,14 +133,6 @@ impl Driver<'_> {
         let turn =
             self.turns.try_acquire().or_else(|_| self.runtime.block_on(self.turns.acquire()));
         turn.expect("the turns are never closed")
-    }
-
-    fn spin(&self) -> bool {
-        let since = Instant::now();
-        while self.inbox.is_empty() && since.elapsed() < SPIN {
-            std::thread::yield_now();
-        }
-        !self.inbox.is_empty()
     }
 
     fn send(
