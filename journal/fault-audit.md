@@ -269,12 +269,29 @@ digest or an answer differ.
    asks whether the trace is still there.
 5. **A question was refused for good because a disk was full for a moment,** since making its tiles again takes space.
    It is now "unavailable", so clients wait. Only the harness reaches this.
-6. **A deleted trace's name came back as an empty open trace. Not fixed.** A client opened its upload on a paused
+6. **A deleted trace's name came back as an empty open trace.** A client opened its upload on a paused
    server and moved on. The trace was built and deleted, and 1.8 s later the server woke and passed the call on.
-   Opening an upload needs a key, as a submit has; so does `restep`. The checker still counts it.
+   [late-calls.md](late-calls.md) has the fix.
 
 Findings 4 to 6 each came once or twice in 741 faults, so the last two rows, which are shorter, prove little about
 them. The fixes of findings 3 to 5 have had no second reader. The script last ran whole on `972fec1`.
+
+### Slow runs on a crowded machine
+
+The runs that came near 180 s needed no fault. Four servers and four busy loops on two CPUs show it, with 18
+seeds in 7 partitions. Other work shared those CPUs, so only large differences count.
+
+| Seconds | `coupled`, 512 ranks | `split`, 256 ranks | `solver`, 64 ranks |
+|---|---|---|---|
+| Without the busy loops | 0.2 | 0.6 | 0.9 |
+| As it was | 5.2 | 57 | over 100 |
+| No spinning for frames | 1.9 | 16 | 35 |
+| Spinning without a yield | 1.9 | 14 | 35 |
+| Chosen: no spinning after a yield has lost the core, and a low priority only for busy threads | 0.8 | 5.8 | 13 |
+
+Such a run is a chain of 20,000 to 40,000 frames. Before each, a thread yielded its core and so lost a whole time
+slice, and after each it woke at nice 8, behind every other process. `--protocol ordered` sends ten times the frames,
+and still takes 43 to 48 s there, of which 32 s are its own CPU time.
 
 ### Changed tests
 

@@ -29,8 +29,24 @@ was that the three kinds of work add up. Most of it was memory that the allocato
 Both took about a tenth longer on a busy machine, so only servers with under 1 GiB use them. With both,
 65,536 ranks under `--memory 768MiB` peaked at 712 MiB in the build, and at 879 MiB in an export.
 
-One budget for builds, runs and questions together was rejected. A question that holds its memory may
-need a tile rebuilt, and a run's members wait for each other, so both could deadlock on it.
+## One budget
+
+One budget for builds, runs and questions together was rejected at first. A question that holds its memory
+may need a tile rebuilt, and a run's members wait for each other, so both could deadlock on it. But apart,
+they added up. So there is one now, with two exceptions that break those cycles: a rebuild reserves nothing,
+and a run waits for builds and questions but never for another run. The export's excess was the cache of
+earlier questions, which no estimate counted. It now goes when half of the room is taken.
+
+Peak resident MiB of the largest of three servers with two threads, on `ocean` of 65,536 ranks and 10 steps:
+
+| `--memory 920MiB` | Build | Jitter | Model costs, one partition | `why` | `waits` of 6 steps | Parquet of 3 steps | Export, `why`, `waits`, a run and a build at once |
+|---|---|---|---|---|---|---|---|
+| Apart | 782 | 156 | 449 | 507 | 732 | 1,052 | 1,581 |
+| Together | 772 | 152 | 448 | 447 | 707 | 831 | 825 |
+
+With `--memory 384MiB` that build is refused at a peak of 130 MiB. Given the graph, such servers ran jitter
+in 77 MiB and 16 seeds in 110, and refused questions and exports. Model costs took 156 MiB on three servers,
+but 372 on one, where any run may end up after faults. So a run must now fit in one server.
 
 ## When the estimate is wrong
 

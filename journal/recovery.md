@@ -58,8 +58,11 @@ minutes, the leader lost power in the middle, and no other server was marked dow
 
 ## What is left
 
-- A rebuilt block stays on the server that made it. It returns to a holder only if that holder asks for it,
-  so the run after the rebuild still took over 90 s instead of 16.
+- There a rebuilt block stayed on the server that made it, so the run after the rebuild still took over
+  90 s instead of 16. It now goes to its holders, which has not been timed at that size.
 - Rebuilding one block still slices the whole trace. The budget bounds the harm, and not the work.
 - A real loss of 30 machines or more is acted on only after 30 s, and copied only after 150 s or more.
-- Disk writes have no priority. A voter's fsync can still queue behind its own tiles.
+- Bulk writes now wait for a slow write of the Raft log, but the kernel's own writing back of cached tiles
+  does not. Thread priorities for I/O were not tried, since most schedulers for SSDs ignore them. On the one
+  disk at hand, at 0.5 to 2.8 GB/s, eight writers never held a log write up for over 26 ms, with the rule or
+  without. So its gain on a slow disk is not measured.

@@ -1,17 +1,19 @@
 //! Making tiles again, and going on with too few servers or too little disk.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use ripplecast_api::{ErrorKind, RunRequest, RunState, TraceId};
 use ripplecast_control::{Caller, Command, JobId, Submission};
-use ripplecast_graph::build_in_memory;
+use ripplecast_graph::{MemoryGraph, build_in_memory};
 use ripplecast_server::{Config, Server, build, run};
 use ripplecast_sim::Read;
 use ripplecast_store::Owner;
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::WindowId;
+use ripplecast_trace::MemoryTrace;
 
 use crate::build::{assert_serves, ended, split, upload};
 use crate::common::{cluster, member, start};
@@ -84,29 +86,41 @@ async fn lost_tiles_come_back_whole_after_disks_that_took_no_writes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_dies_after_slices_were_freed_costs_only_time() {
-    let (folder, trace) =
-        (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 128, 1800, 9).in_memory());
-    let (mut servers, expected) =
-        (cluster(folder.path(), 3).await, build_in_memory(&trace).unwrap());
+    let trace = Spec::new(Pattern::Ocean, 128, 1800, 9).in_memory();
+    let expected = build_in_memory(&trace).unwrap();
+    // The build may end before the server has stopped, which shows nothing.
+    for _ in 0..5 {
+        if kill_after_slices_were_freed(&trace, &expected).await {
+            return;
+        }
+    }
+    panic!("no slices were freed while the build was going");
+}
+
+/// Whether the build was still going.
+async fn kill_after_slices_were_freed(trace: &MemoryTrace, expected: &MemoryGraph) -> bool {
+    let (folder, mut servers) = (tempfile::tempdir().unwrap(), Vec::<Arc<Server>>::new());
+    for index in 0..3 {
+        // With one thread, its stretch is long enough to use up its first slices early.
+        let config = member(folder.path(), index, servers.first().map(|first| &**first));
+        servers.push(start(Config { threads: 1, ..config }).await);
+    }
     servers[0].control.until(|catalogue| (catalogue.voters.len() == 3).then_some(())).await;
-    upload(&servers[0], &trace);
+    upload(&servers[0], trace);
     let job = JobId::Build(TraceId(1));
     let leader = servers[0].control.read().await.unwrap().jobs[&job].leader.unwrap();
     let victim = servers.remove(servers.iter().position(|it| it.id != leader).unwrap());
-    let files = || {
-        let cache = std::fs::read_dir(victim.config.data.join("store/cache")).unwrap();
-        Vec::from_iter(cache.map(|file| file.unwrap().path()))
-    };
-    let mut seen = std::collections::BTreeSet::new();
+    let (cache, mut seen) = (victim.config.data.join("store/cache"), BTreeSet::new());
     eventually("slices are freed", async || {
-        seen.extend(files());
+        seen.extend(std::fs::read_dir(&cache).unwrap().map(|file| file.unwrap().path()));
         seen.iter().any(|file| !file.exists())
     })
     .await;
     victim.stop().await;
-    eprintln!("{} windows {:?}", expected.tiles.len(), servers[0].progress(job).await);
-    assert_serves(&servers[0], &expected).await;
+    let was_going = servers[0].progress(job).await.is_some_and(|it| it.done < it.total);
+    assert_serves(&servers[0], expected).await;
     stop(&servers).await;
+    was_going
 }
 
 #[tokio::test(flavor = "multi_thread")]
