@@ -10,18 +10,20 @@ use ripplecast_trace::RankId;
 
 use crate::survey::RankSurvey;
 
-const SHARD_RANKS: usize = 128;
+const SHARD_RANKS: usize = 512;
 /// Small traces get this many shards, if they have the ranks, so that they can be partitioned.
 const MIN_SHARDS: usize = 64;
 /// But the engine runs a shard's ranks side by side, so it gets one more for each so many events of
-/// the trace, up to half its usual size.
+/// the trace, up to a quarter of its usual size.
 const EVENTS_FOR_A_RANK: u64 = 1 << 17;
+/// In a smaller job, nodes always stay whole.
+const MIN_SCATTERED_RANKS: usize = 4096;
 
 /// Nodes stay whole, unless ranks are so scattered over them that most messages would cross shards.
 pub(crate) fn shards(ranks: &[RankSurvey], rank_node: &[u32], nodes: usize) -> Vec<Shard> {
     let by_node = of_units(ranks, rank_node, nodes);
     let messages: u64 = ranks.iter().flat_map(|rank| &rank.peers).map(|&(_, n)| u64::from(n)).sum();
-    if ranks.len() < MIN_SHARDS * SHARD_RANKS / 2 || 2 * crossing(ranks, &by_node) <= messages {
+    if ranks.len() < MIN_SCATTERED_RANKS || 2 * crossing(ranks, &by_node) <= messages {
         return by_node;
     }
     let by_rank = of_units(ranks, &Vec::from_iter(0..ranks.len() as u32), ranks.len());
@@ -60,7 +62,7 @@ fn of_units(ranks: &[RankSurvey], rank_unit: &[u32], units: usize) -> Vec<Shard>
         }
     }
     let events: u64 = ranks.iter().map(|rank| rank.events).sum();
-    let least_ranks = (events / EVENTS_FOR_A_RANK).clamp(1, SHARD_RANKS as u64 / 2) as usize;
+    let least_ranks = (events / EVENTS_FOR_A_RANK).clamp(1, SHARD_RANKS as u64 / 4) as usize;
     let wanted = (ranks.len() / SHARD_RANKS).max((ranks.len() / least_ranks).clamp(1, MIN_SHARDS));
     let weight = |ranks: &Vec<&RankSurvey>| ranks.iter().map(|rank| rank.calls + 1).sum();
     let mut graph = UnitGraph {

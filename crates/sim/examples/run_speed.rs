@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let events = built.plan.events() as f64;
     let tiles = || built.tiles.iter().flatten();
     let programs: usize =
-        tiles().map(|tile| ripplecast_tile::program_bytes(tile)).sum::<Result<_, _>>()?;
+        tiles().map(|tile| ripplecast_tile::Part::Program.end(tile)).sum::<Result<_, _>>()?;
     println!(
         "{:.1} M events in {} windows and {} shards; {:.2} bytes an event, {:.2} of them programs",
         events / 1e6,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{GraphPlan, WindowId, program_bytes};
+use ripplecast_tile::{GraphPlan, WindowId};
 
 use crate::{
     Checkpoint, Frame, Model, Outline, Output, Partition, Poll, Protocol, Read, Replayer, Scenario,
@@ -93,8 +93,8 @@ fn read_all<'a>(
     for read in reads {
         match joined.last_mut() {
             Some(last)
-                if (last.window, last.whole, last.shards.end)
-                    == (read.window, read.whole, read.shards.start) =>
+                if (last.window, last.part, last.shards.end)
+                    == (read.window, read.part, read.shards.start) =>
             {
                 last.shards.end = read.shards.end;
             }
@@ -157,15 +157,13 @@ impl MemoryGraph {
 }
 
 impl Source for MemoryGraph {
-    fn read(&self, Read { window, shards, whole }: &Read) -> Result<Vec<Bytes>, SimError> {
+    fn read(&self, Read { window, shards, part }: &Read) -> Result<Vec<Bytes>, SimError> {
         let tiles = self
             .tiles
             .get(window.index())
             .and_then(|all| all.get(shards.start as usize..shards.end as usize));
-        let part = |tile: &Bytes| {
-            Ok(if *whole { tile.clone() } else { tile.slice(..program_bytes(tile)?) })
-        };
-        tiles.ok_or(SimError::Inconsistent("no such tile"))?.iter().map(part).collect()
+        let cut = |tile: &Bytes| Ok(tile.slice(..part.end(tile)?));
+        tiles.ok_or(SimError::Inconsistent("no such tile"))?.iter().map(cut).collect()
     }
 
     fn checkpoint(&self, window: WindowId) -> Option<Checkpoint> {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ripplecast_tile::program::{LANES, Mask};
-use ripplecast_tile::{Evidence, GraphPlan, Network, Parameter, RegionId, ShardId, WindowId};
+use ripplecast_tile::{Evidence, GraphPlan, Network, Parameter, Part, RegionId, ShardId, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::digest::draw;
@@ -221,6 +221,12 @@ impl Model {
     /// The latest window, up to this one, that needs nothing from the past but the time.
     pub fn fresh_start(&self, window: WindowId) -> WindowId {
         WindowId(self.fresh_starts[self.fresh_starts.partition_point(|&at| at <= window.0) - 1])
+    }
+
+    /// The last part of a tile that its rules need.
+    pub(crate) fn part(&self, window: WindowId, shard: ShardId) -> Part {
+        let changes = |own: &Rules| own.changes_an_event(&self.plan, window, shard);
+        if self.variants.iter().any(changes) { Part::Detail } else { Part::Program }
     }
 
     /// Whether it changes only ranks that rules select, and not every message or call.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
+use ripplecast_tile::{GraphPlan, Part, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::Nanos;
 
 use crate::{
@@ -66,8 +66,10 @@ impl Replayer {
     }
 
     pub fn tile(&self, window: WindowId, shard: ShardId) -> Result<Tile, SimError> {
-        let tile =
-            self.source.read(&Read { window, shards: shard.0..shard.0 + 1, whole: true })?.pop();
+        let tile = self
+            .source
+            .read(&Read { window, shards: shard.0..shard.0 + 1, part: Part::Detail })?
+            .pop();
         Ok(Tile::decode(&tile.ok_or(SimError::Inconsistent("no such tile"))?)?)
     }
 

@@ -1,4 +1,4 @@
-//! The bytes of a tile: a format version, the size of its program, the program, and its detail.
+//! The bytes of a tile: a format version, where its first two [`Part`]s end, and the parts.
 //!
 //! The program is its compressed wiring, the shards of its inlets and outlets, and its times. A tile
 //! that decodes has every index in range.
@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::column::take;
@@ -15,7 +16,8 @@ use crate::packed::{push_all, take_all};
 use crate::{Detail, Inlet, Inputs, Outlet, Program, ShardId, Tile, Wiring};
 
 const VERSION: u8 = 2;
-const HEAD_BYTES: usize = 5;
+const HEAD_BYTES: usize = 9;
+const CUT_SHORT: TileError = TileError::Damaged("it is cut short");
 const MAX_PLAIN_BYTES: usize = 1 << 28;
 
 thread_local! {
@@ -43,20 +45,38 @@ pub(crate) fn begin_program(wiring: &Wiring, tile: &Tile) -> Vec<u8> {
     bytes
 }
 
-/// Notes that the bytes so far are the program.
-pub(crate) fn end_program(bytes: &mut [u8]) {
-    let size = (bytes.len() as u32).to_le_bytes();
-    bytes[1..HEAD_BYTES].copy_from_slice(&size);
+/// The parts of a stored tile, in order. Whoever reads one reads those before it too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Part {
+    Program,
+    Inputs,
+    Detail,
 }
 
-/// How many of an encoded tile's first bytes are its program.
-pub fn program_bytes(tile: &[u8]) -> Result<usize, TileError> {
-    let head = take(&mut &*tile, HEAD_BYTES)?;
-    let size = u32::from_le_bytes([head[1], head[2], head[3], head[4]]) as usize;
-    match head[0] {
-        VERSION if (HEAD_BYTES..=tile.len()).contains(&size) => Ok(size),
-        VERSION => Err(TileError::Damaged("it is cut short")),
-        other => Err(TileError::Version(other)),
+impl Part {
+    pub const ALL: [Self; 3] = [Self::Program, Self::Inputs, Self::Detail];
+
+    /// Notes that it ends with the bytes so far.
+    pub(crate) fn close(self, bytes: &mut [u8]) {
+        let size = (bytes.len() as u32).to_le_bytes();
+        bytes[1..HEAD_BYTES].as_chunks_mut().0[self as usize] = size;
+    }
+
+    /// Where it ends in an encoded tile.
+    pub fn end(self, tile: &[u8]) -> Result<usize, TileError> {
+        let (&version, ends) = take(&mut &*tile, HEAD_BYTES)?.split_first().expect("it has bytes");
+        let end = ends.as_chunks().0.get(self as usize);
+        match end.map_or(tile.len(), |&end| u32::from_le_bytes(end) as usize) {
+            _ if version != VERSION => Err(TileError::Version(version)),
+            end if (HEAD_BYTES..=tile.len()).contains(&end) => Ok(end),
+            _ => Err(CUT_SHORT),
+        }
+    }
+
+    /// Its bytes, without those of the parts before it.
+    pub fn own(self, tile: &[u8]) -> Result<&[u8], TileError> {
+        let before = Self::ALL[..self as usize].last();
+        tile.get(before.map_or(Ok(0), |part| part.end(tile))?..self.end(tile)?).ok_or(CUT_SHORT)
     }
 }
 
@@ -74,7 +94,7 @@ pub struct Decoder {
 impl Decoder {
     /// Takes a whole tile, or only its program.
     pub fn program(&mut self, shard: ShardId, tile: &Bytes) -> Result<Program, TileError> {
-        let mut rest = &tile[HEAD_BYTES.min(tile.len())..program_bytes(tile)?];
+        let mut rest = &tile[HEAD_BYTES.min(tile.len())..Part::Program.end(tile)?];
         let size = 8 + frame(&mut { rest })?.0.len();
         let wiring = self.wiring(shard, take(&mut rest, size)?)?;
         let count = wiring.inlets.len() + wiring.outlets.len();
@@ -113,12 +133,12 @@ impl Decoder {
 
     pub fn inputs(&mut self, shard: ShardId, tile: &Bytes) -> Result<(Program, Inputs), TileError> {
         let program = self.program(shard, tile)?;
-        let inputs = Inputs::read(&program, &tile[program_bytes(tile)?..])?;
+        let inputs = Inputs::read(&program, Part::Inputs.own(tile)?)?;
         Ok((program, inputs))
     }
 
     pub fn detail(&mut self, shard: ShardId, tile: &Bytes) -> Result<Detail, TileError> {
-        Detail::read(self.program(shard, tile)?, &tile[program_bytes(tile)?..])
+        Detail::read(self.program(shard, tile)?, Part::Detail.own(tile)?)
     }
 }
 

@@ -1,20 +1,17 @@
-//! What a stored tile holds beyond its program: single events, and how the recording entered it.
+//! What a stored tile holds beyond its program: single events.
 //!
 //! Nothing is stored twice. The program has the wiring and each piece's length, so this has the
 //! actions and how a piece divides among its events.
 
-use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{compress, decompress};
-use crate::column::{from_deltas, narrow, take, to_deltas, widen};
+use crate::column::{narrow, widen};
 use crate::packed::{PADDING, push_all, take_all};
 use crate::program::Code;
 use crate::times::{Order, Pieces, set_lengths};
 use crate::tracks::{self, FLAG_BITS, Start, Values, each_lane};
-use crate::{
-    Action, Arrival, Durations, Phase, Program, RegionId, Seen, Span, Tile, TileError, Track,
-};
+use crate::{Action, Durations, Phase, Program, Seen, Span, Tile, TileError, Track};
 
 /// No length in a tile is longer, so that sums of them cannot overflow.
 const MAX_NS: i64 = 1 << 62;
@@ -36,21 +33,10 @@ impl Lengths {
     }
 }
 
-/// How the recording entered a tile. With it, the tile can be replayed by itself.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Inputs {
-    /// For each track, the end of its previous entry.
-    pub began: Vec<Nanos>,
-    /// The carried slots, and then those of the inlets.
-    pub slots: Vec<Arrival>,
-}
-
 #[derive(Serialize, Deserialize)]
 struct Tables {
     actions: Vec<Action>,
     seen: Vec<Vec<Seen>>,
-    /// The inputs that bring joins. Whose they are depends on the times, and so is stored with those.
-    joins: Vec<u32>,
 }
 
 /// A whole stored tile.
@@ -80,35 +66,15 @@ fn lists_of(pieces: &Pieces, actions: usize) -> Vec<u32> {
 #[derive(Debug)]
 pub(crate) struct Template {
     compressed: Vec<u8>,
-    /// For each input, the tile's slot.
-    inputs: Vec<u32>,
-    /// The slots of those that bring joins.
-    joins: Vec<u32>,
     lists: Vec<u32>,
 }
 
 impl Template {
-    /// Each of `inputs` is one of the `slots`, and whether it brings a join.
-    pub fn new(
-        (tile, flags): (&Tile, &[u8]),
-        pieces: &Pieces,
-        inputs: &[(u32, bool)],
-        slots: &[Arrival],
-    ) -> Self {
-        let joins = (0..).zip(inputs).filter(|(_, input)| input.1);
-        let (numbers, joins) = joins.map(|(number, input)| (number, input.0)).unzip();
-        let tables =
-            Tables { actions: tile.actions.clone(), seen: tile.seen.clone(), joins: numbers };
+    pub fn new(tile: &Tile, flags: &[u8], pieces: &Pieces) -> Self {
+        let tables = Tables { actions: tile.actions.clone(), seen: tile.seen.clone() };
         let mut plain = postcard::to_stdvec(&tables).expect("tables serialise");
-        let origins = inputs.iter().map(|&(slot, is_join)| match slots[slot as usize] {
-            _ if is_join => (0, 0),
-            Arrival { rank, region, .. } => (rank.0, region.0),
-        });
-        let (ranks, regions): (Vec<_>, _) = origins.unzip();
         let flagged = |(action, &flags): (&u32, &u8)| action << FLAG_BITS | u32::from(flags);
-        let columns: [Vec<u32>; 5] = [
-            to_deltas(&ranks),
-            regions,
+        let columns: [Vec<u32>; 3] = [
             tile.tracks.iter().map(|track| track.seen).collect(),
             tile.spans.iter().map(|span| span.entries).collect(),
             tile.action.iter().zip(flags).map(flagged).collect(),
@@ -116,29 +82,16 @@ impl Template {
         columns.iter().for_each(|column| narrow(column, &mut plain));
         let mut compressed = Vec::new();
         compress(&plain, &mut compressed);
-        let (inputs, lists) =
-            (inputs.iter().map(|input| input.0).collect(), lists_of(pieces, tile.actions.len()));
-        Self { compressed, inputs, joins, lists }
+        Self { compressed, lists: lists_of(pieces, tile.actions.len()) }
     }
 
     pub fn encode(
         &self,
         pieces: &Pieces,
         (mut parts_ns, piece_ns): (&[i64], &[i64]),
-        (began, slots): (&[Nanos], &[Arrival]),
         out: &mut Vec<u8>,
     ) {
         out.extend_from_slice(&self.compressed);
-        let inputs = self.inputs.iter().map(|&slot| slots[slot as usize].time.0);
-        let mut times: Vec<_> = began.iter().map(|time| time.0).chain(inputs).collect();
-        let origin_ns = times.iter().copied().min().unwrap_or(0);
-        out.extend(origin_ns.to_le_bytes());
-        times.iter_mut().for_each(|ns| *ns -= origin_ns);
-        push_all(&times, out);
-        let joins = self.joins.iter().map(|&slot| slots[slot as usize]);
-        push_all(&Vec::from_iter(joins.clone().map(|join| join.rank.0.into())), out);
-        push_all(&Vec::from_iter(joins.map(|join| join.region.0.into())), out);
-
         let (mut next, mut actions) = (self.lists.clone(), pieces.actions.iter());
         let mut folded = vec![0; next[next.len() - 1] as usize];
         for (&size, &whole_ns) in pieces.sizes.iter().zip(piece_ns) {
@@ -160,61 +113,15 @@ impl Template {
     }
 
     pub fn bytes(&self) -> usize {
-        self.compressed.len() + 4 * (self.inputs.len() + self.joins.len() + self.lists.len())
-    }
-}
-
-/// The detail's bytes, read as far as the end of the inputs.
-struct Reader<'a> {
-    tables: Tables,
-    /// The columns that follow those of the inputs.
-    columns: Vec<u8>,
-    stream: &'a [u8],
-    inputs: Inputs,
-}
-
-impl<'a> Reader<'a> {
-    fn new(program: &Program, mut stream: &'a [u8]) -> Result<Self, TileError> {
-        let (wiring, plain) = (&program.wiring, decompress(&mut stream)?);
-        let (tables, mut columns) = postcard::take_from_bytes::<Tables>(&plain).or(Err(DAMAGED))?;
-        let (mut ranks, mut regions) = (from_deltas(widen(&mut columns)?), widen(&mut columns)?);
-        let origin_ns = i64::from_le_bytes(take(&mut stream, 8)?.as_chunks().0[0]);
-        let count = (wiring.first_join_slot() - wiring.posts) as usize;
-        let times = take_all(&mut stream, wiring.tracks as usize + count);
-        if [ranks.len(), regions.len(), times.len()]
-            != [count, count, wiring.tracks as usize + count]
-        {
-            return Err(DAMAGED);
-        }
-        for column in [&mut ranks, &mut regions] {
-            for (&join, value) in tables.joins.iter().zip(take_all(&mut stream, tables.joins.len()))
-            {
-                *column.get_mut(join as usize).ok_or(DAMAGED)? = value as u32;
-            }
-        }
-        let mut times = times.into_iter().map(|ns| Nanos(ns.wrapping_add(origin_ns)));
-        let began = times.by_ref().take(wiring.tracks as usize).collect();
-        let slots = (times.zip(ranks).zip(regions))
-            .map(|((time, rank), region)| Arrival {
-                time,
-                rank: RankId(rank),
-                region: RegionId(region),
-            })
-            .collect();
-        Ok(Self { tables, columns: columns.to_vec(), stream, inputs: Inputs { began, slots } })
-    }
-}
-
-impl Inputs {
-    pub(crate) fn read(program: &Program, bytes: &[u8]) -> Result<Self, TileError> {
-        Ok(Reader::new(program, bytes)?.inputs)
+        self.compressed.len() + 4 * self.lists.len()
     }
 }
 
 impl Detail {
-    pub(crate) fn read(program: Program, bytes: &[u8]) -> Result<Self, TileError> {
-        let Reader { tables, columns, mut stream, .. } = Reader::new(&program, bytes)?;
-        let (wiring, columns) = (&*program.wiring, &mut columns.as_slice());
+    pub(crate) fn read(program: Program, mut stream: &[u8]) -> Result<Self, TileError> {
+        let plain = decompress(&mut stream)?;
+        let (tables, mut columns) = postcard::take_from_bytes::<Tables>(&plain).or(Err(DAMAGED))?;
+        let (wiring, columns) = (&*program.wiring, &mut columns);
         let (seen, entries, flagged) = (widen(columns)?, widen(columns)?, widen(columns)?);
         let starts = tracks::starts_of(&wiring.instructions, wiring.tracks as usize);
         let order = Order::of(&wiring.instructions, &starts);

@@ -3,7 +3,8 @@
 //! The graph is cut into shards of ranks and windows of recorded time, and a [`Tile`] is one shard
 //! in one window. Nothing in a window depends on a later one. The build hands a window's tiles to
 //! [`encode_window`], which schedules and contracts them. A stored tile is then a [`Program`], which
-//! is all that most runs read, followed by the [`Detail`] that brings back single events.
+//! is all that most runs read, followed by its recorded [`Inputs`] and the [`Detail`] that
+//! brings back single events.
 
 mod check;
 mod codec;
@@ -11,6 +12,7 @@ pub mod column;
 mod contract;
 mod detail;
 mod evidence;
+mod inputs;
 mod loggps;
 pub mod packed;
 mod plan;
@@ -23,10 +25,11 @@ mod times;
 mod tracks;
 mod wiring;
 
-pub use codec::{Decoder, TileError, program_bytes};
+pub use codec::{Decoder, Part, TileError};
 pub use column::Durations;
-pub use detail::{Detail, Inputs, Lengths};
+pub use detail::{Detail, Lengths};
 pub use evidence::{Evidence, Parameter};
+pub use inputs::Inputs;
 pub use loggps::{LogGps, Network};
 pub use plan::{
     GraphPlan, NodeInfo, Phase, RegionId, RegionInfo, Shard, ShardId, StepGroup, Window, WindowId,

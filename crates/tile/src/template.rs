@@ -7,14 +7,14 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_trace::Nanos;
 
-use crate::codec::{begin_program, end_program};
+use crate::codec::{Part, begin_program};
 use crate::contract::contract;
 use crate::program::Code;
 use crate::schedule::{Schedule, schedule};
 use crate::slots::{Filled, Slots};
 use crate::times::{Order, Pieces, set_lengths};
 use crate::tracks::{Tracks, Values};
-use crate::{Arrival, Lengths, Recorded, Tile, TileError, detail};
+use crate::{Arrival, Lengths, Recorded, Tile, TileError, detail, inputs};
 
 /// All that differs between tiles of one structure. The same gaps must be empty.
 #[derive(Debug)]
@@ -47,6 +47,7 @@ pub struct TileTemplate {
     links: usize,
     /// As in the [`Tile`].
     pub edge_link: Vec<u32>,
+    inputs: inputs::Template,
     detail: detail::Template,
 }
 
@@ -84,7 +85,11 @@ impl WindowTemplate {
     pub fn bytes(&self) -> usize {
         let of_tile = |tile: &TileTemplate| {
             let lists = 8 * tile.waits.len() + 4 * tile.edge_link.len() + tile.head.len();
-            lists + tile.pieces.bytes() + tile.order.bytes() + tile.detail.bytes()
+            lists
+                + tile.pieces.bytes()
+                + tile.order.bytes()
+                + tile.inputs.bytes()
+                + tile.detail.bytes()
         };
         self.slots.bytes() + self.tiles.iter().map(of_tile).sum::<usize>()
     }
@@ -114,7 +119,8 @@ impl TileTemplate {
         let template = Self {
             head: begin_program(&wiring, tile),
             order: Order::of(&wiring.instructions, &tracks.starts),
-            detail: detail::Template::new((tile, &tracks.flags), &pieces, &inputs, slots),
+            inputs: inputs::Template::new(&inputs, slots),
+            detail: detail::Template::new(tile, &tracks.flags, &pieces),
             links: tile.links.len(),
             edge_link: tile.edge_link.clone(),
             pieces,
@@ -133,9 +139,11 @@ impl TileTemplate {
         let mut bytes = Vec::with_capacity(self.head.len() + 4 * parts_ns.len() + 256);
         bytes.extend_from_slice(&self.head);
         self.order.write(&link_ns, first_events, &values, &mut bytes);
-        end_program(&mut bytes);
+        Part::Program.close(&mut bytes);
+        self.inputs.encode(began, slots, &mut bytes);
+        Part::Inputs.close(&mut bytes);
         let lengths = (&parts_ns[..], &values[Code::Work as usize][..]);
-        self.detail.encode(&self.pieces, lengths, (began, slots), &mut bytes);
+        self.detail.encode(&self.pieces, lengths, &mut bytes);
         Bytes::copy_from_slice(&bytes)
     }
 }

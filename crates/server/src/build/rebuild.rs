@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ripplecast_api::TraceId;
 use ripplecast_graph::{BuildError, Seam, StretchReport, StretchSpec, WindowTiles};
 use ripplecast_net::{Lane, Payload, Request};
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -88,8 +88,10 @@ pub(super) async fn serve(
     let _turn = Turns::take(&server, graph.shelf(WindowId(first)).key(0)).await;
     let (shelf, last_shard) = (graph.shelf(window), graph.plan.shards.len() as u32 - 1);
     let is_ready = server.store.cache().contains(shelf.basis.owner(), shelf.key(last_shard));
-    if let Some(tiles) =
-        shelf.read(&server, shards.clone(), true).await.filter(|t| is_ready || !t.is_empty())
+    if let Some(tiles) = shelf
+        .read(&server, shards.clone(), Part::Detail)
+        .await
+        .filter(|t| is_ready || !t.is_empty())
     {
         return Ok(tiles);
     }

@@ -1,8 +1,8 @@
 //! Keeps tiles on their holders, and fetches them: from here, from a holder, or by a rebuild.
 //!
 //! A tile is filed under the seam that its window was built from. So tiles that came of a wrong
-//! guess are never found by anyone who has the graph's true seams. Its program and its detail are in
-//! different files, since most runs read only the first.
+//! guess are never found by anyone who has the graph's true seams. Its parts are in different
+//! files, since most runs read only the first.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,7 +16,7 @@ use ripplecast_graph::{BuildError, Seam, WindowTiles};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_sim::Read;
 use ripplecast_store::{CacheKey, Owner};
-use ripplecast_tile::{WindowId, program_bytes};
+use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +24,9 @@ use super::slices::Basis;
 use super::{Cell, Graph, Placement, api_error, blocking, holders, peers, rebuild, unwritable};
 use crate::Server;
 
-const TILE_KIND: u32 = u32::from_be_bytes(*b"tile");
-const DETAIL_KIND: u32 = u32::from_be_bytes(*b"detl");
+/// For each [`Part`].
+const KINDS: [u32; 3] =
+    [u32::from_be_bytes(*b"tile"), u32::from_be_bytes(*b"inpt"), u32::from_be_bytes(*b"detl")];
 const KEEP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Names the tiles of one window.
@@ -38,32 +39,32 @@ pub(super) struct Shelf {
 
 impl Shelf {
     pub fn key(&self, shard: u32) -> CacheKey {
-        let key = self.basis.key(TILE_KIND, self.window, shard);
+        let key = self.basis.key(KINDS[0], self.window, shard);
         CacheKey { b: key.b ^ self.seam.0, ..key }
     }
 
-    /// The tiles or only their programs, if all of them are on this server. It reads the disk.
-    fn read_here(&self, server: &Server, shards: Range<u32>, whole: bool) -> Option<Vec<Bytes>> {
+    /// The tiles as far as a part, if all of them are on this server. It reads the disk.
+    fn read_here(&self, server: &Server, shards: Range<u32>, part: Part) -> Option<Vec<Bytes>> {
         let get = |kind| {
             let keys = shards.clone().map(|shard| CacheKey { kind, ..self.key(shard) });
             server.store.cache().get_many(self.basis.owner(), &Vec::from_iter(keys))
         };
-        let programs = get(TILE_KIND)?;
-        if !whole {
-            return Some(programs);
-        }
-        let join = |(program, detail): (Bytes, Bytes)| [program, detail].concat().into();
-        Some(programs.into_iter().zip(get(DETAIL_KIND)?).map(join).collect())
+        let mut parts: Vec<_> =
+            KINDS[..=part as usize].iter().copied().map(get).collect::<Option<_>>()?;
+        let join = |tile: usize| {
+            Vec::from_iter(parts.iter().map(|all: &Vec<Bytes>| &*all[tile])).concat().into()
+        };
+        if parts.len() > 1 { Some((0..shards.len()).map(join).collect()) } else { parts.pop() }
     }
 
     pub async fn read(
         self,
         server: &Arc<Server>,
         shards: Range<u32>,
-        whole: bool,
+        part: Part,
     ) -> Option<Vec<Payload>> {
         let server = server.clone();
-        let tiles = blocking(move || self.read_here(&server, shards, whole)).await?;
+        let tiles = blocking(move || self.read_here(&server, shards, part)).await?;
         Some(tiles.into_iter().map(Payload).collect())
     }
 }
@@ -91,7 +92,7 @@ impl Request for KeepTiles {
 pub(super) struct GetTiles {
     shelf: Shelf,
     shards: Range<u32>,
-    whole: bool,
+    part: Part,
 }
 
 impl Request for GetTiles {
@@ -107,19 +108,16 @@ pub(super) async fn keep(
 ) -> Result<(), BuildError> {
     blocking(move || {
         let (cache, owner) = (server.store.cache(), shelf.basis.owner());
-        let mut parts = [Vec::new(), Vec::new()];
+        let mut parts = Part::ALL.map(|_| Vec::new());
         for (shard, Payload(tile)) in &tiles {
-            let size =
-                program_bytes(tile).map_err(|error| BuildError::Failed(error.to_string()))?;
-            let (key, (program, detail)) = (shelf.key(*shard), tile.split_at(size));
-            let own = [(CacheKey { kind: DETAIL_KIND, ..key }, detail), (key, program)];
-            for (list, (key, part)) in parts.iter_mut().zip(own) {
-                list.extend(
-                    (!part.is_empty() && !cache.contains(owner, key)).then_some((key, part)),
-                );
+            for ((list, part), kind) in parts.iter_mut().zip(Part::ALL).zip(KINDS) {
+                // A holder may be given only the first parts.
+                let own = part.own(tile).unwrap_or_default();
+                let key = CacheKey { kind, ..shelf.key(*shard) };
+                list.extend((!own.is_empty() && !cache.contains(owner, key)).then_some((key, own)));
             }
         }
-        let kept = parts.iter().try_for_each(|list| cache.put_many(owner, list));
+        let kept = parts.iter().rev().try_for_each(|list| cache.put_many(owner, list));
         kept.map_err(|error| unwritable(&server, &error))
     })
     .await
@@ -129,7 +127,7 @@ pub(super) async fn serve(
     server: Arc<Server>,
     request: GetTiles,
 ) -> Result<Option<Vec<Payload>>, BuildError> {
-    Ok(request.shelf.read(&server, request.shards, request.whole).await)
+    Ok(request.shelf.read(&server, request.shards, request.part).await)
 }
 
 /// Sends a window's tiles to their holders. A holder that is down goes without, since tiles can be
@@ -163,7 +161,7 @@ pub(super) async fn deliver(
 pub(crate) async fn forget_tiles(server: &Arc<Server>, trace: TraceId) {
     let server = server.clone();
     let free = move |kind| server.store.cache().free_kind(Owner::Trace(trace.0), kind);
-    blocking(move || [TILE_KIND, DETAIL_KIND].into_iter().for_each(free)).await;
+    blocking(move || KINDS.into_iter().for_each(free)).await;
 }
 
 impl Graph {
@@ -173,7 +171,7 @@ impl Graph {
 
     /// Encoded tiles, if this server has them all. It reads the disk.
     pub fn local(&self, server: &Server, read: &Read) -> Option<Vec<Bytes>> {
-        self.shelf(read.window).read_here(server, read.shards.clone(), read.whole)
+        self.shelf(read.window).read_here(server, read.shards.clone(), read.part)
     }
 
     /// One encoded tile for each shard.
@@ -208,15 +206,15 @@ impl Graph {
         &self,
         server: &Arc<Server>,
         cell: &Cell,
-        Read { window, shards, whole }: Read,
+        Read { window, shards, part }: Read,
     ) -> Result<Vec<Payload>, BuildError> {
         let shelf = self.shelf(window);
         if server.store.cache().contains(shelf.basis.owner(), shelf.key(shards.start))
-            && let Some(tiles) = shelf.read(server, shards.clone(), whole).await
+            && let Some(tiles) = shelf.read(server, shards.clone(), part).await
         {
             return Ok(tiles);
         }
-        let request = GetTiles { shelf, shards: shards.clone(), whole };
+        let request = GetTiles { shelf, shards: shards.clone(), part };
         let holders = cell.holders.iter().copied().filter(|&holder| holder != server.id);
         let rebuild = rebuild::fetch(server, self, window, shards.clone());
         let tiles = holders::ask_or(server, holders.collect(), &request, rebuild).await?;

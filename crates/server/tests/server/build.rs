@@ -10,7 +10,7 @@ use ripplecast_server::{Config, Server, build};
 use ripplecast_sim::Read;
 use ripplecast_store::Owner;
 use ripplecast_synth::{Pattern, Spec};
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::{ChunkSink, MemoryTrace, RankId, TraceBuilder};
 use tokio::task::block_in_place;
 
@@ -41,7 +41,8 @@ pub async fn assert_serves(server: &Arc<Server>, expected: &MemoryGraph) {
     assert!(*graph.plan == expected.plan);
     assert_eq!(build::summary(&trace).unwrap().health.messages, expected.report.messages);
     for (window, tiles) in (0..).zip(&expected.tiles) {
-        let read = Read { window: WindowId(window), shards: 0..tiles.len() as u32, whole: true };
+        let read =
+            Read { window: WindowId(window), shards: 0..tiles.len() as u32, part: Part::Detail };
         let fetched = graph.fetch(server, &read).await.unwrap();
         assert!(fetched == *tiles, "window {window} differs");
     }
@@ -114,7 +115,7 @@ async fn tiles_whose_holders_soon_return_are_not_rebuilt() {
     servers[0].control.until(|c| (c.jobs.is_empty() && c.voters.len() == 5).then_some(())).await;
     let graph = build::graph(&servers[0], id).await.unwrap();
     let cell = graph.placement.rows[0].cells[0].clone();
-    let read = Read { window: WindowId(0), shards: cell.shards, whole: true };
+    let read = Read { window: WindowId(0), shards: cell.shards, part: Part::Detail };
     let (holders, others): (Vec<_>, Vec<_>) =
         servers.into_iter().partition(|server| cell.holders.contains(&server.id));
     let asker = others[0].clone();
@@ -165,7 +166,7 @@ async fn the_tiles_of_a_deleted_trace_are_not_found() {
     let trace = ended(&server).await.id;
     let graph = build::graph(&server, trace).await.unwrap();
     server.control.propose(Command::DeleteTrace { by: Caller::admin(), trace }).await.unwrap();
-    let read = Read { window: WindowId(0), shards: 0..1, whole: true };
+    let read = Read { window: WindowId(0), shards: 0..1, part: Part::Detail };
     while graph.local(&server, &read).is_some() {
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }

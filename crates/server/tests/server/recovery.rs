@@ -12,7 +12,7 @@ use ripplecast_server::{Config, Server, build, run};
 use ripplecast_sim::Read;
 use ripplecast_store::Owner;
 use ripplecast_synth::{Pattern, Spec};
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::MemoryTrace;
 
 use crate::build::{assert_serves, ended, split, upload};
@@ -45,7 +45,7 @@ async fn rebuilt_tiles_return_to_all_their_holders() {
     let graph = build::graph(&servers[0], TraceId(1)).await.unwrap();
     let mut held = Vec::new();
     for cell in &graph.placement.rows[0].cells {
-        let read = Read { window: WindowId(0), shards: cell.shards.clone(), whole: true };
+        let read = Read { window: WindowId(0), shards: cell.shards.clone(), part: Part::Detail };
         for holder in servers.iter().filter(|server| cell.holders.contains(&server.id)) {
             held.push((holder, read.clone(), graph.local(holder, &read).unwrap()));
         }
@@ -72,7 +72,8 @@ async fn lost_tiles_come_back_whole_after_disks_that_took_no_writes() {
     // Filling a disk takes the right to mount. To a build, any write that fails is the same.
     caches.iter().for_each(|cache| std::fs::remove_dir_all(cache).unwrap());
     let graph = build::graph(&servers[0], TraceId(1)).await.unwrap();
-    let read = Read { window: WindowId(0), shards: 0..expected.tiles[0].len() as u32, whole: true };
+    let read =
+        Read { window: WindowId(0), shards: 0..expected.tiles[0].len() as u32, part: Part::Detail };
     match graph.fetch(&servers[0], &read).await {
         Ok(tiles) => assert!(tiles == expected.tiles[0]),
         Err(error) => {

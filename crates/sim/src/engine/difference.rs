@@ -16,7 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ripplecast_tile::program::Cut;
 use ripplecast_tile::{Arrival, Decoder, GraphPlan, Inputs, Phase, Program, RegionId, ShardId};
-use ripplecast_tile::{WaitKind, WindowId};
+use ripplecast_tile::{Part, WaitKind, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
@@ -481,7 +481,11 @@ impl Partition for Difference {
             self.begin_turn(&model)?;
         }
         while let Some(section) = self.section {
-            let read = |shard: ShardId| Read { window, shards: shard.0..shard.0 + 1, whole: true };
+            let read = |shard: ShardId| Read {
+                window,
+                shards: shard.0..shard.0 + 1,
+                part: model.part(window, shard).max(Part::Inputs),
+            };
             if (self.counts[0] + self.sleepers.len() as u64) * self.rarity > self.counts[1] {
                 return Err(SimError::TooWide);
             } else if self.unread().next().is_some() {

@@ -20,7 +20,7 @@ use std::ops::{AddAssign, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ripplecast_tile::{ShardId, TileError, WindowId};
+use ripplecast_tile::{Part, ShardId, TileError, WindowId};
 use serde::{Deserialize, Serialize};
 
 pub use baseline::Baseline;
@@ -86,8 +86,8 @@ pub enum Keeps {
 pub struct Read {
     pub window: WindowId,
     pub shards: Range<u32>,
-    /// If not, their programs will do.
-    pub whole: bool,
+    /// The last that is needed.
+    pub part: Part,
 }
 
 /// Consecutive windows, and how the partitions that simulate them share the shards.
@@ -133,14 +133,13 @@ impl Task {
     /// What a partition reads of a window, in the order of its shards.
     pub fn reads(&self, model: &Model, window: WindowId, partition: u32) -> Vec<Read> {
         let all_whole = self.keeps == Keeps::Detail || model.costs() == Costs::Model;
+        let least = if all_whole { Part::Detail } else { Part::Program };
         let mut reads = Vec::<Read>::new();
         for shard in self.shards(partition) {
-            let mut variants = model.variants.iter();
-            let whole = all_whole
-                || variants.any(|own| own.changes_an_event(model.plan(), window, ShardId(shard)));
+            let part = model.part(window, ShardId(shard)).max(least);
             match reads.last_mut() {
-                Some(last) if last.whole == whole => last.shards.end += 1,
-                _ => reads.push(Read { window, shards: shard..shard + 1, whole }),
+                Some(last) if last.part == part => last.shards.end += 1,
+                _ => reads.push(Read { window, shards: shard..shard + 1, part }),
             }
         }
         reads

@@ -7,7 +7,7 @@ use ripplecast_sim::{
     Checkpoint, Frame, MemoryGraph, Model, Partition, Poll, Protocol, Task, partition, run_task,
 };
 use ripplecast_synth::Pattern;
-use ripplecast_tile::{Tile, WindowId, program_bytes};
+use ripplecast_tile::{Part, Tile, WindowId};
 
 use crate::support::{generated, laid_out, read, scenario, tiles};
 
@@ -31,16 +31,16 @@ fn recording(pattern: Pattern) -> (MemoryGraph, Arc<Model>) {
 /// The tile with damage inside the compressed structure of its program or of its detail, which zstd
 /// would mostly notice.
 fn damaged_inside(good: &[u8], rng: &mut Rng) -> Vec<u8> {
-    let program = program_bytes(good).unwrap();
-    let at = if rng.bool() { 5 } else { program };
+    let ends = [Part::Program, Part::Inputs].map(|part| part.end(good).unwrap());
+    let at = if rng.bool() { 9 } else { ends[1] };
     let size = u32::from_le_bytes(good[at + 4..at + 8].try_into().unwrap()) as usize;
     let (structure, rest) = good[at + 8..].split_at(size);
     let plain = damaged(&zstd::decode_all(structure).unwrap(), rng);
     let structure = zstd::bulk::compress(&plain, 1).unwrap();
     let sizes = [plain.len(), structure.len()].map(|size| (size as u32).to_le_bytes());
-    let program = if at < program { program + structure.len() - size } else { program } as u32;
-    [&good[..1], &program.to_le_bytes(), &good[5..at], sizes.as_flattened(), &structure, rest]
-        .concat()
+    let ends = ends.map(|end| if at < end { end + structure.len() - size } else { end } as u32);
+    let ends = ends.map(u32::to_le_bytes);
+    [&good[..1], ends.as_flattened(), &good[9..at], sizes.as_flattened(), &structure, rest].concat()
 }
 
 #[test]

@@ -7,7 +7,9 @@
 use std::collections::{HashMap, HashSet};
 
 use ripplecast_sim::{Digest, MemoryGraph, Model, Read, Scenario, Source};
-use ripplecast_tile::{Action, GraphPlan, Link, LinkKind, LogGps, Network, Phase, Tile, WindowId};
+use ripplecast_tile::{
+    Action, GraphPlan, Link, LinkKind, LogGps, Network, Part, Phase, Tile, WindowId,
+};
 use ripplecast_trace::{Op, RankId, Step};
 
 #[derive(Clone, Debug, Default)]
@@ -249,7 +251,7 @@ impl Oracle<'_> {
             }
         }
         self.values = carried;
-        let read = Read { window, shards: 0..self.plan.shards.len() as u32, whole: true };
+        let read = Read { window, shards: 0..self.plan.shards.len() as u32, part: Part::Detail };
         self.tiles =
             graph.read(&read).unwrap().iter().map(|tile| Tile::decode(tile).unwrap()).collect();
         for (shard, tile) in self.tiles.iter().enumerate() {

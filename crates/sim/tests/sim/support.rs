@@ -4,7 +4,7 @@ use bytes::Bytes;
 use ripplecast_graph::{Tuning, build_in_memory_with};
 use ripplecast_sim::{LocalRun, MemoryGraph, Read, Scenario, Source};
 use ripplecast_synth::{Pattern, Spec};
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::MemoryTrace;
 
 use crate::oracle::Timeline;
@@ -22,7 +22,9 @@ pub fn laid_out(trace: &MemoryTrace, window_events: Option<u64>, joined: usize) 
 }
 
 pub fn tiles(graph: &MemoryGraph, window: WindowId) -> Vec<Bytes> {
-    graph.read(&Read { window, shards: 0..graph.plan.shards.len() as u32, whole: true }).unwrap()
+    graph
+        .read(&Read { window, shards: 0..graph.plan.shards.len() as u32, part: Part::Detail })
+        .unwrap()
 }
 
 pub fn read(graph: &MemoryGraph, reads: &[Read]) -> Vec<Bytes> {
