@@ -1,10 +1,11 @@
 """Injects faults into real MPI programs, and scores what Ripplecast says of them.
 
-    inject.py record RIPPLECAST FOLDER FIRST_SEED..LAST_SEED [FIRST_CORE]
+    inject.py record RIPPLECAST FOLDER FIRST_SEED..LAST_SEED [FIRST_CORE..LAST_CORE]
     inject.py score RIPPLECAST FOLDER
 
-`record` leaves a spool and a truth.json for each seed in FOLDER, and asks nothing. It uses eight
-cores. `score` has `ripplecast-judge`, which must lie beside RIPPLECAST, ask about each of them.
+`record` leaves a spool and a truth.json for each seed in FOLDER, and asks nothing. Ranks are pinned to
+the cores given, 0..5 by default, and a job has no more ranks than that.
+`score` has `ripplecast-judge`, which must lie beside RIPPLECAST, ask about each of them.
 Needs Debian's gromacs, lammps, libpetsc-real-dev, nwchem-openmpi, quantum-espresso and
 quantum-espresso-data.
 """
@@ -158,11 +159,11 @@ def prepare(folder: Path) -> None:
     run(f"gmx -nobackup grompp -f {HERE}/water.mdp -c water.gro -p water.top -o water.tpr")
 
 
-def record(ripplecast: str, folder: Path, seed: int, first_core: int) -> dict[str, Any]:
+def record(ripplecast: str, folder: Path, seed: int, cores: range) -> dict[str, Any]:
     """Any twenty seeds in a row give each fault in each program."""
     draw, work = random.Random(seed), folder / "work"
     program, fault = list(PROGRAMS)[seed % len(PROGRAMS)], FAULTS[seed % len(FAULTS)]
-    ranks = draw.choice([4, 4, 6])
+    ranks = min(draw.choice([4, 4, 6]), len(cores))
     victim, spool = draw.randrange(ranks), folder / str(seed) / "spool"
     for old in work, spool.parent:
         shutil.rmtree(old, ignore_errors=True)
@@ -170,7 +171,7 @@ def record(ripplecast: str, folder: Path, seed: int, first_core: int) -> dict[st
     variables = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "INJECT_LOG": "log"}
     if fault is output:
         variables["INJECT_OUTPUT"] = f"{victim} {draw.randint(400, 700)} {draw.randint(200, 300)}"
-    pin = f'exec taskset -c $(({first_core} + $OMPI_COMM_WORLD_RANK)) "$@"'
+    pin = f'exec taskset -c $(({cores.start} + $OMPI_COMM_WORLD_RANK)) "$@"'
     words = [ripplecast, "record", "--name", "t", "--offline", "--spool", str(spool), "--"]
     words += [*LAUNCHER.split(), "-n", str(ranks), "sh", "-c"]
     words += [f"LD_PRELOAD={folder}/output.so:$LD_PRELOAD {pin}", "sh", *PROGRAMS[program].split()]
@@ -203,12 +204,11 @@ def record(ripplecast: str, folder: Path, seed: int, first_core: int) -> dict[st
     }
 
 
-def record_all(ripplecast: str, folder: Path, seeds: range, first_core: int) -> None:
-    os.sched_setaffinity(0, range(first_core, first_core + 8))
+def record_all(ripplecast: str, folder: Path, seeds: range, cores: range) -> None:
     prepare(folder)
     for seed in seeds:
         for attempt in range(1, 6):
-            truth = record(ripplecast, folder, seed, first_core)
+            truth = record(ripplecast, folder, seed, cores)
             if truth["lost_ns"] > DOMINANCE * truth["machine_ns"]:
                 text = json.dumps(truth | {"attempts": attempt})
                 (folder / str(seed) / "truth.json").write_text(text)
@@ -246,14 +246,18 @@ def score_all(ripplecast: str, folder: Path) -> None:
     print(f"{repeated} recordings were made again because the machine was busy.")
 
 
+def inclusive(text: str) -> range:
+    first, last = map(int, text.split(".."))
+    return range(first, last + 1)
+
+
 def main() -> None:
     if len(sys.argv) < 4 or (sys.argv[1] == "record") != (len(sys.argv) > 4):
         sys.exit(__doc__)
     ripplecast, folder = str(Path(sys.argv[2]).resolve()), Path(sys.argv[3]).resolve()
     if sys.argv[1] == "record":
-        first, last = map(int, sys.argv[4].split(".."))
-        first_core = int(sys.argv[5]) if len(sys.argv) > 5 else 0
-        record_all(ripplecast, folder, range(first, last + 1), first_core)
+        cores = sys.argv[5] if len(sys.argv) > 5 else "0..5"
+        record_all(ripplecast, folder, inclusive(sys.argv[4]), inclusive(cores))
     else:
         score_all(ripplecast, folder)
 

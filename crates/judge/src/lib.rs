@@ -34,5 +34,5 @@ pub use machine::Machine;
 pub use product::Product;
 pub use program::Program;
 pub use real::{Interpreter, Mpi};
-pub use score::{Outcome, Report, Truth, examine};
+pub use score::{Answers, Outcome, Report, Truth, examine};
 pub use table::Table;

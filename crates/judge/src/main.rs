@@ -57,7 +57,7 @@ fn main() -> Result<ExitCode> {
             let truth = serde_json::from_str(&truth).context("the truth does not parse")?;
             let product = Product::start(&ripplecast)?;
             product.ask(&["import", &trace.canonicalize()?.to_string_lossy(), "--name", "t"])?;
-            println!("{}", serde_json::to_string(&examine(&product, "t", &truth))?);
+            println!("{}", serde_json::to_string(&examine(&product.about("t"), &truth))?);
             return Ok(ExitCode::SUCCESS);
         }
     };

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::Table;
+use crate::{Answers, Table};
 
 pub struct Product {
     binary: PathBuf,
@@ -51,6 +51,11 @@ impl Product {
         Ok(self.run(words)?.0)
     }
 
+    /// What it says of the trace with this name.
+    pub fn about<'a>(&'a self, name: &'a str) -> impl Answers {
+        About(self, name)
+    }
+
     pub(crate) fn import(&self, table: &Table, name: &str) -> Result<Value> {
         let file = tempfile::Builder::new().suffix(".csv").tempfile_in(self.folder())?;
         table.save(file.path())?;
@@ -61,6 +66,24 @@ impl Product {
     pub(crate) fn predict(&self, name: &str, scenario: &[String]) -> Result<i64> {
         let (run, _) = self.run(&[&["run".to_owned(), name.to_owned()], scenario].concat())?;
         run["against_recording"]["total"]["change_ns"].as_i64().context("a run with no total")
+    }
+}
+
+struct About<'a>(&'a Product, &'a str);
+
+impl Answers for About<'_> {
+    fn steps(&self) -> Result<Value> {
+        self.0.ask(&["steps", self.1])
+    }
+
+    fn stalls(&self) -> Result<Value> {
+        self.0.ask(&["stalls", self.1])
+    }
+
+    fn why(&self, step: u32, rank: Option<u32>) -> Result<Value> {
+        let (step, rank) = (format!("--step={step}"), rank.map(|rank| format!("--rank={rank}")));
+        let words: Vec<_> = ["why", self.1, &step].into_iter().chain(rank.as_deref()).collect();
+        self.0.ask(&words)
     }
 }
 

@@ -8,7 +8,6 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::Product;
 use crate::generate::START_UP;
 
 /// From best to worst.
@@ -84,33 +83,33 @@ impl Report {
     }
 }
 
-pub fn examine(product: &Product, trace: &str, truth: &Truth) -> Report {
+/// Answers about one trace, as the command line gives them in JSON.
+pub trait Answers {
+    fn steps(&self) -> Result<Value>;
+    fn stalls(&self) -> Result<Value>;
+    fn why(&self, step: u32, rank: Option<u32>) -> Result<Value>;
+}
+
+pub fn examine(trace: &impl Answers, truth: &Truth) -> Report {
     let mut report = Report::default();
-    if let Err(error) = ask(product, trace, truth, &mut report) {
+    if let Err(error) = ask(trace, truth, &mut report) {
         report.add(Outcome::CannotTell, format!("{error:#}"));
     }
     report
 }
 
-fn ask(product: &Product, trace: &str, truth: &Truth, report: &mut Report) -> Result<()> {
-    let (outcome, answer) = truth.of_stalls(&product.ask(&["stalls", trace])?);
+fn ask(trace: &impl Answers, truth: &Truth, report: &mut Report) -> Result<()> {
+    let (outcome, answer) = truth.of_stalls(&trace.stalls()?);
     report.add(outcome, format!("stalls: {answer}"));
-    for step in truth.ask.steps(list(&product.ask(&["steps", trace])?["steps"])) {
-        let why = product.ask(&["why", trace, "--step", &step.to_string()])?;
+    for step in truth.ask.steps(list(&trace.steps()?["steps"])) {
+        let why = trace.why(step, None)?;
         if !blames_start_up(&why) {
             report.add(truth.of_why(&why), format!("why --step {step}: {}", why["answer"]));
         }
         report.gains.push((step, why["origin"]["gain_ns"].as_i64()));
     }
     if let Some((step, rank)) = truth.wait {
-        let why = product.ask(&[
-            "why",
-            trace,
-            "--step",
-            &step.to_string(),
-            "--rank",
-            &rank.to_string(),
-        ])?;
+        let why = trace.why(step, Some(rank))?;
         report
             .add(truth.of_why(&why), format!("why --step {step} --rank {rank}: {}", why["answer"]));
     }

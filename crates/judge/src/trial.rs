@@ -7,7 +7,8 @@ use anyhow::{Context, Result};
 use crate::real::listing;
 use crate::score::{Ask, list};
 use crate::{
-    Case, Disguise, Fault, Interpreter, Outcome, Product, Report, Shape, examine, execute,
+    Case, Disguise, Fault, Interpreter, Outcome, Product, Report, Shape, Table, Truth, examine,
+    execute,
 };
 
 #[derive(Debug, Default)]
@@ -108,12 +109,23 @@ pub fn disguise_of(seed: u64) -> Disguise {
     Disguise::ALL[seed as usize % Disguise::ALL.len()]
 }
 
+/// A seed's table in its disguise. If that keeps the marks, the same steps are asked about.
+pub fn disguised(seed: u64, case: &Case, plain: &Report) -> (Table, Truth) {
+    let marked = disguise_of(seed) != Disguise::HiddenMarks;
+    let (mut table, mut truth) = (case.disturbed.table.clone(), case.truth(marked));
+    disguise_of(seed).apply(seed, &mut table, &mut truth);
+    if marked && case.program.shape != Shape::Farm {
+        truth.ask = Ask::Steps(plain.gains.iter().map(|&(step, _)| step).collect());
+    }
+    (table, truth)
+}
+
 /// The program under the executor: as it is, in one disguise, and predicted from its clean run.
 pub fn simulated(product: &Product, seed: u64) -> Trial {
     let case = Case::simulated(seed);
     Trial::attempt(seed, &case, product, |trial, [disturbed, disguised, undisturbed]| {
         product.import(&case.disturbed.table, disturbed)?;
-        let plain = examine(product, disturbed, &case.truth(true));
+        let plain = examine(&product.about(disturbed), &case.truth(true));
         trial.take("plain", &plain);
         check_step_times(trial, product, &case, disturbed)?;
         try_disguise(trial, product, &case, disguised, &plain)?;
@@ -170,12 +182,8 @@ fn try_disguise(
 ) -> Result<()> {
     let disguise = disguise_of(trial.seed);
     let marked = disguise != Disguise::HiddenMarks;
-    let (mut table, mut truth) = (case.disturbed.table.clone(), case.truth(marked));
-    disguise.apply(trial.seed, &mut table, &mut truth);
     let has_marks = marked && case.program.shape != Shape::Farm;
-    if has_marks {
-        truth.ask = Ask::Steps(plain.gains.iter().map(|&(step, _)| step).collect());
-    }
+    let (table, truth) = disguised(trial.seed, case, plain);
     let found = product.import(&table, name)?["steps"].as_u64().unwrap_or(0) as u32;
     if !marked && case.program.shape != Shape::Farm {
         let is_right = case.program.groups.iter().any(|group| group.steps.abs_diff(found) <= 2);
@@ -185,7 +193,7 @@ fn try_disguise(
             trial.complaints.push(format!("steps: {found} are found, of {steps}"));
         }
     }
-    let report = examine(product, name, &truth);
+    let report = examine(&product.about(name), &truth);
     trial.take(&format!("{disguise:?}"), &report);
     let gain_moved = has_marks
         && plain.gains.iter().zip(&report.gains).any(|(before, after)| match (before.1, after.1) {
@@ -240,8 +248,10 @@ pub fn real(product: &Product, interpreter: &Interpreter, seed: u64) -> Trial {
                 _ => Ask::Middle,
             };
         }
-        trial
-            .take(if marked { "marked" } else { "unmarked" }, &examine(product, disturbed, &truth));
+        trial.take(
+            if marked { "marked" } else { "unmarked" },
+            &examine(&product.about(disturbed), &truth),
+        );
         if marked && case.program.shape != Shape::Farm {
             let elapsed =
                 |printed: &str| numbers(printed, "elapsed_ns").pop().context("no time printed");

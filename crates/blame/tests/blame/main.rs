@@ -4,6 +4,7 @@ mod carriers;
 mod decoys;
 mod frequent;
 mod job;
+mod judged;
 mod layout;
 mod real;
 mod seeded;
