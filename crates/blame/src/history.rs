@@ -74,6 +74,9 @@ pub(crate) struct Yardstick {
 
 pub(crate) struct History<'a> {
     run: &'a Run,
+    /// Whether time is known to be lost. Work is then held to its shortest group of lengths, since
+    /// a rank's steps need not line up with the steps that its stalls lengthen.
+    pub is_strict: bool,
     /// By rank, phase, and the first window read.
     profiles: FxHashMap<(RankId, Phase, u32), Rc<Profile>>,
     kept_pieces: usize,
@@ -81,7 +84,7 @@ pub(crate) struct History<'a> {
 
 impl<'a> History<'a> {
     pub fn new(run: &'a Run) -> Self {
-        Self { run, profiles: FxHashMap::default(), kept_pieces: 0 }
+        Self { run, is_strict: false, profiles: FxHashMap::default(), kept_pieces: 0 }
     }
 
     /// The piece's length without noise.
@@ -130,7 +133,10 @@ impl<'a> History<'a> {
         let excess_ns = |norm: Norm| {
             Some(length_ns - norm.usual_ns).filter(|&ns| ns >= work.least_ns(norm).max(least_ns))
         };
-        let quiet = self.quiet_phases(phase);
+        let mut quiet = self.quiet_phases(phase);
+        if quiet.is_empty() && work != Work::Compute {
+            quiet = self.steps_with(rank, phase, work)?;
+        }
         let mut history = self.profiles(rank, &quiet, window)?;
         // A step with work that only some steps have is compared with those.
         let now = self.profile(rank, phase, window)?;
@@ -138,7 +144,7 @@ impl<'a> History<'a> {
             history.retain(|other| now.is_within(other));
         }
         let lengths: Vec<_> = history.iter().filter_map(|own| work.length_ns(own)).collect();
-        let own = Norm::of(&lengths);
+        let own = if self.is_strict { Norm::of_lowest(lengths) } else { Norm::of(&lengths) };
         // With no other steps, a piece is at least as long as its own repetitions.
         let repeated = match work {
             Work::Piece { sort, count: SEVERAL.., .. } if quiet.is_empty() => {
@@ -230,6 +236,18 @@ impl<'a> History<'a> {
         Ok(median(added).is_some_and(|added_ns| 2 * added_ns >= excess_ns))
     }
 
+    /// How much longer than in a quiet step a piece's rank spent in its region, in its phase.
+    pub fn added_ns(&mut self, piece: &Piece) -> Result<i64> {
+        let (rank, phase, window) = (piece.rank(), piece.phase, piece.place.window);
+        let quiet = self.quiet_phases(phase);
+        let mut usual = self.profiles(rank, &quiet, window)?;
+        if usual.is_empty() {
+            usual.push(self.model(rank, phase, window)?);
+        }
+        let usual_ns = median(usual.iter().map(|own| own.time_in_ns(piece.region))).unwrap_or(0);
+        Ok(self.profile(rank, phase, window)?.time_in_ns(piece.region) - usual_ns)
+    }
+
     /// Whether a piece's rank spent no longer in its region than it did in `model`, a step of its own.
     pub fn is_as_usual(&mut self, piece: &Piece, model: Phase) -> Result<bool> {
         let (rank, window) = (piece.rank(), piece.place.window);
@@ -262,6 +280,19 @@ impl<'a> History<'a> {
             near.extend(lengths.around(step).take(count));
         }
         near.into_iter().take(count).map(|other| group.phase_at(other)).collect()
+    }
+
+    /// For work in start-up, the first quiet steps if they have it too. Steps that were found from
+    /// the calls can begin after their work does.
+    fn steps_with(&mut self, rank: RankId, phase: Phase, work: Work) -> Result<Vec<Phase>> {
+        let plan = &self.run.summary.plan;
+        let group = &plan.groups[plan.group_at(phase)];
+        if phase != group.start_up || group.steps.len() < SEVERAL {
+            return Ok(Vec::new());
+        }
+        let quiet = self.quiet_phases(group.phase_at(0));
+        let has_it = work.length_ns(&*self.profile(rank, quiet[0], WindowId(0))?).is_some();
+        Ok(if has_it { quiet } else { Vec::new() })
     }
 
     /// Some ranks that have the same role in a phase.

@@ -15,7 +15,9 @@ pub fn usual(lengths: &[i64], catching_up: &[bool], longest_waits: Option<&[i64]
     let (lows, others): (Vec<_>, Vec<_>) = (0..lengths.len()).partition(is_low);
     let wait_ns = |steps: &[usize]| median(steps.iter().map(|&step| waits[step])).unwrap_or(0);
     let in_a_row = lows.windows(2).filter(|pair| pair[0] + 1 == pair[1]).count();
-    let lost = 3 * (wait_ns(&others) - wait_ns(&lows)) >= gap_ns || 3 * in_a_row >= 2 * lows.len();
+    // A wave can outlive its step, so that ranks wait as long in the steps that are not late.
+    let waited = 3 * (wait_ns(&others) - wait_ns(&lows)).max(wait_ns(&others) * 4 / 9) >= gap_ns;
+    let lost = waited || 3 * in_a_row >= 2 * lows.len();
     if lost { low } else { middle }
 }
 

@@ -45,7 +45,23 @@ impl Norm {
         let members = (end - first) as i64;
         let apart_ns = (2 * lowest.scatter_ns).max(4 * lowest.usual_ns / members.pow(2)).max(1);
         let distinct = members >= least as i64 && all.usual_ns - lowest.usual_ns >= apart_ns;
-        Some(if distinct && lowest.usual_ns > 0 { lowest } else { all })
+        Some(match distinct && lowest.usual_ns > 0 {
+            true => lowest,
+            false => Self::of_few(&values, least).unwrap_or(all),
+        })
+    }
+
+    /// A lowest group of under `least` ascending values that lie too close together for chance.
+    fn of_few(sorted: &[i64], least: usize) -> Option<Self> {
+        let is_group = |&count: &usize| {
+            let (width_ns, gap_ns) =
+                (sorted[count - 1] - sorted[0], sorted[count] - sorted[count - 1]);
+            let odds = (gap_ns as f64 / width_ns.max(sorted[0] / 1_000).max(1) as f64)
+                .powi(count as i32 - 1);
+            sorted[0] > 0 && gap_ns >= sorted[0] / 5 && odds >= 100.
+        };
+        let count = ((sorted.len() / LEAST_SHARE).max(2)..least).find(is_group)?;
+        Self::of(&sorted[..count])
     }
 
     /// The group that the first `seed` of some ascending values belong to, and where it ends.

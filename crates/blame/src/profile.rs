@@ -26,6 +26,8 @@ pub(crate) struct Alike {
 pub(crate) struct Profile {
     pub sorts: FxHashMap<Sort, Alike>,
     pub compute_ns: FxHashMap<RegionId, i64>,
+    /// Those of the program that do not come and go with the timing, as polls and their pauses do.
+    events: FxHashMap<RegionId, usize>,
     pub pieces: usize,
     pub compute_pieces: u32,
 }
@@ -61,8 +63,16 @@ impl Profile {
     }
 
     fn add(&mut self, sheet: &Sheet, track: usize, phase: Phase) {
+        let mut polled = None;
         for row in sheet.rows(track, phase) {
             let (action, priced) = (row.action, &sheet.priced);
+            let is_poll = matches!(action.op, Op::Test | Op::Probe);
+            let is_pause = action.op == Op::Compute && polled == Some(action.region);
+            let is_mark = matches!(action.op, Op::OffCpu(_) | Op::Resume | Op::Flush);
+            if action.events > 0 && !is_poll && !is_pause && !is_mark {
+                *self.events.entry(action.region).or_default() += 1;
+            }
+            polled = is_poll.then_some(action.region);
             let gap = (!action.resumes).then_some((true, priced.gap_ns[row.entry]));
             let body = (action.events > 0).then_some((false, priced.body_ns[row.entry]));
             for (gap, length_ns) in gap.into_iter().chain(body) {
@@ -84,10 +94,7 @@ impl Profile {
 
     /// How many of the program's own events lie in a region.
     pub fn events_in(&self, region: RegionId) -> usize {
-        let is_own = |op: Op| !matches!(op, Op::OffCpu(_) | Op::Resume | Op::Flush);
-        let own =
-            self.sorts.iter().filter(|&(&(own, op, gap), _)| own == region && !gap && is_own(op));
-        own.map(|(_, alike)| alike.pieces.len()).sum()
+        self.events.get(&region).copied().unwrap_or(0)
     }
 
     /// All its time in a region, apart from waiting.

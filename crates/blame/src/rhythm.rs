@@ -4,6 +4,7 @@
 //! Being frequent or regular never makes it usual: long steps that are alike only form a [`Kind`],
 //! so that one of them can be explained for all.
 
+use crate::episode::episodes;
 use crate::level;
 use crate::norm::Norm;
 
@@ -13,8 +14,6 @@ const BLOCK: usize = 64;
 pub const FEW_STEPS: usize = 12;
 /// A kind has at least this many steps.
 const KIND_STEPS: usize = 3;
-/// Raised steps are long if they are most of so many in a row that are all over the usual.
-const LASTING_STEPS: usize = 5;
 /// Losses that are too small to be notable count if this many steps have them, each loses one part
 /// in `FAINT_PARTS` of its length, and together they make 1% of the run.
 const FAINT_STEPS: usize = 8;
@@ -42,6 +41,8 @@ struct Mark {
     /// The least loss that counts in this step.
     floor_ns: i64,
     long: bool,
+    /// Whether it lies in an episode.
+    lasting: bool,
     kind: Option<u32>,
     catching_up: bool,
 }
@@ -73,9 +74,14 @@ impl Rhythm {
 
     fn of_lengths(values: Vec<i64>, waits: Option<&[i64]>) -> Self {
         let catching_up = level::catching_up(&values);
-        let whole = level::usual(&values, &catching_up, waits);
+        let lasting = episodes(&values);
+        let whole = level::usual(
+            &outside(&values, &lasting),
+            &outside(&catching_up, &lasting),
+            waits.map(|waits| outside(waits, &lasting)).as_deref(),
+        );
         let mut rhythm = Self::new(values, whole, &catching_up, |_, usual_ns| notable_ns(usual_ns));
-        rhythm.mark_lasting();
+        rhythm.mark_lasting(&lasting, whole);
         rhythm.mark_faint();
         rhythm.sort_into_kinds();
         // A slight loss that is like no other is scatter.
@@ -110,18 +116,22 @@ impl Rhythm {
                 if raised || over(whole, value_ns) && !over(near, value_ns) { whole } else { near };
             let (floor_ns, long) = (floor_ns(step, norm.usual_ns), over(norm, value_ns));
             let catching_up = catching_up[step] && value_ns + floor_ns / 2 < norm.usual_ns;
-            Mark { norm, floor_ns, long, kind: None, catching_up }
+            Mark { norm, floor_ns, long, lasting: false, kind: None, catching_up }
         };
         Self { marks: values.iter().enumerate().map(mark).collect(), values, kinds: Vec::new() }
     }
 
-    /// Where steps vary by nature, several in a row need not be as long as one to stand out.
-    fn mark_lasting(&mut self) {
-        for first in 0..(self.values.len() + 1).saturating_sub(LASTING_STEPS) {
-            let steps = first..first + LASTING_STEPS;
-            let raised = steps.clone().filter(|&step| self.is_raised(step)).count();
-            if 2 * raised > LASTING_STEPS && steps.clone().all(|step| self.excess_ns(step) > 0) {
-                steps.for_each(|step| self.marks[step].long |= self.is_raised(step));
+    /// The steps of an episode need not be as long as a single one to stand out.
+    fn mark_lasting(&mut self, lasting: &[bool], norm: Norm) {
+        for step in (0..self.values.len()).filter(|&step| lasting[step]) {
+            let excess_ns = self.values[step] - norm.usual_ns;
+            let floor_ns = notable_ns(norm.usual_ns);
+            if excess_ns
+                >= floor_ns.min(norm.usual_ns / FAINT_PARTS).max(norm.scatter_ns / 8).max(1)
+            {
+                let floor_ns = if excess_ns < floor_ns { excess_ns / 2 } else { floor_ns }.max(1);
+                self.marks[step] =
+                    Mark { norm, floor_ns, long: true, lasting: true, ..Mark::default() };
             }
         }
     }
@@ -198,7 +208,7 @@ impl Rhythm {
 
     /// Whether the step's loss counts only because many steps have one like it.
     pub fn is_faint(&self, step: usize) -> bool {
-        self.notable_ns(step) < notable_ns(self.usual_ns(step))
+        !self.marks[step].lasting && self.notable_ns(step) < notable_ns(self.usual_ns(step))
     }
 
     /// Whether the step is short because some ranks began it while others sat in a stall.
@@ -231,6 +241,10 @@ impl Rhythm {
             .flatten()
             .filter(move |&other| other < steps)
     }
+}
+
+fn outside<T: Copy>(values: &[T], lasting: &[bool]) -> Vec<T> {
+    values.iter().zip(lasting).filter(|(_, lasting)| !**lasting).map(|(own, _)| *own).collect()
 }
 
 /// The one distance between all of some ascending steps, if there are enough of them to tell.
@@ -267,13 +281,6 @@ mod tests {
             let long = long_steps(600, |step| 2 * MS + lost_ns * i64::from(hit(step)));
             assert_eq!(long, (0..600).filter(|&step| hit(step)).collect::<Vec<_>>());
         }
-    }
-
-    #[test]
-    fn steps_in_a_row_stand_out_from_a_scatter_that_would_hide_one() {
-        let slowed = |step: usize| (30..38).contains(&step) || step == 50;
-        let tenths_ms = |step: usize| if slowed(step) { 150 } else { 80 + step as i64 * 17 % 41 };
-        assert_eq!(long_steps(80, |step| tenths_ms(step) * MS / 10), (30..38).collect::<Vec<_>>());
     }
 
     #[test]

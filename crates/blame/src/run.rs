@@ -83,6 +83,12 @@ impl Run {
         Self::new(Arc::new(summary), replayer, Arc::new(Cache::new(512 << 20)), 0)
     }
 
+    /// The same run, by the steps of the group at an index into the plan's.
+    pub fn of_group(&self, index: usize) -> Self {
+        let (summary, replayer) = (self.summary.of_group(index).clone(), self.replayer.clone());
+        Self::new(summary, replayer, self.cache.clone(), self.key).until(self.abandoned.clone())
+    }
+
     /// Makes work stop at the next window once the flag is set.
     #[must_use]
     pub fn until(self, abandoned: Arc<AtomicBool>) -> Self {

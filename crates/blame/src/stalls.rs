@@ -14,7 +14,7 @@ use crate::answer::{CauseKind, Stall, StallKind, Stalls, StallsQuery, Verdict, W
 use crate::norm::median;
 use crate::rhythm::{Kind, period};
 use crate::survey::LEAST_STEPS;
-use crate::why::Overrun;
+use crate::why::{Elsewhere, Overrun};
 use crate::{BlameError, Result, Run, Summary, words};
 
 const DEFAULT_STALLS: u32 = 10;
@@ -23,15 +23,27 @@ const MAX_STALLS: u32 = 100;
 const JUDGED_KINDS: usize = 5;
 
 /// Something to list.
+#[derive(Default)]
 struct Entry {
     step: usize,
     /// The rank that waited, if it is a wait.
     rank: Option<RankId>,
     overrun: Option<Overrun>,
+    /// The answer, if it is not that about the step.
+    answer: Option<Box<Why>>,
     duration_ns: i64,
     excess_ns: i64,
     /// Whether it goes after all the others.
     last: bool,
+}
+
+impl Entry {
+    fn answered(step: usize, why: Why) -> Self {
+        let lost_ns =
+            why.origin.as_ref().map_or(why.excess_ns, |own| why.excess_ns.min(own.excess_ns));
+        let (duration_ns, excess_ns) = (why.duration_ns.0, lost_ns.0);
+        Self { step, duration_ns, excess_ns, answer: Some(Box::new(why)), ..Self::default() }
+    }
 }
 
 impl Summary {
@@ -46,7 +58,7 @@ impl Summary {
                 return None;
             };
             let (duration_ns, excess_ns) = (series.value_ns(step), series.excess_ns(step));
-            Some(Entry { step, rank, overrun: None, duration_ns, excess_ns, last: false })
+            Some(Entry { step, rank, duration_ns, excess_ns, ..Entry::default() })
         };
         steps.filter_map(entry).collect()
     }
@@ -137,13 +149,16 @@ impl Run {
                 listing.judge(kind, waits)?;
             }
         }
-        listing.add_overruns(steps)?;
+        listing.add_overruns(steps.clone())?;
+        listing.add_other_groups(steps)?;
         let entries = std::mem::take(&mut listing.entries);
-        let found = summary.list(query, entries, |entry| match &entry.overrun {
-            Some(overrun) => self.explain_overrun(overrun),
-            None => listing.explain(entry.step, entry.rank),
-        })?;
-        let slow_ranks = self.always_slow()?;
+        let found =
+            summary.list(query, entries, |entry| match (&entry.overrun, &entry.answer) {
+                (Some(overrun), _) => self.explain_overrun(overrun),
+                (_, Some(why)) => Ok(Why::clone(why)),
+                _ => listing.explain(entry.step, entry.rank),
+            })?;
+        let slow_ranks = self.always_slow(true)?;
         let notes =
             words::always_slow(&slow_ranks).map(|text| format!("Throughout the run, {text}."));
         Ok(Stalls { notes: notes.into_iter().chain(listing.notes).collect(), slow_ranks, ..found })
@@ -167,6 +182,8 @@ impl Listing<'_> {
             self.entries.remove(0);
         } else if let Some(origin) = &why.origin {
             self.entries[0].excess_ns = why.excess_ns.min(origin.excess_ns).0;
+            // Without marks it holds start-up too, which must not hide a stall.
+            self.entries.extend(self.run.explain_rest(&why)?.map(|rest| Entry::answered(0, rest)));
         } else {
             self.entries[0].last = why.verdict != Verdict::Undecided;
         }
@@ -201,15 +218,27 @@ impl Listing<'_> {
         let numbers: Vec<_> = aside.map(|entry| summary.group().steps[entry.step].0).collect();
         let lost = !of_waits
             && why.verdict == Verdict::NoSingleOrigin
-            && !lengths.is_faint(step)
+            && (!lengths.is_faint(step) || why.is_mostly(CauseKind::SlowTransfers))
             && ![CauseKind::MoreWork, CauseKind::OneAfterAnother]
                 .iter()
                 .any(|&own| why.is_mostly(own));
         if !of_waits && why.verdict != Verdict::Healthy {
             self.notes.push(words::alike_steps(&numbers, period(&numbers), &why, lost));
         }
-        self.entries.retain(|entry| lost || !is_aside(entry));
-        self.entries.iter_mut().filter(|entry| is_aside(entry)).for_each(|entry| entry.last = true);
+        let stays = |entry: &Entry| lost && entry.step == step;
+        self.entries.retain(|entry| stays(entry) || !is_aside(entry));
+        self.entries.iter_mut().filter(|entry| stays(entry)).for_each(|entry| entry.last = true);
+        Ok(())
+    }
+
+    fn add_other_groups(&mut self, steps: Range<usize>) -> Result<()> {
+        for Elsewhere { step, mut why } in self.run.elsewhere(steps, false)? {
+            let mut overruns = self.entries.iter().flat_map(|entry| &entry.overrun);
+            if !overruns.any(|overrun| overrun.is_in(&why)) {
+                why.answer = format!("In another group, s{}", &why.answer[1..]);
+                self.entries.push(Entry::answered(step, why));
+            }
+        }
         Ok(())
     }
 
@@ -226,18 +255,16 @@ impl Listing<'_> {
                 // A scenario's noise, or a rank's many small losses, are no one long piece.
                 let why = self.explain(step, None)?;
                 let (duration_ns, excess_ns) = (why.duration_ns.0, why.excess_ns.0);
-                let entry =
-                    Entry { step, rank: None, overrun: None, duration_ns, excess_ns, last: false };
+                let entry = Entry { step, duration_ns, excess_ns, ..Entry::default() };
                 self.entries.extend(why.origin.map(|_| entry));
             }
         }
         self.entries.extend(overruns.into_iter().map(|overrun| Entry {
             step: overrun.step(),
-            rank: None,
             duration_ns: overrun.length_ns(),
             excess_ns: overrun.excess_ns(),
             overrun: Some(overrun),
-            last: false,
+            ..Entry::default()
         }));
         if self.run.survey()?.sampled {
             let note = "Some ranks have too few steps to compare, and only a part of their time \

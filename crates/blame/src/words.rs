@@ -74,6 +74,14 @@ pub(crate) fn answer(why: &Why) -> String {
             format!("{subject} with no stall, but the work is uneven: {}.", cause(uneven))
         }
         (Verdict::NoSingleOrigin, _) => format!("{subject}, with no single origin{}.", causes(why)),
+        (Verdict::Undecided, _) if why.candidates.is_empty() => {
+            format!("{subject}, and the trace cannot tell what else held it up.")
+        }
+        (Verdict::Undecided, _) => format!(
+            "{subject}: it lost time inside calls, and the trace cannot tell whether they waited for \
+             {}, which computed too long in it, or for the network.",
+            ranks(why.candidates.iter().copied(), why.candidates.len() as u32)
+        ),
         _ if why.rank.is_none() => format!("{subject}, and is healthy."),
         _ => format!("{subject}, and nothing that it waited for ran unusually long."),
     }
@@ -110,7 +118,7 @@ pub(crate) fn alike_steps(steps: &[u32], period: Option<u32>, why: &Why, listed:
     let number = counted(steps.len() as u64, "long step");
     let when =
         spread(steps.first().copied().unwrap_or(0), steps.last().copied().unwrap_or(0), period);
-    let fate = if listed { "are listed last" } else { "are not listed" };
+    let fate = if listed { "are listed as one" } else { "are not listed" };
     format!(
         "{number} {when} {fate}, since no rank stalled in them. Step {} took {} more than usual{}.",
         why.step,

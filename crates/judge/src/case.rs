@@ -187,7 +187,10 @@ impl Case {
             Trouble::Stall if asked.is_empty() => Ask::During(self.disturbed.stalls.clone()),
             _ if asked.is_empty() => Ask::Middle,
             _ => Ask::During(
-                asked.iter().map(|&s| self.disturbed.longest_stay(group, &steps[s])).collect(),
+                asked
+                    .iter()
+                    .map(|&s| self.disturbed.grown_stay(&self.undisturbed, group, &steps[s]))
+                    .collect(),
             ),
         };
         let all = 0..program.ranks();

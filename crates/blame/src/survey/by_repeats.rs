@@ -20,7 +20,7 @@ use crate::view::Place;
 use crate::{Result, Run};
 
 /// Work is repeated if a rank does it this often. Its repetitions are compared in so many slices.
-const LEAST_REPEATS: usize = 4;
+const LEAST_REPEATS: usize = 3;
 const SLICES: usize = 8;
 /// A run of up to this many events is searched whole, whatever steps it has.
 const SMALL_EVENTS: u64 = 1_000_000;
@@ -57,10 +57,10 @@ struct Repeats {
 impl Run {
     pub(super) fn survey_by_repeats(&self) -> Result<Survey> {
         let (summary, plan) = (&*self.summary, &*self.summary.plan);
-        // A farm's turns can pass for steps, with its workers in one group or each in its own.
+        // A farm's turns can pass for steps, and a slow worker then has a group alone or with its master.
         let is_loose = |group: usize| {
             plan.groups[group].steps.len() < LEAST_STEPS
-                || plan.groups.len() > 1 && plan.group_ranks(group).nth(1).is_none()
+                || plan.groups.len() > 1 && plan.group_ranks(group).nth(2).is_none()
         };
         let loose: Vec<_> = (0..plan.groups.len()).map(is_loose).collect();
         let searched =
@@ -78,7 +78,9 @@ impl Run {
             read.collect::<Result<Vec<_>>>()?.into_iter().unzip();
 
         let has_few_steps = |rank: RankId| plan.group_of(rank).steps.len() < LEAST_STEPS;
-        let mut long = long_pieces(repeats.into_iter().flatten().collect(), least_ns);
+        let repeats: Vec<_> = repeats.into_iter().flatten().collect();
+        let calls: FxHashMap<_, _> = repeats.iter().map(|own| (own.rank, own.calls)).collect();
+        let mut long = long_pieces(repeats, least_ns);
         long.retain(|piece| piece.taken_over || has_few_steps(piece.place.rank));
         long.sort_by_key(|piece| (Reverse(piece.excess_ns), piece.place, piece.gap));
         long.truncate(MAX_LONG_PIECES);
@@ -88,7 +90,12 @@ impl Run {
         let step_ns = summary.outline.total().0 / steps as i64;
         let loads = load::compare(cells.concat(), SLICES, false);
         let mut slow = load::slow(loads, SLICES as f64 / share / steps as f64, step_ns);
-        slow.retain(|own| loose[usize::from(plan.rank_group[own.rank.index()])]);
+        slow.retain(|own| {
+            let group = usize::from(plan.rank_group[own.rank.index()]);
+            let is_peer =
+                |rank: RankId| rank != own.rank && calls.get(&rank) == calls.get(&own.rank);
+            has_few_steps(own.rank) || loose[group] && !plan.group_ranks(group).any(is_peer)
+        });
         Ok(Survey { slow, long, sampled: share < 1. })
     }
 
@@ -194,13 +201,17 @@ fn long_pieces(mut repeats: Vec<Repeats>, least_ns: i64) -> Vec<LongPiece> {
             let (missing, is_work) =
                 (count - own.count as i64, own.sort.2 || own.sort.1 == Op::Compute);
             let usual_ns = common_ns.max(repeated.usual_ns);
-            let limit_ns = usual_ns + usual_ns.max(repeated.scatter_ns).max(least_ns);
+            // Work that many ranks repeat at the same length need not double to stand out.
+            let is_even = is_work && alike.len() > 1 && 8 * (common_ns - middle_ns) <= middle_ns;
+            let over_ns =
+                if is_even && count >= LEAST_REPEATS as i64 { usual_ns / 2 } else { usual_ns };
+            let limit_ns = usual_ns + over_ns.max(repeated.scatter_ns).max(least_ns);
             found.extend(own.long.iter().filter(|long| long.0 >= limit_ns).map(
                 |&(length_ns, place)| LongPiece {
                     place,
                     gap: own.sort.2,
                     taken_over: is_work
-                        && (2 * missing >= count && 8 * middle_ns * count >= length_ns
+                        && (2 * missing >= count
                             || 2 * missing * middle_ns >= length_ns - middle_ns),
                     excess_ns: length_ns - middle_ns.max(repeated.usual_ns),
                 },

@@ -14,7 +14,8 @@ use super::{LEAST_STEPS, SWEEP_EVENTS, spread};
 use crate::norm::median;
 use crate::{Result, Run, Summary};
 
-const MOST_STEPS: u64 = 96;
+/// How many steps are compared at most: the first number, or as many as give the second of loads.
+const MOST_STEPS: (u64, u64) = (96, 16_384);
 /// Steps that are shorter than this many events a rank cost as much, since tiles are read whole.
 const TILE_RANK_EVENTS: u64 = 64;
 /// If fewer steps than these can be afforded for all ranks, the shards of the slowest are then
@@ -134,7 +135,7 @@ fn call_bit(op: Op) -> u64 {
 }
 
 /// A root or the end of a pipeline makes other calls than the rest, but does the same work as
-/// those whose calls are most like its own.
+/// those whose calls are most like its own. So do ranks that only leave some calls out.
 fn merge_small_roles(cells: &mut [Cell]) {
     let mut sizes = BTreeMap::<_, BTreeMap<u64, usize>>::new();
     for cell in cells.iter().filter(|cell| cell.role != OFF_CPU) {
@@ -142,12 +143,17 @@ fn merge_small_roles(cells: &mut [Cell]) {
     }
     for cell in cells {
         let Some(roles) = sizes.get(&(cell.sample, cell.region)) else { continue };
-        if roles.get(&cell.role).is_some_and(|&size| size < LEAST_ROLE_RANKS) {
-            let large = roles.iter().filter(|own| *own.1 >= LEAST_ROLE_RANKS);
-            let nearest =
-                large.min_by_key(|&(role, &size)| ((role ^ cell.role).count_ones(), Reverse(size)));
-            cell.role = nearest.map_or(0, |own| *own.0);
-        }
+        let Some(&size) = roles.get(&cell.role) else { continue };
+        let takes_in = |&(&role, &larger): &(&u64, &usize)| match size < LEAST_ROLE_RANKS {
+            true => larger >= LEAST_ROLE_RANKS,
+            false => {
+                larger > size && role | cell.role == role && (role ^ cell.role) >> CALL_BITS == 0
+            }
+        };
+        let nearest = (roles.iter().filter(takes_in))
+            .min_by_key(|&(role, &size)| ((role ^ cell.role).count_ones(), Reverse(size)));
+        cell.role =
+            nearest.map_or(if size < LEAST_ROLE_RANKS { 0 } else { cell.role }, |own| *own.0);
     }
 }
 
@@ -157,8 +163,8 @@ fn sample(summary: &Summary, shards: usize, least: u64) -> Vec<Phase> {
     let least_events = TILE_RANK_EVENTS * u64::from(summary.plan.ranks());
     let shard_events =
         summary.shard_step_events().max(least_events / summary.plan.shards.len() as u64);
-    let count =
-        (SWEEP_EVENTS / shard_events / shards.max(1) as u64).clamp(least, MOST_STEPS) as usize;
+    let most = MOST_STEPS.0.max(MOST_STEPS.1 / u64::from(summary.plan.ranks()));
+    let count = (SWEEP_EVENTS / shard_events / shards.max(1) as u64).clamp(least, most) as usize;
     let golden = |number: usize| (0.5 + number as f64 * 0.618_033_988_749_895).fract();
     let step = |number: usize| match count < steps {
         true => ((number as f64 + golden(number)) * steps as f64 / count as f64) as usize,

@@ -61,8 +61,10 @@ pub(crate) type Loads = Vec<(RankId, Vec<Load>)>;
 pub(crate) struct SlowRank {
     pub rank: RankId,
     pub region: RegionId,
-    /// In a usual step.
+    /// In a usual step, or on average if it loses far more in bursts.
     pub excess_ns: i64,
+    /// Whether it is slow in most steps, and not only in bursts.
+    pub steady: bool,
 }
 
 /// With `same_work`, each rank does as much in a sample as its peers. It is then no slower than its
@@ -80,7 +82,8 @@ pub(super) fn compare(mut cells: Vec<Cell>, samples: usize, same_work: bool) -> 
             [Cell { role: OFF_CPU, .. }, ..] => 0,
             [_] => continue,
             [a, b] if a.pace_ns.max(b.pace_ns) > OTHER_JOB * a.pace_ns.min(b.pace_ns) => continue,
-            _ => median(alike.iter().map(|cell| cell.pace_ns)).unwrap_or(0),
+            [a, b] => a.pace_ns.min(b.pace_ns),
+            _ => middle(alike.iter().map(|cell| cell.pace_ns)),
         };
         let total_ns = median(alike.iter().map(|cell| loads[&cell.rank][cell.sample].total_ns));
         for cell in alike {
@@ -104,33 +107,134 @@ pub(super) fn compare(mut cells: Vec<Cell>, samples: usize, same_work: bool) -> 
     loads
 }
 
-/// The ranks that are slow in three samples of four, and lose 1% of a step by it, slowest first.
-/// A step is worth `samples_a_step` samples.
-pub(super) fn slow(loads: Loads, samples_a_step: f64, step_ns: i64) -> Vec<SlowRank> {
-    let samples = loads.first().map_or(1, |(_, own)| own.len());
-    let (mut ranks, mut swings) = (Vec::new(), Vec::new());
-    for (rank, mut loads) in loads {
+/// One rank's loads, summed up.
+struct Standing {
+    own: SlowRank,
+    /// Its mean share in the samples that lie within its scatter, which those with a stall do not.
+    share: i64,
+    /// The standard error of that.
+    error: i64,
+    /// Its lower quartile, and the median distance from its median.
+    low: i64,
+    swing: i64,
+    /// What it loses a step on average in the second best quarter of the run.
+    often_ns: i64,
+}
+
+impl Standing {
+    fn of(rank: RankId, mut loads: Vec<Load>, samples_a_step: f64) -> Self {
+        let samples = loads.len();
+        let quarters = (0..4).map(|part| &loads[part * samples / 4..(part + 1) * samples / 4]);
+        let often_ns = median(quarters.map(|own| mean(own.iter().map(|load| load.excess_ns))));
         loads.sort_by_key(Load::share);
         let (low, middle) = (loads[(samples - 1) / 4], loads[(samples - 1) / 2]);
-        swings.extend(median(loads.iter().map(|load| (load.share() - middle.share()).abs())));
+        let swing =
+            median(loads.iter().map(|load| (load.share() - middle.share()).abs())).unwrap_or(0);
+        let reach = (loads[samples * 3 / 4].share() - low.share()).min(4 * swing) * 5 / 2;
+        let within = middle.share() - reach..=middle.share() + reach;
+        let shares: Vec<_> =
+            loads.iter().map(Load::share).filter(|own| within.contains(own)).collect();
+        let share = mean(shares.iter().copied());
+        let squares: f64 = shares.iter().map(|own| ((own - share) as f64).powi(2)).sum();
+        let error = (squares / (shares.len() * (shares.len() - 1).max(1)) as f64).sqrt() as i64;
         // The mean without the highest and lowest fifth, where stalls lie.
         let inner = &loads[samples / 5..samples - samples.div_ceil(5).min(samples - 1)];
-        let mean = |of: fn(&Load) -> i64| inner.iter().map(of).sum::<i64>() / inner.len() as i64;
-        let excess_ns = (mean(|load| load.excess_ns) as f64 * samples_a_step) as i64;
-        ranks.push((
-            SlowRank { rank, region: middle.worst.1, excess_ns },
-            mean(Load::share),
-            low.share(),
-        ));
+        let a_step = |ns: i64| (ns as f64 * samples_a_step) as i64;
+        let excess_ns = a_step(mean(inner.iter().map(|load| load.excess_ns)));
+        let own = SlowRank { rank, region: middle.worst.1, excess_ns, steady: true };
+        Self { own, share, error, low: low.share(), swing, often_ns: a_step(often_ns.unwrap_or(0)) }
     }
-    // It must stand out from the other ranks, and from what chance makes of so few samples.
-    let among = Norm::of(&ranks.iter().map(|own| own.1).collect::<Vec<_>>()).unwrap_or_default();
-    let swing = median(swings).unwrap_or(0);
-    let by_chance = (6. * swing as f64 / (samples as f64).sqrt()) as i64;
-    let least = among.usual_ns + among.scatter_ns.max(by_chance).max(SLOW_SHARE);
-    ranks.retain(|&(own, share, low)| {
-        share >= least && low + swing >= share / 4 && own.excess_ns > step_ns / 100
-    });
-    ranks.sort_by_key(|(own, ..)| Reverse(own.excess_ns));
-    ranks.into_iter().map(|(own, ..)| own).collect()
+}
+
+/// The mean of the two middle values, unless they are so far apart that half the ranks are slow.
+fn middle(values: impl Iterator<Item = i64> + Clone) -> i64 {
+    let (lower, upper) =
+        (median(values.clone()).unwrap_or(0), -median(values.map(|ns| -ns)).unwrap_or(0));
+    if upper - lower > lower / 2 { lower } else { lower.midpoint(upper) }
+}
+
+fn mean(values: impl ExactSizeIterator<Item = i64>) -> i64 {
+    let count = values.len().max(1) as i64;
+    values.sum::<i64>() / count
+}
+
+/// The ranks that are slow in three samples of four, and lose 1% of a step by it, slowest first.
+/// Ranks that lose more than those, in bursts all through the run, come before them.
+/// A step is worth `samples_a_step` samples.
+pub(super) fn slow(loads: Loads, samples_a_step: f64, step_ns: i64) -> Vec<SlowRank> {
+    let ranks: Vec<_> =
+        loads.into_iter().map(|(rank, own)| Standing::of(rank, own, samples_a_step)).collect();
+    // It must stand out from the other ranks, and from what chance makes of so few samples. A
+    // clean run of any size should have such a rank once in some hundred times at most.
+    let among =
+        Norm::of(&ranks.iter().map(|own| own.share).collect::<Vec<_>>()).unwrap_or_default();
+    let swing = median(ranks.iter().map(|own| own.swing)).unwrap_or(0);
+    let error = median(ranks.iter().map(|own| own.error)).unwrap_or(0) as f64;
+    let count = ranks.len() as f64;
+    let by_chance = (error * (2. * (40. * count).ln() * (1. + 3. / count)).sqrt()) as i64;
+    // Of few ranks, the scatter is itself much a matter of chance.
+    let apart = if among.scatter_ns as f64 > 8. * error { among.scatter_ns } else { 0 };
+    let least = among.usual_ns + apart.max(by_chance).max(SLOW_SHARE);
+    let is_steady = |it: &Standing| {
+        it.share >= least
+            && it.low + swing.max(it.swing / 2) >= it.share / 4
+            && it.own.excess_ns > step_ns / 100
+    };
+    let most_ns = ranks.iter().filter(|it| is_steady(it)).map(|it| it.own.excess_ns).max();
+    let listed = |it: &Standing| match most_ns.is_some_and(|ns| it.often_ns > ns + ns / 4) {
+        true => Some(SlowRank { excess_ns: it.often_ns, steady: is_steady(it), ..it.own }),
+        false => is_steady(it).then_some(it.own),
+    };
+    let mut slow: Vec<_> = ranks.iter().filter_map(listed).collect();
+    slow.sort_by_key(|own| Reverse(own.excess_ns));
+    slow
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The slow ranks of 60 steps of 10 ms, in which work scatters evenly by up to 30% either way.
+    fn slow_ranks(ranks: u32, seed: u64, added_us: impl Fn(u32, usize) -> i64) -> Vec<(u32, bool)> {
+        let mut state = seed;
+        let mut cell = |(sample, rank)| {
+            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            let own_ns = (7_000 + (state >> 33) as i64 % 6_000 + added_us(rank, sample)) * 1_000;
+            Cell {
+                sample,
+                role: 0,
+                region: RegionId(0),
+                rank: RankId(rank),
+                own_ns,
+                pace_ns: own_ns,
+            }
+        };
+        let cells = (0..60).flat_map(|sample| (0..ranks).map(move |rank| (sample, rank)));
+        let found = slow(compare(cells.map(&mut cell).collect(), 60, true), 1., 10_000_000);
+        found.iter().map(|own| (own.rank.0, own.steady)).collect()
+    }
+
+    #[test]
+    fn a_rank_that_is_a_tenth_slower_mostly_shows_through_three_tenths_of_scatter() {
+        for ranks in [4, 16, 128] {
+            let count = |added_us, wanted: &[_]| {
+                let found = |&seed: &u64| {
+                    slow_ranks(ranks, seed, |rank, _| added_us * i64::from(rank == 1))
+                };
+                (0..200).filter(|seed| found(seed) == wanted).count()
+            };
+            let (named, clean) = (count(1_000, &[(1, true)]), count(0, &[]));
+            println!("{ranks} ranks: named in {named} of 200, and {clean} clean runs name nobody");
+            assert!(named > 100 && clean >= 194);
+        }
+    }
+
+    #[test]
+    fn a_rank_that_loses_more_in_bursts_comes_before_one_that_is_always_slow() {
+        let bursts_us = |rank, step| 90_000 * i64::from(rank == 2 && step % 7 == 0);
+        assert_eq!(slow_ranks(8, 1, bursts_us), []);
+        let both =
+            slow_ranks(8, 1, |rank, step| bursts_us(rank, step) + 4_000 * i64::from(rank == 5));
+        assert_eq!(both, [(2, false), (5, true)]);
+    }
 }

@@ -4,14 +4,14 @@
 //! usual step, region by region, adds up to the lost time.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{Nanos, RankId};
 
 use super::search::Search;
-use super::suspect::kind_of;
+use super::suspect::{Finding, Suspect, kind_of};
 use crate::answer::{Cause, CauseKind, OriginKind, Verdict, Why};
 use crate::path::{Leg, Piece};
 use crate::rhythm::Kind;
@@ -21,6 +21,7 @@ use crate::{Result, Run};
 const SAMPLE_EVENTS: u64 = 8_000_000;
 const MAX_CAUSES: usize = 8;
 const SHORTER_KINDS: usize = 2;
+const NEAR_STEPS: usize = 256;
 /// The most slow ranks that an answer lists.
 const MAX_SLOW_RANKS: usize = 1_024;
 /// A rank holds a path if it has one part in so many of it. Its work is uneven if it has as much
@@ -63,9 +64,10 @@ impl Share {
 type Makeup = BTreeMap<RegionId, Share>;
 
 impl Run {
-    /// Slowest first.
-    pub(crate) fn always_slow(&self) -> Result<Vec<Cause>> {
-        let slow = &self.survey()?.slow;
+    /// Slowest first. Of the run as a whole, it is also said of ranks that lose more in bursts.
+    pub(crate) fn always_slow(&self, with_bursts: bool) -> Result<Vec<Cause>> {
+        let mut slow = self.survey()?.slow.clone();
+        slow.retain(|own| with_bursts || own.steady);
         let listed = slow.iter().take(MAX_SLOW_RANKS).map(|own| Cause {
             ranks: slow.len() as u32,
             ..self.cause(CauseKind::AlwaysSlow, own.rank, own.region, own.excess_ns)
@@ -107,16 +109,27 @@ impl Search<'_> {
             unusual = why.is_mostly(CauseKind::SlowTransfers);
             why.causes.retain(|_| unusual);
         }
-        let (holders, mut slow) = (self.holders()?, self.run.always_slow()?);
+        if unusual && target.wait.is_none() && why.is_mostly(CauseKind::SlowTransfers) {
+            let pieces = self.glance()?;
+            if let Some(call) = pieces.iter().max_by_key(|piece| piece.residual_ns) {
+                why.candidates = self.unseen_sources(call, target.lost_ns())?;
+            }
+            if !why.candidates.is_empty() {
+                (why.verdict, why.causes) = (Verdict::Undecided, Vec::new());
+                return Ok(());
+            }
+        }
+        let (holders, mut slow) = (self.holders()?, self.run.always_slow(false)?);
         // A wait, or a step that lost time, is about the slow ranks only if it waits for one of them.
         let is_awaited = |cause: &Cause| match target.wait {
-            Some(_) => holders.iter().any(|piece| piece.rank() == cause.rank),
-            None => why.causes.iter().any(|own| {
+            Some(_) if holders.iter().any(|piece| piece.rank() == cause.rank) => true,
+            _ => why.causes.iter().any(|own| {
                 (own.rank, own.ranks) == (cause.rank, 1) && 4 * own.excess_ns.0 >= target.lost_ns()
             }),
         };
-        let slight =
-            summary.lengths.is_faint(target.step) && !why.is_mostly(CauseKind::SlowTransfers);
+        let is_outweighed = slow.first().is_some_and(|own| own.excess_ns.0 >= 2 * target.lost_ns());
+        let slight = summary.lengths.is_faint(target.step)
+            && (is_outweighed || !why.is_mostly(CauseKind::SlowTransfers));
         let lost = unusual && !slight && !why.is_mostly(CauseKind::MoreWork);
         if (lost || target.wait.is_some()) && !slow.iter().any(is_awaited) {
             slow.clear();
@@ -125,6 +138,11 @@ impl Search<'_> {
             (why.verdict, why.causes) = (Verdict::AlwaysSlow, slow);
         } else if unusual {
             why.verdict = Verdict::NoSingleOrigin;
+            if why.causes.is_empty() {
+                let note = "No rank on the path took longer than usual. They were out of step \
+                            already, and the trace cannot tell why.";
+                self.notes.push(note.to_owned());
+            }
             if target.wait.is_some() {
                 why.usual_ns = why.usual_ns.min(Nanos(summary.longest_waits.usual_ns(target.step)));
             }
@@ -177,7 +195,7 @@ impl Search<'_> {
             Some(phase) => self.makeup(&Leg::of_phases(summary, &(phase..=phase)))?,
             None => Makeup::new(),
         };
-        let mut causes = Vec::new();
+        let (mut causes, mut passed_on_ns) = (Vec::new(), 0);
         for (region, share) in makeup {
             let none = Share::default();
             let usual = usual.get(&region).unwrap_or(&none);
@@ -186,7 +204,17 @@ impl Search<'_> {
                 continue;
             }
             let Some(piece) = share.main_piece(&(Phase(0)..=Phase(u32::MAX))) else { continue };
-            let (rank, kind) = (piece.rank(), self.kind_of_cause(region, &share, usual, model)?);
+            let (mut rank, kind) =
+                (piece.rank(), self.kind_of_cause(region, &share, usual, model)?);
+            if matches!(kind, CauseKind::SeveralDelays | CauseKind::ManySmallDelays) {
+                let Some(latest) = self.most_delayed(&share, excess_ns)? else {
+                    passed_on_ns += excess_ns;
+                    continue;
+                };
+                rank = latest;
+            } else if kind == CauseKind::OneAfterAnother && target.step > 0 {
+                passed_on_ns += excess_ns;
+            }
             let ranks = match kind {
                 CauseKind::AllRanks => {
                     summary.plan.group_ranks(summary.plan.group_at(piece.phase)).count()
@@ -200,9 +228,55 @@ impl Search<'_> {
                 ..self.run.cause(kind, rank, region, excess_ns)
             });
         }
+        if 2 * passed_on_ns >= target.lost_ns() {
+            match self.earlier_delays()? {
+                Some(earlier) => causes = vec![earlier],
+                None => causes.retain(|own| 4 * own.excess_ns.0 >= passed_on_ns),
+            }
+        }
         causes.sort_by_key(|cause| Reverse(cause.excess_ns));
         causes.truncate(MAX_CAUSES);
         Ok(causes)
+    }
+
+    /// Of the ranks with most of a share, the one that really took longest over what it should.
+    /// `None` if they worked as ever, and only passed on a delay.
+    fn most_delayed(&mut self, share: &Share, excess_ns: i64) -> Result<Option<RankId>> {
+        let mut ranks: Vec<_> = share.ranks.values().collect();
+        ranks.sort_by(|a, b| b.0.total_cmp(&a.0));
+        // Tiles do not hold a scenario's noise.
+        if !self.run.replayer.scenario().jitter.is_empty() {
+            return Ok(ranks.first().map(|(_, piece)| piece.rank()));
+        }
+        let mut most = None;
+        for (_, piece) in ranks.iter().take(MAX_CAUSES) {
+            let mut added_ns = self.history.added_ns(piece)?;
+            if self.target.wait.is_some() {
+                added_ns = added_ns.max(self.history.over_peers_ns(piece)?);
+            }
+            most = most.max(Some((added_ns, Reverse(piece.rank()))));
+        }
+        let most = most.filter(|&(added_ns, _)| 2 * added_ns * ranks.len() as i64 >= excess_ns);
+        Ok(most.map(|(_, Reverse(rank))| rank))
+    }
+
+    /// What put the ranks out of step before: overruns that hide each other, so that no removal
+    /// gives the time back, or a rank that is always slow.
+    fn earlier_delays(&mut self) -> Result<Option<Cause>> {
+        let lost_ns = self.target.lost_ns();
+        let long = self.tried.iter().filter(|own| !own.undecided && 2 * own.excess_ns() >= lost_ns);
+        let ranks: BTreeSet<_> = long
+            .clone()
+            .flat_map(|own| own.own().chain(&own.companions).map(Suspect::rank))
+            .collect();
+        if let Some(Finding { main, .. }) = long.max_by_key(|own| own.main.piece.end_ns) {
+            let cause = self.run.cause(CauseKind::SeveralDelays, main.rank(), main.region, lost_ns);
+            return Ok(Some(Cause { ranks: ranks.len() as u32, ..cause }));
+        }
+        let slow = self.run.always_slow(false)?;
+        let earlier = if slow.is_empty() { BTreeSet::new() } else { self.ranks_before()? };
+        let slow = slow.into_iter().find(|own| earlier.contains(&own.rank));
+        Ok(slow.map(|own| Cause { ranks: 1, excess_ns: Nanos(lost_ns), ..own }))
     }
 
     /// Why a region has more of the path than in the `model` step.
@@ -232,21 +306,25 @@ impl Search<'_> {
         let was = self.history.profile(piece.rank(), model, piece.place.window)?;
         let added = |now: f64, was: f64| share.time_ns * (1. - was / now.max(1.));
         let as_usual = self.history.is_as_usual(&share.middle_piece(), model)?;
-        Ok(if is_most(added(now.events_in(region) as f64, was.events_in(region) as f64)) {
-            CauseKind::MoreWork
-        } else if as_usual
-            && share.ranks.len() > usual.ranks.len().max(1)
-            && (!in_calls || target.step == 0)
-            && is_most(added(share.pieces(), usual.pieces()))
-        {
-            CauseKind::OneAfterAnother
-        } else if in_calls {
-            CauseKind::SlowTransfers
-        } else if self.history.is_shared(piece, (share.time_ns - usual.time_ns) as i64)? {
-            CauseKind::AllRanks
-        } else {
-            delays
-        })
+        Ok(
+            if is_most(added(now.events_in(region) as f64, was.events_in(region) as f64))
+                && (!in_calls || share.events > usual.events)
+            {
+                CauseKind::MoreWork
+            } else if as_usual
+                && share.ranks.len() > usual.ranks.len().max(1)
+                && (!in_calls || target.step == 0)
+                && is_most(added(share.pieces(), usual.pieces()))
+            {
+                CauseKind::OneAfterAnother
+            } else if in_calls {
+                CauseKind::SlowTransfers
+            } else if self.history.is_shared(piece, (share.time_ns - usual.time_ns) as i64)? {
+                CauseKind::AllRanks
+            } else {
+                delays
+            },
+        )
     }
 
     /// The step to compare with: a usual one, or one of a shorter kind, that has this one's work.
@@ -258,6 +336,11 @@ impl Search<'_> {
         let is_shorter = |kind: &&Kind| target.duration_ns() - kind.usual_ns > target.lost_ns() / 2;
         let shorter = lengths.kinds.iter().take(SHORTER_KINDS).filter(is_shorter);
         phases.extend(shorter.map(|kind| group.phase_at(kind.steps[kind.steps.len() / 2])));
+        // Work that only some steps have makes them the longest of the usual ones.
+        let usual = lengths.around(target.step).filter(|&step| !lengths.is_long(step));
+        let mut usual: Vec<_> = usual.take(NEAR_STEPS).collect();
+        usual.sort_by_key(|&step| Reverse(lengths.value_ns(step)));
+        phases.extend(usual.into_iter().take(SHORTER_KINDS).map(|step| group.phase_at(step)));
         let large = own.values().filter(|share| 2. * share.time_ns >= target.lost_ns() as f64);
         let pieces: Vec<_> = large.filter_map(|share| share.main_piece(&group.phases())).collect();
         'phases: for &phase in &phases {

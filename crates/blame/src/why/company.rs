@@ -65,9 +65,29 @@ impl Search<'_> {
                 let (shorter, _) = self.confirm(shorter, excess_ns / 8, Self::suspect)?;
                 finding.nearby = shorter.iter().map(Suspect::rank).collect();
             }
+            let unseen = self.unseen_sources(&piece, excess_ns)?;
+            finding.undecided |= !unseen.is_empty();
+            finding.nearby.extend(unseen);
         }
         finding.held = late;
         Ok(finding)
+    }
+
+    /// Ranks of other nodes that overran as much in a late call's step, at another time. Where data
+    /// goes one way, clocks can be so far apart that waiting for them looks like a slow transfer.
+    pub fn unseen_sources(&mut self, call: &Piece, excess_ns: i64) -> Result<Vec<RankId>> {
+        let (run, plan) = (self.run, &self.run.summary.plan);
+        if self.target.is_large() || self.target.alone || plan.step_of(call.phase).is_none() {
+            return Ok(Vec::new());
+        }
+        let mut loads = run.loads_in(call.phase)?;
+        loads.retain(|(rank, own)| {
+            4 * own[0].excess_ns >= 3 * excess_ns
+                && plan.node_of(*rank).id != plan.node_of(call.rank()).id
+        });
+        let pieces = loads.iter().map(|&(rank, _)| call.on(rank)).collect();
+        let (found, _) = self.confirm(pieces, excess_ns * 3 / 4, Self::step_suspect)?;
+        Ok(found.iter().map(Suspect::rank).collect())
     }
 
     /// Of calls that ended late together, the only one that can have held up the others.

@@ -9,7 +9,7 @@ use ripplecast_trace::{Nanos, Op, RankId};
 use super::company::MAX_COMPANY;
 use super::search::Search;
 use super::suspect::{Finding, kind_of};
-use crate::answer::{OriginKind, Why};
+use crate::answer::{OriginKind, Verdict, Why};
 use crate::history::History;
 use crate::path::Piece;
 use crate::rhythm::notable_ns;
@@ -31,6 +31,13 @@ impl Run {
         let usual_ns = self.summary.lengths.usual_ns(self.summary.step_index(phase));
         let least_ns = why.duration_ns.0.max(notable_ns(usual_ns));
         if let Some((length_ns, op)) = longest.filter(|&(length_ns, _)| length_ns > least_ns) {
+            let (lengths, step) = (&self.summary.lengths, self.summary.step_index(phase));
+            if why.verdict == Verdict::Healthy
+                && lengths.is_long(step)
+                && 2 * length_ns >= lengths.excess_ns(step)
+            {
+                why.verdict = Verdict::Undecided;
+            }
             why.notes.push(format!(
                 "Rank {rank} also spent {} in {} that no late partner explains. Ask about the step \
                  as a whole for that.",

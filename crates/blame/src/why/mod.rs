@@ -8,6 +8,7 @@ mod causes;
 mod chain;
 mod company;
 mod doubts;
+mod elsewhere;
 mod recurrence;
 mod scan;
 mod search;
@@ -18,19 +19,27 @@ mod wave;
 
 use ripplecast_trace::{Nanos, Op, RankId, Step};
 
+pub(crate) use self::elsewhere::Elsewhere;
 pub(crate) use self::scan::Overrun;
 use self::search::Search;
 use self::suspect::Finding;
 use self::target::Target;
 use crate::answer::{CauseKind, Origin, OriginKind, Unexplained, Verdict, Why};
-use crate::{Result, Run, words};
+use crate::{Removal, Result, Run, words};
 
 const MAX_RUNNERS_UP: usize = 4;
 
 impl Run {
     /// The whole answer, with all of its chain.
     pub fn why(&self, step: Step, rank: Option<RankId>) -> Result<Why> {
-        self.explain(step, rank, true)
+        let mut why = self.explain(step, rank, true)?;
+        let index = self.summary.step_index(self.summary.phase(step)?);
+        let is_calm =
+            matches!(why.verdict, Verdict::Healthy | Verdict::Imbalance | Verdict::AlwaysSlow);
+        if rank.is_none() && is_calm {
+            self.add_stall_meanwhile(&mut why, index)?;
+        }
+        Ok(why.in_words())
     }
 
     /// Unless `whole`, it leaves out the chain and the reach, which cost one more simulation.
@@ -47,11 +56,20 @@ impl Run {
         if let Some(rank) = rank {
             self.note_own_calls(&mut why, phase, rank)?;
         }
-        why.excess_ns = (why.duration_ns - why.usual_ns).max(Nanos::ZERO);
-        why.chain_length = why.chain.len() as u32;
-        why.chain_summary = words::chain(&why.chain);
-        why.answer = words::answer(&why);
-        Ok(why)
+        Ok(why.in_words())
+    }
+
+    /// A second stall in a step, besides the origin of its answer.
+    pub(crate) fn explain_rest(&self, first: &Why) -> Result<Option<Why>> {
+        let target = Target::step(self, self.summary.phase(first.step)?);
+        let Some(target) = first.origin.as_ref().and_then(|origin| target.besides(origin)) else {
+            return Ok(None);
+        };
+        let mut why = Why { step: first.step, ..Why::default() };
+        self.fill(&mut why, &target, false)?;
+        let is_known = |own: &Removal| first.removal.iter().any(|it| it.place() == own.place());
+        let is_new = why.origin.is_some() && !why.removal.iter().any(is_known);
+        Ok(is_new.then(|| why.in_words()))
     }
 
     fn fill(&self, why: &mut Why, target: &Target, whole: bool) -> Result<()> {
@@ -77,7 +95,10 @@ impl Run {
         // A rank is not frozen in one call after another, but a network stays slow.
         let lasts = recurrence.is_some_and(|own| own.last_step.0 - own.first_step.0 < own.steps);
         let is_network = |own: &mut Finding| {
-            own.is_all_transfers() && (lasts || 4 * own.excess_ns() < 3 * target.own_lost_ns)
+            let warms_up =
+                target.step == 0 && recurrence.is_some() && own.main.kind == OriginKind::Transfer;
+            warms_up
+                || own.is_all_transfers() && (lasts || 4 * own.excess_ns() < 3 * target.own_lost_ns)
         };
         if target.wait.is_none() && target.unusual && found.take_if(is_network).is_some() {
             why.causes = search.spread_causes()?;
@@ -93,8 +114,8 @@ impl Run {
             }
         }
 
-        if found.is_none() && target.wait.is_none() {
-            found = search.taken_over()?;
+        if target.wait.is_none() && (found.is_none() || target.alone) {
+            found = search.off_the_path(found.as_ref().map_or(0, Finding::excess_ns))?.or(found);
         }
 
         if let Some(finding) = &found {
@@ -197,6 +218,14 @@ impl Run {
 }
 
 impl Why {
+    fn in_words(mut self) -> Self {
+        self.excess_ns = (self.duration_ns - self.usual_ns).max(Nanos::ZERO);
+        self.chain_length = self.chain.len() as u32;
+        self.chain_summary = words::chain(&self.chain);
+        self.answer = words::answer(&self);
+        self
+    }
+
     /// Keeps one page of the chain.
     #[must_use]
     pub fn page(mut self, offset: Option<u32>, limit: Option<u32>) -> Self {

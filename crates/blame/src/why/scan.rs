@@ -74,8 +74,17 @@ impl Run {
                 kept.push(own);
             }
         }
-        kept.sort_by_key(|own| Reverse(own.excess_ns()));
-        Ok(kept)
+        // A call that ran a little long has often just queued. It is a stall if it cost time.
+        let mut costly = Vec::new();
+        for own in kept {
+            let is_slight = is_call(&own) && own.excess_ns() < summary.outline.total().0 / 100;
+            let gain_ns = || Search::new(self, &own.target).weigh_alone(own.suspect.clone());
+            if !is_slight || 4 * gain_ns()?.gain_ns >= own.excess_ns() {
+                costly.push(own);
+            }
+        }
+        costly.sort_by_key(|own| Reverse(own.excess_ns()));
+        Ok(costly)
     }
 
     pub(crate) fn explain_overrun(&self, Overrun { target, suspect }: &Overrun) -> Result<Why> {
@@ -94,9 +103,13 @@ impl Run {
 }
 
 impl Search<'_> {
-    /// A stall during the step that held nobody up, because other ranks did its rank's work.
-    pub fn taken_over(&mut self) -> Result<Option<Finding>> {
-        for long in self.run.survey()?.long.iter().filter(|long| long.taken_over) {
+    /// A stall of over twice `known_ns` during the step that held nobody up, because other ranks did
+    /// its rank's work.
+    pub fn off_the_path(&mut self, known_ns: i64) -> Result<Option<Finding>> {
+        let survey = self.run.survey()?;
+        for long in
+            survey.long.iter().filter(|long| long.taken_over && long.excess_ns > 2 * known_ns)
+        {
             let (piece, span_ns) = (self.run.piece(long)?, &self.target.span_ns);
             let shorter_ns = piece.length_ns().min(self.target.duration_ns());
             if 2 * piece.within_ns(span_ns) > shorter_ns

@@ -4,11 +4,11 @@
 //! legs and pieces go first, and the search stops when no other could win.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use ripplecast_tile::Phase;
-use ripplecast_trace::RankId;
+use ripplecast_trace::{Op, RankId};
 use rustc_hash::FxHashMap;
 
 use super::suspect::{Finding, Suspect};
@@ -48,7 +48,9 @@ pub(super) struct Search<'a> {
 impl<'a> Search<'a> {
     pub fn new(run: &'a Run, target: &'a Target) -> Self {
         let (tried, notes, followed) = Default::default();
-        Self { run, target, history: History::new(run), tried, notes, followed }
+        let mut history = History::new(run);
+        history.is_strict = target.unusual && target.wait.is_none();
+        Self { run, target, history, tried, notes, followed }
     }
 
     pub fn search(&mut self) -> Result<()> {
@@ -73,7 +75,13 @@ impl<'a> Search<'a> {
             self.search_before(first)?;
             self.try_together(within)?;
         }
-        self.tried.sort_by_key(|finding| Reverse((finding.gain_ns, finding.excess_ns())));
+        // A loop of polls that backs off oversleeps by up to as long as it was kept waiting.
+        let weight_ns = |own: &Finding| {
+            let polls = own.main.kind == OriginKind::Transfer
+                && matches!(own.main.piece.op, Op::Test | Op::Probe);
+            if polls { own.gain_ns / 3 } else { own.gain_ns }
+        };
+        self.tried.sort_by_key(|finding| Reverse((weight_ns(finding), finding.excess_ns())));
         if self.tried.len() >= MAX_TRIALS {
             self.notes.push(format!("Only {MAX_TRIALS} pieces that ran long were tried."));
         }
@@ -285,6 +293,19 @@ impl<'a> Search<'a> {
             self.weigh(Finding::alone(Suspect { piece, ..whole }))?;
         }
         self.try_together(before)
+    }
+
+    /// The ranks that the path holds in the steps just before, back to the last cut.
+    pub fn ranks_before(&self) -> Result<BTreeSet<RankId>> {
+        let Some(first) = self.target.legs.first() else { return Ok(BTreeSet::new()) };
+        let (mut path, mut ranks) = (self.path_before(first)?, BTreeSet::new());
+        let most_events = path.events + LARGE_EVENTS;
+        while path.events <= most_events
+            && let Some(piece) = path.back_to(i64::MIN)?
+        {
+            ranks.insert(piece.rank());
+        }
+        Ok(ranks)
     }
 
     /// The path from where a leg begins.

@@ -148,7 +148,9 @@ impl Search<'_> {
     /// The piece as a suspect, if it overran.
     pub fn suspect(&mut self, piece: &Piece) -> Result<Option<Suspect>> {
         let (priced_ns, kind) = (self.history.priced_ns(piece)?, kind_of(piece));
-        if matches!(kind, OriginKind::Tracer | OriginKind::OffCpu) {
+        if self.target.known == Some((piece.rank(), piece.event)) {
+            return Ok(None);
+        } else if matches!(kind, OriginKind::Tracer | OriginKind::OffCpu) {
             return Ok(Some(Suspect::of(piece, kind, priced_ns, None)));
         }
         let notable_ns = self.target.notable_ns;
@@ -166,6 +168,9 @@ impl Search<'_> {
     /// All that a piece's rank computed in its step as one suspect, if that overran.
     pub fn step_suspect(&mut self, piece: &Piece) -> Result<Option<Suspect>> {
         let (summary, rank, window) = (&*self.run.summary, piece.rank(), piece.place.window);
+        if self.target.known.is_some_and(|(known, _)| known == rank) {
+            return Ok(None);
+        }
         let overrun = self.history.step_overrun(piece, self.target.notable_ns)?;
         let (Some((excess_ns, by)), Some(step)) = (overrun, summary.plan.step_of(piece.phase))
         else {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::RankId;
 
+use crate::answer::Origin;
 use crate::norm::Norm;
 use crate::path::{Anchor, Leg};
 use crate::rhythm::notable_ns;
@@ -43,6 +44,8 @@ pub(super) struct Target {
     /// The part of the lost time that steps of its kind do not lose, and an origin must explain.
     pub own_lost_ns: i64,
     pub notable_ns: i64,
+    /// The rank and event of a stall that is known already, and that counts as usual.
+    pub known: Option<(RankId, u64)>,
 }
 
 impl Target {
@@ -81,7 +84,18 @@ impl Target {
             },
             own_lost_ns: (duration_ns - lengths.base_ns(step)).min(own_wait_ns.unwrap_or(i64::MAX)),
             notable_ns: lengths.notable_ns(step),
+            known: None,
         }
+    }
+
+    /// What is left to explain besides an origin, if that is still notable.
+    pub fn besides(mut self, origin: &Origin) -> Option<Self> {
+        let gain_ns = origin.gain_ns.0;
+        self.usual_ns += gain_ns;
+        self.sought_ns = self.lost_ns();
+        self.own_lost_ns = self.lost_ns();
+        self.known = Some((origin.rank, origin.event));
+        (origin.pieces == 1 && self.lost_ns() >= self.notable_ns).then_some(self)
     }
 
     /// `None` if the rank did not wait in the phase.
@@ -143,6 +157,7 @@ impl Target {
                 sought_ns: waited_ns,
                 own_lost_ns: waited_ns,
                 notable_ns,
+                known: None,
             }
         }))
     }

@@ -9,7 +9,8 @@ use ripplecast_sim::Walk;
 use ripplecast_tile::{Phase, WindowId};
 
 use super::suspect::Finding;
-use super::target::Target;
+use super::target::{LARGE_EVENTS, Target};
+use crate::answer::Why;
 use crate::view::View;
 use crate::{Removal, Result, Run};
 
@@ -49,6 +50,20 @@ pub(super) fn gain_ns(run: &Run, target: &Target, finding: &Finding) -> Result<i
         Some(wait) if wait.window < trial.first => Ok(0),
         Some(wait) => Ok(target.duration_ns() - trial.view(wait.window)?.call(wait).waited_ns()),
     }
+}
+
+/// Whether an answer has an origin whose removal gives a quarter of its gain to the whole run too.
+/// That is taken for granted where the trial would be long.
+pub(super) fn costs_the_run(run: &Run, why: &Why) -> Result<bool> {
+    let (summary, Some(origin)) = (&*run.summary, &why.origin) else { return Ok(false) };
+    let windows = &summary.outline.windows;
+    let first =
+        windows.partition_point(|own| own.end <= origin.start_ns).min(windows.len() - 1) as u32;
+    if why.removal.is_empty() || summary.events_in(first..windows.len() as u32) > 3 * LARGE_EVENTS {
+        return Ok(true);
+    }
+    let walk = run.walk_without(WindowId(first), &why.removal)?;
+    Ok(4 * run_gain_ns(run, walk, u32::MAX)? >= origin.gain_ns.0)
 }
 
 fn run_gain_ns(run: &Run, mut walk: Walk, last: u32) -> Result<i64> {

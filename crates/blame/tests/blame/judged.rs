@@ -11,7 +11,7 @@ use serde_json::{Value, to_value};
 
 use crate::support::Built;
 
-const ONCE_MISSED: &str = "0";
+const ONCE_MISSED: &str = "4077,5217,5493,10203,13828,14871,14885,15152,100406,101478,101903";
 
 impl Answers for Built {
     fn steps(&self) -> Result<Value> {
@@ -24,7 +24,7 @@ impl Answers for Built {
 
     fn why(&self, step: u32, rank: Option<u32>) -> Result<Value> {
         let summary = self.run.summary.select(None, rank.map_or(0..0, |rank| rank..rank + 1))?;
-        Ok(to_value(self.of_group(summary).why(Step(step), rank.map(RankId))?)?)
+        Ok(to_value(self.run.of_group(summary.group_index).why(Step(step), rank.map(RankId))?)?)
     }
 }
 

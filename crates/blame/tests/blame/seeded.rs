@@ -175,3 +175,8 @@ fn the_origin_is_right_whenever_a_stall_reaches_a_victim() {
     assert_eq!(total(Outcome::Wrong), 0);
     assert!(u64::from(total(Outcome::Right)) > count);
 }
+
+#[test]
+fn a_coupler_that_regrids_every_few_steps_is_no_origin() {
+    assert!(!trial(188, 6).1.contains(&Outcome::Wrong));
+}

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use ripplecast_blame::Run;
 use ripplecast_blame::answer::{Origin, Stalls, StallsQuery, Why};
-use ripplecast_blame::{Cache, Run, Summary};
 use ripplecast_formats::ImportOptions;
 use ripplecast_graph::{Tuning, build_in_memory_with};
 use ripplecast_sim::{LocalRun, MemoryGraph, Protocol, Scenario, Shorten};
@@ -42,11 +42,6 @@ impl Built {
     fn of(graph: MemoryGraph, scenario: &Scenario) -> Self {
         let local = graph.run(scenario, 2, Protocol::Ahead).unwrap();
         Self { run: Arc::new(Run::alone(local.replayer.clone())), graph, local }
-    }
-
-    /// The same run, by the steps of a summary's group.
-    pub fn of_group(&self, summary: Arc<Summary>) -> Run {
-        Run::new(summary, self.local.replayer.clone(), Arc::new(Cache::new(512 << 20)), 0)
     }
 
     pub fn under(&self, flags: &[(&str, &str)]) -> Self {

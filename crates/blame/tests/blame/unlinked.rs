@@ -99,7 +99,7 @@ fn a_network_that_stays_slow_is_no_frozen_rank() {
         (why.verdict, why.causes[0].kind),
         (Verdict::NoSingleOrigin, CauseKind::SlowTransfers)
     );
-    assert_eq!(built.stalls().found, 8);
+    assert_eq!(built.stalls().found, 1);
 }
 
 #[test]

@@ -43,15 +43,28 @@ impl Execution {
         edges.windows(2).map(|pair| pair[0]..pair[1]).collect()
     }
 
-    /// Where the time of a step went: the longest stay in one region of the rank that left it last.
-    pub(crate) fn longest_stay(&self, ranks: &[u32], step: &Range<i64>) -> Range<i64> {
-        let all = ranks.iter().map(|&rank| &self.table.ranks[rank as usize].rows);
-        let last = all.filter(|rows| rows.iter().any(|row| row.end_ns == step.end));
-        let stays = last.flat_map(|rows| rows.chunk_by(|a, b| a.region == b.region));
-        stays
-            .map(|rows| rows[0].start_ns.max(step.start)..rows[rows.len() - 1].end_ns.min(step.end))
-            .max_by_key(|stay| stay.end - stay.start)
-            .unwrap_or(step.clone())
+    /// Where a step lost its time: the stay in one region, on the rank that left it last, that is
+    /// longest beyond the same stay in `before`. If it lost none, that is its longest stay.
+    pub(crate) fn grown_stay(&self, before: &Self, ranks: &[u32], step: &Range<i64>) -> Range<i64> {
+        let stays = |run: &Self, rank: u32| -> Vec<Range<i64>> {
+            let rows = run.table.ranks[rank as usize].rows.chunk_by(|a, b| a.region == b.region);
+            rows.map(|rows| rows[0].start_ns..rows[rows.len() - 1].end_ns).collect()
+        };
+        let is_last = |&&rank: &&u32| {
+            self.table.ranks[rank as usize].rows.iter().any(|row| row.end_ns == step.end)
+        };
+        let last = ranks.iter().filter(is_last);
+        let pairs = last.flat_map(|&rank| stays(self, rank).into_iter().zip(stays(before, rank)));
+        let clipped = pairs.map(|(now, was)| {
+            let within = now.start.max(step.start)..now.end.min(step.end);
+            let (grown_ns, within_ns) =
+                (now.end - now.start - (was.end - was.start), within.end - within.start);
+            ((grown_ns.min(within_ns), within_ns), within)
+        });
+        clipped
+            .filter(|(_, stay)| !stay.is_empty())
+            .max_by_key(|own| own.0)
+            .map_or(step.clone(), |own| own.1)
     }
 }
 
