@@ -71,7 +71,7 @@ fn costs(all: &[Evidence]) -> Table {
     for one in all {
         table.row(&[
             &one.place(),
-            &one.parameter.name(),
+            &one.name(),
             &one.value_in_words(),
             &if one.fitted { "the trace" } else { "a default" },
             &count(one.samples),

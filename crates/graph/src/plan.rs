@@ -28,7 +28,7 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
     let communicators = communicators(&survey.ranks, &rank_node);
     let paces: Vec<_> = survey.ranks.iter().map(|rank| (&rank.pace, rank.events)).collect();
     let (groups, rank_group) = steps::groups(&paces, &survey.step_lists);
-    let (network, evidence) = fit::network(&survey.fit_samples, &survey.partners, &rank_node);
+    let (network, evidence) = fit::network(survey, &rank_node, &communicators);
     let plan = GraphPlan {
         origin: Nanos(origin_ns),
         rank_start: survey.ranks.iter().map(start).collect(),

@@ -285,16 +285,26 @@ impl Model {
 /// What is doubtful about the fitted costs that the scenario rests on.
 fn fit_notes(plan: &GraphPlan, changes: &Changes) -> impl Iterator<Item = String> + use<> {
     let [fitted, blank] = [plan.network, Network::default()].map(|base| changes.network(base));
+    let (before, after) = (plan.network.off_node, fitted.off_node);
+    // Added latency comes out the same from any fit too.
+    let adds_latency = after.per_byte_fs == before.per_byte_fs
+        && after.latency_ns - before.latency_ns == blank.off_node.latency_ns;
     let matters = |&&Evidence { off_node, parameter, .. }: &&Evidence| match changes.costs {
         // What the scenario sets outright comes out the same from any fit.
-        Costs::Model => parameter.of(fitted.path(off_node)) != parameter.of(blank.path(off_node)),
-        Costs::Anchored => {
-            off_node && changes.changes_off_node_path() && parameter != Parameter::Overhead
+        Costs::Model => {
+            parameter == Parameter::Rounds
+                || parameter.of(fitted.path(off_node)) != parameter.of(blank.path(off_node))
         }
+        Costs::Anchored if !off_node || !changes.changes_off_node_path() => false,
+        Costs::Anchored => match parameter {
+            Parameter::Overhead => false,
+            Parameter::PerByte | Parameter::Crowding => !adds_latency,
+            Parameter::Latency | Parameter::EagerLimit | Parameter::Rounds => true,
+        },
     };
     let used: Vec<_> = plan.evidence.iter().filter(matters).copied().collect();
     let defaults = Evidence::on_defaults(&used).map(|text| text + " This answer rests on them.");
-    defaults.into_iter().chain(Evidence::on_poor_fit(&used))
+    defaults.into_iter().chain(Evidence::on_doubts(&used)).chain(Evidence::on_poor_fit(&used))
 }
 
 /// Noise and NICs start afresh with a segment, so then only cuts that the trace alone fixes may end one.

@@ -1,6 +1,6 @@
 //! What each fitted LogGPS parameter rests on, and the sentences that answers use to say so.
 
-use ripplecast_trace::{Nanos, words};
+use ripplecast_trace::{Collective, Nanos, words};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -21,6 +21,9 @@ pub enum Parameter {
     EagerLimit,
     #[serde(rename = "crowding")]
     Crowding,
+    /// How often a kind of collective crosses the network, on its largest communicator.
+    #[serde(rename = "rounds")]
+    Rounds,
 }
 
 impl Parameter {
@@ -31,16 +34,7 @@ impl Parameter {
             Self::PerByte => path.per_byte_fs as u64,
             Self::EagerLimit => path.eager_bytes,
             Self::Crowding => path.crowding_fs as u64,
-        }
-    }
-
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Latency => "latency L",
-            Self::Overhead => "overhead o",
-            Self::PerByte => "time per byte G",
-            Self::EagerLimit => "eager limit S",
-            Self::Crowding => "crowding, a byte",
+            Self::Rounds => 0,
         }
     }
 }
@@ -59,11 +53,32 @@ pub struct Evidence {
     /// The model is within this of three in four of those calls. For S, the share that contradict
     /// it. Null if there are none.
     pub error_percent: Option<u32>,
+    /// For `rounds`, the kind.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub collective: Option<Collective>,
+    /// For S and `rounds`, the least and the greatest value that the trace allows, if that matters.
+    #[serde(default)]
+    pub doubt: Option<[u64; 2]>,
 }
 
 impl Evidence {
     pub fn place(&self) -> &'static str {
         if self.off_node { "between nodes" } else { "on a node" }
+    }
+
+    pub fn name(&self) -> String {
+        match self.parameter {
+            Parameter::Latency => "latency L".into(),
+            Parameter::Overhead => "overhead o".into(),
+            Parameter::PerByte => "time per byte G".into(),
+            Parameter::EagerLimit => "eager limit S".into(),
+            Parameter::Crowding => "crowding, a byte".into(),
+            Parameter::Rounds => match self.collective {
+                None | Some(Collective::Sync) => "other collectives".into(),
+                Some(kind) => format!("{kind:?}").to_lowercase(),
+            },
+        }
     }
 
     pub fn value_in_words(&self) -> String {
@@ -73,6 +88,7 @@ impl Evidence {
                 format!("{} ns", (self.value as f64 / 100.).round() / 1e4)
             }
             Parameter::EagerLimit => words::counted(self.value, "byte"),
+            Parameter::Rounds => words::counted(self.value, "round"),
         }
     }
 
@@ -89,7 +105,7 @@ impl Evidence {
     pub fn on_defaults(all: &[Self]) -> Option<String> {
         let defaults: Vec<_> = all.iter().filter(|one| one.is_default()).collect();
         let of_path = |same: &[&Self]| {
-            let name = |one: &&Self| format!("{} = {}", one.parameter.name(), one.value_in_words());
+            let name = |one: &&Self| format!("{} = {}", one.name(), one.value_in_words());
             format!("{}, {}", same[0].place(), same.iter().map(name).collect::<Vec<_>>().join(", "))
         };
         let paths: Vec<_> =
@@ -98,6 +114,27 @@ impl Evidence {
             format!(
                 "The trace cannot tell these costs, so the others were fitted around defaults: {}.",
                 paths.join("; ")
+            )
+        })
+    }
+
+    /// A sentence on how far those in doubt can take a prediction, if any are.
+    pub fn on_doubts(all: &[Self]) -> Option<String> {
+        let doubt = |one: &Self| {
+            let [least, most] = one.doubt?.map(words::count);
+            Some(match one.parameter {
+                Parameter::EagerLimit => {
+                    format!("a message of over {least} and up to {most} bytes, once or 3 times")
+                }
+                _ => format!("{}, {least} to {most} times", one.name()),
+            })
+        };
+        let doubts: Vec<_> = all.iter().filter(|one| one.off_node).filter_map(doubt).collect();
+        (!doubts.is_empty()).then(|| {
+            format!(
+                "What these add may be off in proportion to how often they really cross the \
+                 network: {}.",
+                doubts.join("; ")
             )
         })
     }

@@ -8,6 +8,7 @@
 
 mod check;
 mod codec;
+mod collective;
 pub mod column;
 mod contract;
 mod detail;
@@ -26,6 +27,7 @@ mod tracks;
 mod wiring;
 
 pub use codec::{Decoder, Part, TileError};
+pub use collective::{Algorithm, Algorithms, Rounds};
 pub use column::Durations;
 pub use detail::{Detail, Lengths};
 pub use evidence::{Evidence, Parameter};

@@ -7,7 +7,7 @@ use ripplecast_trace::Collective;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Group, Link, LinkKind};
+use crate::{Algorithm, Algorithms, Group, Link, LinkKind, Rounds};
 
 /// No edge costs more than this (about 20 hours), so that sums of costs cannot overflow.
 const MAX_COST_NS: i128 = 1 << 46;
@@ -47,29 +47,10 @@ impl LogGps {
         (i128::from(bytes.saturating_sub(1)) * i128::from(self.per_byte_fs)).min(MAX_COST_FS)
     }
 
-    /// From the last entry that matters until a member leaves, by the usual algorithm for the size.
-    fn collective_fs(&self, group: Group, bytes: u64) -> i128 {
-        let members = i128::from(group.members.max(1));
-        let rounds = i128::from(group.members.max(1).next_power_of_two().ilog2());
-        let hop = i128::from(2 * self.overhead_ns + self.latency_ns) * FS_PER_NS;
-        let transfer = self.transfer_fs(bytes);
-        let tree = rounds * (hop + transfer);
-        match group.kind {
-            // Dissemination, binomial trees and recursive doubling.
-            Collective::Barrier | Collective::Scan | Collective::Sync => tree,
-            // Large ones scatter and then gather, which moves the data twice in all.
-            Collective::Allreduce | Collective::Bcast | Collective::Reduce => {
-                tree.min(2 * rounds * hop + 2 * transfer * (members - 1) / members)
-            }
-            // Binomial trees whose messages double.
-            Collective::Gather | Collective::Scatter | Collective::Allgather => {
-                rounds * hop + (members - 1) * transfer
-            }
-            // Bruck's algorithm or pairwise exchange.
-            Collective::Alltoall => {
-                (rounds * (hop + members / 2 * transfer)).min((members - 1) * (hop + transfer))
-            }
-        }
+    pub(crate) fn rounds_fs(&self, Rounds { count, bytes }: Rounds) -> i128 {
+        let hop_fs = i128::from(2 * self.overhead_ns + self.latency_ns) * FS_PER_NS;
+        let bytes_fs = (bytes as i128).saturating_mul(self.per_byte_fs.into());
+        i128::from(count) * hop_fs + bytes_fs.min(MAX_COST_FS)
     }
 
     /// How often the wire is crossed between the cause of a point-to-point edge and its effect.
@@ -90,6 +71,9 @@ impl LogGps {
 pub struct Network {
     pub on_node: LogGps,
     pub off_node: LogGps,
+    /// Of barrier, broadcast, reduce, allreduce, gather, scatter, allgather, alltoall, scan and others.
+    #[schema(value_type = Vec<Algorithm>)]
+    pub algorithms: Algorithms,
 }
 
 impl Network {
@@ -99,21 +83,31 @@ impl Network {
 
     /// The model's time from the start of an edge's cause until the waiting call can finish.
     pub fn cost_ns(&self, link: &Link) -> i64 {
-        nearest_ns(self.cost_fs(link))
+        nearest_ns(self.cost_fs(self, link))
     }
 
     /// That and the time that the edge was queued, which model costs find out for themselves.
     pub fn anchored_ns(&self, link: &Link) -> i64 {
-        nearest_ns(self.anchored_fs(link))
+        nearest_ns(self.anchored_fs(self, link))
     }
 
-    /// What an anchored edge costs more on this network than on the `recorded` one.
+    /// What an anchored edge costs more on this network than on the `recorded` one. A library does
+    /// not know its network's speed, so collectives keep their algorithms.
     pub fn change_ns(&self, recorded: &Self, link: &Link) -> i64 {
-        nearest_ns(self.anchored_fs(link) - recorded.anchored_fs(link))
+        nearest_ns(self.anchored_fs(recorded, link) - recorded.anchored_fs(recorded, link))
     }
 
-    fn anchored_fs(&self, link: &Link) -> i128 {
-        (self.cost_fs(link) + self.off_node.transfer_fs(link.queued_bytes)).min(MAX_COST_FS)
+    pub fn rounds_ns(&self, rounds: [Rounds; 2]) -> i64 {
+        nearest_ns(self.rounds_fs(rounds))
+    }
+
+    fn rounds_fs(&self, [on_node, off_node]: [Rounds; 2]) -> i128 {
+        (self.on_node.rounds_fs(on_node) + self.off_node.rounds_fs(off_node)).min(MAX_COST_FS)
+    }
+
+    fn anchored_fs(&self, tuned_for: &Self, link: &Link) -> i128 {
+        (self.cost_fs(tuned_for, link) + self.off_node.transfer_fs(link.queued_bytes))
+            .min(MAX_COST_FS)
     }
 
     /// Whether MPI's rules demand, on this network, an edge that was built for the `recorded` one.
@@ -127,9 +121,16 @@ impl Network {
         }
     }
 
-    fn cost_fs(&self, link: &Link) -> i128 {
+    fn cost_fs(&self, tuned_for: &Self, link: &Link) -> i128 {
         let fs = match link.kind {
-            LinkKind::Collective(group) => self.collective_fs(group, link),
+            // Two members swap plain messages, as do the peers of a sparse all-to-all.
+            LinkKind::Collective(Group { kind: Collective::Alltoall, members: 2, .. }) => {
+                self.cost_fs(tuned_for, &Link { kind: LinkKind::Message, ..*link })
+            }
+            LinkKind::Collective(group) => {
+                let algorithm = self.algorithms[group.kind as usize];
+                self.rounds_fs(tuned_for.rounds(algorithm, group, link.bytes))
+            }
             kind => {
                 let path = self.path(link.off_node);
                 let bytes = if kind == LinkKind::Probe { 0 } else { link.bytes };
@@ -138,21 +139,5 @@ impl Network {
             }
         };
         fs.min(MAX_COST_FS)
-    }
-
-    /// Only the rounds between nodes cross the network; those within a node are cheaper.
-    fn collective_fs(&self, group: Group, link: &Link) -> i128 {
-        let per_node = group.members.div_ceil(group.nodes.max(1));
-        let node_bytes = match group.kind {
-            Collective::Alltoall => {
-                return self.path(link.off_node).collective_fs(group, link.bytes);
-            }
-            Collective::Gather | Collective::Scatter | Collective::Allgather => {
-                link.bytes.saturating_mul(per_node.into())
-            }
-            _ => link.bytes,
-        };
-        self.on_node.collective_fs(Group { members: per_node, ..group }, link.bytes)
-            + self.off_node.collective_fs(Group { members: group.nodes, ..group }, node_bytes)
     }
 }

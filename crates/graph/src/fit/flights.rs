@@ -7,7 +7,7 @@ use ripplecast_tile::{LinkKind, LogGps};
 
 use super::line::{Line, Point};
 use super::sample::Message;
-use super::{misfit, quantile};
+use super::{beats, misfit, quantile};
 use crate::read::Role;
 
 const ROUNDS: usize = 4;
@@ -67,9 +67,8 @@ pub(super) struct Fit {
 }
 
 impl Fit {
-    /// Whether it is better than noise or rounding could make it.
     pub fn beats(&self, other: &Self) -> bool {
-        self.error < 0.75 * other.error - 1e-5
+        beats(self.error, other.error)
     }
 }
 
@@ -97,12 +96,15 @@ impl Wait {
         let (start_ns, end_ns) = (call[0].own.start_ns, call[0].own.end_ns);
         let (mut causes, mut joined_ns) = (Vec::new(), i64::MAX);
         for &Message { own, other, off_node } in call {
-            let (path, bytes, is_of_send) = (usize::from(off_node), own.bytes, own.role.sends());
+            let (path, bytes, is_of_send) =
+                (usize::from(off_node), own.bytes, own.role.sends() || own.role == Role::To);
             let is_large = bytes > paths[path].eager_bytes;
             let kind = match own.role {
-                Role::Recv => LinkKind::Message,
+                Role::Recv | Role::From => LinkKind::Message,
                 Role::SyncSend => LinkKind::Synchronous,
-                Role::Send if is_large && other.posted_ns <= end_ns => LinkKind::Rendezvous,
+                Role::Send | Role::To if is_large && other.posted_ns <= end_ns => {
+                    LinkKind::Rendezvous
+                }
                 _ => continue,
             };
             let cause = |kind, posted_ns: i64| {

@@ -70,6 +70,11 @@ impl Line {
         self.overhead_ns + point.crossings as f64 * self.latency_ns + self.transfer_ns(point.bytes)
     }
 
+    pub fn mean_error(&self, points: &[Point]) -> f64 {
+        let errors = points.iter().map(|point| misfit(self.cost_ns(point), point.flight_ns));
+        errors.sum::<f64>() / points.len().max(1) as f64
+    }
+
     /// The best line for `points`. This one serves to compare the sizes within a class.
     pub fn refit(&self, points: &[Point], default: Self) -> Self {
         let classes = self.classes(points);

@@ -3,6 +3,7 @@
 //! Waiting and noise only ever add time, so the fit follows low quantiles, which ignore stalls.
 //! Whatever the sample cannot show keeps a default, and its evidence says so.
 
+mod collectives;
 mod flights;
 mod line;
 mod sample;
@@ -10,14 +11,16 @@ mod sends;
 
 use std::collections::BTreeSet;
 
-use ripplecast_tile::{Evidence, LogGps, Network, Parameter};
+use ripplecast_tile::{Algorithm, Evidence, Group, LogGps, Network, Parameter};
 
+use self::collectives::Class;
 pub(crate) use self::flights::crowd_bytes;
 use self::flights::{Fit, Waits};
 use self::line::{Line, Point};
 use self::sample::Message;
 pub(crate) use self::sample::Sampling;
-use crate::survey::Sample;
+use crate::Survey;
+use crate::recipe::Communicator;
 
 const ON_NODE: LogGps = LogGps {
     latency_ns: 300,
@@ -34,13 +37,14 @@ const ENOUGH: usize = 8;
 /// Flights of smaller messages are too noisy to show a handshake.
 const LOWEST_LIMIT: u64 = 1024;
 
-/// The costs, and the evidence for each path that the job has. Both lists of halves are sorted.
+/// The costs, and the evidence for each path that the job has.
 pub(crate) fn network(
-    halves: &[Sample],
-    partners: &[Sample],
+    survey: &Survey,
     rank_node: &[u32],
+    comms: &[Communicator],
 ) -> (Network, Vec<Evidence>) {
-    let calls = sample::calls(halves, partners, rank_node);
+    let mut calls = sample::calls(&survey.fit_samples, &survey.partners, rank_node);
+    calls.extend(sample::exchanges(&survey.samples, rank_node));
     let mut paths = [ON_NODE, OFF_NODE];
     let mut lowest_limits = [0; 2];
     let of_sends = [false, true].map(|off_node| {
@@ -49,27 +53,36 @@ pub(crate) fn network(
         let overhead = sends::overhead(&calls, off_node, largest_eager, path.overhead_ns);
         (path.eager_bytes, path.overhead_ns) = (limit.value, overhead.value as i64);
         // A limit that the sends leave open may still show in the flights.
-        lowest_limits[usize::from(off_node)] =
-            if limit.fitted { limit.value } else { largest_eager };
+        lowest_limits[usize::from(off_node)] = largest_eager;
         [overhead, limit]
     });
-    let (waits, Fit { lines, skips_handshake, .. }) = best_fit(&calls, paths, lowest_limits);
-    let paths = waits.paths;
-    let [on_node, off_node] =
-        [0, 1].map(|path| lines[path].applied_to(LogGps { skips_handshake, ..paths[path] }));
-    let mut network = Network { on_node, off_node };
+    let (waits, Fit { mut lines, skips_handshake, .. }, doubts) =
+        best_fit(&calls, paths, lowest_limits);
+    let priced = |lines: [Line; 2]| {
+        let [on_node, off_node] = [0, 1]
+            .map(|path| lines[path].applied_to(LogGps { skips_handshake, ..waits.paths[path] }));
+        Network { on_node, off_node, ..Network::default() }
+    };
+    let classes = collectives::classes(survey, rank_node, comms);
+    let (mut points, mut habit) = (waits.points(&lines, skips_handshake), Algorithm::ByNode);
+    let knows_latency = lines[1].fits_latency;
+    if let Some(joint) = with_collectives(&priced(lines), &lines[1], &points[1], &classes) {
+        (lines[1], points[1], habit) = joint;
+    }
+    let mut network = priced(lines);
 
     let nodes = rank_node.iter().max().map_or(0, |&last| last as usize + 1);
     let mut evidence = Vec::new();
-    for (off_node, points) in [false, true].into_iter().zip(waits.points(&lines, skips_handshake)) {
+    for (index, off_node) in [false, true].into_iter().enumerate() {
         if if off_node { nodes > 1 } else { nodes < rank_node.len() } {
-            let (line, path) = (&lines[usize::from(off_node)], network.path(off_node));
-            let [latency, per_byte] = check(line, &points, off_node);
-            let [overhead, limit] = of_sends[usize::from(off_node)];
+            let (path, doubt) = (network.path(off_node), doubts[index]);
+            let [latency, per_byte] = check(&lines[index], &points[index], off_node);
+            let [overhead, limit] = of_sends[index];
             let limit = match path.eager_bytes == limit.value {
                 true => limit,
-                false => Evidence { parameter: limit.parameter, fitted: true, ..latency },
+                false => Evidence { parameter: limit.parameter, ..latency },
             };
+            let limit = Evidence { fitted: doubt.is_none(), doubt, ..limit };
             let valued = |one: Evidence| Evidence { value: one.parameter.of(path), ..one };
             evidence.extend([latency, overhead, per_byte, limit].map(valued));
         }
@@ -80,11 +93,27 @@ pub(crate) fn network(
         network.off_node.crowding_fs = crowding.value as i64;
         evidence.push(crowding);
     }
+    let group = |&(id, kind): &(u64, _)| {
+        let comm = comms.get(comms.partition_point(|comm| comm.id < id))?;
+        (comm.nodes > 1).then_some(Group { kind, members: comm.members, nodes: comm.nodes })
+    };
+    let groups: Vec<_> = survey.collectives.iter().filter_map(group).collect();
+    evidence.extend(collectives::choose(
+        &mut network,
+        &classes,
+        &groups,
+        (!knows_latency).then_some(habit),
+    ));
     (network, evidence)
 }
 
 /// Tries the eager limits in `paths`, and each lower power of two that would make more messages large.
-fn best_fit(calls: &[Vec<Message>], paths: [LogGps; 2], lowest_limits: [u64; 2]) -> (Waits, Fit) {
+/// Also gives, for each path, the least and greatest of those that are as good as the best.
+fn best_fit(
+    calls: &[Vec<Message>],
+    paths: [LogGps; 2],
+    lowest_limits: [u64; 2],
+) -> (Waits, Fit, [Option<[u64; 2]>; 2]) {
     let fit = |paths| {
         let waits = Waits::of(calls, paths);
         let fit = waits.fit();
@@ -103,7 +132,45 @@ fn best_fit(calls: &[Vec<Message>], paths: [LogGps; 2], lowest_limits: [u64; 2])
             LogGps { eager_bytes, ..paths[path] }
         }))
     });
-    lowered.fold(fit(paths), |best, next| if next.1.beats(&best.1) { next } else { best })
+    let mut all: Vec<_> = [fit(paths)].into_iter().chain(lowered).collect();
+    let best = (0..all.len())
+        .fold(0, |best, next| if all[next].1.beats(&all[best].1) { next } else { best });
+    let doubts = [0, 1].map(|path| {
+        let rivals = all.iter().filter(|rival| !all[best].1.beats(&rival.1));
+        let limits = rivals.map(|rival| rival.0.paths[path].eager_bytes);
+        let (least, most) = (limits.clone().min()?, limits.max()?);
+        let is_between = |it: &Message| {
+            usize::from(it.off_node) == path && least < it.own.bytes && it.own.bytes <= most
+        };
+        calls.iter().flatten().any(is_between).then_some([least, most])
+    });
+    let (waits, fit) = all.swap_remove(best);
+    (waits, fit, doubts)
+}
+
+/// Where messages leave L or G between nodes open, collectives may tell it. Gives the line, all its
+/// points, and the algorithm that it rests on.
+fn with_collectives(
+    network: &Network,
+    line: &Line,
+    of_messages: &[Point],
+    classes: &[Class],
+) -> Option<(Line, Vec<Point>, Algorithm)> {
+    let told = |line: &Line| u8::from(line.fits_latency) + u8::from(line.fits_per_byte);
+    let default = Line { overhead_ns: line.overhead_ns, ..Line::of(&OFF_NODE) };
+    let [by_node, flat] = [Algorithm::ByNode, Algorithm::Flat].map(|algorithm| {
+        let points = classes.iter().flat_map(|class| class.points(network, algorithm));
+        let points: Vec<_> = points.chain(of_messages.iter().copied()).collect();
+        let line = line.refit(&points, default);
+        (line.mean_error(&points), (line, points, algorithm))
+    });
+    let joint = if beats(flat.0, by_node.0) { flat.1 } else { by_node.1 };
+    (told(&joint.0) > told(line)).then_some(joint)
+}
+
+/// Whether one fit's error is less than noise or rounding could make it.
+fn beats(error: f64, other: f64) -> bool {
+    error < 0.75 * other - 1e-5
 }
 
 /// The excess of the median byte, unless it is less than G. A lasting slowdown of the network in
@@ -142,7 +209,8 @@ fn check(line: &Line, points: &[Point], off_node: bool) -> [Evidence; 2] {
 fn checked(off_node: bool, parameter: Parameter, mut errors: Vec<f64>) -> Evidence {
     let error_percent = quantile(&mut errors, 0.75).map(|error| (error * 100.).round() as u32);
     let samples = errors.len() as u32;
-    Evidence { off_node, parameter, value: 0, fitted: false, samples, error_percent }
+    let (value, fitted, collective, doubt) = Default::default();
+    Evidence { off_node, parameter, value, fitted, samples, error_percent, collective, doubt }
 }
 
 /// As a share of the larger of the two, so that no stall counts for more than 1.

@@ -126,3 +126,20 @@ pub(super) fn calls<'a>(
         .filter(|call: &Vec<_>| !call.is_empty())
         .collect()
 }
+
+/// The same for the sparse all-to-alls among `samples`, which are sorted and have all their members.
+pub(super) fn exchanges<'a>(samples: &'a [Sample], rank_node: &[u32]) -> Vec<Vec<Message<'a>>> {
+    let mut messages = Vec::new();
+    for halves in samples.chunk_by(|a, b| a.key == b.key) {
+        let (members, peers) = halves.split_at(halves.partition_point(|it| it.role < Role::From));
+        messages.extend(peers.iter().filter(|own| own.peer != own.rank).filter_map(|own| {
+            let other = &members[members.binary_search_by_key(&own.peer, |it| it.rank).ok()?];
+            let off_node = rank_node[own.rank as usize] != rank_node[other.rank as usize];
+            Some(Message { own, other, off_node })
+        }));
+    }
+    messages.sort_by_key(|message| (message.own.rank, message.own.call));
+    (messages.chunk_by(|a, b| (a.own.rank, a.own.call) == (b.own.rank, b.own.call)))
+        .map(<[_]>::to_vec)
+        .collect()
+}

@@ -57,16 +57,13 @@ pub(super) fn eager_limit(calls: &[Vec<Message>], off_node: bool, default: u64) 
         Some(bytes) if are_held(default) => largest_eager.max(1 << (bytes - 1).ilog2()),
         _ => largest_eager.max(default),
     };
-    // Any limit between the sizes of each kind gives the same graph.
-    let is_settled = |(&bytes, _): (&u64, _)| are_held(u64::MAX) && Some(bytes) >= smallest_held;
-    let fitted = value != default || !sizes.is_empty() && above().all(is_settled);
     let samples: i64 = sizes.values().map(|outcomes| outcomes.early + outcomes.held).sum();
     let against: i64 =
         sizes.iter().map(|(&bytes, it)| if bytes > value { it.early } else { it.held }).sum();
     let error_percent = (samples > 0).then(|| (100 * against / samples) as u32);
     let (parameter, samples) = (Parameter::EagerLimit, samples as u32);
-    let fitted = fitted && samples > 0;
-    (Evidence { off_node, parameter, value, fitted, samples, error_percent }, largest_eager)
+    let blank = checked(off_node, parameter, Vec::new());
+    (Evidence { value, samples, error_percent, ..blank }, largest_eager)
 }
 
 /// From the calls that post one send and cannot have waited for its receive.

@@ -6,7 +6,7 @@
 mod rank;
 mod samples;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepChoice};
@@ -84,6 +84,9 @@ pub(crate) struct Sample {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Meeting {
     pub number: u32,
+    pub kind: Collective,
+    /// The largest member's share.
+    pub bytes: u64,
     pub first_entry_ns: i64,
     pub last_entry_ns: i64,
     pub first_exit_ns: i64,
@@ -116,6 +119,8 @@ pub struct Survey {
     pub(crate) fit_samples: Vec<Sample>,
     /// Their other sides, from a survey of their own.
     pub(crate) partners: Vec<Sample>,
+    /// The kinds of collective on each communicator, apart from sparse ones.
+    pub(crate) collectives: BTreeSet<(u64, Collective)>,
     /// For the communicators that hold every rank surveyed.
     pub(crate) meetings: BTreeMap<u64, Vec<Meeting>>,
 }
@@ -178,6 +183,7 @@ impl Survey {
         self.marks.extend(other.marks);
         self.samples.extend(other.samples);
         self.fit_samples.extend(other.fit_samples);
+        self.collectives.extend(other.collectives);
         self.meetings.retain(|comm, ours| {
             let Some(theirs) = other.meetings.get(comm) else { return false };
             ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.merge(theirs));
@@ -210,6 +216,7 @@ impl Meeting {
         self.last_entry_ns = self.last_entry_ns.max(other.last_entry_ns);
         self.first_exit_ns = self.first_exit_ns.min(other.first_exit_ns);
         self.last_exit_ns = self.last_exit_ns.max(other.last_exit_ns);
+        self.bytes = self.bytes.max(other.bytes);
         self.binds &= other.binds;
         self.balance = self.balance.wrapping_add(other.balance);
         self.calls_before += other.calls_before;

@@ -111,7 +111,12 @@ impl<'a> Surveyor<'a> {
             self.weights.clear();
         }
         let weigh = |route| Weight::of(route, self.spec, self.rank.rank);
-        self.weights.extend(batch.routes[self.weights.len()..].iter().map(weigh));
+        let routes = &batch.routes[self.weights.len()..];
+        self.weights.extend(routes.iter().map(weigh));
+        self.found.collectives.extend(routes.iter().filter_map(|route| match route.role {
+            Role::Collective(kind) if route.peer != SPARSE => Some((route.comm, kind)),
+            _ => None,
+        }));
         let (first_call, calls) = (self.rank.calls, batch.kind.len());
         while let Some(start) = batch.start.get((self.next_mark - first_call) as usize) {
             self.found.marks.push(start.0);
@@ -202,6 +207,8 @@ impl<'a> Surveyor<'a> {
                 let open = open.wrapping_mul(OPEN_REQUEST_WEIGHT);
                 self.found.meetings.entry(route.comm).or_default().push(Meeting {
                     number: half.number,
+                    kind,
+                    bytes: route.bytes,
                     first_entry_ns: call.start_ns,
                     last_entry_ns: call.start_ns,
                     first_exit_ns: if is_sparse { -MAX_TIME.0 } else { call.end_ns },
