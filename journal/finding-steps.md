@@ -76,3 +76,23 @@ and four are solvers.
 
 This is more rules than one would like, and they are still guesses about what an author calls a step.
 That is the case for letting the user say: see [step groups](step-groups.md).
+
+## HPCC, and more of PETSc
+
+HPCC got 8 steps of 2.2 ms from the release and 9 of 16.6 ms later. Both were invented. They are the rounds of its
+latency benchmark, which makes most of the calls in 4% of the time, and the ninth swallowed the whole bandwidth
+benchmark. Each repair uncovered the next invention:
+
+| Rule | Then found |
+|---|---|
+| Leave out the longest period when judging a loop's share | 9, as before: the long phase lies after the loop |
+| A loop must hold a quarter of the activity (time, with each pause cut to 1 ms) | 4, in another benchmark; and 6 for a short Euler run's 60, whose set-up is the busier |
+| **Only what follows the loop counts against it**, since set-up is often long | |
+| **A count with no message of its own is backed only by counts near it**, and is no last resort | 1; and a Jacobi solver's 997 became its true 1,000 |
+
+Twenty-two new PETSc runs (eleven methods, on the heat equation and on a reaction-diffusion problem) showed that
+"seven of nine" had flattered the finder: 6 were right, and 2 more counted rejected steps. The wrong counts had
+one thing in common. They had 4 to 6 marks, and their rounds ran from 12 calls to 54, or from 17 to 293. Passing
+over such a loop for a well-marked longer one gave 8 right and 5 near. The rule was set on those same runs.
+Where stages and iterations repeat at a fixed period inside a step with a call of its own, the trace looks just
+like steps with periodic output, and they are still taken for steps. The counts of 444 random programs did not change.

@@ -29,6 +29,7 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
     let paces: Vec<_> = survey.ranks.iter().map(|rank| (&rank.pace, rank.events)).collect();
     let (groups, rank_group) = steps::groups(&paces, &survey.step_lists);
     let (network, evidence) = fit::network(survey, &rank_node, &communicators);
+    let unmodelled = survey.counters.keys().filter_map(|name| name.strip_prefix("not modelled: "));
     let plan = GraphPlan {
         origin: Nanos(origin_ns),
         rank_start: survey.ranks.iter().map(start).collect(),
@@ -39,6 +40,7 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
         windows: Vec::new(),
         network,
         evidence,
+        unmodelled: unmodelled.map(str::to_owned).collect(),
         rank_node,
         nodes,
     };

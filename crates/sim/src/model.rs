@@ -165,6 +165,13 @@ impl Model {
             notes.push("The trace ran on one node, so --network changes nothing.".to_owned());
         }
         notes.extend(fit_notes(&plan, &changes));
+        let changes_any = !rules.is_empty() || changes.network(plan.network) != plan.network;
+        if (changes_any || changes.costs == Costs::Model) && !plan.unmodelled.is_empty() {
+            notes.push(format!(
+                "A change may spread otherwise than predicted through what is not modelled: {}.",
+                plan.unmodelled.join("; ")
+            ));
+        }
         let (costs, network) = (changes.costs, changes.network(plan.network));
         let starts = segment_starts(&plan, &patterns, costs);
         let (fresh_starts, straddled) = match costs {

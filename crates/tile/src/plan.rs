@@ -154,11 +154,18 @@ pub struct GraphPlan {
     pub network: Network,
     /// What each of them rests on, for the paths that the job has.
     pub evidence: Vec<Evidence>,
+    /// What the trace's writer counted as not modelled, in its words.
+    pub unmodelled: Vec<String>,
 }
 
 impl GraphPlan {
     pub fn ranks(&self) -> u32 {
         self.rank_node.len() as u32
+    }
+
+    /// Whether some all-to-alls may have had other peers than their edges show.
+    pub fn guesses_peers(&self) -> bool {
+        self.unmodelled.iter().any(|what| what.contains("all-to-alls"))
     }
 
     pub fn events(&self) -> u64 {

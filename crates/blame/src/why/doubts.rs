@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::words::{counted, time};
-use ripplecast_trace::{Nanos, Op, RankId};
+use ripplecast_trace::{Collective, Nanos, Op, RankId};
 
 use super::company::MAX_COMPANY;
 use super::search::Search;
@@ -99,6 +99,14 @@ impl Search<'_> {
             } else if fixed_ns > OVERHEAD_NS {
                 *unexplained.entry(piece.op).or_default() += fixed_ns;
             }
+        }
+        let is_guessed =
+            |piece: &Piece| piece.hop.is_some() && piece.op == Op::Collective(Collective::Alltoall);
+        let mut legs = self.target.legs.iter().filter_map(|leg| self.followed.get(leg));
+        if self.run.summary.plan.guesses_peers() && legs.any(|leg| leg.iter().any(is_guessed)) {
+            let note = "The path crosses an all-to-all, and the trace does not name the peers of \
+                        all of those. The call may have waited for another member than is shown.";
+            self.notes.push(note.to_owned());
         }
         let mut note = |times_ns: BTreeMap<Op, i64>, parts: i64, what: &str| {
             let all_ns: i64 = times_ns.values().sum();

@@ -39,7 +39,7 @@ impl Built {
         [None, Some(u64::from(u32::MAX)), Some(short)].map(|events| Self::windowed(trace, events))
     }
 
-    fn of(graph: MemoryGraph, scenario: &Scenario) -> Self {
+    pub fn of(graph: MemoryGraph, scenario: &Scenario) -> Self {
         let local = graph.run(scenario, 2, Protocol::Ahead).unwrap();
         Self { run: Arc::new(Run::alone(local.replayer.clone())), graph, local }
     }

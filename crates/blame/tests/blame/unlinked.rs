@@ -1,7 +1,8 @@
 //! Time lost inside calls, where the graph does not show who they waited for.
 
 use ripplecast_blame::answer::{CauseKind, OffCpuCause, OriginKind, Verdict, WaitKind, Why};
-use ripplecast_trace::{OffCpu, Op, Part, PartKind, Step, Unmodelled};
+use ripplecast_sim::{MemoryGraph, Model, Scenario};
+use ripplecast_trace::{Collective, OffCpu, Op, Part, PartKind, Step, Unmodelled};
 
 use crate::job::{CALL, FLIGHT, Job};
 use crate::support::{Built, MS, US, assert_near, chain, place};
@@ -175,4 +176,32 @@ fn a_rank_that_was_stopped_in_start_up_is_listed_but_one_that_read_the_input_is_
     let origin = stalls.stalls[0].origin.as_ref().unwrap();
     assert_eq!((stalls.found, origin.rank.0, origin.step), (1, 2, None));
     assert_near(origin.gain_ns.0, STALL, 10 * US);
+}
+
+#[test]
+fn answers_that_cross_an_all_to_all_with_unknown_peers_say_so() {
+    let trace = Job::run(4, 9, |job| {
+        job.work("work", &[]);
+        let lost_ns = STALL * i64::from(job.step == STEP);
+        job.rank(2).compute(MS + lost_ns);
+        let entered = job.now(2);
+        (0..4).for_each(|rank| {
+            _ = job.rank(rank).collective(Collective::Alltoall, None, entered + FLIGHT)
+        });
+    });
+    let mut scenario = Scenario::default();
+    scenario.add_flag("slow-compute", "rank=1,by=50%").unwrap();
+    for is_known in [true, false] {
+        let mut graph = ripplecast_graph::build_in_memory(&trace).unwrap();
+        graph.plan.unmodelled.extend((!is_known).then(|| "the peers of all-to-alls".to_owned()));
+        let model = Model::new(graph.plan.clone().into(), &scenario).unwrap();
+        let built = Built::of(MemoryGraph::encoded(graph.plan, graph.tiles), &Scenario::default());
+        for notes in [model.notes(), &built.why(STEP).notes, &built.why_rank(STEP, 0).notes] {
+            assert_eq!(
+                notes.iter().any(|note| note.contains("all-to-all")),
+                !is_known,
+                "{notes:?}"
+            );
+        }
+    }
 }

@@ -7,7 +7,9 @@ mod perfetto;
 
 use std::io::{self, BufWriter, Write};
 
-use ripplecast_trace::{ChunkBody, Collective, CommId, Event, Nanos, PartKind, RankId, RegionKey};
+use ripplecast_trace::{
+    ChunkBody, Collective, CommId, Event, Nanos, Op, Part, PartKind, RankId, RegionKey,
+};
 use rustc_hash::FxHashMap;
 
 use crate::calls::has_root;
@@ -66,6 +68,18 @@ pub struct Communicator {
     has_dense_alltoalls: bool,
     /// Whether any member of a collective with a root is not told it.
     hides_roots: bool,
+    /// For each call of collective MPI-IO: its event on the first member, and its length on the
+    /// quickest, which waited for nobody.
+    file_calls: Vec<(u64, Nanos)>,
+    /// How many of those the latest member has made.
+    file_turn: usize,
+}
+
+/// The communicator of an event that is collective MPI-IO.
+fn file_comm(op: Op, parts: &[Part]) -> Option<CommId> {
+    let is_io = matches!(op, Op::Named(function) if function.word().starts_with("file_"));
+    let part = parts.first().filter(|part| is_io && matches!(part.kind, PartKind::Collective(_)));
+    part.map(|part| part.comm)
 }
 
 impl Context {
@@ -80,9 +94,26 @@ impl Context {
             let comm = self.communicators.entry(part.comm).or_default();
             if comm.members.last() != Some(&rank) {
                 comm.members.push(rank);
+                comm.file_turn = 0;
             }
             comm.has_dense_alltoalls |= kind == Some(Collective::Alltoall);
             comm.hides_roots |= kind.is_some_and(has_root) && part.peer == RankId::NONE;
+        }
+        if body.shapes.iter().any(|shape| file_comm(shape.op, &shape.parts).is_some()) {
+            self.learn_file_calls(body);
+        }
+    }
+
+    fn learn_file_calls(&mut self, body: &ChunkBody) {
+        for (number, event) in (body.first_event..).zip(body.events()) {
+            let Some(comm) = file_comm(event.op, event.parts) else { continue };
+            let (comm, length) =
+                (self.communicators.entry(comm).or_default(), event.end - event.start);
+            match comm.file_calls.get_mut(comm.file_turn) {
+                Some((_, least)) => *least = length.min(*least),
+                None => comm.file_calls.push((number, length)),
+            }
+            comm.file_turn += 1;
         }
     }
 
@@ -95,6 +126,8 @@ impl Context {
 pub trait TimelineWriter: Send {
     /// Says whose events come next. See [`Format::needs_whole_ranks`].
     fn rank(&mut self, rank: RankId, node: &str) -> io::Result<()>;
+    /// Gives the next event's number within its rank, if events before it may have been left out.
+    fn skip_to(&mut self, _event: u64) {}
     fn event(&mut self, event: Event<'_>) -> io::Result<()>;
     fn finish(self: Box<Self>) -> io::Result<()>;
 }

@@ -312,7 +312,9 @@ impl<'a> Translator<'a> {
                 counters.add("not modelled: sparse all-to-alls, whose peers OTF2 does not give");
             }
         } else if varies {
-            counters.add("all-to-alls of varying sizes, taken to exchange with every member");
+            counters.add(
+                "not modelled: the peers of all-to-alls of varying sizes, taken to be every member",
+            );
         }
         Some(part)
     }

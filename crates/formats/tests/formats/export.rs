@@ -136,3 +136,14 @@ fn goal_gives_sparse_and_buffered_calls_only_their_own_dependencies() {
         "{goal}"
     );
 }
+
+#[test]
+fn goal_keeps_the_time_of_collective_io_without_the_wait_for_it() {
+    let rows = "rank,start_ns,end_ns,op,comm\n\
+                0,0,900,file_write_all,5\n0,900,1070,file_write_all,5\n0,1070,1100,win_fence,6\n\
+                1,0,400,compute,\n1,400,900,file_write_all,5\n1,1000,1070,file_write_all,5\n\
+                1,1070,1100,win_fence,6\n";
+    let goal = table(rows).unwrap().text(Format::Goal);
+    let calcs: Vec<_> = goal.lines().filter_map(|line| Some(line.split_once("calc ")?.1)).collect();
+    assert_eq!(calcs, ["500", "70", "0", "400", "600", "70", "0"]);
+}

@@ -12,15 +12,19 @@ use super::period::{self, RankPattern};
 const MAX_MARKS: usize = 1 << 14;
 /// A call with no partner that takes this long is start-up, such as `MPI_Init`.
 const START_UP: Nanos = Nanos(1_000_000);
+/// A longer pause between two calls is one event, such as a stall or reading input, and not activity.
+const PAUSE: Nanos = Nanos(1_000_000);
 
 /// A place on a rank.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Place {
     pub event: u64,
     /// The same, counted in calls.
     pub call: u64,
     pub end: Nanos,
     pub work_ns: f64,
+    /// The time so far, with each pause cut short.
+    pub active_ns: f64,
 }
 
 /// What is known of one mark.
@@ -92,6 +96,8 @@ pub(crate) struct Finder {
     after_start_up: u64,
     end: Option<Nanos>,
     work_ns: f64,
+    /// That of the latest call.
+    place: Option<Place>,
     /// The latest call's mark, and the work done before it.
     latest: Option<(u64, f64)>,
 }
@@ -115,7 +121,10 @@ impl Finder {
                 self.forget();
             }
             let (call, work_ns) = (self.marks.calls(), self.work_ns + own_ns);
-            let place = Place { event: index, call, end: event.end, work_ns };
+            let active = |last: Place| last.active_ns + (event.end - last.end).min(PAUSE).0 as f64;
+            let active_ns = self.place.map_or(0.0, active);
+            let place = Place { event: index, call, end: event.end, work_ns, active_ns };
+            self.place = Some(place);
             for (kind, mark) in marks.into_iter().enumerate() {
                 self.count(mark, kind, event, place);
             }
@@ -165,6 +174,10 @@ impl Finder {
     pub(super) fn finish(self, wanted: Option<u32>) -> RankPattern {
         let mut seen: Vec<_> = self.seen.into_values().filter(|seen| seen.count > 1).collect();
         seen.sort_unstable_by_key(|seen| seen.mark);
-        period::pattern(&seen, self.marks.calls(), self.work_ns, wanted)
+        period::pattern(
+            &seen,
+            Place { work_ns: self.work_ns, ..self.place.unwrap_or_default() },
+            wanted,
+        )
     }
 }

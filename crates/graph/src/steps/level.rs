@@ -119,11 +119,15 @@ impl Level {
         let is_iteration = own.is_sums
             && ends_solve
             && (!other.has_call || (varies && own.calls <= 100 * ITERATION_CALLS));
+        // A few calls that happen to recur within a step cut it into very unlike pieces.
+        let is_ragged = own.calls >= 200 * u64::from(own.gaps.0)
+            && 2 * u64::from(own.marks) < self.covering_marks();
         own.length < SHORTEST
             || own.explained < EXPLAINED
             || is_phase
             || lacks_collective
             || is_iteration
+            || (is_ragged && ends_solve)
     }
 
     /// Whether this level is the same loop as `best`, with the steps that longer marks miss: the
@@ -153,9 +157,10 @@ fn best_like(level: &Level, levels: &[Level]) -> Level {
     let least = own_calls.map(|other| other.shape.evenness - MUCH_LESS_EVEN).max().unwrap_or(0);
     let best =
         alike.clone().filter(|it| it.shape.evenness >= least).max_by_key(merit).unwrap_or(level);
-    *alike
-        .find(|other| other.shape.count > best.shape.count && other.completes(best))
-        .unwrap_or(best)
+    let whole = alike.find(|other| other.shape.count > best.shape.count && other.completes(best));
+    // It is the same loop, so the marks of the one show the other too.
+    let marked = |it: &Level| Shape { marks: it.shape.marks.max(best.shape.marks), ..it.shape };
+    whole.map_or(*best, |it| Level { shape: marked(it), ..*it })
 }
 
 /// The loops among `levels`, from the innermost to the outermost.
@@ -164,7 +169,10 @@ pub(super) fn loops(levels: &[Level]) -> Vec<Level> {
     let mut loops: Vec<_> = even.map(|level| best_like(level, levels)).collect();
     // Many marks show where a loop turns. A few that recur at some other pace do so by chance.
     loops.retain(|level| {
-        let alike = levels.iter().filter(|other| other.is_even() && other.is_like(level));
+        let is_near = |other: &Level| {
+            other.shape.count.abs_diff(level.shape.count) <= 2 + level.shape.count / 8
+        };
+        let alike = levels.iter().filter(|it| it.is_even() && it.is_like(level) && is_near(it));
         level.shape.has_message
             || 2 * alike.map(|it| u64::from(it.shape.marks)).sum::<u64>() >= level.covering_marks()
     });
@@ -180,7 +188,8 @@ pub(super) fn pick(levels: &[Level]) -> Option<Level> {
         loops.iter().any(|longer| longer.is_longer_than(level) && level.is_piece_of(longer))
     };
     let roughly = || {
-        let best = levels.iter().copied().max_by_key(|level| level.shape.evenness);
+        let best = levels.iter().copied().filter(|level| level.shape.has_message);
+        let best = best.max_by_key(|level| level.shape.evenness);
         best.filter(|level| level.shape.evenness >= ROUGHLY_EVEN)
     };
     loops

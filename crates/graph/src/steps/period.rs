@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ripplecast_trace::{Nanos, Op};
 use serde::{Deserialize, Serialize};
 
-use super::finder::Recurrences;
+use super::finder::{Place, Recurrences};
 use super::marks::{is_collective, may_wait};
 use crate::table::mix;
 
@@ -102,20 +102,18 @@ impl RankPattern {
     }
 }
 
-/// `seen` are the marks that recur, on a rank with so many calls and so much work.
-pub(super) fn pattern(
-    seen: &[Recurrences],
-    calls: u64,
-    work_ns: f64,
-    wanted: Option<u32>,
-) -> RankPattern {
+/// `seen` are the marks that recur, on a rank that gets as far as `end`.
+pub(super) fn pattern(seen: &[Recurrences], end: Place, wanted: Option<u32>) -> RankPattern {
     // A mark of the main loop recurs through most of the rank's work, or through most of its calls
-    // and some of its work.
+    // and some of its work. Short of both, it must not be a brief phase before others.
     let is_main = |it: &&Recurrences| {
         let with_first = f64::from(it.count) / f64::from(it.count - 1);
-        let calls = with_first * (it.last.call - it.first.call) as f64 / calls as f64;
-        let work = with_first * (it.work_ns() + 1.0) / (work_ns + 1.0);
-        (it.count > 2 || wanted.is_some()) && (work >= 0.5 || (calls >= 0.5 && work >= 0.001))
+        let calls = with_first * (it.last.call - it.first.call) as f64 / end.call as f64;
+        let work = with_first * (it.work_ns() + 1.0) / (end.work_ns + 1.0);
+        let active_ns = with_first * (it.last.active_ns - it.first.active_ns);
+        let is_phase = end.active_ns - it.last.active_ns > 3.0 * active_ns && work.min(calls) < 0.5;
+        (it.count > 2 && !is_phase || wanted.is_some())
+            && (work >= 0.5 || (calls >= 0.5 && work >= 0.001))
     };
     let mut by_count = BTreeMap::<u32, Vec<&Recurrences>>::new();
     // A mark that spans several periods only repeats a shorter one, and misses more steps.

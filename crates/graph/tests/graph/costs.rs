@@ -2,7 +2,7 @@
 
 use ripplecast_graph::MemoryGraph;
 use ripplecast_tile::{Evidence, Parameter};
-use ripplecast_trace::TraceBuilder;
+use ripplecast_trace::{Collective, Op, PartKind, TraceBuilder};
 
 use crate::replay::build;
 
@@ -106,6 +106,19 @@ fn assert_fitted(graph: &MemoryGraph, parameter: Parameter, truth: f64) {
     assert!(found.fitted && is_near && found.error_percent <= Some(1), "{found:?} for {truth}");
 }
 
+/// The error of a prediction as a share of the true change, and the run's notes.
+fn predict(graph: MemoryGraph, changed: &MemoryGraph, network: &str) -> (f64, Vec<String>) {
+    let total_ns = |graph: &MemoryGraph| graph.plan.windows.last().unwrap().end.0;
+    let (recorded_ns, real_ns) = (total_ns(&graph), total_ns(changed));
+    let mut scenario = ripplecast_sim::Scenario::default();
+    scenario.add_flag("network", network).unwrap();
+    let model = ripplecast_sim::Model::new(graph.plan.clone().into(), &scenario).unwrap();
+    let graph = ripplecast_sim::MemoryGraph::encoded(graph.plan, graph.tiles);
+    let run = graph.run(&scenario, 1, ripplecast_sim::Protocol::Ahead).unwrap();
+    let error_ns = (run.outlines[0].total().0 - real_ns).abs();
+    (error_ns as f64 / (real_ns - recorded_ns) as f64, model.notes().to_vec())
+}
+
 /// With 300 ranks only some are sampled, and their partners are looked up.
 #[test]
 fn wait_alls_of_mixed_sizes_at_an_output_server_give_the_true_costs() {
@@ -171,14 +184,8 @@ fn time_that_messages_usually_lose_to_each_other_follows_the_bandwidth() {
     assert_fitted(&graph, Parameter::Crowding, 700_000. / 4.);
     assert_eq!(["poor_fit", "unexplained_time"].map(|name| graph.report.count(name)), [1, 0]);
 
-    let total_ns = |graph: &MemoryGraph| graph.plan.windows.last().unwrap().end.0;
-    let (recorded_ns, real_ns) = (total_ns(&graph), total_ns(&slower));
-    let mut scenario = ripplecast_sim::Scenario::default();
-    scenario.add_flag("network", "bandwidth=50%").unwrap();
-    let graph = ripplecast_sim::MemoryGraph::encoded(graph.plan, graph.tiles);
-    let run = graph.run(&scenario, 1, ripplecast_sim::Protocol::Ahead).unwrap();
-    let error_ns = run.outlines[0].total().0 - real_ns;
-    assert!(error_ns.abs() < (real_ns - recorded_ns) / 12, "{error_ns} ns off");
+    let (error, _) = predict(graph, &slower, "bandwidth=50%");
+    assert!(error < 1. / 12., "{error} off");
 }
 
 #[test]
@@ -198,4 +205,75 @@ fn an_eager_limit_that_no_send_shows_is_found_in_the_flights() {
     let graph = job.graph();
     assert_fitted(&graph, Parameter::EagerLimit, 4096.);
     assert_fitted(&graph, Parameter::Latency, 3000.);
+}
+
+/// Allreduces on 16 ranks of 4 nodes that cross the network so often, with or without halos.
+fn with_sums(crossings: i64, latency_ns: i64, has_halos: bool) -> MemoryGraph {
+    let mut job = Job::new(16, latency_ns, 0.1);
+    job.trace = job.trace.ranks_per_node(4);
+    for step in 0..20 {
+        job.step(step);
+        if has_halos {
+            job.exchange(&(0..16).map(|rank| (rank, rank ^ 4, 8)).collect::<Vec<_>>());
+        }
+        let last_ns = (0..16).map(|rank| job.trace.rank(rank).now_ns()).max().unwrap();
+        let length_ns = crossings * latency_ns + (4 - crossings) * 300 + 9 * CALL_NS;
+        (0..16).for_each(|rank| _ = job.trace.rank(rank).bytes(8).allreduce(last_ns + length_ns));
+    }
+    job.graph()
+}
+
+#[test]
+fn a_collective_gets_as_many_more_latencies_as_its_length_shows() {
+    for crossings in [2, 4] {
+        let (graph, slower) = (with_sums(crossings, 5000, true), with_sums(crossings, 9000, true));
+        let rounds = evidence(&graph, Parameter::Rounds);
+        assert_eq!((rounds.value, rounds.doubt), (crossings as u64, None));
+        let (error, notes) = predict(graph, &slower, "latency=+4us");
+        assert!(error < 0.01 && notes.is_empty(), "{error} off: {notes:?}");
+    }
+}
+
+#[test]
+fn with_no_message_to_price_a_round_the_answer_says_how_many_there_may_be() {
+    let (_, notes) = predict(with_sums(4, 5000, false), &with_sums(4, 9000, false), "latency=+4us");
+    assert!(notes.iter().any(|note| note.ends_with("allreduce, 2 to 4 times.")), "{notes:?}");
+}
+
+#[test]
+fn sparse_all_to_alls_give_the_costs_and_large_ones_have_a_handshake() {
+    let graph = |latency_ns| {
+        let mut job = Job::new(4, latency_ns, 0.3);
+        for step in 0..40 {
+            job.step(step);
+            let (bytes, entries_ns) = (
+                [64, 200_000][step as usize % 2],
+                [0, 1, 2, 3].map(|r| job.trace.rank(r).now_ns()),
+            );
+            for (rank, peer) in [0, 1, 2, 3].map(|rank| (rank, rank ^ 1)) {
+                let (own_ns, other_ns) = (entries_ns[rank as usize], entries_ns[peer as usize]);
+                let done_ns = job
+                    .flight(other_ns, own_ns, bytes)
+                    .1
+                    .max(job.flight(own_ns, other_ns, bytes).0);
+                let own = job.trace.rank(rank).bytes(bytes);
+                let parts = [
+                    (PartKind::SparseAlltoall, u32::MAX),
+                    (PartKind::From, peer),
+                    (PartKind::To, peer),
+                ];
+                let parts = parts.map(|(kind, peer)| own.part(kind, peer, None));
+                own.call(
+                    Op::Collective(Collective::Alltoall),
+                    &parts,
+                    done_ns.max(own_ns) + CALL_NS,
+                );
+            }
+        }
+        job.graph()
+    };
+    let (recorded, slower) = (graph(4000), graph(54_000));
+    assert!(evidence(&recorded, Parameter::PerByte).value.abs_diff(300_000) < 10_000);
+    let (error, _) = predict(recorded, &slower, "latency=+50us");
+    assert!(error < 0.1, "{error} off");
 }

@@ -361,3 +361,14 @@ fn each_model_of_a_coupled_job_gets_its_own_steps() {
         assert!(report.contains("no steps on rank 5"), "{report}");
     }
 }
+
+#[test]
+fn a_brief_loop_before_busier_phases_is_not_the_main_loop() {
+    let mut job = Job::new(2);
+    (0..200).for_each(|_| _ = job.work("", US).halo("ring"));
+    for phase in 0..100 {
+        job.work("", 100 * US).sum(&format!("phase {phase}"));
+    }
+    assert_eq!(job.found(), 1);
+    assert_eq!(job.steps(StepChoice::Count(200)), 200);
+}

@@ -190,6 +190,7 @@ impl Export<'_> {
         (mut number, mut body): (u32, ChunkBody),
     ) -> Result<(), ApiError> {
         let plan = &self.run.summary.plan;
+        writer.skip_to(own.first_event);
         let mut left: u64 = own.entries.iter().map(|timed| u64::from(timed.events)).sum();
         let (mut index, mut ahead) =
             ((own.first_event - body.first_event) as usize, Vec::new().into_iter());

@@ -1,6 +1,6 @@
 //! A GOAL schedule, which LogGOPSim replays: compute as `calc`, and collectives as messages.
 //!
-//! Time inside a call that communicates is left to the simulator's model. GOAL has no
+//! Time inside a call that communicates is left to the simulator's model, apart from MPI-IO. GOAL has no
 //! communicators, so each pair of communicator and tag gets a tag of its own.
 
 mod rounds;
@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use self::rounds::{Hop, rounds};
 use self::text::Text;
-use super::{Communicator, Context, Output, TimelineWriter};
+use super::{Communicator, Context, Output, TimelineWriter, file_comm};
 use crate::calls::has_root;
 
 /// How many non-blocking collectives of one communicator can overlap without sharing a tag.
@@ -48,6 +48,10 @@ struct Schedule {
     /// The latest buffered send to each peer, for a detach to wait for.
     buffered: BTreeMap<RankId, u64>,
     collectives: FxHashMap<CommId, u32>,
+    /// The next event's number.
+    event: u64,
+    /// The next turn in each communicator's collective MPI-IO.
+    file_turns: FxHashMap<CommId, usize>,
     /// Compute that has not been written yet.
     compute_ns: i64,
     end: Option<Nanos>,
@@ -57,6 +61,8 @@ pub(super) struct Writer {
     context: Context,
     text: Text,
     tags: FxHashMap<Channel, usize>,
+    /// The turn of each communicator's first collective MPI-IO that is exported.
+    first_file_turns: FxHashMap<CommId, usize>,
     rank: Option<RankId>,
     schedule: Schedule,
 }
@@ -73,6 +79,7 @@ impl Writer {
             context,
             text: Text::new(out),
             tags: FxHashMap::default(),
+            first_file_turns: FxHashMap::default(),
             rank: None,
             schedule: Schedule::default(),
         })
@@ -221,6 +228,17 @@ impl Writer {
         Ok(front)
     }
 
+    /// How much of an event, by its number, was the file system's time in collective MPI-IO.
+    fn file_ns(&mut self, event: &Event<'_>, number: u64) -> Option<i64> {
+        let comm = file_comm(event.op, event.parts)?;
+        let calls = &self.context.communicators.get(&comm)?.file_calls;
+        let first = || calls.partition_point(|&(at, _)| at < number);
+        let first = *self.first_file_turns.entry(comm).or_insert_with(first);
+        let turn = self.schedule.file_turns.entry(comm).or_insert(first);
+        let (_, least) = calls.get(std::mem::replace(turn, *turn + 1))?;
+        Some(least.0)
+    }
+
     fn end_rank(&mut self) -> io::Result<()> {
         if self.rank.is_some() {
             while let Some((&request, _)) = self.schedule.late.first_key_value() {
@@ -256,8 +274,14 @@ impl TimelineWriter for Writer {
         writeln!(self.text.held, "\nrank {rank} {{")
     }
 
+    fn skip_to(&mut self, event: u64) {
+        self.schedule.event = event;
+    }
+
     fn event(&mut self, event: Event<'_>) -> io::Result<()> {
+        let file_ns = self.file_ns(&event, self.schedule.event);
         let schedule = &mut self.schedule;
+        schedule.event += 1;
         schedule.compute_ns +=
             (event.start - schedule.end.replace(event.end).unwrap_or(event.start)).0;
         if event.op == Op::BufferDetach {
@@ -287,6 +311,7 @@ impl TimelineWriter for Writer {
             next.extend(front);
         }
         self.schedule.front = next;
+        self.schedule.compute_ns += file_ns.unwrap_or(0);
         for request in self.text.overdue() {
             let posted = self.schedule.requests.get(&request).cloned().unwrap_or_default();
             let message = self.text.withdraw(request);
