@@ -178,7 +178,8 @@ pub fn replay(graph: &MemoryGraph, case: &Case) -> Replayed {
     if case.model_costs {
         // No flag sets whether large messages have a handshake.
         let path = |fitted: LogGps| LogGps { skips_handshake: fitted.skips_handshake, ..MODEL };
-        network = Network { on_node: path(network.on_node), off_node: path(network.off_node), ..network };
+        network =
+            Network { on_node: path(network.on_node), off_node: path(network.off_node), ..network };
         recorded = replay(graph, &Case::default()).timeline;
     }
     network.off_node.latency_ns += case.more_latency_ns;
