@@ -2,6 +2,7 @@
 # Four hosts on this machine, as network namespaces with their own names and clocks. Needs root.
 #
 #   hosts.sh up | down         makes or removes them
+#   hosts.sh rate MBIT         limits what each host sends
 #   hosts.sh hub COMMAND...    runs a command on their network
 #   hosts.sh ADDRESS WORDS...  stands in for ssh, and like ssh passes no environment on
 set -euo pipefail
@@ -24,6 +25,11 @@ up)
     ;;
 down)
     for host in hub 1 2 3 4; do ip netns delete $prefix-$host; done
+    ;;
+rate)
+    for host in 1 2 3 4; do
+        tc -n $prefix-$host qdisc replace dev wire root tbf rate "$2mbit" burst 4kb limit 16mb
+    done
     ;;
 hub)
     exec ip netns exec $prefix-hub "${@:2}"

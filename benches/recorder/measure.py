@@ -1,9 +1,10 @@
 """Measures the recorder's overhead, and the accuracy of predictions, on real MPI programs.
 
-    measure.py RIPPLECAST calls|overhead|ocean|lammps|tcp [ROUNDS [FIRST_CORE]]
+    measure.py RIPPLECAST calls|overhead|ocean|lammps|tcp|bandwidth [ROUNDS [FIRST_CORE]]
 
-Needs Open MPI, gfortran and LAMMPS; `calls` also needs MPICH, and `tcp` root. The runs that are
-compared alternate, so that the machine's changes of speed hit all alike. Prints Markdown rows.
+Needs Open MPI, gfortran and LAMMPS; `calls` also needs MPICH, and the last two root. The runs
+that are compared alternate, so that the machine's changes of speed hit all alike. Prints
+Markdown rows.
 """
 
 import json
@@ -168,6 +169,25 @@ def accuracy(program: Program, rounds: int) -> None:
         print(case.name, plain, predicted, measured, file=sys.stderr)
 
 
+def bandwidth(name: str, program: Program, rounds: int) -> None:
+    """Predicts 200 Mbit/s from a recording at 400."""
+    plain: list[float] = []
+    measured: list[float] = []
+    predicted = []
+    for turn in range(rounds):
+        for mbit, times in (400, plain), (200, measured):
+            run([str(HERE / "hosts.sh"), "rate", str(mbit)])
+            times.append(record(program, f"{name}-{mbit}-{turn}", ""))
+        base = f"{name}-400-{turn}"
+        slower = ask("run", base, "--network", "bandwidth=50%")
+        print(name, ask("traces", base)["health"]["costs"], slower, file=sys.stderr)
+        added_ms = steps_ms(str(slower["run"])) - steps_ms(base)
+        predicted.append(plain[-1] + added_ms / program.steps)
+    change = (median(predicted) - median(plain)) / (median(measured) - median(plain))
+    cells = [name, spread(plain), spread(predicted), spread(measured), f"{change - 1:+.0%}"]
+    print(f"| {' | '.join(cells)} |", flush=True)
+
+
 def main() -> None:
     what, rounds = sys.argv[2], int(sys.argv[3]) if len(sys.argv) > 3 else 15
     local = [*OPEN_MPI, "-n", "4"]
@@ -186,7 +206,12 @@ def main() -> None:
         tcp += ["--host", ",".join(f"192.0.2.{host}" for host in range(1, 5))]
         run([hosts, "up"])
         try:
-            accuracy(Program([*local, *tcp], ["./ocean", "60", "128"], 60, 2400), rounds)
+            ocean = Program([*local, *tcp], ["./ocean", "60", "128"], 60, 2400)
+            if what == "tcp":
+                accuracy(ocean, rounds)
+            else:
+                bandwidth("example", ocean, rounds)
+                bandwidth("LAMMPS", Program(ocean.launcher, lammps(12, 60), 60, 0), rounds)
         finally:
             run([hosts, "down"])
 
