@@ -11,7 +11,7 @@ use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Uri};
 use futures::future::{FutureExt, OptionFuture};
-use ripplecast_api::ApiError;
+use ripplecast_api::{ApiError, SERVERS_HEADER, TraceId};
 use ripplecast_control::TokenHash;
 pub use ripplecast_control::{Caller, Role};
 
@@ -63,6 +63,10 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
     if !server.control.is_ready() {
         return Err(ApiError::unavailable("this server has not caught up with its cluster yet"));
     }
+    if may_be_wiped(server, parts) {
+        let cause = "this server is alone in an empty cluster, and its client knows of several";
+        return Err(ApiError::unavailable(cause).cure("start the others, or let it reach them"));
+    }
     let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let bearer = header
         .and_then(|value| value.split_once(' '))
@@ -87,6 +91,16 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
         // It may have been made a moment ago, through another server.
         Err(_) => server.control.read().await?.caller(hash),
     }
+}
+
+/// A first server that lost its disk while it was cut off founds a cluster, as at its first start.
+/// Only a client that knows of other servers can tell. It may still ask for a stale status.
+fn may_be_wiped(server: &Server, parts: &Parts) -> bool {
+    let catalogue = server.control.catalogue();
+    catalogue.members.len() == 1
+        && catalogue.last_ids().0 == TraceId(0)
+        && parts.headers.get(SERVERS_HEADER).is_some_and(|count| count != "1")
+        && parts.uri.query() != Some("stale=true")
 }
 
 /// False if a page from elsewhere has made a browser send this.

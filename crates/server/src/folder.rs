@@ -4,8 +4,9 @@
 //! then give its ids to other traces.
 
 use std::fmt::Display;
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use ripplecast_store::disk::{Claim, Disk, RealDisk, Reserve, is_full};
 use crate::config::host_name;
 
 const CONTROL: &str = "control";
+const STORE: &str = "store";
 const PACKS: &str = "store/packs";
 const CACHE: &str = "store/cache";
 const WATCH_PERIOD: Duration = Duration::from_millis(500);
@@ -64,6 +66,11 @@ impl Folder {
             let (mut packs, mut cache) = (disk(PACKS)?, disk(CACHE)?);
             let control = disk(CONTROL)?.drawing_on(reserve.clone());
             let control = Arc::new(control.ahead_of([&mut packs, &mut cache]));
+            // Other users of the machine must not read traces without a token. Some file systems
+            // have no such modes.
+            for name in [CONTROL, STORE] {
+                fs::set_permissions(path.join(name), Permissions::from_mode(0o700)).ok();
+            }
             let (packs, cache) = (Arc::new(packs), Arc::new(cache));
             Ok((Self { path: path.to_owned(), claim, reserve, control, packs, cache }, lock))
         };

@@ -15,7 +15,7 @@ use ureq::Agent;
 use ureq::http::{HeaderValue, Method, Request, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
-use crate::{ApiError, ClientConfig, ErrorKind, VERSION_HEADER};
+use crate::{ApiError, ClientConfig, ErrorKind, SERVERS_HEADER, VERSION_HEADER};
 
 const QUIET_BEFORE_PROBE: Duration = Duration::from_millis(1500);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -51,6 +51,7 @@ pub(super) struct Transport {
     authorization: Option<HeaderValue>,
     /// The catalogue's, in the latest reply. By it the cluster knows a try that was abandoned.
     version: Arc<AtomicU64>,
+    servers: usize,
 }
 
 impl Transport {
@@ -91,7 +92,8 @@ impl Transport {
             .build()
             .new_agent();
         let authorization = config.token.as_deref().map(bearer).transpose()?;
-        Ok(Self { agent, authorization, version: Arc::default() })
+        let servers = config.url.split(',').count();
+        Ok(Self { agent, authorization, version: Arc::default(), servers })
     }
 
     /// Hands the body of a successful reply to `take`, piece by piece.
@@ -120,6 +122,7 @@ impl Transport {
             .method(call.method.clone())
             .uri(format!("{server}{}", call.path))
             .header(header::CONTENT_TYPE, call.content_type)
+            .header(SERVERS_HEADER, self.servers)
             .header(VERSION_HEADER, self.version.load(Relaxed));
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);

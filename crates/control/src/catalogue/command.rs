@@ -207,12 +207,18 @@ impl Command {
             | Self::WithToken { .. }
             | Self::AsOf { .. } => return self,
         };
-        let (token, as_of) = (by.token, by.as_of);
-        let command = match as_of {
+        let by = by.clone();
+        self.asked_by(&by)
+    }
+
+    /// The same for a command that does not name its caller.
+    #[must_use]
+    pub fn asked_by(self, by: &Caller) -> Self {
+        let command = match by.as_of {
             Some(version) => Self::AsOf { version, command: Box::new(self) },
             None => self,
         };
-        match token {
+        match by.token {
             Some(hash) => Self::WithToken { hash, command: Box::new(command) },
             None => command,
         }

@@ -29,7 +29,8 @@ pub(super) async fn seal(
     if has_failed && !keep_failure {
         let (needs, build_attempts) =
             (build_needs(server, &super::seal_of(trace)?), trace.build_attempts);
-        server.control.propose(Command::Rebuild { trace: trace.id, build_attempts, needs }).await?;
+        let rebuild = Command::Rebuild { trace: trace.id, build_attempts, needs };
+        server.control.propose(rebuild.asked_by(&by)).await?;
     } else if trace.state == TraceState::Uploading {
         let owner = Owner::Trace(trace.id.0);
         if cut && !trace.closed {

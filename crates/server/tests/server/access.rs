@@ -177,3 +177,14 @@ async fn another_user_of_the_machine_needs_a_token_and_cannot_be_a_peer() {
     });
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn other_users_of_the_machine_cannot_read_the_data_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = start(member(folder.path(), 0, None)).await;
+    for name in ["control", "store"] {
+        let mode = server.config.data.join(name).metadata().unwrap().permissions();
+        assert_eq!(std::os::unix::fs::PermissionsExt::mode(&mode) & 0o777, 0o700);
+    }
+    server.stop().await;
+}

@@ -1,6 +1,6 @@
 //! Starting, stopping and wiping servers.
 
-use ripplecast_api::{ErrorKind, TraceId};
+use ripplecast_api::{Client, ClientConfig, ErrorKind, TraceId};
 use ripplecast_control::{Caller, Command};
 use ripplecast_server::{Config, Founding, Server};
 
@@ -50,6 +50,23 @@ async fn a_wiped_founder_with_its_first_settings_rejoins() {
         .await;
     assert_eq!(names(&again).await, ["kept"]);
     for server in [&again, &servers[1], &servers[2]] {
+        server.stop().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wiped_founder_that_nobody_reaches_sends_clients_on_to_the_others() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = cluster(folder.path(), 2).await;
+    create(&servers[1], "kept").await;
+    let wiped = start(member(folder.path(), 2, None)).await;
+    let traces = |url: String| {
+        let client = Client::new(&ClientConfig::new(url, None)).unwrap();
+        tokio::task::block_in_place(|| client.traces().unwrap().traces.len())
+    };
+    assert_eq!(traces(format!("{},{}", wiped.url(), servers[1].url())), 1);
+    assert_eq!(traces(wiped.url()), 0);
+    for server in [&wiped, &servers[0], &servers[1]] {
         server.stop().await;
     }
 }
