@@ -44,6 +44,10 @@ Peak resident MiB of the largest of three servers with two threads, on `ocean` o
 | Apart | 782 | 156 | 449 | 507 | 732 | 1,052 | 1,581 |
 | Together | 772 | 152 | 448 | 447 | 707 | 831 | 825 |
 
+The same mix peaked at 1,269 MiB under `--memory 1GiB` and at 2,100 under 2 GiB, from the allocator's spare pages.
+Handing out only two thirds of the room did not help (2,286), since those pages are left by earlier work. So the
+thrifty settings now apply below 2.5 GiB, which brought the first to 897.
+
 With `--memory 384MiB` that build is refused at a peak of 130 MiB. Given the graph, such servers ran jitter
 in 77 MiB and 16 seeds in 110, and refused questions and exports. Model costs took 156 MiB on three servers,
 but 372 on one, where any run may end up after faults. So a run must now fit in one server.

@@ -17,7 +17,7 @@ use crate::output::Output;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// With less memory than this, the allocator's spare pages can outweigh the work.
-const TIGHT_BYTES: u64 = 2 << 30;
+const TIGHT_BYTES: u64 = 2560 << 20;
 
 /// Run one server of a cluster
 #[derive(Debug, Args)]
