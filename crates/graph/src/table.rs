@@ -1,6 +1,6 @@
 //! Numbers the distinct values of a sequence, in order of first appearance.
 
-use ripplecast_tile::{Action, Link, Seen};
+use ripplecast_tile::{Link, Seen};
 use ripplecast_trace::Op;
 
 const NONE: u32 = u32::MAX;
@@ -27,7 +27,7 @@ impl<T> Default for Table<T> {
 }
 
 impl<T: Keyed> Table<T> {
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self, value: T) -> u32 {
         let at = self.find(&value);
         if self.slots[at] == NONE { self.add(at, value) } else { self.slots[at] }
@@ -41,7 +41,7 @@ impl<T: Keyed> Table<T> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn find(&self, value: &T) -> usize {
         let mask = self.slots.len() - 1;
         let mixed = value.key().wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -70,17 +70,6 @@ impl<T: Keyed> Table<T> {
 impl Keyed for u64 {
     fn key(&self) -> u64 {
         *self
-    }
-}
-
-impl Keyed for Action {
-    #[inline]
-    fn key(&self) -> u64 {
-        let counts = u64::from(self.edges) << 20 ^ u64::from(self.events) << 28;
-        u64::from(self.region.0) << 4
-            ^ op_key(self.op)
-            ^ counts
-            ^ self.off_node_bytes.rotate_left(32)
     }
 }
 

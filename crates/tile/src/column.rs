@@ -36,6 +36,16 @@ impl Durations {
         self.short.push(short);
     }
 
+    /// As [`Self::push`], for many.
+    #[inline(always)]
+    pub fn extend_ns(&mut self, all: &[i64]) {
+        if all.iter().fold(0, |any, ns| any | ns) >> 31 == 0 {
+            self.short.extend(all.iter().map(|&ns| ns as u32));
+        } else {
+            all.iter().for_each(|&ns| self.push(Nanos(ns)));
+        }
+    }
+
     #[inline]
     pub fn get_ns(&self, index: usize) -> i64 {
         match self.short[index] {

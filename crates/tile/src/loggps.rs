@@ -77,6 +77,7 @@ pub struct Network {
 }
 
 impl Network {
+    #[inline]
     pub fn path(&self, off_node: bool) -> &LogGps {
         if off_node { &self.off_node } else { &self.on_node }
     }

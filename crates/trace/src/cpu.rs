@@ -1,4 +1,4 @@
-//! Runs a loop with the newer instructions of this processor. The result is the same on any.
+//! Uses what this processor has beyond the baseline. The result is the same on any.
 
 /// Only code that is inlined into `work` gains, so mark the closure and its callees `inline(always)`.
 #[inline]
@@ -19,4 +19,16 @@ pub fn with_newer_instructions<T>(work: impl FnOnce() -> T) -> T {
         }
     }
     work()
+}
+
+/// Starts to bring `items` into the cache, without waiting for them.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+pub fn prefetch<T>(items: &[T]) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_of_val(items)).step_by(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every x86-64 processor has the instruction, and it reads nothing.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(items.as_ptr().cast::<i8>().wrapping_add(offset)) };
+    }
 }

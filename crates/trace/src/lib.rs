@@ -22,7 +22,7 @@ pub use builder::{RankBuilder, TraceBuilder};
 pub use choice::StepChoice;
 pub use chunk::{Chunk, ChunkBody, ChunkHash, ClockSample, Notes, RankDeclaration, RankHasher};
 pub use codec::{DecodeError, MAX_CHUNK_BYTES, MAX_CHUNK_EVENTS, MAX_TIME};
-pub use cpu::with_newer_instructions;
+pub use cpu::{prefetch, with_newer_instructions};
 pub use event::{Collective, Event, OffCpu, Op, Part, PartKind, Shape, Unmodelled};
 pub use function::Function;
 pub use ids::{CommId, MAX_RANKS, Nanos, NodeId, RankId, RegionKey, ServerId, Step};

@@ -59,23 +59,43 @@ impl Role {
         matches!(self, Self::Send | Self::SyncSend | Self::BufferedSend)
     }
 
-    /// The channel of such a half of `rank`.
     #[inline]
-    pub fn channel(self, rank: u32, peer: u32, tag: i32, comm: u64) -> u64 {
+    pub fn is_of_collective(self) -> bool {
+        matches!(self, Self::Collective(_) | Self::From | Self::To)
+    }
+
+    /// What the channels of such halves have in common, whatever their ranks.
+    #[inline]
+    pub fn line(self, tag: i32, comm: u64) -> Line {
+        Line(mix_first(if self.is_of_collective() { comm } else { mix(comm, tag as u64) }))
+    }
+
+    /// Where the channel of such a half of `rank` comes from and goes to.
+    #[inline]
+    pub fn ends(self, rank: u32, peer: u32) -> [u32; 2] {
         match self {
-            Self::Collective(_) | Self::From | Self::To => collective_channel(comm),
-            _ if self.sends() => message_channel(rank, peer, tag, comm),
-            _ => message_channel(peer, rank, tag, comm),
+            _ if self.is_of_collective() => ALL_MEMBERS,
+            _ if self.sends() => [rank, peer],
+            _ => [peer, rank],
         }
     }
 }
 
-fn message_channel(from: u32, to: u32, tag: i32, comm: u64) -> u64 {
-    mix(mix(comm, tag as u64), u64::from(from) << 32 | u64::from(to))
+/// A communicator and a tag, hashed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Line(u64);
+
+impl Line {
+    #[inline]
+    pub fn channel(self, [from, to]: [u32; 2]) -> u64 {
+        mix_second(self.0, u64::from(from) << 32 | u64::from(to))
+    }
 }
 
+const ALL_MEMBERS: [u32; 2] = [u32::MAX >> 1, u32::MAX];
+
 pub(crate) fn collective_channel(comm: u64) -> u64 {
-    mix(comm, u64::MAX >> 1)
+    Line(mix_first(comm)).channel(ALL_MEMBERS)
 }
 
 /// Names one message or collective in the whole trace.
@@ -418,7 +438,7 @@ impl<'a> Reader<'a> {
             return if reading.partial { Ok(0) } else { Err(self.source.missing_peer(peer)) };
         }
         let (rank, comm) = (self.source.rank.0, comm.0);
-        let channel = role.channel(rank, peer, tag, comm);
+        let channel = role.line(tag, comm).channel(role.ends(rank, peer));
         let mut route = Route { role, peer, tag, comm, bytes, channel, ..VOID };
         match part.kind {
             PartKind::SparseAlltoall => route.peer = SPARSE,

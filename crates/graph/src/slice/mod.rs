@@ -19,8 +19,8 @@ pub use self::block::BLOCK_WINDOWS;
 use self::block::Block;
 pub(crate) use self::block::{Decoded, Slice};
 use self::cursor::Cursor;
-use self::pattern::Label;
-pub(crate) use self::pattern::{Kind, Pattern, Side};
+
+pub(crate) use self::pattern::{Kind, Label, Pattern, Side};
 pub(crate) use self::times::{Head, OpenHalf, Times};
 use crate::table::{Keyed, Table, op_key};
 use crate::{BuildError, Chunks, Recipe};

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 
 use rayon::prelude::*;
 use ripplecast_tile::{Group, Shard};
+use ripplecast_trace::prefetch;
 use rustc_hash::FxHashMap;
 
 use super::track::{Half, Track};
@@ -95,8 +96,7 @@ impl Collectives {
                 let instance = &this.all[index];
                 let first = this.part(&instance.parts[0])[0];
                 let members = this.part(&instance.parts[part]).iter();
-                let mut members =
-                    members.inspect(|&&member| half(member).set_partner(index, false, false));
+                let mut members = members.inspect(|&&member| half(member).set_collective(index));
                 Some([first, *members.find(|&&member| half(member).role != half(first).role)?])
             })
         });
@@ -174,10 +174,20 @@ pub(super) type Share = (Vec<Member>, Vec<(u64, Instance)>);
 
 pub(super) fn in_shard(recipe: &Recipe, tracks: &[Track], id: u32, shard: &Shard) -> Share {
     let (mut keys, mut parts, mut members) = (Table::default(), Vec::<Instance>::new(), Vec::new());
-    for rank in &shard.ranks {
+    for (place, rank) in shard.ranks.iter().enumerate() {
+        let ahead = |by: usize| shard.ranks.get(place + by).map(|rank| &tracks[rank.index()]);
+        if let (Some(near), Some(far)) = (ahead(4), ahead(8)) {
+            prefetch(far.index.collectives());
+            near.index
+                .collectives()
+                .iter()
+                .take(16)
+                .for_each(|&at| prefetch(&near.halves[at as usize..][..1]));
+        }
         let track = &tracks[rank.index()];
-        for (index, half) in (0..).zip(&track.halves) {
-            let (Role::Collective(kind), false) = (half.role, half.joined) else { continue };
+        for &index in track.index.collectives() {
+            let half = &track.halves[index as usize];
+            let Role::Collective(kind) = half.role else { continue };
             let (number, member) =
                 (keys.number(half.key) as usize, Member { rank: rank.0, half: index });
             let entry = half.entry();

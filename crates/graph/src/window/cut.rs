@@ -6,9 +6,9 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use ripplecast_tile::{Phase, RegionId, Shard};
+use ripplecast_tile::{Phase, Shard};
 
-use super::track::{Call, Half, Mixer, NONE, Track};
+use super::track::{Call, Half, Mixer, Track};
 use crate::read::Role;
 use crate::slice::Head;
 
@@ -54,12 +54,12 @@ impl Cut {
         };
         let times_ns = shards.par_iter().map(times_of).collect();
         let inside = |track: &mut Track| {
-            let track = std::mem::take(track);
             let half = track.closed_half(track.closes.len() - 1).expect("it is in a collective");
             let Half { role, peer, comm, bytes, .. } = track.halves[half];
             let (call, phase) = (track.calls[track.done as usize], Phase(0));
             let call = Call { start_ns: 0, end_ns: 0, phase, opens: 0, tight: false, ..call };
-            Inside { call, sends: track.resumed_sends, role, peer, comm, bytes }
+            let sends = std::mem::take(track).resumed_sends;
+            Inside { call, sends, role, peer, comm, bytes }
         };
         let calls: Vec<_> = tracks.par_iter_mut().with_min_len(64).map(inside).collect();
         let calls = Arc::new(CutCalls { hash: hash_all(&calls, 256), calls });
@@ -73,20 +73,8 @@ impl Cut {
         let ordinal = head.first_ordinal.saturating_sub(1);
         track.calls.reserve_exact(head.calls as usize + 1);
         track.calls.push(Call { start_ns, end_ns, phase: head.phase, ..call });
-        track.halves.push(Half {
-            key: 0,
-            start_ns: self.last_entry_ns,
-            bytes,
-            peer,
-            call: ordinal,
-            closed_by: NONE,
-            partner: NONE.into(),
-            comm,
-            origin: RegionId(0),
-            role,
-            tight: false,
-            joined: true,
-        });
+        let half = Half { bytes, peer, call: ordinal, comm, joined: true, ..Half::bare(role) };
+        track.halves.push(Half { start_ns: self.last_entry_ns, ..half });
         track.closes.push(ordinal);
         (track.carried, track.first_ordinal) = (1, head.first_ordinal);
         (track.resumed, track.resumed_sends) = (true, sends);

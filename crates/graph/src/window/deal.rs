@@ -4,26 +4,27 @@ use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{Collective, Op};
 
 use super::track::{Call, Half, NONE, Track};
-use crate::read::{Role, key};
-use crate::slice::{Decoded, Head, Kind, OpenHalf, Side};
+use crate::read::{Line, Role, key};
+use crate::slice::{Decoded, Head, Kind, Label, OpenHalf, Side};
 use crate::{BuildError, Recipe};
 
 impl Call {
-    #[inline]
-    fn of(kind: &Kind, phase: Phase, origin: RegionId, (start_ns, end_ns): (i64, i64)) -> Self {
-        let Kind { op, region, events, opens, closes, off_cpu_us, .. } = *kind;
-        let tight = false;
+    /// A call of that kind, as yet with no place and no times.
+    fn of(&Kind { op, region, events, opens, closes, off_cpu_us, .. }: &Kind) -> Self {
+        let op_code = Op::all().position(|other| other == op).expect("every op is listed") as u8;
+        let (start_ns, end_ns, phase, tight) = Default::default();
         Self {
             start_ns,
             end_ns,
             region,
-            origin,
+            origin: region,
             phase,
             events,
             opens,
             closes,
             off_cpu_us,
             op,
+            op_code,
             tight,
         }
     }
@@ -33,8 +34,9 @@ impl Call {
 pub(super) struct Dealer<'a> {
     recipe: &'a Recipe,
     slice: &'a Decoded<'a>,
-    /// For each of the slice's sides, its index into the recipe's communicators, or 0.
-    comms: Vec<u32>,
+    /// By the slice's kinds, and by its sides.
+    calls: Vec<Call>,
+    sides: Vec<Stencil>,
     /// The next rank's place in the group, and its indices into the slice's columns.
     place: usize,
     call: usize,
@@ -43,42 +45,114 @@ pub(super) struct Dealer<'a> {
     phase_change: usize,
 }
 
-fn comm_of(recipe: &Recipe, side: &Side) -> Result<u32, BuildError> {
-    let Role::Collective(_) = side.label.role else { return Ok(0) };
-    let found = recipe.communicators.binary_search_by_key(&side.label.comm, |comm| comm.id);
-    Ok(found.map_err(|_| BuildError::Failed("a slice is of another trace".into()))? as u32)
+/// Appends calls of some kinds in one phase. Gives the clock, and the region of the latest compute
+/// block, after them.
+#[inline(never)]
+fn add_calls<C: FnMut(u32) -> (i64, i64)>(
+    out: &mut Vec<Call>,
+    (kinds, calls, phase): (&[u32], &[Call], Phase),
+    mut clock: C,
+    mut worked_in: Option<RegionId>,
+) -> (C, Option<RegionId>) {
+    let first = out.len();
+    out.extend(kinds.iter().map(|&kind| calls[kind as usize]));
+    for (call, &kind) in out[first..].iter_mut().zip(kinds) {
+        (call.start_ns, call.end_ns) = clock(kind);
+        worked_in = if matches!(call.op, Op::Compute) { Some(call.region) } else { worked_in };
+        (call.phase, call.origin) = (phase, worked_in.unwrap_or(call.region));
+    }
+    (clock, worked_in)
+}
+
+/// A side, in the form that makes a half with the least work.
+struct Stencil {
+    line: Line,
+    /// For rank 0, and how much each grows with the rank.
+    ends: [u32; 2],
+    peer: u32,
+    ends_step: u32,
+    peer_step: u32,
+    bytes: u64,
+    closed_by: u32,
+    comm: u32,
+    role: Role,
+}
+
+impl Stencil {
+    #[inline]
+    fn of(recipe: &Recipe, side: &Side) -> Result<Self, BuildError> {
+        let (Label { role, tag, comm, detached }, peer) = (side.label, side.peer(0));
+        let found = match role {
+            Role::Collective(_) => recipe.communicators.binary_search_by_key(&comm, |comm| comm.id),
+            _ => Ok(0),
+        };
+        let found = found.map_err(|_| BuildError::Failed("a slice is of another trace".into()))?;
+        Ok(Self {
+            line: role.line(tag, comm),
+            ends: role.ends(0, peer),
+            peer: if role == Role::Collective(Collective::Scan) { tag as u32 } else { peer },
+            ends_step: (!role.is_of_collective()).into(),
+            peer_step: side.peer(1).wrapping_sub(peer),
+            bytes: side.bytes,
+            closed_by: if detached { 0 } else { NONE },
+            comm: found as u32,
+            role,
+        })
+    }
+
+    /// `nodes` are by rank.
+    #[inline(always)]
+    fn half(&self, (rank, node): (u32, u32), number: u32, nodes: &[u32]) -> Half {
+        let Self { bytes, closed_by, comm, role, .. } = *self;
+        let ends = self.ends.map(|end| end.wrapping_add(rank * self.ends_step));
+        let peer = self.peer.wrapping_add(rank * self.peer_step);
+        let off_node = nodes.get(peer as usize).is_some_and(|&other| other != node);
+        let key = key(self.line.channel(ends), number);
+        Half { key, bytes, peer, closed_by, comm, off_node, ..Half::bare(role) }
+    }
 }
 
 impl Half {
     #[inline(always)]
-    fn of(rank: u32, side: &Side, comm: u32, number: u32) -> Self {
-        let (label, peer) = (side.label, side.peer(rank));
+    pub fn bare(role: Role) -> Self {
         Self {
-            key: key(label.role.channel(rank, peer, label.tag, label.comm), number),
+            key: 0,
             start_ns: 0,
-            bytes: side.bytes,
-            peer: if label.role == Role::Collective(Collective::Scan) {
-                label.tag as u32
-            } else {
-                peer
-            },
+            bytes: 0,
+            peer: 0,
             call: 0,
-            closed_by: if label.detached { 0 } else { NONE },
+            closed_by: NONE,
             partner: NONE.into(),
-            comm,
+            partner_ns: 0.into(),
+            partner_call: 0.into(),
+            comm: 0,
             origin: RegionId(0),
-            role: label.role,
+            role,
             tight: false,
             joined: false,
+            off_node: false,
         }
     }
 }
 
 impl<'a> Dealer<'a> {
     pub fn new(recipe: &'a Recipe, slice: &'a Decoded<'a>) -> Result<Self, BuildError> {
-        let comms = slice.pattern.sides.iter().map(|side| comm_of(recipe, side));
-        let comms = comms.collect::<Result<_, _>>()?;
-        Ok(Self { recipe, slice, comms, place: 0, call: 0, half: 0, close: 0, phase_change: 0 })
+        let mut sides = Vec::with_capacity(slice.pattern.sides.len());
+        for side in &slice.pattern.sides {
+            sides.push(Stencil::of(recipe, side)?);
+        }
+        let calls = slice.pattern.kinds.iter().map(Call::of).collect();
+        Ok(Self {
+            recipe,
+            slice,
+            calls,
+            sides,
+            place: 0,
+            call: 0,
+            half: 0,
+            close: 0,
+            phase_change: 0,
+        })
     }
 
     /// Where the next rank stands.
@@ -108,24 +182,22 @@ impl<'a> Dealer<'a> {
         track.halves.reserve_exact(halves.len());
         track.closes.reserve_exact(closes.len());
 
-        let mut changes = changes.iter().zip(times.phases(self.place));
-        let (mut phase, mut worked_in, mut change) = (head.phase, part.worked_in, changes.next());
-        let mut clock = times.clock(self.place);
-        track.calls.extend((0..part.calls).zip(&pattern.kind[calls]).map(|(index, &number)| {
-            if let Some((&at, &next)) = change
-                && at == index
-            {
-                (phase, change) = (next, changes.next());
-            }
-            let kind = &pattern.kinds[number as usize];
-            worked_in = if kind.op == Op::Compute { Some(kind.region) } else { worked_in };
-            Call::of(kind, phase, worked_in.unwrap_or(kind.region), clock(number))
-        }));
-        let sides = pattern.side[halves.clone()].iter().map(|&side| side as usize);
+        let (kinds, mut clock) = (&pattern.kind[calls], times.clock(self.place));
+        let ends = changes.iter().map(|&at| at as usize).chain([kinds.len()]);
+        let (mut first, mut worked_in) = (0, part.worked_in);
+        for (end, &phase) in ends.zip([head.phase].iter().chain(times.phases(self.place))) {
+            let end = end.clamp(first, kinds.len());
+            let own = (&kinds[first..end], self.calls.as_slice(), phase);
+            (clock, worked_in) = add_calls(&mut track.calls, own, clock, worked_in);
+            first = end;
+        }
+        let (sides, nodes) = (&pattern.side[halves.clone()], self.recipe.plan.rank_node.as_slice());
+        let (all, node) = (self.sides.as_slice(), nodes[rank as usize]);
         track.halves.extend(
-            sides.zip(&numbers[halves]).map(|(side, &number)| {
-                Half::of(rank, &pattern.sides[side], self.comms[side], number)
-            }),
+            sides
+                .iter()
+                .zip(&numbers[halves])
+                .map(move |(&side, &number)| all[side as usize].half((rank, node), number, nodes)),
         );
         track.closes.extend(closes.iter().map(|close| close.wrapping_add(head.first_ordinal)));
         self.place += 1;
@@ -140,23 +212,23 @@ impl<'a> Dealer<'a> {
             return Ok(());
         };
         for &OpenHalf { ref side, number, ordinal, start_ns, origin } in &open.halves {
-            let half = Half::of(rank, side, comm_of(self.recipe, side)?, number);
+            let nodes = &self.recipe.plan.rank_node;
+            let half =
+                Stencil::of(self.recipe, side)?.half((rank, nodes[rank as usize]), number, nodes);
             track.halves.push(Half { start_ns, origin, call: ordinal, ..half });
         }
         track.carried = open.halves.len() as u32;
         if let &Some((kind, start_ns, ref ordinals)) = &open.call {
             let origin = self.slice.pattern.parts[self.place].worked_in.unwrap_or(kind.region);
-            let call = Call::of(&kind, head.phase, origin, (start_ns, head.previous_end_ns));
-            track.calls.push(Call { opens: 0, ..call });
+            let (end_ns, phase) = (head.previous_end_ns, head.phase);
+            track.calls.push(Call { start_ns, end_ns, phase, origin, opens: 0, ..Call::of(&kind) });
             track.closes.clone_from(ordinals);
             track.first_event -= u64::from(kind.events);
             (track.previous_end_ns, track.resumed) = (start_ns, true);
-            let nodes = &self.recipe.plan.rank_node;
             let own = |half: &&Half| half.call >= head.first_ordinal.saturating_sub(kind.opens);
             for half in track.halves.iter().filter(own).filter(|half| half.role.sends()) {
                 track.resumed_sends.0 += 1;
-                track.resumed_sends.1 +=
-                    u32::from(nodes[half.peer as usize] != nodes[rank as usize]);
+                track.resumed_sends.1 += u32::from(half.off_node);
             }
         }
         Ok(())

@@ -6,9 +6,9 @@
 use std::ops::RangeInclusive;
 
 use rayon::prelude::*;
-use ripplecast_tile::{Action, Arrival, Inlet, Outlet, Phase, Recorded, RegionId, Shard, ShardId};
+use ripplecast_tile::{Action, Arrival, Inlet, Outlet, Phase, Recorded, Shard, ShardId};
 use ripplecast_tile::{GraphPlan, Tile, Window};
-use ripplecast_trace::{Collective, Nanos, RankId};
+use ripplecast_trace::Collective;
 use rustc_hash::FxHashMap;
 
 use super::anchor::Draft;
@@ -22,6 +22,7 @@ use crate::survey::synchronises;
 use crate::windows::Boundary;
 
 const JOIN: u32 = 1 << 31;
+const IMPORT: u32 = 1 << 30;
 
 /// A time that a shard knows. Its ids count the carried slots and then the entries, or, with
 /// [`JOIN`] set, the joins.
@@ -67,8 +68,7 @@ impl Layout {
         let (mut carried, mut entries) = (vec![0; shards], vec![0; shards]);
         let place = |(track, &(ShardId(shard), _)): (&Track, &(ShardId, u32))| {
             let (carried, entries) = (&mut carried[shard as usize], &mut entries[shard as usize]);
-            let after_cut = track.halves.first().is_some_and(|half| half.joined);
-            let first_carried = if after_cut { 0 } else { *carried };
+            let first_carried = if track.follows_cut { 0 } else { *carried };
             let place = Place { shard, first_carried, first_entry: *entries };
             *carried = first_carried + track.carried + u32::from(track.suspect.is_some());
             *entries += if track.is_idle() { 0 } else { track.calls.len() as u32 };
@@ -125,7 +125,7 @@ impl Layout {
 
     /// The start of a rank's half.
     #[inline]
-    fn half(&self, rank: u32, track: &Track, index: usize) -> Slot {
+    pub fn half(&self, rank: u32, track: &Track, index: usize) -> Slot {
         let Place { shard, first_carried, first_entry } = self.places[rank as usize];
         let carried = index < track.carried as usize;
         let id = if carried {
@@ -136,13 +136,21 @@ impl Layout {
         Slot { shard, id }
     }
 
+    #[inline]
     pub fn call(&self, rank: u32, index: usize) -> Slot {
         let place = self.places[rank as usize];
         Slot { shard: place.shard, id: place.first_entry + index as u32 }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn slot(&self, window: &Matched, source: Source) -> Slot {
+        match source {
+            Source::Call(rank, index) => self.call(rank, index),
+            _ => self.rare_slot(window, source),
+        }
+    }
+
+    fn rare_slot(&self, window: &Matched, source: Source) -> Slot {
         match source {
             Source::Half(rank, index) => self.half(rank, &window.tracks[rank as usize], index),
             Source::Call(rank, index) => self.call(rank, index),
@@ -171,11 +179,10 @@ impl Layout {
     }
 }
 
-/// A shard's draft with every slot that it names.
+/// A shard's draft with every slot that it names, as its own id, or with [`IMPORT`] set as an index
+/// into `imports`.
 struct Named {
     draft: Draft,
-    join_slot: Vec<Slot>,
-    carry: Vec<Slot>,
     /// Other shards' slots, ascending, each once.
     imports: Vec<Slot>,
 }
@@ -217,117 +224,96 @@ pub(super) fn tiles(
     }
     let spans = named.iter().flat_map(|named| &named.draft.tile.spans);
     about.phases = phase_ranges(plan, spans.map(|span| span.phase));
-    let numbered = named.into_par_iter().zip(exports).enumerate().map(|(id, (named, exports))| {
-        let tile = number(id as u32, named, exports);
-        let recorded = recorded(window, &plan.shards[id], &tile);
-        (tile, recorded)
-    });
-    (numbered.collect(), about)
-}
-
-fn recorded(window: &Matched, shard: &Shard, tile: &Tile) -> Recorded {
-    let tracks = shard.ranks.iter().map(|&rank| (rank, &window.tracks[rank.index()]));
-    let arrival = |ns, rank, region| Arrival { time: Nanos(ns), rank, region };
-    let mut all = Recorded::default();
-    for (rank, track) in tracks.clone() {
-        // A rank that was in a cut goes on from the last entry into it, which is all that is carried.
-        if let Some(cut) = track.halves.first().filter(|half| half.joined) {
-            all.began.push(Nanos(cut.start_ns));
-            all.slots = vec![arrival(cut.start_ns, RankId::NONE, RegionId(0))];
-            continue;
-        }
-        all.began.push(Nanos(track.previous_end_ns));
-        let halves = &track.halves[..track.carried as usize];
-        all.slots.extend(halves.iter().map(|half| arrival(half.start_ns, rank, half.origin)));
-        let suspect = track.suspect.iter();
-        all.slots.extend(suspect.map(|it| arrival(it.entry.start_ns, RankId(it.rank), it.origin)));
-    }
-    let mut filled = all.slots.len();
-    all.slots.resize(filled + tile.posts as usize + 1, Arrival::default());
-    for ((rank, track), (_, entries)) in tracks.zip(tile.track_spans()) {
-        for (&action, call) in tile.action[entries].iter().zip(&track.calls) {
-            // Without a branch, the loads of the calls overlap.
-            all.slots[filled] = arrival(call.start_ns, rank, call.origin);
-            filled += usize::from(tile.actions[action as usize].posts);
-        }
-    }
-    all.slots.truncate(filled);
-    assert_eq!(all.slots.len(), tile.first_inlet_slot() as usize, "every own slot is recorded");
-    all
+    let numbered = named.into_par_iter().zip(exports).zip(&plan.shards);
+    (numbered.map(|((named, exports), shard)| number(shard, named, exports)).collect(), about)
 }
 
 fn name(window: &Matched, layout: &Layout, carry: &Carry, id: u32, mut draft: Draft) -> Named {
-    let mut carried = Vec::from_iter(carry.cut.and_then(|cut| layout.last_entries[cut]));
-    for rank in window.recipe.plan.shards[id as usize].ranks.iter().filter(|_| carry.cut.is_none())
-    {
-        let (track, (live, suspect)) = (&window.tracks[rank.index()], &carry.ranks[rank.index()]);
-        carried.extend(live.iter().map(|&half| layout.half(rank.0, track, half as usize)));
-        carried.extend(suspect.map(|(_, source)| layout.slot(window, source)));
-    }
-    draft.tile.carried = layout.carried[id as usize];
-    let mut join_slot = Vec::new();
+    let mut slots = std::mem::take(&mut draft.edge_slot);
+    let edges = slots.len();
     for join in 0..layout.joins[id as usize].len() as u32 {
         let inputs = layout.inputs(window, Slot { shard: id, id: JOIN | join });
         draft.tile.join_inputs.push(inputs.len() as u32);
-        join_slot.extend(inputs);
+        slots.extend(inputs);
     }
-    let all = draft.edge_slot.iter().chain(&join_slot).chain(&carried);
-    let mut imports: Vec<_> = all.copied().filter(|slot| slot.shard != id).collect();
-    imports.sort_unstable();
-    imports.dedup();
-    Named { draft, join_slot, carry: carried, imports }
+    let inputs = slots.len();
+    match carry.cut {
+        Some(cut) => slots.extend(layout.last_entries[cut]),
+        None => slots.append(&mut draft.carry),
+    }
+    draft.tile.carried = layout.carried[id as usize];
+
+    let (mut far, mut count) = (vec![(0, 0); slots.len() + 1], 0);
+    for (at, slot) in (0u32..).zip(&slots) {
+        far[count] = (u64::from(slot.shard) << 32 | u64::from(slot.id), at);
+        count += usize::from(slot.shard != id);
+    }
+    far[..count].sort_unstable_by_key(|&(slot, _)| slot);
+    let (mut ids, mut imports) = (Vec::from_iter(slots.iter().map(|slot| slot.id)), Vec::new());
+    for same in far[..count].chunk_by(|a, b| a.0 == b.0) {
+        same.iter().for_each(|&(_, at)| ids[at as usize] = IMPORT | imports.len() as u32);
+        imports.push(slots[same[0].1 as usize]);
+    }
+    (draft.tile.carry, draft.tile.join_slot) = (ids.split_off(inputs), ids.split_off(edges));
+    draft.tile.edge_slot = ids;
+    Named { draft, imports }
 }
 
-fn number(shard: u32, named: Named, exports: Vec<(ShardId, Vec<u32>)>) -> Tile {
-    let Named {
-        draft: Draft { mut tile, actions, links, edge_slot, .. },
-        join_slot,
-        carry,
-        imports,
-    } = named;
-    let carried = tile.carried as usize;
-    // First whether each id is named, and then its slot.
-    let mut slot_of = vec![0u32; carried + tile.entries()];
-    let own =
-        [&edge_slot, &join_slot, &carry].into_iter().flatten().filter(|slot| slot.shard == shard);
-    for id in own.map(|slot| slot.id).chain(exports.iter().flat_map(|(_, ids)| ids).copied()) {
-        if id & JOIN == 0 {
-            slot_of[id as usize] = 1;
-        }
+fn number(shard: &Shard, named: Named, exports: Vec<(ShardId, Vec<u32>)>) -> (Tile, Recorded) {
+    let Named { draft: Draft { mut tile, actions, links, mut recorded, starts, .. }, imports } =
+        named;
+    let actions = actions.items;
+    for (to, ids) in exports {
+        tile.outlets.push(Outlet { to, values: ids.len() as u32 });
+        tile.outlet_slot.extend(ids);
+    }
+    // First whether each id is named, and then its slot. One more stands for joins and imports.
+    let (carried, ids) = (tile.carried as usize, tile.carried as usize + tile.entries());
+    let mut slot_of = vec![0u32; ids + 1];
+    for column in [&tile.edge_slot, &tile.join_slot, &tile.carry, &tile.outlet_slot] {
+        column.iter().for_each(|&id| slot_of[ids.min(id as usize)] = 1);
     }
     (0..).zip(&mut slot_of[..carried]).for_each(|(index, slot)| *slot = index);
-    let mut action_of = vec![u32::MAX; 2 * actions.items.len()];
-    for (action, slot) in tile.action.iter_mut().zip(&mut slot_of[carried..]) {
-        // A node's NIC needs the time of every send that leaves the node.
-        let leaves_node = actions.items[*action as usize].takes_nic();
-        let posts = std::mem::replace(slot, tile.carried + tile.posts) | u32::from(leaves_node);
-        tile.posts += posts;
-        let known = &mut action_of[2 * *action as usize + posts as usize];
+    assert_eq!(recorded.slots.len(), carried, "every carried slot is recorded");
+
+    // A node's NIC needs the time of every send that leaves the node.
+    let takes_nic: Vec<_> = actions.iter().map(|action| u32::from(action.takes_nic())).collect();
+    let mut action_of = vec![u32::MAX; 2 * actions.len()];
+    let (mut posting, mut posts) = (vec![0; tile.entries() + 1], 0);
+    for ((entry, action), slot) in (0..).zip(&mut tile.action).zip(&mut slot_of[carried..]) {
+        let is_post = std::mem::replace(slot, tile.carried + posts) | takes_nic[*action as usize];
+        posting[posts as usize] = entry;
+        posts += is_post;
+        let known = &mut action_of[2 * *action as usize + is_post as usize];
         if *known == u32::MAX {
             *known = tile.actions.len() as u32;
-            tile.actions.push(Action { posts: posts == 1, ..actions.items[*action as usize] });
+            tile.actions.push(Action { posts: is_post == 1, ..actions[*action as usize] });
         }
         *action = *known;
     }
+    tile.posts = posts;
+    recorded.slots.reserve_exact(posts as usize);
+    let mut posting = &posting[..posts as usize];
+    for (&rank, (_, entries)) in shard.ranks.iter().zip(tile.track_spans()) {
+        let own;
+        (own, posting) =
+            posting.split_at(posting.partition_point(|&at: &u32| (at as usize) < entries.end));
+        let starts = own.iter().map(|&entry| starts[entry as usize]);
+        recorded.slots.extend(starts.map(|(time, region)| Arrival { time, rank, region }));
+    }
+
     let first_inlet = tile.first_inlet_slot();
     let first_join = first_inlet + imports.len() as u32;
-    let own =
-        |id: u32| if id & JOIN == 0 { slot_of[id as usize] } else { first_join + (id ^ JOIN) };
-    let import_of: FxHashMap<Slot, u32> = imports.iter().copied().zip(first_inlet..).collect();
-    let resolve = |slots: Vec<Slot>| -> Vec<u32> {
-        slots
-            .iter()
-            .map(|slot| if slot.shard == shard { own(slot.id) } else { import_of[slot] })
-            .collect()
-    };
-    (tile.edge_slot, tile.join_slot, tile.carry) =
-        (resolve(edge_slot), resolve(join_slot), resolve(carry));
+    for column in [&mut tile.edge_slot, &mut tile.join_slot, &mut tile.carry, &mut tile.outlet_slot]
+    {
+        for id in column {
+            let first = if *id & JOIN == 0 { first_inlet } else { first_join };
+            let (own, other) = (slot_of[ids.min(*id as usize)], first + (*id & !(JOIN | IMPORT)));
+            *id = if *id < IMPORT { own } else { other };
+        }
+    }
     let inlet = |same: &[Slot]| Inlet { from: ShardId(same[0].shard), values: same.len() as u32 };
     tile.inlets = imports.chunk_by(|a, b| a.shard == b.shard).map(inlet).collect();
-    for (to, ids) in exports {
-        tile.outlets.push(Outlet { to, values: ids.len() as u32 });
-        tile.outlet_slot.extend(ids.into_iter().map(own));
-    }
     tile.links = links.items;
-    tile
+    (tile, recorded)
 }

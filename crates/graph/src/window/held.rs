@@ -101,7 +101,7 @@ impl<'a> Wait<'a> {
         let found = self.closed().chain(started).filter_map(|half| match half.role {
             Role::Void | Role::Probe | Role::From | Role::To => None,
             Role::Collective(_) => self.relay(half),
-            _ if self.only_buffers(half) => None,
+            _ if half.is_only_buffered(self.call.op) => None,
             _ => self.peer_entry(half),
         });
         let carried = (self.track.suspect)
@@ -129,8 +129,9 @@ impl<'a> Wait<'a> {
         if peer.calls.get(open_calls.saturating_add(1)).is_some_and(|call| call.op == Op::Resume) {
             open_calls += 2;
         }
-        let buffered = half.role.sends() && half.role != Role::SyncSend && self.is_eager(half);
-        let link = self.link(if buffered { LinkKind::Buffers } else { LinkKind::Progress }, half);
+        let buffered =
+            half.role.sends() && half.role != Role::SyncSend && self.window.is_eager(half);
+        let link = half.link(if buffered { LinkKind::Buffers } else { LinkKind::Progress });
         let (earliest_ns, returns) = (self.earliest_ns(&link), peer.returns());
         let admits = |call| {
             self.admits(Source::Call(rank, call), peer.calls[call].start_ns, Firmness::Guessed)

@@ -1,7 +1,7 @@
 //! A window whose halves have their partners: whether its times are causal, and what it leaves open.
 
 use rayon::prelude::*;
-use ripplecast_tile::Shard;
+
 use ripplecast_trace::Collective;
 
 use super::Trust;
@@ -44,19 +44,9 @@ pub(super) struct Carry {
 }
 
 impl Matched<'_> {
-    pub fn warm(&self, shard: &Shard) {
-        shard.ranks.iter().for_each(|rank| self.tracks[rank.index()].warm_halves());
-    }
-
     #[inline]
-    pub fn is_eager(&self, rank: u32, half: &Half) -> bool {
-        half.bytes <= self.recipe.plan.network.path(self.is_off_node(rank, half.peer)).eager_bytes
-    }
-
-    #[inline]
-    pub fn is_off_node(&self, rank: u32, peer: u32) -> bool {
-        let nodes = &self.recipe.plan.rank_node;
-        nodes[peer as usize] != nodes[rank as usize]
+    pub fn is_eager(&self, half: &Half) -> bool {
+        half.bytes <= self.recipe.plan.network.path(half.off_node).eager_bytes
     }
 
     #[inline]
@@ -89,6 +79,11 @@ impl Matched<'_> {
     /// Whether each call of a rank ends after all that it needs has started, with no room for a cycle.
     pub fn is_causal(&self, rank: u32) -> bool {
         let in_time = |half: &Half, end_ns: i64| {
+            if matches!(half.role, Role::Recv | Role::Probe | Role::SyncSend) {
+                return half
+                    .cause()
+                    .is_some_and(|(_, it)| it.start_ns + i64::from(it.tight) <= end_ns);
+            }
             let (start_ns, tight) = match self.need(rank, half) {
                 Need::Nothing => return true,
                 Need::Missing => return false,
@@ -105,7 +100,7 @@ impl Matched<'_> {
             start_ns + i64::from(tight) <= end_ns
         };
         let track = &self.tracks[rank as usize];
-        let is_sure = |half: &Half| half.role == Role::Send || half.is_in_time();
+        let is_sure = |half: &Half| half.role == Role::Send;
         let is_closed = |half: &Half| half.closed_by > 0 && track.has_closed(half);
         let mut closed = track.halves.iter().filter(|half| !is_sure(half) && is_closed(half));
         track.is_in_order
@@ -116,7 +111,7 @@ impl Matched<'_> {
     pub fn live(&self, rank: u32, boundary: Option<&Boundary>, trust: Trust) -> Live {
         let stale_ns = if let Trust::WarmUp { stale_ns } = trust { stale_ns } else { i64::MIN };
         // Once an eager message is received, whatever closes its send gets no edge from it.
-        let is_local = |half: &Half| half.role == Role::Send && self.is_eager(rank, half);
+        let is_local = |half: &Half| half.role == Role::Send && self.is_eager(half);
         let is_live = |track: &Track, half: &Half| match (half.role, half.partner()) {
             (Role::Send | Role::Recv, Some(_))
                 if track.has_closed(half) && !half.has_open_partner() =>
@@ -137,7 +132,7 @@ impl Matched<'_> {
             (_, None) => half.start_ns >= stale_ns,
             (_, Some(index)) => {
                 let other = &self.tracks[half.peer as usize].halves[index];
-                let is_received = || other.role == Role::Send && self.is_eager(half.peer, other);
+                let is_received = || other.role == Role::Send && self.is_eager(other);
                 half.has_open_partner() && !is_received()
             }
         };
@@ -145,8 +140,13 @@ impl Matched<'_> {
             return Live::default();
         }
         let track = &self.tracks[rank as usize];
-        let live = (0..).zip(&track.halves).filter(|(_, half)| is_live(track, half));
-        (live.map(|(index, _)| index).collect(), self.suspect_so_far(rank))
+        let mut live = Vec::new();
+        for (index, half) in (0..).zip(&track.halves) {
+            if is_live(track, half) {
+                live.push(index);
+            }
+        }
+        (live, self.suspect_so_far(rank))
     }
 
     pub fn carry(&self, by_shard: Vec<Vec<Live>>, boundary: Option<&Boundary>) -> Carry {

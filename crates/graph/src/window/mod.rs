@@ -3,12 +3,14 @@
 //! With every rank in one memory, any rule may look at any rank. Each stage runs in parallel over
 //! ranks or shards, and gives the same result on any number of threads.
 
+mod actions;
 mod anchor;
 mod collectives;
 mod cut;
 mod deal;
 mod emit;
 mod held;
+mod link;
 mod matched;
 mod repair;
 mod template;
@@ -16,6 +18,7 @@ mod ties;
 mod track;
 mod wait;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -28,19 +31,23 @@ use self::collectives::Collectives;
 use self::cut::Cut;
 use self::deal::Dealer;
 use self::emit::Layout;
+use self::link::{Seeker, link_far, link_group};
 use self::matched::{Carry, Matched, Need};
 use self::template::{ShardTemplate, Template};
 use self::ties::Bans;
 use self::track::Track;
 use crate::health::Tally;
-use crate::read::{Role, is_mpi};
+use crate::read::is_mpi;
 use crate::slice::Slice;
 use crate::windows::Boundary;
 use crate::{BuildError, Recipe};
 
-/// Fewer ranks than this are not worth a thread.
-const RANKS_PER_TASK: usize = 4;
 const MAX_TEMPLATES: usize = 32;
+/// Once so many templates in a row have gone unused, one is made only for a window that recurs.
+const HOPEFUL_TEMPLATES: u32 = 4;
+const REMEMBERED_KEYS: usize = 256;
+/// How many ranks ahead memory is asked for.
+const AHEAD: usize = 2;
 
 /// How far the state that a window starts from can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +77,10 @@ pub(crate) struct Frontier {
     state: State,
     /// The one used last comes first.
     templates: Vec<Template>,
-    /// How many windows they have served.
+    /// The keys of the latest windows that had no template, and how many came since one was used.
+    unserved: VecDeque<u64>,
+    misses: u32,
+    /// How many windows templates have served.
     pub repeated: u32,
 }
 
@@ -89,7 +99,8 @@ impl Frontier {
     pub fn new(recipe: Arc<Recipe>) -> Self {
         let places = recipe.plan.rank_places();
         let tracks = places.iter().map(|_| Track::default()).collect();
-        Self { recipe, places, tracks, state: State::Fresh, templates: Vec::new(), repeated: 0 }
+        let (templates, unserved, misses, repeated) = Default::default();
+        Self { recipe, places, tracks, state: State::Fresh, templates, unserved, misses, repeated }
     }
 
     /// Equal for equal states. It is 0 before the first window.
@@ -128,12 +139,17 @@ impl Frontier {
                     self.templates[0].build(&self.recipe, cut, &slices)?
                 {
                     (self.state, self.repeated) = (State::Cut(cut), self.repeated + 1);
+                    self.misses = 0;
                     return Ok(Outcome::Built(tiles, Window { fixed, ..about }, Tally::default()));
                 }
             } else {
-                key = Some(own);
+                key = Some(own)
+                    .filter(|own| self.misses < HOPEFUL_TEMPLATES || self.unserved.contains(own));
+                self.unserved.truncate(REMEMBERED_KEYS - 1);
+                self.unserved.push_front(own);
             }
         }
+        self.misses += 1;
         self.match_window(window, &slices, (trust, with_tiles), key)
     }
 
@@ -147,24 +163,28 @@ impl Frontier {
     ) -> Result<Outcome, BuildError> {
         let recipe = self.recipe.clone();
         let boundary = recipe.boundaries.get(window as usize);
-        self.load(slices, boundary)?;
+        let mut seekers = self.load(slices, boundary)?;
         let (mut tally, mut repaired) = (Tally::default(), false);
         let (collectives, carry, built) = loop {
-            let collectives = self.link()?;
+            let collectives = self.link(seekers)?;
             let matched =
                 Matched { recipe: &recipe, tracks: &self.tracks, collectives: &collectives };
             let layout = with_tiles.then(|| Layout::new(&matched, &self.places, boundary));
             let bans = Bans::default();
             // One shard goes through all of this while it is in the cache.
             let examine = |shard: &Shard| {
-                matched.warm(shard);
                 let mut drafter =
                     layout.as_ref().map(|it| Drafter::new(&matched, it, &bans, shard));
                 let mut live = Vec::with_capacity(shard.ranks.len());
-                for &RankId(rank) in &shard.ranks {
+                for (place, &RankId(rank)) in shard.ranks.iter().enumerate() {
+                    shard
+                        .ranks
+                        .get(place + 1)
+                        .inspect(|next| matched.tracks[next.index()].prefetch());
                     (repaired || matched.is_causal(rank)).then_some(())?;
-                    live.push(matched.live(rank, boundary, trust));
-                    drafter.iter_mut().for_each(|drafter| drafter.add(rank));
+                    let own = matched.live(rank, boundary, trust);
+                    drafter.iter_mut().for_each(|drafter| drafter.add(rank, &own));
+                    live.push(own);
                 }
                 Some((live, drafter.map(Drafter::finish)))
             };
@@ -174,7 +194,7 @@ impl Frontier {
                 let carry = matched.carry(live, boundary);
                 let built = layout.map(|layout| {
                     let mut drafts: Vec<_> = drafts.into_iter().flatten().collect();
-                    ties::break_cycles(&matched, &layout, &mut drafts);
+                    ties::break_cycles(&matched, &layout, &carry, &mut drafts);
                     let (tiles, mut about) =
                         emit::tiles(&matched, &layout, drafts, &carry, &mut tally);
                     about.end.0 = matched.end_ns(boundary);
@@ -187,7 +207,12 @@ impl Frontier {
                 Some(repairs) => (tally, repaired) = (repairs, true),
                 None => return Ok(Outcome::WrongGuess),
             }
-            self.tracks.par_iter_mut().with_min_len(RANKS_PER_TASK).for_each(Track::index);
+            let groups = recipe.groups();
+            let link = |(group, tracks): (usize, &mut [Track])| {
+                link_group(tracks, groups.ranks(group as u32).start, |_, _| Ok(()))
+            };
+            let tracks = self.tracks.par_chunks_mut(groups.group_ranks()).enumerate();
+            seekers = tracks.map(link).collect::<Result<_, BuildError>>()?;
         };
         let is_usual = !repaired && tally.dropped + tally.held + tally.unexplained == 0;
         let key = key.filter(|_| is_usual && carry.cut.is_some());
@@ -233,11 +258,16 @@ impl Frontier {
     /// Drops all of the window that later ones do not need.
     fn carry_over(&mut self, carry: Carry, collectives: &Collectives) {
         let plan = &self.recipe.plan;
-        let tracks = self.tracks.par_iter_mut().zip(carry.ranks).zip(&plan.rank_node);
-        tracks.with_min_len(64).for_each(|((track, (live, suspect)), node)| {
-            track.count_open_sends(|peer| plan.rank_node[peer as usize] != *node);
-            if carry.cut.is_none() {
-                track.carry_over(&live, suspect.map(|(suspect, _)| suspect));
+        let runs = self.tracks.par_chunks_mut(64).zip(carry.ranks.par_chunks(64));
+        runs.for_each(|(tracks, lives)| {
+            for (place, (live, suspect)) in lives.iter().enumerate() {
+                if let Some((live, _)) = lives.get(place + AHEAD) {
+                    tracks[place + AHEAD].prefetch_ends(live);
+                }
+                tracks[place].count_open_sends();
+                if carry.cut.is_none() {
+                    tracks[place].carry_over(live, suspect.map(|(suspect, _)| suspect));
+                }
             }
         });
         if let Some(cut) = carry.cut {
@@ -246,7 +276,12 @@ impl Frontier {
         }
     }
 
-    fn load(&mut self, slices: &[Slice], boundary: Option<&Boundary>) -> Result<(), BuildError> {
+    /// Gives, by group, the halves whose partners are in other groups.
+    fn load(
+        &mut self,
+        slices: &[Slice],
+        boundary: Option<&Boundary>,
+    ) -> Result<Vec<Vec<Seeker>>, BuildError> {
         let (recipe, state) = (&*self.recipe, std::mem::take(&mut self.state));
         let groups = recipe.groups();
         let stays_open = |track: &Track| match (boundary, track.calls.last()) {
@@ -257,10 +292,10 @@ impl Frontier {
             _ => false,
         };
         let tracks = self.tracks.par_chunks_mut(groups.group_ranks());
-        tracks.zip(slices).enumerate().try_for_each(|(group, (tracks, slice))| {
+        let load = |(group, (tracks, slice)): (usize, (&mut [Track], &Slice))| {
             let slice = slice.decode(tracks.len())?;
             let mut dealer = Dealer::new(recipe, &slice)?;
-            for (rank, track) in groups.ranks(group as u32).zip(&mut *tracks) {
+            link_group(tracks, groups.ranks(group as u32).start, |rank, track| {
                 let (shard, place) = self.places[rank as usize];
                 match &state {
                     State::Fresh => dealer.begin(rank, track)?,
@@ -271,43 +306,19 @@ impl Frontier {
                 }
                 dealer.deal(rank, track);
                 track.done = track.calls.len() as u32 - u32::from(stays_open(track));
-                track.index();
-            }
-            // Many partners are in the group, which is in the cache now.
-            let first = groups.ranks(group as u32).start;
-            tracks.iter().for_each(|track| link_receives((tracks, first), track));
-            Ok(())
-        })
+                Ok(())
+            })
+        };
+        tracks.zip(slices).enumerate().map(load).collect()
     }
 
     /// Gives every half its partner, if that is in the window.
-    fn link(&self) -> Result<Collectives, BuildError> {
-        let tracks = &self.tracks;
-        let link_shard = |(id, shard): (usize, &Shard)| {
-            shard.ranks.iter().for_each(|rank| tracks[rank.index()].warm_halves());
-            shard.ranks.iter().for_each(|rank| link_receives((tracks, 0), &tracks[rank.index()]));
-            collectives::in_shard(&self.recipe, tracks, id as u32, shard)
-        };
-        let shares = self.recipe.plan.shards.par_iter().enumerate().map(link_shard).collect();
-        Collectives::gather(&self.recipe, tracks, shares)
-    }
-}
-
-/// Looks for partners among the `tracks` of the ranks from `first` on.
-fn link_receives((tracks, first): (&[Track], u32), track: &Track) {
-    for (index, half) in track.halves.iter().enumerate() {
-        if matches!(half.role, Role::Recv | Role::Probe | Role::From | Role::To)
-            && half.partner().is_none()
-            && let Some(peer) = tracks.get(half.peer.wrapping_sub(first) as usize)
-        {
-            let Some(send) = peer.find_send(half.key) else { continue };
-            let (sent, closer) = (&peer.halves[send], (half.closed_by as usize).wrapping_sub(1));
-            let is_in_time =
-                track.calls.get(closer).is_some_and(|call| sent.start_ns < call.end_ns);
-            half.set_partner(send, !peer.has_closed(sent), is_in_time);
-            if half.role == Role::Recv {
-                sent.set_partner(index, !track.has_closed(half), false);
-            }
-        }
+    fn link(&self, seekers: Vec<Vec<Seeker>>) -> Result<Collectives, BuildError> {
+        let (recipe, tracks) = (&*self.recipe, &self.tracks);
+        seekers.into_par_iter().for_each(|seekers| link_far(tracks, &seekers));
+        let shards = recipe.plan.shards.par_iter().enumerate();
+        let shares =
+            shards.map(|(id, shard)| collectives::in_shard(recipe, tracks, id as u32, shard));
+        Collectives::gather(recipe, tracks, shares.collect())
     }
 }

@@ -10,10 +10,10 @@ use petgraph::graph::{DiGraph, NodeIndex};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::Matched;
 use super::anchor::{Draft, Drafter};
 use super::emit::{Layout, Slot};
 use super::wait::{Source, Wait};
+use super::{Carry, Matched};
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
 
@@ -87,7 +87,7 @@ impl Wait<'_> {
 }
 
 /// Drafts shards again until their ties have no cycle.
-pub(super) fn break_cycles(window: &Matched, layout: &Layout, drafts: &mut [Draft]) {
+pub(super) fn break_cycles(window: &Matched, layout: &Layout, carry: &Carry, drafts: &mut [Draft]) {
     let mut bans = Bans::default();
     loop {
         let weakest = weakest_on_cycles(window, layout, drafts);
@@ -103,7 +103,7 @@ pub(super) fn break_cycles(window: &Matched, layout: &Layout, drafts: &mut [Draf
         let shards = drafts.par_iter_mut().zip(&window.recipe.plan.shards).zip(is_stale);
         shards.filter(|&(_, is_stale)| is_stale).for_each(|((draft, shard), _)| {
             let mut drafter = Drafter::new(window, layout, &bans, shard);
-            shard.ranks.iter().for_each(|rank| drafter.add(rank.0));
+            shard.ranks.iter().for_each(|rank| drafter.add(rank.0, &carry.ranks[rank.index()]));
             *draft = drafter.finish();
         });
     }

@@ -3,22 +3,25 @@
 //! All that one window tells the next is in the tracks, and [`Track::hash`] covers all of it.
 
 use std::hash::{Hash, Hasher};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use ripplecast_tile::{Phase, RegionId, Seen};
-use ripplecast_trace::{Collective, Op};
+use ripplecast_trace::{Op, prefetch};
 
 use super::collectives::Entry;
 use super::held::{Return, Suspect};
-use super::wait::FAR_OVER_NS;
+use super::link::Index;
+use super::wait::{FAR_OVER_NS, Source};
 use crate::read::{Role, is_mpi};
-use crate::table::mix;
+use crate::table::{mix, mix_second};
 
 pub(super) const NONE: u32 = u32::MAX;
 /// Marks in a half's `partner`, which spare later stages a look at another rank.
 const IS_OPEN: u32 = 1 << 31;
-const IS_IN_TIME: u32 = 1 << 30;
+const IS_TIGHT: u32 = 1 << 30;
+/// After so many items the processor sees for itself what comes next.
+const PREFETCHED: usize = 96;
 /// A wait that completes nothing and takes longer than this had a request that the trace lacks.
 const BLIND_WAIT_NS: i64 = 100_000;
 
@@ -36,6 +39,8 @@ pub(super) struct Call {
     /// For an [`Op::OffCpu`], how much of the call before it stands for.
     pub off_cpu_us: u32,
     pub op: Op,
+    /// A number for `op`.
+    pub op_code: u8,
     /// Whether it starts the instant that a waiting call ends. Only such starts can be on a cycle.
     pub tight: bool,
 }
@@ -58,7 +63,9 @@ impl Call {
     }
 }
 
+/// It fills one line of the cache.
 #[derive(Debug)]
+#[repr(align(64))]
 pub(super) struct Half {
     pub key: u64,
     pub start_ns: i64,
@@ -71,6 +78,9 @@ pub(super) struct Half {
     pub closed_by: u32,
     /// An index into the peer's halves, or into the window's collectives, with marks. Or [`NONE`].
     pub partner: AtomicU32,
+    /// When a peer's half starts, and the index of the call that posts it, or [`NONE`] if it is carried.
+    pub partner_ns: AtomicI64,
+    pub partner_call: AtomicU32,
     /// An index into the recipe's communicators.
     pub comm: u32,
     /// That of the call that posts it.
@@ -79,6 +89,8 @@ pub(super) struct Half {
     pub tight: bool,
     /// Carried over a cut, so that its start is the collective's last entry.
     pub joined: bool,
+    /// Whether its peer is a rank on another node.
+    pub off_node: bool,
 }
 
 impl Half {
@@ -87,16 +99,10 @@ impl Half {
         Entry { start_ns: self.start_ns, tight: self.tight }
     }
 
-    /// Whether a peer's half finds this one by its key.
-    #[inline]
-    fn is_sought(&self) -> bool {
-        self.role.sends() || self.role == Role::Collective(Collective::Alltoall)
-    }
-
     #[inline]
     pub fn partner(&self) -> Option<usize> {
         let partner = self.partner.load(Relaxed);
-        (partner != NONE).then_some((partner & !(IS_OPEN | IS_IN_TIME)) as usize)
+        (partner != NONE).then_some((partner & !(IS_OPEN | IS_TIGHT)) as usize)
     }
 
     /// Whether it has a partner that is not closed by the end of this window.
@@ -105,16 +111,31 @@ impl Half {
         self.partner.load(Relaxed) & IS_OPEN != 0 && self.partner().is_some()
     }
 
-    /// Whether it is known to be closed only after its partner has started.
-    #[inline]
-    pub fn is_in_time(&self) -> bool {
-        self.partner.load(Relaxed) & IS_IN_TIME != 0 && self.partner().is_some()
+    /// The start of the peer's half, if that is in the window.
+    #[inline(always)]
+    pub fn cause(&self) -> Option<(Source, Entry)> {
+        let source = match (self.partner()?, self.partner_call.load(Relaxed)) {
+            (half, NONE) => Source::Half(self.peer, half),
+            (_, call) => Source::Call(self.peer, call as usize),
+        };
+        let tight = self.partner.load(Relaxed) & IS_TIGHT != 0;
+        Some((source, Entry { start_ns: self.partner_ns.load(Relaxed), tight }))
     }
 
-    #[inline]
-    pub fn set_partner(&self, partner: usize, is_open: bool, is_in_time: bool) {
-        let marks = (u32::from(is_open) * IS_OPEN) | (u32::from(is_in_time) * IS_IN_TIME);
-        self.partner.store(partner as u32 | marks, Relaxed);
+    /// Makes the half at `index` of `peer` its partner.
+    #[inline(always)]
+    pub fn set_partner(&self, peer: &Track, index: usize) {
+        let other = &peer.halves[index];
+        let is_open = !peer.has_closed(other);
+        let marks = (u32::from(is_open) * IS_OPEN) | (u32::from(other.tight) * IS_TIGHT);
+        self.partner.store(index as u32 | marks, Relaxed);
+        self.partner_ns.store(other.start_ns, Relaxed);
+        let is_carried = index < peer.carried as usize;
+        self.partner_call.store(if is_carried { NONE } else { other.call }, Relaxed);
+    }
+
+    pub fn set_collective(&self, index: usize) {
+        self.partner.store(index as u32, Relaxed);
     }
 }
 
@@ -134,8 +155,7 @@ pub(super) struct Track {
     /// Ordinals, call after call.
     pub closes: Vec<u32>,
     pub backlog: Option<Box<Backlog>>,
-    /// Open addressing over the keys of the halves that peers look for.
-    sends: Vec<u32>,
+    pub index: Index,
     pub carried: u32,
     /// Of the first half that is not carried.
     pub first_ordinal: u32,
@@ -143,6 +163,10 @@ pub(super) struct Track {
     pub done: u32,
     /// Whether no call starts before the one before it ends.
     pub is_in_order: bool,
+    /// Whether any call has time off the CPU.
+    pub has_off_cpu: bool,
+    /// Whether its first half is `joined`.
+    pub follows_cut: bool,
     /// Of all its calls.
     events: u64,
     /// Whether the first call started in an earlier window.
@@ -168,67 +192,64 @@ fn release<T>(items: &mut Vec<T>) {
     *items = kept;
 }
 
+fn carried_half(carried: &[Half], ordinal: u32) -> Option<usize> {
+    // Those that stay open for long mostly follow each other.
+    let likely = ordinal.checked_sub(carried.first()?.call)? as usize;
+    match carried.get(likely) {
+        Some(half) if half.call == ordinal => Some(likely),
+        _ => carried.binary_search_by_key(&ordinal, |half| half.call).ok(),
+    }
+}
+
 impl Track {
-    /// Links halves to their calls and indexes the sends. Needed again after any change of times.
-    pub fn index(&mut self) {
+    /// Links halves to their calls. Needed again after any change of times.
+    pub fn join_halves(&mut self) {
         self.returns.take();
-        let (mut half, mut close, mut wait_end_ns) = (self.carried as usize, 0, i64::MIN);
+        let (carried, posted) = self.halves.split_at_mut(self.carried as usize);
+        let (mut half, mut closes, mut wait_end_ns) = (0, self.closes.iter(), i64::MIN);
         let (mut end_ns, mut is_in_order, mut events) = (self.previous_end_ns, true, 0);
-        for index in 0..self.calls.len() {
-            let call = &mut self.calls[index];
+        let mut off_cpu_us = 0;
+        for (index, call) in (0..).zip(&mut self.calls) {
             is_in_order &= call.start_ns >= std::mem::replace(&mut end_ns, call.end_ns);
-            events += u64::from(call.events);
+            (events, off_cpu_us) = (events + u64::from(call.events), off_cpu_us | call.off_cpu_us);
             call.tight = call.start_ns == wait_end_ns;
-            if call.may_wait() {
-                wait_end_ns = call.end_ns;
+            wait_end_ns = if call.may_wait() { call.end_ns } else { wait_end_ns };
+            for _ in 0..call.opens {
+                let own = &mut posted[half];
+                (own.start_ns, own.call, own.tight) = (call.start_ns, index, call.tight);
+                (own.origin, half) = (call.origin, half + 1);
             }
-            let Call { start_ns, opens, closes, tight, origin, .. } = *call;
-            for half in &mut self.halves[half..half + opens as usize] {
-                (half.start_ns, half.call, half.tight) = (start_ns, index as u32, tight);
-                half.origin = origin;
-            }
-            half += opens as usize;
-            for close in close..close + closes as usize {
-                if let Some(closed) = self.closed_half(close) {
-                    self.halves[closed].closed_by = index as u32 + 1;
+            for &ordinal in closes.by_ref().take(call.closes as usize) {
+                match ordinal.checked_sub(self.first_ordinal) {
+                    Some(at) => posted[at as usize].closed_by = index + 1,
+                    None => {
+                        if let Some(at) = carried_half(carried, ordinal) {
+                            carried[at].closed_by = index + 1;
+                        }
+                    }
                 }
             }
-            close += closes as usize;
         }
-        (self.is_in_order, self.events) = (is_in_order, events);
-        let sends = self.halves.iter().filter(|half| half.is_sought()).count();
-        self.sends = vec![NONE; (3 * sends + 1).next_power_of_two()];
-        let mask = self.sends.len() - 1;
-        for (index, half) in (0..).zip(&mut self.halves) {
-            *half.partner.get_mut() = NONE;
-            if half.is_sought() {
-                let mut at = half.key as usize & mask;
-                while self.sends[at] != NONE {
-                    at = (at + 1) & mask;
-                }
-                self.sends[at] = index;
-            }
-        }
+        (self.is_in_order, self.events, self.has_off_cpu) = (is_in_order, events, off_cpu_us > 0);
+        self.follows_cut = self.halves.first().is_some_and(|half| half.joined);
     }
 
-    /// Brings what peers will look at into the cache. Loads in a row overlap, and theirs would not.
-    #[inline]
-    pub fn warm_halves(&self) {
-        let keys = self.halves.iter().fold(0, |any, half| any | half.key);
-        let sends = self.sends.iter().step_by(16).fold(0, |any, send| any | send);
-        std::hint::black_box((keys, sends));
+    /// Starts to bring all of it into the cache, or the beginning of a long one.
+    pub fn prefetch(&self) {
+        prefetch(&self.halves[..self.halves.len().min(PREFETCHED)]);
+        prefetch(&self.calls[..self.calls.len().min(PREFETCHED)]);
+        prefetch(&self.closes[..self.closes.len().min(PREFETCHED)]);
     }
 
-    #[inline]
-    pub fn find_send(&self, key: u64) -> Option<usize> {
-        let mask = self.sends.len() - 1;
-        let mut at = key as usize & mask;
-        loop {
-            let index = self.sends[at] as usize;
-            if self.halves.get(index)?.key == key {
-                return Some(index);
-            }
-            at = (at + 1) & mask;
+    /// The same for what [`Self::carry_over`] needs.
+    pub fn prefetch_ends(&self, live: &[u32]) {
+        prefetch(&self.calls[self.calls.len().saturating_sub(2)..]);
+        prefetch(&self.calls[..self.calls.len().min(1)]);
+        prefetch(&self.halves[self.halves.len().saturating_sub(1)..]);
+        prefetch(&self.closes[self.closes.len().saturating_sub(1)..]);
+        for (to, &from) in live.iter().enumerate().take(PREFETCHED) {
+            prefetch(&self.halves[to..=to]);
+            prefetch(&self.halves[from as usize..][..1]);
         }
     }
 
@@ -238,7 +259,7 @@ impl Track {
         let (ordinal, carried) = (self.closes[close], self.carried as usize);
         match ordinal.checked_sub(self.first_ordinal) {
             Some(index) => Some(carried + index as usize),
-            None => self.halves[..carried].binary_search_by_key(&ordinal, |half| half.call).ok(),
+            None => carried_half(&self.halves[..carried], ordinal),
         }
     }
 
@@ -280,19 +301,23 @@ impl Track {
         self.backlog = Some(Box::new(Backlog { calls, halves, closes }));
     }
 
+    /// How many events end in this window.
+    pub fn ended_events(&self) -> u64 {
+        self.events - self.calls.get(self.done as usize).map_or(0, |call| u64::from(call.events))
+    }
+
     pub fn has_backlog(&self) -> bool {
         self.backlog.is_some()
     }
 
     /// Notes the sends of the call that the window ends in, before they may be dropped.
-    pub fn count_open_sends(&mut self, is_off_node: impl Fn(u32) -> bool) {
+    pub fn count_open_sends(&mut self) {
         if !self.is_idle() {
             let posted = self.halves[self.carried as usize..].iter().rev();
             let sends =
                 posted.take_while(|half| half.call == self.done).filter(|half| half.role.sends());
-            self.resumed_sends = sends.fold((0, 0), |(all, far), half| {
-                (all + 1, far + u32::from(is_off_node(half.peer)))
-            });
+            self.resumed_sends =
+                sends.fold((0, 0), |(all, far), half| (all + 1, far + u32::from(half.off_node)));
         }
     }
 
@@ -316,10 +341,10 @@ impl Track {
         if self.backlog.is_some() {
             self.see_calls();
         }
-        let (ended, open) = self.calls.split_at(done as usize);
-        self.first_event += self.events - open.first().map_or(0, |call| u64::from(call.events));
+        let ended = &self.calls[..done as usize];
+        self.first_event += self.ended_events();
         self.previous_end_ns = ended.last().map_or(self.previous_end_ns, |call| call.end_ns);
-        self.calls = open.to_vec();
+        self.calls = self.calls[done as usize..].to_vec();
         self.resumed = !self.calls.is_empty();
         let open_closes = self.calls.first_mut().map_or(0, |call| {
             (call.opens, call.tight, self.previous_end_ns) = (0, false, call.start_ns);
@@ -328,7 +353,7 @@ impl Track {
         self.closes.drain(..self.closes.len() - open_closes as usize);
         release(&mut self.halves);
         release(&mut self.closes);
-        self.sends = Vec::new();
+        self.index = Index::default();
     }
 
     /// The next slice's own list would include the backlog, which has not started.
@@ -349,9 +374,11 @@ impl Track {
         let mut hash = Mixer(rank.into());
         (self.first_event, self.previous_end_ns, self.left_mpi_ns, self.suspect).hash(&mut hash);
         (&self.calls, &self.closes, self.resumed_sends).hash(&mut hash);
-        for half in &self.halves {
-            (half.key, half.start_ns, half.closed_by, half.origin).hash(&mut hash);
-        }
+        let of_half = |half: &Half| {
+            let rest = u64::from(half.closed_by) << 32 | u64::from(half.origin.0);
+            mix(mix_second(half.key, half.start_ns as u64), rest)
+        };
+        self.halves.iter().map(of_half).fold(0, u64::wrapping_add).hash(&mut hash);
         if let Some(backlog) = &self.backlog {
             (&backlog.calls, &self.seen).hash(&mut hash);
         }

@@ -21,6 +21,11 @@ pub(super) const FAR_OVER_NS: i64 = 4000;
 /// A time in a queue is kept to within one part in two to the power of this.
 const QUEUE_BITS: u32 = 4;
 
+#[inline(always)]
+pub(super) fn is_far_over(excess_ns: i64, hop_ns: i64) -> bool {
+    excess_ns > FAR_OVER_NS + hop_ns
+}
+
 /// A time that a call can depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Source {
@@ -68,6 +73,40 @@ pub(super) struct Wait<'a> {
     queued_bytes: u64,
 }
 
+impl Half {
+    /// The link of a message's half, or of a peer of a sparse all-to-all.
+    #[inline]
+    pub fn link(&self, kind: LinkKind) -> Link {
+        Link { kind, off_node: self.off_node, bytes: self.bytes, queued_bytes: 0 }
+    }
+
+    /// Whether a call that closes it leaves it to the library, without waiting for it.
+    #[inline]
+    pub fn is_only_buffered(&self, op: Op) -> bool {
+        self.role == Role::BufferedSend && op != Op::BufferDetach
+    }
+}
+
+impl Matched<'_> {
+    /// How a call that closes a message's half depends on the other half, if it does. Also says
+    /// whether it depends on its own half too, by a [`LinkKind::Pull`].
+    #[inline]
+    pub(super) fn message_link(&self, half: &Half, op: Op) -> Option<(Link, Firmness, bool)> {
+        let (nodes, is_eager) = (1 + u32::from(half.off_node), self.is_eager(half));
+        let pair = LinkKind::Collective(Group { kind: Collective::Alltoall, members: 2, nodes });
+        let (kind, firmness, pulls) = match half.role {
+            Role::Recv => (LinkKind::Message, Firmness::Certain, !is_eager),
+            Role::Probe => (LinkKind::Probe, Firmness::Certain, false),
+            Role::SyncSend => (LinkKind::Synchronous, Firmness::Certain, true),
+            Role::From => (pair, Firmness::Usual, false),
+            _ if is_eager || half.is_only_buffered(op) => return None,
+            Role::To => (pair, Firmness::Likely, false),
+            _ => (LinkKind::Rendezvous, Firmness::Likely, true),
+        };
+        Some((half.link(kind), firmness, pulls))
+    }
+}
+
 impl<'a> Wait<'a> {
     #[inline]
     pub fn new(
@@ -105,7 +144,7 @@ impl<'a> Wait<'a> {
     }
 
     pub fn is_far_over(&self) -> bool {
-        self.excess_ns() > FAR_OVER_NS + self.hop_ns
+        is_far_over(self.excess_ns(), self.hop_ns)
     }
 
     /// Whether the call can have waited for `source`, which holds `start_ns`.
@@ -116,28 +155,6 @@ impl<'a> Wait<'a> {
             || start_ns == self.call.end_ns
                 && Some(firmness) > self.banned
                 && !self.is_beyond_a_collective(source)
-    }
-
-    /// The link of a message's half, or of a peer of a sparse all-to-all.
-    #[inline]
-    pub fn link(&self, kind: LinkKind, half: &Half) -> Link {
-        Link {
-            kind,
-            off_node: self.window.is_off_node(self.rank, half.peer),
-            bytes: half.bytes,
-            queued_bytes: 0,
-        }
-    }
-
-    #[inline]
-    pub fn is_eager(&self, half: &Half) -> bool {
-        self.window.is_eager(self.rank, half)
-    }
-
-    /// Whether the call leaves `half` to the library, without waiting for it.
-    #[inline]
-    pub fn only_buffers(&self, half: &Half) -> bool {
-        half.role == Role::BufferedSend && self.call.op != Op::BufferDetach
     }
 
     #[inline]
@@ -154,9 +171,12 @@ impl<'a> Wait<'a> {
     fn queued_bytes(&self) -> u64 {
         let path = &self.window.recipe.plan.network.off_node;
         let is_message = |half: &&Half| half.role == Role::Recv || half.role.sends();
-        let leaves = |half: &&Half| self.window.is_off_node(self.rank, half.peer);
+        let leaves = |half: &&Half| half.off_node;
         let sizes = self.closed().filter(is_message).filter(leaves).map(|half| half.bytes);
         let usual_fs = i128::from(crowd_bytes(sizes, path)) * i128::from(path.crowding_fs);
+        if usual_fs == 0 {
+            return 0;
+        }
         let (mut alone, mut prices) = (self.clone(), self.window);
         alone.close_all(&mut prices);
         let excess_fs = i128::from(alone.excess_ns()) * 1_000_000;
@@ -194,38 +214,22 @@ impl<'a> Wait<'a> {
         model_ns
     }
 
-    #[inline]
     fn close_message(&mut self, edges: &mut impl Edges, index: usize) {
         let half = &self.track.halves[index];
-        let pair = || {
-            let nodes = 1 + u32::from(self.window.is_off_node(self.rank, half.peer));
-            LinkKind::Collective(Group { kind: Collective::Alltoall, members: 2, nodes })
+        let Some((link, firmness, pulls)) = self.window.message_link(half, self.call.op) else {
+            return;
         };
-        let (kind, firmness) = match half.role {
-            Role::Recv => (LinkKind::Message, Firmness::Certain),
-            Role::Probe => (LinkKind::Probe, Firmness::Certain),
-            Role::SyncSend => (LinkKind::Synchronous, Firmness::Certain),
-            Role::From => (pair(), Firmness::Usual),
-            _ if self.is_eager(half) || self.only_buffers(half) => return,
-            Role::To => (pair(), Firmness::Likely),
-            _ => (LinkKind::Rendezvous, Firmness::Likely),
-        };
-        let link = Link { queued_bytes: self.queued_bytes, ..self.link(kind, half) };
-        let peer = &self.window.tracks[half.peer as usize];
-        let cause = half.partner().map(|partner| (partner, peer.halves[partner].entry()));
-        let Some((partner, entry)) = cause.filter(|&(partner, entry)| {
-            self.admits(Source::Half(half.peer, partner), entry.start_ns, firmness)
-        }) else {
-            return self.dropped += 1;
-        };
-        let cost_ns = self.edge(edges, Source::Half(half.peer, partner), entry, link, firmness);
+        let link = Link { queued_bytes: self.queued_bytes, ..link };
+        let admitted =
+            |&(source, entry): &(_, Entry)| self.admits(source, entry.start_ns, firmness);
+        let Some((source, entry)) = half.cause().filter(admitted) else { return self.dropped += 1 };
+        let cost_ns = self.edge(edges, source, entry, link, firmness);
         let queued_ns = match link.queued_bytes {
             0 => 0,
             bytes => self.window.recipe.plan.network.off_node.transfer_ns(bytes),
         };
         self.hop_ns = self.hop_ns.max(cost_ns - queued_ns);
-        let is_message = !matches!(half.role, Role::Probe | Role::From | Role::To);
-        if is_message && (half.role == Role::SyncSend || !self.is_eager(half)) {
+        if pulls {
             let (own, link) =
                 (Source::Half(self.rank, index), Link { kind: LinkKind::Pull, ..link });
             self.edge(edges, own, half.entry(), link, Firmness::Certain);
