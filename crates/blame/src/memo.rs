@@ -31,6 +31,10 @@ impl<K: Clone + Eq + Hash, V> Memo<K, V> {
         Self { shelf: Mutex::new(shelf), limit_bytes }
     }
 
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
     /// The value, if it is there and nobody is computing it.
     pub fn peek(&self, key: &K) -> Option<Arc<V>> {
         self.shelf.lock().kept.get(key)?.value.try_lock()?.clone()

@@ -2,11 +2,12 @@
 //!
 //! A cache only saves time. No answer depends on what is in it.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use ripplecast_sim::{Priced, Replayer, SimError, Walk, Walked};
+use rayon::prelude::*;
+use ripplecast_sim::{Priced, Replayer, Rerun, SimError, Totals, Walk, Walked};
 use ripplecast_tile::{Phase, ShardId, Span, Tile, WindowId};
 use ripplecast_trace::RankId;
 
@@ -110,6 +111,33 @@ impl Run {
             let bytes = view.bytes();
             Ok((view, bytes))
         })
+    }
+
+    /// How many events of windows may be made ready for [`Self::view`] at once.
+    pub(crate) fn prefetch_events(&self) -> u64 {
+        self.cache.views.limit_bytes() as u64 / DETAIL_BYTES_PER_EVENT / 2
+    }
+
+    /// Makes windows ready for [`Self::view`], side by side.
+    pub(crate) fn prefetch(&self, windows: &[Range<u32>]) -> Result<()> {
+        let key = |window| (self.key, WindowId(window), Vec::new());
+        let pieces = windows.iter().flat_map(|own| self.replayer.pieces(own.clone(), 0));
+        // No entry is locked meanwhile: its thread might take up work that waits for it.
+        Vec::from_iter(pieces).into_par_iter().with_max_len(1).try_for_each(|piece| {
+            for window in piece.filter(|&window| self.cache.views.peek(&key(window)).is_none()) {
+                let mut walk = self.walk(WindowId(window))?;
+                let view = self.step_in_detail(&mut walk)?.0;
+                self.remember(&walk);
+                let bytes = view.bytes();
+                self.cache.views.get(&key(window), || Ok::<_, BlameError>((view, bytes)))?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Simulates windows again without their detail, and hands over their totals in parts.
+    pub(crate) fn rerun(&self, reruns: &[Rerun], take: impl Fn(Totals) + Sync) -> Result<()> {
+        self.replayer.rerun(reruns, |totals| self.go_on().map(|()| take(totals)))
     }
 
     pub(crate) fn sheet(&self, window: WindowId, shard: ShardId) -> Result<Arc<Sheet>> {

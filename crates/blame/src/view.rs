@@ -6,9 +6,9 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use ripplecast_sim::{Arrival, ShardDetail, WaitKind as Booked, Waits, WindowDetail};
+use ripplecast_sim::{Arrival, ShardDetail, WindowDetail};
 use ripplecast_tile::{Action, LinkKind, Phase, ShardId, Tile, WindowId};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::RankId;
 
 use crate::answer::WaitKind;
 use crate::path::Piece;
@@ -140,16 +140,6 @@ impl Call<'_> {
     pub fn waited_ns(&self) -> i64 {
         self.awaited().map_or(0, |need| need.arrival.time.0 - self.start_ns)
     }
-
-    /// Its waiting by kind, as a run books it.
-    pub fn waits(&self) -> Waits {
-        let mut latest = Waits::default().0;
-        for need in self.needs() {
-            let kind = need.link.map_or(Booked::at_cut(self.action.op), Booked::of) as usize;
-            latest[kind] = latest[kind].max(need.arrival.time);
-        }
-        Waits::of_call(Nanos(self.start_ns), latest)
-    }
 }
 
 /// Where each track of a tile starts.
@@ -240,12 +230,6 @@ impl View {
             own.tile.entries() + own.tile.tracks.len() + own.tile.carried as usize / 2
         };
         self.detail.shards.iter().map(items).sum::<usize>() * DETAIL_BYTES_PER_EVENT as usize
-    }
-
-    /// Every rank's entries.
-    pub fn all_calls(&self) -> impl Iterator<Item = Call<'_>> {
-        let ranks = self.summary.plan.shards.iter().flat_map(|shard| &shard.ranks);
-        ranks.flat_map(|&rank| self.calls(rank))
     }
 
     pub fn call(&self, place: Place) -> Call<'_> {

@@ -15,6 +15,7 @@ mod noise;
 mod outline;
 mod priced;
 mod replay;
+mod rerun;
 mod scenario;
 mod tolerance;
 mod totals;
@@ -31,6 +32,7 @@ pub use model::{MAX_VARIANTS, Model, RARITY};
 pub use outline::{LongestWait, Outline, PhaseOutline, Tally, Waits, WindowOutline};
 pub use priced::Priced;
 pub use replay::{Replayer, Source, Walk, Walked};
+pub use rerun::{OnWait, Probe, Rerun};
 pub use ripplecast_tile::{Arrival, WaitKind};
 pub use scenario::{
     Clause, Costs, Scenario, ScenarioError, Shorten, Sweep, Variant, duration_ns, percent,

@@ -11,6 +11,7 @@ use ripplecast_trace::{Nanos, RankId};
 
 use crate::digest::draw;
 use crate::noise::{self, Detours, Pattern, Sharing};
+use crate::rerun::Probe;
 use crate::scenario::changes::{Change, Changes};
 use crate::scenario::select::Selection;
 use crate::scenario::{Costs, Scenario, ScenarioError};
@@ -108,6 +109,7 @@ pub struct Model {
     notes: Vec<String>,
     /// It never changes a result.
     pub instructions: InstructionSet,
+    pub(crate) probe: Option<Probe>,
 }
 
 impl Model {
@@ -180,7 +182,21 @@ impl Model {
         };
         let variants = vec![Rules { rules, patterns, network, seed: changes.seed }];
         let instructions = InstructionSet::default();
-        Ok(Self { plan, costs, variants, starts, fresh_starts, straddled, notes, instructions })
+        Ok(Self {
+            plan,
+            costs,
+            variants,
+            starts,
+            fresh_starts,
+            straddled,
+            notes,
+            probe: None,
+            instructions,
+        })
+    }
+
+    pub(crate) fn probed(self, probe: Option<Probe>) -> Self {
+        Self { probe, ..self }
     }
 
     pub fn plan(&self) -> &Arc<GraphPlan> {

@@ -18,17 +18,6 @@ use crate::{Digest, Model};
 pub struct Waits(pub [Nanos; WaitKind::COUNT]);
 
 impl Waits {
-    /// The waiting of a call that started at `start`, given its latest cause of each kind.
-    #[inline]
-    pub fn of_call(start: Nanos, latest: [Nanos; WaitKind::COUNT]) -> Self {
-        let mut reached = start;
-        Self(latest.map(|cause| {
-            let before = reached;
-            reached = reached.max(cause);
-            reached - before
-        }))
-    }
-
     #[inline]
     pub fn total(&self) -> Nanos {
         self.0.into_iter().sum()

@@ -17,8 +17,7 @@ use crate::{
 
 /// Fewer events than this are not worth a thread.
 const PARTITION_EVENTS: u64 = 200_000;
-/// So many windows take less memory than one in detail.
-const TOTALS_PARTS: usize = 4;
+const OTHER_DIGEST: SimError = SimError::Inconsistent("a window came back with another digest");
 
 /// Where a run's tiles and checkpoints are kept. Calls may block.
 pub trait Source: Send + Sync {
@@ -78,28 +77,22 @@ impl Replayer {
         walked.and_then(|walked| walked.detail).ok_or(SimError::Inconsistent("no such window"))
     }
 
-    /// The totals of some windows, by simulating them again, or else their negation.
-    pub fn totals(&self, (windows, is_negated): (Range<u32>, bool)) -> Result<Totals, SimError> {
-        // While one part reads its tiles, another has work for the pool.
-        let parts = rayon::current_num_threads().min(TOTALS_PARTS);
-        let bound = |part: usize| {
-            let ideal = WindowId(windows.start + (windows.len() * part / parts) as u32);
-            self.model.fresh_start(ideal).0.max(windows.start)
-        };
-        let mut bounds = Vec::from_iter((0..parts).map(bound).chain([windows.end]));
-        bounds.dedup();
-        let of_part = |part: &[u32]| {
-            let (mut walk, mut sum) = (self.walk(WindowId(part[0]))?, Totals::default());
-            while walk.next < part[1]
-                && let Some(walked) = walk.step(false)?
-            {
-                sum = Totals::sum([sum, walked.totals]);
-            }
-            Ok(sum)
-        };
-        let sums: Result<Vec<_>, SimError> = bounds.par_windows(2).map(of_part).collect();
-        let sum = Totals::sum(sums?);
-        Ok(if is_negated { sum.negated() } else { sum })
+    /// The totals of some windows, under the run's model with any probe.
+    pub(crate) fn totals(
+        &self,
+        model: &Arc<Model>,
+        windows: Range<u32>,
+        threads: usize,
+    ) -> Result<Totals, SimError> {
+        let walk = self.walk(WindowId(windows.start))?;
+        let task = task(model, windows.clone(), threads);
+        let (output, _) = run_task(model, task, walk.state.as_deref(), &*self.source)?;
+        let digests = output.tallies[0].windows.values().map(|own| own.digest);
+        let published = &self.outline.windows[windows.start as usize..windows.end as usize];
+        digests
+            .eq(published.iter().map(|own| own.digest))
+            .then_some(output.totals)
+            .ok_or(OTHER_DIGEST)
     }
 
     /// A walk through the run as it was, from `window` on.
@@ -134,6 +127,13 @@ impl Replayer {
     }
 }
 
+/// With as many partitions as pay, up to one for each thread.
+fn task(model: &Model, windows: Range<u32>, threads: usize) -> Task {
+    let events = windows.clone().map(|window| model.plan().windows[window as usize].events);
+    let partitions = (events.max().unwrap_or(0) / PARTITION_EVENTS).clamp(1, threads.max(1) as u64);
+    Task { in_flight: 1, ..Task::new(model, windows, partitions as u32) }
+}
+
 /// One window of a [`Walk`], on the run's clock.
 #[derive(Debug)]
 pub struct Walked {
@@ -141,7 +141,6 @@ pub struct Walked {
     pub outline: WindowOutline,
     /// The window's part of each phase. A phase ends at the latest `end` among its parts.
     pub phases: Vec<(Phase, PhaseOutline)>,
-    pub totals: Totals,
     pub detail: Option<WindowDetail>,
 }
 
@@ -179,17 +178,16 @@ impl Walk {
         let (window, base) = (WindowId(self.next), self.base);
         let model = self.changed.as_ref().unwrap_or(&self.run.model);
         let Some(planned) = model.plan().windows.get(window.index()) else { return Ok(None) };
-        let threads = rayon::current_num_threads() as u64;
-        let partitions = (planned.events / PARTITION_EVENTS).clamp(1, threads) as u32;
         let keeps = if detail { Keeps::Detail } else { Keeps::Summaries };
-        let task = Task { keeps, ..Task::new(model, window.0..window.0 + 1, partitions) };
+        let task =
+            Task { keeps, ..task(model, window.0..window.0 + 1, rayon::current_num_threads()) };
         let (mut output, _) = run_task(model, task, self.state.as_deref(), &*self.run.source)?;
 
         let tally = output.tallies.swap_remove(0);
         let own = tally.windows[&window];
         let outline = WindowOutline { end: self.end.max(base + own.end), ..own };
         if self.changed.is_none() && outline != self.run.outline.windows[window.index()] {
-            return Err(SimError::Inconsistent("a window came back with another digest"));
+            return Err(OTHER_DIGEST);
         }
         let detail = detail.then(|| {
             let mut shards = output.detail;
@@ -205,6 +203,6 @@ impl Walk {
         if self.state.is_none() {
             self.base = outline.end;
         }
-        Ok(Some(Walked { window, outline, phases, totals: output.totals, detail }))
+        Ok(Some(Walked { window, outline, phases, detail }))
     }
 }

@@ -62,11 +62,14 @@ pub struct HeatMapQuery {
     pub nodes: Option<Interval>,
     /// The step group to ask about, in a job that has several. Left out, the main one.
     pub group: Option<u32>,
-    /// Makes rows of ranks and columns of equal time, by re-simulating `steps`.
+    /// Makes rows of ranks and columns of equal time.
     pub by_rank: Option<bool>,
     /// With `by_rank`, these narrow the map to a part of its steps.
     pub from_ns: Option<Nanos>,
     pub to_ns: Option<Nanos>,
+    /// With `by_rank`, whether to simulate the steps again or to estimate the map from the run's
+    /// totals. Left out, a span of over 400 million events and 8 steps is estimated.
+    pub exact: Option<bool>,
     /// The most rows and columns to give: 256 each unless given, and at most 1,024.
     pub rows: Option<u32>,
     pub columns: Option<u32>,
@@ -91,6 +94,9 @@ pub struct HeatMap {
     /// The step in which each column ends.
     pub column_last_steps: Vec<Step>,
     pub rows: Vec<HeatRow>,
+    /// Says so if the map is an estimate.
+    #[serde(default)]
+    pub notes: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, IntoParams)]

@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use ripplecast_tile::{Phase, RegionId, WindowId};
 use ripplecast_trace::words::time;
@@ -30,13 +30,39 @@ struct Tally {
 }
 
 impl Tally {
-    /// Follows a leg until it ends or has taken more than `most_events`.
-    fn follow(&mut self, run: &Run, leg: &Leg, most_events: u64) -> Result<()> {
+    /// Follows consecutive legs from the last, with their windows made ready ahead of the path.
+    fn follow_whole(&mut self, run: &Run, legs: &[Leg], first_window: u32) -> Result<()> {
+        let mut ready = u32::MAX;
+        let mut prefetch = |window: u32| {
+            if window > ready || ready == 0 {
+                return Ok(());
+            }
+            let ahead = last_windows(run, first_window..window + 1, run.prefetch_events());
+            ready = if ahead.start > first_window { ahead.start } else { 0 };
+            run.prefetch(&[ahead])
+        };
+        for leg in legs.iter().rev() {
+            prefetch(last_window(run, leg))?;
+            self.follow(run, leg, u64::MAX, &mut prefetch)?;
+        }
+        Ok(())
+    }
+
+    /// Follows a leg until it ends or has taken more than `most_events`, and tells `reached` of
+    /// each piece's window.
+    fn follow(
+        &mut self,
+        run: &Run,
+        leg: &Leg,
+        most_events: u64,
+        reached: &mut dyn FnMut(u32) -> Result<()>,
+    ) -> Result<()> {
         let mut path = Path::new(run, leg.anchor)?;
         let most_events = most_events.max(path.events);
         while path.events <= most_events
             && let Some(piece) = path.back_to(leg.span_ns.start)?
         {
+            reached(piece.place.window.0)?;
             let time_ns = piece.within_ns(&leg.span_ns);
             *if piece.is_compute() { &mut self.compute_ns } else { &mut self.transfer_ns } +=
                 time_ns;
@@ -46,6 +72,21 @@ impl Tally {
         }
         Ok(())
     }
+}
+
+/// The window in which a leg ends.
+fn last_window(run: &Run, leg: &Leg) -> u32 {
+    let windows = &run.summary.outline.windows;
+    windows.partition_point(|window| window.end.0 < leg.span_ns.end).min(windows.len() - 1) as u32
+}
+
+/// As many of the last of some windows as have at most `events`.
+fn last_windows(run: &Run, windows: Range<u32>, mut events: u64) -> Range<u32> {
+    let fits = |&window: &u32| {
+        let left = events.checked_sub(run.summary.events_in(window..window + 1));
+        left.map(|left| events = left).is_some()
+    };
+    windows.clone().rev().take_while(fits).last().unwrap_or(windows.end)..windows.end
 }
 
 pub(super) fn add(
@@ -59,8 +100,9 @@ pub(super) fn add(
     let (events, elapsed_ns) = (summary.events_in(summary.windows_of(phases)), waits.elapsed_ns.0);
     let (legs, mut tally) = (Leg::of_phases(summary, phases), Tally::default());
     let free_ns = if whole_path || events <= WHOLE_EVENTS {
-        legs.iter().try_for_each(|leg| tally.follow(run, leg, u64::MAX))?;
-        free_elapsed_ns(run, phases)? as f64
+        let whole = || tally.follow_whole(run, &legs, summary.windows_of(phases).start);
+        let (followed, free_ns) = rayon::join(whole, || free_elapsed_ns(run, phases));
+        followed.and(free_ns)? as f64
     } else {
         sample(&mut tally, run, phases, events)?;
         let followed_ns = tally.compute_ns + tally.transfer_ns;
@@ -134,6 +176,7 @@ fn sample(tally: &mut Tally, run: &Run, phases: &RangeInclusive<Phase>, events: 
     let count =
         (budget / window_events.max(step_events)).clamp(1, MOST_PLACES.min(steps.len() as u64));
     let run_steps = (budget / count / step_events).max(1) as usize;
+    let mut chosen = Vec::new();
     for part in 0..count {
         let first = ((2 * part + 1) * steps.len() as u64 / (2 * count)) as usize;
         let own = (steps[first..].iter().zip(steps[first].0..))
@@ -144,15 +187,25 @@ fn sample(tally: &mut Tally, run: &Run, phases: &RangeInclusive<Phase>, events: 
             .map_or(steps[first], |own| *own.0);
         let (mut legs, mut spent) = (Leg::of_phases(summary, &(steps[first]..=last)), 0);
         legs.sort_by_key(|leg| Reverse(leg.length_ns()));
-        for leg in &legs {
-            tally.follow(run, leg, 2 * budget / count)?;
+        for leg in legs {
             spent += leg.events;
+            chosen.push(leg);
             if spent >= budget / count {
                 break;
             }
         }
     }
-    Ok(())
+    let most_events = 2 * budget / count;
+    let ahead =
+        |leg: &Leg| last_windows(run, 0..last_window(run, leg) + 1, leg.events.min(most_events));
+    let mut windows = Vec::from_iter(chosen.iter().flat_map(ahead));
+    windows.sort_unstable();
+    windows.dedup();
+    if windows.iter().map(|&at| summary.events_in(at..at + 1)).sum::<u64>() <= run.prefetch_events()
+    {
+        run.prefetch(&super::runs(&windows))?;
+    }
+    chosen.iter().try_for_each(|leg| tally.follow(run, leg, most_events, &mut |_| Ok(())))
 }
 
 /// How long the phases would take if every call and transfer took no time.

@@ -8,23 +8,23 @@ mod critical;
 use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
 
-use ripplecast_sim::{RankTotals, RegionTotals, Totals, TotalsPlan, WaitKind};
-use ripplecast_tile::{Phase, RegionId, WindowId};
-use ripplecast_trace::{Nanos, Op, RankId};
+use parking_lot::Mutex;
+use ripplecast_sim::{Probe, RankTotals, RegionTotals, Rerun, Totals, TotalsPlan, WaitKind};
+use ripplecast_tile::{Phase, RegionId};
+use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::{NodeWaits, RankWaits, RegionWaits, Waiting, Waits, WaitsQuery};
-use crate::view::View;
 use crate::{BlameError, Result, Run, Summary};
 
 /// A window in detail takes at least this many times as long as its totals alone.
-const DETAIL_COST: u64 = 8;
+pub(crate) const DETAIL_COST: u64 = 16;
 
 /// The totals that a run stored, one for each stretch of windows. Calls may block.
 pub trait Stored {
     /// In order, covering every window.
     fn stretches(&self) -> Vec<Range<u32>>;
     /// Hands over the totals of these stretches, in any order.
-    fn totals(&self, stretches: &[usize], take: &mut dyn FnMut(Totals)) -> Result<()>;
+    fn totals(&self, stretches: &[usize], take: &(dyn Fn(Totals) + Sync)) -> Result<()>;
 }
 
 /// The whole of a run that was simulated in one piece.
@@ -33,7 +33,7 @@ impl Stored for (&Summary, &Totals) {
         std::iter::once(0..self.0.plan.windows.len() as u32).collect()
     }
 
-    fn totals(&self, stretches: &[usize], take: &mut dyn FnMut(Totals)) -> Result<()> {
+    fn totals(&self, stretches: &[usize], take: &(dyn Fn(Totals) + Sync)) -> Result<()> {
         stretches.iter().for_each(|_| take(self.1.clone()));
         Ok(())
     }
@@ -49,41 +49,28 @@ impl Sums {
         totals.ranks.iter().for_each(|&(rank, own)| self.ranks[rank.index()] += own);
         self.regions.iter_mut().zip(&totals.regions).for_each(|(sum, &own)| *sum += own);
     }
-
-    /// Books the entries of some phases, as the engine books them.
-    fn add_part(&mut self, view: &View, phases: &RangeInclusive<Phase>) {
-        for call in view.all_calls().filter(|call| phases.contains(&call.phase)) {
-            let own = &mut self.ranks[call.place.rank.index()];
-            let busy_to_ns =
-                if call.action.op == Op::Compute { call.end_ns } else { call.start_ns };
-            own.busy.0 += busy_to_ns - call.before_ns;
-            if let Some(cause) = call.awaited().map(|need| need.arrival) {
-                let waits = call.waits();
-                own.waits += waits;
-                self.regions[call.action.region.index()].waits += waits;
-                self.regions[cause.region.index()].caused += waits.total();
-                if cause.rank != RankId::NONE {
-                    self.ranks[cause.rank.index()].caused += waits.total();
-                }
-            }
-        }
-    }
 }
 
 impl Summary {
-    /// How to sum each run of windows that lie within some phases, and the windows that hold a part.
+    /// The stored totals and the reruns that add up to the totals of some phases.
     fn split(
         &self,
         phases: &RangeInclusive<Phase>,
         stored: &dyn Stored,
-    ) -> (Vec<TotalsPlan>, Vec<u32>) {
+    ) -> (Vec<Vec<usize>>, Vec<Rerun>) {
         let (held, stretches) = (self.windows_of(phases), stored.stretches());
         let all = 0..self.plan.windows.len() as u32;
         let (within, mut rest): (Vec<_>, Vec<_>) =
             all.partition(|&at| self.lies_within(at, phases));
         rest.retain(|window| held.contains(window));
-        let plan = |run: &[u32]| TotalsPlan::new(run[0]..run[run.len() - 1] + 1, stretches.clone());
-        (within.chunk_by(|a, b| a + 1 == *b).map(plan).collect(), rest)
+        let part = |windows| Rerun::probed(windows, Probe::of_phases(phases.clone()));
+        let (mut loads, mut reruns) =
+            (Vec::new(), Vec::from_iter(runs(&rest).into_iter().map(part)));
+        for plan in runs(&within).into_iter().map(|run| TotalsPlan::new(run, stretches.clone())) {
+            loads.push(plan.stored);
+            reruns.extend(plan.replayed.into_iter().map(Rerun::whole));
+        }
+        (loads, reruns)
     }
 
     fn lies_within(&self, window: u32, phases: &RangeInclusive<Phase>) -> bool {
@@ -98,11 +85,8 @@ impl Summary {
         if query.whole_path == Some(true) {
             return Ok(2 * self.events_in(self.windows_of(&phases)));
         }
-        let (plans, rest) = self.split(&phases, stored);
-        let replayed = plans.into_iter().flat_map(|plan| plan.replayed).flat_map(|(own, _)| own);
-        let events = |at| self.events_in(at..at + 1);
-        Ok(replayed.map(events).sum::<u64>() / DETAIL_COST
-            + rest.into_iter().map(events).sum::<u64>())
+        let reruns = self.split(&phases, stored).1.into_iter();
+        Ok(reruns.map(|rerun| self.events_in(rerun.windows)).sum::<u64>() / DETAIL_COST)
     }
 
     /// With no `run` it leaves out the critical path, and fails if the range needs a simulation.
@@ -113,21 +97,17 @@ impl Summary {
         run: Option<&Run>,
     ) -> Result<Waits> {
         let (phases, listed) = (self.phases(query.steps)?, self.ranks(query.ranks)?);
-        let mut sums = Sums {
+        let sums = Mutex::new(Sums {
             ranks: vec![RankTotals::default(); self.plan.ranks() as usize],
             regions: vec![RegionTotals::default(); self.plan.regions.len()],
-        };
-        let ((plans, rest), detailed) =
-            (self.split(&phases, stored), || run.ok_or(BlameError::NeedsDetail));
-        for plan in plans {
-            stored.totals(&plan.stored, &mut |totals| sums.add(&totals))?;
-            for windows in plan.replayed {
-                sums.add(&detailed()?.replayer.totals(windows)?);
-            }
+        });
+        let ((loads, reruns), add) =
+            (self.split(&phases, stored), |own: Totals| sums.lock().add(&own));
+        if !reruns.is_empty() {
+            run.ok_or(BlameError::NeedsDetail)?.rerun(&reruns, add)?;
         }
-        for window in rest {
-            sums.add_part(&*detailed()?.view(WindowId(window))?, &phases);
-        }
+        loads.iter().try_for_each(|stretches| stored.totals(stretches, &add))?;
+        let sums = sums.into_inner();
         let (steps, span_ns) =
             (&self.group().steps[self.step_indices(query.steps)?], self.span_ns(&phases));
         let total = sum(sums.ranks.iter());
@@ -190,6 +170,11 @@ impl Summary {
         regions.sort_by_key(|region| Reverse((region.waiting_ns, region.caused_ns)));
         regions
     }
+}
+
+/// Ascending windows as ranges.
+fn runs(windows: &[u32]) -> Vec<Range<u32>> {
+    windows.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[run.len() - 1] + 1).collect()
 }
 
 fn sum<'a>(parts: impl Iterator<Item = &'a RankTotals>) -> RankTotals {

@@ -129,15 +129,23 @@ fn heat_maps_and_timelines_show_the_same_waiting() {
     );
     assert_eq!(coarse.edges_ns.len(), 5);
 
-    let (ranks, waited_ns) =
-        (built.run.rank_heat(&query).unwrap(), step.ranks[17].waiting.waiting_ns);
+    let (ranks, waited_ns) = (
+        built.run.rank_heat(&query, &(summary, &built.local.totals)).unwrap(),
+        step.ranks[17].waiting.waiting_ns,
+    );
     assert_eq!(
         (ranks.rows[1].first, ranks.rows[1].waiting_ns.iter().copied().sum()),
         (17, waited_ns)
     );
     let (from_ns, to_ns) = (nodes.edges_ns[0], nodes.edges_ns[1]);
     let half = HeatMapQuery { from_ns: Some(ranks.edges_ns[128]), ..query };
-    let later = built.run.rank_heat(&half).unwrap().rows.swap_remove(1).waiting_ns;
+    let later = built
+        .run
+        .rank_heat(&half, &(summary, &built.local.totals))
+        .unwrap()
+        .rows
+        .swap_remove(1)
+        .waiting_ns;
     assert_eq!(
         later.into_iter().sum::<Nanos>(),
         ranks.rows[1].waiting_ns[128..].iter().copied().sum()
@@ -157,6 +165,29 @@ fn heat_maps_and_timelines_show_the_same_waiting() {
             waited_ns.0,
             5 * column_ns,
         );
+    }
+}
+
+#[test]
+fn an_estimated_map_of_ranks_has_each_ranks_waiting_and_shows_the_stall() {
+    let recorded = Built::windowed(&stalled(Pattern::Ocean).in_memory(), Some(2_000));
+    for built in [recorded.under(&[("jitter", "share=2%")]), recorded] {
+        let stored = (&*built.run.summary, &built.local.totals);
+        let [exact, estimated] = [true, false].map(|exact| {
+            let query = HeatMapQuery { exact: Some(exact), columns: Some(6), ..Default::default() };
+            built.run.rank_heat(&query, &stored).unwrap()
+        });
+        assert_eq!((exact.notes.len(), estimated.notes.len()), (0, 1));
+        assert_eq!(exact.edges_ns, estimated.edges_ns);
+        let all = waits(&built, Some("0.."));
+        for ((exact, estimated), own) in exact.rows.iter().zip(&estimated.rows).zip(&all.ranks) {
+            for row in [exact, estimated] {
+                let sum: Nanos = row.waiting_ns.iter().copied().sum();
+                assert_near(sum.0, own.waiting.waiting_ns.0, own.waiting.waiting_ns.0 / 100);
+            }
+        }
+        let column = |at: usize| estimated.rows.iter().map(|row| row.waiting_ns[at]).sum::<Nanos>();
+        assert_eq!((0..6).max_by_key(|&at| column(at)), Some(3));
     }
 }
 

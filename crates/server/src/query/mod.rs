@@ -89,9 +89,10 @@ pub async fn heat_map(server: &Arc<Server>, run: RunId, query: HeatMapQuery) -> 
             move |opened: &Opened, _: desk::MaybeRun| opened.summary.node_heat(&query, opened);
         return opened.ask(question, Work::Totals, answer).await;
     }
-    let phases = opened.summary.phases(query.steps).map_err(opened.failure())?;
-    let events = opened.summary.events_in(opened.summary.windows_of(&phases));
-    opened.ask(question, Work::Detail { events }, move |_, run| run?.rank_heat(&query)).await
+    let events = opened.summary.rank_heat_events(&query).map_err(opened.failure())?;
+    opened
+        .ask(question, Work::Detail { events }, move |opened, run| run?.rank_heat(&query, opened))
+        .await
 }
 
 pub async fn timelines(

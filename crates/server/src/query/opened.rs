@@ -75,7 +75,11 @@ impl Stored for Opened {
         self.run.stretches.iter().map(|stretch| stretch.windows.clone()).collect()
     }
 
-    fn totals(&self, stretches: &[usize], take: &mut dyn FnMut(Totals)) -> Result<(), BlameError> {
+    fn totals(
+        &self,
+        stretches: &[usize],
+        take: &(dyn Fn(Totals) + Sync),
+    ) -> Result<(), BlameError> {
         self.run.totals(&self.server, stretches, take).map_err(|error| {
             match self.replayer.as_ref().err() == Some(&error) {
                 true => BlameError::NeedsDetail,

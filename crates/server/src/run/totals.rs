@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use ripplecast_api::ApiError;
-use ripplecast_sim::{Replayer, Shift, Totals, TotalsPlan};
+use ripplecast_sim::{Replayer, Rerun, Shift, SimError, Totals, TotalsPlan};
 use ripplecast_store::BlobRef;
 use tokio::runtime::Handle;
 
@@ -16,7 +16,7 @@ use crate::Server;
 use crate::upgrade::v1;
 
 /// How many stored totals are fetched and decoded at once.
-const LOADS_AHEAD: usize = 8;
+const LOADS_AHEAD: usize = 16;
 
 impl PublishedRun {
     /// Hands over the parts for `stretches`, which are ascending indices. It blocks, and may
@@ -25,7 +25,7 @@ impl PublishedRun {
         self: &Arc<Self>,
         server: &Arc<Server>,
         stretches: &[usize],
-        take: &mut dyn FnMut(Totals),
+        take: &(dyn Fn(Totals) + Sync),
     ) -> Result<(), ApiError> {
         let stored = |blob: BlobRef| {
             async move { record::load_any::<v1::Totals, _>(server, &blob).await }.boxed()
@@ -47,7 +47,7 @@ impl PublishedRun {
         for windows in relative {
             let plan = TotalsPlan::new(windows, self.recorded.iter().map(|own| own.0.clone()));
             loads.extend(plan.stored.into_iter().map(|at| stored(self.recorded[at].1)));
-            replayed.extend(plan.replayed);
+            replayed.extend(plan.replayed.into_iter().map(Rerun::whole));
         }
         let (runtime, mut loaded) =
             (Handle::current(), stream::iter(loads).buffer_unordered(LOADS_AHEAD));
@@ -56,9 +56,11 @@ impl PublishedRun {
         }
         if !replayed.is_empty() {
             let recorded = runtime.block_on(self.as_recorded(server))?;
-            for windows in replayed {
-                take(recorded.totals(windows).map_err(failure)?);
-            }
+            let take = |totals| {
+                take(totals);
+                Ok::<_, SimError>(())
+            };
+            recorded.rerun(&replayed, take).map_err(failure)?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use ripplecast_trace::{Nanos, RankId};
 use super::tile_run::Bundle;
 use crate::digest::weighted;
 use crate::vector::{Lanes, Single, Vector, prefetch};
-use crate::{Digest, LongestWait, PhaseOutline, RankTotals, RegionTotals, Totals, Waits};
+use crate::{Digest, LongestWait, PhaseOutline, Probe, RankTotals, RegionTotals, Totals, Waits};
 
 pub(super) type ByKind = [Lanes; WaitKind::COUNT];
 
@@ -42,6 +42,7 @@ pub(super) struct Ledger {
     heat: BTreeMap<Phase, Vec<(u32, Nanos)>>,
     /// Room for the latest cause of each kind, for a wait that has several.
     pub by_kind: Box<ByKind>,
+    pub probe: Option<Probe>,
 }
 
 impl Ledger {
@@ -53,7 +54,12 @@ impl Ledger {
             ranks: vec![Vec::new(); plan.shards.len()],
             heat: BTreeMap::new(),
             by_kind: Box::default(),
+            probe: None,
         }
+    }
+
+    pub fn probed(self, probe: Option<Probe>) -> Self {
+        Self { probe, ..self }
     }
 
     /// Books the waiting of the `late` lanes, all of it to its latest cause.
@@ -168,7 +174,7 @@ pub(super) struct Booked {
 
 #[derive(Debug)]
 pub(super) struct Accounts {
-    window: WindowId,
+    pub window: WindowId,
     shard: ShardId,
     /// If not, it keeps only the digest and the ends of phases.
     pub counts_waiting: bool,

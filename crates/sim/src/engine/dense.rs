@@ -186,7 +186,7 @@ impl Dense {
             context: Context {
                 decoder: Decoder::default(),
                 detail: vec![ShardDetail::default(); detailed],
-                ledger: Ledger::new(model.plan()),
+                ledger: Ledger::new(model.plan()).probed(model.probe.clone()),
                 spares: Spares::default(),
                 tallies: vec![Tally::default(); variants],
                 baseline: Baseline::default(),

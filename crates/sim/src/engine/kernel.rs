@@ -142,6 +142,7 @@ impl Execute<'_> {
             || prices.effects.varies
             || prices.leaves_edges_out
             || ready_log.is_some()
+            || self.ledger.probe.is_some()
         {
             true => self.rows::<V, false, PART>(lane),
             false => self.rows::<V, true, PART>(lane),
@@ -265,7 +266,13 @@ impl<const PLAIN: bool> Kernel<'_, PLAIN> {
                     );
                 }
                 if self.wiring.classes[work.operand as usize].kind == WorkKind::Compute {
-                    busy_ns = busy_ns + (end - clock);
+                    busy_ns = match self.ledger.probe.as_ref().filter(|_| !PLAIN) {
+                        Some(probe) => busy_ns.with(
+                            busy_ns + (end - clock),
+                            probe.counted::<V>(&row.bundle.phase, work.mask),
+                        ),
+                        None => busy_ns + (end - clock),
+                    };
                 }
                 (clock, has_waited) = (end, 0);
             } else if let Some(Instruction { mask, operand, .. }) =
@@ -352,7 +359,11 @@ impl<const PLAIN: bool> Kernel<'_, PLAIN> {
         let term = weighted(V::load(&bundle.rank, mask), event, causes.ready - start);
         (V::load(&self.accounts.wait_digest, mask) + term)
             .store_all(&mut self.accounts.wait_digest, mask);
-        let late = start.less(causes.latest, mask);
+        let mut late = start.less(causes.latest, mask);
+        if !PLAIN && let Some(probe) = &self.ledger.probe {
+            probe.see_waits(self.accounts.window, &bundle.rank, [start, causes.latest], late);
+            late &= probe.counted::<V>(&bundle.phase, mask);
+        }
         if late != 0 && self.accounts.counts_waiting {
             let region = self.wiring.classes[wait.operand as usize].region;
             self.ledger.book_wait(bundle, (region, &self.slots.origins), start, &causes, late);

@@ -1,14 +1,18 @@
-//! Heat maps of waiting: nodes by steps from a run's totals, and ranks by time from its detail.
+//! Heat maps of waiting: nodes by steps from a run's totals, and ranks by time.
 //!
 //! A map has a bounded number of cells, however large the run is.
 
+mod ranks;
+
 use std::ops::{Range, RangeInclusive};
 
-use ripplecast_tile::{Phase, WindowId};
-use ripplecast_trace::{Nanos, RankId};
+use parking_lot::Mutex;
+use ripplecast_sim::Totals;
+use ripplecast_tile::Phase;
+use ripplecast_trace::Nanos;
 
 use crate::answer::{HeatMap, HeatMapQuery, HeatRow, Interval};
-use crate::{BlameError, Result, Run, Stored, Summary};
+use crate::{BlameError, Result, Stored, Summary};
 
 const DEFAULT_CELLS: u32 = 256;
 const MAX_CELLS: u32 = 1_024;
@@ -33,8 +37,9 @@ impl Grid {
         Ok(Self { items, rows, columns, sums_ns: vec![0; rows * columns] })
     }
 
-    fn row(&mut self, item: usize) -> &mut [i64] {
-        &mut self.sums_ns[item * self.rows / self.items * self.columns..][..self.columns]
+    /// Where an item's row begins among the sums.
+    fn row(&self, item: usize) -> usize {
+        item * self.rows / self.items * self.columns
     }
 
     /// `describe` gives an item's number and how many ranks it has.
@@ -50,6 +55,18 @@ impl Grid {
         };
         self.sums_ns.chunks(self.columns).enumerate().map(row).collect()
     }
+}
+
+/// Hands over the totals of every stretch that has one of these windows.
+fn totals_around(
+    stored: &dyn Stored,
+    windows: Range<u32>,
+    take: &(dyn Fn(Totals) + Sync),
+) -> Result<()> {
+    let overlaps =
+        |(_, own): &(usize, Range<u32>)| own.start < windows.end && windows.start < own.end;
+    let stretches = stored.stretches().into_iter().enumerate().filter(overlaps);
+    stored.totals(&Vec::from_iter(stretches.map(|(index, _)| index)), take)
 }
 
 impl Summary {
@@ -75,21 +92,22 @@ impl Summary {
         let (phases, nodes) = (self.heat_phases(query)?, self.nodes(query.nodes)?);
         let (first, steps) =
             (self.step_index(*phases.start()), phases.end().index() + 1 - phases.start().index());
-        let mut grid = Grid::new(query, nodes.len(), steps)?;
-        let (columns, held) = (grid.columns, self.windows_of(&phases));
-        let overlaps =
-            |(_, own): &(usize, Range<u32>)| own.start < held.end && held.start < own.end;
-        let stretches = stored.stretches().into_iter().enumerate().filter(overlaps);
-        stored.totals(&stretches.map(|(index, _)| index).collect::<Vec<_>>(), &mut |totals| {
+        let grid = Grid::new(query, nodes.len(), steps)?;
+        let (columns, rows) =
+            (grid.columns, Vec::from_iter((0..nodes.len()).map(|at| grid.row(at))));
+        let grid = Mutex::new(grid);
+        totals_around(stored, self.windows_of(&phases), &|totals| {
+            let sums_ns = &mut grid.lock().sums_ns;
             for (phase, waits) in totals.heat.range(phases.clone()) {
                 let column = (self.step_index(*phase) - first) * columns / steps;
-                for &(node, wait) in
-                    waits.iter().filter(|(node, _)| nodes.contains(&(*node as usize)))
-                {
-                    grid.row(node as usize - nodes.start)[column] += wait.0;
+                for &(node, wait) in waits {
+                    if let Some(row) = rows.get((node as usize).wrapping_sub(nodes.start)) {
+                        sums_ns[row + column] += wait.0;
+                    }
                 }
             }
         })?;
+        let grid = grid.into_inner();
         let mut ranks = vec![0; self.plan.nodes.len()];
         for rank in self.plan.group_ranks(self.group_index) {
             ranks[self.plan.rank_node[rank.index()] as usize] += 1;
@@ -97,6 +115,7 @@ impl Summary {
         let step = |column: usize| first + (column * steps).div_ceil(columns);
         Ok(HeatMap {
             by_rank: false,
+            notes: Vec::new(),
             edges_ns: (0..=columns)
                 .map(|at| self.phase_start(self.group().phase_at(step(at))))
                 .collect(),
@@ -105,58 +124,6 @@ impl Summary {
             rows: grid.means(|item| {
                 (self.plan.nodes[nodes.start + item].id.0, ranks[nodes.start + item])
             }),
-        })
-    }
-}
-
-impl Run {
-    pub fn rank_heat(&self, query: &HeatMapQuery) -> Result<HeatMap> {
-        let summary = &*self.summary;
-        let (phases, nodes) = (summary.heat_phases(query)?, summary.nodes(query.nodes)?);
-        let selected =
-            |rank: &RankId| nodes.contains(&(summary.plan.rank_node[rank.index()] as usize));
-        let ranks: Vec<_> = (0..summary.plan.ranks()).map(RankId).filter(selected).collect();
-        let whole_ns = summary.span_ns(&phases);
-        let within = |asked: Option<Nanos>, or_ns| {
-            asked.map_or(or_ns, |ns| ns.0.clamp(whole_ns.start, whole_ns.end))
-        };
-        let span_ns = within(query.from_ns, whole_ns.start)..within(query.to_ns, whole_ns.end);
-        if span_ns.is_empty() && !whole_ns.is_empty() {
-            let Range { start, end } = whole_ns;
-            let cause =
-                format!("the span of time holds nothing of the steps, from {start} to {end} ns");
-            return Err(BlameError::Invalid(cause));
-        }
-        let length_ns = span_ns.end - span_ns.start;
-        let mut grid = Grid::new(query, ranks.len(), length_ns as usize)?;
-        let edge_ns =
-            |at: usize| (i128::from(length_ns) * at as i128 / grid.columns as i128) as i64;
-        let edges_ns: Vec<_> = (0..=grid.columns).map(|at| span_ns.start + edge_ns(at)).collect();
-        for window in summary.windows_during(&span_ns) {
-            let view = self.view(WindowId(window))?;
-            for (item, &rank) in ranks.iter().enumerate() {
-                let row = grid.row(item);
-                for call in view.calls(rank).filter(|call| call.waited_ns() > 0) {
-                    let (from_ns, to_ns) = (call.start_ns, call.start_ns + call.waited_ns());
-                    let first = edges_ns.partition_point(|&ns| ns <= from_ns).saturating_sub(1);
-                    let cells = row.iter_mut().zip(edges_ns.windows(2)).skip(first);
-                    for (sum_ns, edges) in cells.take_while(|(_, edges)| edges[0] < to_ns) {
-                        *sum_ns += to_ns.min(edges[1]) - from_ns.max(edges[0]);
-                    }
-                }
-            }
-        }
-        let step_at = |&ns: &i64| {
-            let unfinished = &summary.outline.phases[phases.start().index()..phases.end().index()];
-            let ended = unfinished.partition_point(|phase| phase.end.0 <= ns);
-            summary.group().steps[summary.step_index(*phases.start()) + ended]
-        };
-        Ok(HeatMap {
-            by_rank: true,
-            column_steps: edges_ns[..grid.columns].iter().map(step_at).collect(),
-            column_last_steps: edges_ns[1..].iter().map(|ns| step_at(&(ns - 1))).collect(),
-            edges_ns: edges_ns.into_iter().map(Nanos).collect(),
-            rows: grid.means(|item| (ranks[item].0, 1)),
         })
     }
 }

@@ -1,0 +1,208 @@
+//! The heat map of ranks by time: from every wait, or for a long span from the run's totals.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use ripplecast_sim::{Probe, Rerun};
+use ripplecast_tile::Phase;
+use ripplecast_trace::{Nanos, RankId};
+
+use super::{Grid, totals_around};
+use crate::answer::{HeatMap, HeatMapQuery};
+use crate::waits::DETAIL_COST;
+use crate::{BlameError, Result, Run, Stored, Summary};
+
+/// A span of more events is estimated, unless it has too few steps to show anything that way.
+const EXACT_EVENTS: u64 = 400_000_000;
+const LEAST_STEPS: usize = 8;
+const ESTIMATED: &str = "The map is estimated from each node's waiting in each step. That is spread \
+    evenly over the step, and among the node's ranks as their waiting is over many steps. Ask for \
+    an exact map, or for a shorter span, to see single waits.";
+
+/// What a query selects.
+struct Frame {
+    phases: RangeInclusive<Phase>,
+    span_ns: Range<i64>,
+    windows: Range<u32>,
+    is_exact: bool,
+}
+
+/// The columns that a span of time meets, given their edges.
+fn columns_of(edges_ns: &[i64], span_ns: &Range<i64>) -> Range<usize> {
+    let first = edges_ns[1..].partition_point(|&ns| ns <= span_ns.start);
+    let starts_ns = &edges_ns[first..edges_ns.len() - 1];
+    match starts_ns.get(1) {
+        Some(&ns) if span_ns.end <= ns && starts_ns[0] < span_ns.end => first..first + 1,
+        _ => first..first + starts_ns.partition_point(|&ns| ns < span_ns.end),
+    }
+}
+
+fn overlap_ns(edges_ns: &[i64], column: usize, span_ns: &Range<i64>) -> i64 {
+    span_ns.end.min(edges_ns[column + 1]) - span_ns.start.max(edges_ns[column])
+}
+
+/// A grid to which many threads add waits, each at the same cost however many columns it covers.
+struct Waited {
+    edges_ns: Vec<i64>,
+    /// By rank, where its row begins.
+    rows: Vec<Option<u32>>,
+    /// The waiting that begins or ends in a cell, and how many more waits cover it whole than the
+    /// cell before.
+    cells: Vec<[AtomicI64; 2]>,
+}
+
+impl Waited {
+    fn add(&self, rank: RankId, span_ns: &Range<i64>) {
+        let Some(row) = self.rows[rank.index()] else { return };
+        let (cells, columns) = (&self.cells[row as usize..], columns_of(&self.edges_ns, span_ns));
+        let add =
+            |at: usize| cells[at][0].fetch_add(overlap_ns(&self.edges_ns, at, span_ns), Relaxed);
+        if !columns.is_empty() {
+            add(columns.start);
+        }
+        if columns.len() > 1 {
+            add(columns.end - 1);
+            cells[columns.start + 1][1].fetch_add(1, Relaxed);
+            cells[columns.end - 1][1].fetch_sub(1, Relaxed);
+        }
+    }
+
+    fn sums_ns(&self) -> Vec<i64> {
+        let lengths_ns = self.edges_ns.windows(2).map(|edges| edges[1] - edges[0]).cycle();
+        let mut covering = 0;
+        let sum_ns = |([part_ns, more], length_ns): (&[AtomicI64; 2], i64)| {
+            covering += more.load(Relaxed);
+            part_ns.load(Relaxed) + covering * length_ns
+        };
+        self.cells.iter().zip(lengths_ns).map(sum_ns).collect()
+    }
+}
+
+impl Summary {
+    fn frame(&self, query: &HeatMapQuery) -> Result<Frame> {
+        let phases = self.heat_phases(query)?;
+        let whole_ns = self.span_ns(&phases);
+        let within = |asked: Option<Nanos>, or_ns| {
+            asked.map_or(or_ns, |ns| ns.0.clamp(whole_ns.start, whole_ns.end))
+        };
+        let span_ns = within(query.from_ns, whole_ns.start)..within(query.to_ns, whole_ns.end);
+        if span_ns.is_empty() && !whole_ns.is_empty() {
+            let Range { start, end } = whole_ns;
+            let cause =
+                format!("the span of time holds nothing of the steps, from {start} to {end} ns");
+            return Err(BlameError::Invalid(cause));
+        }
+        let windows = self.windows_during(&span_ns);
+        let steps = self.step_at(&phases, span_ns.end) - self.step_at(&phases, span_ns.start);
+        let is_short = steps < LEAST_STEPS || self.events_in(windows.clone()) <= EXACT_EVENTS;
+        let is_exact = query.exact.unwrap_or(is_short);
+        Ok(Frame { phases, span_ns, windows, is_exact })
+    }
+
+    /// The index of the step, among some phases, that a time lies in.
+    fn step_at(&self, phases: &RangeInclusive<Phase>, ns: i64) -> usize {
+        let unfinished = &self.outline.phases[phases.start().index()..phases.end().index()];
+        self.step_index(*phases.start()) + unfinished.partition_point(|phase| phase.end.0 <= ns)
+    }
+
+    /// The work of a map of ranks, as events to simulate again in detail.
+    pub fn rank_heat_events(&self, query: &HeatMapQuery) -> Result<u64> {
+        let Frame { windows, is_exact, .. } = self.frame(query)?;
+        Ok(if is_exact { self.events_in(windows) / DETAIL_COST } else { 0 })
+    }
+
+    /// Fills a grid of `ranks` from the totals of `windows`.
+    fn estimate(
+        &self,
+        (grid, ranks, edges_ns): (&mut Grid, &[RankId], &[i64]),
+        (stored, windows): (&dyn Stored, Range<u32>),
+    ) -> Result<()> {
+        let (plan, columns) = (&*self.plan, grid.columns);
+        // By column and then by node, and by rank.
+        let sums_ns =
+            Mutex::new((vec![0; columns * plan.nodes.len()], vec![0; plan.rank_node.len()]));
+        totals_around(stored, windows, &|totals| {
+            let (cells_ns, ranks_ns) = &mut *sums_ns.lock();
+            totals
+                .ranks
+                .iter()
+                .for_each(|(rank, own)| ranks_ns[rank.index()] += own.waits.total().0);
+            for (&phase, nodes) in &totals.heat {
+                let start_ns = self.phase_start(phase).0;
+                let step_ns = start_ns..self.outline.phases[phase.index()].end.0.max(start_ns + 1);
+                for column in columns_of(edges_ns, &step_ns) {
+                    let share = overlap_ns(edges_ns, column, &step_ns) as f64
+                        / (step_ns.end - start_ns) as f64;
+                    let cells_ns: &mut [i64] = &mut cells_ns[column * plan.nodes.len()..];
+                    nodes.iter().for_each(|&(node, ns)| {
+                        cells_ns[node as usize] += (ns.0 as f64 * share) as i64
+                    });
+                }
+            }
+        })?;
+        let ((cells_ns, ranks_ns), mut nodes_ns) =
+            (sums_ns.into_inner(), vec![0; plan.nodes.len()]);
+        plan.rank_node.iter().zip(&ranks_ns).for_each(|(&node, ns)| nodes_ns[node as usize] += ns);
+        // Each row's start, with a node and the waiting of that node's ranks in the row.
+        let mut parts = Vec::<(usize, usize, i64)>::new();
+        for (item, rank) in ranks.iter().enumerate() {
+            let (row, node, ns) =
+                (grid.row(item), plan.rank_node[rank.index()] as usize, ranks_ns[rank.index()]);
+            match parts.last_mut() {
+                Some(last) if (last.0, last.1) == (row, node) => last.2 += ns,
+                _ => parts.push((row, node, ns)),
+            }
+        }
+        for (column, cells_ns) in cells_ns.chunks(plan.nodes.len()).enumerate() {
+            for &(row, node, ns) in &parts {
+                let share = ns as f64 / nodes_ns[node].max(1) as f64;
+                grid.sums_ns[row + column] += (cells_ns[node].max(0) as f64 * share) as i64;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Run {
+    pub fn rank_heat(&self, query: &HeatMapQuery, stored: &dyn Stored) -> Result<HeatMap> {
+        let summary = &*self.summary;
+        let Frame { phases, span_ns, windows, is_exact } = summary.frame(query)?;
+        let nodes = summary.nodes(query.nodes)?;
+        let selected =
+            |rank: &RankId| nodes.contains(&(summary.plan.rank_node[rank.index()] as usize));
+        let ranks: Vec<_> = (0..summary.plan.ranks()).map(RankId).filter(selected).collect();
+        let length_ns = span_ns.end - span_ns.start;
+        let mut grid = Grid::new(query, ranks.len(), length_ns as usize)?;
+        let edge_ns =
+            |at: usize| (i128::from(length_ns) * at as i128 / grid.columns as i128) as i64;
+        let edges_ns: Vec<_> = (0..=grid.columns).map(|at| span_ns.start + edge_ns(at)).collect();
+        if is_exact {
+            let mut rows = vec![None; summary.plan.rank_node.len()];
+            (0..)
+                .zip(&ranks)
+                .for_each(|(item, rank)| rows[rank.index()] = Some(grid.row(item) as u32));
+            let cells = grid.sums_ns.iter().map(|_| Default::default()).collect();
+            let waited = Arc::new(Waited { edges_ns: edges_ns.clone(), rows, cells });
+            let own = waited.clone();
+            let probe = Probe::of_waits(
+                &self.replayer,
+                Arc::new(move |rank, span_ns| own.add(rank, &span_ns)),
+            );
+            self.rerun(&[Rerun::probed(windows, probe)], drop)?;
+            grid.sums_ns = waited.sums_ns();
+        } else {
+            summary.estimate((&mut grid, &ranks, &edges_ns), (stored, windows))?;
+        }
+        let step_at = |&ns: &i64| summary.group().steps[summary.step_at(&phases, ns)];
+        Ok(HeatMap {
+            by_rank: true,
+            column_steps: edges_ns[..grid.columns].iter().map(step_at).collect(),
+            column_last_steps: edges_ns[1..].iter().map(|ns| step_at(&(ns - 1))).collect(),
+            edges_ns: edges_ns.into_iter().map(Nanos).collect(),
+            rows: grid.means(|item| (ranks[item].0, 1)),
+            notes: Vec::from_iter((!is_exact).then(|| ESTIMATED.to_owned())),
+        })
+    }
+}

@@ -1,0 +1,164 @@
+//! Simulates many windows of a published run again, side by side and without their detail.
+//!
+//! A [`Probe`] picks out what a question wants of them. It never changes a time.
+
+use std::fmt;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use rayon::prelude::*;
+use ripplecast_tile::program::{Mask, lanes_of};
+use ripplecast_tile::{Phase, WindowId};
+use ripplecast_trace::RankId;
+
+use crate::vector::{Lanes, Vector};
+use crate::{Costs, Model, Replayer, SimError, Task, Totals};
+
+/// Fewer events do not pay for a task's start, and more would delay its being stopped.
+const PIECE_EVENTS: Range<u64> = 250_000..40_000_000;
+/// So many windows take no more memory than two in detail.
+const MOST_PIECES_AT_ONCE: usize = 16;
+const MOST_PIECES_BY_TIMESTAMP: usize = 3;
+
+/// Takes a rank, and from when to when it waited on the run's clock.
+pub type OnWait = Arc<dyn Fn(RankId, Range<i64>) + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Probe {
+    phases: RangeInclusive<Phase>,
+    /// With the start of each window's segment.
+    on_wait: Option<(OnWait, Arc<[i64]>)>,
+}
+
+impl fmt::Debug for Probe {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Probe").field("phases", &self.phases).finish_non_exhaustive()
+    }
+}
+
+impl Probe {
+    /// Totals count only what happens in these phases.
+    pub fn of_phases(phases: RangeInclusive<Phase>) -> Self {
+        Self { phases, on_wait: None }
+    }
+
+    /// Every wait of a run goes to `on_wait`, and none into totals.
+    pub fn of_waits(run: &Replayer, on_wait: OnWait) -> Self {
+        let start_ns = |segment: Range<u32>| {
+            std::iter::repeat_n(
+                run.outline().window_start(WindowId(segment.start)).0,
+                segment.len(),
+            )
+        };
+        let starts_ns = run.model().segments().flat_map(start_ns).collect();
+        Self { phases: Phase(1)..=Phase(0), on_wait: Some((on_wait, starts_ns)) }
+    }
+
+    /// The lanes of `mask` whose phases count.
+    #[inline(always)]
+    pub(crate) fn counted<V: Vector>(&self, phases: &Lanes, mask: Mask) -> Mask {
+        let own = V::load(phases, mask);
+        let (first, last) =
+            (V::splat(self.phases.start().0.into()), V::splat(self.phases.end().0.into()));
+        mask & !own.less(first, mask) & !last.less(own, mask)
+    }
+
+    /// `ranks` are times 2^32.
+    #[inline(always)]
+    pub(crate) fn see_waits<V: Vector>(
+        &self,
+        window: WindowId,
+        ranks: &Lanes,
+        span: [V; 2],
+        mask: Mask,
+    ) {
+        let Some((on_wait, starts_ns)) = &self.on_wait else { return };
+        let (base_ns, mut from, mut to) =
+            (starts_ns[window.index()], Lanes::default(), Lanes::default());
+        span[0].store(&mut from, mask);
+        span[1].store(&mut to, mask);
+        for lane in lanes_of(mask) {
+            on_wait(
+                RankId((ranks.0[lane] >> 32) as u32),
+                base_ns + from.0[lane]..base_ns + to.0[lane],
+            );
+        }
+    }
+}
+
+/// Some windows to simulate again.
+#[derive(Clone, Debug)]
+pub struct Rerun {
+    pub windows: Range<u32>,
+    pub probe: Option<Probe>,
+    /// Whether their totals are to be taken off others.
+    pub is_negated: bool,
+}
+
+impl Rerun {
+    pub fn whole((windows, is_negated): (Range<u32>, bool)) -> Self {
+        Self { windows, probe: None, is_negated }
+    }
+
+    pub fn probed(windows: Range<u32>, probe: Probe) -> Self {
+        Self { windows, probe: Some(probe), is_negated: false }
+    }
+}
+
+impl Replayer {
+    /// Divides windows, about every so many events, where a cut or a checkpoint lets a piece begin.
+    pub fn pieces(&self, windows: Range<u32>, events: u64) -> Vec<Range<u32>> {
+        let (model, mut pieces, mut size) = (self.model(), Vec::<Range<u32>>::new(), 0);
+        for window in windows.map(WindowId) {
+            let may_begin =
+                || model.fresh_start(window) == window || Task::is_checkpoint(model, window);
+            match pieces.last_mut() {
+                Some(last) if size < events || !may_begin() => last.end += 1,
+                _ => {
+                    pieces.push(window.0..window.0 + 1);
+                    size = 0;
+                }
+            }
+            size += model.plan().windows[window.index()].events;
+        }
+        pieces
+    }
+
+    /// Hands over totals that add up to those of the reruns, and stops at the first failure of `take`.
+    pub fn rerun<E: From<SimError> + Send>(
+        &self,
+        reruns: &[Rerun],
+        take: impl Fn(Totals) -> Result<(), E> + Sync,
+    ) -> Result<(), E> {
+        let events = |windows: Range<u32>| -> u64 {
+            windows.map(|window| self.plan().windows[window as usize].events).sum()
+        };
+        let threads = rayon::current_num_threads();
+        let most = threads.min(match self.model().costs() {
+            Costs::Anchored => MOST_PIECES_AT_ONCE,
+            Costs::Model => MOST_PIECES_BY_TIMESTAMP,
+        });
+        let all: u64 = reruns.iter().map(|rerun| events(rerun.windows.clone())).sum();
+        let size = (all / (2 * most as u64)).clamp(PIECE_EVENTS.start, PIECE_EVENTS.end);
+        let mut pieces = Vec::new();
+        for rerun in reruns {
+            let model = Arc::new(Model::clone(self.model()).probed(rerun.probe.clone()));
+            let own = self.pieces(rerun.windows.clone(), size).into_iter();
+            pieces.extend(own.map(|windows| (windows, model.clone(), rerun.is_negated)));
+        }
+        pieces.sort_by_cached_key(|(windows, ..)| std::cmp::Reverse(events(windows.clone())));
+        let (workers, next) = (most.min(pieces.len()), AtomicUsize::new(0));
+        let work = |_| {
+            while let Some((windows, model, is_negated)) = pieces.get(next.fetch_add(1, Relaxed)) {
+                let totals =
+                    self.totals(model, windows.clone(), threads / workers).map_err(E::from);
+                let taken =
+                    totals.and_then(|own| take(if *is_negated { own.negated() } else { own }));
+                taken.inspect_err(|_| next.store(pieces.len(), Relaxed))?;
+            }
+            Ok(())
+        };
+        (0..workers).into_par_iter().with_max_len(1).try_for_each(work)
+    }
+}
