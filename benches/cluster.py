@@ -118,11 +118,16 @@ def cluster(
         yield site
 
 
+def embedded_once(binary: Path, home: str) -> Cluster:
+    """Each command runs a server of its own on `home`."""
+    return Cluster(binary, {**os.environ, "RIPPLECAST_HOME": home, "RIPPLECAST_URL": ""}, [])
+
+
 @contextmanager
 def embedded(binary: Path, home: str, core: int | None = None) -> Iterator[Cluster]:
     """Keeps one embedded server alive on `home`, on one core or on all."""
-    environment = {**os.environ, "RIPPLECAST_HOME": home, "RIPPLECAST_URL": ""}
-    site = Cluster(binary, environment, [])
+    site = embedded_once(binary, home)
+    environment = site.environment
     # The first command runs the server, and one that waits for half a trace never ends.
     site.call("generate ring --name half --ranks 2 --steps 1 --seed 1 --part 0/2")
     allowed = ",".join(map(str, CORES if core is None else [core]))

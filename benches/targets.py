@@ -18,11 +18,14 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import CORES, Cluster, Timed, arguments, cluster_in, embedded, median
+from cluster import CORES, Cluster, Timed, arguments, cluster_in, embedded, embedded_once, median
 from measure import JITTER, STEP_EVENTS, Trace
+from questions import time_questions
+from shapes import table
 
 HALOS = "--slow-comm region=halo,by=20%"
 SLOW_RANK = "--slow-compute rank=7,by=10%"
+NODE_0 = "--jitter node=0,share=2%"
 PERIODIC = "--jitter period=50ms,detour=1ms"
 # How far the binaries' mean steps may differ: by one node's few draws, by many, and with no noise.
 DIFFERENCES = {"--jitter node": 0.3, "--jitter": 0.05, "": 0.001}
@@ -180,10 +183,16 @@ class Targets:
                     self._add("wide wave", [own.seconds / dense.seconds], "dense runs")
 
     def imported(self) -> None:
-        """One core: the traces given with --trace."""
-        for path in self.options.trace:
-            with self._one_core(f"import {path} --name t") as sites:
-                self._rate(sites, path.stem[:18], f"t {JITTER}")
+        """One core: a job with fresh wiring in every step, and the traces given with --trace."""
+        with self._folders() as (folder, *_):
+            irregular = table("irregular", 20, self.options.seed, Path(folder).parent)[0]
+            for path in irregular, *self.options.trace:
+                name = path.stem.split("-")[0][:10]
+                with self._one_core(f"import {path} --name t") as sites:
+                    self._build(f"{name} build", self.made)
+                    self._rate(sites, name, f"t {JITTER}")
+                    self._rate(sites, f"{name} ordered", f"t {JITTER}", "--protocol ordered")
+                    self._rate(sites, f"{name} model", f"t {JITTER} --costs model")
 
     def protocols(self) -> None:
         """One core: going by timestamp."""
@@ -193,7 +202,7 @@ class Targets:
             self._rate(sites, "model costs", f"{trace.name} {JITTER} --costs model")
 
     def machine(self) -> None:
-        """All cores: a build, a run, questions from cold, and independent one-core runs."""
+        """All cores: a build, a run, and independent one-core runs."""
         trace = self._trace("ocean", 1, stall=True)
         with self._folders() as homes:
             with self._servers(homes) as sites:
@@ -204,7 +213,6 @@ class Targets:
                 caches = [Path(home).rglob("*.cache") for home in homes]
                 sizes = [sum(file.stat().st_size for file in own) / events for own in caches]
                 self._add("derived data", sizes, "B/event")
-            self._questions(homes, trace)
             with self._servers(homes) as sites:
                 whole = self._rate(sites, "all cores", f"{trace.name} {JITTER}")
                 self._add("run memory", [site.take_peak_mib() for site in sites], "MiB")
@@ -212,25 +220,30 @@ class Targets:
         share = 100 * events / whole.seconds / apart
         self._add("of independent", [share], "%", f"{apart / 1e6:.0f} M/s")
 
-    def _questions(self, homes: list[str], trace: Trace) -> None:
-        (rank, stalled), draw = trace.origin, random.Random(trace.seed)
-        worst: dict[str, list[float]] = {}
-        for _ in range(self.options.repeats):
-            steps = "{}..{}".format(*sorted(draw.randrange(trace.steps) for _ in range(2)))
-            for name, command in {
-                "why": f"why {trace.name} --step {stalled}",
-                "stalls": f"stalls {trace.name}",
-                "waits": f"waits {trace.name}",
-                "waits A..B": f"waits {trace.name} --steps {steps}",
-            }.items():
-                with self._servers(homes) as sites:
-                    calls = [site.call(command) for site in sites]
-                found = all(name != "why" or it.reply["origin"]["rank"] == rank for it in calls)
-                check(found, "`why` missed the planted stall")
-                before = worst.get(name, [0.0] * len(calls))
-                worst[name] = [max(a, b.seconds) for a, b in zip(before, calls, strict=True)]
-        for name, seconds in worst.items():
-            self._add(f"worst {name}", seconds)
+    def _questions(self, home: str, trace: str, label: str, rounds: int) -> None:
+        """To the recording, a run with jitter everywhere, and one with jitter on one node."""
+        site = embedded_once(self.options.binary, home)
+        runs = [site.call(f"run {trace} {it}").reply["run"] for it in (JITTER, NODE_0)]
+        asked = time_questions(site.binary, home, [trace, *runs], rounds, self.options.seed)
+        for kind, seconds in asked:
+            p99, middle = seconds[-1 - len(seconds) // 100], seconds[len(seconds) // 2]
+            note = f"p99 of {len(seconds)}; median {middle:.2f}, worst {seconds[-1]:.2f}"
+            self._add(f"{label}{kind}", [p99], note=note)
+
+    def questions(self) -> None:
+        """All cores, and this build alone: questions from cold."""
+        trace = self._trace("ocean", 1, stall=True)
+        rank, step = trace.origin
+        with self._folders() as (home, *_):
+            site = embedded_once(self.options.binary, home)
+            site.call(trace.command())
+            why = site.call(f"why {trace.name} --step {step}")
+            check(why.reply["origin"]["rank"] == rank, "`why` missed the planted stall")
+            self._add("why the stall", [why.seconds])
+            self._questions(home, trace.name, "", self.options.rounds)
+            for path in self.options.trace:
+                name = site.call(f"import {path} --name {path.stem}").reply["name"]
+                self._questions(home, name, f"{name[:5]} ", self.options.rounds // 2)
 
     def _independent(self, trace: Trace) -> float:
         """The events a second of one-core runs on every core at once."""
@@ -282,6 +295,7 @@ def main() -> None:
     parser.add_argument("--against", type=Path, help="the binary to compare with")
     parser.add_argument("--events", type=float, default=1e9, help="in the longest trace")
     parser.add_argument("--trace", type=Path, action="append", default=[], help="one to import")
+    parser.add_argument("--rounds", type=int, default=36, help="of six cold questions each")
     options = parser.parse_args()
     if unknown := set(options.groups) - set(names):
         parser.error(f"there is no group {unknown.pop()}")
