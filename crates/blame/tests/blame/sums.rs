@@ -171,7 +171,7 @@ fn heat_maps_and_timelines_show_the_same_waiting() {
 #[test]
 fn an_estimated_map_of_ranks_has_each_ranks_waiting_and_shows_the_stall() {
     let recorded = Built::windowed(&stalled(Pattern::Ocean).in_memory(), Some(2_000));
-    for built in [recorded.under(&[("jitter", "share=2%")]), recorded] {
+    for built in [recorded.under(&[("jitter", "share=2%"), ("costs", "model")]), recorded] {
         let stored = (&*built.run.summary, &built.local.totals);
         let [exact, estimated] = [true, false].map(|exact| {
             let query = HeatMapQuery { exact: Some(exact), columns: Some(6), ..Default::default() };

@@ -360,7 +360,10 @@ impl<const PLAIN: bool> Kernel<'_, PLAIN> {
         (V::load(&self.accounts.wait_digest, mask) + term)
             .store_all(&mut self.accounts.wait_digest, mask);
         let mut late = start.less(causes.latest, mask);
-        if !PLAIN && let Some(probe) = &self.ledger.probe {
+        if !PLAIN
+            && let Some(probe) = &self.ledger.probe
+            && self.accounts.counts_waiting
+        {
             probe.see_waits(self.accounts.window, &bundle.rank, [start, causes.latest], late);
             late &= probe.counted::<V>(&bundle.phase, mask);
         }
