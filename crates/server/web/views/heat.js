@@ -49,7 +49,7 @@ export function heatCard(visit, subject, stall) {
   const steps = zoomed ?? [Math.max(0, subject[0] - context), Math.min(subject[1] + context, trace.last_step ?? 0)];
 
   const body = later(visit, byRank ? 'Simulating these steps again' : 'Reading the totals', async () => {
-    const settings = { steps: steps.join('..'), nodes: nodes?.join('..'), by_rank: byRank, from_ns: frame?.[0], to_ns: frame?.[1] };
+    const settings = { steps: steps.join('..'), nodes: nodes?.join('..'), by_rank: byRank, exact: true, from_ns: frame?.[0], to_ns: frame?.[1] };
     const [map, names] = await Promise.all([ask(visit, 'heat-map', { ...settings, rows: ROWS, columns: COLUMNS }), ask(visit, 'names')]);
     const shown = (/** @type {{ node: number }} */ { node }) => !nodes || (nodes[0] <= node && node <= nodes[1]);
     return heatChart(visit, map, why, shown, actions(visit, map, names.nodes.filter(shown)));
