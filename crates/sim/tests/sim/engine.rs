@@ -1,15 +1,15 @@
 //! However the engine splits and orders its work, it gives the oracle's timeline.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use ripplecast_judge::{Machine, Scale, execute, generate};
 use ripplecast_sim::{
-    Frame, InstructionSet, MODEL_VERSION, MemoryGraph, Model, Outline, Output, Poll, Protocol,
-    Shorten, Task, Totals, partition, run_task,
+    Frame, InstructionSet, MODEL_VERSION, MemoryGraph, Model, Outline, Output, Poll, Probe,
+    Protocol, Rerun, Shorten, SimError, Task, Totals, partition, run_task,
 };
 use ripplecast_synth::Pattern;
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::{ChunkBody, ChunkSink, Collective, Event, MemoryTrace, Nanos, Op, Part};
 use ripplecast_trace::{PartKind, RankId, RankWriter, RegionKey, Step, TraceHeader};
 
@@ -247,10 +247,9 @@ fn detail_adds_up_to_the_summaries() {
     for pattern in [Pattern::Ocean, Pattern::Coupled] {
         let graph = graph(&generated(pattern));
         let run = graph.run(&scenario("--jitter share=2%"), 4, Protocol::Ahead).unwrap();
-        let (mut totals, mut ends) = (Vec::new(), BTreeMap::new());
+        let mut ends = BTreeMap::new();
         for window in (0..graph.plan.windows.len() as u32).map(WindowId) {
             let walked = run.replayer.walk(window).unwrap().step(true).unwrap().unwrap();
-            totals.push(walked.totals);
             for shard in walked.detail.unwrap().shards {
                 let phases =
                     shard.tile.spans.iter().flat_map(|s| vec![s.phase; s.entries as usize]);
@@ -260,7 +259,15 @@ fn detail_adds_up_to_the_summaries() {
                 }
             }
         }
-        assert_eq!(Totals::sum(totals), run.totals);
+        let (windows, totals) = (0..graph.plan.windows.len() as u32, Mutex::new(Vec::new()));
+        let of_phase = |at| Rerun::probed(windows.clone(), Probe::of_phases(Phase(at)..=Phase(at)));
+        let phases = Vec::from_iter((0..graph.plan.phases() as u32).map(of_phase));
+        let take = |own| {
+            totals.lock().unwrap().push(own);
+            Ok::<_, SimError>(())
+        };
+        run.replayer.rerun(&phases, take).unwrap();
+        assert_eq!(Totals::sum(totals.into_inner().unwrap()), run.totals);
         assert!(ends.iter().all(|(phase, end)| run.outlines[0].phases[phase.index()].end == *end));
         let ranks = run.totals.ranks.iter().map(|(_, totals)| totals);
         let suffered: Nanos = ranks.clone().map(|totals| totals.waits.total()).sum();
