@@ -215,16 +215,12 @@ fn programs(patterns: &[&RankPattern]) -> Vec<Vec<usize>> {
 
 /// Whether nothing holds the level's ranks together, and one goes round its loop more or less often.
 fn is_farm(patterns: &[&RankPattern], level: &Level) -> bool {
-    let other_count = |pattern: &&RankPattern| {
+    let differs = |pattern: &&RankPattern| {
         let mut shapes = pattern.periods.iter().map(|period| &period.shape);
-        shapes.clone().all(|shape| shape.count != level.shape.count).then_some(())?;
-        Some(shapes.find(|shape| shape.has_message && shape.is_same_loop(&level.shape))?.count)
+        shapes.clone().all(|shape| shape.count != level.shape.count)
+            && shapes.any(|shape| shape.has_message && shape.is_same_loop(&level.shape))
     };
-    let counts: Vec<_> = patterns.iter().filter_map(other_count).collect();
-    // Several ranks that share a count far from it are another model.
-    let is_model = matches!(counts[..], [first, _, ..] if 4 * first.abs_diff(level.shape.count) >= level.shape.count
-        && counts.iter().all(|&count| count == first));
-    !level.shape.has_collective && !counts.is_empty() && !is_model
+    !level.shape.has_collective && patterns.iter().any(differs)
 }
 
 fn no_such_count(wanted: u32, levels: &[Level]) -> BuildError {
