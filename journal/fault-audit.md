@@ -293,6 +293,11 @@ Such a run is a chain of 20,000 to 40,000 frames. Before each, a thread yielded 
 slice, and after each it woke at nice 8, behind every other process. `--protocol ordered` sends ten times the frames,
 and still takes 43 to 48 s there, of which 32 s are its own CPU time.
 
+A second cause was guessed by nobody. A server without `--access` read `/proc/net/tcp` for every new connection, to
+learn who had opened it. That walks the kernel's whole table, and a fault makes many connections. It was 79% of the
+CPU time of three directed faults. With one look-up through sock_diag, the eight fault tests on two CPUs take 72 s of
+CPU time instead of 335.
+
 ### Changed tests
 
 | Change | Verdict | Done |

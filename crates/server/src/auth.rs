@@ -3,7 +3,7 @@
 //! No request gets a caller from a server that has not caught up. A change is checked against its
 //! token once more where it commits.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
@@ -115,51 +115,4 @@ fn is_local(headers: &HeaderMap) -> bool {
 
 pub(crate) fn hash_token(token: &str) -> TokenHash {
     blake3::derive_key("ripplecast token", token.as_bytes())
-}
-
-/// Whether a loopback connection was opened by this process's user, by the kernel's socket tables.
-pub(crate) fn is_own_user(from: SocketAddr, to: SocketAddr) -> bool {
-    let own = rustix::process::geteuid().as_raw();
-    // A line can be skipped while other sockets come and go.
-    let tables = ["/proc/net/tcp", "/proc/net/tcp6"].into_iter().cycle().take(6);
-    let mut tables = tables.filter_map(|path| std::fs::read_to_string(path).ok());
-    tables.find_map(|table| socket_owner(&table, from, to)) == Some(own)
-}
-
-fn socket_owner(table: &str, from: SocketAddr, to: SocketAddr) -> Option<u32> {
-    let plain = |address: SocketAddr| Some((address.ip().to_canonical(), address.port()));
-    table.lines().find_map(|line| {
-        let fields: Vec<_> = line.split_whitespace().collect();
-        let [_, local, remote, _, _, _, _, user, _, inode, ..] = fields[..] else { return None };
-        // A socket that its process has closed has no inode, and is listed as root's.
-        let is_it = inode != "0" && endpoint(local) == plain(from) && endpoint(remote) == plain(to);
-        user.parse().ok().filter(|_| is_it)
-    })
-}
-
-/// Reads `ADDRESS:PORT` in hexadecimal, where the address is in words of the machine's byte order.
-fn endpoint(text: &str) -> Option<(IpAddr, u16)> {
-    let (words, port) = text.split_once(':')?;
-    let word = |at| Some(u32::from_str_radix(words.get(at..at + 8)?, 16).ok()?.to_ne_bytes());
-    let ip = match (0..words.len()).step_by(8).map(word).collect::<Option<Vec<_>>>()?[..] {
-        [word] => IpAddr::from(word),
-        ref words => IpAddr::from(<[u8; 16]>::try_from(words.as_flattened()).ok()?),
-    };
-    Some((ip.to_canonical(), u16::from_str_radix(port, 16).ok()?))
-}
-
-#[cfg(all(test, target_endian = "little"))]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_connection_belongs_to_whoever_holds_its_calling_end_open() {
-        let table = "0: 0100007F:1CFC 0100007F:9000 01 0:0 0:0 0 500 0 71\n\
-            1: 0100007F:9000 0100007F:1CFC 01 0:0 0:0 0 600 0 72\n\
-            2: 0100007F:9001 0100007F:1CFC 05 0:0 0:0 0 0 0 0\n\
-            3: 0000000000000000FFFF00000100007F:9002 0000000000000000FFFF00000100007F:1CFC 01 0:0 0:0 0 700 0 73";
-        let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
-        let owners = [0x9000, 0x9001, 0x9002].map(|port| socket_owner(table, at(port), at(7420)));
-        assert_eq!(owners, [Some(600), None, Some(700)]);
-    }
 }

@@ -12,6 +12,7 @@ mod context;
 mod folder;
 pub mod http;
 mod memory;
+mod own_user;
 pub mod query;
 pub mod run;
 mod scheduler;

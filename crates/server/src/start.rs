@@ -17,8 +17,9 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::access::Access;
-use crate::auth::{OwnUser, is_own_user};
+use crate::auth::OwnUser;
 use crate::config::host_name;
+use crate::own_user::is_own_user;
 use crate::{Config, Folder, Server};
 
 /// Bounds what a restart replays.
