@@ -296,7 +296,8 @@ and still takes 43 to 48 s there, of which 32 s are its own CPU time.
 A second cause was guessed by nobody. A server without `--access` read `/proc/net/tcp` for every new connection, to
 learn who had opened it. That walks the kernel's whole table, and a fault makes many connections. It was 79% of the
 CPU time of three directed faults. With one look-up through sock_diag, the eight fault tests on two CPUs take 72 s of
-CPU time instead of 335.
+CPU time instead of 335. After both changes, `a8edfe7` passed 164 faults on two clusters with full disks and seed 178000,
+and its longest run took 31 s. The random fault test passed in 57 s on two CPUs that it shared with four busy loops.
 
 ### Changed tests
 
