@@ -1,7 +1,10 @@
 //! The health report: what was repaired, unmatched or not modelled, and whether it matters.
 
-use ripplecast_tile::{Evidence, GraphPlan};
-use ripplecast_trace::{Nanos, words};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use ripplecast_tile::{Evidence, GraphPlan, RegionId};
+use ripplecast_trace::{Nanos, Op, words};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +24,7 @@ pub(crate) struct Tally {
     pub dropped: u64,
     pub held: u64,
     pub unexplained: u64,
-    pub unexplained_ns: u128,
+    pub unexplained_ns: BTreeMap<(RegionId, Op), u128>,
 }
 
 impl Tally {
@@ -31,7 +34,22 @@ impl Tally {
         self.dropped += other.dropped;
         self.held += other.held;
         self.unexplained += other.unexplained;
-        self.unexplained_ns += other.unexplained_ns;
+        for (&place, ns) in &other.unexplained_ns {
+            *self.unexplained_ns.entry(place).or_default() += ns;
+        }
+    }
+
+    /// The calls that hold a tenth of the unexplained time or more, with their shares.
+    fn unexplained_places(&self, plan: &GraphPlan, all_ns: u128) -> String {
+        let mut places: Vec<_> = self.unexplained_ns.iter().collect();
+        places.sort_by_key(|&(_, ns)| Reverse(ns));
+        let place = |(&(region, op), ns): (&(RegionId, Op), &u128)| {
+            let name = plan.regions[region.index()].path.rsplit('/').next().unwrap_or_default();
+            let within = if name.is_empty() { "" } else { " in " };
+            format!("{}% in {}{within}{name}", 100 * ns / all_ns.max(1), op.word())
+        };
+        let large = places.into_iter().take_while(|&(_, ns)| 10 * ns >= all_ns);
+        large.map(place).collect::<Vec<_>>().join(", ")
     }
 }
 
@@ -206,14 +224,17 @@ impl Findings {
         self.add("calls_held", tally.held, false, text);
         let total_ns =
             plan.windows.last().map_or(0, |last| last.end.0) as u128 * u128::from(plan.ranks());
-        let permille = tally.unexplained_ns * 1000 / total_ns.max(1);
+        let unexplained_ns = tally.unexplained_ns.values().sum::<u128>();
+        let permille = unexplained_ns * 1000 / total_ns.max(1);
+        let places = tally.unexplained_places(plan, unexplained_ns);
         let text = format!(
             "{} took longer than the model or any partner explains, by {} in all ({}.{}% of all \
-             ranks' time). That counts as slow transfers.",
+             ranks' time){}{places}. Their partners had all come, so that counts as slow transfers.",
             words::counted(tally.unexplained, "call"),
-            duration(tally.unexplained_ns),
+            duration(unexplained_ns),
             permille / 10,
-            permille % 10
+            permille % 10,
+            if places.is_empty() { "" } else { ": " }
         );
         self.add("unexplained_time", tally.unexplained, permille >= HARMLESS_PERCENT * 10, text);
         if let Some(text) = Evidence::on_defaults(&plan.evidence) {

@@ -326,7 +326,9 @@ fn fit_notes(plan: &GraphPlan, changes: &Changes) -> impl Iterator<Item = String
         },
     };
     let used: Vec<_> = plan.evidence.iter().filter(matters).copied().collect();
-    let defaults = Evidence::on_defaults(&used).map(|text| text + " This answer rests on them.");
+    let plain: Vec<_> =
+        used.iter().filter(|one| one.doubt.is_none() || !one.off_node).copied().collect();
+    let defaults = Evidence::on_defaults(&plain).map(|text| text + " This answer rests on them.");
     defaults.into_iter().chain(Evidence::on_doubts(&used)).chain(Evidence::on_poor_fit(&used))
 }
 

@@ -122,18 +122,20 @@ impl Evidence {
     pub fn on_doubts(all: &[Self]) -> Option<String> {
         let doubt = |one: &Self| {
             let [least, most] = one.doubt?.map(words::count);
+            let (name, taken) = (one.name(), one.value_in_words());
             Some(match one.parameter {
-                Parameter::EagerLimit => {
-                    format!("a message of over {least} and up to {most} bytes, once or 3 times")
-                }
-                _ => format!("{}, {least} to {most} times", one.name()),
+                Parameter::EagerLimit => format!(
+                    "a message of over {least} and up to {most} bytes, once or 3 times (taken as \
+                     once up to {taken})"
+                ),
+                _ => format!("{name}, {least} to {most} times (taken as {})", one.value),
             })
         };
         let doubts: Vec<_> = all.iter().filter(|one| one.off_node).filter_map(doubt).collect();
         (!doubts.is_empty()).then(|| {
             format!(
-                "What these add may be off in proportion to how often they really cross the \
-                 network: {}.",
+                "The trace cannot tell how often these cross the network, so what they add may be \
+                 off in proportion: {}.",
                 doubts.join("; ")
             )
         })

@@ -2,7 +2,7 @@
 
 use ripplecast_blame::answer::{CauseKind, OffCpuCause, OriginKind, Verdict, WaitKind, Why};
 use ripplecast_sim::{MemoryGraph, Model, Scenario};
-use ripplecast_trace::{Collective, OffCpu, Op, Part, PartKind, Step, Unmodelled};
+use ripplecast_trace::{Collective, Function, OffCpu, Op, Part, PartKind, Step, Unmodelled};
 
 use crate::job::{CALL, FLIGHT, Job};
 use crate::support::{Built, MS, US, assert_near, chain, place};
@@ -203,5 +203,24 @@ fn answers_that_cross_an_all_to_all_with_unknown_peers_say_so() {
                 "{notes:?}"
             );
         }
+    }
+}
+
+#[test]
+fn a_split_collective_that_waits_in_its_begin_names_the_late_member() {
+    let named = |name| Op::Named(Function::named(name).unwrap());
+    for built in Built::variants(&Job::run(4, 9, |job| {
+        job.work("work", &[]);
+        let lost_ns = STALL * i64::from(job.step == STEP);
+        job.rank(2).compute(20 * US + lost_ns);
+        let end_ns = job.now(2) + FLIGHT;
+        for rank in 0..4 {
+            let own = job.rank(rank);
+            let part = own.part(PartKind::Collective(Collective::Sync), u32::MAX, Some(0));
+            own.call(named("file_write_all_begin"), &[part], end_ns);
+            own.call(named("file_write_all_end"), &[Part::complete(0)], end_ns + CALL);
+        }
+    })) {
+        assert_eq!(place(&built.why_rank(STEP, 0)), Some((2, STEP)));
     }
 }

@@ -154,7 +154,7 @@ pub(super) fn choose(
         let likely = possible.iter().filter(|&&it| it != Algorithm::Chain || it == algorithm);
         let counts: BTreeSet<_> = likely.map(count).collect();
         let doubt = counts.first().zip(counts.last()).map(|(&least, &most)| [least, most]);
-        let doubt = doubt.filter(|[least, most]| least < most);
+        let doubt = doubt.filter(|[least, most]| 9 * most > 10 * least);
         let (value, fitted, collective) = (count(&algorithm), doubt.is_none(), Some(kind));
         let checked = checked(true, Parameter::Rounds, errors(kind, algorithm));
         Evidence { value, fitted, collective, doubt, ..checked }

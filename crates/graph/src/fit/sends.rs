@@ -48,9 +48,13 @@ pub(super) fn eager_limit(calls: &[Vec<Message>], off_node: bool, default: u64) 
     }
     let above = || sizes.range(largest_eager.saturating_add(1).max(SURELY_EAGER_BYTES)..);
     let smallest_held = above().find(|(_, outcomes)| outcomes.held > 0).map(|(&bytes, _)| bytes);
+    // An eager send can outlast a receive's post by chance, and how often shows in the sizes below.
+    let (early, by_chance) = (sizes.range(..=largest_eager))
+        .fold((1, 0), |(early, held), (_, it)| (early + it.early, held + it.held));
     let are_held = |up_to: u64| {
         let own = above().take_while(|&(&bytes, _)| bytes <= up_to);
-        own.map(|(_, outcomes)| outcomes.held).sum::<i64>() >= ENOUGH as i64
+        own.map(|(_, outcomes)| outcomes.held).sum::<i64>() * early
+            >= ENOUGH as i64 * (early + by_chance)
     };
     let value = match smallest_held {
         // Libraries set their limits at powers of two.

@@ -110,14 +110,19 @@ impl Beat {
     /// runs ahead, or trails at an even pace as in a pipeline, does no harm. One that catches up
     /// after a stall does so in one part of the run only.
     fn is_chased_by(&self, pace: &Pace) -> bool {
-        let hurries = |(own, beat): (&Passage, &Passage)| {
-            own.end_ns > beat.end_ns + self.usual_ns / 2
-                && 2 * own.length_ns < beat.length_ns.min(self.usual_ns)
+        // A rank that has fallen behind has a quick step now and then by chance, but not a crushed one.
+        let haste = |(own, beat): (&Passage, &Passage)| {
+            let is_behind = own.end_ns > beat.end_ns + self.usual_ns / 2;
+            let times = beat.length_ns.min(self.usual_ns) / own.length_ns.max(1);
+            if is_behind { times } else { 0 }
         };
-        let hurried: Vec<bool> =
-            pace.passages.iter().zip(&self.pace.passages).map(hurries).collect();
-        let (early, late) = hurried.split_at(hurried.len() / 2);
-        early.contains(&true) && late.contains(&true)
+        let hastes: Vec<_> = pace.passages.iter().zip(&self.pace.passages).map(haste).collect();
+        let hurries = |part: &[i64]| {
+            part.iter().any(|&times| times >= 8)
+                || 4 * part.iter().filter(|&&times| times >= 2).count() > part.len()
+        };
+        let (early, late) = hastes.split_at(hastes.len() / 2);
+        hurries(early) && hurries(late)
     }
 
     /// Whether a rank with other steps leaves its last one, and nearly all the others, about when

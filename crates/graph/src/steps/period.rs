@@ -57,6 +57,8 @@ pub(super) struct Period {
     pub cut: Cut,
     /// If the last step ends without the mark, the cut that leaves that step out.
     whole: Option<Cut>,
+    /// The cut at the last of the collectives that come once in each step.
+    pub at_collective: Option<Cut>,
 }
 
 /// Where one rank's steps begin, and the mark that ends each.
@@ -201,8 +203,15 @@ fn period(mut marks: Vec<&Recurrences>, calls: &[&Recurrences], any: bool) -> Op
         is_sums: 2 * sums >= 3 * u64::from(count) && 3 * sums >= times(may_wait),
         gaps: mark.gaps,
     };
+    let collectives = marks.iter().filter(|it| it.is_call && is_collective(it.op));
+    let at_collective = collectives.max_by_key(|it| it.first.event).map(|it| Cut::at(it));
     let (cut, whole) = (Cut::at(mark), beyond.map(|_| Cut::at(latest)));
-    Some(Period { shape, cut: Cut { last_event: beyond.unwrap_or(cut.last_event), ..cut }, whole })
+    Some(Period {
+        shape,
+        cut: Cut { last_event: beyond.unwrap_or(cut.last_event), ..cut },
+        whole,
+        at_collective,
+    })
 }
 
 /// A step that has no call of its own shows only where it joins the next, so its mark comes once

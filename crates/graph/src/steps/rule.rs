@@ -266,7 +266,14 @@ fn way_of(
     };
     // Marks that some steps lack recur at the same pace, but less often.
     let merit = |it: &&Period| (it.shape.count == count && level.ranks > 1, it.shape.count);
-    let &Period { shape, cut, .. } = pattern.periods.iter().filter(fits).max_by_key(merit)?;
+    let best = pattern.periods.iter().filter(fits).max_by_key(merit)?;
+    // The first calls of a step that was cut off come once more than the rest. A collective that
+    // comes once a step shows on every rank which steps are whole.
+    let near = pattern.periods.iter().filter(fits).filter(|it| {
+        ragged && it.at_collective.is_some() && it.shape.count.abs_diff(best.shape.count) <= 1
+    });
+    let Period { shape, cut, at_collective, .. } = *near.max_by_key(merit).unwrap_or(best);
+    let cut = at_collective.filter(|_| ragged).unwrap_or(cut);
     Some((Way::Periods { cut, skipped, each }, shape.count.saturating_sub(skipped) / each))
 }
 

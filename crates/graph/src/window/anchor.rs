@@ -318,7 +318,7 @@ impl Anchor<'_, '_> {
             !matches!(call.op, Op::Bsend | Op::Ibsend | Op::Named(_)) && call.closes > 0;
         if transfers && wait.is_far_over() && off_cpu_ns < residual_ns / 2 {
             tally.unexplained += 1;
-            tally.unexplained_ns += residual_ns as u128;
+            *tally.unexplained_ns.entry((call.region, call.op)).or_default() += residual_ns as u128;
         }
         (residual_ns, wait.lacks_partner || wait.dropped > 0 && wait.is_far_over())
     }

@@ -97,7 +97,8 @@ impl<'a> Wait<'a> {
         let (halves, start_ns) = (&self.track.halves, self.call.start_ns);
         let posted_before = |time_ns| halves.partition_point(|half| half.start_ns < time_ns);
         let started = halves[posted_before(start_ns)..posted_before(start_ns + 1)].iter();
-        let started = started.filter(|half| self.call.closes == 0 && half.role.sends());
+        let can_hold = |half: &Half| half.role.sends() || matches!(half.role, Role::Collective(_));
+        let started = started.filter(|half| self.call.closes == 0 && can_hold(half));
         let found = self.closed().chain(started).filter_map(|half| match half.role {
             Role::Void | Role::Probe | Role::From | Role::To => None,
             Role::Collective(_) => self.relay(half),

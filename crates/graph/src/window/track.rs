@@ -50,13 +50,14 @@ impl Call {
     #[inline]
     pub fn usual_ns(&self) -> i64 {
         match self.op {
-            Op::Isend | Op::Start => FAR_OVER_NS,
+            Op::Isend | Op::Start | Op::Named(_) => FAR_OVER_NS,
             Op::Wait => BLIND_WAIT_NS,
             _ => i64::MAX,
         }
     }
 
-    /// Whether it can get an edge. Full buffers can hold up even the call that only starts a send.
+    /// Whether it can get an edge. Full buffers can hold up even the call that only starts a send,
+    /// and a library may do all of collective MPI-IO in the call that begins it.
     #[inline]
     pub fn may_wait(&self) -> bool {
         self.closes > 0 || self.end_ns - self.start_ns > self.usual_ns() && self.op != Op::Wait

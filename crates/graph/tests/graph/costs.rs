@@ -237,7 +237,7 @@ fn a_collective_gets_as_many_more_latencies_as_its_length_shows() {
 #[test]
 fn with_no_message_to_price_a_round_the_answer_says_how_many_there_may_be() {
     let (_, notes) = predict(with_sums(4, 5000, false), &with_sums(4, 9000, false), "latency=+4us");
-    assert!(notes.iter().any(|note| note.ends_with("allreduce, 2 to 4 times.")), "{notes:?}");
+    assert!(notes.iter().any(|note| note.contains("allreduce, 2 to 4 times")), "{notes:?}");
 }
 
 #[test]

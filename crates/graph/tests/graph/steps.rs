@@ -372,3 +372,44 @@ fn a_brief_loop_before_busier_phases_is_not_the_main_loop() {
     assert_eq!(job.found(), 1);
     assert_eq!(job.steps(StepChoice::Count(200)), 200);
 }
+
+#[test]
+fn a_rank_that_lags_after_a_stall_and_has_a_few_quick_steps_stays_in_its_group() {
+    let mut trace = TraceBuilder::new(3);
+    for (rank, step) in (0..3).flat_map(|rank| (1..=20).map(move |step| (rank, step))) {
+        let length_ns = match (rank, step) {
+            (2, 3) => 800 * MS,
+            (2, 7 | 16) => 4 * MS,
+            _ => 10 * MS,
+        };
+        trace.rank(rank).step(step).compute(length_ns);
+    }
+    assert_eq!(groups(&build_in_memory(&trace.finish()).unwrap()), [(3, 20)]);
+}
+
+#[test]
+fn workers_that_lose_the_same_number_of_turns_are_still_a_farm() {
+    let mut trace = TraceBuilder::new(7);
+    for turn in 0..40 {
+        for worker in (1..7).filter(|&worker| worker > 2 || turn < 20) {
+            let end_ns = (turn + 1) * MS + 10 * i64::from(worker);
+            trace.rank(worker).compute_until(end_ns).send(0, end_ns + 1).recv(0, end_ns + 5);
+            trace.rank(0).recv(worker, end_ns + 2).send(worker, end_ns + 3);
+        }
+    }
+    let graph = build_with_steps(&trace.finish(), StepChoice::Pattern).unwrap();
+    assert!(graph.report.steps_from.contains("task farm"), "{}", graph.report.steps_from);
+}
+
+#[test]
+fn a_rank_cut_off_early_in_a_found_step_leaves_only_whole_steps() {
+    let mut job = Job::new(3);
+    (0..15).for_each(|_| _ = job.work("work", MS).halo("halo").sum("sum"));
+    job.work("work", MS);
+    job.ranks = 2;
+    (0..15).for_each(|_| _ = job.halo("halo").sum("sum").work("work", MS));
+    let trace = job.trace.finish();
+    trace.begin(&TraceHeader { partial: true, ..trace.header() }).unwrap();
+    let graph = build_with_steps(&trace, StepChoice::Pattern).unwrap();
+    assert_eq!((groups(&graph), graph.report.unmatched), (vec![(3, 15)], 0));
+}
