@@ -132,4 +132,12 @@ fn print_counts(trials: &[Trial]) {
             errors.iter().filter(|&&error| error > 10.0).count(),
         );
     }
+    for (is_doubted, words) in [(true, "with a caveat"), (false, "without one")] {
+        let all = trials.iter().filter(|it| !it.oversleeps).flat_map(|it| &it.predictions);
+        let own = all.filter(|it| it.flag == "--network" && it.is_doubted == is_doubted);
+        let (misses, count) = (own.clone().filter(|it| it.is_miss()).count(), own.count());
+        if count > 0 {
+            println!("--network {words}: {count} predictions; {misses} off by over 10%");
+        }
+    }
 }

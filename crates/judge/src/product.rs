@@ -62,10 +62,13 @@ impl Product {
         self.ask(&["import", &file.path().to_string_lossy(), "--name", name])
     }
 
-    /// The change in a trace's total time that a scenario is said to make.
-    pub(crate) fn predict(&self, name: &str, scenario: &[String]) -> Result<i64> {
+    /// The change in a trace's total time that a scenario is said to make, and whether the answer
+    /// says that the trace cannot tell a cost.
+    pub(crate) fn predict(&self, name: &str, scenario: &[String]) -> Result<(i64, bool)> {
         let (run, _) = self.run(&[&["run".to_owned(), name.to_owned()], scenario].concat())?;
-        run["against_recording"]["total"]["change_ns"].as_i64().context("a run with no total")
+        let change_ns = run["against_recording"]["total"]["change_ns"].as_i64();
+        let is_doubted = run["notes"].to_string().contains("The trace cannot tell");
+        Ok((change_ns.context("a run with no total")?, is_doubted))
     }
 }
 

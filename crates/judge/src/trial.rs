@@ -33,6 +33,8 @@ pub struct Prediction {
     pub flag: String,
     pub predicted_ns: i64,
     pub true_ns: i64,
+    /// Whether the answer said that it rests on something that the trace cannot tell.
+    pub is_doubted: bool,
 }
 
 impl Prediction {
@@ -83,8 +85,13 @@ impl Trial {
         scenario: &[String],
         true_ns: i64,
     ) -> Result<()> {
-        let predicted_ns = product.predict(name, scenario)?;
-        self.predictions.push(Prediction { flag: scenario[0].clone(), predicted_ns, true_ns });
+        let (predicted_ns, is_doubted) = product.predict(name, scenario)?;
+        self.predictions.push(Prediction {
+            flag: scenario[0].clone(),
+            predicted_ns,
+            true_ns,
+            is_doubted,
+        });
         Ok(())
     }
 }
@@ -93,7 +100,7 @@ impl fmt::Display for Trial {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "seed {} {:?}: {}", self.seed, self.outcome, self.case)?;
         self.complaints.iter().try_for_each(|complaint| write!(f, "\n    {complaint}"))?;
-        for Prediction { flag, predicted_ns, true_ns } in
+        for Prediction { flag, predicted_ns, true_ns, .. } in
             self.predictions.iter().filter(|it| it.is_miss())
         {
             write!(
