@@ -85,3 +85,53 @@ summed in femtoseconds and rounded once. Doing only that in the generator left i
 25 ns for 25.6, so its phases take turns at rounding up. At most 1.05% is left: LogGP's uncharged first byte,
 and half a nanosecond an edge. Carrying the rest from edge to edge would remove the second, but then a
 cost would depend on the order of events.
+
+## Counting a collective's rounds
+
+`--network` missed by over 10% of the change on 47 of the judge's 99 programs. On 156 others, 62 missed:
+
+| Cause | Does the trace show it? |
+|---|---|
+| The collective crosses the network in every round, and the model only in log2 of the nodes | Yes, in its length, once messages have given L |
+| The job has only collectives, so L and G were defaults | L, but only for an assumed algorithm |
+| A sparse all-to-all was neither sampled nor given a handshake | Yes |
+| A slower network made the model switch to another algorithm, as no library would | It needs no evidence |
+| One size of message, so that G or L is a default | No |
+| Transfers hidden behind compute, which the change uncovers | No |
+
+| Option | Misses of 156 | Median error |
+|---|---|---|
+| One assumed algorithm | 62 | 3.5% |
+| Choose among four by the lengths of 8 or more calls; the other mends above | 36 | 0.7% |
+| **The same from any number of calls** | 29 | 0.3% |
+
+A job's one closing allreduce is often the only evidence there is, and a stall seldom happens to be within
+20% of another algorithm's time. Each of the 29 answers says that it rests on something the trace cannot tell, but
+so do 77 that were right.
+
+Two designs were argued against and not built. Counting rounds call by call would follow a tree's shape,
+but noise only adds time, so on a real machine every call would look flat; and links that depend on times
+cannot be shared by a loop's windows. A range for the answer needs two more passes with the least and the greatest
+reading, since the change is convex in the costs and one pass bounds it on one side only.
+
+A wrong guess: when L came from the collectives themselves, the better-fitting algorithm was at first called
+proven. Three rounds of 1.5 us and one of 3.6 us differ only by overheads, which were defaults too.
+
+## Real TCP
+
+The kernel here has no `netem`, so only bandwidth could be changed, with a token bucket on each of four network
+namespaces. For LAMMPS at 400 Mbit/s the fit gave 18.2 to 19.0 ns a byte, for a nominal 20, and the
+prediction for 200 Mbit/s was 7% too high in three rounds and 23% in nine, on an overloaded machine. The Fortran example's
+messages pass the bucket in one burst, G stays a default, and the run says so.
+
+It also showed a fault that no executor had. S came out as 28,272 for Open MPI's 65,536, since with an
+overhead of 10 us most eager sends happen to outlast their receive's post. Such sends now count only as far as
+they are commoner than among the sizes known to be eager. All nine recordings then gave 65,535.
+
+## What is left of FD4
+
+Of the 6.3%, 81% is the ghost exchange's wait-all and 13% block migration, and the health report now says so. The
+time from the last send to the end of that wait hardly depends on the call's own bytes: 177 ms for 7.9 MB with
+one rank a node, and 223 ms for 3.7 MB with eight. Ranks that share a node take in four times the bytes
+between them and need only a quarter longer, so the queue does not seem to be at the node's card, but in something that all share.
+Crowding by the call's own bytes cannot describe that, and what is left is its scatter.
