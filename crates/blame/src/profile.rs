@@ -4,12 +4,15 @@
 
 use std::ops::Range;
 
+use rayon::prelude::*;
 use ripplecast_tile::{Phase, RegionId, WindowId};
 use ripplecast_trace::{Op, RankId};
 use rustc_hash::FxHashMap;
 
 use crate::run::Sheet;
 use crate::{Result, Run};
+
+const SHEETS_AT_ONCE: usize = 8;
 
 /// Pieces that may stand for each other: their region, their op, and whether they are gaps.
 pub(crate) type Sort = (RegionId, Op, bool);
@@ -42,22 +45,29 @@ impl Profile {
     ) -> Result<Vec<Self>> {
         let (shard, track) = run.summary.place_of(rank);
         let mut profiles: Vec<_> = phases.iter().map(|_| Self::default()).collect();
-        let mut window = windows.start;
-        for (&phase, profile) in phases.iter().zip(&mut profiles) {
+        let (mut wanted, mut next) = (Vec::new(), windows.start);
+        for &phase in phases {
             let held = run.summary.windows_of(&(phase..=phase));
-            window = window.max(held.start);
-            while window < held.end.min(windows.end) {
-                let extent = run.extent(WindowId(window), rank)?;
-                if extent.as_ref().is_some_and(|own| own.contains(&phase)) {
-                    profile.add(&*run.sheet(WindowId(window), shard)?, track, phase);
+            wanted.extend((next.max(held.start)..held.end.min(windows.end)).map(WindowId));
+            next = next.max(held.end);
+        }
+        let read = |&window: &WindowId| {
+            let Some(extent) = run.extent(window, rank)? else { return Ok(None) };
+            let own = phases.partition_point(|phase| phase < extent.start())
+                ..phases.partition_point(|phase| phase <= extent.end());
+            let sheet = (!own.is_empty()).then(|| run.sheet(window, shard)).transpose()?;
+            Ok(Some((own, sheet, *extent.end())))
+        };
+        for batch in wanted.chunks(rayon::current_num_threads().min(SHEETS_AT_ONCE)) {
+            let batch = batch.par_iter().map(read).collect::<Result<Vec<_>>>()?;
+            for (own, sheet, last) in batch.into_iter().flatten() {
+                for (&phase, profile) in phases[own.clone()].iter().zip(&mut profiles[own]) {
+                    sheet.iter().for_each(|sheet| profile.add(sheet, track, phase));
                 }
-                // The next phase may begin in the window where this one ends.
-                if extent.is_some_and(|own| *own.end() > phase) {
-                    break;
+                if phases.last() < Some(&last) {
+                    return Ok(profiles);
                 }
-                window += 1;
             }
-            window = window.min(held.end.saturating_sub(1));
         }
         Ok(profiles)
     }

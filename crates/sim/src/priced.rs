@@ -29,9 +29,13 @@ pub struct Priced {
 impl Priced {
     /// In the model's first variant.
     pub fn new(model: &Model, shard: ShardId, tile: &Tile) -> Self {
-        let fractions = &mut vec![HALF; tile.tracks.len()];
-        let Lengths { gap_ns, residual_ns: mut body_ns, cost_ns } =
-            Pricing::new(model, &model.variants[0], shard, tile, fractions).lengths;
+        let (rules, fractions) = (&model.variants[0], &mut vec![HALF; tile.tracks.len()]);
+        let is_as_recorded = model.has_only_rules()
+            && rules.in_shard(shard).all(|(_, rule)| matches!(rule.change, Change::Jitter { .. }));
+        let Lengths { gap_ns, residual_ns: mut body_ns, cost_ns } = match is_as_recorded {
+            true => Lengths::of(tile),
+            false => Pricing::new(model, rules, shard, tile, fractions).lengths,
+        };
         let mut costs = cost_ns.iter();
         for (entry, body_ns) in body_ns.iter_mut().enumerate() {
             let own = costs.by_ref().take(tile.action_of(entry).edges as usize);
