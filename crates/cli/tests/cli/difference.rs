@@ -41,7 +41,7 @@ fn a_local_change_reads_few_tiles_and_gives_the_dense_runs_answers_through_a_cra
     let site = Site::cluster(3);
     site.json("generate ocean --name sea --ranks 4096 --steps 12 --seed 3");
     // This protocol reads the whole of every tile.
-    let graph_bytes = int(&site.json("run sea --protocol ordered")["effort"]["tile_bytes"]);
+    let graph_bytes = int(&site.json("run sea --costs model")["effort"]["tile_bytes"]);
     for (scenario, part) in
         [("sea --jitter node=17,share=2%", 6), ("sea --slow-compute rank=600,by=-30%", 25)]
     {
