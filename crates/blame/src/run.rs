@@ -2,6 +2,7 @@
 //!
 //! A cache only saves time. No answer depends on what is in it.
 
+use std::any::Any;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -39,11 +40,19 @@ impl Sheet {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Part {
+    /// With what was taken out of it.
+    View(Vec<Removal>),
+    Sheet(ShardId),
+}
+
+type Kept = Arc<dyn Any + Send + Sync>;
+
 /// Recently used windows and tiles, of any number of runs.
 pub struct Cache {
-    /// By run, window, and what was taken out of it.
-    views: Memo<(u64, WindowId, Vec<Removal>), View>,
-    sheets: Memo<(u64, WindowId, ShardId), Sheet>,
+    /// By run and window. Views and sheets share their room, since a question needs mostly one kind.
+    parts: Memo<(u64, WindowId, Part), Kept>,
     /// For each track of a tile.
     extents: Memo<(u64, WindowId, ShardId), Vec<Extent>>,
     surveys: Memo<u64, Survey>,
@@ -52,8 +61,7 @@ pub struct Cache {
 impl Cache {
     pub fn new(limit_bytes: usize) -> Self {
         Self {
-            views: Memo::new(limit_bytes / 32 * 27),
-            sheets: Memo::new(limit_bytes / 8),
+            parts: Memo::new(limit_bytes / 32 * 31),
             extents: Memo::new(limit_bytes / 32),
             surveys: Memo::new(SURVEY_BYTES),
         }
@@ -96,13 +104,25 @@ impl Run {
         Self { abandoned, ..self }
     }
 
+    /// `make` gives it with its size in bytes.
+    fn kept<T: Send + Sync + 'static>(
+        &self,
+        window: WindowId,
+        part: Part,
+        make: impl FnOnce() -> Result<(T, usize)>,
+    ) -> Result<Arc<T>> {
+        let make = || make().map(|(own, bytes)| (Arc::new(own) as Kept, bytes));
+        let kept = self.cache.parts.get(&(self.key, window, part), make)?;
+        Ok(Kept::clone(&kept).downcast().expect("a part has one type"))
+    }
+
     pub(crate) fn view(&self, window: WindowId) -> Result<Arc<View>> {
         self.view_without(window, &[])
     }
 
     /// A window in a run where some work, none of it before the window, is shorter.
     pub(crate) fn view_without(&self, window: WindowId, removed: &[Removal]) -> Result<Arc<View>> {
-        self.cache.views.get(&(self.key, window, removed.to_vec()), || {
+        self.kept(window, Part::View(removed.to_vec()), || {
             let mut walk = self.walk_without(window, removed)?;
             let view = self.step_in_detail(&mut walk)?.0;
             if removed.is_empty() {
@@ -115,21 +135,21 @@ impl Run {
 
     /// How many events of windows may be made ready for [`Self::view`] at once.
     pub(crate) fn prefetch_events(&self) -> u64 {
-        self.cache.views.limit_bytes() as u64 / DETAIL_BYTES_PER_EVENT / 2
+        self.cache.parts.limit_bytes() as u64 / DETAIL_BYTES_PER_EVENT / 2
     }
 
     /// Makes windows ready for [`Self::view`], side by side.
     pub(crate) fn prefetch(&self, windows: &[Range<u32>]) -> Result<()> {
-        let key = |window| (self.key, WindowId(window), Vec::new());
+        let key = |window| (self.key, WindowId(window), Part::View(Vec::new()));
         let pieces = windows.iter().flat_map(|own| self.replayer.pieces(own.clone(), 0));
         // No entry is locked meanwhile: its thread might take up work that waits for it.
         Vec::from_iter(pieces).into_par_iter().with_max_len(1).try_for_each(|piece| {
-            for window in piece.filter(|&window| self.cache.views.peek(&key(window)).is_none()) {
+            for window in piece.filter(|&window| self.cache.parts.peek(&key(window)).is_none()) {
                 let mut walk = self.walk(WindowId(window))?;
                 let view = self.step_in_detail(&mut walk)?.0;
                 self.remember(&walk);
                 let bytes = view.bytes();
-                self.cache.views.get(&key(window), || Ok::<_, BlameError>((view, bytes)))?;
+                self.kept(WindowId(window), Part::View(Vec::new()), || Ok((view, bytes)))?;
             }
             Ok(())
         })
@@ -141,7 +161,7 @@ impl Run {
     }
 
     pub(crate) fn sheet(&self, window: WindowId, shard: ShardId) -> Result<Arc<Sheet>> {
-        self.cache.sheets.get(&(self.key, window, shard), || {
+        self.kept(window, Part::Sheet(shard), || {
             let sheet = self.read_sheet(window, shard)?;
             let bytes = (sheet.tile.entries() + sheet.tile.tracks.len()) * SHEET_BYTES_PER_ENTRY
                 + size_of_val(&*sheet.tile.carry);

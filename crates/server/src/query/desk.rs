@@ -33,6 +33,7 @@ const QUICK_EVENTS: u64 = 32_000_000;
 const THREAD_EVENTS: u64 = 100_000;
 /// However small the windows are, a few more pay for reading the tiles of many.
 const SWEEP_THREAD_EVENTS: u64 = 500_000;
+const MOST_SWEEP_THREADS: u64 = 16;
 /// Room for one of the largest windows with and without a stall, and for some tiles.
 const CACHE_BYTES: u64 = 672 * MIB;
 /// How long a question waits for other work's memory, before its client is sent elsewhere.
@@ -159,7 +160,7 @@ impl Opened {
         let plan = &self.summary.plan;
         let window_events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
         let window_bytes = window_events * DETAIL_BYTES_PER_EVENT;
-        let sweeping = (plan.events() / SWEEP_THREAD_EVENTS) as usize;
+        let sweeping = (plan.events() / SWEEP_THREAD_EVENTS).min(MOST_SWEEP_THREADS) as usize;
         let threads =
             |most: usize| ((window_events / THREAD_EVENTS) as usize).max(sweeping).min(most).max(1);
         let (all, half) =
