@@ -107,7 +107,10 @@ impl Rhythm {
         let blocks: Vec<_> = (0..values.len().div_ceil(BLOCK)).map(around).collect();
         let mark = |(step, &value_ns): (usize, &i64)| {
             let over = |norm: Norm, ns: i64| {
-                ns - norm.usual_ns >= norm.scatter_ns.max(floor_ns(step, norm.usual_ns))
+                // What this step would have taken is known only to within the scatter.
+                let floor_ns = floor_ns(step, norm.usual_ns);
+                ns - norm.usual_ns
+                    >= norm.scatter_ns.max(floor_ns - (floor_ns / 10).min(norm.scatter_ns))
             };
             // The steps around follow a drift, but must not make a lasting slowdown the usual thing.
             let near = blocks[step / BLOCK];

@@ -43,6 +43,8 @@ pub(crate) struct Load {
     /// The largest excess in one region, and that region.
     worst: (i64, RegionId),
     total_ns: i64,
+    /// Its most time in a region that no peer has, and that region.
+    alone: (i64, RegionId),
     /// Its time in its largest region, and the middle total of the ranks that have that region.
     main: (i64, i64),
 }
@@ -80,7 +82,11 @@ pub(super) fn compare(mut cells: Vec<Cell>, samples: usize, same_work: bool) -> 
     for alike in cells.chunk_by(|a, b| key(a) == key(b)) {
         let pace_ns = match alike {
             [Cell { role: OFF_CPU, .. }, ..] => 0,
-            [_] => continue,
+            [alone] => {
+                let own = &mut loads.get_mut(&alone.rank).expect("it has a total")[alone.sample];
+                own.alone = own.alone.max((alone.own_ns, alone.region));
+                continue;
+            }
             [a, b] if a.pace_ns.max(b.pace_ns) > OTHER_JOB * a.pace_ns.min(b.pace_ns) => continue,
             [a, b] => a.pace_ns.min(b.pace_ns),
             _ => middle(alike.iter().map(|cell| cell.pace_ns)),
@@ -95,6 +101,16 @@ pub(super) fn compare(mut cells: Vec<Cell>, samples: usize, same_work: bool) -> 
             own.worst = own.worst.max((cell.own_ns - peers_ns, cell.region));
             if cell.role != OFF_CPU {
                 own.main = own.main.max((cell.own_ns, total_ns.unwrap_or(0)));
+            }
+        }
+    }
+    // A rank whose work is like no other's is still slow if it has more than any others do.
+    for sample in (0..samples).filter(|_| same_work) {
+        let others_ns = loads.values().map(|own| own[sample].main.1).max().unwrap_or(0);
+        for own in loads.values_mut().map(|own| &mut own[sample]) {
+            if own.total_ns > others_ns && others_ns > 0 && 2 * own.alone.0 > own.total_ns {
+                (own.peers_ns, own.excess_ns) = (others_ns, own.total_ns - others_ns);
+                (own.worst, own.main) = (own.alone, (0, others_ns));
             }
         }
     }

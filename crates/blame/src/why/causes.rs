@@ -264,19 +264,21 @@ impl Search<'_> {
     /// gives the time back, or a rank that is always slow.
     fn earlier_delays(&mut self) -> Result<Option<Cause>> {
         let lost_ns = self.target.lost_ns();
-        let long = self.tried.iter().filter(|own| !own.undecided && 2 * own.excess_ns() >= lost_ns);
-        let ranks: BTreeSet<_> = long
-            .clone()
-            .flat_map(|own| own.own().chain(&own.companions).map(Suspect::rank))
-            .collect();
-        if let Some(Finding { main, .. }) = long.max_by_key(|own| own.main.piece.end_ns) {
-            let cause = self.run.cause(CauseKind::SeveralDelays, main.rank(), main.region, lost_ns);
-            return Ok(Some(Cause { ranks: ranks.len() as u32, ..cause }));
-        }
         let slow = self.run.always_slow(false)?;
         let earlier = if slow.is_empty() { BTreeSet::new() } else { self.ranks_before()? };
         let slow = slow.into_iter().find(|own| earlier.contains(&own.rank));
-        Ok(slow.map(|own| Cause { ranks: 1, excess_ns: Nanos(lost_ns), ..own }))
+        let long = self.tried.iter().filter(|own| !own.undecided && 2 * own.excess_ns() >= lost_ns);
+        let ranks = long.clone().flat_map(|own| own.own().chain(&own.companions));
+        let ranks = ranks.map(Suspect::rank).collect::<BTreeSet<_>>().len() as u32;
+        let latest = long.max_by_key(|own| own.main.piece.end_ns);
+        let is_enough = slow.as_ref().is_some_and(|own| 2 * own.excess_ns.0 >= lost_ns);
+        Ok(match latest.filter(|_| !is_enough) {
+            Some(Finding { main, .. }) => Some(Cause {
+                ranks,
+                ..self.run.cause(CauseKind::SeveralDelays, main.rank(), main.region, lost_ns)
+            }),
+            None => slow.map(|own| Cause { ranks: 1, excess_ns: Nanos(lost_ns), ..own }),
+        })
     }
 
     /// Why a region has more of the path than in the `model` step.

@@ -12,7 +12,7 @@ use super::suspect::{Finding, Suspect};
 use super::target::Target;
 use crate::answer::{OriginKind, Why};
 use crate::path::Piece;
-use crate::survey::LongPiece;
+use crate::survey::{LEAST_STEPS, LongPiece};
 use crate::{Result, Run};
 
 /// A piece that took at least twice as long as it should have, with the step that it ended in.
@@ -131,7 +131,10 @@ impl Search<'_> {
         // A server's long call that no rank with steps waits for has cost nothing.
         let is_asked = self.run.summary.group().phases().contains(&piece.phase);
         let matters = |own: &Suspect| own.kind != OriginKind::Transfer || is_asked;
-        let found = self.suspect(piece)?;
+        let by_survey = || Suspect::of(piece, OriginKind::Compute, long.excess_ns, None);
+        // Ranks that fell out of the steps together are each other's only peers in the history.
+        let has_no_steps = self.run.summary.plan.group_of(piece.rank()).steps.len() < LEAST_STEPS;
+        let found = self.suspect(piece)?.or((long.taken_over && has_no_steps).then(by_survey));
         Ok(found
             .filter(matters)
             .map(|own| Suspect::of(piece, own.kind, own.excess_ns.min(long.excess_ns), None)))
