@@ -17,7 +17,7 @@ pub fn usual(lengths: &[i64], catching_up: &[bool], longest_waits: Option<&[i64]
     let in_a_row = lows.windows(2).filter(|pair| pair[0] + 1 == pair[1]).count();
     // A wave can outlive its step, so that ranks wait as long in the steps that are not late.
     let waited = 3 * (wait_ns(&others) - wait_ns(&lows)).max(wait_ns(&others) * 4 / 9) >= gap_ns;
-    let lost = waited || 3 * in_a_row >= 2 * lows.len();
+    let lost = waited || 3 * in_a_row >= 2 * lows.len().saturating_sub(1).max(2);
     if lost { low } else { middle }
 }
 

@@ -42,7 +42,7 @@ fn ranks(named: impl Iterator<Item = RankId>, all: u32) -> String {
 pub(crate) fn answer(why: &Why) -> String {
     let (duration, usual) = (time(why.duration_ns), time(why.usual_ns));
     let subject = match (why.rank, why.verdict) {
-        (Some(rank), _) if why.duration_ns.0 == 0 => {
+        (Some(rank), Verdict::Healthy) if why.duration_ns.0 == 0 => {
             return format!("Rank {rank} waited for nobody in step {}.", why.step);
         }
         (Some(rank), _) => format!("Rank {rank} waited {duration} in step {}", why.step),

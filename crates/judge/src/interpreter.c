@@ -1,8 +1,9 @@
 /* Runs a generated program under a real MPI: interpreter LISTING. real.rs writes the listing.
  *
  * A message is four numbers: the peer's world rank, the tag, the communicator and the bytes.
- * It prints "stall_ns N" for the start of each stall, counted from the end of MPI_Init, and
- * "elapsed_ns N" for the longest time that any rank took. */
+ * It prints "stall_ns N" for the start of each stall, counted from the end of MPI_Init,
+ * "elapsed_ns N" for the longest time that any rank took, and "longest_call NS STEP RANK" for each
+ * rank's longest call in a step. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -191,21 +192,26 @@ int main(int argc, char **argv) {
     }
     MPI_Barrier(MPI_COMM_WORLD);
 
-    long began_ns = now_ns(), longest_ns;
+    long began_ns = now_ns(), longest_ns, step = -1, call_ns = 0, call_step = -1;
     const char *open = NULL;
     for (line = code; line < code + length; line++) {
         int control = IS("step") || IS("skip") || IS("back");
         if (marks && open && (control || strcmp(open, line->region))) MPI_Pcontrol(7005), open = NULL;
         if (marks && !open && !control) MPI_Pcontrol(7004, open = line->region);
+        if (IS("step")) step = line->n[0];
+        long start_ns = now_ns();
         if (IS("step") && marks) line->n[0] < 0 ? MPI_Pcontrol(7003) : MPI_Pcontrol(7002, (int)line->n[0]);
         else if (IS("skip")) line += last.MPI_TAG == line->n[0] ? line->n[1] : 0;
         else if (IS("back")) line -= line->n[0] + 1;
         else call(line);
+        if (!control && !IS("compute") && step >= 0 && now_ns() - start_ns > call_ns)
+            call_ns = now_ns() - start_ns, call_step = step;
     }
     long own_ns = now_ns() - began_ns;
     if (open) MPI_Pcontrol(7005);
 
     MPI_Reduce(&own_ns, &longest_ns, 1, MPI_LONG, MPI_MAX, 0, MPI_COMM_WORLD);
+    printf("longest_call %ld %ld %d\n", call_ns, call_step, rank), fflush(stdout);
     if (rank == 0) printf("elapsed_ns %ld\n", longest_ns);
     for (Comm *c = comms; c < comms + communicators; c++) {
         if (c->fences) MPI_Win_free(&c->window);

@@ -225,6 +225,16 @@ pub fn real_listing(seed: u64, case: &Case, disturbed: bool) -> String {
     listing(&case.program, case.fault.as_ref().filter(|_| disturbed), is_marked(seed))
 }
 
+/// The step and rank of the longest call that the interpreter timed in a step.
+fn longest_call(printed: &str) -> Option<(u32, u32)> {
+    let call = |line: &str| {
+        let mut numbers = line.strip_prefix("longest_call ")?.split(' ').map(str::parse::<u64>);
+        let mut next = || numbers.next()?.ok();
+        Some((next()?, (next()? as u32, next()? as u32)))
+    };
+    printed.lines().filter_map(call).max().map(|(_, wait)| wait)
+}
+
 /// The program under a real MPI and `ripplecast record`.
 pub fn real(product: &Product, interpreter: &Interpreter, seed: u64) -> Trial {
     let (case, marked) = (Case::real(seed), is_marked(seed));
@@ -245,6 +255,10 @@ pub fn real(product: &Product, interpreter: &Interpreter, seed: u64) -> Trial {
         let printed = record(disturbed, true)?;
         let mut truth = case.truth(marked);
         truth.noisy = true;
+        // A real MPI buffers otherwise than the executor, so other ranks may be the ones that wait.
+        if truth.wait.is_some() {
+            truth.wait = Some(longest_call(&printed).context("no call printed")?);
+        }
         if !matches!(truth.ask, Ask::Steps(_)) {
             truth.ask = match *fault {
                 Fault::Stall { extra_ns, .. } => {

@@ -37,8 +37,13 @@ pub(crate) struct LongPiece {
     pub gap: bool,
     /// Whether its rank did so many fewer of them than its peers that they made up for it.
     pub taken_over: bool,
+    /// Whether it is work that all ranks repeat evenly, and lies just outside the steps that were found.
+    pub outside: bool,
     pub excess_ns: i64,
 }
+
+/// A piece's length and place, and whether that is in a step.
+type Long = (i64, Place, bool);
 
 /// One rank's pieces of one sort.
 struct Repeats {
@@ -51,7 +56,7 @@ struct Repeats {
     /// What nine in ten stay within.
     common_ns: i64,
     /// Those that are long enough to matter, longest first.
-    long: Vec<(i64, Place)>,
+    long: Vec<Long>,
 }
 
 impl Run {
@@ -81,7 +86,7 @@ impl Run {
         let repeats: Vec<_> = repeats.into_iter().flatten().collect();
         let calls: FxHashMap<_, _> = repeats.iter().map(|own| (own.rank, own.calls)).collect();
         let mut long = long_pieces(repeats, least_ns);
-        long.retain(|piece| piece.taken_over || has_few_steps(piece.place.rank));
+        long.retain(|piece| piece.taken_over || piece.outside || has_few_steps(piece.place.rank));
         long.sort_by_key(|piece| (Reverse(piece.excess_ns), piece.place, piece.gap));
         long.truncate(MAX_LONG_PIECES);
 
@@ -123,14 +128,20 @@ impl Run {
     ) -> Result<(Vec<Repeats>, Vec<Cell>)> {
         let ranks = &self.summary.plan.shards[shard.index()].ranks;
         // For each track and sort: the lengths, and where the long ones are.
-        let mut tracks =
-            vec![FxHashMap::<Sort, (Vec<i64>, Vec<(i64, Place)>)>::default(); ranks.len()];
+        let mut tracks = vec![FxHashMap::<Sort, (Vec<i64>, Vec<Long>)>::default(); ranks.len()];
         for window in windows.iter().copied().map(WindowId) {
             let sheet = self.read_sheet(window, shard)?;
-            for ((&rank, sorts), (_, entries)) in
+            for ((&rank, sorts), (spans, entries)) in
                 ranks.iter().zip(&mut tracks).zip(sheet.tile.track_spans())
             {
-                for entry in entries {
+                let group = self.summary.plan.group_of(rank);
+                let in_steps = spans.iter().flat_map(|span| {
+                    std::iter::repeat_n(
+                        group.step_index(span.phase).is_some(),
+                        span.entries as usize,
+                    )
+                });
+                for (entry, in_step) in entries.zip(in_steps) {
                     let (action, priced) = (sheet.tile.action_of(entry), &sheet.priced);
                     let gap = Some((true, priced.gap_ns[entry])).filter(|&(_, ns)| ns > 0);
                     let body = (action.events > 0).then_some((false, priced.body_ns[entry]));
@@ -139,7 +150,7 @@ impl Run {
                             sorts.entry((action.region, action.op, gap)).or_default();
                         lengths.push(length_ns);
                         if length_ns >= least_ns {
-                            long.push((length_ns, Place { window, rank, entry }));
+                            long.push((length_ns, Place { window, rank, entry }, in_step));
                         }
                     }
                 }
@@ -167,7 +178,7 @@ impl Run {
                 }
                 let norm = Norm::of(&lengths).unwrap_or_default();
                 let common_ns = *lengths.select_nth_unstable((count - 1) * 9 / 10).1;
-                long.sort_by_key(|&(length_ns, place)| (Reverse(length_ns), place));
+                long.sort_by_key(|&(length_ns, place, _)| (Reverse(length_ns), place));
                 long.truncate(MAX_LONG_PIECES);
                 repeats.push(Repeats { calls, sort, rank, count, norm, common_ns, long });
             }
@@ -207,7 +218,8 @@ fn long_pieces(mut repeats: Vec<Repeats>, least_ns: i64) -> Vec<LongPiece> {
                 if is_even && count >= LEAST_REPEATS as i64 { usual_ns / 2 } else { usual_ns };
             let limit_ns = usual_ns + over_ns.max(repeated.scatter_ns).max(least_ns);
             found.extend(own.long.iter().filter(|long| long.0 >= limit_ns).map(
-                |&(length_ns, place)| LongPiece {
+                |&(length_ns, place, in_step)| LongPiece {
+                    outside: !in_step && is_even && own.count >= LEAST_REPEATS,
                     place,
                     gap: own.sort.2,
                     taken_over: is_work

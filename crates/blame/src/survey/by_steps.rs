@@ -135,7 +135,7 @@ fn call_bit(op: Op) -> u64 {
 }
 
 /// A root or the end of a pipeline makes other calls than the rest, but does the same work as
-/// those whose calls are most like its own. So do ranks that only leave some calls out.
+/// those whose calls are most like its own. So do ranks that only leave out or add some calls.
 fn merge_small_roles(cells: &mut [Cell]) {
     let mut sizes = BTreeMap::<_, BTreeMap<u64, usize>>::new();
     for cell in cells.iter().filter(|cell| cell.role != OFF_CPU) {
@@ -147,7 +147,9 @@ fn merge_small_roles(cells: &mut [Cell]) {
         let takes_in = |&(&role, &larger): &(&u64, &usize)| match size < LEAST_ROLE_RANKS {
             true => larger >= LEAST_ROLE_RANKS,
             false => {
-                larger > size && role | cell.role == role && (role ^ cell.role) >> CALL_BITS == 0
+                larger > size
+                    && [role, cell.role].contains(&(role | cell.role))
+                    && (role ^ cell.role) >> CALL_BITS == 0
             }
         };
         let nearest = (roles.iter().filter(takes_in))

@@ -43,6 +43,7 @@ pub(crate) struct Load {
     /// The largest excess in one region, and that region.
     worst: (i64, RegionId),
     total_ns: i64,
+    was_off_cpu: bool,
     /// Its most time in a region that no peer has, and that region.
     alone: (i64, RegionId),
     /// Its time in its largest region, and the middle total of the ranks that have that region.
@@ -99,6 +100,7 @@ pub(super) fn compare(mut cells: Vec<Cell>, samples: usize, same_work: bool) -> 
             own.peers_ns += peers_ns;
             own.excess_ns += cell.own_ns - peers_ns;
             own.worst = own.worst.max((cell.own_ns - peers_ns, cell.region));
+            own.was_off_cpu |= cell.role == OFF_CPU;
             if cell.role != OFF_CPU {
                 own.main = own.main.max((cell.own_ns, total_ns.unwrap_or(0)));
             }
@@ -133,14 +135,18 @@ struct Standing {
     /// Its lower quartile, and the median distance from its median.
     low: i64,
     swing: i64,
-    /// What it loses a step on average in the second best quarter of the run.
+    /// What it loses a step on average in three quarters of the run, at least.
     often_ns: i64,
+    /// Whether it was off its processor in three quarters of the run.
+    is_throttled: bool,
 }
 
 impl Standing {
     fn of(rank: RankId, mut loads: Vec<Load>, samples_a_step: f64) -> Self {
         let samples = loads.len();
         let quarters = (0..4).map(|part| &loads[part * samples / 4..(part + 1) * samples / 4]);
+        let off = quarters.clone().filter(|own| own.iter().any(|load| load.was_off_cpu));
+        let is_throttled = off.count() >= 3;
         let often_ns = median(quarters.map(|own| mean(own.iter().map(|load| load.excess_ns))));
         loads.sort_by_key(Load::share);
         let (low, middle) = (loads[(samples - 1) / 4], loads[(samples - 1) / 2]);
@@ -158,7 +164,15 @@ impl Standing {
         let a_step = |ns: i64| (ns as f64 * samples_a_step) as i64;
         let excess_ns = a_step(mean(inner.iter().map(|load| load.excess_ns)));
         let own = SlowRank { rank, region: middle.worst.1, excess_ns, steady: true };
-        Self { own, share, error, low: low.share(), swing, often_ns: a_step(often_ns.unwrap_or(0)) }
+        Self {
+            own,
+            is_throttled,
+            share,
+            error,
+            low: low.share(),
+            swing,
+            often_ns: a_step(often_ns.unwrap_or(0)),
+        }
     }
 }
 
@@ -175,7 +189,8 @@ fn mean(values: impl ExactSizeIterator<Item = i64>) -> i64 {
 }
 
 /// The ranks that are slow in three samples of four, and lose 1% of a step by it, slowest first.
-/// Ranks that lose more than those, in bursts all through the run, come before them.
+/// Ranks that lose more than those, in bursts all through the run, come before them, and a
+/// rank that loses a quarter of a step so while it is throttled counts even if there are none.
 /// A step is worth `samples_a_step` samples.
 pub(super) fn slow(loads: Loads, samples_a_step: f64, step_ns: i64) -> Vec<SlowRank> {
     let ranks: Vec<_> =
@@ -197,7 +212,11 @@ pub(super) fn slow(loads: Loads, samples_a_step: f64, step_ns: i64) -> Vec<SlowR
             && it.own.excess_ns > step_ns / 100
     };
     let most_ns = ranks.iter().filter(|it| is_steady(it)).map(|it| it.own.excess_ns).max();
-    let listed = |it: &Standing| match most_ns.is_some_and(|ns| it.often_ns > ns + ns / 4) {
+    let leads = |it: &Standing| {
+        let outweighs = most_ns.map(|ns| it.often_ns > ns + ns / 4);
+        outweighs.unwrap_or(it.is_throttled && it.often_ns > step_ns / 4)
+    };
+    let listed = |it: &Standing| match leads(it) {
         true => Some(SlowRank { excess_ns: it.often_ns, steady: is_steady(it), ..it.own }),
         false => is_steady(it).then_some(it.own),
     };

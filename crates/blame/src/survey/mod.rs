@@ -83,6 +83,7 @@ impl Run {
             place,
             gap: false,
             taken_over: false,
+            outside: false,
             excess_ns,
         }))
     }

@@ -127,9 +127,11 @@ impl Search<'_> {
                 (own.rank, own.ranks) == (cause.rank, 1) && 4 * own.excess_ns.0 >= target.lost_ns()
             }),
         };
-        let is_outweighed = slow.first().is_some_and(|own| own.excess_ns.0 >= 2 * target.lost_ns());
-        let slight = summary.lengths.is_faint(target.step)
-            && (is_outweighed || !why.is_mostly(CauseKind::SlowTransfers));
+        // What costs most leads, and that may be a slow rank in a step that lost a little more.
+        let is_outweighed = slow.first().is_some_and(|own| own.excess_ns.0 >= target.lost_ns())
+            && HOLDS_PARTS * target.lost_ns() < target.usual_ns;
+        let slight = is_outweighed
+            || summary.lengths.is_faint(target.step) && !why.is_mostly(CauseKind::SlowTransfers);
         let lost = unusual && !slight && !why.is_mostly(CauseKind::MoreWork);
         if (lost || target.wait.is_some()) && !slow.iter().any(is_awaited) {
             slow.clear();
@@ -345,16 +347,23 @@ impl Search<'_> {
         phases.extend(usual.into_iter().take(SHORTER_KINDS).map(|step| group.phase_at(step)));
         let large = own.values().filter(|share| 2. * share.time_ns >= target.lost_ns() as f64);
         let pieces: Vec<_> = large.filter_map(|share| share.main_piece(&group.phases())).collect();
-        'phases: for &phase in &phases {
+        // Best is one with the same amount of it, so that only the loss is left.
+        let mut fitting = None;
+        for &phase in &phases {
+            let is_shorter = 2 * lengths.excess_ns(summary.step_index(phase)) < target.lost_ns();
+            let (mut has_all, mut is_same) = (true, is_shorter);
             for piece in pieces.iter().take(MAX_CAUSES) {
-                let profile = self.history.profile(piece.rank(), phase, piece.place.window)?;
-                if profile.events_in(piece.region) == 0 {
-                    continue 'phases;
-                }
+                let (rank, window) = (piece.rank(), piece.place.window);
+                let was = self.history.profile(rank, phase, window)?.events_in(piece.region);
+                let now = self.history.profile(rank, piece.phase, window)?.events_in(piece.region);
+                (has_all, is_same) = (has_all && (was > 0 || now == 0), is_same && was == now);
             }
-            return Ok(Some(phase));
+            if is_same {
+                return Ok(Some(phase));
+            }
+            fitting = fitting.or(has_all.then_some(phase));
         }
-        Ok(phases.first().copied())
+        Ok(fitting.or(phases.first().copied()))
     }
 
     fn makeup(&mut self, legs: &[Leg]) -> Result<Makeup> {

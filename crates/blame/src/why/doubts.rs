@@ -25,17 +25,17 @@ impl Run {
     /// Notes a call of the rank asked about that took longer than its longest wait did.
     pub(super) fn note_own_calls(&self, why: &mut Why, phase: Phase, rank: RankId) -> Result<()> {
         let first = WindowId(self.summary.windows_of(&(phase..=phase)).start);
-        let own = History::new(self).profile(rank, phase, first)?;
+        let mut history = History::new(self);
+        let own = history.profile(rank, phase, first)?;
         let calls = own.sorts.iter().filter(|((_, op, gap), _)| !gap && *op != Op::Compute);
-        let longest = calls.map(|(&(_, op, _), alike)| (alike.longest_ns, op)).max();
+        let longest = calls.map(|(&sort, alike)| (alike.longest_ns, sort)).max();
         let usual_ns = self.summary.lengths.usual_ns(self.summary.step_index(phase));
         let least_ns = why.duration_ns.0.max(notable_ns(usual_ns));
-        if let Some((length_ns, op)) = longest.filter(|&(length_ns, _)| length_ns > least_ns) {
-            let (lengths, step) = (&self.summary.lengths, self.summary.step_index(phase));
-            if why.verdict == Verdict::Healthy
-                && lengths.is_long(step)
-                && 2 * length_ns >= lengths.excess_ns(step)
-            {
+        if let Some((length_ns, sort @ (_, op, _))) = longest.filter(|&(ns, _)| ns > least_ns) {
+            let model = history.model(rank, phase, first)?;
+            let is_unusual =
+                model.sorts.get(&sort).is_some_and(|own| 2 * own.longest_ns < length_ns);
+            if why.verdict == Verdict::Healthy && is_unusual {
                 why.verdict = Verdict::Undecided;
             }
             why.notes.push(format!(

@@ -88,6 +88,9 @@ impl Run {
             found =
                 search.answer(target.own_lost_ns - serial.map(|own| own.excess_ns.0).sum::<i64>());
         }
+        if found.is_none() && !target.unusual && target.wait.is_none() {
+            found = search.rare_overrun()?;
+        }
         let mut recurrence = None;
         if let Some(finding) = &found {
             recurrence = search.recurrence(finding)?;
@@ -118,6 +121,14 @@ impl Run {
             found = search.off_the_path(found.as_ref().map_or(0, Finding::excess_ns))?.or(found);
         }
 
+        if let Some(finding) = found.as_mut().filter(|own| own.undecided) {
+            let is_rival = |own: &&Finding| {
+                own.main.kind != OriginKind::Transfer && 2 * own.excess_ns() >= finding.excess_ns()
+            };
+            let rivals: Vec<_> =
+                search.tried.iter().filter(is_rival).map(|own| own.main.rank()).collect();
+            finding.nearby.extend(rivals);
+        }
         if let Some(finding) = &found {
             why.causes.clear();
             self.name(why, finding);

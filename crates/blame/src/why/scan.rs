@@ -103,23 +103,25 @@ impl Run {
 }
 
 impl Search<'_> {
-    /// A stall of over twice `known_ns` during the step that held nobody up, because other ranks did
-    /// its rank's work.
+    /// A stall of over twice `known_ns` during the step that its length does not show: other ranks
+    /// did its rank's work, or it lies in none of its rank's steps.
     pub fn off_the_path(&mut self, known_ns: i64) -> Result<Option<Finding>> {
         let survey = self.run.survey()?;
-        for long in
-            survey.long.iter().filter(|long| long.taken_over && long.excess_ns > 2 * known_ns)
+        for long in survey
+            .long
+            .iter()
+            .filter(|long| (long.taken_over || long.outside) && long.excess_ns > 2 * known_ns)
         {
             let (piece, span_ns) = (self.run.piece(long)?, &self.target.span_ns);
             let shorter_ns = piece.length_ns().min(self.target.duration_ns());
             if 2 * piece.within_ns(span_ns) > shorter_ns
                 && let Some(suspect) = self.long_suspect(long, &piece)?
             {
-                self.notes.push(format!(
+                self.notes.extend(long.taken_over.then(|| format!(
                     "Other ranks did more of the work while rank {} stalled. A replay keeps who did \
                      what, so the real job would gain more from the stall's removal than it does.",
                     piece.rank()
-                ));
+                )));
                 return self.weigh_alone(suspect).map(Some);
             }
         }
@@ -134,7 +136,9 @@ impl Search<'_> {
         let by_survey = || Suspect::of(piece, OriginKind::Compute, long.excess_ns, None);
         // Ranks that fell out of the steps together are each other's only peers in the history.
         let has_no_steps = self.run.summary.plan.group_of(piece.rank()).steps.len() < LEAST_STEPS;
-        let found = self.suspect(piece)?.or((long.taken_over && has_no_steps).then(by_survey));
+        let found = self
+            .suspect(piece)?
+            .or((long.taken_over && has_no_steps || long.outside).then(by_survey));
         Ok(found
             .filter(matters)
             .map(|own| Suspect::of(piece, own.kind, own.excess_ns.min(long.excess_ns), None)))

@@ -16,6 +16,7 @@ use super::target::{LARGE_EVENTS, Target};
 use super::trial;
 use crate::answer::OriginKind;
 use crate::history::History;
+use crate::norm::median;
 use crate::path::{Leg, Path, Piece};
 use crate::rhythm::FEW_STEPS;
 use crate::{Result, Run};
@@ -34,6 +35,8 @@ const MAX_TRIALS: usize = 48;
 /// How many of the ranks that hold the path longest are tried as a whole, and with how many pieces.
 const HOLDERS: usize = 3;
 const MAX_REPEATS: usize = 64;
+/// In how many usual steps all ranks are looked at for work as heavy as an overrun.
+const COMPARED_STEPS: usize = 5;
 
 pub(super) struct Search<'a> {
     pub run: &'a Run,
@@ -92,6 +95,26 @@ impl<'a> Search<'a> {
     pub fn answer(&mut self, lost_ns: i64) -> Option<Finding> {
         let best = self.tried.iter().position(|finding| self.explains(finding, lost_ns))?;
         Some(self.tried.remove(best))
+    }
+
+    /// Takes out an overrun that a step's scatter hides, if usual steps have none like it on any
+    /// rank. If they do, it is heavy work that moves between ranks.
+    pub fn rare_overrun(&mut self) -> Result<Option<Finding>> {
+        let target = self.target;
+        let is_plain = |own: &Finding| {
+            own.main.kind == OriginKind::Compute
+                && own.main.piece.phase == target.phase
+                && own.companion_ranks() == 0
+                && own.excess_ns() >= target.notable_ns.max(target.usual_ns / 5)
+                && own.gain_ns >= target.notable_ns / 2
+        };
+        let Some(best) = self.tried.iter().position(is_plain) else { return Ok(None) };
+        let mut most_ns = Vec::new();
+        for phase in self.history.quiet_phases(target.phase).into_iter().take(COMPARED_STEPS) {
+            most_ns.extend(self.run.loads_in(phase)?.iter().map(|(_, own)| own[0].excess_ns).max());
+        }
+        let is_rare = median(most_ns).is_some_and(|ns| 4 * ns < self.tried[best].excess_ns());
+        Ok(is_rare.then(|| self.tried.remove(best)))
     }
 
     fn explains(&self, finding: &Finding, lost_ns: i64) -> bool {
