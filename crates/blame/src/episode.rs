@@ -82,7 +82,9 @@ fn errors(values: &[i64], steps: &Range<usize>) -> Option<f64> {
     let is_abrupt = deviation_ns <= 1.3 * between_ns || 8. * deviation_ns <= shift_ns as f64;
     let matters = shift_ns >= notable_ns(outer_ns)
         || shift_ns >= outer_ns / LEAST_PARTS && shift_ns * count >= outer_ns * all / 100;
-    let deviations = shift_ns as f64 / deviation_ns.max(1.);
+    let others = offs[..steps.start].iter().chain(&offs[steps.end..]).copied();
+    let usual_ns = if all - count > LEAST_STEPS as i64 { deviation(others) } else { deviation_ns };
+    let deviations = shift_ns as f64 / usual_ns.max(1.);
     let errors = deviations * ((count * (all - count)) as f64 / all as f64).sqrt();
     (is_abrupt && matters && deviations >= DEVIATIONS && errors >= ERRORS).then_some(errors)
 }

@@ -21,10 +21,10 @@ const FAINT_PARTS: i64 = 20;
 
 /// The least lost time worth a word in one step of this usual length.
 ///
-/// That is 1% of a long step. Short steps feel every interrupt, so it is never under 1 ms, or the
+/// That is 1% of a long step. Short steps feel every interrupt, so it is never under 0.8 ms, or the
 /// step's own length if that is less.
 pub fn notable_ns(usual_step_ns: i64) -> i64 {
-    (usual_step_ns / 100).max(usual_step_ns.min(1_000_000)).max(1)
+    (usual_step_ns / 100).max(usual_step_ns.min(800_000)).max(1)
 }
 
 /// Long steps of about the same length.
@@ -107,10 +107,7 @@ impl Rhythm {
         let blocks: Vec<_> = (0..values.len().div_ceil(BLOCK)).map(around).collect();
         let mark = |(step, &value_ns): (usize, &i64)| {
             let over = |norm: Norm, ns: i64| {
-                // What this step would have taken is known only to within the scatter.
-                let floor_ns = floor_ns(step, norm.usual_ns);
-                ns - norm.usual_ns
-                    >= norm.scatter_ns.max(floor_ns - (floor_ns / 10).min(norm.scatter_ns))
+                ns - norm.usual_ns >= norm.scatter_ns.max(floor_ns(step, norm.usual_ns))
             };
             // The steps around follow a drift, but must not make a lasting slowdown the usual thing.
             let near = blocks[step / BLOCK];

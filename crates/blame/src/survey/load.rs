@@ -51,6 +51,13 @@ pub(crate) struct Load {
 }
 
 impl Load {
+    /// Whether its peers do so much of the same work too.
+    pub fn is_common(&self, work_ns: i64) -> bool {
+        4 * self.excess_ns < work_ns
+            && 4 * self.peers_ns >= 3 * work_ns
+            && 4 * self.alone.0 < work_ns
+    }
+
     fn share(&self) -> i64 {
         let share = i128::from(self.excess_ns) * i128::from(WHOLE);
         share.checked_div(self.peers_ns.into()).unwrap_or(0) as i64

@@ -90,6 +90,17 @@ impl Search<'_> {
         Ok(found.iter().map(Suspect::rank).collect())
     }
 
+    /// Whether a suspect's rank computed no longer in its step than the ranks that made the same calls.
+    pub fn is_common_work(&self, suspect: &Suspect) -> Result<bool> {
+        let is_step = self.run.summary.plan.step_of(suspect.piece.phase).is_some();
+        if suspect.kind != OriginKind::Compute || !is_step || self.target.is_large() {
+            return Ok(false);
+        }
+        let loads = self.run.loads_in(suspect.piece.phase)?;
+        let own = loads.iter().find(|(rank, _)| *rank == suspect.rank());
+        Ok(own.is_some_and(|(_, own)| own[0].is_common(suspect.excess_ns)))
+    }
+
     /// Of calls that ended late together, the only one that can have held up the others.
     fn culprit(&self, late: &[Suspect]) -> Result<Option<usize>> {
         let only = |is_it: &dyn Fn(usize) -> bool| {

@@ -98,13 +98,21 @@ impl Run {
         // A rank is not frozen in one call after another, but a network stays slow.
         let lasts = recurrence.is_some_and(|own| own.last_step.0 - own.first_step.0 < own.steps);
         let is_network = |own: &mut Finding| {
-            let warms_up =
-                target.step == 0 && recurrence.is_some() && own.main.kind == OriginKind::Transfer;
+            // In the first step connections are made, and what is left of clock offsets shows.
+            let is_lone = own.main.kind == OriginKind::Transfer && own.held.is_empty();
+            let warms_up = target.step == 0 && !target.alone && is_lone;
             warms_up
                 || own.is_all_transfers() && (lasts || 4 * own.excess_ns() < 3 * target.own_lost_ns)
         };
         if target.wait.is_none() && target.unusual && found.take_if(is_network).is_some() {
             why.causes = search.spread_causes()?;
+        }
+        if let Some(Finding { main, .. }) = &found
+            && recurrence.is_some_and(|own| own.period.is_some())
+            && target.unusual
+            && search.is_common_work(main)?
+        {
+            (found, why.causes) = (None, search.spread_causes()?);
         }
         // One slight overrun is an interrupt like any other, unless it keeps coming outside MPI.
         if target.wait.is_none() && lengths.is_faint(target.step) {

@@ -78,7 +78,7 @@ impl<'a> Search<'a> {
             self.search_before(first)?;
             self.try_together(within)?;
         }
-        // A loop of polls that backs off oversleeps by up to as long as it was kept waiting.
+        // A poll that came late has more often added to a delay than begun one.
         let weight_ns = |own: &Finding| {
             let polls = own.main.kind == OriginKind::Transfer
                 && matches!(own.main.piece.op, Op::Test | Op::Probe);

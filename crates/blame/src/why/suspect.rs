@@ -11,6 +11,9 @@ use crate::history::Yardstick;
 use crate::path::{Hop, Piece};
 use crate::{Removal, Result};
 
+/// How long any loop may pause between its polls, and how long one that backs off may.
+const PAUSE_NS: (i64, i64) = (2_000_000, 10_000_000);
+
 /// A piece that overran, or all of a rank's compute in a step.
 #[derive(Clone, Debug)]
 pub(super) struct Suspect {
@@ -157,6 +160,11 @@ impl Search<'_> {
         // What a step lost can be more than what began it, as when a rank that waits oversleeps.
         let least_ns = if self.target.unusual { notable_ns / 2 } else { notable_ns };
         let overrun = self.history.piece_overrun(piece, least_ns)?;
+        // A loop of polls that backs off oversleeps by up to as long as it was kept waiting.
+        let waited_ns = piece.hop.map_or(0, |hop| piece.start_ns - hop.entered_ns);
+        let is_poll = !piece.gap && matches!(piece.op, Op::Test | Op::Probe);
+        let overrun =
+            overrun.filter(|&(ns, _)| !is_poll || ns > waited_ns.clamp(PAUSE_NS.0, PAUSE_NS.1));
         let noisy = !self.run.replayer.scenario().jitter.is_empty();
         let noise_ns = if noisy { piece.length_ns() - priced_ns } else { 0 };
         if noise_ns >= overrun.as_ref().map_or(notable_ns, |(excess_ns, _)| excess_ns + 1) {
