@@ -339,7 +339,9 @@ impl Search<'_> {
         phases.sort_by_key(|&phase| lengths.excess_ns(summary.step_index(phase)).abs());
         let is_shorter = |kind: &&Kind| target.duration_ns() - kind.usual_ns > target.lost_ns() / 2;
         let shorter = lengths.kinds.iter().take(SHORTER_KINDS).filter(is_shorter);
-        phases.extend(shorter.map(|kind| group.phase_at(kind.steps[kind.steps.len() / 2])));
+        let members =
+            |kind: &Kind| [1, 0, 2].map(|half| kind.steps[half * (kind.steps.len() - 1) / 2]);
+        phases.extend(shorter.flat_map(members).map(|step| group.phase_at(step)));
         // Work that only some steps have makes them the longest of the usual ones.
         let usual = lengths.around(target.step).filter(|&step| !lengths.is_long(step));
         let mut usual: Vec<_> = usual.take(NEAR_STEPS).collect();

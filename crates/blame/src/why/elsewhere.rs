@@ -6,7 +6,7 @@ use std::ops::Range;
 use ripplecast_tile::WindowId;
 
 use super::trial;
-use crate::answer::{Origin, Why};
+use crate::answer::{Origin, Verdict, Why};
 use crate::history::History;
 use crate::{Result, Run, Summary};
 
@@ -106,7 +106,12 @@ impl Run {
         }
         let rank = summary.outline.phases[group.phase_at(step).index()].longest.rank;
         let mut why = self.explain(group.steps[step], Some(rank), true)?;
-        why.notes.push(format!("The gain is to the longest wait of rank {rank}."));
+        why.notes.push(format!("This is about the longest wait of rank {rank}."));
+        // Steps that were found from the calls can begin in the middle of the program's first.
+        let is_cut_short = -summary.lengths.excess_ns(step) >= summary.lengths.notable_ns(step);
+        if is_cut_short && why.verdict == Verdict::NoSingleOrigin {
+            return Ok(Some(why));
+        }
         Ok(why
             .origin
             .as_ref()

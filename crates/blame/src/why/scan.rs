@@ -106,12 +106,10 @@ impl Search<'_> {
     /// A stall of over twice `known_ns` during the step that its length does not show: other ranks
     /// did its rank's work, or it lies in none of its rank's steps.
     pub fn off_the_path(&mut self, known_ns: i64) -> Result<Option<Finding>> {
-        let survey = self.run.survey()?;
-        for long in survey
-            .long
-            .iter()
-            .filter(|long| (long.taken_over || long.outside) && long.excess_ns > 2 * known_ns)
-        {
+        let (survey, is_all) = (self.run.survey()?, self.target.alone && known_ns == 0);
+        for long in survey.long.iter().filter(|long| {
+            (long.taken_over || long.outside || is_all) && long.excess_ns > 2 * known_ns
+        }) {
             let (piece, span_ns) = (self.run.piece(long)?, &self.target.span_ns);
             let shorter_ns = piece.length_ns().min(self.target.duration_ns());
             if 2 * piece.within_ns(span_ns) > shorter_ns
