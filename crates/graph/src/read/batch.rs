@@ -87,7 +87,14 @@ impl Batch {
             calls.start += match step {
                 Step::NONE => rest.iter().take_while(|&&other| other == step).count(),
                 _ if rest.last() == Some(&step) => rest.len(),
-                _ => rest.partition_point(|&other| other == step),
+                _ => {
+                    // Most steps are short, and a search of all the rest would leave the cache.
+                    let mut reach = 16;
+                    while rest.get(reach) == Some(&step) {
+                        reach *= 2;
+                    }
+                    rest[..reach.min(rest.len())].partition_point(|&other| other == step)
+                }
             };
             Some((step, first..calls.start))
         })

@@ -5,12 +5,13 @@
 
 use std::ops::Range;
 
+use super::lengths::{Lengths, Order};
 use super::pattern::Pattern;
 use super::times::{Lingering, Times};
 use crate::BuildError;
 
 pub const BLOCK_WINDOWS: u32 = 8;
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const ENTRY_BYTES: usize = 24;
 
 /// One window of a block.
@@ -26,12 +27,13 @@ pub(crate) struct Slice<'a> {
 pub(crate) struct Decoded<'a> {
     pub pattern: Pattern,
     pub times: Times<'a>,
+    pub lengths: Lengths,
     pub lingering: Vec<Lingering>,
     /// For each half, its place on its channel.
     pub numbers: Vec<u32>,
 }
 
-fn damaged() -> BuildError {
+pub(crate) fn damaged() -> BuildError {
     BuildError::Failed("a slice of the trace is damaged".into())
 }
 
@@ -60,10 +62,17 @@ impl<'a> Slice<'a> {
         let (pattern, times) = (self.pattern()?, self.times(ranks)?);
         let (lingering, numbers) = times.rest(pattern.side.len()).ok_or_else(damaged)?;
         let agrees = pattern.parts.len() == ranks
-            && pattern.kinds.len() == times.kinds()
-            && (pattern.parts.iter().enumerate())
-                .all(|(place, part)| part.phase_changes == times.head(place).phase_changes);
-        agrees.then_some(Decoded { pattern, times, lingering, numbers }).ok_or_else(damaged)
+            && pattern.parts.iter().enumerate().all(|(place, part)| {
+                (part.calls, part.phase_changes)
+                    == (times.head(place).calls, times.head(place).phase_changes)
+            });
+        let mut lengths = Lengths::default();
+        times
+            .read_lengths(&Order::of(&pattern.kinds, &pattern.kind), &mut lengths)
+            .ok_or_else(damaged)?;
+        agrees
+            .then_some(Decoded { pattern, times, lengths, lingering, numbers })
+            .ok_or_else(damaged)
     }
 }
 
@@ -132,8 +141,11 @@ mod tests {
     };
 
     /// The gap and the length of a call.
-    fn times_ns(window: u64, call: u64) -> (u64, u64) {
-        (call % 2 * (1 + call), if call == 4 { 1 << 60 } else { mix(window, call) >> 40 })
+    fn times_ns(window: u64, call: i64) -> (i64, i64) {
+        (
+            call % 2 * (1 + call),
+            if call == 4 { 1 << 60 } else { (mix(window, call as u64) >> 40) as i64 },
+        )
     }
 
     fn pattern() -> Pattern {
@@ -158,10 +170,12 @@ mod tests {
         let (pattern, mut block, mut draft) = (pattern(), Block::default(), Draft::default());
         for window in 0..windows {
             (draft.heads, draft.phases) = (vec![HEAD], vec![Phase(2)]);
-            (draft.gap_ns, draft.took_ns) = (0..200).map(|call| times_ns(window, call)).unzip();
+            (draft.lengths.gap_ns, draft.lengths.took_ns) =
+                (0..200).map(|call| times_ns(window, call)).unzip();
             draft.numbers = (0..CALLS).map(|call| call % 7).collect();
-            block
-                .push(1, &pattern.encode(), |out| draft.encode(&pattern.kinds, &pattern.kind, out));
+            block.push(1, &pattern.encode(), |out| {
+                draft.encode(&Order::of(&pattern.kinds, &pattern.kind), out)
+            });
         }
         block.bytes
     }
@@ -172,19 +186,14 @@ mod tests {
         let slices = [0, 1, 2].map(|window| Slice::of(&bytes, BLOCK_WINDOWS + window).unwrap());
         assert!(slices.iter().all(|slice| std::ptr::eq(slice.pattern, slices[0].pattern)));
         for (window, slice) in (0..).zip(slices) {
-            let Decoded { pattern: own, times, numbers, .. } = slice.decode(1).unwrap();
+            let Decoded { pattern: own, times, lengths, numbers, .. } = slice.decode(1).unwrap();
             assert_eq!(
                 (&own, times.head(0), times.phases(0)),
                 (&pattern(), &HEAD, &[Phase(2)][..])
             );
             assert_eq!((own.sides[3].peer(20), own.sides[39].bytes, numbers[10]), (3, 1 << 39, 3));
-            let (mut clock, mut before_ns) = (times.clock(0), HEAD.previous_end_ns);
-            for (call, &kind) in (0..).zip(&own.kind) {
-                let (start_ns, end_ns) = clock(kind);
-                let own_ns = ((start_ns - before_ns) as u64, (end_ns - start_ns) as u64);
-                assert_eq!(own_ns, times_ns(window, call));
-                before_ns = end_ns;
-            }
+            let expected = (0..200).map(|call| times_ns(window, call)).unzip();
+            assert_eq!((lengths.gap_ns, lengths.took_ns), expected);
         }
     }
 
@@ -199,8 +208,10 @@ mod tests {
                 bytes[dice as usize % good.len()] = (dice >> 32) as u8;
             }
             if let Ok(slice) = Slice::of(&bytes, 0).and_then(|slice| slice.decode(1)) {
-                let times = slice.pattern.kind.iter().copied().map(slice.times.clock(0));
-                assert_eq!(times.count(), slice.pattern.parts[0].calls as usize);
+                assert_eq!(
+                    slice.lengths.took_ns[slice.times.calls(0)].len(),
+                    slice.pattern.kind.len()
+                );
             }
         }
     }

@@ -6,21 +6,24 @@ use ripplecast_trace::{Op, RankId, Step, with_newer_instructions};
 use super::lingering::Open;
 use super::pattern::{Kind, Label, Part, Side};
 use super::times::Head;
-use super::{Draft, Tables};
+use super::{Draft, Lengths, Tables};
 use crate::read::{self, Reader, Role, Route, Source, is_mpi};
 use crate::windows::Boundary;
 use crate::{BuildError, Chunks, Recipe};
 
+/// So many calls are copied at a time.
+const RUN: usize = 64;
+
 /// One of the reader's kinds.
 #[derive(Clone, Copy)]
 struct Listed {
-    /// As the draft has it, for a call without a gap.
-    kind: u32,
-    events: u32,
     opens: u32,
     closes: u32,
+    events: u32,
     /// Whether a window can end with such a call's entry.
     may_meet: bool,
+    /// As the draft has it, for a call without a gap.
+    kind: u32,
 }
 
 pub(super) struct Cursor<'a> {
@@ -86,7 +89,7 @@ impl<'a> Cursor<'a> {
             let kind = Kind { op, region, events, opens, closes, off_cpu_us, has_gap };
             let (kind, may_meet) =
                 (2 * tables.kinds.number(kind), matches!(op, Op::Collective(_)) && opens == 1);
-            self.kinds.push(Listed { kind, events, opens, closes, may_meet });
+            self.kinds.push(Listed { opens, closes, events, may_meet, kind });
             self.has_marks |= matches!(op, Op::OffCpu(_));
         }
         for &Route { role, tag, comm, peer, bytes, .. } in &batch.routes[self.sides.len()..] {
@@ -171,27 +174,37 @@ impl<'a> Cursor<'a> {
         draft: &mut Draft,
     ) -> bool {
         let (batch, first, kinds) = (&self.reader.batch, self.call, self.kinds.as_slice());
-        let (mut half, mut close, mut meets) = (self.half, self.close, false);
-        let mut events = 0;
-        for (call, &kind) in (first..).zip(&batch.kind[first..end]) {
-            let kind = &kinds[kind as usize];
-            (half, close) = (half + kind.opens as usize, close + kind.closes as usize);
-            events += u64::from(kind.events);
-            if kind.may_meet && meeting.is_some_and(|number| self.opens_meeting(half - 1, number)) {
-                (end, meets) = (call + 1, true);
-                break;
-            }
-        }
-        self.events += events;
         let (origin_ns, done) = (self.recipe.plan.origin.0, draft.pattern.kind.len());
-        let (starts, ends) = (&batch.start[first..end], &batch.end[first..end]);
         let (pattern, times) = (&mut draft.pattern, &mut draft.times);
-        times.took_ns.extend(starts.iter().zip(ends).map(|(start, end)| (end.0 - start.0) as u64));
-        times.gap_ns.push((starts[0].0 - origin_ns - self.previous_end_ns) as u64);
-        let gaps = starts[1..].iter().zip(ends).map(|(start, before)| (start.0 - before.0) as u64);
-        times.gap_ns.extend(gaps);
-        let calls = batch.kind[first..end].iter().zip(&times.gap_ns[done..]);
-        pattern.kind.extend(calls.map(|(&at, &ns)| kinds[at as usize].kind | u32::from(ns > 0)));
+        let (mut half, mut close, mut call, mut meets) = (self.half, self.close, first, false);
+        while call < end && !meets {
+            let mut copied = [0; RUN];
+            let own = &batch.kind[call..end.min(call + RUN)];
+            let (mut count, mut sums, mut events) = (0, [0u32; 2], 0);
+            for (copied, &kind) in copied.iter_mut().zip(own) {
+                let Listed { opens, closes, events: more, may_meet, kind } = kinds[kind as usize];
+                (*copied, count) = (kind, count + 1);
+                (sums, events) = ([sums[0] + opens, sums[1] + closes], events + u64::from(more));
+                if may_meet
+                    && meeting.is_some_and(|it| self.opens_meeting(half + sums[0] as usize - 1, it))
+                {
+                    meets = true;
+                    break;
+                }
+            }
+            pattern.kind.extend_from_slice(&copied[..count]);
+            (half, close, call) = (half + sums[0] as usize, close + sums[1] as usize, call + count);
+            self.events += events;
+        }
+        end = call;
+
+        let (starts, ends) = (&batch.start[first..end], &batch.end[first..end]);
+        let Lengths { took_ns, gap_ns } = &mut times.lengths;
+        took_ns.extend(starts.iter().zip(ends).map(|(start, end)| end.0 - start.0));
+        gap_ns.push(starts[0].0 - origin_ns - self.previous_end_ns);
+        gap_ns.extend(starts[1..].iter().zip(ends).map(|(start, before)| start.0 - before.0));
+        let calls = pattern.kind[done..].iter_mut().zip(&gap_ns[done..]);
+        calls.for_each(|(kind, &ns)| *kind |= u32::from(ns > 0));
         let (halves, sides) = (&batch.halves[self.half..half], self.sides.as_slice());
         pattern
             .side

@@ -43,7 +43,7 @@ impl Open {
         let closes = pattern.close[last(&pattern.close, part.closes)..].iter();
         self.closes.extend(closes.map(|close| close.wrapping_add(head.first_ordinal)));
         self.call = inside_until_ns.and_then(|end_ns| match pattern.kind[first_call..].last() {
-            Some(&kind) => Some((tables.kind(kind), end_ns - *times.took_ns.last()? as i64)),
+            Some(&kind) => Some((tables.kind(kind), end_ns - times.lengths.took_ns.last()?)),
             None => self.call,
         });
         let finished = self.closes.len() - self.call.map_or(0, |(kind, _)| kind.closes as usize);
@@ -75,7 +75,7 @@ impl Open {
                 break;
             }
             let Kind { op, region, opens, .. } = tables.kind(pattern.kind[call]);
-            start_ns += times.gap_ns[call] as i64;
+            start_ns += times.lengths.gap_ns[call];
             worked_in = if op == Op::Compute { Some(region) } else { worked_in };
             for index in (half..half + opens as usize).filter(|&index| !self.is_closed[index]) {
                 let (side, number) = (
@@ -88,7 +88,7 @@ impl Open {
                     self.halves.push(OpenHalf { side, number, ordinal, start_ns, origin });
                 }
             }
-            (start_ns, half) = (start_ns + times.took_ns[call] as i64, half + opens as usize);
+            (start_ns, half) = (start_ns + times.lengths.took_ns[call], half + opens as usize);
         }
         draft.times.lingering.extend(lingering);
     }

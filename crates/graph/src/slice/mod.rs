@@ -6,6 +6,7 @@
 
 mod block;
 mod cursor;
+mod lengths;
 mod lingering;
 mod pattern;
 mod times;
@@ -17,8 +18,9 @@ use ripplecast_trace::{ChunkHash, Op};
 
 pub use self::block::BLOCK_WINDOWS;
 use self::block::Block;
-pub(crate) use self::block::{Decoded, Slice};
+pub(crate) use self::block::{Decoded, Slice, damaged};
 use self::cursor::Cursor;
+pub(crate) use self::lengths::{Lengths, Order};
 
 pub(crate) use self::pattern::{Kind, Label, Pattern, Side};
 pub(crate) use self::times::{Head, OpenHalf, Times};
@@ -94,8 +96,8 @@ impl<'a> Slicer<'a> {
                 known.len() - 1
             });
             known[..=last].rotate_right(1);
-            let Known { kinds, kind, bytes, hash, .. } = &known[0];
-            block.push(*hash, bytes, |out| draft.times.encode(kinds, kind, out));
+            let Known { order, bytes, hash, .. } = &known[0];
+            block.push(*hash, bytes, |out| draft.times.encode(order, out));
             draft.pattern.clear();
             if *seen != known[0].seen {
                 seen.clone_from(&known[0].seen);
@@ -138,8 +140,7 @@ struct Tables {
 struct Known {
     drafted: Pattern,
     /// As stored.
-    kinds: Vec<Kind>,
-    kind: Vec<u32>,
+    order: Order,
     bytes: Vec<u8>,
     hash: u64,
     /// By rank, what it has started within its phase by the end.
@@ -180,8 +181,8 @@ impl Tables {
         };
         let (bytes, seen) = (stored.encode(), seen_after(&stored));
         let hash = u64::from_le_bytes(ChunkHash::of(&bytes).0.as_chunks().0[0]);
-        let Pattern { kinds, kind, .. } = stored;
-        Known { drafted: drafted.clone(), kinds, kind, bytes, hash, seen }
+        let order = Order::of(&stored.kinds, &stored.kind);
+        Known { drafted: drafted.clone(), order, bytes, hash, seen }
     }
 }
 

@@ -1,12 +1,14 @@
 //! What differs between windows of one pattern: where each rank stands, and its calls' times.
 //!
-//! Each kind of number has one width in a slice, so a rank is read without those before it. Bytes
-//! past the end read as zeros.
+//! Each field of the heads has one width in a slice. Bytes past the end read as zeros.
+
+use std::ops::Range;
 
 use ripplecast_tile::column::{from_deltas, pack, to_deltas, unpack};
 use ripplecast_tile::{Phase, RegionId};
 use serde::{Deserialize, Serialize};
 
+use super::lengths::{Lengths, Order};
 use super::pattern::{Kind, Side};
 
 /// Zeros at the end, so that the last number too is read by one load.
@@ -57,46 +59,25 @@ struct Code {
 }
 
 impl Code {
+    fn of(values: impl Iterator<Item = u64>) -> Self {
+        let (least, most) =
+            values.fold((u64::MAX, 0), |(least, most), it| (it.min(least), it.max(most)));
+        let least = least.min(most);
+        Self { least, bytes: 8 - ((most - least).leading_zeros() / 8) as u8, mask: 0 }
+    }
+
     fn with_mask(self) -> Self {
         let mask = u64::MAX.checked_shl(8 * u32::from(self.bytes)).map_or(u64::MAX, |high| !high);
         Self { mask, ..self }
     }
 }
 
-#[derive(Clone, Copy)]
-struct Bounds(u64, u64);
-
-impl Bounds {
-    const EMPTY: Self = Self(u64::MAX, 0);
-
-    #[inline]
-    fn add(&mut self, value: u64) {
-        // A branch is seldom taken, and spares the next value a wait for this one's store.
-        if value < self.0 || value > self.1 {
-            *self = Self(self.0.min(value), self.1.max(value));
-        }
-    }
-
-    fn of(values: impl Iterator<Item = u64>) -> Self {
-        values.fold(Self::EMPTY, |Self(least, most), it| Self(least.min(it), most.max(it)))
-    }
-
-    fn code(self) -> Code {
-        let least = self.0.min(self.1);
-        Code { least, bytes: 8 - ((self.1 - least).leading_zeros() / 8) as u8, mask: 0 }
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 struct Codes {
     head: [Code; HEAD_FIELDS],
-    /// For the bytes of each rank's calls.
-    size: Code,
     phase: Code,
-    /// By kind: for gaps, and for lengths.
-    kinds: Vec<[Code; 2]>,
-    /// The bytes of the calls' times, and those of the heads and phases that follow.
-    bytes: [u32; 2],
+    /// The bytes of the heads and phases. Those of the lengths follow, after their number.
+    bytes: u32,
 }
 
 struct Writer<'a> {
@@ -133,9 +114,7 @@ pub(crate) struct Draft {
     pub heads: Vec<Head>,
     /// For each call that begins one.
     pub phases: Vec<Phase>,
-    /// For each call.
-    pub gap_ns: Vec<u64>,
-    pub took_ns: Vec<u64>,
+    pub lengths: Lengths,
     /// For each half, its place on its channel.
     pub numbers: Vec<u32>,
     pub lingering: Vec<Lingering>,
@@ -175,60 +154,36 @@ fn append(value: &impl Serialize, out: &mut Vec<u8>) {
 }
 
 impl Draft {
-    /// Appends the bytes, and empties the draft. `kind` has each call's index into `kinds`.
-    pub fn encode(&mut self, kinds: &[Kind], kind: &[u32], out: &mut Vec<u8>) {
-        let mut bounds = vec![[Bounds::EMPTY; 2]; kinds.len()];
-        let has_gaps = kinds.iter().any(|kind| kind.has_gap);
-        for (&kind, &ns) in kind.iter().zip(&self.took_ns) {
-            bounds[kind as usize][1].add(ns);
-        }
-        if has_gaps {
-            kind.iter().zip(&self.gap_ns).for_each(|(&kind, &ns)| bounds[kind as usize][0].add(ns));
-        }
-        let kinds: Vec<_> = bounds.iter().map(|both| both.map(Bounds::code)).collect();
-        let most = 2 * kind.len() + (HEAD_FIELDS + 1) * self.heads.len() + self.phases.len() + 2;
+    /// Appends the bytes, and empties the draft.
+    pub fn encode(&mut self, order: &Order, out: &mut Vec<u8>) {
+        let most = HEAD_FIELDS * self.heads.len() + self.phases.len() + 1;
         self.bytes.resize(self.bytes.len().max(8 * most), 0);
         let mut writer = Writer { bytes: &mut self.bytes, at: 0 };
-        let (mut sizes, mut first) = (Vec::with_capacity(self.heads.len()), 0);
-        for head in &self.heads {
-            let (calls, before) = (first..first + head.calls as usize, writer.at);
-            let own = kind[calls.clone()].iter().zip(&self.took_ns[calls.clone()]);
-            if has_gaps {
-                for ((&kind, &took_ns), &gap_ns) in own.zip(&self.gap_ns[calls.clone()]) {
-                    let [gap, took] = &kinds[kind as usize];
-                    writer.put(gap_ns, gap);
-                    writer.put(took_ns, took);
-                }
-            } else {
-                own.for_each(|(&kind, &ns)| writer.put(ns, &kinds[kind as usize][1]));
-            }
-            sizes.push((writer.at - before) as u64);
-            first = calls.end;
-        }
-        let (call_bytes, mut head) = (writer.at, [Bounds::EMPTY; HEAD_FIELDS]);
-        for own in &self.heads {
-            head.iter_mut().zip(own.fields()).for_each(|(bounds, value)| bounds.add(value));
-        }
-        let (head, size) = (head.map(Bounds::code), Bounds::of(sizes.iter().copied()).code());
-        let phase = Bounds::of(self.phases.iter().map(|phase| phase.0.into())).code();
+        let heads: Vec<_> = self.heads.iter().map(Head::fields).collect();
+        let head = std::array::from_fn(|field| Code::of(heads.iter().map(|own| own[field])));
+        let phase = Code::of(self.phases.iter().map(|phase| phase.0.into()));
         let phase = Code { bytes: phase.bytes.max(1), ..phase };
-        for (own, bytes) in self.heads.iter().zip(sizes) {
-            own.fields().into_iter().zip(&head).for_each(|(value, code)| writer.put(value, code));
-            writer.put(bytes, &size);
+        for own in heads {
+            own.into_iter().zip(&head).for_each(|(value, code)| writer.put(value, code));
         }
         self.phases.iter().for_each(|own| writer.put(own.0.into(), &phase));
-        let all_bytes = writer.at;
-        let bytes = [call_bytes as u32, (all_bytes - call_bytes) as u32];
-        append(&Codes { head, size, phase, kinds, bytes }, out);
-        out.extend_from_slice(&self.bytes[..all_bytes]);
+        let bytes = writer.at;
+        append(&Codes { head, phase, bytes: bytes as u32 }, out);
+        out.extend_from_slice(&self.bytes[..bytes]);
+
+        let first = out.len() + 4;
+        out.resize(first, 0);
+        self.lengths.encode(order, out);
+        let size = (out.len() - first) as u32;
+        out[first - 4..first].copy_from_slice(&size.to_le_bytes());
         append(&self.lingering, out);
         pack(&to_deltas(&self.numbers), out);
         out.extend([0; LOAD_BYTES]);
 
         self.heads.clear();
         self.phases.clear();
-        self.gap_ns.clear();
-        self.took_ns.clear();
+        self.lengths.gap_ns.clear();
+        self.lengths.took_ns.clear();
         self.numbers.clear();
         self.lingering.clear();
     }
@@ -236,38 +191,37 @@ impl Draft {
 
 /// A slice's times, read as far as its heads.
 pub(crate) struct Times<'a> {
-    /// Each with its first byte, and where its `phases` begin.
+    /// Each with where its calls and its `phases` begin.
     heads: Vec<(Head, usize, usize)>,
     phases: Vec<Phase>,
-    codes: Vec<[Code; 2]>,
-    bytes: &'a [u8],
+    calls: usize,
+    lengths: &'a [u8],
     rest: &'a [u8],
 }
 
 impl<'a> Times<'a> {
     pub fn decode(bytes: &'a [u8], ranks: usize) -> Option<Self> {
-        let (mut codes, bytes) = postcard::take_from_bytes::<Codes>(bytes).ok()?;
-        let single = codes.head.iter_mut().chain([&mut codes.size, &mut codes.phase]);
-        single.chain(codes.kinds.as_flattened_mut()).for_each(|code| *code = code.with_mask());
-        let [call_bytes, head_bytes] = codes.bytes.map(|bytes| bytes as usize);
-        let rest = bytes.get(call_bytes + head_bytes..).filter(|rest| rest.len() > LOAD_BYTES)?;
-        let (mut reader, mut at, mut changes) = (Reader { bytes, at: call_bytes }, 0, 0);
+        let (codes, bytes) = postcard::take_from_bytes::<Codes>(bytes).ok()?;
+        let (head, phase) = (codes.head.map(Code::with_mask), codes.phase.with_mask());
+        let (size, rest) = bytes.get(codes.bytes as usize..)?.split_first_chunk()?;
+        let (lengths, rest) = rest.split_at_checked(u32::from_le_bytes(*size) as usize)?;
+        let (mut reader, mut calls, mut changes) = (Reader { bytes, at: 0 }, 0, 0);
         let next = |_| {
-            let head = Head::of(std::array::from_fn(|field| reader.take(&codes.head[field])));
-            let before = (head, at, changes);
-            at += reader.take(&codes.size) as u32 as usize;
-            changes += head.phase_changes as usize;
+            let head = Head::of(std::array::from_fn(|field| reader.take(&head[field])));
+            let before = (head, calls, changes);
+            (calls, changes) = (calls + head.calls as usize, changes + head.phase_changes as usize);
             before
         };
         let heads = (0..ranks).map(next).collect();
         // Each takes at least a byte.
-        (changes <= head_bytes).then_some(())?;
-        let phases = (0..changes).map(|_| Phase(reader.take(&codes.phase) as u32)).collect();
-        Some(Self { heads, phases, codes: codes.kinds, bytes, rest })
+        (changes <= codes.bytes as usize && rest.len() > LOAD_BYTES).then_some(())?;
+        let phases = (0..changes).map(|_| Phase(reader.take(&phase) as u32)).collect();
+        Some(Self { heads, phases, calls, lengths, rest })
     }
 
-    pub fn kinds(&self) -> usize {
-        self.codes.len()
+    /// Replaces `lengths` with those of all its calls. `order` is that of its pattern.
+    pub fn read_lengths(&self, order: &Order, lengths: &mut Lengths) -> Option<()> {
+        (self.calls == order.calls()).then(|| lengths.decode_from(order, self.lengths))?
     }
 
     /// Of a rank, by its place in the group.
@@ -283,20 +237,11 @@ impl<'a> Times<'a> {
         &self.phases[*first..][..head.phase_changes as usize]
     }
 
-    /// Gives the start and the end of each of the rank's calls in turn, for the index of its kind.
-    #[inline(always)]
-    pub fn clock(&self, place: usize) -> impl FnMut(u32) -> (i64, i64) + '_ {
-        let (head, at, _) = self.heads[place];
-        let (mut reader, mut end_ns) = (Reader { bytes: self.bytes, at }, head.previous_end_ns);
-        let codes = self.codes.as_slice();
-        #[inline(always)]
-        move |kind| {
-            let [gap, took] = &codes[kind as usize];
-            let gap_ns = if gap.least > 0 { reader.take(gap) } else { 0 };
-            let start_ns = end_ns.wrapping_add(gap_ns as i64);
-            end_ns = start_ns.wrapping_add(reader.take(took) as i64);
-            (start_ns, end_ns)
-        }
+    /// Where the rank's calls are among the slice's.
+    #[inline]
+    pub fn calls(&self, place: usize) -> Range<usize> {
+        let (head, first, _) = self.heads[place];
+        first..first + head.calls as usize
     }
 
     /// What lingers, and the numbers of so many halves.

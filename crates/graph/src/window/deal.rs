@@ -1,6 +1,6 @@
 //! Appends each rank's part of a slice to its track.
 
-use ripplecast_tile::{Phase, RegionId};
+use ripplecast_tile::RegionId;
 use ripplecast_trace::{Collective, Op};
 
 use super::track::{Call, Half, NONE, Track};
@@ -43,25 +43,6 @@ pub(super) struct Dealer<'a> {
     half: usize,
     close: usize,
     phase_change: usize,
-}
-
-/// Appends calls of some kinds in one phase. Gives the clock, and the region of the latest compute
-/// block, after them.
-#[inline(never)]
-fn add_calls<C: FnMut(u32) -> (i64, i64)>(
-    out: &mut Vec<Call>,
-    (kinds, calls, phase): (&[u32], &[Call], Phase),
-    mut clock: C,
-    mut worked_in: Option<RegionId>,
-) -> (C, Option<RegionId>) {
-    let first = out.len();
-    out.extend(kinds.iter().map(|&kind| calls[kind as usize]));
-    for (call, &kind) in out[first..].iter_mut().zip(kinds) {
-        (call.start_ns, call.end_ns) = clock(kind);
-        worked_in = if matches!(call.op, Op::Compute) { Some(call.region) } else { worked_in };
-        (call.phase, call.origin) = (phase, worked_in.unwrap_or(call.region));
-    }
-    (clock, worked_in)
 }
 
 /// A side, in the form that makes a half with the least work.
@@ -162,7 +143,7 @@ impl<'a> Dealer<'a> {
 
     /// Appends the next rank's calls to its track.
     pub fn deal(&mut self, rank: u32, track: &mut Track) {
-        let Decoded { pattern, times, numbers, .. } = self.slice;
+        let Decoded { pattern, times, lengths, numbers, .. } = self.slice;
         let (head, part) = (*self.head(), &pattern.parts[self.place]);
         if let Some(backlog) = track.backlog.take() {
             track.calls.extend(backlog.calls);
@@ -182,13 +163,24 @@ impl<'a> Dealer<'a> {
         track.halves.reserve_exact(halves.len());
         track.closes.reserve_exact(closes.len());
 
-        let (kinds, mut clock) = (&pattern.kind[calls], times.clock(self.place));
-        let ends = changes.iter().map(|&at| at as usize).chain([kinds.len()]);
-        let (mut first, mut worked_in) = (0, part.worked_in);
+        let first = track.calls.len();
+        let prototypes = self.calls.as_slice();
+        track
+            .calls
+            .extend(pattern.kind[calls.clone()].iter().map(move |&it| prototypes[it as usize]));
+        let (own, mut end_ns, mut worked_in) =
+            (&mut track.calls[first..], head.previous_end_ns, part.worked_in);
+        let lengths_ns = lengths.gap_ns[calls.clone()].iter().zip(&lengths.took_ns[calls]);
+        for (call, (gap_ns, took_ns)) in own.iter_mut().zip(lengths_ns) {
+            call.start_ns = end_ns.wrapping_add(*gap_ns);
+            end_ns = call.start_ns.wrapping_add(*took_ns);
+            worked_in = if matches!(call.op, Op::Compute) { Some(call.region) } else { worked_in };
+            (call.end_ns, call.origin) = (end_ns, worked_in.unwrap_or(call.region));
+        }
+        let (ends, mut first) = (changes.iter().map(|&at| at as usize).chain([own.len()]), 0);
         for (end, &phase) in ends.zip([head.phase].iter().chain(times.phases(self.place))) {
-            let end = end.clamp(first, kinds.len());
-            let own = (&kinds[first..end], self.calls.as_slice(), phase);
-            (clock, worked_in) = add_calls(&mut track.calls, own, clock, worked_in);
+            let end = end.clamp(first, own.len());
+            own[first..end].iter_mut().for_each(|call| call.phase = phase);
             first = end;
         }
         let (sides, nodes) = (&pattern.side[halves.clone()], self.recipe.plan.rank_node.as_slice());

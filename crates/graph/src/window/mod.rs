@@ -227,17 +227,19 @@ impl Frontier {
             key.and_then(|_| ShardTemplate::of(&matched, shard, tile, &patterns))
         };
         let shards: Option<Vec<_>> = recipe.plan.shards.par_iter().zip(&tiles).map(rules).collect();
+        let shards = shards.map(|shards| (shards, template::orders(slices, &patterns)));
         drop(patterns);
         self.carry_over(carry, &collectives);
         let (tiles, encoded) = encode_window(tiles, about.cut, shards.is_some())
             .map_err(|error| BuildError::Failed(error.to_string()))?;
-        if let (Some(key), Some(shards), Some(tiles), State::Cut(cut)) =
+        if let (Some(key), Some((shards, orders)), Some(tiles), State::Cut(cut)) =
             (key, shards, encoded, &self.state)
         {
             self.remember(Template {
                 key,
                 tiles,
                 shards,
+                orders,
                 calls: cut.calls.clone(),
                 events: about.events,
             });

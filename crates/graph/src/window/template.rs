@@ -4,37 +4,40 @@
 //! call is far over its cost. A template is made only from a window without either, and gives up on
 //! any other. So its tiles are those that matching would have given, byte for byte.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_tile::{Arrival, Filled, Lengths, Link, Phase, Recorded, RegionId, Shard, Tile};
 use ripplecast_tile::{TileTemplate, TileTimes, Window, WindowTemplate};
-use ripplecast_trace::{Nanos, RankId, with_newer_instructions};
+use ripplecast_trace::{Nanos, RankId};
+use rustc_hash::FxHashMap;
 
 use super::collectives::Entry;
 use super::cut::{Cut, CutCalls};
 use super::ties::Firmness;
 use super::wait::{Edges, FAR_OVER_NS, Source, Wait};
 use super::{Matched, emit};
-use crate::slice::{Pattern, Slice, Times};
+use crate::slice::{self, Head, Order, Pattern, Slice, Times, damaged};
 use crate::table::{Keyed, Table, mix};
-use crate::{BuildError, Recipe};
+use crate::{BuildError, Groups, Recipe};
 
 pub(super) struct Template {
     pub key: u64,
     pub tiles: WindowTemplate,
     pub shards: Vec<ShardTemplate>,
+    /// By group.
+    pub orders: Vec<Arc<Order>>,
     /// Those of the cut that the window ends at.
     pub calls: Arc<CutCalls>,
     pub events: u64,
 }
 
 pub(super) struct ShardTemplate {
-    rules: Vec<Rule>,
-    /// For each entry, an index into `rules`. A track's first is the call that it resumes, and its
-    /// last enters the cut.
-    rule: Vec<u16>,
+    rules: Vec<Rules>,
+    /// For each track, an index into `rules`.
+    tracks: Vec<u32>,
     edge_slot: Vec<u32>,
     /// For each link, its cost in the model.
     link_ns: Vec<i64>,
@@ -42,28 +45,41 @@ pub(super) struct ShardTemplate {
     last_entry: u32,
 }
 
-/// What entries have in common.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Rule {
-    /// Its index among the kinds of the rank's slice.
-    kind: u32,
+/// What tracks have in common. A track's first entry is the call that it resumes, and its last
+/// enters the cut.
+#[derive(Default, PartialEq, Eq, Hash)]
+struct Rules {
+    /// The entries whose starts fill slots, each with its origin.
+    posts: Vec<(u32, RegionId)>,
+    /// Any other entry is only work, however long it takes. The last entry comes last.
+    checks: Vec<Check>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Check {
+    entry: u32,
     edges: u32,
-    /// The origin of its start, if that fills a slot.
-    posts: Option<RegionId>,
     /// Whether it must take time, lest it be part of a tie.
     closes: bool,
     /// The longest residual that needs no other edge or mark.
     usual_ns: i64,
 }
 
-impl Keyed for Rule {
+impl Keyed for Rules {
     fn key(&self) -> u64 {
-        let origin = self.posts.map_or(0, |origin| u64::from(origin.0) + 1);
-        u64::from(self.kind)
-            ^ u64::from(self.edges) << 16
-            ^ origin << 24
-            ^ (self.usual_ns as u64) << 36
+        rustc_hash::FxBuildHasher.hash_one(self)
     }
+}
+
+/// The order of each group's lengths. Groups with one pattern share it.
+pub(super) fn orders(slices: &[Slice], patterns: &[Pattern]) -> Vec<Arc<Order>> {
+    let hashes = slices.iter().map(|slice| slice.hash);
+    let distinct: FxHashMap<_, _> = hashes.clone().zip(patterns).collect();
+    let of = |(hash, pattern): (u64, &Pattern)| {
+        (hash, Arc::new(Order::of(&pattern.kinds, &pattern.kind)))
+    };
+    let orders: FxHashMap<_, _> = distinct.into_par_iter().map(of).collect();
+    hashes.map(|hash| orders[&hash].clone()).collect()
 }
 
 /// Names the structure of the window that begins at `cut`.
@@ -85,11 +101,11 @@ impl ShardTemplate {
     /// `None` if the tile's structure rests on its times. `patterns` are by group.
     pub fn of(window: &Matched, shard: &Shard, tile: &Tile, patterns: &[Pattern]) -> Option<Self> {
         tile.links.iter().all(|link| link.queued_bytes == 0).then_some(())?;
-        let (mut rules, mut rule) = (Table::default(), Vec::with_capacity(tile.entries()));
+        let (mut rules, mut tracks) = (Table::default(), Vec::with_capacity(shard.ranks.len()));
         for (&RankId(rank), (spans, entries)) in shard.ranks.iter().zip(tile.track_spans()) {
             let (group, place) = window.recipe.groups().place(rank);
             let (pattern, track) = (&patterns[group], &window.tracks[rank as usize]);
-            let (kinds, mut close) = (pattern.kinds_of(place), 0);
+            let (kinds, mut close, mut own) = (pattern.kinds_of(place), 0, Rules::default());
             let changes = pattern.parts[place].phase_changes as usize;
             (spans.len() == changes + 1 && entries.len() == kinds.len() + 1).then_some(())?;
             for ((index, call), entry) in track.calls.iter().enumerate().zip(entries) {
@@ -113,50 +129,82 @@ impl ShardTemplate {
                 } else if call.end_ns - call.start_ns > usual_ns {
                     return None;
                 }
-                let (kind, posts) = (kind.unwrap_or(0), action.posts.then_some(call.origin));
-                let own =
-                    Rule { kind, edges: action.edges, posts, closes: call.closes > 0, usual_ns };
-                rule.push(u16::try_from(rules.number(own)).ok()?);
+                let (entry, closes) = (index as u32, call.closes > 0);
+                own.posts.extend(action.posts.then_some((entry, call.origin)));
+                if usual_ns < i64::MAX {
+                    own.checks.push(Check { entry, edges: action.edges, closes, usual_ns });
+                }
                 close += call.closes as usize;
             }
+            tracks.push(rules.number(own));
         }
         let network = &window.recipe.plan.network;
         let link_ns = tile.links.iter().map(|link| network.anchored_ns(link)).collect();
         let (rules, last_entry) = (rules.items, tile.carry[0]);
-        Some(Self { rules, rule, edge_slot: tile.edge_slot.clone(), link_ns, last_entry })
+        Some(Self { rules, tracks, edge_slot: tile.edge_slot.clone(), link_ns, last_entry })
     }
 
-    /// Each track's rank, its times and its place among them, and its rules.
-    fn tracks<'a>(
-        &'a self,
-        recipe: &'a Recipe,
-        shard: &'a Shard,
-        times: &'a [Times],
-    ) -> impl Iterator<Item = (RankId, &'a Times<'a>, usize, &'a [u16])> {
-        let (groups, mut rule) = (recipe.groups(), self.rule.as_slice());
-        shard.ranks.iter().map(move |&rank| {
-            let (group, place) = groups.place(rank.0);
-            let own;
-            (own, rule) = rule.split_at(times[group].head(place).calls as usize + 1);
-            (rank, &times[group], place, own)
-        })
-    }
-
-    #[inline(always)]
-    fn recorded(&self, recipe: &Recipe, shard: &Shard, times: &[Times], cut_ns: i64) -> Recorded {
-        let mut slots = Vec::with_capacity(self.rule.len() / 2);
+    fn recorded(&self, shard: &Shard, reader: &mut Reader, cut_ns: i64) -> Option<Recorded> {
+        let posts = self.tracks.iter().map(|&rules| self.rules[rules as usize].posts.len());
+        let mut slots = Vec::with_capacity(1 + posts.sum::<usize>());
         slots.push(Arrival { time: Nanos(cut_ns), rank: RankId::NONE, region: RegionId(0) });
-        for (rank, times, place, own) in self.tracks(recipe, shard, times) {
-            let mut clock = times.clock(place);
-            for &rule in &own[1..] {
-                let rule = &self.rules[usize::from(rule)];
-                let time = Nanos(clock(rule.kind).0);
-                if let Some(region) = rule.posts {
-                    slots.push(Arrival { time, rank, region });
-                }
-            }
+        for (&rank, &rules) in shard.ranks.iter().zip(&self.tracks) {
+            let starts_ns = reader.read(rank)?.starts_ns;
+            slots.extend(self.rules[rules as usize].posts.iter().map(move |&(entry, region)| {
+                Arrival { time: Nanos(starts_ns[entry as usize]), rank, region }
+            }));
         }
-        Recorded { began: vec![Nanos(cut_ns); shard.ranks.len()], slots }
+        Some(Recorded { began: vec![Nanos(cut_ns); shard.ranks.len()], slots })
+    }
+}
+
+/// Reads ranks' times. It keeps those of the latest group.
+struct Reader<'a> {
+    groups: Groups,
+    /// By group.
+    times: &'a [Times<'a>],
+    orders: &'a [Arc<Order>],
+    group: usize,
+    lengths: slice::Lengths,
+    starts_ns: Vec<i64>,
+}
+
+/// One rank's times.
+struct Read<'a> {
+    head: &'a Head,
+    phases: &'a [Phase],
+    /// For each call.
+    gap_ns: &'a [i64],
+    took_ns: &'a [i64],
+    /// For each entry but the first, whose place is left to the caller.
+    starts_ns: &'a mut [i64],
+}
+
+impl Reader<'_> {
+    /// `None` if the slice is damaged.
+    fn read(&mut self, rank: RankId) -> Option<Read<'_>> {
+        let (group, place) = self.groups.place(rank.0);
+        let times = &self.times[group];
+        if std::mem::replace(&mut self.group, usize::MAX) != group {
+            times.read_lengths(&self.orders[group], &mut self.lengths)?;
+        }
+        self.group = group;
+        let (head, calls) = (times.head(place), times.calls(place));
+        let (gap_ns, took_ns) = (&self.lengths.gap_ns[calls.clone()], &self.lengths.took_ns[calls]);
+        self.starts_ns.resize(took_ns.len() + 1, 0);
+        let mut end_ns = head.previous_end_ns;
+        for ((start_ns, gap_ns), took_ns) in self.starts_ns[1..].iter_mut().zip(gap_ns).zip(took_ns)
+        {
+            *start_ns = end_ns + gap_ns;
+            end_ns += gap_ns + took_ns;
+        }
+        Some(Read {
+            head,
+            phases: times.phases(place),
+            gap_ns,
+            took_ns,
+            starts_ns: &mut self.starts_ns,
+        })
     }
 }
 
@@ -172,8 +220,6 @@ struct Made {
 struct Filling<'a> {
     recipe: &'a Recipe,
     cut: &'a Cut,
-    /// By group.
-    times: &'a [Times<'a>],
     recorded: &'a [Recorded],
     filled: Filled<'a>,
 }
@@ -191,23 +237,21 @@ impl Template {
         let times = slices.par_iter().enumerate().with_min_len(64);
         let times = times.map(|(group, slice)| slice.times(groups.ranks(group as u32).len()));
         let times = &times.collect::<Result<Vec<_>, _>>()?;
+        let reader = || {
+            let (orders, (lengths, starts_ns)) = (&self.orders, Default::default());
+            Reader { groups, times, orders, group: usize::MAX, lengths, starts_ns }
+        };
         let own = self.shards.par_iter().zip(&recipe.plan.shards);
-        let recorded: &Vec<_> = &own
-            .map(|(own, shard)| {
-                with_newer_instructions(
-                    #[inline(always)]
-                    || own.recorded(recipe, shard, times, cut.last_entry_ns),
-                )
-            })
-            .collect();
-        let window = Filling { recipe, cut, times, recorded, filled: self.tiles.fill(recorded) };
-        let shards = self.shards.par_iter().zip(&self.tiles.tiles).enumerate();
-        let made = shards.map_init(Lengths::default, |lengths, (id, own)| {
-            with_newer_instructions(
-                #[inline(always)]
-                || window.make(id, own, lengths),
-            )
+        let recorded = own.map_init(reader, |reader, (own, shard)| {
+            own.recorded(shard, reader, cut.last_entry_ns)
         });
+        let recorded = &recorded.collect::<Option<Vec<_>>>().ok_or_else(damaged)?;
+        let window = Filling { recipe, cut, recorded, filled: self.tiles.fill(recorded) };
+        let shards = self.shards.par_iter().zip(&self.tiles.tiles).enumerate();
+        let made = shards.map_init(
+            || (reader(), Lengths::default()),
+            |(reader, lengths), (id, own)| window.make(id, own, reader, lengths),
+        );
         let Some(made) = made.collect::<Option<Vec<_>>>() else { return Ok(None) };
 
         let last_entry_ns = made[0].last_entry_ns;
@@ -225,56 +269,69 @@ impl Template {
 
     /// About the memory that it holds.
     pub fn bytes(&self) -> usize {
-        let of_shard = |own: &ShardTemplate| 2 * own.rule.len() + 4 * own.edge_slot.len();
-        self.tiles.bytes() + self.shards.iter().map(of_shard).sum::<usize>()
+        let of_rules =
+            |rules: &Rules| size_of_val(&rules.posts[..]) + size_of_val(&rules.checks[..]);
+        let of_shard = |own: &ShardTemplate| {
+            4 * (own.tracks.len() + own.edge_slot.len())
+                + own.rules.iter().map(of_rules).sum::<usize>()
+        };
+        let orders = self.orders.iter().map(|order| order.bytes() / Arc::strong_count(order));
+        self.tiles.bytes() + self.shards.iter().map(of_shard).chain(orders).sum::<usize>()
     }
 }
 
 impl Filling<'_> {
-    #[inline(always)]
     fn make(
         &self,
         id: usize,
         (own, tile): (&ShardTemplate, &TileTemplate),
+        reader: &mut Reader,
         lengths: &mut Lengths,
     ) -> Option<Made> {
         let (shard, slots) = (&self.recipe.plan.shards[id], &self.filled.slots(id));
         let last_entry_ns = slots[own.last_entry as usize].time.0;
-        lengths.gap_ns.resize(own.rule.len(), 0);
-        lengths.residual_ns.resize(own.rule.len(), 0);
+        lengths.gap_ns.clear();
+        lengths.residual_ns.clear();
         lengths.cost_ns.resize(own.edge_slot.len(), 0);
-        let mut entries = lengths.gap_ns.iter_mut().zip(&mut lengths.residual_ns);
         let mut edges = own.edge_slot.iter().zip(&tile.edge_link).zip(&mut lengths.cost_ns);
         let (mut phases, mut first_events, mut times_ns) = (Vec::new(), Vec::new(), Vec::new());
-        let tracks = own.tracks(self.recipe, shard, self.times).zip(&self.cut.times_ns[id]);
-        for ((_, times, place, rules), &resumed_ns) in tracks {
-            let (head, first_phase) = (times.head(place), phases.len());
+        let tracks = shard.ranks.iter().zip(&own.tracks).zip(&self.cut.times_ns[id]);
+        for ((&rank, &rules), &resumed_ns) in tracks {
+            let (Read { head, phases: begun, gap_ns, took_ns, starts_ns }, first_phase) =
+                (reader.read(rank)?, phases.len());
             phases.push(head.phase);
-            phases.extend_from_slice(times.phases(place));
+            phases.extend_from_slice(begun);
             first_events.push(head.first_event as i64 - 1);
             let mut is_usual = resumed_ns.1 == head.previous_end_ns
                 && phases[first_phase..].windows(2).all(|pair| pair[0] != pair[1]);
-            let ((mut start_ns, mut end_ns), mut before_ns) = (resumed_ns, resumed_ns.0);
-            let (mut clock, mut rule) = (times.clock(place), &own.rules[usize::from(rules[0])]);
-            for (&next, (gap_ns, residual_ns)) in rules[1..].iter().zip(&mut entries) {
-                let mut ready_ns = start_ns;
-                if rule.closes {
-                    is_usual &= start_ns < end_ns;
-                    for ((&slot, &link), cost_ns) in edges.by_ref().take(rule.edges as usize) {
+            let first = lengths.gap_ns.len();
+            starts_ns[0] = resumed_ns.0;
+            lengths.gap_ns.push(0);
+            lengths.gap_ns.extend_from_slice(gap_ns);
+            lengths.residual_ns.push(resumed_ns.1 - resumed_ns.0);
+            lengths.residual_ns.extend_from_slice(took_ns);
+
+            let residuals_ns = &mut lengths.residual_ns[first..][..starts_ns.len()];
+            let (last, checks) = own.rules[rules as usize].checks.split_last()?;
+            for check in checks {
+                let (mut ready_ns, residual_ns) =
+                    (starts_ns[check.entry as usize], &mut residuals_ns[check.entry as usize]);
+                if check.closes {
+                    let end_ns = ready_ns + *residual_ns;
+                    is_usual &= ready_ns < end_ns;
+                    for ((&slot, &link), cost_ns) in edges.by_ref().take(check.edges as usize) {
                         let cause_ns = slots[slot as usize].time.0;
                         is_usual &= cause_ns < end_ns;
                         *cost_ns = own.link_ns[link as usize].min(end_ns - cause_ns);
                         ready_ns = ready_ns.max(cause_ns + *cost_ns);
                     }
+                    *residual_ns = end_ns - ready_ns;
                 }
-                (*gap_ns, *residual_ns) = (start_ns - before_ns, end_ns - ready_ns);
-                is_usual &= end_ns - ready_ns <= rule.usual_ns;
-                (before_ns, rule) = (end_ns, &own.rules[usize::from(next)]);
-                (start_ns, end_ns) = clock(rule.kind);
+                is_usual &= *residual_ns <= check.usual_ns;
             }
-            (is_usual && (1..=rule.usual_ns).contains(&(end_ns - last_entry_ns))).then_some(())?;
-            let (gap_ns, residual_ns) = entries.next()?;
-            (*gap_ns, *residual_ns) = (start_ns - before_ns, 0);
+            let start_ns = starts_ns[last.entry as usize];
+            let end_ns = start_ns + std::mem::take(&mut residuals_ns[last.entry as usize]);
+            (is_usual && (1..=last.usual_ns).contains(&(end_ns - last_entry_ns))).then_some(())?;
             times_ns.push((start_ns, end_ns));
         }
         let (first_events, began) = (&first_events, &self.recorded[id].began);
