@@ -26,12 +26,12 @@ pub(crate) fn refuse_empty(survey: &Survey) -> Result<(), BuildError> {
 
 /// For each communicator, the fewest and the most collectives that any member calls on it.
 pub(crate) fn collective_counts(survey: &Survey) -> BTreeMap<u64, (u32, u32)> {
-    let mut counts = BTreeMap::new();
+    let mut counts = rustc_hash::FxHashMap::default();
     for &(comm, count) in survey.ranks.iter().flat_map(|rank| &rank.comms) {
         let (fewest, most) = counts.entry(comm).or_insert((count, count));
         (*fewest, *most) = (count.min(*fewest), count.max(*most));
     }
-    counts
+    counts.into_iter().collect()
 }
 
 /// Whether anything hints that ranks end at different points of the program.

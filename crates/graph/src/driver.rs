@@ -11,7 +11,7 @@ use crate::clock::{self, Clock, Evidence};
 use crate::fit::Sampling;
 use crate::health::{Findings, Tally};
 use crate::read::Reading;
-use crate::survey::sample_below;
+use crate::survey::{RankSurvey, sample_below};
 use crate::{BuildError, Recipe, Report, Seam, StretchReport, StretchSpec, Survey, SurveySpec};
 use crate::{defects, plan, shards, steps, windows};
 
@@ -47,7 +47,7 @@ impl Input {
     /// `servers` are the threads and the memory of each, and how many there are.
     pub fn likely_bytes(ranks: u32, events: u64, servers: (u32, u64, usize)) -> u64 {
         let calls = events / 2;
-        let window_calls = windows::window_calls(ranks, calls, calls);
+        let window_calls = windows::window_calls(ranks, calls, calls, 0);
         let bytes = windows::window_bytes(ranks, window_calls, calls, calls);
         let windows = (events / window_calls.max(1)).min(u32::MAX.into()) as u32;
         bytes * u64::from(crate::recipe::stretches_at_once((windows, bytes), servers))
@@ -113,9 +113,7 @@ pub struct Built {
 /// Builds a trace's graph. The tiles stay with `workers`.
 pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, BuildError> {
     let (spec, survey, mut findings) = settle_reading(workers, input).await?;
-    let calls = survey.ranks.iter().map(|rank| rank.calls).sum();
-    let halves = survey.ranks.iter().map(|rank| rank.halves).sum();
-    let window_calls = window_calls(input, calls, halves);
+    let window_calls = input.tuning.window_events.unwrap_or_else(|| window_calls(&survey)).max(1);
     findings.read(&survey);
     let mut recipe = workers.compute(move || plan::recipe(spec, &survey, window_calls)).await;
     if let Some(count) = input.tuning.joined_shards {
@@ -144,12 +142,15 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
     Ok(Built { plan, recipe, seams, hashes, report, repeated })
 }
 
-fn window_calls(input: &Input, calls: u64, halves: u64) -> u64 {
-    input
-        .tuning
-        .window_events
-        .unwrap_or(windows::window_calls(input.header.ranks, calls, halves))
-        .max(1)
+fn window_calls(survey: &Survey) -> u64 {
+    let sum = |of: fn(&RankSurvey) -> u64| survey.ranks.iter().map(of).sum();
+    let (calls, halves) = (sum(|rank| rank.calls), sum(|rank| rank.halves));
+    windows::window_calls(
+        survey.ranks.len() as u32,
+        calls,
+        halves,
+        sum(|rank| rank.most_closes.into()),
+    )
 }
 
 /// Surveys the trace until its steps, its end, its partners and its clocks are settled. A whole
@@ -180,10 +181,7 @@ async fn settle_reading(
     defects::refuse_empty(&survey)?;
 
     if survey.ranks.iter().any(|rank| !rank.clock.is_empty()) {
-        let clock = |rank: &crate::survey::RankSurvey| Clock {
-            samples: rank.clock.clone(),
-            ..Clock::default()
-        };
+        let clock = |rank: &RankSurvey| Clock { samples: rank.clock.clone(), ..Clock::default() };
         spec.reading.clocks = survey.ranks.iter().map(clock).collect();
     }
     if survey.steps.is_empty() {

@@ -86,7 +86,7 @@ fn nodes(ranks: &[RankSurvey]) -> (Vec<NodeInfo>, Vec<u32>) {
 }
 
 fn communicators(ranks: &[RankSurvey], rank_node: &[u32]) -> Vec<Communicator> {
-    let mut all = BTreeMap::new();
+    let mut all = rustc_hash::FxHashMap::default();
     let mut by_node: Vec<_> = ranks.iter().zip(rank_node).collect();
     by_node.sort_by_key(|&(_, node)| node);
     for (rank, &node) in by_node {
@@ -97,5 +97,7 @@ fn communicators(ranks: &[RankSurvey], rank_node: &[u32]) -> Vec<Communicator> {
             communicator.nodes += u32::from(std::mem::replace(last_node, node) != node);
         }
     }
-    all.into_values().map(|(communicator, _)| communicator).collect()
+    let mut all: Vec<_> = all.into_values().map(|(communicator, _)| communicator).collect();
+    all.sort_unstable_by_key(|communicator| communicator.id);
+    all
 }

@@ -30,11 +30,12 @@ pub(crate) struct Boundary {
     pub fixed: bool,
 }
 
-/// How many calls a window should have.
-pub(crate) fn window_calls(ranks: u32, calls: u64, halves: u64) -> u64 {
+/// How many calls a window should have, if about `open` halves can be open at once. A window takes
+/// time for each of those that it carries, so it has at least as many calls.
+pub(crate) fn window_calls(ranks: u32, calls: u64, halves: u64, open: u64) -> u64 {
     let most = MAX_WINDOW_WEIGHT * 100 / (100 + 200 * halves / calls.max(1));
     let ranks = u64::from(ranks);
-    let least = (ranks * RANK_CALLS).min(most.max(ranks * 8));
+    let least = (ranks * RANK_CALLS).max(open).min(most.max(ranks * 8));
     (calls / MIN_WINDOWS).min(ranks.min(64) * TILE_CALLS).max(least)
 }
 

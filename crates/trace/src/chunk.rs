@@ -129,12 +129,14 @@ impl ChunkBody {
         self.shape.is_empty()
     }
 
+    #[inline]
     pub fn event(&self, index: usize) -> Event<'_> {
         let Shape { op, region, parts } = &self.shapes[self.shape[index] as usize];
         let (step, start, end) = (self.step[index], self.start[index], self.end[index]);
         Event { op: *op, region: *region, parts, step, start, end }
     }
 
+    #[inline]
     pub fn events(&self) -> impl ExactSizeIterator<Item = Event<'_>> {
         (0..self.len()).map(|index| self.event(index))
     }

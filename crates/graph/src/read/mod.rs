@@ -29,6 +29,9 @@ use crate::table::{mix, mix_first, mix_second};
 /// A batch is a whole chunk, unless it reaches this many halves.
 const BATCH_HALVES: usize = 1 << 15;
 
+/// A call is far from a batch if it comes so many events after it.
+const FAR_EVENTS: u64 = 1024;
+
 /// Whether a rank can move messages during such an event.
 pub(crate) fn is_mpi(op: Op) -> bool {
     !matches!(op, Op::Compute | Op::Flush | Op::OffCpu(_))
@@ -150,7 +153,11 @@ const VOID: Route = Route {
 /// How many halves the rank has posted on one side of one channel.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Counter {
-    pub route: Route,
+    pub role: Role,
+    pub peer: u32,
+    pub tag: i32,
+    pub comm: u64,
+    pub channel: u64,
     pub posted: u32,
     /// Whether a probe saw a message that has not been received since.
     pub probed: bool,
@@ -172,7 +179,8 @@ pub(crate) struct Reader<'a> {
     requests: Requests,
     polling: Polling,
     pub counters: Vec<Counter>,
-    counter_of: FxHashMap<(u64, bool), u32>,
+    /// By channel, with all bits flipped for the sending side.
+    counter_of: FxHashMap<u64, u32>,
     /// By the rank's number for the message: the route and place that its matched probe took.
     reserved: FxHashMap<u64, (Route, u32)>,
     /// The events of earlier batches.
@@ -209,6 +217,28 @@ impl<'a> Reader<'a> {
             has_polls,
             batch,
         }
+    }
+
+    /// Goes on to another rank, and keeps its memory.
+    pub fn restart(&mut self, source: Source<'a>) {
+        let Self { mut counters, mut counter_of, body, mut batch, forms, deeds, repeats, .. } =
+            std::mem::replace(self, Self::new(source.clone()));
+        counters.clear();
+        counter_of.clear();
+        batch.halves.clear();
+        batch.first_ordinal = 0;
+        let read = body.len();
+        *self = Self {
+            counters,
+            counter_of,
+            body,
+            read,
+            batch,
+            forms,
+            deeds,
+            repeats,
+            ..Self::new(source)
+        };
     }
 
     /// Moves on to the next batch, which may be empty, and says whether there was one. `look` sees
@@ -261,6 +291,8 @@ impl<'a> Reader<'a> {
         let mut body = std::mem::take(&mut self.body);
         self.read = 0;
         if !self.ahead.next(&mut self.source, &mut body)? {
+            body.shape.clear();
+            self.body = body;
             return Ok(false);
         }
         self.batch.routes.clear();
@@ -268,8 +300,7 @@ impl<'a> Reader<'a> {
         self.batch.kinds.clear();
         self.forms.clear();
         self.deeds.clear();
-        let parts = body.shapes.iter().flat_map(|shape| &shape.parts);
-        let routes = parts.filter(|part| part.kind != PartKind::Complete).count();
+        let routes = body.shapes.len();
         self.batch.routes.reserve(routes);
         // Later chunks mostly use the channels of the first.
         self.counters.reserve(routes.saturating_sub(self.counters.len()));
@@ -280,9 +311,10 @@ impl<'a> Reader<'a> {
             self.deeds.extend((op == Op::BufferDetach).then_some(Deed::DETACH));
             // Only a call can communicate, and windows end differently for calls.
             let op = if is_mpi(op) || first == self.deeds.len() as u32 { op } else { Op::Other };
-            let (opens, closes, receives) = Default::default();
+            let deeds = first..self.deeds.len() as u32;
+            let (opens, closes, receives) = Deed::likely_outcome(&self.deeds[first as usize..]);
             let kind = Kind { op, region, events: 1, opens, closes, off_cpu_us, receives };
-            let (deeds, kind) = (first..self.deeds.len() as u32, self.batch.kinds.number(kind));
+            let kind = self.batch.kinds.number(kind);
             self.forms.push(Form { deeds, kind, did: (opens, closes, receives) });
         }
         self.has_polls = body.shapes.iter().any(|shape| polling::polls(shape.op));
@@ -292,6 +324,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Adds the deeds of one shape, and gives its time off the CPU.
+    #[inline(always)]
     fn add_deeds(&mut self, parts: &[Part]) -> Result<u32, BuildError> {
         let (mut off_cpu_us, mut sparse) = (0u64, None);
         for part in parts {
@@ -355,18 +388,37 @@ impl<'a> Reader<'a> {
 
     /// A half's number depends on whether those before it were cancelled, and on whom they
     /// matched, so requests that outlive the batch are followed to their ends first.
+    ///
+    /// Messages on a channel cannot overtake. So a far call that waits for several needs no edge for
+    /// one that is followed by another at least as large, and that one is let go. Otherwise a
+    /// single wait at the end of a job would keep all of its messages open in every window.
     fn settle_open_requests(&mut self) -> Result<(), BuildError> {
         let open = self.requests.opened_since(self.batch.first_ordinal);
         if open.is_empty() {
             return Ok(());
         }
         let numbers: Vec<_> = open.iter().map(|&(request, _)| request).collect();
-        let endings = self.ahead.endings(&mut self.source, (&self.body, self.read), &numbers)?;
-        for ((request, open), ending) in open.into_iter().zip(endings) {
-            let route = ending.as_ref().map_or(Ok(0), |part| self.route(part))?;
-            let verb = ending.as_ref().and_then(Verb::of);
+        let endings =
+            self.ahead.endings(&mut self.source, (&self.body, self.read), self.events, &numbers)?;
+        let (mut latest, soonest) = (FxHashMap::default(), self.events + FAR_EVENTS);
+        for ((request, open), ending) in open.into_iter().zip(endings).rev() {
+            let route = ending.as_ref().map_or(Ok(0), |(_, part)| self.route(part))?;
+            let verb = ending.as_ref().and_then(|(_, part)| Verb::of(part));
             open.settle(&mut self.batch, verb.unwrap_or(Verb::Free), route);
-            if ending.is_none() {
+            let is_covered = ending.is_some_and(|(event, _)| {
+                let message = open.message(&self.batch).filter(|_| event >= soonest);
+                let is_waited_for = matches!(verb, Some(Verb::Complete | Verb::Match));
+                message.filter(|_| is_waited_for).is_some_and(
+                    |Route { role, channel, bytes, .. }| {
+                        let later = latest.entry((event, role, channel)).or_insert(None);
+                        std::mem::replace(later, Some(bytes).max(*later)) >= Some(bytes)
+                    },
+                )
+            });
+            if is_covered {
+                open.settle(&mut self.batch, Verb::Free, 0);
+            }
+            if ending.is_none() || is_covered {
                 self.requests.take(request);
             }
         }
@@ -416,6 +468,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The route of the half that `part` opens or matches, or 0.
+    #[inline(always)]
     fn route(&mut self, part: &Part) -> Result<u32, BuildError> {
         let role = match part.kind {
             PartKind::Collective(kind) => Role::Collective(kind),
@@ -447,10 +500,19 @@ impl<'a> Reader<'a> {
         }
         route.takes_turn =
             route.message.is_none() && !matches!(role, Role::Probe | Role::From | Role::To);
-        let side = (route.channel, route.role.sends());
+        let side = if role.sends() { !channel } else { channel };
         route.counter = *self.counter_of.entry(side).or_insert_with(|| {
             let limit = self.source.reading.limits.get(&route.channel).map_or(u32::MAX, |&n| n);
-            self.counters.push(Counter { route, posted: 0, probed: false, limit });
+            self.counters.push(Counter {
+                role,
+                peer: route.peer,
+                tag,
+                comm,
+                channel,
+                posted: 0,
+                probed: false,
+                limit,
+            });
             self.counters.len() as u32 - 1
         });
         self.batch.routes.push(route);

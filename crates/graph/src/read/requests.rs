@@ -6,7 +6,7 @@ use ripplecast_trace::{ChunkBody, Part, PartKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::buffered::Buffered;
-use super::{Batch, Half, Source};
+use super::{Batch, Half, Role, Route, Source};
 use crate::BuildError;
 
 /// Requests numbered below this, which is nearly all, are found without hashing.
@@ -47,6 +47,7 @@ pub(super) enum Verb {
 
 impl Verb {
     /// `None` for a part that does nothing by itself.
+    #[inline(always)]
     pub fn of(part: &Part) -> Option<Self> {
         let has_request = part.request.is_some();
         Some(match part.kind {
@@ -73,6 +74,17 @@ impl Deed {
     pub const DETACH: Self =
         Self { request: 0, route: 0, verb: Verb::Detach, halves: 0, receives: false };
 
+    /// The opens and closes that a call with these deeds most likely has, and whether it receives.
+    #[inline]
+    pub fn likely_outcome(deeds: &[Self]) -> (u32, u32, bool) {
+        deeds.iter().fold((0, 0, false), |(opens, closes, receives), deed| match deed.verb {
+            Verb::Block => (opens + 1, closes + 1, receives | deed.receives),
+            Verb::Open => (opens + 1, closes, receives),
+            _ => (opens, closes + 1, true),
+        })
+    }
+
+    #[inline(always)]
     pub fn of(part: &Part, route: u32) -> Option<Self> {
         let (verb, request) = (Verb::of(part)?, part.request.unwrap_or(0));
         let receives = !part.kind.sends();
@@ -90,6 +102,15 @@ pub(super) struct Open {
 }
 
 impl Open {
+    /// Its route, if it is one plain message of the batch, or is void.
+    pub fn message(self, batch: &Batch) -> Option<Route> {
+        let half = batch.halves[self.ordinal.checked_sub(batch.first_ordinal)? as usize];
+        let route = batch.routes[half.route as usize];
+        let is_plain =
+            matches!(route.role, Role::Send | Role::SyncSend | Role::Recv) && route.takes_turn;
+        (self.halves == 1 && !self.reserves && (is_plain || half.route == 0)).then_some(route)
+    }
+
     /// Tells its halves how it ends, unless they are from an earlier batch and already know.
     pub fn settle(self, batch: &mut Batch, ending: Verb, matched_route: u32) {
         let Some(first) = self.ordinal.checked_sub(batch.first_ordinal) else { return };
@@ -237,7 +258,10 @@ impl Requests {
 }
 
 /// For each request number, how it is first mentioned in each later chunk that may end it.
-type Mentions = FxHashMap<u64, VecDeque<(u32, Part)>>;
+type Mentions = FxHashMap<u64, VecDeque<(u32, Ending)>>;
+
+/// A part, and the number of its event within the rank.
+type Ending = (u64, Part);
 
 /// Finds how requests end beyond their own batch. That is nearly always a few events on.
 #[derive(Debug, Default)]
@@ -246,11 +270,15 @@ pub(super) struct Lookahead {
     far: Option<Mentions>,
 }
 
-fn parts(body: &ChunkBody, first_event: usize) -> impl Iterator<Item = (u64, &Part)> {
-    let parts =
-        body.shape[first_event..].iter().flat_map(|&shape| &body.shapes[shape as usize].parts);
-    let mentions = |part: &&Part| Verb::of(part).is_some_and(|verb| verb != Verb::Block);
-    parts.filter(mentions).filter_map(|part| Some((part.request?, part)))
+/// The parts that name a request, from the event at `index` on, which is the rank's `event`th. Each
+/// comes with its request and its event.
+fn parts(body: &ChunkBody, index: usize, event: u64) -> impl Iterator<Item = (u64, u64, &Part)> {
+    let shapes = (event..).zip(&body.shape[index..]);
+    let parts = shapes.flat_map(|(event, &shape)| {
+        body.shapes[shape as usize].parts.iter().map(move |part| (event, part))
+    });
+    let mentions = |(_, part): &(_, &Part)| Verb::of(part).is_some_and(|verb| verb != Verb::Block);
+    parts.filter(mentions).filter_map(|(event, part)| Some((part.request?, event, part)))
 }
 
 fn ends(part: &Part) -> bool {
@@ -264,61 +292,65 @@ impl Lookahead {
         Ok(true)
     }
 
-    /// The part that ends each of `requests`, if any does, from an event of the current chunk on.
+    /// The part that ends each of `requests`, if any does, from an event of the current chunk on,
+    /// which is the rank's `event`th.
     pub fn endings(
         &mut self,
         source: &mut Source,
-        (current, first_event): (&ChunkBody, usize),
+        (current, index): (&ChunkBody, usize),
+        event: u64,
         requests: &[u64],
-    ) -> Result<Vec<Option<Part>>, BuildError> {
+    ) -> Result<Vec<Option<Ending>>, BuildError> {
         let mut endings = vec![None; requests.len()];
         let mut wanted: FxHashMap<u64, usize> = requests.iter().copied().zip(0..).collect();
-        let mut search = |body: &ChunkBody, first_event| {
-            let mut parts = parts(body, first_event);
+        let mut search = |body: &ChunkBody, index, event| {
+            let mut parts = parts(body, index, event);
             while !wanted.is_empty()
-                && let Some((request, part)) = parts.next()
+                && let Some((request, event, part)) = parts.next()
             {
                 if let Some(index) = wanted.remove(&request) {
-                    endings[index] = ends(part).then_some(*part);
+                    endings[index] = ends(part).then_some((event, *part));
                 }
             }
             wanted.is_empty()
         };
-        if search(current, first_event) {
+        if search(current, index, event) {
             return Ok(endings);
         }
         if self.next.is_none() {
             let mut body = ChunkBody::default();
             self.next = source.next(&mut body)?.then_some(body);
         }
-        if self.next.as_ref().is_none_or(|next| search(next, 0)) {
+        let event = event + (current.len() - index) as u64;
+        let Some(next) = self.next.as_ref().filter(|next| !search(next, 0, event)) else {
             return Ok(endings);
-        }
+        };
         if self.far.is_none() {
-            self.far = Some(far_endings(source.clone())?);
+            self.far = Some(far_endings(source.clone(), event + next.len() as u64)?);
         }
         for (request, index) in wanted {
             let Some(later) = self.far.as_mut().and_then(|far| far.get_mut(&request)) else {
                 continue;
             };
             while later.pop_front_if(|(chunk, _)| *chunk < source.next_chunk).is_some() {}
-            endings[index] = later.front().map(|&(_, part)| part);
+            endings[index] = later.front().map(|&(_, ending)| ending);
         }
         Ok(endings)
     }
 }
 
 /// Reads the rest of the rank once, and keeps each chunk's endings of older requests.
-fn far_endings(mut source: Source) -> Result<Mentions, BuildError> {
+fn far_endings(mut source: Source, mut first_event: u64) -> Result<Mentions, BuildError> {
     let (mut far, mut body) = (Mentions::default(), ChunkBody::default());
     let mut mentioned = FxHashSet::default();
     while source.next(&mut body)? {
         mentioned.clear();
-        for (request, part) in parts(&body, 0) {
+        for (request, event, part) in parts(&body, 0, first_event) {
             if mentioned.insert(request) && ends(part) {
-                far.entry(request).or_default().push_back((source.next_chunk - 1, *part));
+                far.entry(request).or_default().push_back((source.next_chunk - 1, (event, *part)));
             }
         }
+        first_event += body.len() as u64;
     }
     Ok(far)
 }

@@ -87,7 +87,7 @@ impl<'a> Source<'a> {
         })?;
         self.next_chunk += 1;
         if let Some(labeller) = &mut self.labeller {
-            body.step = labeller.label(body);
+            labeller.label(body);
         }
         self.check_steps(body)?;
         self.set_clock(body)?;

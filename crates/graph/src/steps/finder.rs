@@ -3,10 +3,10 @@
 //! Periods are measured in the rank's own work, not in elapsed time, so that waiting for a stall
 //! elsewhere does not make them look uneven.
 
-use ripplecast_trace::{Event, Nanos, Op, RegionKey};
+use ripplecast_trace::{ChunkBody, Event, Nanos, Op, RegionKey};
 use rustc_hash::FxHashMap;
 
-use super::marks::{Marks, is_work, run_of};
+use super::marks::{KIND_COUNT, Marks, Sign, is_work, run_of};
 use super::period::{self, RankPattern};
 
 const MAX_MARKS: usize = 1 << 14;
@@ -103,7 +103,15 @@ pub(crate) struct Finder {
 }
 
 impl Finder {
-    pub fn push(&mut self, event: &Event<'_>) {
+    pub fn read(&mut self, body: &ChunkBody) {
+        let signs = Sign::all(body);
+        for (event, &shape) in body.events().zip(&body.shape) {
+            self.push(&event, &signs[shape as usize]);
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, event: &Event<'_>, sign: &Sign) {
         let index = self.events;
         self.events += 1;
         self.work_ns += (event.start - self.end.replace(event.end).unwrap_or(event.start)).0 as f64;
@@ -111,7 +119,8 @@ impl Finder {
             self.after_start_up = self.events;
         }
         let own_ns = if is_work(event) { (event.end - event.start).0 as f64 } else { 0.0 };
-        if let Some(marks) = self.marks.push(event) {
+        if self.marks.push(sign) {
+            let marks: [u64; KIND_COUNT] = std::array::from_fn(|kind| self.marks.latest(kind));
             if let Some((call, since_ns)) = self.latest.replace((marks[0], self.work_ns))
                 && let Some(seen) = self.seen.get_mut(&call)
             {

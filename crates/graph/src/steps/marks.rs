@@ -1,6 +1,6 @@
 //! Names the runs of calls that end at each event, by rolling hashes of a few lengths.
 
-use ripplecast_trace::{Event, Op, PartKind, RegionKey};
+use ripplecast_trace::{ChunkBody, Event, Op, PartKind, RegionKey, Shape};
 
 /// The kinds of mark: how many calls each spans, and whether tags and sizes tell calls apart.
 /// They do in some programs, and in others they change with every step.
@@ -36,29 +36,25 @@ pub(super) fn run_of(kind: usize) -> u8 {
     KINDS[kind].0 as u8
 }
 
-#[derive(Clone, Debug, Default)]
-pub(super) struct Marks {
-    /// Hashes of all calls up to each of the latest, without and with their details.
-    history: Vec<[u64; 2]>,
-    calls: usize,
+/// What the marks need of a shape.
+#[derive(Clone, Copy)]
+pub(super) struct Sign {
+    /// Without and with its details.
+    hashes: [u64; 2],
     region: RegionKey,
+    communicates: bool,
+    is_work: bool,
 }
 
-impl Marks {
-    pub fn calls(&self) -> u64 {
-        self.calls as u64
+impl Sign {
+    /// By shape.
+    pub fn all(body: &ChunkBody) -> Vec<Self> {
+        body.shapes.iter().map(Self::of).collect()
     }
 
-    /// The marks that end at `event`, if it communicates or begins work in another region. Polls
-    /// that find nothing are left out, since their number differs from step to step.
-    #[inline]
-    pub fn push(&mut self, event: &Event<'_>) -> Option<[u64; KIND_COUNT]> {
-        let first = event.parts.iter().find(|part| !matches!(part.kind, PartKind::OffCpu(_)));
-        if first.is_none() && !(is_work(event) && event.region != self.region) {
-            return None;
-        }
-        self.region = event.region;
-        let op = match event.op {
+    fn of(&Shape { op, region, ref parts }: &Shape) -> Self {
+        let first = parts.iter().find(|part| !matches!(part.kind, PartKind::OffCpu(_)));
+        let class = match op {
             Op::Collective(kind) | Op::Icollective(kind) => 8 + kind as u64,
             Op::Send | Op::Ssend | Op::Isend | Op::Issend | Op::Bsend | Op::Ibsend => 1,
             Op::Recv | Op::Irecv => 2,
@@ -66,22 +62,55 @@ impl Marks {
             Op::Compute => 4,
             _ => 5,
         };
-        let mut call = [mix(event.region.0, op); 2];
-        if let Some(part) = first.filter(|_| op != 3) {
-            call[0] = mix(mix(call[0], part.peer.0.into()), part.comm.0);
-            call[1] = mix(mix(call[0], part.tag as u64), part.bytes);
+        let mut hashes = [mix(region.0, class); 2];
+        if let Some(part) = first.filter(|_| class != 3) {
+            hashes[0] = mix(mix(hashes[0], part.peer.0.into()), part.comm.0);
+            hashes[1] = mix(mix(hashes[0], part.tag as u64), part.bytes);
         }
-        self.history.resize(HISTORY, [0; 2]);
+        Self { hashes, region, communicates: first.is_some(), is_work: op == Op::Compute }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Marks {
+    /// Hashes of all calls up to each of the latest, without and with their details.
+    history: Box<[[u64; 2]; HISTORY]>,
+    calls: usize,
+    region: RegionKey,
+}
+
+impl Default for Marks {
+    fn default() -> Self {
+        Self { history: Box::new([[0; 2]; HISTORY]), calls: 0, region: RegionKey::NONE }
+    }
+}
+
+impl Marks {
+    pub fn calls(&self) -> u64 {
+        self.calls as u64
+    }
+
+    /// Says whether marks end at the next event, which they do if it communicates or begins work in
+    /// another region. Polls that find nothing are left out, since their number differs from step to step.
+    #[inline(always)]
+    pub fn push(&mut self, sign: &Sign) -> bool {
+        if !sign.communicates && !(sign.is_work && sign.region != self.region) {
+            return false;
+        }
         let before = self.history[self.calls % HISTORY];
-        let now = [0, 1].map(|detail| before[detail].wrapping_mul(BASE).wrapping_add(call[detail]));
-        self.calls += 1;
-        self.history[self.calls % HISTORY] = now;
-        Some(std::array::from_fn(|kind| {
-            let (length, detail) = (KINDS[kind].0, usize::from(KINDS[kind].1));
-            let earlier = self.history[(self.calls + HISTORY - length) % HISTORY][detail];
-            let run = now[detail].wrapping_sub(earlier.wrapping_mul(POWERS[kind]));
-            mix(run, kind as u64)
-        }))
+        (self.calls, self.region) = (self.calls + 1, sign.region);
+        self.history[self.calls % HISTORY] = [0, 1]
+            .map(|detail| before[detail].wrapping_mul(BASE).wrapping_add(sign.hashes[detail]));
+        true
+    }
+
+    /// The latest mark of a kind.
+    #[inline(always)]
+    pub fn latest(&self, kind: usize) -> u64 {
+        let (length, detail) = (KINDS[kind].0, usize::from(KINDS[kind].1));
+        let [now, earlier] =
+            [0, length].map(|ago| self.history[(self.calls + HISTORY - ago) % HISTORY][detail]);
+        mix(now.wrapping_sub(earlier.wrapping_mul(POWERS[kind])), kind as u64)
     }
 }
 

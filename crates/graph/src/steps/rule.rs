@@ -7,13 +7,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use ripplecast_trace::words::{count, near_names, time};
-use ripplecast_trace::{ChunkBody, Event, Op, RankId, Step, StepChoice};
+use ripplecast_trace::{ChunkBody, Op, RankId, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 
 use super::finder::Finder;
 use super::groups::MAX_GROUPS;
 use super::level::{self, Level};
-use super::marks::Marks;
+use super::marks::{KIND_COUNT, Marks, Sign};
 use super::period::{Cut, Period, RankPattern, Shape};
 use super::visits::Visits;
 use crate::BuildError;
@@ -47,7 +47,7 @@ impl Seeker {
 
     pub fn read(&mut self, body: &ChunkBody) {
         match self {
-            Self::Pattern(finder, _) => body.events().for_each(|event| finder.push(&event)),
+            Self::Pattern(finder, _) => finder.read(body),
             Self::Region(visits) => {
                 visits.learn(body);
                 body.events().for_each(|event| _ = visits.push(event.region));
@@ -195,8 +195,8 @@ impl Rule {
         let (way, steps) =
             self.ways.get(rank.index()).copied().flatten().unwrap_or((Way::Whole, 0));
         let visits = Visits::new(self.region.as_deref().unwrap_or_default());
-        let (marks, recurrences, events) = Default::default();
-        Labeller { way, first: self.first, steps, visits, marks, recurrences, events }
+        let (marks, kind, recurrences, events) = Default::default();
+        Labeller { way, first: self.first, steps, visits, marks, kind, recurrences, events }
     }
 }
 
@@ -315,42 +315,58 @@ pub(crate) struct Labeller {
     steps: u32,
     visits: Visits,
     marks: Marks,
+    /// That of the mark which ends periods, once it has been seen.
+    kind: Option<usize>,
     recurrences: u32,
     events: u64,
 }
 
 impl Labeller {
-    /// The steps of the next chunk's events.
-    pub fn label(&mut self, body: &ChunkBody) -> Vec<Step> {
-        if matches!(self.way, Way::Visits { .. }) {
-            self.visits.learn(body);
-        }
-        let (first, steps) = (self.first, self.steps);
+    /// Sets the steps of the next chunk's events.
+    pub fn label(&mut self, body: &mut ChunkBody) {
+        let (first, steps, first_event) = (self.first, self.steps, self.events);
+        self.events += body.len() as u64;
+        // It takes how many steps lie before an event's own, or `None` in start-up and shut-down.
         let step = |index: Option<u32>| {
             index.filter(|&index| index < steps).map_or(Step::NONE, |index| Step(first + index))
         };
-        body.events().map(|event| step(self.index_of(&event))).collect()
-    }
-
-    /// How many steps lie before the event's own. `None` in start-up and shut-down.
-    fn index_of(&mut self, event: &Event<'_>) -> Option<u32> {
-        let index = self.events;
-        self.events += 1;
         match self.way {
-            Way::Whole => Some(0),
+            Way::Whole => body.step.fill(step(Some(0))),
             // What lies between two visits belongs to the later one.
             Way::Visits { lead_up } => {
+                self.visits.learn(body);
                 let way = usize::from(lead_up);
-                let inside = self.visits.push(event.region)[way];
-                Some(self.visits.entered[way].checked_sub(1)? + u32::from(!inside))
+                for (own, &shape) in body.step.iter_mut().zip(&body.shape) {
+                    let inside = self.visits.push(body.shapes[shape as usize].region)[way];
+                    *own = step(
+                        self.visits.entered[way].checked_sub(1).map(|it| it + u32::from(!inside)),
+                    );
+                }
             }
             Way::Periods { cut, skipped, each } => {
-                let before = self.recurrences;
-                let ends = self.marks.push(event).is_some_and(|marks| marks.contains(&cut.mark));
-                self.recurrences += u32::from(ends && index >= cut.first_event);
-                let before = before.checked_sub(skipped)?;
-                (cut.start_event..=cut.last_event).contains(&index).then_some(before / each)
+                let after =
+                    |recurrences: u32| step(recurrences.checked_sub(skipped).map(|it| it / each));
+                let (signs, mut current) = (Sign::all(body), after(self.recurrences));
+                for ((index, own), &shape) in (first_event..).zip(&mut body.step).zip(&body.shape) {
+                    let is_within = (cut.start_event..=cut.last_event).contains(&index);
+                    *own = if is_within { current } else { Step::NONE };
+                    if self.marks.push(&signs[shape as usize])
+                        && self.is_at(cut.mark)
+                        && index >= cut.first_event
+                    {
+                        self.recurrences += 1;
+                        current = after(self.recurrences);
+                    }
+                }
             }
         }
+    }
+
+    #[inline(always)]
+    fn is_at(&mut self, mark: u64) -> bool {
+        if self.kind.is_none() {
+            self.kind = (0..KIND_COUNT).find(|&kind| self.marks.latest(kind) == mark);
+        }
+        self.kind.is_some_and(|kind| self.marks.latest(kind) == mark)
     }
 }

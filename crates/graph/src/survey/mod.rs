@@ -12,7 +12,7 @@ use std::ops::Range;
 use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 
-use self::rank::Surveyor;
+use self::rank::{Shared, Surveyor};
 use crate::census::{Census, Counts};
 use crate::fit::Sampling;
 use crate::read::{Reader, Reading, Role, Source};
@@ -40,6 +40,8 @@ pub(crate) struct RankSurvey {
     pub events: u64,
     pub calls: u64,
     pub halves: u64,
+    /// The most halves that one call closes.
+    pub most_closes: u32,
     pub start_ns: i64,
     pub end_ns: i64,
     pub pace: Pace,
@@ -143,16 +145,18 @@ pub fn survey(
     ranks: Range<u32>,
     chunks: &dyn Chunks,
 ) -> Result<Survey, BuildError> {
-    let (mut all, mut counts) = (Survey::default(), Counts::default());
+    let (mut all, mut shared) = (Survey::default(), Shared::default());
+    let source = |rank| Source::new(RankId(rank), &spec.reading, chunks);
+    let mut reader = Reader::new(source(ranks.start));
     for rank in ranks.filter(|&rank| spec.reads(rank)) {
-        let mut reader = Reader::new(Source::new(RankId(rank), &spec.reading, chunks));
-        let mut surveyor = Surveyor::new(spec, rank);
+        reader.restart(source(rank));
+        let mut surveyor = Surveyor::new(spec, rank, &mut shared);
         while reader.advance(|body| surveyor.read_notes(body))? {
             surveyor.read_batch(&reader.batch);
         }
-        all.merge(surveyor.finish(&reader, &mut counts));
+        all.merge(surveyor.finish(&reader));
     }
-    Ok(Survey { counts, ..all })
+    Ok(shared.complete(all))
 }
 
 impl Survey {

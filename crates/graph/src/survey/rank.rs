@@ -1,15 +1,15 @@
 //! Surveys one rank, a chunk at a time. Only a few of its halves get more than a glance.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 
-use ripplecast_trace::{ChunkBody, MAX_TIME, Op, RegionKey, Step};
-use rustc_hash::FxHashMap;
+use ripplecast_trace::{ChunkBody, Collective, MAX_TIME, Op, RegionKey, Step};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::samples::Samples;
 use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
 use crate::census::{Channel, Counts};
 use crate::clock;
-use crate::read::{Batch, Keys, Kind, Reader, Role, Route, SPARSE};
+use crate::read::{Batch, Counter, Keys, Kind, Reader, Role, Route, SPARSE};
 use crate::steps::{PaceMeter, Seeker};
 use crate::table::mix;
 
@@ -42,7 +42,29 @@ impl Weight {
     }
 }
 
+/// What the ranks of a group mostly have in common, and so note together.
+#[derive(Default)]
+pub(super) struct Shared {
+    counts: Counts,
+    paths: FxHashSet<String>,
+    regions: FxHashMap<RegionKey, bool>,
+    collectives: FxHashSet<(u64, Collective)>,
+}
+
+impl Shared {
+    pub fn complete(self, survey: Survey) -> Survey {
+        Survey {
+            counts: self.counts,
+            paths: self.paths.into_iter().map(|path| (RegionKey::of(&path), path)).collect(),
+            regions: self.regions.into_iter().collect(),
+            collectives: self.collectives.into_iter().collect(),
+            ..survey
+        }
+    }
+}
+
 pub(super) struct Surveyor<'a> {
+    shared: &'a mut Shared,
     /// By route.
     weights: Vec<Weight>,
     spec: &'a SurveySpec,
@@ -63,12 +85,13 @@ pub(super) struct Surveyor<'a> {
 }
 
 impl<'a> Surveyor<'a> {
-    pub fn new(spec: &'a SurveySpec, rank: u32) -> Self {
+    pub fn new(spec: &'a SurveySpec, rank: u32, shared: &'a mut Shared) -> Self {
         let next_mark = mix(rank.into(), 0) % spec.mark_calls;
         let (found, meter, end_ns, open_requests, samples) = Default::default();
         let rank = RankSurvey { rank, ..RankSurvey::default() };
         let seeker = spec.seek_steps.as_ref().map(Seeker::new);
         Self {
+            shared,
             weights: Vec::new(),
             spec,
             seeker,
@@ -86,6 +109,9 @@ impl<'a> Surveyor<'a> {
     }
 
     pub fn read_notes(&mut self, body: &mut ChunkBody) {
+        if self.spec.sampling.is_of_partners() {
+            return;
+        }
         self.seeker.take_if(|_| body.step.iter().any(|&step| step != Step::NONE));
         if let Some(seeker) = &mut self.seeker {
             seeker.read(body);
@@ -93,13 +119,13 @@ impl<'a> Surveyor<'a> {
         let notes = std::mem::take(&mut body.notes);
         self.rank.host = self.rank.host.take().or(notes.host);
         self.rank.clock.extend(notes.clock);
-        self.found.paths.extend(notes.regions.into_iter().map(|path| (RegionKey::of(&path), path)));
+        self.shared.paths.extend(notes.regions);
         for (name, amount) in notes.counters {
             self.rank.cut_off |= name == "defect: ranks cut off" && amount > 0;
             self.found.count(name, amount);
         }
         for shape in &body.shapes {
-            *self.found.regions.entry(shape.region).or_default() |= shape.op == Op::Compute;
+            *self.shared.regions.entry(shape.region).or_default() |= shape.op == Op::Compute;
         }
     }
 
@@ -113,7 +139,7 @@ impl<'a> Surveyor<'a> {
         let weigh = |route| Weight::of(route, self.spec, self.rank.rank);
         let routes = &batch.routes[self.weights.len()..];
         self.weights.extend(routes.iter().map(weigh));
-        self.found.collectives.extend(routes.iter().filter_map(|route| match route.role {
+        self.shared.collectives.extend(routes.iter().filter_map(|route| match route.role {
             Role::Collective(kind) if route.peer != SPARSE => Some((route.comm, kind)),
             _ => None,
         }));
@@ -136,13 +162,15 @@ impl<'a> Surveyor<'a> {
 
     fn read_calls(&mut self, batch: &Batch) {
         let (kinds, mut sums) = (batch.kinds.items.as_slice(), [0; 2]);
+        let mut most_closes = self.rank.most_closes;
         self.ends.clear();
         self.ends.extend(batch.kind.iter().map(|&kind| {
             let Kind { opens, closes, .. } = kinds[kind as usize];
-            sums = [sums[0] + opens, sums[1] + closes];
+            (sums, most_closes) = ([sums[0] + opens, sums[1] + closes], most_closes.max(closes));
             sums
         }));
         self.rank.events += batch.kind.len() as u64;
+        self.rank.most_closes = most_closes;
         if kinds.iter().any(|kind| kind.events > 1) {
             for more in batch.kind.iter().map(|&kind| kinds[kind as usize].events - 1) {
                 self.rank.events += u64::from(more);
@@ -228,16 +256,14 @@ impl<'a> Surveyor<'a> {
         }
     }
 
-    /// Its channels go straight into `counts`.
-    pub fn finish(mut self, reader: &Reader, counts: &mut Counts) -> Survey {
+    pub fn finish(mut self, reader: &Reader) -> Survey {
         if self.spec.sampling.is_of_partners() {
             let (ranks, fit_samples) = (vec![self.rank], self.found.fit_samples);
             return Survey { ranks, fit_samples, ..Survey::default() };
         }
-        let (rank, mut peers) = (self.rank.rank, BTreeMap::<u32, u32>::new());
+        let (rank, mut peers) = (self.rank.rank, FxHashMap::<u32, u32>::default());
         let mut unreceived_probes = 0;
-        for counter in &reader.counters {
-            let (route, posted, probed) = (counter.route, counter.posted, counter.probed);
+        for route @ &Counter { posted, probed, .. } in &reader.counters {
             let last_post_ns =
                 [true, false].map(|sends| self.last_posts_ns.get(&(route.channel, sends)).copied());
             let side = Channel { tag: route.tag, probed, last_post_ns, ..Channel::default() };
@@ -254,13 +280,14 @@ impl<'a> Surveyor<'a> {
                 _ => Channel { from: route.peer, to: rank, receives: posted, ..side },
             };
             unreceived_probes += u64::from(probed);
-            counts.count(&self.spec.census, route.channel, side);
+            self.shared.counts.count(&self.spec.census, route.channel, side);
         }
         self.found.balance = self.found.balance.wrapping_add(unreceived_probes);
         self.rank.end_ns = self.end_ns;
         self.rank.peers = peers.into_iter().collect();
-        self.rank.peers.sort_by_key(|&(_, messages)| std::cmp::Reverse(messages));
+        self.rank.peers.sort_unstable_by_key(|&(peer, messages)| (Reverse(messages), peer));
         self.rank.peers.truncate(MAX_PEERS);
+        self.rank.peers.shrink_to_fit();
         self.rank.pace =
             self.meter.finish(self.end_ns, &self.found.steps, &mut self.found.step_lists);
         self.rank.clues = self.seeker.map(|seeker| Box::new(seeker.finish()));

@@ -4,16 +4,17 @@
 //! Whatever `decode` returns has columns of one length, indices in range, and times that are in
 //! order and within [`MAX_TIME`].
 
+mod shapes;
 mod times;
 
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use zstd::bulk::{Compressor, Decompressor};
 
 use self::times::Code;
-use crate::{ChunkBody, Nanos, Notes, Op, Part, RegionKey, Shape, Step, with_newer_instructions};
+use crate::{ChunkBody, Nanos, Notes, Op, Part, RegionKey, Step, with_newer_instructions};
 
 const VERSION: u8 = 2;
 const ZSTD_LEVEL: i32 = 1;
@@ -41,7 +42,7 @@ pub enum DecodeError {
 #[error("names and messages take {0} bytes in one chunk, and the limit is {MAX_OUTLINE_BYTES}")]
 pub(crate) struct TooLarge(usize);
 
-/// A [`Shape`] whose parts lie elsewhere. Both serialise alike.
+/// A [`Shape`](crate::Shape) whose parts lie elsewhere. Both serialise alike.
 #[derive(Serialize)]
 pub(crate) struct ShapeRef<'a> {
     pub op: Op,
@@ -65,12 +66,12 @@ pub(crate) struct Columns<'a> {
 }
 
 /// All of a chunk but its times. The sequence of shapes follows it.
-#[derive(Serialize, Deserialize)]
-struct Outline<N, S> {
-    notes: N,
+#[derive(Serialize)]
+struct Outline<'a> {
+    notes: &'a Notes,
     first_event: u64,
     origin: Nanos,
-    shapes: Vec<S>,
+    shapes: Vec<ShapeRef<'a>>,
     steps: Vec<(Step, u32)>,
     /// One for each shape, or none if every value is 0.
     gap_codes: Vec<Code>,
@@ -139,10 +140,14 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
     if size.ok() != Some(plain_bytes) {
         return Err(Damaged("it does not decompress"));
     }
-    let (outline, sequence) = postcard::take_from_bytes::<Outline<Notes, Shape>>(&plain)
-        .map_err(|_| Damaged("its outline does not parse"))?;
-    let Outline { notes, first_event, origin, shapes, steps, gap_codes, length_codes } = outline;
-
+    const UNPARSED: DecodeError = Damaged("its outline does not parse");
+    let ((notes, first_event, origin), mut rest) =
+        postcard::take_from_bytes::<(Notes, u64, Nanos)>(&plain).or(Err(UNPARSED))?;
+    shapes::read(&mut rest, &mut body.shapes).ok_or(UNPARSED)?;
+    let ((steps, gap_codes, length_codes), sequence) =
+        postcard::take_from_bytes::<(Vec<(Step, u32)>, Vec<Code>, Vec<Code>)>(rest)
+            .or(Err(UNPARSED))?;
+    let shapes = &body.shapes;
     let events: u64 = steps.iter().map(|&(_, events)| u64::from(events)).sum();
     let index_bytes = if has_narrow_indices(shapes.len()) { 1 } else { 2 };
     if events > MAX_CHUNK_EVENTS as u64 || first_event > MAX_FIRST_EVENT {
@@ -172,7 +177,7 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
         times::read(gaps, &body.shape, &gap_codes, &mut body.start)?;
     }
     accumulate(origin, &mut body.start, &mut body.end)?;
-    (body.notes, body.first_event, body.shapes) = (notes, first_event, shapes);
+    (body.notes, body.first_event) = (notes, first_event);
     Ok(())
 }
 

@@ -1,0 +1,120 @@
+//! Reads a chunk's shapes, as postcard wrote them.
+//!
+//! An irregular job has nearly as many shapes as events. This takes a third of the time of the
+//! derived code, and keeps the memory of the shapes before.
+
+use serde::de::DeserializeOwned;
+
+use crate::{CommId, Op, Part, RankId, RegionKey, Shape};
+
+/// A list of parts keeps room for this many beyond its own.
+const SPARE_PARTS: usize = 16;
+
+pub(super) fn read(bytes: &mut &[u8], shapes: &mut Vec<Shape>) -> Option<()> {
+    let mut rest = *bytes;
+    let count = length(&mut rest)?;
+    shapes.truncate(count);
+    for index in 0..count {
+        if index == shapes.len() {
+            shapes.push(Shape { op: Op::Compute, region: RegionKey::NONE, parts: Vec::new() });
+        }
+        let Shape { op, region, parts } = &mut shapes[index];
+        (*op, region.0) = (variant(&mut rest)?, number(&mut rest)?);
+        let count = length(&mut rest)?;
+        parts.clear();
+        if !(count..=count + SPARE_PARTS).contains(&parts.capacity()) {
+            *parts = Vec::with_capacity(count);
+        }
+        for _ in 0..count {
+            parts.push(part(&mut rest)?);
+        }
+    }
+    *bytes = rest;
+    Some(())
+}
+
+#[inline(always)]
+fn part(bytes: &mut &[u8]) -> Option<Part> {
+    let (kind, peer) = (variant(bytes)?, RankId(number(bytes)?.try_into().ok()?));
+    let folded = u32::try_from(number(bytes)?).ok()?;
+    let (tag, comm) = ((folded >> 1) as i32 ^ -((folded & 1) as i32), CommId(number(bytes)?));
+    let size = number(bytes)?;
+    let request = match bytes.split_off_first()? {
+        0 => None,
+        1 => Some(number(bytes)?),
+        _ => return None,
+    };
+    Some(Part { kind, peer, tag, comm, bytes: size, request })
+}
+
+#[inline(always)]
+fn variant<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
+/// Of a list whose items each take at least three bytes.
+#[inline(always)]
+fn length(bytes: &mut &[u8]) -> Option<usize> {
+    usize::try_from(number(bytes)?).ok().filter(|&count| count <= bytes.len() / 3)
+}
+
+/// Seven bits to a byte, lowest first. The top bit of a byte says that another follows.
+#[inline(always)]
+fn number(bytes: &mut &[u8]) -> Option<u64> {
+    let first = *bytes.first()?;
+    if first < 0x80 {
+        *bytes = &bytes[1..];
+        return Some(first.into());
+    }
+    let Some(all @ &[.., ninth, tenth]) = bytes.first_chunk::<10>() else { return variant(bytes) };
+    let word = u64::from_le_bytes(*all.first_chunk()?);
+    let ends = !word & 0x8080_8080_8080_8080;
+    let mut low = word & (ends ^ ends.wrapping_sub(1)) & 0x7f7f_7f7f_7f7f_7f7f;
+    low = (low & 0x7f00_7f00_7f00_7f00) >> 1 | low & 0x007f_007f_007f_007f;
+    low = (low & 0x3fff_0000_3fff_0000) >> 2 | low & 0x0000_3fff_0000_3fff;
+    low = (low & 0x0fff_ffff_0000_0000) >> 4 | low & 0x0fff_ffff;
+    let (high, size) = match (ends, ninth, tenth) {
+        (1.., ..) => (0, ends.trailing_zeros() as usize / 8 + 1),
+        (_, ..0x80, _) => (ninth, 9),
+        (_, _, ..2) => (ninth & 0x7f | tenth << 7, 10),
+        _ => return None,
+    };
+    *bytes = &bytes[size..];
+    Some(low | u64::from(high) << 56)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Collective, PartKind};
+
+    #[test]
+    fn it_reads_what_the_derived_code_does_from_whole_and_damaged_bytes() {
+        let shape = |bits: u32| {
+            let number = u64::MAX >> bits;
+            let (peer, tag, request) = (RankId(number as u32), -(number as i32), Some(number));
+            let kind = PartKind::Collective(Collective::Scan);
+            let part =
+                Part { kind, peer, tag, comm: CommId(number / 3), bytes: number / 5, request };
+            let parts = vec![part, Part::new(PartKind::Send)];
+            Shape { op: Op::Collective(Collective::Scan), region: RegionKey(number), parts }
+        };
+        let mut shapes = Vec::new();
+        for bits in 0..64 {
+            let good = postcard::to_stdvec(&vec![shape(bits), shape(63 - bits)]).unwrap();
+            for (at, flip) in (0..good.len()).flat_map(|at| [0, 1, 2, 0x80].map(|it| (at, it))) {
+                let mut bytes = good.clone();
+                bytes[at] ^= flip;
+                // Only the derived code minds a 32-bit number that is padded with zeros.
+                if let Ok(expected) = postcard::take_from_bytes::<Vec<Shape>>(&bytes) {
+                    let mut rest = bytes.as_slice();
+                    assert_eq!(read(&mut rest, &mut shapes), Some(()));
+                    assert_eq!((shapes.clone(), rest), expected);
+                }
+                assert_eq!(read(&mut &good[..at], &mut shapes), None);
+            }
+        }
+    }
+}
