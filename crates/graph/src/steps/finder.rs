@@ -3,6 +3,8 @@
 //! Periods are measured in the rank's own work, not in elapsed time, so that waiting for a stall
 //! elsewhere does not make them look uneven.
 
+use std::collections::hash_map::Entry;
+
 use ripplecast_trace::{ChunkBody, Event, Nanos, Op, RegionKey};
 use rustc_hash::FxHashMap;
 
@@ -87,11 +89,66 @@ impl Recurrences {
     }
 }
 
+/// The call with which some marks first came.
+#[derive(Clone, Copy, Debug)]
+struct Debut {
+    op: Op,
+    region: RegionKey,
+    place: Place,
+    earliest_event: u64,
+}
+
+/// An index into one of the finder's lists. Most marks of an irregular job come only once.
+#[derive(Clone, Copy, Debug)]
+enum Known {
+    Debut(u32),
+    Recurrences(u32),
+}
+
+impl Recurrences {
+    fn new(mark: u64, kind: usize, &Debut { op, region, place, earliest_event }: &Debut) -> Self {
+        let (run, is_call, first, last) = (run_of(kind), kind == 0, place, place);
+        let (gaps, roots, squares, longest_ns, carried_ns) = Default::default();
+        Self {
+            mark,
+            op,
+            region,
+            run,
+            is_call,
+            count: 1,
+            first,
+            last,
+            earliest_event,
+            gaps,
+            roots,
+            squares,
+            longest_ns,
+            carried_ns,
+        }
+    }
+
+    #[inline(always)]
+    fn add(&mut self, place: &Place) {
+        let gap = (place.call - self.last.call).try_into().unwrap_or(u32::MAX);
+        let (fewest, most) = if self.count > 2 { self.gaps } else { (gap, gap) };
+        self.gaps = (fewest.min(gap), most.max(gap));
+        let period_ns = place.work_ns - self.last.work_ns;
+        self.count = self.count.saturating_add(1);
+        self.roots += period_ns.sqrt();
+        self.squares += period_ns * period_ns;
+        self.longest_ns = self.longest_ns.max(period_ns);
+        self.last = *place;
+    }
+}
+
 /// Takes one rank's events in order.
 #[derive(Debug, Default)]
 pub(crate) struct Finder {
     marks: Marks,
-    seen: FxHashMap<u64, Recurrences>,
+    known: FxHashMap<u64, Known>,
+    debuts: Vec<Debut>,
+    /// Marks that have come again, and all that are single calls.
+    seen: Vec<Recurrences>,
     events: u64,
     after_start_up: u64,
     end: Option<Nanos>,
@@ -122,11 +179,11 @@ impl Finder {
         if self.marks.push(sign) {
             let marks: [u64; KIND_COUNT] = std::array::from_fn(|kind| self.marks.latest(kind));
             if let Some((call, since_ns)) = self.latest.replace((marks[0], self.work_ns))
-                && let Some(seen) = self.seen.get_mut(&call)
+                && let Some(&Known::Recurrences(at)) = self.known.get(&call)
             {
-                seen.carried_ns += self.work_ns - since_ns;
+                self.seen[at as usize].carried_ns += self.work_ns - since_ns;
             }
-            if self.seen.len() >= MAX_MARKS {
+            if self.known.len() >= MAX_MARKS {
                 self.forget();
             }
             let (call, work_ns) = (self.marks.calls(), self.work_ns + own_ns);
@@ -134,54 +191,70 @@ impl Finder {
             let active_ns = self.place.map_or(0.0, active);
             let place = Place { event: index, call, end: event.end, work_ns, active_ns };
             self.place = Some(place);
-            for (kind, mark) in marks.into_iter().enumerate() {
-                self.count(mark, kind, event, place);
-            }
+            let (op, region, earliest_event) = (event.op, event.region, self.after_start_up);
+            self.count(marks, &Debut { op, region, place, earliest_event });
         }
         self.work_ns += own_ns;
     }
 
     #[inline]
-    fn count(&mut self, mark: u64, kind: usize, event: &Event<'_>, place: Place) {
-        let seen = self.seen.entry(mark).or_insert_with(|| Recurrences {
-            mark,
-            op: event.op,
-            region: event.region,
-            run: run_of(kind),
-            is_call: kind == 0,
-            count: 0,
-            first: place,
-            last: place,
-            earliest_event: self.after_start_up,
-            gaps: (0, 0),
-            roots: 0.0,
-            squares: 0.0,
-            longest_ns: 0.0,
-            carried_ns: 0.0,
-        });
-        let gap = (place.call - seen.last.call).try_into().unwrap_or(u32::MAX);
-        let (fewest, most) = if seen.count > 2 { seen.gaps } else { (gap, gap) };
-        seen.gaps = (fewest.min(gap), most.max(gap));
-        let period_ns = place.work_ns - seen.last.work_ns;
-        seen.count = seen.count.saturating_add(1);
-        seen.roots += period_ns.sqrt();
-        seen.squares += period_ns * period_ns;
-        seen.longest_ns = seen.longest_ns.max(period_ns);
-        seen.last = place;
+    fn count(&mut self, marks: [u64; KIND_COUNT], call: &Debut) {
+        let mut is_debut = false;
+        for (kind, mark) in marks.into_iter().enumerate() {
+            let next = Known::Recurrences(self.seen.len() as u32);
+            match self.known.entry(mark) {
+                Entry::Occupied(mut known) => match *known.get() {
+                    Known::Recurrences(at) => self.seen[at as usize].add(&call.place),
+                    Known::Debut(at) => {
+                        let mut again = Recurrences::new(mark, kind, &self.debuts[at as usize]);
+                        again.add(&call.place);
+                        self.seen.push(again);
+                        known.insert(next);
+                    }
+                },
+                Entry::Vacant(place) if kind == 0 => {
+                    self.seen.push(Recurrences::new(mark, kind, call));
+                    place.insert(next);
+                }
+                Entry::Vacant(place) => {
+                    place.insert(Known::Debut(self.debuts.len() as u32));
+                    is_debut = true;
+                }
+            }
+        }
+        self.debuts.extend(is_debut.then_some(*call));
     }
 
     /// Drops half of the marks, keeping single calls and then those that span the most events.
     fn forget(&mut self) {
-        let worth =
-            |it: &Recurrences| (it.is_call, it.last.event - it.first.event, it.last.event, it.mark);
-        let mut worths: Vec<_> = self.seen.values().map(worth).collect();
-        let least = *worths.select_nth_unstable(MAX_MARKS / 2).1;
-        self.seen.retain(|_, seen| worth(seen) >= least);
+        let (debuts, seen) = (std::mem::take(&mut self.debuts), std::mem::take(&mut self.seen));
+        let worth = |(mark, known)| match known {
+            Known::Debut(at) => (false, 0, debuts[at as usize].place.event, mark),
+            Known::Recurrences(at) => {
+                let Recurrences { is_call, first, last, .. } = &seen[at as usize];
+                (*is_call, last.event - first.event, last.event, mark)
+            }
+        };
+        let mut all: Vec<_> = self.known.drain().map(|it| (worth(it), it.1)).collect();
+        all.select_nth_unstable_by_key(MAX_MARKS / 2, |&(worth, _)| worth);
+        for &((.., mark), known) in &all[MAX_MARKS / 2..] {
+            let known = match known {
+                Known::Debut(at) => {
+                    self.debuts.push(debuts[at as usize]);
+                    Known::Debut(self.debuts.len() as u32 - 1)
+                }
+                Known::Recurrences(at) => {
+                    self.seen.push(seen[at as usize]);
+                    Known::Recurrences(self.seen.len() as u32 - 1)
+                }
+            };
+            self.known.insert(mark, known);
+        }
     }
 
     /// A period that makes the `wanted` number of steps is kept, however it rates.
     pub(super) fn finish(self, wanted: Option<u32>) -> RankPattern {
-        let mut seen: Vec<_> = self.seen.into_values().filter(|seen| seen.count > 1).collect();
+        let mut seen: Vec<_> = self.seen.into_iter().filter(|seen| seen.count > 1).collect();
         seen.sort_unstable_by_key(|seen| seen.mark);
         period::pattern(
             &seen,

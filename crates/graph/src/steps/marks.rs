@@ -94,7 +94,7 @@ impl Marks {
     /// another region. Polls that find nothing are left out, since their number differs from step to step.
     #[inline(always)]
     pub fn push(&mut self, sign: &Sign) -> bool {
-        if !sign.communicates && !(sign.is_work && sign.region != self.region) {
+        if !(sign.communicates || sign.is_work && sign.region != self.region) {
             return false;
         }
         let before = self.history[self.calls % HISTORY];

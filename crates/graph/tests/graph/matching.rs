@@ -93,6 +93,38 @@ fn what_stays_open_for_many_windows_is_still_matched() {
     assert_eq!(as_recorded(&graph)[1].last().unwrap().links.len(), 1);
 }
 
+/// Rank 0's first chunk has 4,096 of the sends, and the second of them is the largest.
+#[test]
+fn a_far_wait_keeps_edges_only_for_messages_that_no_later_one_covers() {
+    const SENDS: u64 = 5000;
+    let mut trace = TraceBuilder::new(2);
+    for send in 0..SENDS {
+        let (at, bytes) =
+            (1_000_000 * (send as i64 + 1), if send == 1 { 2 << 20 } else { 1 << 20 });
+        trace.rank(0).bytes(bytes).compute_until(at).isend(1, send, at + 100);
+        trace.rank(1).bytes(bytes).compute_until(at + 1000).recv(0, at + 110_000);
+    }
+    let end_ns = trace.rank(1).now_ns();
+    trace.rank(0).wait(&Vec::from_iter(0..SENDS), end_ns);
+    let trace = trace.finish();
+    for window_events in [None, Some(1000)] {
+        let graph = build(&trace, window_events);
+        let timeline = as_recorded(&graph);
+        assert_gives_back(&timeline, &trace);
+        let links = &timeline[0].last().unwrap().links;
+        assert_eq!(links.len() as u64, 2 * (SENDS - 4096 + 2));
+        // The edge from its own post of the largest comes second.
+        assert_eq!(timeline[0].last().unwrap().causes[1].0, 2_000_000);
+        // The receiver is late for a send that has no edge of its own.
+        let late =
+            replay(&graph, &|rank, event| if (rank, event) == (1, 20) { 1 << 40 } else { 0 });
+        let (wait, post_ns) = (timeline[0].last().unwrap(), late[1].last().unwrap().start);
+        let (_, cost_ns) = wait.causes[links.len() - 2];
+        assert!(post_ns > 1 << 40);
+        assert_eq!(late[0].last().unwrap().end, post_ns + cost_ns + wait.residual);
+    }
+}
+
 #[test]
 fn a_rank_may_wait_through_the_whole_trace() {
     let mut trace = TraceBuilder::new(3);
