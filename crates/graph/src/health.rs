@@ -187,6 +187,9 @@ impl Findings {
     pub fn read(&mut self, survey: &Survey) {
         for (name, &count) in &survey.counters {
             let (what, matters) = match name.split_once(": ") {
+                Some(("not modelled", what)) if what.contains("taken") => {
+                    (format!("Not modelled: {what}"), true)
+                }
                 Some(("not modelled", what)) => {
                     (format!("Not modelled, so taken as fixed costs: {what}"), true)
                 }
