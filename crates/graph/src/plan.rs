@@ -30,6 +30,9 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
     let (groups, rank_group) = steps::groups(&paces, &survey.step_lists);
     let (network, evidence) = fit::network(survey, &rank_node, &communicators);
     let unmodelled = survey.counters.keys().filter_map(|name| name.strip_prefix("not modelled: "));
+    // A tight loop is interrupted now and then too.
+    let pauses = (survey.long_pauses > survey.polling_loops / 16)
+        .then_some("long pauses between polls, which make a wait end only at the next poll");
     let plan = GraphPlan {
         origin: Nanos(origin_ns),
         rank_start: survey.ranks.iter().map(start).collect(),
@@ -40,7 +43,7 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
         windows: Vec::new(),
         network,
         evidence,
-        unmodelled: unmodelled.map(str::to_owned).collect(),
+        unmodelled: unmodelled.chain(pauses).map(str::to_owned).collect(),
         rank_node,
         nodes,
     };

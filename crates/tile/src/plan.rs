@@ -154,7 +154,7 @@ pub struct GraphPlan {
     pub network: Network,
     /// What each of them rests on, for the paths that the job has.
     pub evidence: Vec<Evidence>,
-    /// What the trace's writer counted as not modelled, in its words.
+    /// What the trace has that is not modelled, in words.
     pub unmodelled: Vec<String>,
 }
 

@@ -351,6 +351,11 @@ impl<'a> Reader<'a> {
         Ok(off_cpu_us.try_into().unwrap_or(u32::MAX))
     }
 
+    /// Between the polls of the loops that have been read.
+    pub fn long_pauses(&self) -> u64 {
+        self.polling.long_pauses
+    }
+
     fn read_calls(&mut self) {
         let (shapes, batch) = (&self.body.shape[self.read..], &mut self.batch);
         let (forms, deeds) = (self.forms.as_mut_slice(), self.deeds.as_slice());

@@ -19,6 +19,8 @@ const FEWEST_PAUSES: i64 = 3;
 const LONGEST_HABIT_NS: i64 = 2_000_000;
 /// A back-off or an interruption may be this many times as long as the loop before it.
 const GROWTH: i64 = 4;
+/// From this length on, it matters to a prediction at which poll a wait ends.
+const LONG_NS: i64 = 100_000;
 const MAX_CALLS_IN_PAUSE: usize = 8;
 const MAX_HELD_CALLS: usize = 4096;
 
@@ -48,6 +50,8 @@ pub(super) struct Polling {
     loop_region: Option<RegionKey>,
     /// For each region that the recorder calls "before X", X.
     leads_to: FxHashMap<RegionKey, RegionKey>,
+    /// In all loops so far.
+    pub long_pauses: u64,
 }
 
 impl Polling {
@@ -156,7 +160,8 @@ impl Polling {
                 || !pause.strays && (pause.length_ns / GROWTH <= lasted_ns || is_habit(pause));
             (first, last) = (if waits { first } else { pause.until }, pause.until);
         }
-        self.pauses.clear();
+        self.long_pauses +=
+            self.pauses.drain(..).filter(|it| it.length_ns >= LONG_NS).count() as u64;
         out.extend(self.held.drain(..first));
         let (start_ns, last) = (self.held[0].start_ns, self.held[self.held.len() - 1]);
         let events = self.held.drain(..).map(|call| call.kind.events).sum();

@@ -111,6 +111,7 @@ pub struct Survey {
     pub(crate) counters: BTreeMap<String, u64>,
     pub(crate) sends: u64,
     pub(crate) polling_loops: u64,
+    pub(crate) long_pauses: u64,
     /// The sum of the channels of all sends, less those of all receives. Zero if all match.
     pub(crate) balance: u64,
     pub(crate) counts: Counts,
@@ -182,6 +183,7 @@ impl Survey {
         other.counters.into_iter().for_each(|(name, amount)| self.count(name, amount));
         self.sends += other.sends;
         self.polling_loops += other.polling_loops;
+        self.long_pauses += other.long_pauses;
         self.balance = self.balance.wrapping_add(other.balance);
         self.counts.merge(other.counts);
         self.marks.extend(other.marks);

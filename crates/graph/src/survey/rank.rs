@@ -283,6 +283,7 @@ impl<'a> Surveyor<'a> {
             self.shared.counts.count(&self.spec.census, route.channel, side);
         }
         self.found.balance = self.found.balance.wrapping_add(unreceived_probes);
+        self.found.long_pauses = reader.long_pauses();
         self.rank.end_ns = self.end_ns;
         self.rank.peers = peers.into_iter().collect();
         self.rank.peers.sort_unstable_by_key(|&(peer, messages)| (Reverse(messages), peer));

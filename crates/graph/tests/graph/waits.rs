@@ -233,3 +233,18 @@ fn a_synchronous_send_waits_for_its_receive_and_an_eager_one_does_not() {
     // The request crosses the wire, in 1.5 us, while the receiver is stalled.
     assert_eq!([delayed[0][1].end, delayed[1][1].end], [STALL + 7500, 2 * US]);
 }
+
+#[test]
+fn predictions_are_told_of_long_pauses_between_polls() {
+    for (pause_ns, notes) in [(20_000, 0), (200_000, 1)] {
+        let mut trace = TraceBuilder::new(2);
+        trace.rank(0).compute(9 * pause_ns).send(1, 9 * pause_ns + 10);
+        let own = trace.rank(1).irecv(0, 0, 10);
+        (0..10).for_each(|poll| {
+            _ = own.gap(if poll > 0 { pause_ns - 10 } else { 0 }).test(&[], 20 + poll * pause_ns)
+        });
+        own.test(&[0], 10 * pause_ns);
+        let graph = ripplecast_graph::build_in_memory(&trace.finish()).unwrap();
+        assert_eq!(graph.plan.unmodelled.len(), notes);
+    }
+}
