@@ -7,7 +7,6 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use rayon::prelude::*;
 use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::{Op, RankId};
 use rustc_hash::FxHashMap;
@@ -190,8 +189,8 @@ impl<'a> History<'a> {
     fn expected(&mut self, by: &Yardstick, phases: &[Phase], near: WindowId) -> Result<Vec<Norm>> {
         let own = by.own.unwrap_or_default();
         let mut changes = vec![Vec::new(); phases.len()];
-        if phases.len() == 1 {
-            self.read(&Vec::from_iter(by.peers.iter().map(|peer| peer.0)), phases, near)?;
+        if let &[phase] = phases {
+            self.prefetch(&Vec::from_iter(by.peers.iter().map(|peer| peer.0)), phase, near)?;
         }
         for &(peer, usual_ns) in &by.peers {
             for (profile, changes) in self.profiles(peer, phases, near)?.iter().zip(&mut changes) {
@@ -312,7 +311,7 @@ impl<'a> History<'a> {
         others.sort_unstable();
         others.dedup();
         others.retain(|peer| *peer != rank && groups[peer.index()] == groups[rank.index()]);
-        self.read(&others, &[phase], near)?;
+        self.prefetch(&others, phase, near)?;
         let (own, mut peers) = (self.profile(rank, phase, near)?, Vec::new());
         for peer in others {
             if own.is_like(&*self.profile(peer, phase, near)?) {
@@ -320,6 +319,10 @@ impl<'a> History<'a> {
             }
         }
         Ok(peers)
+    }
+
+    fn prefetch(&self, ranks: &[RankId], phase: Phase, near: WindowId) -> Result<()> {
+        Profile::prefetch(self.run, ranks, phase, self.windows_to_read(phase, near))
     }
 
     pub fn profile(&mut self, rank: RankId, phase: Phase, near: WindowId) -> Result<Rc<Profile>> {
@@ -333,36 +336,22 @@ impl<'a> History<'a> {
         phases: &[Phase],
         near: WindowId,
     ) -> Result<Vec<Rc<Profile>>> {
-        let first_window = self.read(&[rank], phases, near)?;
-        Ok(phases
-            .iter()
-            .map(|&phase| self.profiles[&(rank, phase, first_window)].clone())
-            .collect())
-    }
-
-    /// Reads the profiles that are missing, side by side, and gives the last part of their keys.
-    fn read(&mut self, ranks: &[RankId], phases: &[Phase], near: WindowId) -> Result<u32> {
-        let Some(&first) = phases.first() else { return Ok(0) };
+        let Some(&first) = phases.first() else { return Ok(Vec::new()) };
         if self.kept_pieces > KEPT_PIECES {
             (self.profiles, self.kept_pieces) = Default::default();
         }
-        let (run, windows) = (self.run, self.windows_to_read(first, near));
-        let missing = |&rank: &RankId| {
-            let mut own = phases.to_vec();
-            own.retain(|&phase| !self.profiles.contains_key(&(rank, phase, windows.start)));
-            own.sort_unstable();
-            (!own.is_empty()).then_some((rank, own))
-        };
-        let missing: Vec<_> = ranks.iter().filter_map(missing).collect();
-        let read =
-            missing.par_iter().map(|(rank, own)| Profile::read(run, *rank, own, windows.clone()));
-        for ((rank, own), read) in missing.iter().zip(read.collect::<Result<Vec<_>>>()?) {
-            for (&phase, read) in own.iter().zip(read) {
-                self.kept_pieces += read.pieces;
-                self.profiles.insert((*rank, phase, windows.start), Rc::new(read));
-            }
+        let windows = self.windows_to_read(first, near);
+        let key = |phase: Phase| (rank, phase, windows.start);
+        let mut missing = phases.to_vec();
+        missing.retain(|&phase| !self.profiles.contains_key(&key(phase)));
+        missing.sort_unstable();
+        for (&phase, read) in
+            missing.iter().zip(Profile::read(self.run, rank, &missing, windows.clone())?)
+        {
+            self.kept_pieces += read.pieces;
+            self.profiles.insert(key(phase), Rc::new(read));
         }
-        Ok(windows.start)
+        Ok(phases.iter().map(|&phase| self.profiles[&key(phase)].clone()).collect())
     }
 
     /// A phase that has no others beside it can be the whole run, so only a part of it is read.

@@ -4,7 +4,6 @@
 
 use std::ops::Range;
 
-use rayon::prelude::*;
 use ripplecast_tile::{Phase, RegionId, WindowId};
 use ripplecast_trace::{Op, RankId};
 use rustc_hash::FxHashMap;
@@ -45,31 +44,40 @@ impl Profile {
     ) -> Result<Vec<Self>> {
         let (shard, track) = run.summary.place_of(rank);
         let mut profiles: Vec<_> = phases.iter().map(|_| Self::default()).collect();
+        for batch in Self::windows(run, phases, windows).chunks(SHEETS_AT_ONCE) {
+            run.prefetch_sheets(batch.iter().map(|&window| (window, shard)))?;
+            for &window in batch {
+                let Some(extent) = run.extent(window, rank)? else { continue };
+                for (&phase, profile) in phases.iter().zip(&mut profiles) {
+                    if extent.contains(&phase) {
+                        profile.add(&*run.sheet(window, shard)?, track, phase);
+                    }
+                }
+                if phases.last() < Some(extent.end()) {
+                    return Ok(profiles);
+                }
+            }
+        }
+        Ok(profiles)
+    }
+
+    /// Reads side by side the first of the tiles that some ranks' profiles in a phase need.
+    pub fn prefetch(run: &Run, ranks: &[RankId], phase: Phase, windows: Range<u32>) -> Result<()> {
+        let first = Self::windows(run, &[phase], windows).into_iter().take(SHEETS_AT_ONCE);
+        run.prefetch_sheets(first.flat_map(|window| {
+            ranks.iter().map(move |&rank| (window, run.summary.place_of(rank).0))
+        }))
+    }
+
+    /// Those of `windows` that may hold some ascending phases.
+    fn windows(run: &Run, phases: &[Phase], windows: Range<u32>) -> Vec<WindowId> {
         let (mut wanted, mut next) = (Vec::new(), windows.start);
         for &phase in phases {
             let held = run.summary.windows_of(&(phase..=phase));
             wanted.extend((next.max(held.start)..held.end.min(windows.end)).map(WindowId));
             next = next.max(held.end);
         }
-        let read = |&window: &WindowId| {
-            let Some(extent) = run.extent(window, rank)? else { return Ok(None) };
-            let own = phases.partition_point(|phase| phase < extent.start())
-                ..phases.partition_point(|phase| phase <= extent.end());
-            let sheet = (!own.is_empty()).then(|| run.sheet(window, shard)).transpose()?;
-            Ok(Some((own, sheet, *extent.end())))
-        };
-        for batch in wanted.chunks(rayon::current_num_threads().min(SHEETS_AT_ONCE)) {
-            let batch = batch.par_iter().map(read).collect::<Result<Vec<_>>>()?;
-            for (own, sheet, last) in batch.into_iter().flatten() {
-                for (&phase, profile) in phases[own.clone()].iter().zip(&mut profiles[own]) {
-                    sheet.iter().for_each(|sheet| profile.add(sheet, track, phase));
-                }
-                if phases.last() < Some(&last) {
-                    return Ok(profiles);
-                }
-            }
-        }
-        Ok(profiles)
+        wanted
     }
 
     fn add(&mut self, sheet: &Sheet, track: usize, phase: Phase) {

@@ -3,6 +3,7 @@
 //! A cache only saves time. No answer depends on what is in it.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -169,18 +170,32 @@ impl Run {
         })
     }
 
+    /// Reads those sheets side by side that have not been read yet.
+    pub(crate) fn prefetch_sheets(
+        &self,
+        tiles: impl Iterator<Item = (WindowId, ShardId)>,
+    ) -> Result<()> {
+        let is_new =
+            |&(window, shard): &_| self.cache.extents.peek(&(self.key, window, shard)).is_none();
+        let new = Vec::from_iter(BTreeSet::from_iter(tiles.filter(is_new)));
+        new.into_par_iter().try_for_each(|(window, shard)| self.extents(window, shard).map(drop))
+    }
+
     /// A rank's first and last phase in a window. In a pipeline, most windows of a step have none of it.
     pub(crate) fn extent(&self, window: WindowId, rank: RankId) -> Result<Extent> {
         let (shard, track) = self.summary.place_of(rank);
-        let extents = self.cache.extents.get(&(self.key, window, shard), || {
+        Ok(self.extents(window, shard)?[track].clone())
+    }
+
+    fn extents(&self, window: WindowId, shard: ShardId) -> Result<Arc<Vec<Extent>>> {
+        self.cache.extents.get(&(self.key, window, shard), || {
             let sheet = self.sheet(window, shard)?;
             let extent = |spans: &[Span]| Some(spans.first()?.phase..=spans.last()?.phase);
             let extents: Vec<_> =
                 sheet.tile.track_spans().map(|(spans, _)| extent(spans)).collect();
             let bytes = size_of_val(&*extents) + 128;
             Ok::<_, BlameError>((extents, bytes))
-        })?;
-        Ok(extents[track].clone())
+        })
     }
 
     /// A sheet past the cache, for a sweep that would empty it.

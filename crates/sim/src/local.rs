@@ -33,8 +33,11 @@ pub fn run_task(
             }
             Ok(member.poll_frames(*poll == Poll::Idle))
         };
-        let sent: Vec<Vec<(u32, Frame)>> =
-            members.par_iter_mut().map(turn).collect::<Result<_, SimError>>()?;
+        // Waking the pool costs more than a short turn, and a serial chain has thousands.
+        let can_work = members.iter().filter(|(_, poll)| *poll == Poll::Worked).count();
+        let together = if can_work > 1 { 1 } else { members.len() };
+        let turns = members.par_iter_mut().with_min_len(together).map(turn);
+        let sent: Vec<Vec<(u32, Frame)>> = turns.collect::<Result<_, SimError>>()?;
         // A source may block, so it is asked from this thread, and not from the pool's.
         let needs = members
             .iter()
