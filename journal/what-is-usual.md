@@ -73,6 +73,40 @@ Wrong guesses on the way:
   as load, 36 injections into real programs went from 30 right to 35; the last was a stop in start-up,
   which is now listed.
 
+## From one miss in 200
+
+The next round scored seeds in process, at 1,100 a minute on seven idle cores, and kept every seed that was
+ever missed as a set to run again. The first 11,800 seeds gave 61 misses, of few kinds.
+
+| Kind | Root | Now |
+|---|---|---|
+| Stalls in half the steps or more are "imbalance" | The lower level counted only if waits were longer above it, but a wave outlives its step | Waits as long as the gap count too. So does a group of two or three that is too tight for chance. An overrun is imbalance only if usual steps have one like it on some rank |
+| A slower network under a solver | The slow steps widened the scatter that they were measured by | Episodes: a stretch is compared with the steps outside it, and what is usual is found from those. It replaces the rule of five raised steps |
+| A stall in another step group | `stalls` and `why` looked at one group. A stall of 1.2 s in a pipeline's tail was "No stalls" | The others' long steps are explained, and kept if a trial shows that they cost the run time |
+| The first cause is a rank that passed the delay on | A wait has no usual path, so all its compute was "many small delays" | A cause needs its rank to have taken longer than in quiet steps |
+| Clock offsets on one-way traffic | Waiting looks like a slow transfer | A rank that overran in the same step, at whatever time, makes it `undecided` |
+| Start-up hides a stall in the first step | One origin a step | The first step is searched again without its origin |
+| Slow ranks that share a role of two | They were each other's measure | Roles merge where one's calls are a subset of the other's |
+| A throttled rank comes after slightly slow ones | It is hit in one step of seven, and so was not slow at all | Its mean loss by quarters of the run is compared with theirs |
+
+Options that lost, and wrong guesses:
+
+- **Testing every verdict by simulation.** Origins already are, and few misses were false origins. A false
+  "healthy" has no suspect to remove: it comes from a wrong usual level, or from not looking. Trials were added
+  only where a stall is claimed for another group, and for slight overruns of calls.
+- **Giving a step the origin of the next one**, if that piece lay within it. Built, and it fired on none of the
+  five seeds that it was for. There the judge asked about the wrong step.
+- **Clamping a rank's shares at five median deviations.** A stall in one step of seven then made it always
+  slow. Samples beyond the scatter are left out instead.
+- **A lower threshold for slow ranks, by itself.** On four ranks, 45 of 200 clean runs named somebody. The lower
+  median of four is one of them, so a quarter of all shares were exactly zero and the scatter came out too small.
+  With the mean of the middle two it is 1 of 200. A rank 10% slow under 30% scatter either way is 4.5 standard
+  errors in 60 steps, so it is named in 125, 152 and 119 of 200 runs on 4, 16 and 128 ranks, and no rule will find all.
+- **Steps that have the same events as a usual level**, which would settle solvers at the root. Not built: the
+  outline has no count of events by step, and `steps` must answer without tiles.
+- **Not listing periodic steps that all ranks share.** LAMMPS rebuilds its neighbour lists so, but a checkpoint
+  looks the same. They are one entry a kind.
+
 ## Time lost inside calls
 
 A rank frozen inside an allreduce, a tie under a coarse timer and a call without records all look alike:
@@ -106,11 +140,13 @@ dearer one, since only the survey can show that nobody is slow.
 
 - The rest of the isend case is the graph's: every tile carries every open request.
 - Ranks of a pipeline that stall in turn are separate origins, and removing one gives back its part only.
-- Ranks that hide each other in every step can leave a later wait with no origin, and its first cause is
-  then the rank that passed the delay on.
-- A slower network for a few steps of a solver is not always listed by `stalls`.
-- A stall in start-up is listed only if the recorder saw its rank stopped inside a call. In compute it
-  looks like reading the input.
-- A rank that is 10% slow among ranks whose work scatters by 30% is missed at times in 60 steps.
-- Work that only a small group of ranks does, every few steps, is an origin if it lengthens those steps.
-  That is right for output. It is also what a coupler looks like, in 1 of 200 seeded stalls.
+- Ranks that hide each other in every step leave a later wait with a cause and no origin.
+- A slower network is missed where it lasts for few steps of a short run, or where a solver's iterations
+  vary as much (seeds 26773, 29429).
+- A stall in start-up is listed only if the recorder saw its rank stopped inside a call, or it lies in work that
+  the steps repeat. Otherwise it looks like reading the input.
+- Recurring stalls can split a pipeline's tail into a step group. If all of that group stall, they are each
+  other's measure (28631).
+- Without marks, a coupled job's steps can be found as halves, one of them nearly empty (29493), and a farm's
+  turns can pass for steps that hide a slow worker (32556).
+- Clocks of nodes that data leaves one way only stay uncertain. The ranks' common start would bound them (25778).

@@ -13,7 +13,7 @@ use ripplecast_trace::{Op, RankId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::load::{self, Cell};
-use super::{LEAST_STEPS, SWEEP_EVENTS, Survey, spread};
+use super::{LEAST_STEPS, SMALL_EVENTS, SWEEP_EVENTS, Survey, spread};
 use crate::norm::{Norm, median};
 use crate::profile::Sort;
 use crate::view::Place;
@@ -22,8 +22,6 @@ use crate::{Result, Run};
 /// Work is repeated if a rank does it this often. Its repetitions are compared in so many slices.
 const LEAST_REPEATS: usize = 3;
 const SLICES: usize = 8;
-/// A run of up to this many events is searched whole, whatever steps it has.
-const SMALL_EVENTS: u64 = 1_000_000;
 /// How many other shards are read for their ranks' pace.
 const OTHER_SHARDS: usize = 8;
 /// A long piece overruns by at least this much, and by a thousandth of the run.

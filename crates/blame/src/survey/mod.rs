@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use ripplecast_tile::{Phase, ShardId};
+use ripplecast_tile::{Phase, ShardId, WindowId};
 use ripplecast_trace::{OffCpu, Op};
 
 pub(crate) use self::by_repeats::LongPiece;
@@ -23,6 +23,8 @@ use crate::{Result, Run};
 pub(crate) const LEAST_STEPS: usize = 3;
 /// What one sweep over tiles may cost.
 const SWEEP_EVENTS: u64 = 12_000_000;
+/// A run, or its start-up, of up to this many events is searched whole.
+const SMALL_EVENTS: u64 = 1_000_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Survey {
@@ -54,16 +56,25 @@ impl Run {
         })
     }
 
-    /// The rank that was not running during the longest wait of start-up or shut-down, if that
-    /// took 1% of the run. Any other long piece there may be the program's own.
+    /// The rank that was longest not running in start-up or shut-down, if that took 1% of the run
+    /// and half the longest wait there. Any other long piece there may be the program's own.
     fn frozen_in(&self, phase: Phase) -> Result<Option<LongPiece>> {
-        let (outline, plan) = (&self.summary.outline, &self.summary.plan);
-        let wait = outline.phases[phase.index()].longest;
-        if wait.length.0 <= outline.total().0 / 100 {
-            return Ok(None);
-        }
-        let longest = |shard: ShardId| {
-            let (sheet, window) = (self.read_sheet(wait.window, shard)?, wait.window);
+        let (summary, plan) = (&*self.summary, &self.summary.plan);
+        let (wait, span_ns) =
+            (summary.outline.phases[phase.index()].longest, summary.span_ns(&(phase..=phase)));
+        let least_ns = summary.outline.total().0 / 100;
+        // Nobody need have waited for it, as in `MPI_Finalize`.
+        let windows = match summary.windows_of(&(phase..=phase)) {
+            all if span_ns.end - span_ns.start > least_ns
+                && summary.events_in(all.clone()) <= SMALL_EVENTS =>
+            {
+                all
+            }
+            _ if wait.length.0 > least_ns => wait.window.0..wait.window.0 + 1,
+            _ => return Ok(None),
+        };
+        let longest = |(window, shard): (WindowId, ShardId)| {
+            let sheet = self.read_sheet(window, shard)?;
             let ranks = plan.shards[shard.index()].ranks.iter().enumerate();
             let rows = ranks
                 .flat_map(|(track, &rank)| sheet.rows(track, phase).map(move |row| (rank, row)));
@@ -77,8 +88,15 @@ impl Run {
                 .max())
         };
         let shards = self.summary.shards_of(plan.group_at(phase));
-        let found = shards.into_par_iter().map(longest).collect::<Result<Vec<_>>>()?;
-        let found = found.into_iter().flatten().max().filter(|&(ns, _)| 2 * ns >= wait.length.0);
+        let tiles =
+            windows.flat_map(|window| shards.iter().map(move |&shard| (WindowId(window), shard)));
+        let found =
+            tiles.collect::<Vec<_>>().into_par_iter().map(longest).collect::<Result<Vec<_>>>()?;
+        let found = found
+            .into_iter()
+            .flatten()
+            .max()
+            .filter(|&(ns, _)| 2 * ns >= wait.length.0.max(least_ns));
         Ok(found.map(|(excess_ns, place)| LongPiece {
             place,
             gap: false,

@@ -35,8 +35,8 @@ const MAX_TRIALS: usize = 48;
 /// How many of the ranks that hold the path longest are tried as a whole, and with how many pieces.
 const HOLDERS: usize = 3;
 const MAX_REPEATS: usize = 64;
-/// In how many usual steps all ranks are looked at for work as heavy as an overrun.
-const COMPARED_STEPS: usize = 5;
+/// In how many usual steps, at most, all ranks are looked at for work as heavy as an overrun.
+const COMPARED_STEPS: u64 = 5;
 
 pub(super) struct Search<'a> {
     pub run: &'a Run,
@@ -109,8 +109,10 @@ impl<'a> Search<'a> {
                 && own.gain_ns >= target.notable_ns / 2
         };
         let Some(best) = self.tried.iter().position(is_plain) else { return Ok(None) };
+        let events: u64 = target.legs.iter().map(|leg| leg.events).sum();
+        let count = (LARGE_EVENTS / events.max(1)).clamp(1, COMPARED_STEPS) as usize;
         let mut most_ns = Vec::new();
-        for phase in self.history.quiet_phases(target.phase).into_iter().take(COMPARED_STEPS) {
+        for phase in self.history.quiet_phases(target.phase).into_iter().take(count) {
             most_ns.extend(self.run.loads_in(phase)?.iter().map(|(_, own)| own[0].excess_ns).max());
         }
         let is_rare = median(most_ns).is_some_and(|ns| 4 * ns < self.tried[best].excess_ns());
