@@ -250,8 +250,8 @@ impl<'a> History<'a> {
         if usual.is_empty() {
             usual.push(self.model(rank, phase, window)?);
         }
-        let usual_ns = median(usual.iter().map(|own| own.time_in_ns(piece.region))).unwrap_or(0);
-        Ok(self.profile(rank, phase, window)?.time_in_ns(piece.region) - usual_ns)
+        let usual_ns = median(usual.iter().map(|own| own.work_in_ns(piece.region))).unwrap_or(0);
+        Ok(self.profile(rank, phase, window)?.work_in_ns(piece.region) - usual_ns)
     }
 
     /// Whether a piece's rank spent no longer in its region than it did in `model`, a step of its own.

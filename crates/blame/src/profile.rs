@@ -30,6 +30,8 @@ pub(crate) struct Profile {
     pub compute_ns: FxHashMap<RegionId, i64>,
     /// Those of the program that do not come and go with the timing, as polls and their pauses do.
     events: FxHashMap<RegionId, usize>,
+    /// The time in those polls and pauses.
+    polling_ns: FxHashMap<RegionId, i64>,
     pub pieces: usize,
     pub compute_pieces: u32,
 }
@@ -90,6 +92,11 @@ impl Profile {
             if action.events > 0 && !is_poll && !is_pause && !is_mark {
                 *self.events.entry(action.region).or_default() += 1;
             }
+            if is_poll || is_pause {
+                let gap_ns = if polled.is_some() { priced.gap_ns[row.entry] } else { 0 };
+                *self.polling_ns.entry(action.region).or_default() +=
+                    gap_ns + priced.body_ns[row.entry];
+            }
             polled = is_poll.then_some(action.region);
             let gap = (!action.resumes).then_some((true, priced.gap_ns[row.entry]));
             let body = (action.events > 0).then_some((false, priced.body_ns[row.entry]));
@@ -119,6 +126,11 @@ impl Profile {
     pub fn time_in_ns(&self, region: RegionId) -> i64 {
         let own = self.sorts.iter().filter(|((own, ..), _)| *own == region);
         own.flat_map(|(_, alike)| &alike.pieces).map(|&(_, length_ns)| length_ns).sum()
+    }
+
+    /// The same without polling, which takes longest on the ranks that wait most.
+    pub fn work_in_ns(&self, region: RegionId) -> i64 {
+        self.time_in_ns(region) - self.polling_ns.get(&region).unwrap_or(&0)
     }
 
     /// Whether another rank has the same role: it computes where this one mostly does.

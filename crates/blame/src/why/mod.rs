@@ -114,6 +114,17 @@ impl Run {
         {
             (found, why.causes) = (None, search.spread_causes()?);
         }
+        // A call that ran a little long is not why a step is long that a slow rank costs far more.
+        if let Some(own) = found.as_ref().filter(|own| own.main.kind == OriginKind::Transfer)
+            && target.wait.is_none()
+            && 20 * own.gain_ns < target.usual_ns
+            && self
+                .always_slow(false)?
+                .first()
+                .is_some_and(|slow| slow.excess_ns.0 > 4 * own.gain_ns)
+        {
+            search.tried.splice(..0, found.take());
+        }
         // One slight overrun is an interrupt like any other, unless it keeps coming outside MPI.
         if target.wait.is_none() && lengths.is_faint(target.step) {
             let alike = lengths.kind(target.step).map_or(0, |kind| kind.steps.len());

@@ -179,6 +179,23 @@ fn a_rank_that_was_stopped_in_start_up_is_listed_but_one_that_read_the_input_is_
 }
 
 #[test]
+fn a_rank_that_was_stopped_in_shut_down_is_listed_though_nobody_waited() {
+    let lost = Part { bytes: STALL as u64, ..Part::new(PartKind::OffCpu(OffCpu::Stopped)) };
+    let built = Built::new(&Job::run(4, 9, |job| {
+        job.work("work", &[]);
+        job.allreduce();
+        if job.step == 8 {
+            (0..4).for_each(|rank| _ = job.rank(rank).step(Step::NONE.0).compute(MS));
+            let end = job.now(2) + STALL;
+            job.rank(2).call(Op::Other, &[], end).call(Op::OffCpu(OffCpu::Stopped), &[lost], end);
+            job.rank(2).call(Op::Resume, &[], end);
+        }
+    }));
+    let stalls = built.stalls();
+    assert_eq!((stalls.found, stalls.stalls[0].origin.as_ref().unwrap().rank.0), (1, 2));
+}
+
+#[test]
 fn answers_that_cross_an_all_to_all_with_unknown_peers_say_so() {
     let trace = Job::run(4, 9, |job| {
         job.work("work", &[]);
