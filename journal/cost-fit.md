@@ -135,3 +135,10 @@ time from the last send to the end of that wait hardly depends on the call's own
 one rank a node, and 223 ms for 3.7 MB with eight. Ranks that share a node take in four times the bytes
 between them and need only a quarter longer, so the queue does not seem to be at the node's card, but in something that all share.
 Crowding by the call's own bytes cannot describe that, and what is left is its scatter.
+
+## A scan's own rounds
+
+On new seeds, one `--remove-stall` gave back nothing of 5.3 ms. In a pipeline the lower ranks have long entered a scan, so
+its edge explains none of its 64 us. The call then counted as far over its cost, and got an edge from whichever
+higher rank happened to enter just before it ended. A scan is now allowed its modelled rounds first, and that seed is right to
+the microsecond. The published table was measured before this, and counts it as a miss.

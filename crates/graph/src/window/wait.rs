@@ -274,7 +274,11 @@ impl<'a> Wait<'a> {
             _ => Firmness::Certain,
         };
         match cause.filter(|&(source, entry)| self.admits(source, entry.start_ns, firmness)) {
-            Some((source, entry)) => _ = self.edge(edges, source, entry, link, firmness),
+            Some((source, entry)) => {
+                let cost_ns = self.edge(edges, source, entry, link, firmness);
+                // A scan may take all its rounds however long ago the lower ranks came.
+                self.hop_ns = self.hop_ns.max(cost_ns * i64::from(kind == Collective::Scan));
+            }
             None => {
                 self.refused = true;
                 self.dropped += u64::from(kind != Collective::Sync);

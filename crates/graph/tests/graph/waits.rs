@@ -248,3 +248,20 @@ fn predictions_are_told_of_long_pauses_between_polls() {
         assert_eq!(graph.plan.unmodelled.len(), notes);
     }
 }
+
+#[test]
+fn a_scan_that_takes_its_usual_rounds_did_not_wait_for_a_higher_rank() {
+    let mut trace = TraceBuilder::new(8).ranks_per_node(1);
+    for rank in 0..8 {
+        // Rank 7 happens to enter just before rank 5 leaves.
+        let entry_ns = if rank == 7 { 5_006_500 } else { i64::from(rank) * 1_000_000 };
+        let end_ns = if rank == 7 { 6_007_000 } else { entry_ns + 7_000 };
+        trace.rank(rank).tag(rank as i32).compute(entry_ns).collective(
+            Collective::Scan,
+            None,
+            end_ns,
+        );
+    }
+    let graph = ripplecast_graph::build_in_memory(&trace.finish()).unwrap();
+    assert_eq!(graph.report.count("calls_held"), 0);
+}
