@@ -88,6 +88,30 @@ impl SealedTrace {
         Ok(chunks)
     }
 
+    /// As [`Self::read_ranks`], if this server has them all whole. It blocks on the disk, and so
+    /// leaves the bytes in the cache of the thread that wants them.
+    pub fn read_here(&self, ranks: &[RankId], numbers: Range<u32>) -> Option<Vec<Chunk>> {
+        let Some(first) = ranks.first() else { return Some(Vec::new()) };
+        let (group, log) = (first.0 / GROUP_RANKS, self.store.0.packs.log(self.seal.root.owner)?);
+        let cell = self.cell(group);
+        if !cell.initialized() {
+            let id = Id { key: Key::Manifest { group }, hash: *self.groups.get(group as usize)? };
+            _ = cell.set(manifest::decode(&log.read(&[id]).ok()?.pop()??).ok()?);
+        }
+        let (members, mut wanted) = (cell.get()?, Vec::new());
+        for &rank in ranks {
+            let manifest = members.get(rank.0.checked_sub(group * GROUP_RANKS)? as usize)?;
+            let ids =
+                numbers.clone().zip(manifest::chunk_ids(manifest).skip(numbers.start as usize));
+            wanted.extend(ids.map(|(number, id)| (rank, number, id)));
+        }
+        let found = log.read(&Vec::from_iter(wanted.iter().map(|&(.., id)| id))).ok()?;
+        let chunk = |((rank, number, _), bytes): (_, Option<_>)| {
+            Some(Chunk { rank, number, bytes: bytes? })
+        };
+        wanted.into_iter().zip(found).map(chunk).collect()
+    }
+
     /// All chunks of `ranks` in order of rank and number, reading a few megabytes ahead.
     pub fn stream(&self, ranks: Range<u32>) -> BoxStream<'static, Result<Chunk, StoreError>> {
         let (planner, reader) = (self.clone(), self.clone());

@@ -107,15 +107,24 @@ pub(super) async fn read<T: Send + 'static>(
     let (pool, room) = readers.0.get_or_try_init(start).await?;
     let _room = room.acquire().await.expect("it is never closed");
     let ranks: Vec<_> = ranks.into_iter().map(RankId).collect();
-    let mut ahead: FxHashMap<_, _> = ranks.iter().map(|&rank| (rank, Run::default())).collect();
-    for chunk in sealed.read_ranks(&ranks, 0..CHUNKS_AT_ONCE).await.map_err(build_error)? {
-        ahead.entry(chunk.rank).or_default().chunks.push(chunk);
-    }
+    let is_here = ranks.first().is_none_or(|&rank| sealed.holders(rank).contains(&server.id));
+    let fetched = match is_here {
+        true => None,
+        false => Some(sealed.read_ranks(&ranks, 0..CHUNKS_AT_ONCE).await.map_err(build_error)?),
+    };
     let (sender, result) = oneshot::channel();
     let (sealed, runtime, wanted) = (sealed.clone(), Handle::current(), Arc::new(()));
     let chunks =
-        StoredChunks { sealed, runtime, wanted: Arc::downgrade(&wanted), ahead: ahead.into() };
-    pool.spawn_fifo(move || _ = sender.send(task(&chunks)));
+        StoredChunks { sealed, runtime, wanted: Arc::downgrade(&wanted), ahead: Mutex::default() };
+    let work = move || {
+        let mut ahead: FxHashMap<_, _> = ranks.iter().map(|&rank| (rank, Run::default())).collect();
+        for chunk in fetched.map_or_else(|| chunks.read(&ranks, 0), Ok)? {
+            ahead.entry(chunk.rank).or_default().chunks.push(chunk);
+        }
+        *chunks.ahead.lock() = ahead;
+        task(&chunks)
+    };
+    pool.spawn_fifo(move || _ = sender.send(work()));
     result.await.map_err(|_| {
         BuildError::Failed("reading the ranks hit a bug; see the server's log".into())
     })?
@@ -128,19 +137,26 @@ struct Run {
     chunks: Vec<Chunk>,
 }
 
-impl Run {
-    async fn read(sealed: SealedTrace, rank: RankId, first: u32) -> Result<Self, BuildError> {
-        let chunks = sealed.read(rank, first..first + CHUNKS_AT_ONCE).await.map_err(build_error)?;
-        Ok(Self { first, chunks })
-    }
-}
-
 struct StoredChunks {
     sealed: SealedTrace,
     runtime: Handle,
     wanted: Weak<()>,
     /// Each rank's latest read.
     ahead: Mutex<FxHashMap<RankId, Run>>,
+}
+
+impl StoredChunks {
+    /// The next few chunks of each rank. It waits for the disk, or for another server.
+    fn read(&self, ranks: &[RankId], first: u32) -> Result<Vec<Chunk>, BuildError> {
+        let numbers = first..first + CHUNKS_AT_ONCE;
+        if let Some(chunks) = self.sealed.read_here(ranks, numbers.clone()) {
+            return Ok(chunks);
+        }
+        // As a task of its own, the read ends with the runtime if the server stops.
+        let (sealed, ranks) = (self.sealed.clone(), ranks.to_vec());
+        let read = self.runtime.spawn(async move { sealed.read_ranks(&ranks, numbers).await });
+        futures::executor::block_on(read).map_err(|_| abandoned())?.map_err(build_error)
+    }
 }
 
 impl Chunks for StoredChunks {
@@ -151,9 +167,7 @@ impl Chunks for StoredChunks {
         let mut ahead = self.ahead.lock();
         let run = ahead.get_mut(&rank).expect("a task reads only its own ranks");
         if !(run.first..run.first + CHUNKS_AT_ONCE).contains(&number) {
-            // As a task of its own, the read ends with the runtime if the server stops.
-            let read = self.runtime.spawn(Run::read(self.sealed.clone(), rank, number));
-            *run = futures::executor::block_on(read).map_err(|_| abandoned())??;
+            *run = Run { first: number, chunks: self.read(&[rank], number)? };
         }
         Ok(run.chunks.get((number - run.first) as usize).map(|chunk| chunk.bytes.clone()))
     }
