@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ripplecast_tile::GraphPlan;
-use ripplecast_trace::RegionKey;
+use ripplecast_trace::{RankId, RegionKey};
 use serde::{Deserialize, Serialize};
 
 use crate::read::Reading;
@@ -44,7 +44,8 @@ impl Groups {
     /// A rank's group, and its place there.
     #[inline]
     pub(crate) fn place(&self, rank: u32) -> (usize, usize) {
-        ((rank / self.group_ranks) as usize, (rank % self.group_ranks) as usize)
+        let group = rank >> self.group_ranks.trailing_zeros();
+        (group as usize, (rank & (self.group_ranks - 1)) as usize)
     }
 
     pub(crate) fn group_ranks(&self) -> usize {
@@ -98,6 +99,14 @@ impl Recipe {
     /// The part of that which a stretch may spend on templates.
     pub(crate) fn template_bytes(&self) -> u64 {
         self.window_bytes / 4
+    }
+
+    /// Whether the ranks of a group mostly lie in several shards.
+    pub(crate) fn has_scattered_groups(&self) -> bool {
+        let groups = self.groups();
+        let together = |a: &RankId, b: &RankId| a.0 ^ b.0 < groups.group_ranks;
+        let runs = self.plan.shards.iter().map(|shard| shard.ranks.chunk_by(together).count());
+        runs.sum::<usize>() > 2 * groups.count() as usize
     }
 
     /// How many blocks of slices each group has.

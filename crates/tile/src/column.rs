@@ -4,7 +4,7 @@
 //! bytes, where a general compressor finds the repeats.
 
 use bitpacking::{BitPacker, BitPacker4x};
-use ripplecast_trace::Nanos;
+use ripplecast_trace::{Nanos, with_newer_instructions};
 
 use crate::TileError;
 
@@ -106,39 +106,45 @@ pub fn take<'a>(bytes: &mut &'a [u8], count: usize) -> Result<&'a [u8], TileErro
 
 /// Blocks of low bits, each followed by the high bits of the few values that have any.
 pub fn pack(values: &[u32], out: &mut Vec<u8>) {
-    let packer = BitPacker4x::new();
-    for block in values.chunks(BLOCK) {
-        let any = block.iter().fold(0, |any, value| any | value);
-        if any == 0 {
-            out.extend([0, 0]);
-            continue;
-        }
-        // Neighbours often have the same width, and would queue for one counter.
-        let mut counts = [[0u8; 33]; 4];
-        for (index, value) in block.iter().enumerate() {
-            counts[index % 4][(u64::from(*value) * 2 + 1).ilog2() as usize] += 1;
-        }
-        let widths: [usize; 33] =
-            std::array::from_fn(|bits| counts.iter().map(|c| usize::from(c[bits])).sum());
-        let (mut width, mut least, mut wider) = (32, usize::MAX, 0);
-        for bits in (0..=any.ilog2() as usize + 1).rev() {
-            let size = bits * BLOCK / 8 + wider * 5;
-            if size <= least {
-                (width, least) = (bits, size);
+    let (whole, rest) = values.as_chunks::<BLOCK>();
+    let mut last = [0; BLOCK];
+    last[..rest.len()].copy_from_slice(rest);
+    with_newer_instructions(
+        #[inline(always)]
+        || {
+            for block in whole.iter().chain((!rest.is_empty()).then_some(&last)) {
+                pack_block(block, out);
             }
-            wider += widths[bits];
+        },
+    );
+}
+
+#[inline(always)]
+fn pack_block(block: &[u32; BLOCK], out: &mut Vec<u8>) {
+    let any = block.iter().fold(0, |any, value| any | value);
+    let mut width = u32::BITS - any.leading_zeros();
+    let (mut least, mut wide) = (width as usize * BLOCK / 8, 0);
+    // No value can have a width whose highest bit is in none of them.
+    for bits in (0..width).rev().filter(|&bits| bits == 0 || any >> (bits - 1) & 1 == 1) {
+        let wider = block.iter().map(|value| u32::from(value >> bits != 0)).sum::<u32>() as usize;
+        if wider * 5 > least {
+            break;
         }
-        let mask = ((1u64 << width) - 1) as u32;
-        let mut low = [0; BLOCK];
-        low.iter_mut().zip(block).for_each(|(low, value)| *low = value & mask);
-        out.extend([width as u8, widths[width + 1..].iter().sum::<usize>() as u8]);
-        let at = out.len();
-        out.resize(at + width * BLOCK / 8, 0);
-        packer.compress(&low, &mut out[at..], width as u8);
-        let wide = (0u8..).zip(block).take_while(|_| any > mask);
-        for (index, value) in wide.filter(|(_, value)| **value > mask) {
-            out.push(index);
-            out.extend(value.to_le_bytes());
+        if bits as usize * BLOCK / 8 + wider * 5 <= least {
+            (width, least, wide) = (bits, bits as usize * BLOCK / 8 + wider * 5, wider);
+        }
+    }
+    out.extend([width as u8, wide as u8]);
+    let (mask, at) = (((1u64 << width) - 1) as u32, out.len());
+    out.resize(at + width as usize * BLOCK / 8, 0);
+    BitPacker4x::new().compress(&block.map(|value| value & mask), &mut out[at..], width as u8);
+    for (run, values) in block.as_chunks::<16>().0.iter().enumerate().take_while(|_| wide > 0) {
+        let mut wider = (0..16).fold(0u32, |bits, at| bits | u32::from(values[at] > mask) << at);
+        while wider != 0 {
+            let at = wider.trailing_zeros() as usize % 16;
+            let [a, b, c, d] = values[at].to_le_bytes();
+            out.extend_from_slice(&[(16 * run + at) as u8, a, b, c, d]);
+            wider &= wider - 1;
         }
     }
 }
@@ -194,12 +200,19 @@ pub(crate) fn widen(bytes: &mut &[u8]) -> Result<Vec<u32>, TileError> {
 
 /// Differences, folded so that small ones of either sign are small numbers.
 pub fn to_deltas(values: &[u32]) -> Vec<u32> {
-    let mut before = 0;
-    let fold = |&value: &u32| {
-        let delta = value.wrapping_sub(std::mem::replace(&mut before, value)) as i32;
+    let fold = |value: u32, before: u32| {
+        let delta = value.wrapping_sub(before) as i32;
         ((delta << 1) ^ (delta >> 31)) as u32
     };
-    values.iter().map(fold).collect()
+    let mut deltas = Vec::with_capacity(values.len());
+    deltas.extend(values.first().map(|&first| fold(first, 0)));
+    deltas.extend(
+        values[values.len().min(1)..]
+            .iter()
+            .zip(values)
+            .map(|(&value, &before)| fold(value, before)),
+    );
+    deltas
 }
 
 pub fn from_deltas(mut values: Vec<u32>) -> Vec<u32> {

@@ -164,6 +164,8 @@ struct Reader<'a> {
     /// By group.
     times: &'a [Times<'a>],
     orders: &'a [Arc<Order>],
+    /// Empty unless the groups are scattered over the shards, and would each be read many times.
+    all: &'a [slice::Lengths],
     group: usize,
     lengths: slice::Lengths,
     starts_ns: Vec<i64>,
@@ -185,12 +187,13 @@ impl Reader<'_> {
     fn read(&mut self, rank: RankId) -> Option<Read<'_>> {
         let (group, place) = self.groups.place(rank.0);
         let times = &self.times[group];
-        if std::mem::replace(&mut self.group, usize::MAX) != group {
+        if self.all.is_empty() && std::mem::replace(&mut self.group, usize::MAX) != group {
             times.read_lengths(&self.orders[group], &mut self.lengths)?;
         }
         self.group = group;
+        let lengths = self.all.get(group).unwrap_or(&self.lengths);
         let (head, calls) = (times.head(place), times.calls(place));
-        let (gap_ns, took_ns) = (&self.lengths.gap_ns[calls.clone()], &self.lengths.took_ns[calls]);
+        let (gap_ns, took_ns) = (&lengths.gap_ns[calls.clone()], &lengths.took_ns[calls]);
         self.starts_ns.resize(took_ns.len() + 1, 0);
         let mut end_ns = head.previous_end_ns;
         for ((start_ns, gap_ns), took_ns) in self.starts_ns[1..].iter_mut().zip(gap_ns).zip(took_ns)
@@ -237,9 +240,19 @@ impl Template {
         let times = slices.par_iter().enumerate().with_min_len(64);
         let times = times.map(|(group, slice)| slice.times(groups.ranks(group as u32).len()));
         let times = &times.collect::<Result<Vec<_>, _>>()?;
+        let read = |(times, order): (&Times, &Arc<Order>)| {
+            let mut lengths = slice::Lengths::default();
+            times.read_lengths(order, &mut lengths).map(|()| lengths)
+        };
+        let all = times.par_iter().zip(&self.orders).take(if recipe.has_scattered_groups() {
+            times.len()
+        } else {
+            0
+        });
+        let all = &all.map(read).collect::<Option<Vec<_>>>().ok_or_else(damaged)?;
         let reader = || {
             let (orders, (lengths, starts_ns)) = (&self.orders, Default::default());
-            Reader { groups, times, orders, group: usize::MAX, lengths, starts_ns }
+            Reader { groups, times, orders, all, group: usize::MAX, lengths, starts_ns }
         };
         let own = self.shards.par_iter().zip(&recipe.plan.shards);
         let recorded = own.map_init(reader, |reader, (own, shard)| {
