@@ -3,16 +3,18 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ripplecast_tile::GraphPlan;
+use ripplecast_tile::{GraphPlan, Network};
 use ripplecast_trace::{ChunkHash, RankId, StepChoice, TraceHeader};
 
 use crate::census::Census;
 use crate::clock::{self, Clock, Evidence};
-use crate::fit::Sampling;
+use crate::fit::{self, Sampling};
 use crate::health::{Findings, Tally};
 use crate::read::Reading;
 use crate::survey::{RankSurvey, sample_below};
-use crate::{BuildError, Recipe, Report, Seam, StretchReport, StretchSpec, Survey, SurveySpec};
+use crate::{
+    BuildError, Partners, Recipe, Report, Seam, StretchReport, StretchSpec, Survey, SurveySpec,
+};
 use crate::{defects, plan, shards, steps, windows};
 
 /// About how many events are sampled to notice wrong clocks.
@@ -81,12 +83,13 @@ pub trait Workers {
     fn slice(
         &mut self,
         recipe: &Arc<Recipe>,
-    ) -> impl Future<Output = Result<Vec<Range<u32>>, BuildError>> + Send;
+    ) -> impl Future<Output = Result<(Vec<Range<u32>>, Partners), BuildError>> + Send;
 
     /// Runs the stretches, and gives their reports in the same order.
     fn stretch(
         &mut self,
         recipe: &Arc<Recipe>,
+        network: &Network,
         specs: Vec<StretchSpec>,
     ) -> impl Future<Output = Result<Vec<StretchReport>, BuildError>> + Send;
 
@@ -115,15 +118,25 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
     let (spec, survey, mut findings) = settle_reading(workers, input).await?;
     let window_calls = input.tuning.window_events.unwrap_or_else(|| window_calls(&survey)).max(1);
     findings.read(&survey);
-    let mut recipe = workers.compute(move || plan::recipe(spec, &survey, window_calls)).await;
+    let plan =
+        move || (plan::recipe(spec, &survey, window_calls), Survey { ranks: Vec::new(), ..survey });
+    let (mut recipe, mut survey) = workers.compute(plan).await;
     if let Some(count) = input.tuning.joined_shards {
         recipe.plan.shards = recipe.plan.shards.chunks(count).map(shards::joined).collect();
     }
     let recipe = Arc::new(recipe);
-    let stretches = workers.slice(&recipe).await?;
-    let reports = run_stretches(workers, &recipe, stretches).await?;
-
-    let (mut plan, mut seams, mut tally) = (recipe.plan.clone(), Vec::new(), Tally::default());
+    let (stretches, Partners(partners)) = workers.slice(&recipe).await?;
+    let sliced_by = recipe.clone();
+    let priced = move || {
+        survey.partners = partners;
+        survey.partners.sort_unstable();
+        let Recipe { plan, communicators, .. } = &*sliced_by;
+        let (network, evidence) = fit::network(&survey, &plan.rank_node, communicators);
+        GraphPlan { network, evidence, ..plan.clone() }
+    };
+    let mut plan = workers.compute(priced).await;
+    let reports = run_stretches(workers, (&recipe, &plan.network), stretches).await?;
+    let (mut seams, mut tally) = (Vec::new(), Tally::default());
     let (mut hashes, repeated) = (Vec::new(), reports.iter().map(|report| report.repeated).sum());
     for report in reports {
         seams.extend(&report.seams[..report.windows.len()]);
@@ -235,10 +248,6 @@ async fn settle_reading(
     if stale {
         survey = look(workers, &spec).await?;
     }
-    if let Some(sampling) = Sampling::partners(&survey.fit_samples) {
-        let of_partners = SurveySpec { sampling, sample_below: 0, ..spec.clone() };
-        survey.partners = look(workers, &of_partners).await?.fit_samples;
-    }
     Ok((spec, survey, findings))
 }
 
@@ -273,12 +282,12 @@ fn has_wrong_clocks(survey: &Survey) -> bool {
 /// Runs stretches until each began where the one before it ended.
 async fn run_stretches(
     workers: &mut impl Workers,
-    recipe: &Arc<Recipe>,
+    (recipe, network): (&Arc<Recipe>, &Network),
     stretches: Vec<Range<u32>>,
 ) -> Result<Vec<StretchReport>, BuildError> {
     let mut specs: Vec<_> =
         stretches.into_iter().map(|windows| StretchSpec::new(recipe, windows)).collect();
-    let mut reports = workers.stretch(recipe, specs.clone()).await?;
+    let mut reports = workers.stretch(recipe, network, specs.clone()).await?;
     for round in 0.. {
         let fits = |index: usize| {
             let (ended, began) = (reports[index - 1].seams.last(), reports[index].seams.first());
@@ -298,8 +307,11 @@ async fn run_stretches(
         for &index in &again {
             specs[index] = specs[index].with_longer_warm_up(&reports[index]);
         }
-        let redone =
-            workers.stretch(recipe, again.iter().map(|&index| specs[index].clone()).collect());
+        let redone = workers.stretch(
+            recipe,
+            network,
+            again.iter().map(|&index| specs[index].clone()).collect(),
+        );
         again.iter().zip(redone.await?).for_each(|(&index, report)| reports[index].amend(report));
     }
     Ok(reports)

@@ -3,7 +3,8 @@
 //! The build is three kinds of task, each a pure function of the trace:
 //!
 //! 1. [`survey`] reads a group of ranks through all time, and the merged surveys fix a [`Recipe`].
-//! 2. [`slice`] reads the group again and cuts it into one slice for each window of time.
+//! 2. [`slice`] reads the group again and cuts it into one slice for each window of time. On
+//!    the way it finds the [`Partners`] that the fit of costs still lacks.
 //! 3. A [`Stretch`] takes all groups' slices of a window and makes that window's tiles.
 //!
 //! [`build`] orders them over any [`Workers`]. Who runs a task, how often, and how windows are
@@ -38,4 +39,4 @@ pub use read::Chunks;
 pub use recipe::{BUILD_BYTES, Groups, Recipe};
 pub use slice::{BLOCK_WINDOWS, slice};
 pub use stretch::{Seam, Stretch, StretchReport, StretchSpec, WindowTiles};
-pub use survey::{Survey, SurveySpec, survey};
+pub use survey::{Partners, Survey, SurveySpec, survey};

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{GraphPlan, ShardId, Tile, WindowId};
+use ripplecast_tile::{GraphPlan, Network, ShardId, Tile, WindowId};
 use ripplecast_trace::{MemoryTrace, RankId, StepChoice};
 
 use crate::{
     BLOCK_WINDOWS, BuildError, Chunks, Groups, Input, Recipe, Report, Stretch, StretchReport,
 };
-use crate::{StretchSpec, Survey, SurveySpec, Tuning, WindowTiles, Workers};
+use crate::{Partners, StretchSpec, Survey, SurveySpec, Tuning, WindowTiles, Workers};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MemoryGraph {
@@ -119,15 +119,22 @@ impl Workers for Threads {
         Ok(all)
     }
 
-    async fn slice(&mut self, recipe: &Arc<Recipe>) -> Result<Vec<Range<u32>>, BuildError> {
-        self.slices = run(recipe.groups().count() as usize, |group| {
+    async fn slice(
+        &mut self,
+        recipe: &Arc<Recipe>,
+    ) -> Result<(Vec<Range<u32>>, Partners), BuildError> {
+        let sliced = run(recipe.groups().count() as usize, |group| {
             let mut slices = Vec::new();
-            crate::slice(recipe, group as u32, self, |_, slice| {
+            let partners = crate::slice(recipe, group as u32, self, |_, slice| {
                 slices.push(Bytes::copy_from_slice(slice));
                 Ok(())
             })?;
-            Ok(slices)
+            Ok((slices, partners))
         })?;
+        let found: Vec<_>;
+        (self.slices, found) = sliced.into_iter().unzip();
+        let mut partners = Partners::default();
+        found.into_iter().for_each(|found| partners.merge(found));
         let windows = recipe.windows();
         let even = windows.div_ceil(recipe.stretches_at_once(
             rayon::current_num_threads() as u32,
@@ -135,20 +142,19 @@ impl Workers for Threads {
             1,
         ));
         let length = self.tuning.stretch_windows.unwrap_or(even);
-        Ok((0..windows)
-            .step_by(length as usize)
-            .map(|first| first..windows.min(first + length))
-            .collect())
+        let firsts = (0..windows).step_by(length as usize);
+        Ok((firsts.map(|first| first..windows.min(first + length)).collect(), partners))
     }
 
     async fn stretch(
         &mut self,
         recipe: &Arc<Recipe>,
+        network: &Network,
         specs: Vec<StretchSpec>,
     ) -> Result<Vec<StretchReport>, BuildError> {
         let done = run(specs.len(), |index| {
             let (mut stretch, mut tiles) =
-                (Stretch::new(recipe.clone(), specs[index].clone()), vec![]);
+                (Stretch::new(recipe.clone(), *network, specs[index].clone()), vec![]);
             while let Some(window) = stretch.next_window() {
                 let slices: Vec<_> = self
                     .slices

@@ -1,13 +1,14 @@
-//! Turns the last survey into a recipe: nodes, regions, communicators, costs, shards and windows.
+//! Turns the last survey into a recipe: nodes, regions, communicators, shards and windows.
 
 use std::collections::BTreeMap;
 
-use ripplecast_tile::{GraphPlan, NodeInfo, RegionInfo};
+use ripplecast_tile::{GraphPlan, Network, NodeInfo, RegionInfo};
 use ripplecast_trace::{Nanos, NodeId};
 
+use crate::fit::Sampling;
 use crate::recipe::Communicator;
 use crate::survey::RankSurvey;
-use crate::{Recipe, Survey, SurveySpec, fit, shards, steps, windows};
+use crate::{Recipe, Survey, SurveySpec, shards, steps, windows};
 
 pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Recipe {
     let present = survey.ranks.iter().filter(|rank| rank.events > 0);
@@ -28,7 +29,7 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
     let communicators = communicators(&survey.ranks, &rank_node);
     let paces: Vec<_> = survey.ranks.iter().map(|rank| (&rank.pace, rank.events)).collect();
     let (groups, rank_group) = steps::groups(&paces, &survey.step_lists);
-    let (network, evidence) = fit::network(survey, &rank_node, &communicators);
+    let sampling = Sampling::partners(&survey.fit_samples).unwrap_or_default();
     let unmodelled = survey.counters.keys().filter_map(|name| name.strip_prefix("not modelled: "));
     // A tight loop is interrupted now and then too.
     let pauses = (survey.long_pauses > survey.polling_loops / 16)
@@ -41,8 +42,8 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
         rank_group,
         shards: shards::shards(&survey.ranks, &rank_node, nodes.len()),
         windows: Vec::new(),
-        network,
-        evidence,
+        network: Network::default(),
+        evidence: Vec::new(),
         unmodelled: unmodelled.chain(pauses).map(str::to_owned).collect(),
         rank_node,
         nodes,
@@ -54,6 +55,7 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
         region_keys,
         communicators,
         meeting_comm,
+        partners: SurveySpec { sampling, ..SurveySpec::default() },
         boundaries,
         window_bytes,
         warm_up_windows,

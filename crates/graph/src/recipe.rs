@@ -6,6 +6,7 @@ use ripplecast_tile::GraphPlan;
 use ripplecast_trace::{RankId, RegionKey};
 use serde::{Deserialize, Serialize};
 
+use crate::SurveySpec;
 use crate::read::Reading;
 use crate::windows::Boundary;
 
@@ -63,13 +64,15 @@ pub(crate) struct Communicator {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recipe {
     pub(crate) reading: Reading,
-    /// Without its windows, which are known once they are built.
+    /// Without its costs, which are known after slicing, and its windows, known once they are built.
     pub(crate) plan: GraphPlan,
     /// For each of the plan's regions, ascending.
     pub(crate) region_keys: Vec<RegionKey>,
     /// Ascending by id.
     pub(crate) communicators: Vec<Communicator>,
     pub(crate) meeting_comm: u64,
+    /// Says which halves slicing is to look out for.
+    pub(crate) partners: SurveySpec,
     /// Counted from the plan's origin.
     pub(crate) boundaries: Vec<Boundary>,
     pub(crate) window_bytes: u64,
@@ -86,7 +89,7 @@ impl Recipe {
         self.boundaries.len() as u32 + 1
     }
 
-    /// The plan, as yet without its windows.
+    /// The plan, as yet without its costs and its windows.
     pub fn plan(&self) -> &GraphPlan {
         &self.plan
     }
@@ -107,6 +110,11 @@ impl Recipe {
         let together = |a: &RankId, b: &RankId| a.0 ^ b.0 < groups.group_ranks;
         let runs = self.plan.shards.iter().map(|shard| shard.ranks.chunk_by(together).count());
         runs.sum::<usize>() > 2 * groups.count() as usize
+    }
+
+    /// Whether slicing a group may find any partners.
+    pub fn has_partners(&self, group: u32) -> bool {
+        self.groups().ranks(group).any(|rank| self.partners.sampling.follows(rank))
     }
 
     /// How many blocks of slices each group has.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::Window;
+use ripplecast_tile::{Network, Window};
 use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 
@@ -114,7 +114,7 @@ pub struct Stretch {
 }
 
 impl Stretch {
-    pub fn new(recipe: Arc<Recipe>, spec: StretchSpec) -> Self {
+    pub fn new(recipe: Arc<Recipe>, network: Network, spec: StretchSpec) -> Self {
         let start_ns = |window: u32| {
             window.checked_sub(1).map_or(0, |w| recipe.boundaries[w as usize].time_ns)
         };
@@ -126,7 +126,7 @@ impl Stretch {
             },
         };
         let (next, report) = (spec.input(), StretchReport::default());
-        Self { spec, frontier: Frontier::new(recipe), stale_ns, next, report }
+        Self { spec, frontier: Frontier::new(recipe, network), stale_ns, next, report }
     }
 
     /// The window whose slices [`Self::advance`] takes next, or `None` once it is over.

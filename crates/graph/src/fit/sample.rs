@@ -25,7 +25,7 @@ pub(crate) enum Sampling {
     Nothing,
     /// All that some calls close, on some of so many ranks.
     Calls { ranks: u32, below: u64 },
-    /// Those with these keys, whose other sides are on the `sampled` ranks. Only `ranks` are read. All
+    /// Those with these keys, whose other sides are on the `sampled` ranks. They are on `ranks`. All
     /// three are ascending. `filter` has a bit set for each key.
     Partners { ranks: Vec<u32>, sampled: Vec<u32>, keys: Vec<u64>, filter: Vec<u64> },
 }
@@ -50,12 +50,8 @@ impl Sampling {
         (!keys.is_empty()).then_some(Self::Partners { ranks, sampled, keys, filter })
     }
 
-    pub fn reads(&self, rank: u32) -> bool {
-        matches!(self, Self::Nothing | Self::Calls { .. }) || self.follows(rank)
-    }
-
     /// Whether any half of this rank may be wanted.
-    fn follows(&self, rank: u32) -> bool {
+    pub fn follows(&self, rank: u32) -> bool {
         match self {
             Self::Nothing => false,
             Self::Calls { ranks, .. } => {
@@ -71,14 +67,9 @@ impl Sampling {
         self.follows(rank).then_some(move |call| mix(rank.into(), call) <= below)
     }
 
-    /// Whether the rank's halves with this peer may be wanted for their keys.
-    pub fn seeks(&self, rank: u32, peer: u32) -> bool {
+    /// Whether halves with this peer may be wanted for their keys.
+    pub fn seeks(&self, peer: u32) -> bool {
         matches!(self, Self::Partners { sampled, .. } if sampled.binary_search(&peer).is_ok())
-            && self.follows(rank)
-    }
-
-    pub fn is_of_partners(&self) -> bool {
-        matches!(self, Self::Partners { .. })
     }
 
     #[inline]

@@ -8,8 +8,9 @@ use super::pattern::{Kind, Label, Part, Side};
 use super::times::Head;
 use super::{Draft, Lengths, Tables};
 use crate::read::{self, Reader, Role, Route, Source, is_mpi};
+use crate::survey::Watcher;
 use crate::windows::Boundary;
-use crate::{BuildError, Chunks, Recipe};
+use crate::{BuildError, Chunks, Partners, Recipe};
 
 /// So many calls are copied at a time.
 const RUN: usize = 64;
@@ -30,6 +31,7 @@ pub(super) struct Cursor<'a> {
     recipe: &'a Recipe,
     rank: u32,
     reader: Reader<'a>,
+    watcher: Option<Box<Watcher<'a>>>,
     /// Indices into the reader's batch.
     call: usize,
     half: usize,
@@ -57,6 +59,7 @@ impl<'a> Cursor<'a> {
             recipe,
             rank,
             reader,
+            watcher: Watcher::new(&recipe.partners, rank),
             call,
             half,
             close,
@@ -71,6 +74,10 @@ impl<'a> Cursor<'a> {
             worked_in: None,
             open,
         }
+    }
+
+    pub fn finish(self) -> Partners {
+        self.watcher.map(|watcher| watcher.finish()).unwrap_or_default()
     }
 
     /// Finds the batch's new kinds and routes in the tables, or `afresh` all of them.
@@ -128,6 +135,7 @@ impl<'a> Cursor<'a> {
                     break;
                 }
                 self.look_up(tables, self.reader.batch.begins_chunk);
+                self.watcher.iter_mut().for_each(|watcher| watcher.read(&self.reader.batch));
                 continue;
             }
             let end = by_time.map_or(calls, |until_ns| self.first_after(until_ns));

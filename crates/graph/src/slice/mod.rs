@@ -25,7 +25,7 @@ pub(crate) use self::lengths::{Lengths, Order};
 pub(crate) use self::pattern::{Kind, Label, Pattern, Side};
 pub(crate) use self::times::{Head, OpenHalf, Times};
 use crate::table::{Keyed, Table, op_key};
-use crate::{BuildError, Chunks, Recipe};
+use crate::{BuildError, Chunks, Partners, Recipe};
 
 /// A loop whose windows differ is still recognised if it has no more patterns than this.
 const KNOWN_PATTERNS: usize = 8;
@@ -39,9 +39,12 @@ pub fn slice(
     group: u32,
     chunks: &dyn Chunks,
     mut keep: impl FnMut(u32, &[u8]) -> Result<(), BuildError>,
-) -> Result<(), BuildError> {
+) -> Result<Partners, BuildError> {
     let mut slicer = Slicer::new(recipe, group, chunks);
-    (0..recipe.blocks()).try_for_each(|number| keep(number, slicer.block(number)?))
+    (0..recipe.blocks()).try_for_each(|number| keep(number, slicer.block(number)?))?;
+    let mut partners = Partners::default();
+    slicer.cursors.into_iter().for_each(|cursor| partners.merge(cursor.finish()));
+    Ok(partners)
 }
 
 /// A group's place in the trace.

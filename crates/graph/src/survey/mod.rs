@@ -3,6 +3,7 @@
 //! Surveys merge in any order to the same result. Their size depends on the ranks, and on the
 //! trace's length only through a few numbers for each window.
 
+mod partners;
 mod rank;
 mod samples;
 
@@ -12,6 +13,8 @@ use std::ops::Range;
 use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 
+pub use self::partners::Partners;
+pub(crate) use self::partners::Watcher;
 use self::rank::{Shared, Surveyor};
 use crate::census::{Census, Counts};
 use crate::fit::Sampling;
@@ -120,7 +123,7 @@ pub struct Survey {
     pub(crate) samples: Vec<Sample>,
     /// The halves that the spec's `sampling` wants.
     pub(crate) fit_samples: Vec<Sample>,
-    /// Their other sides, from a survey of their own.
+    /// Their other sides, which are found while slicing.
     pub(crate) partners: Vec<Sample>,
     /// The kinds of collective on each communicator, apart from sparse ones.
     pub(crate) collectives: BTreeSet<(u64, Collective)>,
@@ -133,13 +136,6 @@ pub(crate) fn sample_below(sampled: u64, events: u64) -> u64 {
     (u64::MAX / events.max(1)).saturating_mul(sampled)
 }
 
-impl SurveySpec {
-    /// Whether the survey needs a rank's chunks.
-    pub fn reads(&self, rank: u32) -> bool {
-        self.sampling.reads(rank)
-    }
-}
-
 /// Surveys some ranks.
 pub fn survey(
     spec: &SurveySpec,
@@ -149,7 +145,7 @@ pub fn survey(
     let (mut all, mut shared) = (Survey::default(), Shared::default());
     let source = |rank| Source::new(RankId(rank), &spec.reading, chunks);
     let mut reader = Reader::new(source(ranks.start));
-    for rank in ranks.filter(|&rank| spec.reads(rank)) {
+    for rank in ranks {
         reader.restart(source(rank));
         let mut surveyor = Surveyor::new(spec, rank, &mut shared);
         while reader.advance(|body| surveyor.read_notes(body))? {

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use ripplecast_trace::{ChunkBody, Collective, MAX_TIME, Op, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::samples::Samples;
+use super::samples::{Ends, Samples};
 use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
 use crate::census::{Channel, Counts};
 use crate::clock;
@@ -27,16 +27,14 @@ struct Weight {
 }
 
 impl Weight {
-    fn of(route: &Route, spec: &SurveySpec, rank: u32) -> Self {
+    fn of(route: &Route, spec: &SurveySpec) -> Self {
         let balance = match route.role {
             Role::Recv => route.channel.wrapping_neg(),
             role if role.sends() => route.channel,
             _ => 0,
         };
         let is_collective = matches!(route.role, Role::Collective(_));
-        let is_watched = is_collective
-            || spec.census.lists(route.channel)
-            || spec.sampling.seeks(rank, route.peer);
+        let is_watched = is_collective || spec.census.lists(route.channel);
         let watched_below = if is_watched { u64::MAX } else { spec.sample_below };
         Self { balance, channel: Keys::of(route.channel), watched_below }
     }
@@ -80,8 +78,7 @@ pub(super) struct Surveyor<'a> {
     /// For the channels that are listed, by whether the rank sends on them.
     last_posts_ns: FxHashMap<(u64, bool), i64>,
     samples: Samples,
-    /// For each call of the batch, how many halves and closes there are by its end.
-    ends: Vec<[u32; 2]>,
+    ends: Ends,
 }
 
 impl<'a> Surveyor<'a> {
@@ -103,15 +100,12 @@ impl<'a> Surveyor<'a> {
             open_requests,
             last_posts_ns: FxHashMap::default(),
             samples,
-            ends: Vec::new(),
+            ends: Ends::default(),
             rank,
         }
     }
 
     pub fn read_notes(&mut self, body: &mut ChunkBody) {
-        if self.spec.sampling.is_of_partners() {
-            return;
-        }
         self.seeker.take_if(|_| body.step.iter().any(|&step| step != Step::NONE));
         if let Some(seeker) = &mut self.seeker {
             seeker.read(body);
@@ -136,7 +130,7 @@ impl<'a> Surveyor<'a> {
         if batch.begins_chunk {
             self.weights.clear();
         }
-        let weigh = |route| Weight::of(route, self.spec, self.rank.rank);
+        let weigh = |route| Weight::of(route, self.spec);
         let routes = &batch.routes[self.weights.len()..];
         self.weights.extend(routes.iter().map(weigh));
         self.shared.collectives.extend(routes.iter().filter_map(|route| match route.role {
@@ -161,16 +155,8 @@ impl<'a> Surveyor<'a> {
     }
 
     fn read_calls(&mut self, batch: &Batch) {
-        let (kinds, mut sums) = (batch.kinds.items.as_slice(), [0; 2]);
-        let mut most_closes = self.rank.most_closes;
-        self.ends.clear();
-        self.ends.extend(batch.kind.iter().map(|&kind| {
-            let Kind { opens, closes, .. } = kinds[kind as usize];
-            (sums, most_closes) = ([sums[0] + opens, sums[1] + closes], most_closes.max(closes));
-            sums
-        }));
+        let (kinds, sums) = (batch.kinds.items.as_slice(), self.ends.count(batch));
         self.rank.events += batch.kind.len() as u64;
-        self.rank.most_closes = most_closes;
         if kinds.iter().any(|kind| kind.events > 1) {
             for more in batch.kind.iter().map(|&kind| kinds[kind as usize].events - 1) {
                 self.rank.events += u64::from(more);
@@ -178,14 +164,15 @@ impl<'a> Surveyor<'a> {
             }
         }
         let (weights, mut balance) = (std::mem::take(&mut self.weights), self.found.balance);
-        let (mut call, mut detached, of_partners) = (0, 0, self.spec.sampling.is_of_partners());
+        let (mut call, mut detached) = (0, 0);
         for (index, half) in batch.halves.iter().enumerate() {
             let weight = &weights[half.route as usize];
             let key = weight.channel.key(half.number);
             balance = balance.wrapping_add(weight.balance);
-            if key <= weight.watched_below && (!of_partners || self.spec.sampling.has_key(key)) {
-                call += self.ends[call..].iter().take_while(|end| end[0] as usize <= index).count();
-                let closed = call.checked_sub(1).map_or(0, |before| self.ends[before][1]);
+            if key <= weight.watched_below {
+                call +=
+                    self.ends.all[call..].iter().take_while(|end| end[0] as usize <= index).count();
+                let closed = call.checked_sub(1).map_or(0, |before| self.ends.all[before][1]);
                 let open = self.open_requests + index as u64 - detached - u64::from(closed);
                 self.note(batch, (index, call), key, (balance, open));
             }
@@ -195,7 +182,7 @@ impl<'a> Surveyor<'a> {
         self.open_requests =
             self.open_requests + u64::from(sums[0]) - detached - u64::from(sums[1]);
         let (rank, first_call) = (self.rank.rank, self.rank.calls);
-        self.samples.read(self.spec, (rank, first_call), (batch, &self.ends), &mut self.found);
+        self.samples.read(self.spec, (rank, first_call), (batch, &self.ends.all), &mut self.found);
     }
 
     fn enter_step(&mut self, step: Step) {
@@ -251,16 +238,13 @@ impl<'a> Surveyor<'a> {
         if self.spec.census.lists(route.channel) {
             self.last_posts_ns.insert((route.channel, route.role.sends()), call.start_ns);
         }
-        if key <= self.spec.sample_below || self.spec.sampling.has_key(key) {
+        if key <= self.spec.sample_below {
             self.samples.want(index);
         }
     }
 
     pub fn finish(mut self, reader: &Reader) -> Survey {
-        if self.spec.sampling.is_of_partners() {
-            let (ranks, fit_samples) = (vec![self.rank], self.found.fit_samples);
-            return Survey { ranks, fit_samples, ..Survey::default() };
-        }
+        self.rank.most_closes = self.ends.most_closes;
         let (rank, mut peers) = (self.rank.rank, FxHashMap::<u32, u32>::default());
         let mut unreceived_probes = 0;
         for route @ &Counter { posted, probed, .. } in &reader.counters {

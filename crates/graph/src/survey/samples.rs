@@ -4,7 +4,31 @@ use ripplecast_trace::Collective;
 use rustc_hash::FxHashMap;
 
 use super::{Sample, Survey, SurveySpec};
-use crate::read::{Batch, Call, Role, key};
+use crate::read::{Batch, Call, Kind, Role, key};
+
+/// For each call of a batch, how many halves and closes there are by its end.
+#[derive(Default)]
+pub(super) struct Ends {
+    pub all: Vec<[u32; 2]>,
+    /// The most closes of one call, in any batch so far.
+    pub most_closes: u32,
+}
+
+impl Ends {
+    /// Gives the batch's totals.
+    pub fn count(&mut self, batch: &Batch) -> [u32; 2] {
+        let (kinds, mut sums, mut most_closes) =
+            (batch.kinds.items.as_slice(), [0; 2], self.most_closes);
+        self.all.resize(batch.kind.len(), [0; 2]);
+        for (end, &kind) in self.all.iter_mut().zip(&batch.kind) {
+            let Kind { opens, closes, .. } = kinds[kind as usize];
+            (sums, most_closes) = ([sums[0] + opens, sums[1] + closes], most_closes.max(closes));
+            *end = sums;
+        }
+        self.most_closes = most_closes;
+        sums
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Samples {
@@ -17,11 +41,15 @@ pub(super) struct Samples {
 }
 
 impl Samples {
+    pub fn is_idle(&self) -> bool {
+        self.wanted.is_empty() && self.open.is_empty()
+    }
+
     pub fn want(&mut self, half: usize) {
         self.wanted.push(half as u32);
     }
 
-    /// `ends` has, for each call, how many halves and closes there are by its end.
+    /// `ends` are those of [`Ends`].
     pub fn read(
         &mut self,
         spec: &SurveySpec,
@@ -44,7 +72,7 @@ impl Samples {
             self.wanted
                 .extend((0..).zip(&self.flags).filter(|(_, closed)| !**closed).map(|it| it.0));
         }
-        if self.wanted.is_empty() && self.open.is_empty() {
+        if self.is_idle() {
             return;
         }
         let wanted = std::mem::take(&mut self.wanted);

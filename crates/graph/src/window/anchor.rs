@@ -178,7 +178,7 @@ impl<'a> Drafter<'a> {
     fn link(&mut self, link: Link) -> (u32, i64) {
         let (number, costs_ns) = (self.draft.links.number(link), &mut self.draft.link_cost_ns);
         if number as usize == costs_ns.len() {
-            costs_ns.push(self.window.recipe.plan.network.anchored_ns(&link));
+            costs_ns.push(self.window.network.anchored_ns(&link));
         }
         (number, costs_ns[number as usize])
     }
@@ -270,7 +270,7 @@ impl Anchor<'_, '_> {
     fn close_plainly(&mut self, call: &Call, first_close: usize) -> Option<i64> {
         let (track, drafter) = (self.track, &mut *self.drafter);
         let (window, layout, end_ns) = (drafter.window, drafter.layout, call.end_ns);
-        (call.closes > 0 && window.recipe.plan.network.off_node.crowding_fs == 0).then_some(())?;
+        (call.closes > 0 && window.network.off_node.crowding_fs == 0).then_some(())?;
         let (mut ready_ns, mut hop_ns) = (call.start_ns, 0);
         for close in first_close..first_close + call.closes as usize {
             let Some(index) = track.closed_half(close) else { continue };

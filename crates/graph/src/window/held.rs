@@ -60,7 +60,7 @@ impl Track {
 /// Prices edges without keeping them.
 impl Edges for &Matched<'_> {
     fn add(&mut self, _: Source, _: Entry, link: Link, _: Firmness) -> i64 {
-        self.recipe.plan.network.anchored_ns(&link)
+        self.network.anchored_ns(&link)
     }
 }
 
@@ -113,7 +113,7 @@ impl<'a> Wait<'a> {
 
     /// The earliest entry that could be the cause, if it takes a `link` to have its effect.
     fn earliest_ns(&self, link: &Link) -> i64 {
-        let cost_ns = self.window.recipe.plan.network.cost_ns(link);
+        let cost_ns = self.window.network.cost_ns(link);
         (self.call.end_ns - cost_ns - self.excess_ns() / 4)
             .max(self.latest_ns.max(self.ready_ns - self.hop_ns) + 1)
     }

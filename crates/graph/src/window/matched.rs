@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 
+use ripplecast_tile::Network;
 use ripplecast_trace::Collective;
 
 use super::Trust;
@@ -17,6 +18,7 @@ use crate::windows::Boundary;
 /// A matched window, which the stages after matching only read.
 pub(super) struct Matched<'a> {
     pub recipe: &'a Recipe,
+    pub network: &'a Network,
     pub tracks: &'a [Track],
     pub collectives: &'a Collectives,
 }
@@ -46,7 +48,7 @@ pub(super) struct Carry {
 impl Matched<'_> {
     #[inline]
     pub fn is_eager(&self, half: &Half) -> bool {
-        half.bytes <= self.recipe.plan.network.path(half.off_node).eager_bytes
+        half.bytes <= self.network.path(half.off_node).eager_bytes
     }
 
     #[inline]

@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{Shard, ShardId, Window, encode_window};
+use ripplecast_tile::{Network, Shard, ShardId, Window, encode_window};
 use ripplecast_trace::RankId;
 
 use self::anchor::Drafter;
@@ -71,6 +71,7 @@ pub(crate) enum Outcome {
 /// The state between two windows.
 pub(crate) struct Frontier {
     recipe: Arc<Recipe>,
+    network: Network,
     /// For each rank, its shard and its track there.
     places: Vec<(ShardId, u32)>,
     tracks: Vec<Track>,
@@ -96,11 +97,21 @@ enum State {
 }
 
 impl Frontier {
-    pub fn new(recipe: Arc<Recipe>) -> Self {
+    pub fn new(recipe: Arc<Recipe>, network: Network) -> Self {
         let places = recipe.plan.rank_places();
         let tracks = places.iter().map(|_| Track::default()).collect();
         let (templates, unserved, misses, repeated) = Default::default();
-        Self { recipe, places, tracks, state: State::Fresh, templates, unserved, misses, repeated }
+        Self {
+            recipe,
+            network,
+            places,
+            tracks,
+            state: State::Fresh,
+            templates,
+            unserved,
+            misses,
+            repeated,
+        }
     }
 
     /// Equal for equal states. It is 0 before the first window.
@@ -167,8 +178,12 @@ impl Frontier {
         let (mut tally, mut repaired) = (Tally::default(), false);
         let (collectives, carry, built) = loop {
             let collectives = self.link(seekers)?;
-            let matched =
-                Matched { recipe: &recipe, tracks: &self.tracks, collectives: &collectives };
+            let matched = Matched {
+                recipe: &recipe,
+                network: &self.network,
+                tracks: &self.tracks,
+                collectives: &collectives,
+            };
             let layout = with_tiles.then(|| Layout::new(&matched, &self.places, boundary));
             let bans = Bans::default();
             // One shard goes through all of this while it is in the cache.
@@ -203,7 +218,13 @@ impl Frontier {
                 });
                 break (collectives, carry, built);
             }
-            match repair::repair(&recipe, &mut self.tracks, &collectives, window, trust)? {
+            match repair::repair(
+                (&recipe, &self.network),
+                &mut self.tracks,
+                &collectives,
+                window,
+                trust,
+            )? {
                 Some(repairs) => (tally, repaired) = (repairs, true),
                 None => return Ok(Outcome::WrongGuess),
             }
@@ -222,7 +243,12 @@ impl Frontier {
         };
         let patterns = slices.par_iter().filter(|_| key.is_some()).map(Slice::pattern);
         let patterns = patterns.collect::<Result<Vec<_>, _>>()?;
-        let matched = Matched { recipe: &recipe, tracks: &self.tracks, collectives: &collectives };
+        let matched = Matched {
+            recipe: &recipe,
+            network: &self.network,
+            tracks: &self.tracks,
+            collectives: &collectives,
+        };
         let rules = |(shard, (tile, _)): (&Shard, &(_, _))| {
             key.and_then(|_| ShardTemplate::of(&matched, shard, tile, &patterns))
         };

@@ -4,7 +4,7 @@
 //! is pushed only as far as it would overlap. A call whose cause lies in the next window waits for
 //! that window, with all that follows it. Ranks that wait for each other are a cycle.
 
-use ripplecast_tile::Phase;
+use ripplecast_tile::{Network, Phase};
 
 use super::collectives::Collectives;
 use super::track::Track;
@@ -45,6 +45,7 @@ struct Meeting {
 
 struct Replay<'a> {
     recipe: &'a Recipe,
+    network: &'a Network,
     tracks: &'a mut [Track],
     collectives: &'a Collectives,
     places: Vec<Place>,
@@ -57,7 +58,7 @@ struct Replay<'a> {
 
 /// Gives what was repaired, or `None` if the window started from a wrong guess.
 pub(super) fn repair(
-    recipe: &Recipe,
+    (recipe, network): (&Recipe, &Network),
     tracks: &mut [Track],
     collectives: &Collectives,
     window: u32,
@@ -74,7 +75,7 @@ pub(super) fn repair(
     let meetings = vec![Meeting::default(); collectives.all.len()];
     let (ready, tally) = ((0..tracks.len() as u32).collect(), Tally::default());
     let mut replay =
-        Replay { recipe, tracks, collectives, places, meetings, ready, past_ns, tally };
+        Replay { recipe, network, tracks, collectives, places, meetings, ready, past_ns, tally };
     for rank in 0..replay.tracks.len() {
         replay.post(rank, replay.tracks[rank].carried as usize);
     }
@@ -165,8 +166,12 @@ impl Replay<'_> {
 
     fn latest_cause_ns(&self, rank: usize) -> Result<i64, Blocked> {
         let (track, place) = (&self.tracks[rank], &self.places[rank]);
-        let matched =
-            Matched { recipe: self.recipe, tracks: self.tracks, collectives: self.collectives };
+        let matched = Matched {
+            recipe: self.recipe,
+            network: self.network,
+            tracks: self.tracks,
+            collectives: self.collectives,
+        };
         let call = &track.calls[place.call];
         let closes = place.close..place.close + call.closes as usize;
         closes.filter_map(|close| track.closed_half(close)).try_fold(i64::MIN, |latest_ns, half| {

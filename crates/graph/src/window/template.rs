@@ -92,7 +92,7 @@ struct Count<'a>(&'a Matched<'a>, u32, i64);
 
 impl Edges for Count<'_> {
     fn add(&mut self, _: Source, _: Entry, link: Link, _: Firmness) -> i64 {
-        (self.1, self.2) = (self.1 + 1, self.0.recipe.plan.network.anchored_ns(&link));
+        (self.1, self.2) = (self.1 + 1, self.0.network.anchored_ns(&link));
         self.2
     }
 }
@@ -138,7 +138,7 @@ impl ShardTemplate {
             }
             tracks.push(rules.number(own));
         }
-        let network = &window.recipe.plan.network;
+        let network = window.network;
         let link_ns = tile.links.iter().map(|link| network.anchored_ns(link)).collect();
         let (rules, last_entry) = (rules.items, tile.carry[0]);
         Some(Self { rules, tracks, edge_slot: tile.edge_slot.clone(), link_ns, last_entry })

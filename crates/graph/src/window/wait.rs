@@ -159,7 +159,7 @@ impl<'a> Wait<'a> {
 
     #[inline]
     pub fn add_edges(&mut self, edges: &mut impl Edges) {
-        if self.window.recipe.plan.network.off_node.crowding_fs > 0 {
+        if self.window.network.off_node.crowding_fs > 0 {
             self.queued_bytes = self.queued_bytes();
         }
         self.close_all(edges);
@@ -169,7 +169,7 @@ impl<'a> Wait<'a> {
     /// that it keeps their slack. Few values are used, so that calls share their links.
     #[cold]
     fn queued_bytes(&self) -> u64 {
-        let path = &self.window.recipe.plan.network.off_node;
+        let path = &self.window.network.off_node;
         let is_message = |half: &&Half| half.role == Role::Recv || half.role.sends();
         let leaves = |half: &&Half| half.off_node;
         let sizes = self.closed().filter(is_message).filter(leaves).map(|half| half.bytes);
@@ -226,7 +226,7 @@ impl<'a> Wait<'a> {
         let cost_ns = self.edge(edges, source, entry, link, firmness);
         let queued_ns = match link.queued_bytes {
             0 => 0,
-            bytes => self.window.recipe.plan.network.off_node.transfer_ns(bytes),
+            bytes => self.window.network.off_node.transfer_ns(bytes),
         };
         self.hop_ns = self.hop_ns.max(cost_ns - queued_ns);
         if pulls {
@@ -237,7 +237,7 @@ impl<'a> Wait<'a> {
     }
 
     fn close_collective(&mut self, edges: &mut impl Edges, index: usize, kind: Collective) {
-        let Matched { recipe, tracks, collectives } = *self.window;
+        let Matched { recipe, tracks, collectives, .. } = *self.window;
         let half = &self.track.halves[index];
         let comm = &recipe.communicators[half.comm as usize];
         let group = Group { kind, members: comm.members, nodes: comm.nodes };

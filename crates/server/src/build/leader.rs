@@ -12,9 +12,10 @@ use futures::{StreamExt, TryStreamExt};
 use ripplecast_api::{ApiError, Finding, Health, TraceId, TraceSummary};
 use ripplecast_control::{Attempt, Finished, Member};
 use ripplecast_graph::{BuildError, Built, Groups, Input, Recipe, StretchReport, StretchSpec};
-use ripplecast_graph::{Survey, SurveySpec, Tuning, Workers};
+use ripplecast_graph::{Partners, Survey, SurveySpec, Tuning, Workers};
 use ripplecast_net::Request;
 use ripplecast_store::SealedTrace;
+use ripplecast_tile::Network;
 use ripplecast_trace::{Nanos, RankId, ServerId};
 
 use super::peers::{self, TASK_PATIENCE};
@@ -215,14 +216,19 @@ impl Workers for Leader {
         Ok(all)
     }
 
-    async fn slice(&mut self, recipe: &Arc<Recipe>) -> Result<Vec<Range<u32>>, BuildError> {
+    async fn slice(
+        &mut self,
+        recipe: &Arc<Recipe>,
+    ) -> Result<(Vec<Range<u32>>, Partners), BuildError> {
         self.window_builders(recipe)?;
         let saved = save(&self.server, self.trace, recipe.clone()).await.map_err(build_error)?;
         let (fence, basis) = (self.attempt.fence, Basis { trace: self.trace, recipe: saved });
         let task = |(id, groups)| (id, SliceGroups { fence, basis, groups });
         let tasks: Vec<_> = self.deal_groups()?.into_iter().map(task).collect();
         let mut slicers = vec![self.server.id; recipe.groups().count() as usize];
-        let take = |index: usize, id, ()| {
+        let mut partners = Partners::default();
+        let take = |index: usize, id, found| {
+            partners.merge(found);
             tasks[index].1.groups.iter().for_each(|&group| slicers[group as usize] = id)
         };
         self.run(("numbering messages", recipe.groups().count()), &tasks, take).await?;
@@ -246,19 +252,23 @@ impl Workers for Leader {
             (windows.start, seats[index * seats.len() / stretches])
         };
         self.builders = windows.iter().enumerate().map(builder).collect();
-        Ok(windows)
+        Ok((windows, partners))
     }
 
     async fn stretch(
         &mut self,
         _: &Arc<Recipe>,
+        network: &Network,
         specs: Vec<StretchSpec>,
     ) -> Result<Vec<StretchReport>, BuildError> {
         let task = |spec: StretchSpec| {
             let seat = self.builders.partition_point(|&(first, _)| first < spec.windows.start);
             let (fence, placement) = (self.attempt.fence, self.placement.around(&spec.windows));
             let sliced = self.sliced.clone().expect("slicing comes first");
-            (self.builders[seat].1, RunStretch { fence, sliced, spec, placement })
+            (
+                self.builders[seat].1,
+                RunStretch { fence, sliced, network: *network, spec, placement },
+            )
         };
         let windows = specs.iter().map(|spec| spec.windows.len() as u32).sum();
         let tasks: Vec<_> = specs.into_iter().map(task).collect();

@@ -1,5 +1,6 @@
 //! Runs the tasks that read a group of ranks from the store.
 
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -46,8 +47,7 @@ pub(super) async fn survey(
     let all = Groups::of(sealed.seal().ranks);
     let of_group = |group| {
         let spec = spec.clone();
-        let ranks: Vec<_> = all.ranks(group).filter(|&rank| spec.reads(rank)).collect();
-        read(&server, &sealed, ranks, move |chunks| {
+        read(&server, &sealed, all.ranks(group), move |chunks| {
             ripplecast_graph::survey(&spec, all.ranks(group), chunks)
         })
     };
@@ -92,11 +92,11 @@ pub(super) fn groups_at_once(server: &Server) -> usize {
 #[derive(Default)]
 struct Readers(OnceCell<(rayon::ThreadPool, Semaphore)>);
 
-/// Runs `task` over the chunks of some `ranks` of a group, when a core is free. It stops early if this is dropped.
+/// Runs `task` over the chunks of the `ranks` of a group, when a core is free. It stops early if this is dropped.
 pub(super) async fn read<T: Send + 'static>(
     server: &Server,
     sealed: &SealedTrace,
-    ranks: Vec<u32>,
+    ranks: Range<u32>,
     task: impl FnOnce(&dyn Chunks) -> Result<T, BuildError> + Send + 'static,
 ) -> Result<T, BuildError> {
     let readers = server.state::<Readers>();
@@ -106,7 +106,7 @@ pub(super) async fn read<T: Send + 'static>(
     };
     let (pool, room) = readers.0.get_or_try_init(start).await?;
     let _room = room.acquire().await.expect("it is never closed");
-    let ranks: Vec<_> = ranks.into_iter().map(RankId).collect();
+    let ranks: Vec<_> = ranks.map(RankId).collect();
     let is_here = ranks.first().is_none_or(|&rank| sealed.holders(rank).contains(&server.id));
     let fetched = match is_here {
         true => None,

@@ -125,7 +125,7 @@ pub(super) async fn serve(
         async { kept?.await.or(Ok(())) }
     };
     loop {
-        stretches::drive(&server, &graph.sliced, spec.clone(), &keep).await?;
+        stretches::drive(&server, &graph.sliced, graph.plan.network, spec.clone(), &keep).await?;
         if let Some(tiles) = wanted.lock().take() {
             return Ok(tiles.into_iter().map(Payload).collect());
         }

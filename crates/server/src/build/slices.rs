@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
 use ripplecast_control::Fence;
-use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Recipe};
+use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Partners, Recipe};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_trace::ServerId;
@@ -99,7 +99,8 @@ pub(super) struct SliceGroups {
 
 impl Request for SliceGroups {
     const NAME: &'static str = "build.slice";
-    type Reply = Result<(), BuildError>;
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Result<Partners, BuildError>;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,12 +129,18 @@ pub(super) async fn make(
     server: Arc<Server>,
     leader: ServerId,
     request: SliceGroups,
-) -> Result<(), BuildError> {
+) -> Result<Partners, BuildError> {
     let SliceGroups { fence, basis, groups } = request;
-    let last_block = basis.recipe(&server).await?.blocks() - 1;
-    let all = stream::iter(groups).map(|group| ensure(server.clone(), basis, last_block, group));
+    let recipe = basis.recipe(&server).await?;
+    // An earlier attempt's slices will do, but it kept no partners.
+    let enough = |group| Some(recipe.blocks() - 1).filter(|_| !recipe.has_partners(group));
+    let all = stream::iter(groups).map(|group| ensure(server.clone(), basis, enough(group), group));
     let all = all.buffer_unordered(ranks::groups_at_once(&server));
-    let all = all.map_ok(|()| progress::advance(&server, leader, fence)).try_collect();
+    let all = all.inspect_ok(|_| progress::advance(&server, leader, fence));
+    let all = all.try_fold(Partners::default(), |mut all, partners| async move {
+        all.merge(partners);
+        Ok(all)
+    });
     ranks::while_current(&server, fence, all).await
 }
 
@@ -156,7 +163,7 @@ pub(super) async fn serve(
         if let Some(slices) = found.await {
             return Ok(slices);
         }
-        let tasks = groups.iter().map(|&group| ensure(server.clone(), basis, block, group));
+        let tasks = groups.iter().map(|&group| ensure(server.clone(), basis, Some(block), group));
         try_join_all(tasks).await?;
     }
     Err(BuildError::Unavailable(format!("server {} keeps losing its slices", server.id)))
@@ -191,17 +198,18 @@ impl Turns {
     }
 }
 
-/// Slices a group, unless its `block` is here.
+/// Slices a group, unless it is `enough` that some block is here, and it is.
 async fn ensure(
     server: Arc<Server>,
     basis: Basis,
-    block: u32,
+    enough: Option<u32>,
     group: u32,
-) -> Result<(), BuildError> {
+) -> Result<Partners, BuildError> {
     let _turn = Turns::take(&server, basis.key(SLICE_KIND, 0, group)).await;
     let (holder, recipe) = (server.clone(), basis.recipe(&server).await?);
-    if server.store.cache().contains(basis.owner(), basis.block_key(&recipe, block, group)) {
-        return Ok(());
+    let key = enough.map(|block| basis.block_key(&recipe, block, group));
+    if key.is_some_and(|key| server.store.cache().contains(basis.owner(), key)) {
+        return Ok(Partners::default());
     }
     let (sealed, keyed_by) = (ranks::open(&server, basis.trace).await?, recipe.clone());
     let keep = move |block, bytes: &[u8]| {
@@ -211,7 +219,7 @@ async fn ensure(
         }
         cache.put(basis.owner(), key, bytes).map_err(|error| unwritable(&holder, &error))
     };
-    let own = recipe.groups().ranks(group).collect();
+    let own = recipe.groups().ranks(group);
     ranks::read(&server, &sealed, own, move |chunks| {
         ripplecast_graph::slice(&recipe, group, chunks, keep)
     })

@@ -7,6 +7,7 @@ use ripplecast_graph::{
     BLOCK_WINDOWS, BuildError, Stretch, StretchReport, StretchSpec, WindowTiles,
 };
 use ripplecast_net::Request;
+use ripplecast_tile::Network;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,7 @@ use crate::memory::{self, User};
 pub(super) struct RunStretch {
     pub fence: Fence,
     pub sliced: Sliced,
+    pub network: Network,
     pub spec: StretchSpec,
     /// At least the rows of the stretch.
     pub placement: Placement,
@@ -34,7 +36,7 @@ pub(super) async fn run(
     leader: ServerId,
     request: RunStretch,
 ) -> Result<StretchReport, BuildError> {
-    let RunStretch { fence, sliced, spec, placement } = request;
+    let RunStretch { fence, sliced, network, spec, placement } = request;
     let (recipe, windows) = (sliced.basis.recipe(&server).await?, spec.windows.clone());
     // The next stretch warms up on the last windows of this one, and a second try may be followed by a third.
     let kept_from = match spec.is_first_try() {
@@ -53,7 +55,7 @@ pub(super) async fn run(
     // A rebuild reserves nothing, since whoever waits for it may hold the memory.
     let build = async {
         let _held = memory::reserve(&server, User::Other, recipe.window_bytes()).await;
-        drive(&server, &sliced, spec, deliver).await
+        drive(&server, &sliced, network, spec, deliver).await
     };
     ranks::while_current(&server, fence, build).await
 }
@@ -62,6 +64,7 @@ pub(super) async fn run(
 pub(super) async fn drive<F>(
     server: &Arc<Server>,
     sliced: &Sliced,
+    network: Network,
     spec: StretchSpec,
     deliver: impl Fn(WindowTiles) -> F,
 ) -> Result<StretchReport, BuildError>
@@ -70,7 +73,7 @@ where
 {
     let recipe = sliced.basis.recipe(server).await?;
     let room = Arc::new(room::reserve(server, recipe.window_bytes()).await?);
-    let mut stretch = server.compute(|| Stretch::new(recipe, spec)).await;
+    let mut stretch = server.compute(move || Stretch::new(recipe, network, spec)).await;
     let (mut made, mut held) = (None, None);
     loop {
         let delivery = made.take().map(&deliver);
