@@ -8,6 +8,7 @@ use ripplecast_trace::{Nanos, Op, RankId};
 use super::search::Search;
 use crate::answer::{OriginKind, WaitKind};
 use crate::history::Yardstick;
+use crate::norm::median;
 use crate::path::{Hop, Piece};
 use crate::{Removal, Result};
 
@@ -187,9 +188,14 @@ impl Search<'_> {
         let own = self.history.profile(rank, piece.phase, window)?;
         let usual = self.history.model(rank, piece.phase, window)?;
         // Beside its peers alone, a rank that took on more of the work is not slow.
-        if self.target.alone && (by.peers.is_empty() || own.compute_pieces != usual.compute_pieces)
-        {
-            return Ok(None);
+        if self.target.alone {
+            let mut counts = Vec::new();
+            for &(peer, _) in &by.peers {
+                counts.push(self.history.profile(peer, piece.phase, window)?.compute_pieces.into());
+            }
+            if median(counts) != Some(own.compute_pieces.into()) {
+                return Ok(None);
+            }
         }
         let added_ns = |region| own.compute_ns[region] - usual.compute_ns.get(region).unwrap_or(&0);
         let most = own.compute_ns.keys().map(|region| (added_ns(region), *region)).max();

@@ -11,7 +11,8 @@ use serde_json::{Value, to_value};
 
 use crate::support::Built;
 
-const ONCE_MISSED: &str = "4077,5217,5493,10203,13828,14871,14885,15152,100406,101478,101903";
+const ONCE_MISSED: &str =
+    "4077,5217,5493,10203,13828,14871,14885,15152,100406,101478,101903,302426";
 
 impl Answers for Built {
     fn steps(&self) -> Result<Value> {
