@@ -29,7 +29,18 @@ Each round ran on the code of its moment. Rounds 1 and 2 share seeds, and the ot
 | 4, wider | 600 | 5 | 10 | 4 | Companions counted by piece; tables with no regions or no compute rows |
 | 5 | 1,000 | 4 | 2 | 5 | Pauses between polls counted as load |
 | 6 | 800 | 1 | 5 | 9 | A slower network under a solver whose iterations vary |
-| Published | 2,000 | 4 | 6 | 12 | Small stalls in many steps, mostly in disguise |
+| First published | 2,000 | 4 | 6 | 12 | Small stalls in many steps, mostly in disguise |
+| 7, seeds 10200 on, the same rules | 11,800 | 14 | 47 | 45 | The kinds in [what-is-usual.md](what-is-usual.md) |
+| 8, 22000 on | 6,000 | 3 | 9 | 30 | Ranks that are each other's only peers; clocks |
+| 9, 28000 on | 2,000 | 3 | 3 | 3 | Late polls; losses just under 1 ms |
+| 10, 30000 on | 4,000 | 1 | 31 | 23 | Farms, to which a change of the step finder had given steps. It was taken back |
+| 300000 on, through the binary | 2,000 | 1 | 0 | 15 | 301207: pauses between polls counted as a rank's delay |
+| 302000 on, through the binary | about 920 | 1 | 0 | 5 | 302426: a worker with one task more than the first peer. The block was stopped there |
+| 304000 on | 2,000 | 1 | 3 | 11 | 304305, 305055, 305811, 305984, which are not mended |
+
+The three fresh blocks gave 6 misses in about 4,900, so the rate is near 1 in 800 and no block came out clean. The misses
+no longer share a few roots: each is a rule's edge, or a wrong step group. Rounds 7 to 10 and the last ran in process, without predictions. Nothing in blame shows whether a change to the
+step finder breaks answers, and round 10 found that only by its size: the test suite's seeds had passed.
 
 Round 4 added short, long and large runs, stalls of whole nodes, `why --rank`, drift, and tables of calls
 alone or without regions. The share of misses nearly tripled, from 1.1% to 3.2%. So the counts hold for
@@ -40,7 +51,14 @@ the programs drawn here, and another generator will find more.
 | 19 | 2 | 2 | 2 | A rank stopped inside a call; throttling in every step |
 | 36 | 3 | 0 | 3 | Stalls ordered by step length and not by gain; a stop during start-up |
 | 39 new | 0 | 0 | 0 | |
-| 100, published | 3 | 0 | 0 | LAMMPS throttled throughout: other ranks are called slow. The cause is not known |
+| 100, first published | 3 | 0 | 0 | LAMMPS throttled throughout: other ranks, which did compute longer, are called slow |
+| 5 of that kind, on busy cores | 1 | 0 | 0 | Another rank's one preemption led. Mended by listing a throttled rank as slow |
+| 146 on four cores of their own | 0 | 0 | 0 | |
+| 100, seeds 300000 on | 2 | 0 | 0 | A stop in shut-down that nobody waited for, since mended. Another rank really lost 88 ms in the step asked about |
+| 100, seeds 310000 on | 0 | 0 | 0 | |
+
+Forty programs under a real MPI, at a load average near 100, gave two wrong ranks. In 300002 a call that ran 1 ms long
+came before a rank that was three times as slow, which is mended. In 300034 another rank was really preempted.
 
 Only a real MPI showed one fault: under MPICH the root of a small broadcast ran 13 turns ahead of a stalled
 member and was then held by full buffers. The executor's buffers have no limit.
@@ -64,5 +82,10 @@ Trying one clock a node first took the traces that were over 30 us off from 26 o
 - Its table of calls alone kept each rank's first compute block, which then had no like in later steps.
 - Open MPI 4.1 fails when disjoint communicators make windows at once. A barrier between them cured that,
   and also hid the held broadcast by connecting all pairs early, so only programs with fences have it.
+- Without plain marks it asked about the step that covered the last rank's *longest* stay in a region. Where found
+  steps begin elsewhere than the program's, that is a step that lost nothing. It now takes the stay that *grew* most.
+- Under a real MPI it asked about the wait that the executor had seen, though a real MPI buffers otherwise. The
+  interpreter now times its own calls, and the longest is asked about.
+- NWChem's input ended before a late fault began, so it has one more iteration.
 - It took any undecided entry of `stalls` as "cannot tell". One whose candidates lack the culprit is now
   a wrong rank.
