@@ -3,8 +3,8 @@
     inject.py record RIPPLECAST FOLDER FIRST_SEED..LAST_SEED [FIRST_CORE..LAST_CORE]
     inject.py score RIPPLECAST FOLDER
 
-`record` leaves a spool and a truth.json for each seed in FOLDER, and asks nothing. Ranks are pinned to
-the cores given, 0..5 by default, and a job has no more ranks than that.
+`record` leaves a spool and a truth.json for each seed in FOLDER, and asks nothing. Ranks are
+pinned to the cores given, 0..5 by default, and a job has no more ranks than that.
 `score` has `ripplecast-judge`, which must lie beside RIPPLECAST, ask about each of them.
 Needs Debian's gromacs, lammps, libpetsc-real-dev, nwchem-openmpi, quantum-espresso and
 quantum-espresso-data.
