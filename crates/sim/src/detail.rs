@@ -53,13 +53,13 @@ pub(crate) fn expand(
     let (mut start, mut end) =
         (Vec::with_capacity(tile.entries()), Vec::with_capacity(tile.entries()));
     let (segment, mut detours) = (model.recorded_start(window), Vec::<Detours>::new());
+    let key = |source| (source, rules.source_key(source, segment));
+    let keys: Vec<_> = (0..rules.patterns.len()).map(key).collect();
     let tracks = tile.track_spans().zip(&plan.shards[shard.index()].ranks).zip(&began);
     for ((((_, entries), &rank), clock), readies) in tracks.zip(ready_log.unwrap_or_default()) {
-        let sources = 0..rules.patterns.len();
         detours.clear();
-        detours.extend(
-            sources.map(|source| rules.detours::<Single>((plan, &[rank]), source, segment)),
-        );
+        let keys = keys.iter().map(|&key| rules.noise_keys::<Single<i32>>((plan, &[rank]), key));
+        detours.extend(keys.map(|(key, noisy)| Detours::new(key, noisy)));
         let (mut now_ns, mut readies) = (clock.0, readies.into_iter());
         let mut quiet_ns = noise::quiet_ns::<Single>(&detours, 1).0;
         let mut work = |now_ns: i64, work_ns: i64, active: u32, has_waited: bool| {
@@ -67,7 +67,7 @@ pub(crate) fn expand(
                 return now_ns + work_ns;
             }
             let work = [now_ns, now_ns + work_ns].map(Single);
-            let end_ns = noise::finish((&rules.patterns, &mut detours), active, work, 1).0;
+            let end_ns = noise::finish((&rules.patterns, &mut detours, 0), active, work, 1).0;
             quiet_ns = noise::quiet_ns::<Single>(&detours, 1).0;
             end_ns
         };

@@ -12,27 +12,38 @@ use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use crate::vector::{Single, Vector};
+use crate::vector::{Narrow, Single};
 
 const GOLDEN: i64 = 0x9e37_79b9_7f4a_7c15_u64 as i64;
 
 /// The `counter`th word of the sequence that `key` names (SplitMix64's constants).
-#[inline(always)]
-pub(crate) fn draw<V: Vector>(key: V, counter: V) -> V {
-    let word = key + (counter + V::splat(1)) * V::splat(GOLDEN);
-    let word = (word ^ (word >> 30)) * V::splat(0xbf58_476d_1ce4_e5b9_u64 as i64);
-    let word = (word ^ (word >> 27)) * V::splat(0x94d0_49bb_1331_11eb_u64 as i64);
-    word ^ (word >> 31)
+pub(crate) fn draw(key: i64, counter: i64) -> i64 {
+    let word = key.wrapping_add((counter.wrapping_add(1)).wrapping_mul(GOLDEN)) as u64;
+    let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    (word ^ (word >> 31)) as i64
 }
 
-/// `ns` times the weight of a rank's event or phase, which is an odd 32-bit hash. `rank` is the
-/// rank's number times 2^32.
+/// Scrambles each lane, so that no two words give the same.
 #[inline(always)]
-pub(crate) fn weighted<V: Vector>(rank: V, number: V, ns: V) -> V {
-    let word = (rank >> 32).mul_words(V::splat(0x9e37_79b1)) + number;
-    let word = word.mul_words(V::splat(0x85eb_ca6b));
-    let word = (word ^ (word >> 23)).mul_words(V::splat(0xc2b2_ae35));
-    ns.mul_by_word((word >> 15 << 1) + V::splat(1))
+pub(crate) fn mix<N: Narrow>(word: N) -> N {
+    let word = (word ^ (word >> 16)) * N::splat(0x7feb_352d);
+    let word = (word ^ (word >> 15)) * N::splat(0x846c_a68b);
+    word ^ (word >> 16)
+}
+
+/// A rank's events and phases are counted from this, for their weights.
+#[inline(always)]
+pub(crate) fn salt<N: Narrow>(rank: N) -> N {
+    rank * N::splat(0x9e37_79b1)
+}
+
+/// The weight of a rank's event or phase, which is an odd hash of its number plus the rank's salt.
+#[inline(always)]
+pub(crate) fn weight<N: Narrow>(salted: N) -> N {
+    let word = salted * N::splat(0x85eb_ca6b);
+    let word = (word ^ (word >> 15)) * N::splat(0xc2b2_ae35);
+    word ^ (word & N::splat(1)) ^ N::splat(1)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +64,7 @@ impl Digest {
     }
 
     fn weight(rank: RankId, number: i64) -> i64 {
-        weighted(Single(i64::from(rank.0) << 32), Single(number), Single(1)).0
+        (weight(salt(Single(rank.0 as i32)) + Single(number as i32)).0 as u32).into()
     }
 
     pub(crate) fn add_times(&mut self, other: Self, times: i64) {
@@ -71,8 +82,7 @@ impl AddAssign for Digest {
 /// 32 hexadecimal digits. A change to either sum shows in all of them, and nothing is lost.
 impl fmt::Display for Digest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let phases = Single(self.phases);
-        let first = draw(Single(self.waits), phases);
-        write!(f, "{:016x}{:016x}", first.0, draw(first, phases).0)
+        let first = draw(self.waits, self.phases);
+        write!(f, "{first:016x}{:016x}", draw(first, self.phases))
     }
 }

@@ -8,7 +8,7 @@ use ripplecast_trace::RankId;
 
 use crate::model::{Rule, Rules};
 use crate::scenario::changes::{Change, CommKind, MAX_FACTOR};
-use crate::vector::Vector;
+use crate::vector::{Single, Vector};
 
 /// Factors have 32 bits after the point.
 pub(crate) const ONE: i64 = 1 << 32;
@@ -17,11 +17,9 @@ pub(crate) const HALF: i64 = ONE / 2;
 
 /// `ns` times a factor, plus the fraction that the work before it left over: whole nanoseconds, and
 /// the new fraction. So a leg scales alike however it is divided.
-#[inline(always)]
-pub(crate) fn scale<V: Vector>(ns: V, factor: i64, fraction: V) -> (V, V) {
-    let (whole, part) = (V::splat(factor >> 32), V::splat(factor));
-    let small = ns.mul_words(part) + fraction;
-    (ns.mul_by_word(whole) + (ns >> 32).mul_words(part) + (small >> 32), small & V::splat(ONE - 1))
+pub(crate) fn scale(ns: i64, factor: i64, fraction: i64) -> (i64, i64) {
+    let (Single(ns), Single(left)) = Single(ns).mul_fixed(factor, Single(fraction as i32));
+    (ns, (left as u32).into())
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +39,8 @@ pub(crate) struct Effects {
     pub scales: bool,
     /// Whether any of them selects by rank or step. If not, every profile is 0.
     pub varies: bool,
+    /// No time is scaled by more than this whole number.
+    pub most: i64,
     /// For each profile, the rules that hold.
     profiles: Vec<Vec<usize>>,
     holding: Vec<usize>,
@@ -50,9 +50,12 @@ pub(crate) struct Effects {
 
 impl Effects {
     pub fn new(rules: &Rules, shard: ShardId, classes: &[Class]) -> Self {
-        let mut effects = Self::default();
+        let (mut effects, mut most) = (Self::default(), 1.);
         for (index, Rule { selection, change, .. }) in rules.in_shard(shard) {
             let [ranks, steps, regions] = selection.limits();
+            if let Change::SlowComm { factor, .. } | Change::SlowCompute { factor } = change {
+                most *= factor.max(1.);
+            }
             let scales = matches!(change, Change::SlowComm { .. } | Change::SlowCompute { .. });
             // Noise is only ever drawn for the ranks that have it.
             if scales || matches!(change, Change::Jitter { .. }) && (steps || regions) {
@@ -61,6 +64,7 @@ impl Effects {
                 effects.varies |= steps || scales && ranks;
             }
         }
+        effects.most = most.min(MAX_FACTOR) as i64 + i64::from(most > 1.);
         if !effects.varies {
             effects.add_profile(rules, effects.rules.clone(), classes);
         }
@@ -84,7 +88,7 @@ impl Effects {
         };
         self.holding.clear();
         self.holding.extend(self.rules.iter().copied().filter(holds));
-        let known = self.profiles.iter().position(|profile| *profile == self.holding);
+        let known = self.profiles.iter().position(|profile| profile.iter().eq(&self.holding));
         classes.len()
             * known.unwrap_or_else(|| self.add_profile(rules, self.holding.clone(), classes))
     }

@@ -17,6 +17,7 @@ mod priced;
 mod replay;
 mod rerun;
 mod scenario;
+mod span;
 mod tolerance;
 mod totals;
 mod vector;

@@ -9,13 +9,13 @@ use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_tile::{Evidence, GraphPlan, Network, Parameter, Part, RegionId, ShardId, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
-use crate::digest::draw;
-use crate::noise::{self, Detours, Pattern, Sharing};
+use crate::digest::{draw, mix};
+use crate::noise::{self, Pattern, Sharing};
 use crate::rerun::Probe;
 use crate::scenario::changes::{Change, Changes};
 use crate::scenario::select::Selection;
 use crate::scenario::{Costs, Scenario, ScenarioError};
-use crate::vector::{InstructionSet, Lanes, Single, Vector};
+use crate::vector::{InstructionSet, Lanes, Narrow, Single};
 
 /// The most variants that share one pass over the graph.
 pub const MAX_VARIANTS: usize = 8;
@@ -66,30 +66,32 @@ impl Rules {
         })
     }
 
-    /// One source's detours for a bundle's ranks, in the segment that was recorded from `segment` on.
+    /// What one source's draws share in the segment that was recorded from `segment` on.
+    pub fn source_key(&self, source: usize, segment: Nanos) -> i64 {
+        [self.seed as i64, source as i64, segment.0].into_iter().fold(0, draw)
+    }
+
+    /// That source's key for each of a bundle's ranks, and the lanes of those that have its noise.
     #[inline(always)]
-    pub fn detours<V: Vector>(
+    pub fn noise_keys<N: Narrow>(
         &self,
         (plan, ranks): (&GraphPlan, &[RankId]),
-        source: usize,
-        segment: Nanos,
-    ) -> Detours {
+        (source, key): (usize, i64),
+    ) -> (Lanes<i32>, Mask) {
         let Rule { selection, change: Change::Jitter { sharing, .. }, .. } = &self.rules[source]
         else {
             unreachable!("sources of noise come first")
         };
-        let (mut owners, mut noisy) = (Lanes::default(), 0 as Mask);
+        let (mut owners, mut noisy) = (Lanes::splat(0), 0 as Mask);
         for (lane, (owner, &rank)) in owners.0.iter_mut().zip(ranks).enumerate().take(LANES) {
             noisy |= Mask::from(selection.has_rank(rank)) << lane;
             *owner = match sharing {
-                Sharing::Rank => rank.0.into(),
-                Sharing::Node => plan.node_of(rank).id.0.into(),
+                Sharing::Rank => rank.0 as i32,
+                Sharing::Node => plan.node_of(rank).id.0 as i32,
                 Sharing::All => 0,
             };
         }
-        let parts = [self.seed as i64, source as i64, segment.0].map(Single);
-        let key = V::splat(parts.into_iter().fold(Single(0), draw).0);
-        Detours::new(draw(key, V::load(&owners, noisy)), noisy)
+        ((mix(N::load(&owners, 1) + N::splat(key)) ^ N::splat(key >> 32)).lanes(), noisy)
     }
 }
 
@@ -299,8 +301,10 @@ impl Model {
         window: WindowId,
     ) -> impl Iterator<Item = Range<Nanos>> {
         let (rules, segment) = (&self.variants[0], self.recorded_start(window));
-        let detours = rules.detours::<Single>((&self.plan, &[rank]), source, segment);
-        noise::each_detour(&rules.patterns[source], detours)
+        let key = (source, rules.source_key(source, segment));
+        let (key, noisy) = rules.noise_keys::<Single<i32>>((&self.plan, &[rank]), key);
+        noise::each_detour(&rules.patterns[source], key)
+            .take(if noisy == 0 { 0 } else { usize::MAX })
             .map(|ns| Nanos(ns.start)..Nanos(ns.end))
     }
 }

@@ -4,13 +4,15 @@
 //! where some ranks are in them, so no checkpoint holds it. Draws use integers, and floats that are
 //! only added and multiplied, which gives the same bits on every processor.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ripplecast_tile::program::{Mask, lanes_of};
 
-use crate::digest::draw;
+use crate::digest::{draw, mix};
 use crate::scenario::{ScenarioError, refuse};
-use crate::vector::{Lanes, Vector};
+use crate::span::{EDGE_NS, LATEST_NS, WORK_NS, latest_ns};
+use crate::vector::{Lanes, Narrow, Single, Vector, Word};
 
 /// Later than any time, with room to add to it.
 pub(crate) const NEVER_NS: i64 = i64::MAX / 2;
@@ -18,14 +20,15 @@ pub(crate) const NEVER_NS: i64 = i64::MAX / 2;
 const SEGMENT_DETOURS: i64 = 50;
 /// About how many detours a cell holds. Finding a time costs half as many draws.
 const CELL_DETOURS: i64 = 64;
+/// From one draw's counter to the next.
+const STRIDE: i64 = 0x9e37_79b1;
 
 /// An exponential variate with a mean of 1, from a counter.
 #[inline(always)]
 fn exponential(counter: u32) -> f32 {
     /// ln(1 + x) / x between 0 and 1, highest power first.
     const LOG: [f32; 6] = [-0.023_690, 0.100_288, -0.208_671, 0.324_413, -0.499_188, 0.999_982];
-    let word = counter.wrapping_mul(0x9e37_79b1);
-    let word = (word ^ (word >> 16)).wrapping_mul(0x21f0_aaad);
+    let word = (counter ^ (counter >> 16)).wrapping_mul(0x21f0_aaad);
     let word = (word ^ (word >> 15)).wrapping_mul(0x735a_2d97);
     // A uniform variate, times 2^31.
     let bits = ((word >> 1 | 1) as i32 as f32).to_bits();
@@ -60,12 +63,13 @@ pub(crate) struct Cycle {
     pub lengths_ns: Vec<i64>,
     strides_ns: Vec<i64>,
     pub period_ns: i64,
+    is_narrow: bool,
 }
 
 impl Pattern {
     pub fn random(share: f64, detour_ns: i64) -> Self {
         let mean_gap_ns = (detour_ns as f64 / libm::log(1. / (1. - share))).min(1e16) as i64;
-        let cell_bits = (mean_gap_ns * CELL_DETOURS).ilog2();
+        let cell_bits = (mean_gap_ns * CELL_DETOURS).min(WORK_NS).ilog2();
         Self::Random { detour_ns, mean_gap_ns, cell_bits }
     }
 
@@ -78,12 +82,23 @@ impl Pattern {
             return refuse("the detours take over 90% of the time");
         }
         let next_ns = detours.iter().skip(1).map(|&(at, _)| at).chain([detours[0].0 + period_ns]);
+        let strides_ns = Vec::from_iter(next_ns.zip(&detours).map(|(next, (at, _))| next - at));
         Ok(Self::Cycle(Arc::new(Cycle {
+            is_narrow: detours.iter().all(|&(_, ns)| ns < EDGE_NS)
+                && strides_ns.iter().all(|&ns| ns < WORK_NS),
             ends_ns: detours.iter().map(|(at, ns)| at + ns).collect(),
             lengths_ns: detours.iter().map(|&(_, ns)| ns).collect(),
-            strides_ns: next_ns.zip(&detours).map(|(next, (at, _))| next - at).collect(),
+            strides_ns,
             period_ns,
         })))
+    }
+
+    /// Whether lanes of 32 bits can follow it.
+    pub fn is_narrow(&self) -> bool {
+        match self {
+            &Self::Random { detour_ns, .. } => detour_ns < EDGE_NS,
+            Self::Cycle(cycle) => cycle.is_narrow,
+        }
     }
 
     /// The shortest segment, in recorded time. `None` if the noise needs one unbroken clock.
@@ -97,131 +112,209 @@ impl Pattern {
 
 /// For the ranks of a bundle, the first detour of one source that each has not yet left behind.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Detours {
-    start_ns: Lanes,
+pub(crate) struct Detours<W = i64> {
+    /// Random noise also stops at the start of each cell, where no detour ever starts.
+    start_ns: Lanes<W>,
     /// For random noise, the counter of the last draw. For a cycle, the index of the detour.
-    place: Lanes,
-    key: Lanes,
+    place: Lanes<i32>,
+    key: Lanes<i32>,
 }
 
-impl Detours {
+impl<W: Word> Detours<W> {
+    /// The start of a rank that has no detours, and that of one whose place has yet to be found.
+    const NEVER: i64 = W::MAX - 1;
+    const LOST: i64 = W::MIN + 1;
+
     /// The ranks outside `noisy` have none.
     #[inline(always)]
-    pub fn new<V: Vector>(key: V, noisy: Mask) -> Self {
-        let (place, start_ns) = (Lanes::default(), Lanes::splat(NEVER_NS));
-        let mut detours = Self { start_ns, place, key: place };
-        V::splat(-NEVER_NS).store(&mut detours.start_ns, noisy);
-        key.store(&mut detours.key, noisy);
-        detours
+    pub fn new(key: Lanes<i32>, noisy: Mask) -> Self {
+        let start_ns =
+            Lanes::of(|lane| if noisy >> lane & 1 == 1 { Self::LOST } else { Self::NEVER });
+        Self { start_ns, place: Lanes::splat(0), key }
+    }
+
+    pub fn forget_places(&mut self) {
+        self.start_ns = self.start_ns.map(|ns| if ns == Self::NEVER { ns } else { Self::LOST });
+    }
+
+    /// On a clock that is ahead by so much, in other lanes.
+    #[inline(always)]
+    pub fn moved<T: Word>(&self, by_ns: i64) -> Detours<T> {
+        let start_ns = self.start_ns.map(|ns| match ns.wrapping_add(by_ns) {
+            _ if ns == Self::NEVER => Detours::<T>::NEVER,
+            moved if ns != Self::LOST && (T::MIN + EDGE_NS..T::MAX - EDGE_NS).contains(&moved) => {
+                moved
+            }
+            _ => Detours::<T>::LOST,
+        });
+        Detours { start_ns, place: self.place, key: self.key }
     }
 }
 
 /// [`Detours`] in registers.
-struct Cursor<'a, V> {
-    pattern: &'a Pattern,
-    key: &'a Lanes,
+struct Cursor<'a, V: Vector> {
+    key: &'a Lanes<i32>,
     start_ns: V,
-    place: V,
+    place: V::Narrow,
+    /// Where the lanes' zero lies on the segment's clock.
+    zero_ns: i64,
 }
 
-impl<'a, V: Vector> Cursor<'a, V> {
+/// Random noise, for lanes with a zero of their own.
+#[derive(Clone, Copy)]
+struct Cells {
+    mean_gap_ns: f32,
+    bits: u32,
+    /// A cell that starts before any time in the lanes, and how far before their zero that is.
+    first: i64,
+    before_ns: i64,
+}
+
+impl Cells {
     #[inline(always)]
-    fn new(pattern: &'a Pattern, detours: &'a Detours, mask: Mask) -> Self {
-        let (start_ns, place) = (V::load(&detours.start_ns, mask), V::load(&detours.place, mask));
-        Self { pattern, key: &detours.key, start_ns, place }
+    fn new(mean_gap_ns: i64, bits: u32, zero_ns: i64) -> Self {
+        let first = (zero_ns - LATEST_NS) >> bits;
+        Self { mean_gap_ns: mean_gap_ns as f32, bits, first, before_ns: zero_ns - (first << bits) }
     }
 
-    /// Skips, in lanes that are far behind, to a detour that is at most a little before `now_ns`.
     #[inline(always)]
-    fn seek(&mut self, now_ns: V, mask: Mask) {
-        match self.pattern {
-            &Pattern::Random { detour_ns, cell_bits, .. } => {
-                let cell = (now_ns - V::splat(detour_ns)).max(V::splat(0)) >> cell_bits;
-                let behind = self.start_ns.less(cell << cell_bits, mask);
-                if behind != 0 {
-                    self.enter(cell, cell_bits, behind);
-                    self.next(behind);
+    fn start_ns<V: Vector>(self, time_ns: V) -> V {
+        let before_ns = V::splat(self.before_ns);
+        ((time_ns + before_ns) & V::splat(-1 << self.bits)) - before_ns
+    }
+
+    /// It is at least 1, and no longer than any cell need be.
+    #[inline(always)]
+    fn gap_ns<V: Vector>(self, counter: V::Narrow) -> V {
+        V::splat(1)
+            + V::of_narrow(counter.map_words(
+                #[inline(always)]
+                |counter| {
+                    let gap_ns = exponential(counter) * self.mean_gap_ns;
+                    if gap_ns < WORK_NS as f32 { gap_ns } else { WORK_NS as f32 }
+                },
+            ))
+    }
+}
+
+/// Takes a detour out of work that has come as far as `now_ns` and would end at `end_ns`, in the
+/// lanes in which it starts before `until_ns`.
+#[inline(always)]
+fn interrupt<V: Vector>([now_ns, end_ns]: &mut [V; 2], [start_ns, length_ns]: [V; 2], until_ns: V) {
+    let over_ns = now_ns.max(start_ns + length_ns);
+    *end_ns = end_ns.with_where_less(*end_ns + over_ns - now_ns.max(start_ns), start_ns, until_ns);
+    *now_ns = now_ns.with_where_less(over_ns, start_ns, until_ns);
+}
+
+impl<V: Vector> Cursor<'_, V> {
+    /// Takes the detours that start before `until_ns` out of some work.
+    #[inline(always)]
+    fn take(&mut self, pattern: &Pattern, work: &mut [V; 2], until_ns: V, mask: Mask) {
+        let until_ns = V::splat(V::Word::MIN).with(until_ns, mask);
+        match pattern {
+            &Pattern::Random { detour_ns, mean_gap_ns, cell_bits } => {
+                let cells = Cells::new(mean_gap_ns, cell_bits, self.zero_ns);
+                let begin_ns = V::splat((-self.zero_ns).max(V::Word::MIN));
+                let first_ns = cells.start_ns((work[0] - V::splat(detour_ns)).max(begin_ns));
+                self.start_ns = self.start_ns.with(self.start_ns.max(first_ns), mask);
+                while let due @ 1.. = self.start_ns.less(work[1].min(until_ns), mask) {
+                    let end_ns = self.enter_cell(cells, due);
+                    self.take_random(
+                        (cells, detour_ns),
+                        work,
+                        [until_ns.min(end_ns), end_ns],
+                        mask,
+                    );
                 }
             }
             Pattern::Cycle(cycle) => {
-                let far_ns = V::splat(cycle.strides_ns[0].saturating_mul(64).min(NEVER_NS / 2));
-                for lane in lanes_of((self.start_ns + far_ns).less(now_ns, mask)) {
-                    let (now_ns, period_ns) = (now_ns.get(lane).max(0), cycle.period_ns);
-                    let offset_ns = (self.key.0[lane] as u64 % period_ns as u64) as i64;
-                    let into_ns = (now_ns + offset_ns) % period_ns;
-                    let after = cycle.ends_ns.partition_point(|&end_ns| end_ns <= into_ns);
-                    let (laps, place) = (after / cycle.ends_ns.len(), after % cycle.ends_ns.len());
-                    let at_ns =
-                        laps as i64 * period_ns + cycle.ends_ns[place] - cycle.lengths_ns[place];
-                    self.start_ns =
-                        self.start_ns.with(V::splat(now_ns - into_ns + at_ns), 1 << lane);
-                    self.place = self.place.with(V::splat(place as i64), 1 << lane);
+                self.seek(cycle, work[0], mask);
+                while let due @ 1.. = self.start_ns.less(work[1].min(until_ns), mask) {
+                    let detour = [self.start_ns, self.of_detour(&cycle.lengths_ns, mask)];
+                    interrupt(work, detour, work[1].min(until_ns));
+                    self.next_of(cycle, due);
                 }
             }
         }
     }
 
+    /// Draws the first detour for those of some lanes that stand at a cell's start, and gives where
+    /// each lane has to stop next.
     #[inline(always)]
-    fn enter(&mut self, cell: V, cell_bits: u32, mask: Mask) {
-        self.start_ns = self.start_ns.with(cell << cell_bits, mask);
-        self.place = self.place.with(draw(V::load(self.key, mask), cell), mask);
+    fn enter_cell(&mut self, cells: Cells, mask: Mask) -> V {
+        let size_ns = V::splat(1 << cells.bits);
+        let entering = self.start_ns.equal(cells.start_ns(self.start_ns), mask);
+        if entering != 0 {
+            let cell = ((self.start_ns + V::splat(cells.before_ns)) >> cells.bits).to_narrow();
+            let cell = (cell + V::Narrow::splat(cells.first)) * V::Narrow::splat(0x85eb_ca6b);
+            let counter = mix(V::Narrow::load(self.key, mask) + cell);
+            let first_ns = self.start_ns + cells.gap_ns::<V>(counter).min(size_ns);
+            self.place = self.place.with(counter, entering);
+            self.start_ns = self.start_ns.with(first_ns, entering);
+        }
+        cells.start_ns(self.start_ns - V::splat(1)) + size_ns
+    }
+
+    /// Within one cell, which ends at `end_ns`.
+    #[inline(always)]
+    fn take_random(
+        &mut self,
+        (cells, detour_ns): (Cells, i64),
+        work: &mut [V; 2],
+        [until_ns, end_ns]: [V; 2],
+        mask: Mask,
+    ) {
+        // A lane that has stopped never goes on, so draws need not wait to learn which have.
+        let mut counter = self.place;
+        while self.start_ns.less(work[1].min(until_ns), mask) != 0 {
+            counter = counter + V::Narrow::splat(STRIDE);
+            let (start_ns, until_ns) = (self.start_ns, work[1].min(until_ns));
+            interrupt(work, [start_ns, V::splat(detour_ns)], until_ns);
+            let next_ns = start_ns + cells.gap_ns::<V>(counter).min(end_ns - start_ns);
+            self.start_ns = start_ns.with_where_less(next_ns, start_ns, until_ns);
+            self.place = start_ns.choose_where_less(until_ns, [self.place, counter]);
+        }
+    }
+
+    /// Skips, in lanes that are far behind, to the first detour that ends after `now_ns`.
+    #[inline(always)]
+    fn seek(&mut self, cycle: &Cycle, now_ns: V, mask: Mask) {
+        let far_ns = V::splat(cycle.strides_ns[0].saturating_mul(64).min(LATEST_NS));
+        for lane in lanes_of(self.start_ns.less(now_ns - far_ns, mask)) {
+            let (now_ns, period_ns) = ((self.zero_ns + now_ns.get(lane)).max(0), cycle.period_ns);
+            let offset_ns = (draw(self.key.get(lane), 0) as u64 % period_ns as u64) as i64;
+            let into_ns = (now_ns + offset_ns) % period_ns;
+            let after = cycle.ends_ns.partition_point(|&end_ns| end_ns <= into_ns);
+            let (laps, place) = (after / cycle.ends_ns.len(), after % cycle.ends_ns.len());
+            let at_ns = laps as i64 * period_ns + cycle.ends_ns[place] - cycle.lengths_ns[place];
+            let start_ns = V::splat(now_ns - into_ns + at_ns - self.zero_ns);
+            self.start_ns = self.start_ns.with(start_ns, 1 << lane);
+            self.place = self.place.with(V::Narrow::splat(place as i64), 1 << lane);
+        }
     }
 
     #[inline(always)]
-    fn next(&mut self, mut mask: Mask) {
-        let one = V::splat(1);
-        match self.pattern {
-            &Pattern::Random { mean_gap_ns, cell_bits, .. } => loop {
-                let (mean_ns, next_cell) = (mean_gap_ns as f32, (self.start_ns >> cell_bits) + one);
-                self.place = self.place.with(self.place + one, mask);
-                let gap_ns = self.place.map_words(
-                    #[inline(always)]
-                    |counter| exponential(counter) * mean_ns,
-                );
-                self.start_ns = self.start_ns.with(self.start_ns + gap_ns, mask);
-                mask &= !self.start_ns.less(next_cell << cell_bits, mask);
-                if mask == 0 {
-                    break;
-                }
-                self.enter(next_cell, cell_bits, mask);
-            },
-            Pattern::Cycle(cycle) => {
-                let stride_ns = self.of_detour(&cycle.strides_ns, mask);
-                self.start_ns = self.start_ns.with(self.start_ns + stride_ns, mask);
-                let wraps = (self.place + one).equal(V::splat(cycle.strides_ns.len() as i64), mask);
-                self.place = self.place.with(self.place + one, mask).with(V::splat(0), wraps);
-            }
-        }
+    fn next_of(&mut self, cycle: &Cycle, mask: Mask) {
+        let stride_ns = self.of_detour(&cycle.strides_ns, mask);
+        self.start_ns = self.start_ns.with(self.start_ns + stride_ns, mask);
+        let next = self.place + V::Narrow::splat(1);
+        let wraps = next.equal(V::Narrow::splat(cycle.strides_ns.len() as i64), mask);
+        self.place = self.place.with(next, mask).with(V::Narrow::splat(0), wraps);
     }
 
     #[inline(always)]
     fn of_detour(&self, table: &[i64], mask: Mask) -> V {
-        if let &[only] = table { V::splat(only) } else { self.place.look_up(table, mask) }
-    }
-
-    #[inline(always)]
-    fn end_ns(&self, mask: Mask) -> V {
-        self.start_ns
-            + match self.pattern {
-                &Pattern::Random { detour_ns, .. } => V::splat(detour_ns),
-                Pattern::Cycle(cycle) => self.of_detour(&cycle.lengths_ns, mask),
-            }
-    }
-
-    /// Takes the detour out of work that has come as far as `now_ns` and would end at `end_ns`.
-    #[inline(always)]
-    fn interrupt(&mut self, [now_ns, end_ns]: &mut [V; 2], mask: Mask) {
-        let over_ns = now_ns.with(now_ns.max(self.end_ns(mask)), mask);
-        *end_ns = end_ns.with(*end_ns + over_ns - now_ns.max(self.start_ns), mask);
-        *now_ns = over_ns;
-        self.next(mask);
+        match table {
+            &[only] => V::splat(only),
+            _ => V::load(&self.place.lanes().map(|place| table[place as usize]), mask),
+        }
     }
 }
 
-/// No detour of any source starts before this.
+/// No detour of any source starts before this, and the lanes can hold it.
 #[inline(always)]
-pub(crate) fn quiet_ns<V: Vector>(sources: &[Detours], mask: Mask) -> V {
-    let mut quiet_ns = V::splat(NEVER_NS);
+pub(crate) fn quiet_ns<V: Vector>(sources: &[Detours<V::Word>], mask: Mask) -> V {
+    let mut quiet_ns = V::splat(latest_ns::<V::Word>());
     for detours in sources {
         quiet_ns = quiet_ns.min(V::load(&detours.start_ns, mask));
     }
@@ -230,63 +323,57 @@ pub(crate) fn quiet_ns<V: Vector>(sources: &[Detours], mask: Mask) -> V {
 
 /// When work that begins at `now_ns`, and without noise would end at `end_ns`, is done. Only the
 /// sources whose bits are set in `active` count. It cannot end inside a detour, even if it is empty.
+///
+/// A time that is later than the lanes hold may lack some detours.
 #[inline(always)]
 pub(crate) fn finish<V: Vector>(
-    (patterns, sources): (&[Pattern], &mut [Detours]),
+    (patterns, sources, zero_ns): (&[Pattern], &mut [Detours<V::Word>], i64),
     active: u32,
     mut work: [V; 2],
     mask: Mask,
 ) -> V {
-    let mut others_ns = V::splat(NEVER_NS);
-    let mut source = 0;
+    let (count, mut source) = (sources.len(), 0);
     // Each source in turn takes its detours that no other's comes before, until none has any.
     let mut idle_turns = 0;
-    while idle_turns < sources.len() {
+    while idle_turns < count {
         idle_turns += 1;
         if active >> source & 1 == 1 {
-            if sources.len() > 1 {
-                others_ns = V::splat(NEVER_NS);
-                for (other, detours) in sources.iter().enumerate() {
-                    if other != source && active >> other & 1 == 1 {
-                        others_ns = others_ns.min(V::load(&detours.start_ns, mask) + V::splat(1));
-                    }
+            let mut until_ns = V::splat(latest_ns::<V::Word>());
+            for (other, detours) in sources.iter().enumerate() {
+                if other != source && active >> other & 1 == 1 {
+                    until_ns = until_ns.min(V::load(&detours.start_ns, mask) + V::splat(1));
                 }
             }
-            let mut cursor = Cursor::new(&patterns[source], &sources[source], mask);
-            let before_ns = cursor.start_ns;
-            cursor.seek(work[0], mask);
-            loop {
-                let hit = cursor.start_ns.less(work[1].min(others_ns), mask);
-                if hit == 0 {
-                    break;
-                }
-                cursor.interrupt(&mut work, hit);
-            }
-            let (start_ns, place) = (cursor.start_ns, cursor.place);
-            start_ns.store(&mut sources[source].start_ns, mask);
-            place.store(&mut sources[source].place, mask);
-            if sources.len() > 1 && start_ns.equal(before_ns, mask) != mask {
+            let Detours { start_ns, place, key } = &mut sources[source];
+            let before_ns = V::load(start_ns, mask);
+            let mut cursor =
+                Cursor { key, start_ns: before_ns, place: V::Narrow::load(place, mask), zero_ns };
+            cursor.take(&patterns[source], &mut work, until_ns, mask);
+            cursor.start_ns.store_all(start_ns, mask);
+            cursor.place.store_all(place, mask);
+            if count > 1 && cursor.start_ns.equal(before_ns, mask) != mask {
                 idle_turns = 1;
             }
         }
-        source = if source + 1 < sources.len() { source + 1 } else { 0 };
+        source = if source + 1 < count { source + 1 } else { 0 };
     }
     work[1]
 }
 
-/// The detours of one rank, which has the first lane, from time zero on.
-pub(crate) fn each_detour(
-    pattern: &Pattern,
-    mut detours: Detours,
-) -> impl Iterator<Item = std::ops::Range<i64>> {
-    use crate::vector::Single;
+/// The detours of the rank with a key, from time zero on.
+pub(crate) fn each_detour(pattern: &Pattern, key: Lanes<i32>) -> impl Iterator<Item = Range<i64>> {
+    let (mut start_ns, mut place) = (Single(Detours::<i64>::LOST), Single(0));
     std::iter::from_fn(move || {
-        let mut cursor = Cursor::<Single>::new(pattern, &detours, 1);
-        cursor.seek(Single(0), 1);
-        let detour =
-            (cursor.start_ns.0 < NEVER_NS).then(|| cursor.start_ns.0..cursor.end_ns(1).0)?;
-        cursor.next(1);
-        (detours.start_ns.0[0], detours.place.0[0]) = (cursor.start_ns.0, cursor.place.0);
+        let mut cursor = Cursor { key: &key, start_ns, place, zero_ns: 0 };
+        // Work up to just after the next start meets that detour alone, or else the start of a cell.
+        let detour = loop {
+            let (first_ns, mut work) = (cursor.start_ns.0, [Single(0), Single(NEVER_NS)]);
+            cursor.take(pattern, &mut work, Single(first_ns + 1), 1);
+            if work[0].0 > 0 {
+                break first_ns..work[0].0;
+            }
+        };
+        (start_ns, place) = (cursor.start_ns, cursor.place);
         Some(detour)
     })
 }
@@ -294,16 +381,16 @@ pub(crate) fn each_detour(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::vector::Single;
 
     fn end_ns(pattern: &Pattern, detours: &mut Detours, now_ns: i64, work_ns: i64) -> i64 {
-        let sources = (std::slice::from_ref(pattern), std::slice::from_mut(detours));
+        let sources = (std::slice::from_ref(pattern), std::slice::from_mut(detours), 0);
         finish(sources, 1, [Single(now_ns), Single(now_ns + work_ns)], 1).0
     }
 
     #[test]
     fn draws_are_exponential() {
-        let mut draws: Vec<f32> = (0..1_000_000).map(exponential).collect();
+        let mut draws: Vec<f32> =
+            (0..1_000_000).map(|at| exponential((at * STRIDE) as u32)).collect();
         let pairs = draws.windows(2).map(|pair| f64::from((pair[0] - 1.) * (pair[1] - 1.)));
         assert!(pairs.sum::<f64>().abs() < 4e3, "neighbours are correlated");
         draws.sort_unstable_by(f32::total_cmp);
@@ -324,7 +411,7 @@ mod tests {
         ];
         for (pattern, share) in cases {
             let work_ns = 10_000_000_000;
-            let took_ns = end_ns(&pattern, &mut Detours::new(Single(7), 1), 0, work_ns);
+            let took_ns = end_ns(&pattern, &mut Detours::new(Lanes::splat(7), 1), 0, work_ns);
             let seen = 1. - work_ns as f64 / took_ns as f64;
             assert!((seen / share - 1.).abs() < 0.01, "{pattern:?} took {seen}");
         }
@@ -333,8 +420,8 @@ mod tests {
     #[test]
     fn a_fresh_cursor_sees_the_detours_that_an_old_one_does() {
         let measured = Pattern::cycle(vec![(0, 700), (2_000, 50), (9_000, 1_000)], 10_000).unwrap();
-        let new = || Detours::new(Single(3), 1);
-        let drawn = |key, turn| (draw(Single(key), Single(turn)) >> 1).0;
+        let new = || Detours::new(Lanes::splat(3), 1);
+        let drawn = |key, turn| draw(key, turn) & i64::MAX;
         for pattern in [Pattern::random(0.3, 1_000), measured] {
             let (mut detours, mut now_ns) = (new(), 0);
             for turn in 0..20_000 {

@@ -12,7 +12,6 @@ use ripplecast_trace::Op;
 use crate::effects::{Effects, HALF, scale};
 use crate::model::{Rule, Rules};
 use crate::scenario::changes::Change;
-use crate::vector::Single;
 use crate::{Costs, Model};
 
 /// The cost of an edge that model costs leave out.
@@ -85,8 +84,7 @@ impl Pricing {
                     let [gap, body] =
                         [0, 1].map(|part| effects.of(profile, 2 * tile.action[entry] + part));
                     let scaled = |ns, factor, fraction: &mut i64| {
-                        let (Single(ns), Single(left)) =
-                            scale(Single(ns), factor, Single(*fraction));
+                        let (ns, left) = scale(ns, factor, *fraction);
                         *fraction = left;
                         ns
                     };

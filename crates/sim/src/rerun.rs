@@ -8,11 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rayon::prelude::*;
-use ripplecast_tile::program::{Mask, lanes_of};
 use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::RankId;
 
-use crate::vector::{Lanes, Vector};
 use crate::{Costs, Model, Replayer, SimError, Task, Totals};
 
 /// Fewer events do not pay for a task's start, and more would delay its being stopped.
@@ -55,34 +53,15 @@ impl Probe {
         Self { phases: Phase(1)..=Phase(0), on_wait: Some((on_wait, starts_ns)) }
     }
 
-    /// The lanes of `mask` whose phases count.
-    #[inline(always)]
-    pub(crate) fn counted<V: Vector>(&self, phases: &Lanes, mask: Mask) -> Mask {
-        let own = V::load(phases, mask);
-        let (first, last) =
-            (V::splat(self.phases.start().0.into()), V::splat(self.phases.end().0.into()));
-        mask & !own.less(first, mask) & !last.less(own, mask)
+    pub(crate) fn counts(&self, phase: Phase) -> bool {
+        self.phases.contains(&phase)
     }
 
-    /// `ranks` are times 2^32.
-    #[inline(always)]
-    pub(crate) fn see_waits<V: Vector>(
-        &self,
-        window: WindowId,
-        ranks: &Lanes,
-        span: [V; 2],
-        mask: Mask,
-    ) {
-        let Some((on_wait, starts_ns)) = &self.on_wait else { return };
-        let (base_ns, mut from, mut to) =
-            (starts_ns[window.index()], Lanes::default(), Lanes::default());
-        span[0].store(&mut from, mask);
-        span[1].store(&mut to, mask);
-        for lane in lanes_of(mask) {
-            on_wait(
-                RankId((ranks.0[lane] >> 32) as u32),
-                base_ns + from.0[lane]..base_ns + to.0[lane],
-            );
+    /// The wait is on its segment's clock.
+    pub(crate) fn see_wait(&self, window: WindowId, rank: RankId, wait_ns: Range<i64>) {
+        if let Some((on_wait, starts_ns)) = &self.on_wait {
+            let start_ns = starts_ns[window.index()];
+            on_wait(rank, start_ns + wait_ns.start..start_ns + wait_ns.end);
         }
     }
 }

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use crate::edges::Edges;
 use crate::program::{Code, Cut, Instruction, LANES, Mask, Prefix, Stage, lanes_of};
 use crate::schedule::{CUT_LEAD, Schedule};
 use crate::tracks::{Item, Tracks, each_lane};
@@ -42,8 +43,9 @@ pub(crate) fn contract(tile: &Tile, tracks: &Tracks, schedule: &Schedule) -> (Wi
         unit.instructions = first..instructions.len();
     }
     let mut wiring = Wiring { instructions, ..tables(tile, tracks) };
-    let slot_of = number_slots(&mut wiring, tile, (tracks, schedule), &units);
-    add_stages(&mut wiring, &units, schedule, &slot_of);
+    let (slot_of, edges) = number_slots(&mut wiring, tile, (tracks, schedule), &units);
+    add_stages(&mut wiring, (&units, &edges.slots), schedule, &slot_of);
+    wiring.edge_stream = edges.to_stream(&wiring.instructions);
     (wiring, slot_of)
 }
 
@@ -150,7 +152,8 @@ fn number_slots(
     tile: &Tile,
     (tracks, schedule): (&Tracks, &Schedule),
     units: &[Unit],
-) -> Vec<u32> {
+) -> (Vec<u32>, Edges) {
+    let mut edges = Edges::default();
     let level = |&slot: &u32| schedule.slot_level[slot as usize];
     let mut order: Vec<u32> = (0..tile.carried).collect();
     let (mut next, mut joins) = (tracks.starts.clone(), Vec::new());
@@ -171,12 +174,12 @@ fn number_slots(
         each_lane(instructions, &mut next, |instruction, indices| match instruction.code {
             Code::Post => order.extend(indices.iter().map(|post| tile.carried + post)),
             Code::Edge => {
-                wiring.edge_slot.extend(indices.iter().map(|&edge| tile.edge_slot[edge as usize]));
-                wiring.edge_link.extend(indices.iter().map(|&edge| tile.edge_link[edge as usize]));
+                edges.slots.extend(indices.iter().map(|&edge| tile.edge_slot[edge as usize]));
+                edges.links.extend(indices.iter().map(|&edge| tile.edge_link[edge as usize]));
             }
             Code::Cut => {
-                wiring.edge_slot.push(unit.slot);
-                wiring.edge_link.push(0);
+                edges.slots.push(unit.slot);
+                edges.links.push(0);
             }
             _ => {}
         });
@@ -196,8 +199,8 @@ fn number_slots(
     let mut slot_of = vec![0; order.len()];
     (0..).zip(order).for_each(|(number, slot)| slot_of[slot as usize] = number);
     wiring.carry.clone_from(&tile.carry);
-    let Wiring { edge_slot, join_slot, outlet_slot, carry, .. } = wiring;
-    for column in [edge_slot, join_slot, outlet_slot, carry] {
+    let Wiring { join_slot, outlet_slot, carry, .. } = wiring;
+    for column in [&mut edges.slots, join_slot, outlet_slot, carry] {
         column.iter_mut().for_each(|slot| *slot = slot_of[*slot as usize]);
     }
     let renumber = |cut: &Cut| {
@@ -205,11 +208,16 @@ fn number_slots(
         Cut { own_last, last, ..*cut }
     };
     wiring.cuts = schedule.cuts.iter().map(renumber).collect();
-    slot_of
+    (slot_of, edges)
 }
 
 /// A stage begins wherever more inlet values are needed, and at each part of a cut.
-fn add_stages(wiring: &mut Wiring, units: &[Unit], schedule: &Schedule, slot_of: &[u32]) {
+fn add_stages(
+    wiring: &mut Wiring,
+    (units, mut edges): (&[Unit], &[u32]),
+    schedule: &Schedule,
+    slot_of: &[u32],
+) {
     let inlet_slots = wiring.first_inlet_slot()..wiring.first_join_slot();
     let place =
         |(channel, &all): (u32, &u32)| (1..=all).map(move |values| Prefix { channel, values });
@@ -219,7 +227,7 @@ fn add_stages(wiring: &mut Wiring, units: &[Unit], schedule: &Schedule, slot_of:
         .collect();
     marks.reverse();
     let (mut needed, mut more) = (vec![0; wiring.inlets.len()], Vec::<u32>::new());
-    let (mut edges, mut inputs) = (wiring.edge_slot.as_slice(), wiring.join_slot.as_slice());
+    let mut inputs = wiring.join_slot.as_slice();
     let mut stages = vec![Stage::default()];
     let mut begin =
         |stages: &mut Vec<Stage>, level, slots: &mut dyn Iterator<Item = &u32>, forced| {

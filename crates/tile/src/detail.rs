@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{compress, decompress};
 use crate::column::{narrow, widen};
+use crate::edges::Edges;
 use crate::packed::{PADDING, push_all, take_all};
 use crate::program::Code;
 use crate::times::{Order, Pieces, set_lengths};
@@ -123,15 +124,17 @@ impl Detail {
         let (tables, mut columns) = postcard::take_from_bytes::<Tables>(&plain).or(Err(DAMAGED))?;
         let (wiring, columns) = (&*program.wiring, &mut columns);
         let (seen, entries, flagged) = (widen(columns)?, widen(columns)?, widen(columns)?);
+        let edges = wiring.edges()?;
         let starts = tracks::starts_of(&wiring.instructions, wiring.tracks as usize);
         let order = Order::of(&wiring.instructions, &starts);
         let values = order.read(&program, &starts[starts.len() - 1]).ok_or(DAMAGED)?;
         let preamble = program.preamble();
+        let first_events = take_all(&mut { preamble.rest }, wiring.tracks as usize);
 
         let spans = starts
             .windows(2)
             .map(|pair| pair[1][Code::Enter as usize] - pair[0][Code::Enter as usize]);
-        let tracks = (preamble.first_event.iter().zip(spans).zip(seen))
+        let tracks = (first_events.iter().zip(spans).zip(seen))
             .map(|((&first, spans), seen)| Track { first_event: first as u64, spans, seen });
         let spans = (values[Code::Enter as usize].iter().zip(entries))
             .map(|(&phase, entries)| Span { phase: Phase(phase as u32), entries });
@@ -143,7 +146,7 @@ impl Detail {
             action: flagged.iter().map(|word| word >> FLAG_BITS).collect(),
             ..Tile::default()
         };
-        let posts = rewire(&mut tile, &program, &starts);
+        let posts = rewire(&mut tile, (&program, edges), &starts);
         tile.check()?;
         let flags: Vec<u8> = flagged.iter().map(|&word| word as u8).collect();
         let pieces = Pieces::of(&tile, &flags);
@@ -185,7 +188,7 @@ impl Detail {
 }
 
 /// Gives a tile its program's wiring, with posts and edges back in the order of its entries.
-fn rewire(tile: &mut Tile, program: &Program, starts: &[Start]) -> Vec<u32> {
+fn rewire(tile: &mut Tile, (program, all): (&Program, &Edges), starts: &[Start]) -> Vec<u32> {
     let wiring = &*program.wiring;
     let edges = starts[starts.len() - 1][Code::Edge as usize] as usize;
     let mut posts = vec![0; wiring.posts as usize];
@@ -204,8 +207,8 @@ fn rewire(tile: &mut Tile, program: &Program, starts: &[Start]) -> Vec<u32> {
         }
         Code::Edge => {
             for &index in indices {
-                tile.edge_slot[index as usize] = wiring.edge_slot[edge];
-                tile.edge_link[index as usize] = wiring.edge_link[edge];
+                tile.edge_slot[index as usize] = all.slots[edge];
+                tile.edge_link[index as usize] = all.links[edge];
                 edge += 1;
             }
         }

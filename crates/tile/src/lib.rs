@@ -12,6 +12,7 @@ mod collective;
 pub mod column;
 mod contract;
 mod detail;
+pub mod edges;
 mod evidence;
 mod inputs;
 mod loggps;

@@ -7,11 +7,14 @@ use std::hint::cold_path;
 
 use ripplecast_trace::with_newer_instructions;
 
-use crate::program::LANES;
+use crate::program::{LANES, Mask};
 
 pub const PADDING: [u8; 8] = [0; 8];
 /// A value of up to this many bits lies within one unaligned word. Wider ones take a word each.
 const MAX_PACKED_BITS: u32 = 56;
+pub const SHORT_BITS: u32 = 32;
+/// The bytes that a [`Short`] pack needs to have before the stream's end.
+pub(crate) const SHORT_REACH: usize = 5 + 72;
 const BASE_BYTES: [usize; 4] = [0, 1, 2, 4];
 const MAX_PACK_BYTES: usize = 5 + 8 * LANES;
 
@@ -23,14 +26,40 @@ pub fn push(values: &[i64], out: &mut Vec<u8>) {
         None => values.iter().fold((i64::MAX, 0), bounds),
     };
     assert!(least >= 0 && values.len() <= LANES, "a pack cannot hold {values:?}");
-    let bits = |value: i64| i64::BITS - value.leading_zeros();
-    let size = [0, 1, 2, 3, 3, 0, 0, 0, 0][bits(least).div_ceil(8) as usize];
+    let size = base_size(least);
     let saved_bits = (bits(most) - bits((most - least).max(0))) as usize * values.len();
     let (size, base) = match size {
         1.. if saved_bits + 8 > 8 * BASE_BYTES[size] => (size, least),
         _ => (0, 0),
     };
-    let code = bits(most - base).min(MAX_PACKED_BITS + 1);
+    write(values, (size, base), (most, base), out);
+}
+
+/// A pack whose base says something else: its values are stored less the `least` of them.
+#[inline(always)]
+pub(crate) fn push_tagged(tag: u32, values: &[i64], least: i64, out: &mut Vec<u8>) {
+    let most = values.iter().copied().fold(least, i64::max);
+    write(values, (base_size(tag.into()), tag.into()), (most, least), out);
+}
+
+#[inline(always)]
+fn bits(value: i64) -> u32 {
+    i64::BITS - value.leading_zeros()
+}
+
+/// An index into [`BASE_BYTES`]. It is 0 for a value that no base can hold.
+#[inline(always)]
+fn base_size(base: i64) -> usize {
+    [0, 1, 2, 3, 3, 0, 0, 0, 0][bits(base).div_ceil(8) as usize]
+}
+
+#[inline(always)]
+fn write(values: &[i64], (size, base): (usize, i64), (most, less): (i64, i64), out: &mut Vec<u8>) {
+    let code = match bits(most - less) {
+        // Each value of a short pack must lie within four bytes.
+        bits @ 27..=SHORT_BITS => bits.next_multiple_of(4),
+        bits => bits.min(MAX_PACKED_BITS + 1),
+    };
     let (width, first) = (width_of(code) as usize, out.len());
     out.extend_from_slice(&[0; MAX_PACK_BYTES + 8]);
     let bytes: &mut [u8; MAX_PACK_BYTES + 8] = out.last_chunk_mut().expect("they were just added");
@@ -44,7 +73,7 @@ pub fn push(values: &[i64], out: &mut Vec<u8>) {
         filled += width;
         (at, word, filled) = (at + filled / 8, word >> (filled & 56), filled % 8);
     };
-    let above = |value: i64| (value - base) as u64;
+    let above = |value: i64| (value - less) as u64;
     match width {
         0 => {}
         64 => values.iter().for_each(|&value| {
@@ -122,6 +151,40 @@ impl<'a> Pack<'a> {
         let word = word.map_or(0, |&word| u64::from_le_bytes(word)) >> (bit % 8);
         let mask = u64::MAX.checked_shr(64 - self.width).unwrap_or(0) & i64::MAX as u64;
         self.base.wrapping_add((word & mask) as i64)
+    }
+}
+
+/// A pack of up to [`SHORT_BITS`] a value, which can be read with no further check. Nearly all are.
+#[derive(Clone, Copy, Debug)]
+pub struct Short<'a> {
+    pub base: u32,
+    pub width: u32,
+    pub bits: &'a [u8; 72],
+}
+
+impl<'a> Short<'a> {
+    pub const ZEROS: Self = Self { base: 0, width: 0, bits: &[0; 72] };
+
+    /// Leaves the stream alone if its next pack is not short, or is near its end.
+    #[inline(always)]
+    pub fn take(stream: &mut &'a [u8], mask: Mask) -> Option<Self> {
+        let all: &[u8; SHORT_REACH] = stream.first_chunk()?;
+        let head = u64::from_le_bytes(*all.first_chunk()?);
+        let (base_bytes, width) = ((1 << (head & 3)) >> 1, u32::from(head as u8 >> 2));
+        if width > SHORT_BITS {
+            return None;
+        }
+        let bits = all[1 + base_bytes..].first_chunk()?;
+        *stream = &stream[1 + base_bytes + (mask.count_ones() * width + 7) as usize / 8..];
+        Some(Self { base: ((head >> 8) & ((1 << (8 * base_bytes)) - 1)) as u32, width, bits })
+    }
+
+    /// Without the base.
+    #[inline(always)]
+    pub fn offset(&self, index: u32) -> u32 {
+        let bit = index % LANES as u32 * self.width.min(SHORT_BITS);
+        let word = self.bits[bit as usize / 8..].first_chunk().copied().unwrap_or_default();
+        (u64::from_le_bytes(word) >> (bit % 8) & ((1 << self.width) - 1)) as u32
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::packed::take_all;
+use crate::packed::{Pack, take_all};
 use crate::{Inlet, Outlet, RegionId, WaitKind, Wiring, WorkKind};
 
 pub const LANES: usize = 16;
@@ -124,29 +124,27 @@ pub struct Program {
     /// The wiring's, with the shards at their other ends. Ascending by shard.
     pub inlets: Vec<Inlet>,
     pub outlets: Vec<Outlet>,
-    /// A stream of packs: each link's dearest cost, each track's first event, and then those of the
-    /// instructions.
+    /// A stream of packs, which begins with the [`Preamble`].
     pub times: Bytes,
 }
 
 /// The start of a program's times.
 #[derive(Debug)]
 pub struct Preamble<'a> {
+    /// Of any piece of work.
+    pub longest_ns: i64,
+    /// For each link, its dearest cost.
     pub link_cost_ns: Vec<i64>,
-    pub first_event: Vec<i64>,
-    /// The packs of the instructions.
+    /// A pack of first events for each bundle, and then the packs of the instructions.
     pub rest: &'a [u8],
 }
 
 impl Program {
     pub fn preamble(&self) -> Preamble<'_> {
-        let mut rest = &self.times[..];
-        let mut take = |count: u32| {
-            let mut values = take_all(&mut rest, count as usize);
-            values.resize(count as usize, 0);
-            values
-        };
-        let link_cost_ns = take(self.wiring.links.len() as u32);
-        Preamble { link_cost_ns, first_event: take(self.wiring.tracks), rest }
+        let (mut rest, links) = (&self.times[..], self.wiring.links.len());
+        let longest_ns = Pack::take(&mut rest, 1).get(0);
+        let mut link_cost_ns = take_all(&mut rest, links);
+        link_cost_ns.resize(links, 0);
+        Preamble { longest_ns, link_cost_ns, rest }
     }
 }

@@ -4,7 +4,7 @@
 
 use ripplecast_trace::with_newer_instructions;
 
-use crate::packed::{self, Pack};
+use crate::packed::{self, Pack, take_all};
 use crate::program::{Code, Instruction, LANES};
 use crate::tracks::{GAP_BEGINS, HAS_GAP, RESIDUAL_BEGINS, Start, Values, each_lane, list_of};
 use crate::{Lengths, Program, Tile};
@@ -128,6 +128,7 @@ impl Order {
     }
 
     pub fn write(&self, link_ns: &[i64], first_events: &[i64], values: &Values, out: &mut Vec<u8>) {
+        packed::push(&[values[Code::Work as usize].iter().copied().fold(0, i64::max)], out);
         packed::push_all(link_ns, out);
         packed::push_all(first_events, out);
         with_newer_instructions(
@@ -148,6 +149,7 @@ impl Order {
     /// Reads lists of the `totals`. `None` if the times are not those of the instructions.
     pub fn read(&self, program: &Program, totals: &Start) -> Option<Values> {
         let mut stream = program.preamble().rest;
+        take_all(&mut stream, program.wiring.tracks as usize);
         let mut values = totals.map(|count| vec![0; count as usize]);
         for (list, indices) in self.packs() {
             let (pack, list) = (Pack::take(&mut stream, indices.len() as u32), &mut values[list]);

@@ -139,12 +139,12 @@ impl Tracks {
     /// For each action, the class of its gap and its own.
     fn classify(&mut self, actions: &[Action]) -> Vec<[u32; 2]> {
         let of = |action: &Action| {
-            [WorkKind::Compute, WorkKind::of(action.op)].map(|kind| (action.region, kind))
+            [WorkKind::Compute, WorkKind::of(action.op)].map(|kind| (kind, action.region))
         };
         let mut classes: Vec<_> = actions.iter().flat_map(of).collect();
         classes.sort_unstable();
         classes.dedup();
-        self.classes = classes.iter().map(|&(region, kind)| Class { region, kind }).collect();
+        self.classes = classes.iter().map(|&(kind, region)| Class { region, kind }).collect();
         let number = |class| classes.partition_point(|other| *other < class) as u32;
         actions.iter().map(|action| of(action).map(number)).collect()
     }

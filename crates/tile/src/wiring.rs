@@ -1,15 +1,19 @@
 //! All of a [`Program`](crate::Program) but its peers and times, and its bytes before compression.
 //!
 //! Wiring that decodes has every index in range, and instructions that use up its lists exactly.
+//! Only its edges are checked later, by those who expand them: the engine takes any without harm.
 
-use std::hint::select_unpredictable;
+use std::sync::{Arc, OnceLock};
 
+use ripplecast_trace::with_newer_instructions;
 use serde::{Deserialize, Serialize};
 
-use crate::column::{from_deltas, narrow, to_deltas, widen};
+use crate::column::{from_deltas, narrow, take, to_deltas, widen};
+use crate::edges::Edges;
 use crate::program::{Class, Code, Cut, Instruction, LANES, Prefix, Stage};
 use crate::{Link, TileError, WaitKind};
 
+const DAMAGED: TileError = TileError::Damaged("its wiring does not add up");
 const MAX_SLOTS: u64 = 1 << 27;
 const MAX_TRACKS: u32 = 1 << 24;
 
@@ -19,6 +23,7 @@ pub struct Wiring {
     pub carried: u32,
     pub posts: u32,
     pub joins: u32,
+    /// Those of compute come first.
     pub classes: Vec<Class>,
     pub links: Vec<Link>,
     /// How many values each has. They are in the order in which they become known.
@@ -34,11 +39,10 @@ pub struct Wiring {
     pub needs: Vec<Prefix>,
     #[serde(skip)]
     pub sends: Vec<Prefix>,
-    /// For each lane of each edge instruction, and once for each cut instruction.
     #[serde(skip)]
-    pub edge_slot: Vec<u32>,
+    pub edge_stream: Vec<u8>,
     #[serde(skip)]
-    pub edge_link: Vec<u32>,
+    pub(crate) edges: OnceLock<Option<Arc<Edges>>>,
     #[serde(skip)]
     pub join_slot: Vec<u32>,
     #[serde(skip)]
@@ -69,10 +73,19 @@ impl Wiring {
             items.iter().map(of).collect()
         }
         let mut bytes = postcard::to_stdvec(self).expect("wiring serialises");
+        let mut bundle = 0;
+        // Rows that are alike should have the same bytes, so each has how far its bundle is on.
+        let operands = self.instructions.iter().map(|it| match it.code {
+            Code::Row => match it.operand.checked_sub(std::mem::replace(&mut bundle, it.operand)) {
+                Some(further) => 2 * further,
+                None => 2 * it.operand + 1,
+            },
+            _ => it.operand,
+        });
+        narrow(&Vec::from_iter(operands), &mut bytes);
+        bytes.extend(self.instructions.iter().map(|it| (it.kind as u8) << 3 | it.code as u8));
+        bytes.extend(self.instructions.iter().flat_map(|it| it.mask.to_le_bytes()));
         for column in [
-            &field(&self.instructions, |it| (it.kind as u32) << 3 | it.code as u32),
-            &field(&self.instructions, |it| it.mask.into()),
-            &field(&self.instructions, |it| it.operand),
             &to_deltas(&field(&self.stages, |stage| stage.level)),
             &to_deltas(&field(&self.stages, |stage| stage.instructions)),
             &to_deltas(&field(&self.stages, |stage| stage.needs)),
@@ -81,29 +94,28 @@ impl Wiring {
             &field(&self.needs, |need| need.values),
             &field(&self.sends, |send| send.channel),
             &field(&self.sends, |send| send.values),
-            &to_deltas(&self.edge_slot),
-            &self.edge_link,
             &to_deltas(&self.join_slot),
             &to_deltas(&self.outlet_slot),
             &to_deltas(&self.carry),
         ] {
             narrow(column, &mut bytes);
         }
+        bytes.extend(&self.edge_stream);
         bytes
     }
 
     pub(crate) fn from_bytes(bytes: &[u8]) -> Result<Self, TileError> {
         let (tables, mut columns) = postcard::take_from_bytes::<Self>(bytes)
             .map_err(|_| TileError::Damaged("its tables do not parse"))?;
+        let operands = widen(&mut columns)?;
+        let heads = take(&mut columns, operands.len())?;
+        let masks = take(&mut columns, 2 * operands.len())?.as_chunks().0;
+        let (instructions, inputs) = with_newer_instructions(
+            #[inline(always)]
+            || tables.instructions_of(heads, masks, &operands),
+        )
+        .ok_or(DAMAGED)?;
         let mut next = || widen(&mut columns);
-        let instructions = (next()?.into_iter().zip(next()?).zip(next()?))
-            .map(|((head, mask), operand)| Instruction {
-                code: Code::ALL[head as usize & 7],
-                kind: WaitKind::ALL[(head as usize >> 3).min(WaitKind::COUNT - 1)],
-                mask: mask as u16,
-                operand,
-            })
-            .collect();
         let [levels, ends, needs, sends] = [next()?, next()?, next()?, next()?].map(from_deltas);
         let stages = (levels.into_iter().zip(ends).zip(needs).zip(sends))
             .map(|(((level, instructions), needs), sends)| Stage {
@@ -123,35 +135,27 @@ impl Wiring {
             stages,
             needs,
             sends,
-            edge_slot: from_deltas(next()?),
-            edge_link: next()?,
             join_slot: from_deltas(next()?),
             outlet_slot: from_deltas(next()?),
             carry: from_deltas(next()?),
+            edge_stream: columns.to_vec(),
             ..tables
         };
-        let is_whole = wiring.has_its_slots() && wiring.has_its_stages() && wiring.has_its_rows();
-        is_whole.then_some(wiring).ok_or(TileError::Damaged("its wiring does not add up"))
+        let is_whole = wiring.has_its_slots(inputs) && wiring.has_its_stages();
+        is_whole.then_some(wiring).ok_or(DAMAGED)
     }
 
-    fn has_its_slots(&self) -> bool {
+    fn has_its_slots(&self, inputs: u64) -> bool {
         let [inlets, outlets]: [u64; 2] =
             [&self.inlets, &self.outlets].map(|values| values.iter().copied().map(u64::from).sum());
         let slots =
             [self.carried, self.posts, self.joins].map(u64::from).iter().sum::<u64>() + inlets;
-        let below = |values: &[u32], limit: u64| {
-            // The sign tells, and every processor has vectors for that.
-            let last = (limit.min(MAX_SLOTS) as u32).wrapping_sub(1);
-            values.iter().fold(0, |signs, &value| signs | value | last.wrapping_sub(value)) >> 31
-                == 0
-        };
         slots <= MAX_SLOTS
             && self.tracks <= MAX_TRACKS
             && outlets == self.outlet_slot.len() as u64
-            && self.edge_link.len() == self.edge_slot.len()
-            && below(&self.edge_link, self.links.len().max(1) as u64)
+            && inputs == self.join_slot.len() as u64
             && self.cuts.iter().all(|cut| below(&[cut.own_last, cut.last], slots))
-            && [&self.edge_slot, &self.join_slot, &self.outlet_slot, &self.carry]
+            && [&self.join_slot, &self.outlet_slot, &self.carry]
                 .iter()
                 .all(|column| below(column, slots))
     }
@@ -174,50 +178,90 @@ impl Wiring {
             && self.sends.iter().all(|send| Some(send.values) <= outlet(send.channel))
     }
 
-    /// Irregular jobs check new wiring in every tile, so this has no branch to mispredict.
-    fn has_its_rows(&self) -> bool {
+    /// Also gives how many inputs its joins have. Irregular jobs have new wiring in every tile, so
+    /// each loop here is one that the compiler makes vectors of, or has no branch.
+    #[inline(always)]
+    fn instructions_of(
+        &self,
+        heads: &[u8],
+        masks: &[[u8; 2]],
+        operands: &[u32],
+    ) -> Option<(Vec<Instruction>, u64)> {
         use Code::{Cut, Edge, Join, Post, Row, Wait, Work};
-        /// For each code, a bit for each that it may follow.
-        const FOLLOWS: [u8; 8] = {
-            let mut all = [!(1 << Join as u8); 8];
-            (all[Row as usize], all[Join as usize]) = (!0, !0);
-            (all[Wait as usize], all[Cut as usize]) = (1 << Row as u8, 1 << Row as u8);
-            all[Edge as usize] = 1 << Wait as u8 | 1 << Edge as u8;
-            all
+        let is = |head: u8, code: Code| head & 7 == code as u8;
+        let may_follow = |before: u8, head: u8| {
+            let is_wait = is(head, Wait) | is(head, Cut);
+            (is(head, Row) | is(head, Join) | !is(before, Join))
+                & (!is_wait | is(before, Row))
+                & (!is(head, Edge) | is(before, Wait) | is(before, Edge))
         };
-        const ONES: [u8; 256] = {
-            let (mut all, mut byte) = ([0; 256], 0usize);
-            while byte < 256 {
-                (all[byte], byte) = (byte.count_ones() as u8, byte + 1);
-            }
-            all
-        };
-        let mut limits = [u64::MAX; 8];
-        [Wait, Cut, Work]
-            .iter()
-            .for_each(|&code| limits[code as usize] = self.classes.len() as u64);
-        limits[Edge as usize] = if self.links.is_empty() { 0 } else { 2 };
-        let (mut posts, mut edges, mut joins, mut inputs, mut last_track) = (0, 0, 0, 0, 0);
-        let (mut row, mut before, mut is_whole) = (0, Join, true);
-        for &Instruction { code, mask, operand, .. } in &self.instructions {
-            let (is, operand) = (|wanted| u64::from(code == wanted), u64::from(operand));
-            let lanes = u64::from(ONES[usize::from(mask >> 8)] + ONES[usize::from(mask & 255)]);
-            posts += is(Post) * lanes;
-            edges += is(Edge) * lanes + is(Cut);
-            (joins, inputs) = (joins + is(Join), inputs + is(Join) * operand);
-            last_track = last_track.max(is(Row) * (operand << LANES | u64::from(mask)));
-            row = select_unpredictable(code == Row, mask, row);
-            is_whole &= (FOLLOWS[code as usize] >> before as u8 & 1 == 1)
-                & (operand < limits[code as usize])
-                & (mask & !row == 0)
-                & (is(Join) * operand + (1 - is(Join)) * lanes > 0);
-            before = code;
+        let pairs = heads.iter().zip(heads.get(1..).unwrap_or_default());
+        let mut is_whole = heads.first().is_none_or(|&head| may_follow(Join as u8, head))
+            & pairs.fold(true, |all, (&before, &head)| all & may_follow(before, head));
+
+        let classes = self.classes.len() as u32;
+        let (mut posts, mut joins, mut inputs, mut faults) = (0u32, 0u32, 0u64, 0u32);
+        for ((&head, &mask), &operand) in heads.iter().zip(masks).zip(operands) {
+            let lanes = u16::from_le_bytes(mask).count_ones();
+            let has_class = is(head, Wait) | is(head, Cut) | is(head, Work);
+            posts = posts.wrapping_add(if is(head, Post) { lanes } else { 0 });
+            joins += u32::from(is(head, Join));
+            inputs += u64::from(if is(head, Join) { operand } else { 0 });
+            faults |= u32::from(has_class & (operand >= classes))
+                | u32::from(if is(head, Join) { operand } else { lanes } == 0)
+                | u32::from(head >> 3 >= WaitKind::COUNT as u8);
         }
+
+        let (mut bundle, mut last_track) = (0u32, 0);
+        let instruction = |((&head, &mask), &operand): ((&u8, &[u8; 2]), &u32)| {
+            let (mask, is_row) =
+                (u16::from_le_bytes(mask), u32::from(is(head, Row)).wrapping_neg());
+            let kept = !((operand & is_row & 1).wrapping_neg());
+            bundle = (bundle & kept).wrapping_add((operand & is_row) >> 1);
+            last_track = last_track.max(u64::from(bundle) << LANES | u64::from(mask));
+            Instruction {
+                code: Code::ALL[usize::from(head & 7)],
+                kind: KINDS[usize::from(head >> 3 & 7)],
+                mask,
+                operand: bundle & is_row | operand & !is_row,
+            }
+        };
+        let instructions = heads.iter().zip(masks).zip(operands).map(instruction).collect();
         let tracks = (last_track >> LANES) * LANES as u64
             + u64::from(u16::BITS - (last_track as u16).leading_zeros());
-        is_whole
+        is_whole &= faults == 0
             && tracks <= self.tracks.into()
-            && [posts, joins] == [self.posts, self.joins].map(u64::from)
-            && [edges, inputs] == [self.edge_slot.len(), self.join_slot.len()].map(|len| len as u64)
+            && [posts, joins] == [self.posts, self.joins];
+        is_whole.then_some((instructions, inputs))
     }
+
+    /// The stream's edges, once they are known to be in range and each instruction to be within its row.
+    pub fn edges(&self) -> Result<&Arc<Edges>, TileError> {
+        let expand = || {
+            let edges = Edges::of_stream(&self.edge_stream, &self.instructions)?;
+            let rows = self.instructions.chunk_by(|_, next| next.code != Code::Row);
+            let is_whole = { rows }.all(|row| row.iter().all(|it| it.mask & !row[0].mask == 0))
+                && below(&edges.slots, self.slots().into())
+                && below(&edges.links, self.links.len().max(1) as u64)
+                && (!self.links.is_empty()
+                    || self.instructions.iter().all(|it| it.code != Code::Edge));
+            is_whole.then_some(edges.into())
+        };
+        self.edges.get_or_init(expand).as_ref().ok_or(DAMAGED)
+    }
+}
+
+/// By their numbers, and then any, so that three bits are always an index.
+const KINDS: [WaitKind; 8] = {
+    let (mut all, mut at) = ([WaitKind::Progress; 8], 0);
+    while at < WaitKind::COUNT {
+        (all[at], at) = (WaitKind::ALL[at], at + 1);
+    }
+    all
+};
+
+fn below(values: &[u32], limit: u64) -> bool {
+    // The sign tells, and every processor has vectors for that.
+    let last = (limit.min(MAX_SLOTS) as u32).wrapping_sub(1);
+    values.iter().fold(0, |signs, &value| signs | value | last.wrapping_sub(value)) >> 31 == 0
 }

@@ -6,21 +6,22 @@ use ripplecast_tile::program::{LANES, Mask, lanes_of};
 use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId, WaitKind, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
-use super::tile_run::Bundle;
-use crate::digest::weighted;
-use crate::vector::{Lanes, Single, Vector, prefetch};
+use super::memory::{Bundle, ByKind};
+use super::slots::Origins;
+use crate::digest::weight;
+use crate::vector::{Lanes, Vector, Word, prefetch};
 use crate::{Digest, LongestWait, PhaseOutline, Probe, RankTotals, RegionTotals, Totals, Waits};
 
-pub(super) type ByKind = [Lanes; WaitKind::COUNT];
-
-/// What the edges of a wait come to.
-pub(super) struct Causes<V> {
-    pub ready: V,
-    /// The latest start of a cause, or else of the wait itself, and that cause's slot.
-    pub latest: V,
-    pub slot: V,
+/// The waiting of one row.
+pub(super) struct Waiting<V> {
+    pub start: V,
+    /// Until the start of the latest cause. It is zero outside `late`.
+    pub length: V,
+    pub late: Mask,
     /// A bit for each [`WaitKind`] among the edges.
     pub kinds: u8,
+    /// That of the latest cause, and whether it is the same in all lanes.
+    pub origin: (V, bool),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -40,8 +41,7 @@ pub(super) struct Ledger {
     ranks: Vec<Vec<BundleTotals>>,
     /// A node may stand here more than once.
     heat: BTreeMap<Phase, Vec<(u32, Nanos)>>,
-    /// Room for the latest cause of each kind, for a wait that has several.
-    pub by_kind: Box<ByKind>,
+    naming: Origins,
     pub probe: Option<Probe>,
 }
 
@@ -53,7 +53,7 @@ impl Ledger {
             caused_ns: vec![0; plan.rank_node.len() + 1],
             ranks: vec![Vec::new(); plan.shards.len()],
             heat: BTreeMap::new(),
-            by_kind: Box::default(),
+            naming: Origins::of(plan),
             probe: None,
         }
     }
@@ -62,67 +62,56 @@ impl Ledger {
         Self { probe, ..self }
     }
 
-    /// Books the waiting of the `late` lanes, all of it to its latest cause.
+    /// Books some waiting, all of it to its latest cause. If its edges are of several kinds,
+    /// `by_kind` has the latest of each.
     #[inline(always)]
     pub fn book_wait<V: Vector>(
         &mut self,
-        bundle: &mut Bundle,
-        (region, origins): (RegionId, &[i64]),
-        start: V,
-        causes: &Causes<V>,
-        late: Mask,
+        (bundle, by_kind): (&mut Bundle<V::Word>, &ByKind<V::Word>),
+        region: RegionId,
+        Waiting { start, length, late, kinds, origin: (origin, is_one) }: Waiting<V>,
     ) {
-        let length = V::splat(0).with(causes.latest - start, late);
-        let (waits, sum_ns) = (&mut self.regions[region.index()].waits.0, length.sum(late));
-        bundle.kinds |= causes.kinds;
-        if causes.kinds.is_power_of_two() {
-            let kind = causes.kinds.ilog2() as usize;
-            (V::load(&bundle.waits[kind], late) + length).store_all(&mut bundle.waits[kind], late);
+        let (waits, sum_ns) = (&mut self.regions[region.index()].waits.0, length.sum());
+        bundle.kinds |= kinds;
+        if kinds.is_power_of_two() {
+            let kind = kinds.ilog2() as usize;
+            bundle.waits[kind].add(length, late);
             waits[kind].0 = waits[kind].0.wrapping_add(sum_ns);
         } else {
             let mut reached = start;
-            for kind in lanes_of(causes.kinds.into()) {
-                let more = reached.max(V::load(&self.by_kind[kind], late)) - reached;
+            for kind in lanes_of(kinds.into()) {
+                let more = (reached.max(V::load(&by_kind[kind], late)) - reached).only(late);
                 bundle.waits[kind].add(more, late);
-                waits[kind].0 = waits[kind].0.wrapping_add(more.sum(late));
+                waits[kind].0 = waits[kind].0.wrapping_add(more.sum());
                 reached = reached + more;
             }
         }
-        let first_lane = late.trailing_zeros() as usize;
-        let first_slot = causes.slot.get(first_lane);
-        let has_one_cause = causes.slot.equal(V::splat(first_slot), late) == late;
-        let first = origins[first_slot as usize];
-        let origin =
-            if has_one_cause { V::splat(first) } else { causes.slot.look_up(origins, late) };
         let longest_ns = V::load(&bundle.longest_ns, late);
         let longest_origin =
             V::load(&bundle.longest_origin, late).with_where_less(origin, longest_ns, length);
         longest_origin.store_all(&mut bundle.longest_origin, late);
         longest_ns.max(length).store_all(&mut bundle.longest_ns, late);
 
-        if has_one_cause {
-            return self.add_caused(RankId((first >> 32) as u32), RegionId(first as u32), sum_ns);
+        if is_one {
+            let (rank, region) = self.naming.split(origin.get(0));
+            return self.add_caused(rank, region, sum_ns);
         }
-        (V::load(&bundle.rank, late).with(origin, late) >> 32).add_to(
-            &mut self.caused_ns,
-            length,
-            late,
-        );
-        let (regions, mut left) = (origin & V::splat(u32::MAX.into()), late);
-        if regions.equal(V::splat(first & i64::from(u32::MAX)), late) == late {
-            return self.add_to_region(RegionId(first as u32), sum_ns);
-        }
+        let bits = self.naming.region_bits;
+        length.add_at(&mut self.caused_ns, (origin >> bits).to_narrow(), late);
+        let (regions, mut left) = (origin & V::splat((1 << bits) - 1), late);
         while left != 0 {
             let region = regions.get(left.trailing_zeros() as usize);
             let same = regions.equal(V::splat(region), left);
-            self.add_to_region(RegionId(region as u32), length.sum(same));
+            let own_ns = if same == late { sum_ns } else { length.only(same).sum() };
+            self.add_to_region(RegionId(region as u32), own_ns);
             left &= !same;
         }
     }
 
     #[inline(always)]
     pub fn add_caused(&mut self, rank: RankId, region: RegionId, ns: i64) {
-        Single(rank.0.into()).add_to(&mut self.caused_ns, Single(ns), 1);
+        let at = rank.index().min(self.caused_ns.len() - 1);
+        self.caused_ns[at] = self.caused_ns[at].wrapping_add(ns);
         self.add_to_region(region, ns);
     }
 
@@ -136,10 +125,13 @@ impl Ledger {
     /// Adds up the entries of each node, in the phases that a window may have added to.
     pub fn fold_heat(&mut self, window: WindowId) {
         for phases in &self.plan.windows[window.index()].phases {
-            let grown = self.heat.range_mut(phases.clone());
-            grown
-                .filter(|(_, nodes)| nodes.len() > 2 * self.plan.nodes.len())
-                .for_each(|(_, nodes)| Totals::fold(nodes));
+            for (_, entries) in self.heat.range_mut(phases.clone()) {
+                if entries.len() > 2 * self.plan.nodes.len() {
+                    let mut sums = vec![Nanos::ZERO; self.plan.nodes.len()];
+                    entries.drain(..).for_each(|(node, ns)| sums[node as usize] += ns);
+                    entries.extend((0..).zip(sums).filter(|&(_, ns)| ns != Nanos::ZERO));
+                }
+            }
         }
     }
 
@@ -176,6 +168,8 @@ pub(super) struct Booked {
 pub(super) struct Accounts {
     pub window: WindowId,
     shard: ShardId,
+    /// That of the tile's lanes.
+    zero_ns: i64,
     /// If not, it keeps only the digest and the ends of phases.
     pub counts_waiting: bool,
     pub wait_digest: Lanes,
@@ -184,43 +178,28 @@ pub(super) struct Accounts {
 }
 
 impl Accounts {
-    pub fn new(window: WindowId, shard: ShardId, counts_waiting: bool) -> Self {
+    pub fn new(window: WindowId, shard: ShardId, zero_ns: i64, counts_waiting: bool) -> Self {
         let (wait_digest, phase_digest, phases) = Default::default();
-        Self { window, shard, counts_waiting, wait_digest, phase_digest, phases }
+        Self { window, shard, zero_ns, counts_waiting, wait_digest, phase_digest, phases }
     }
 
-    #[inline(always)]
-    pub fn enter<V: Vector>(
-        &mut self,
-        ledger: &mut Ledger,
-        (index, bundle): (usize, &mut Bundle),
-        phases: V,
-        clock: V,
-        mask: Mask,
-    ) {
-        let leaving = mask & bundle.in_span;
-        self.book_spans(ledger, (index, bundle), clock, leaving);
-        clock.store(&mut bundle.booked, mask);
-        phases.store(&mut bundle.phase, mask);
-        bundle.in_span |= mask;
-    }
-
-    /// Books some lanes' spans as far as `clock`.
+    /// Books some lanes' spans as far as their clocks.
     #[inline(always)]
     pub fn book_spans<V: Vector>(
         &mut self,
         ledger: &mut Ledger,
-        (index, bundle): (usize, &mut Bundle),
-        clock: V,
+        (index, bundle): (usize, &mut Bundle<V::Word>),
         mask: Mask,
     ) {
         let mut left = mask;
         while left != 0 {
-            let phase = bundle.phase.0[left.trailing_zeros() as usize % LANES];
-            let same = V::load(&bundle.phase, left).equal(V::splat(phase), left);
-            let length = clock - V::load(&bundle.booked, same);
-            self.phase_digest
-                .add(weighted(V::load(&bundle.rank, same), V::splat(phase), length), same);
+            let phase = bundle.phase.get(left.trailing_zeros() as usize);
+            let own = V::Narrow::splat(phase);
+            let same = V::Narrow::load(&bundle.phase, left).equal(own, left);
+            let clock = V::load(&bundle.clock, same);
+            let weights = weight(V::Narrow::load(&bundle.salt, same) + own);
+            let length = (clock - V::load(&bundle.booked, same)).only(same);
+            length.add_weighted(weights, &mut self.phase_digest);
             clock.store(&mut bundle.booked, same);
             let phase = Phase(phase as u32);
             let at =
@@ -229,7 +208,11 @@ impl Accounts {
                     at
                 });
             let outline = &mut self.phases[at].1;
-            outline.end = outline.end.max(Nanos(clock.greatest(same)));
+            outline.end = outline.end.max(Nanos(self.zero_ns.wrapping_add(clock.greatest(same))));
+            let busy_ns = take::<V>(&mut bundle.busy_ns, same);
+            if self.counts_waiting && ledger.probe.as_ref().is_none_or(|own| own.counts(phase)) {
+                busy_ns.add_into(&mut ledger.totals_of(self.shard, index).busy_ns, same);
+            }
             if bundle.kinds != 0 {
                 self.book_waiting::<V>(ledger, (index, bundle), at, same);
             }
@@ -244,62 +227,70 @@ impl Accounts {
     fn book_waiting<V: Vector>(
         &mut self,
         ledger: &mut Ledger,
-        (index, bundle): (usize, &mut Bundle),
+        (index, bundle): (usize, &mut Bundle<V::Word>),
         at: usize,
         mask: Mask,
     ) {
-        let ((phase, outline), zero) = (&mut self.phases[at], V::splat(0));
-        let (totals, mut waited) = (ledger.totals_of(self.shard, index), zero);
+        let (phase, outline) = &mut self.phases[at];
+        let (totals, mut waited, mut sum_ns) =
+            (ledger.totals_of(self.shard, index), V::splat(0), 0);
         for kind in lanes_of(bundle.kinds.into()) {
-            let own = V::load(&bundle.waits[kind], mask);
-            totals.waits[kind].add(own, mask);
-            outline.waits.0[kind].0 = outline.waits.0[kind].0.wrapping_add(own.sum(mask));
-            zero.store(&mut bundle.waits[kind], mask);
-            waited = waited + own;
+            let own = take::<V>(&mut bundle.waits[kind], mask);
+            own.add_into(&mut totals.waits[kind], mask);
+            outline.waits.0[kind].0 = outline.waits.0[kind].0.wrapping_add(own.sum());
+            (waited, sum_ns) = (waited + own, own.sum().wrapping_add(sum_ns));
         }
-        let lengths = V::load(&bundle.longest_ns, mask);
-        let length = Nanos(lengths.greatest(mask));
-        zero.store(&mut bundle.longest_ns, mask);
-        if length == Nanos::ZERO {
+        let lengths = take::<V>(&mut bundle.longest_ns, mask);
+        if sum_ns == 0 {
             return;
         }
-        if length >= outline.longest.length {
-            let lane = lengths.equal(V::splat(length.0), mask).trailing_zeros() as usize % LANES;
-            let [rank, cause] =
-                [&bundle.rank, &bundle.longest_origin].map(|of| RankId((of.0[lane] >> 32) as u32));
+        if lengths.less(V::splat(outline.longest.length.0.min(V::Word::MAX)), mask) != mask {
+            let length = Nanos(lengths.greatest(mask));
+            let lane = lengths.equal(V::splat(length.0), mask).trailing_zeros() as usize;
+            let [rank, cause] = [&bundle.origin, &bundle.longest_origin]
+                .map(|of| ledger.naming.split(of.get(lane)).0);
             outline.longest.keep_longer(LongestWait { length, rank, cause, window: self.window });
         }
-        let (heat, mut left) = (ledger.heat.entry(*phase).or_default(), mask);
-        while left != 0 {
-            let node = bundle.node.0[left.trailing_zeros() as usize % LANES];
-            let same = V::load(&bundle.node, left).equal(V::splat(node), left);
-            match heat.last_mut() {
-                Some((last, ns)) if i64::from(*last) == node => {
-                    ns.0 = ns.0.wrapping_add(waited.sum(same))
-                }
-                _ => heat.push((node as u32, Nanos(waited.sum(same)))),
-            }
-            left &= !same;
+        let (heat, node) = (
+            ledger.heat.entry(*phase).or_default(),
+            bundle.node.get(mask.trailing_zeros() as usize),
+        );
+        if V::Narrow::load(&bundle.node, mask).equal(V::Narrow::splat(node), mask) != mask {
+            let waited = waited.lanes();
+            let of_lane = |lane| (bundle.node.get(lane) as u32, Nanos(waited.get(lane)));
+            return heat.extend(lanes_of(mask).map(of_lane));
+        }
+        match heat.last_mut() {
+            Some((last, ns)) if i64::from(*last) == node => ns.0 = ns.0.wrapping_add(sum_ns),
+            _ => heat.push((node as u32, Nanos(sum_ns))),
         }
     }
 
     /// Books every span as far as its rank has come, and hands over all that has been booked.
     #[inline(always)]
-    pub fn settle<V: Vector>(&mut self, ledger: &mut Ledger, bundles: &mut [Bundle]) -> Booked {
+    pub fn settle<V: Vector>(
+        &mut self,
+        ledger: &mut Ledger,
+        bundles: &mut [Bundle<V::Word>],
+    ) -> Booked {
         for (index, bundle) in bundles.iter_mut().enumerate() {
-            prefetch(std::slice::from_ref(bundle), 1, size_of::<Bundle>());
             prefetch(&ledger.ranks[self.shard.index()], index + 2, size_of::<BundleTotals>());
-            let (clock, mask) = (V::load(&bundle.clock, Mask::MAX), bundle.in_span);
-            self.book_spans(ledger, (index, bundle), clock, mask);
-            let busy_ns = V::load(&std::mem::take(&mut bundle.busy_ns), mask);
-            if self.counts_waiting {
-                ledger.totals_of(self.shard, index).busy_ns.add(busy_ns, mask);
-            }
+            let mask = bundle.in_span;
+            self.book_spans::<V>(ledger, (index, bundle), mask);
         }
         let [waits, phases] = [&mut self.wait_digest, &mut self.phase_digest]
             .map(|lanes| std::mem::take(lanes).0.into_iter().fold(0, i64::wrapping_add));
         Booked { digest: Digest { waits, phases }, phases: std::mem::take(&mut self.phases) }
     }
+}
+
+/// Some lanes, which it leaves at zero.
+#[inline(always)]
+fn take<V: Vector>(lanes: &mut Lanes<V::Word>, mask: Mask) -> V {
+    let all = V::load(lanes, mask);
+    let own = all.only(mask);
+    (all - own).store_all(lanes, mask);
+    own
 }
 
 impl Ledger {

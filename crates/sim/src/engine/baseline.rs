@@ -110,7 +110,7 @@ pub(super) struct Entries {
 impl Entries {
     /// The tile's next stage is that in which they wait.
     pub fn of(setting: Setting<'_>, tile: &Staged, cut: Cut) -> Self {
-        let (wiring, state) = (tile.wiring(), &tile.run.state);
+        let wiring = tile.wiring();
         let ranks = &setting.model.plan().shards[setting.shard.index()].ranks;
         let entries = ranks.iter().enumerate().map(|(track, &rank)| (tile.run.clock(track), rank));
         let (mut bundle, mut calls) = (0, Vec::new());
@@ -121,15 +121,13 @@ impl Entries {
             } else if instruction.code == Code::Cut {
                 let region = wiring.classes[instruction.operand as usize].region;
                 let phases =
-                    lanes_of(instruction.mask).map(|lane| state.bundles[bundle].phase.0[lane]);
-                phases.for_each(|phase| {
-                    note(&mut calls, (Phase(phase as u32), region, instruction.kind))
-                });
+                    lanes_of(instruction.mask).map(|lane| tile.run.place(bundle * LANES + lane).0);
+                phases.for_each(|phase| note(&mut calls, (phase, region, instruction.kind)));
             }
         }
         Self {
             first: Reverse(entries.min().unwrap_or_default()),
-            last: state.slots.get(cut.own_last),
+            last: tile.run.memory.get(cut.own_last),
             calls,
         }
     }
@@ -200,9 +198,9 @@ impl Baseline {
         for (track, &rank) in
             setting.model.plan().shards[setting.shard.index()].ranks.iter().enumerate()
         {
-            let (bundle, lane) = (&run.state.bundles[track / LANES], track % LANES);
-            weights.add_wait(rank, bundle.event.0[lane] as u64, 1);
-            weights.add_phase(rank, Phase(bundle.phase.0[lane] as u32), 1);
+            let (phase, event) = run.place(track);
+            weights.add_wait(rank, event.into(), 1);
+            weights.add_phase(rank, phase, 1);
         }
         cut.add(booked.phases.iter().map(|(_, own)| own.waits.total()).sum(), weights, &calls);
     }

@@ -24,12 +24,12 @@ use super::accounts::{Booked, Ledger};
 use super::baseline::{Baseline, CutTops, Entries, Section};
 use super::dense::Turn;
 use super::levels::Staged;
+use super::memory::Spares;
 use super::slots::{InletSlots, STRAY};
-use super::state::ShardState;
-use super::tile_run::{Setting, Spares, TileRun};
+use super::state::{ShardState, after_cut};
+use super::tile_run::{Setting, TileRun};
 use super::{Checkpoint, Frame, Output, Partition, Poll, Read, SimError};
 use crate::model::Rules;
-use crate::vector::Lanes;
 use crate::{Digest, LongestWait, Model, PhaseOutline, Tally, Totals};
 
 const MISFIT: SimError = SimError::Inconsistent("the recorded run does not fit the graph");
@@ -105,7 +105,7 @@ fn with_inlets(mut run: TileRun, inputs: &Inputs, offset: Nanos) -> Staged {
     for (slot, &value) in
         (wiring.first_inlet_slot()..).zip(&inputs.slots[wiring.carried as usize..])
     {
-        run.state.slots.set(slot, moved(value, offset));
+        run.memory.set(slot, moved(value, offset));
     }
     Staged::new(run)
 }
@@ -266,7 +266,7 @@ impl Difference {
             None => self.sleepers.entry(to).or_default().push((from, place, value)),
             Some(awake) => {
                 let slot = awake.inlets.find(from)?.1.nth(place as usize).ok_or(STRAY)?;
-                awake.changed.run.state.slots.set(slot, value);
+                awake.changed.run.memory.set(slot, value);
             }
         }
         Ok(())
@@ -277,8 +277,7 @@ impl Difference {
         for send in own.changed.step(self.turn.setting(model, shard), &mut self.ledgers[1]) {
             let (to, first, slots) = own.changed.send(send);
             for (place, &slot) in (first..).zip(&own.changed.wiring().outlet_slot[slots]) {
-                let [was, is] =
-                    [&own.recorded, &own.changed].map(|tile| tile.run.state.slots.get(slot));
+                let [was, is] = [&own.recorded, &own.changed].map(|tile| tile.run.memory.get(slot));
                 differing.extend((was != is).then_some((to, (shard, place, is))));
             }
         }
@@ -390,7 +389,7 @@ impl Difference {
                 .zip(settings)
                 .zip(&mut self.ledgers)
             {
-                tile.run.state.slots.set(
+                tile.run.memory.set(
                     slot,
                     Arrival { time: later, rank: RankId::NONE, region: RegionId(u32::MAX) },
                 );
@@ -421,7 +420,7 @@ impl Difference {
         }
         self.add(digest, &[(phase, outline)]);
         let runs = awake.into_values().flat_map(|own| [own.recorded.run, own.changed.run]);
-        runs.for_each(|run| self.spares.keep(run));
+        runs.for_each(|run| self.spares.keep(run.memory));
         (self.after, self.wave().offset) = (was_last.time, offset + by);
         Ok(())
     }
@@ -454,10 +453,8 @@ fn begin_after(tile: &mut Staged, rules: &Rules, (stage, cut): (usize, &Cut), ti
     }
     let until = tile.wiring().stages[stage - 1].instructions;
     tile.run.skip(rules, &mut tile.cursor, until, true);
-    tile.run.state.slots.times[cut.last as usize] = time.0;
-    for bundle in &mut tile.run.state.bundles {
-        (bundle.clock, bundle.booked) = (Lanes::splat(time.0), Lanes::splat(time.0));
-    }
+    tile.run.memory.set(cut.last, after_cut(time));
+    tile.run.restart_at(cut.last);
 }
 
 impl Partition for Difference {

@@ -9,14 +9,16 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use ripplecast_tile::program::{Cut, Prefix};
+use ripplecast_tile::program::Prefix;
 use ripplecast_tile::{Arrival, ShardId, Wiring};
 
 use super::accounts::Ledger;
 use super::dense::{Context, Scheduler, Start, Turn};
-use super::slots::{Batch, InletSlots, STRAY, Slots, UNFILLED};
+use super::memory::Width;
+use super::slots::{Batch, InletSlots, STRAY};
 use super::state::ShardState;
-use super::tile_run::{Cursor, Events, Parked, Setting, TileRun};
+use super::tape::Cursor;
+use super::tile_run::{Events, Setting, TileRun};
 use super::{Keeps, SimError};
 use crate::Model;
 use crate::detail::expand;
@@ -102,13 +104,6 @@ struct Open {
 }
 
 impl Open {
-    fn lacks_only_its_last_cut(&self) -> bool {
-        let (wiring, stage) = (self.staged.wiring(), self.staged.stage);
-        let is_last =
-            |cut: &Cut| cut.wait_level == wiring.stages[stage].level && wiring.carry == [cut.last];
-        stage + 1 == wiring.stages.len() && wiring.cuts.get(self.cuts).is_some_and(is_last)
-    }
-
     fn can_run(&mut self) -> bool {
         let [needs, _] = self.staged.lists(self.staged.stage);
         let needs = &self.staged.wiring().needs[needs];
@@ -123,7 +118,7 @@ impl Open {
         from: ShardId,
         values: impl Iterator<Item = (u32, Arrival)>,
     ) -> Result<(), SimError> {
-        let ((inlet, own), slots) = (self.inlets.find(from)?, &mut self.staged.run.state.slots);
+        let ((inlet, own), slots) = (self.inlets.find(from)?, &mut self.staged.run.memory);
         for (place, value) in values {
             if place as usize >= own.len() || slots.is_filled(own.start + place) {
                 return Err(STRAY);
@@ -143,14 +138,14 @@ impl Open {
         &mut self,
         from: ShardId,
         first: u32,
-        (slots, own): (&Slots, &[u32]),
+        (slots, own): (&Width, &[u32]),
     ) -> Result<(), SimError> {
         let (inlet, places) = self.inlets.find(from)?;
         if self.received[inlet] != first || first as usize + own.len() > places.len() {
             return Err(STRAY);
         }
         self.received[inlet] += own.len() as u32;
-        self.staged.run.state.slots.copy(places.start + first, slots, own);
+        self.staged.run.memory.copy(places.start + first, slots, own);
         Ok(())
     }
 
@@ -166,9 +161,6 @@ enum Place {
     /// With the values that have come for it.
     Unopened(Bytes, Vec<(ShardId, u32, Arrival)>),
     Open(Box<Open>),
-    /// It only waits for the last entry into the cut that ends its window, or has just got that.
-    /// Meanwhile other tiles use its memory.
-    Parked(Box<Open>, Vec<Parked>, Option<Arrival>),
     /// Also while it runs.
     Done,
 }
@@ -231,9 +223,7 @@ impl Levels {
         let wiring = &*staged.run.program.wiring;
         let inlets = InletSlots::new(&staged.run.program.inlets, wiring.first_inlet_slot());
         let received = vec![0; wiring.inlets.len()];
-        staged.run.state.slots.times
-            [wiring.first_inlet_slot() as usize..staged.cursor.join as usize]
-            .fill(UNFILLED);
+        staged.run.memory.empty(wiring.first_inlet_slot()..staged.cursor.join);
         let mut open =
             Box::new(Open { staged, inlets, received, met: 0, is_listed: true, cuts: 0, events });
         for same in held.chunk_by(|a, b| a.0 == b.0) {
@@ -249,18 +239,13 @@ impl Levels {
     fn deliver(
         &mut self,
         (from, place): (ShardId, usize),
-        mut values: impl Iterator<Item = (u32, Arrival)>,
+        values: impl Iterator<Item = (u32, Arrival)>,
     ) -> Result<(), SimError> {
         match &mut self.places[place] {
             Place::Unopened(_, held) => held.extend(values.map(|(at, value)| (from, at, value))),
             Place::Open(open) => {
                 open.receive(from, values)?;
                 self.runnable.extend(open.wakes().then_some(place));
-            }
-            Place::Parked(.., last) => {
-                let value = values.next().filter(|_| last.is_none() && values.next().is_none());
-                *last = Some(value.ok_or(STRAY)?.1);
-                self.runnable.push(place);
             }
             Place::Done => return Err(SimError::Inconsistent("a value came for a finished tile")),
         }
@@ -274,16 +259,8 @@ impl Levels {
         context: &mut Context,
         place: usize,
     ) -> Result<u32, SimError> {
-        let mut open = match std::mem::replace(&mut self.places[place], Place::Done) {
-            Place::Open(open) => open,
-            Place::Parked(mut open, parked, Some(last)) => {
-                context.spares.unpark(&mut open.staged.run, parked);
-                let slot = open.staged.wiring().cuts[open.cuts].last;
-                open.staged.run.state.slots.set(slot, last);
-                open.received.fill(u32::MAX);
-                open
-            }
-            _ => unreachable!("only tiles that can run are listed"),
+        let Place::Open(mut open) = std::mem::replace(&mut self.places[place], Place::Done) else {
+            unreachable!("only tiles that can run are listed")
         };
         let from = context.shard(place);
         let (setting, first) = (self.turn.setting(model, from), open.staged.cursor.instruction);
@@ -298,12 +275,12 @@ impl Levels {
             };
             for send in sends {
                 let (to, first, own) = open.staged.send(send);
-                let TileRun { program, state, .. } = &open.staged.run;
+                let TileRun { program, memory, .. } = &open.staged.run;
                 let own = &program.wiring.outlet_slot[own];
-                let values = (first..).zip(own.iter().map(|&slot| state.slots.get(slot)));
+                let values = (first..).zip(own.iter().map(|&slot| memory.get(slot)));
                 match context.place(to).map(|place| (place, &mut self.places[place])) {
                     Some((place, Place::Open(other))) => {
-                        other.copy(from, first, (&state.slots, own))?;
+                        other.copy(from, first, (memory, own))?;
                         self.runnable.extend(other.wakes().then_some(place));
                     }
                     Some((place, _)) => self.deliver((from, place), values)?,
@@ -316,14 +293,7 @@ impl Levels {
         let done = open.staged.cursor.instruction - first;
         if open.staged.level().is_some() {
             open.is_listed = false;
-            self.places[place] =
-                if context.task.keeps == Keeps::Summaries && open.lacks_only_its_last_cut() {
-                    context.book(setting, self.turn, (&mut open.staged.run, open.cuts));
-                    let parked = context.spares.park(&mut open.staged.run);
-                    Place::Parked(open, parked, None)
-                } else {
-                    Place::Open(open)
-                };
+            self.places[place] = Place::Open(open);
             return Ok(done);
         }
         let Open { staged: Staged { mut run, cursor, .. }, cuts, events, .. } = *open;
@@ -333,12 +303,12 @@ impl Levels {
         self.unfinished -= 1;
         if let Some((events, began)) = events {
             let slots = (0..run.program.wiring.slots())
-                .map(|slot| run.state.slots.get(events.detail.program_slot(slot)));
+                .map(|slot| run.memory.get(events.detail.program_slot(slot)));
             let slots = slots.collect();
             context.detail[place] =
                 expand(setting, events, began, (slots, run.state.ready_log.take()))?;
         }
-        context.spares.keep(run);
+        context.spares.keep(run.memory);
         Ok(done)
     }
 }

@@ -11,8 +11,11 @@ mod dense;
 mod difference;
 mod kernel;
 mod levels;
+mod memory;
+mod prices;
 mod slots;
 mod state;
+mod tape;
 mod tile_run;
 mod timestamps;
 

@@ -1,87 +1,170 @@
 //! The values of one tile's slots, and the batches in which they travel between partitions.
 
-use ripplecast_tile::program::{LANES, Mask};
-use ripplecast_tile::{Arrival, Inlet, RegionId, ShardId, WindowId};
+use std::ops::Range;
+
+use ripplecast_tile::program::LANES;
+use ripplecast_tile::{Arrival, GraphPlan, Inlet, RegionId, ShardId, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
 use super::SimError;
-use crate::vector::{Vector, prefetch};
+use super::memory::{Width, either};
+use crate::span;
+use crate::vector::Word;
 
-/// The time in a slot that a scheduler is waiting for.
-pub(super) const UNFILLED: i64 = i64::MIN;
 pub(super) const STRAY: SimError =
     SimError::Inconsistent("two tiles disagree on what they exchange");
 
-#[derive(Debug, Default)]
-pub(super) struct Slots {
-    pub times: Vec<i64>,
-    /// A rank times 2^32, plus a region.
-    pub origins: Vec<i64>,
+/// How a rank and a region make one word, an *origin*. Each has one number more, for none.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Origins {
+    pub region_bits: u32,
+    ranks: u32,
+    regions: u32,
 }
 
-impl Slots {
+impl Origins {
+    pub fn of(plan: &GraphPlan) -> Self {
+        let (ranks, regions) = (plan.ranks(), plan.regions.len() as u32);
+        Self { region_bits: u32::BITS - regions.leading_zeros(), ranks, regions }
+    }
+
+    pub fn are_narrow(self) -> bool {
+        self.join(RankId::NONE, RegionId(u32::MAX)) <= i32::MAX.into()
+    }
+
+    #[inline(always)]
+    fn join(self, rank: RankId, region: RegionId) -> i64 {
+        i64::from(rank.0.min(self.ranks)) << self.region_bits
+            | i64::from(region.0.min(self.regions))
+    }
+
+    #[inline(always)]
+    pub fn split(self, origin: i64) -> (RankId, RegionId) {
+        let below =
+            |number: i64, count: u32| if number < count.into() { number as u32 } else { !0 };
+        (
+            RankId(below(origin >> self.region_bits, self.ranks)),
+            RegionId(below(origin & ((1 << self.region_bits) - 1), self.regions)),
+        )
+    }
+}
+
+/// A time of [`Word::MIN`] marks a slot that a scheduler is waiting for.
+#[derive(Debug, Default)]
+pub(super) struct Slots<W> {
+    pub times: Vec<W>,
+    pub origins: Vec<W>,
+    /// Where their zero lies on the segment's clock.
+    pub zero_ns: i64,
+    pub naming: Origins,
+}
+
+impl<W: Word> Slots<W> {
     /// They may hold anything.
     pub fn make_room(&mut self, count: u32) {
-        let count = (count as usize).max(LANES);
+        let count = count as usize + LANES;
         if self.times.len() < count {
-            *self = Self { times: vec![0; count + count / 8], origins: vec![0; count + count / 8] };
+            [self.times, self.origins] = [(); 2].map(|()| vec![W::default(); count + count / 8]);
         }
     }
 
-    /// Asks for the memory around a slot.
+    pub fn widened(&self) -> Slots<i64> {
+        let time = |&ns: &W| if ns.into() == W::MIN { i64::MIN } else { ns.into() };
+        let origins = self.origins.iter().map(|&origin| origin.into()).collect();
+        let Self { zero_ns, naming, .. } = *self;
+        Slots { times: self.times.iter().map(time).collect(), origins, zero_ns, naming }
+    }
+
     #[inline(always)]
-    pub fn prefetch(&self, slot: Option<&u32>) {
-        let first = slot.map_or(0, |&slot| (slot as usize).wrapping_sub(LANES / 2));
-        prefetch(&self.times, first, 192);
-        prefetch(&self.origins, first, 192);
+    fn get(&self, slot: u32) -> Arrival {
+        let (rank, region) = self.naming.split(self.origins[slot as usize].into());
+        let time = Nanos(self.zero_ns.wrapping_add(self.times[slot as usize].into()));
+        Arrival { time, rank, region }
     }
 
-    #[inline]
-    pub fn get(&self, slot: u32) -> Arrival {
-        let (time, origin) = (Nanos(self.times[slot as usize]), self.origins[slot as usize]);
-        Arrival { time, rank: RankId((origin >> 32) as u32), region: RegionId(origin as u32) }
+    /// Returns whether the time fits.
+    #[inline(always)]
+    pub fn set(&mut self, slot: u32, Arrival { time, rank, region }: Arrival) -> bool {
+        let time_ns = time.0.wrapping_sub(self.zero_ns);
+        self.times[slot as usize] = W::cut(time_ns);
+        self.origins[slot as usize] = W::cut(self.naming.join(rank, region));
+        span::holds::<W>(time_ns)
     }
 
-    #[inline]
-    pub fn set(&mut self, slot: u32, Arrival { time, rank, region }: Arrival) {
-        self.times[slot as usize] = time.0;
-        self.origins[slot as usize] = i64::from(rank.0) << 32 | i64::from(region.0);
-    }
-
-    /// Fills the slots from `first` on with some of another tile's.
-    #[inline]
-    pub fn copy(&mut self, first: u32, from: &Self, slots: &[u32]) {
+    /// The same for the slots from `first` on, with some of another tile's.
+    #[inline(always)]
+    fn copy<T: Word>(&mut self, first: u32, from: &Slots<T>, slots: &[u32]) -> bool {
         let own = first as usize..first as usize + slots.len();
-        let origins = &from.origins[..from.times.len()];
+        let (origins, by_ns) = (&from.origins[..from.times.len()], from.zero_ns - self.zero_ns);
         let places = self.times[own.clone()].iter_mut().zip(&mut self.origins[own]);
-        for ((time, origin), &slot) in places.zip(slots) {
-            (*time, *origin) = (from.times[slot as usize], origins[slot as usize]);
-        }
-    }
-
-    #[inline]
-    pub fn is_filled(&self, slot: u32) -> bool {
-        self.times[slot as usize] != UNFILLED
+        places.zip(slots).fold(true, |fit, ((time, origin), &slot)| {
+            let time_ns = by_ns.wrapping_add(from.times[slot as usize].into());
+            (*time, *origin) = (W::cut(time_ns), W::cut(origins[slot as usize].into()));
+            fit & span::holds::<W>(time_ns)
+        })
     }
 
     /// Fills a slot with the greatest of some others.
     #[inline(always)]
-    pub fn join<V: Vector>(&mut self, slot: u32, inputs: &[u32]) {
-        let mut latest = Arrival { time: Nanos(i64::MIN), ..Arrival::default() };
-        for inputs in inputs.chunks(LANES) {
-            let mask = Mask::MAX >> (LANES - inputs.len());
-            let times = V::gather(&self.times, inputs, mask);
-            let greatest = times.greatest(mask);
-            if greatest >= latest.time.0 {
-                for lane in
-                    ripplecast_tile::program::lanes_of(times.equal(V::splat(greatest), mask))
-                {
-                    latest = latest.max(self.get(inputs[lane]));
-                }
+    pub fn join(&mut self, slot: u32, inputs: &[u32]) {
+        let (mut latest, mut origin) = (W::cut(W::MIN), W::cut(W::MAX));
+        for &input in inputs {
+            let time = self.times[input as usize];
+            if time >= latest {
+                std::hint::cold_path();
+                let own = self.origins[input as usize];
+                (latest, origin) = (time, if time == latest { origin.min(own) } else { own });
             }
         }
-        self.set(slot, latest);
+        (self.times[slot as usize], self.origins[slot as usize]) = (latest, origin);
+    }
+}
+
+/// Slots on the segment's clock. A time that does not fit them widens the tile.
+impl Width {
+    #[inline(always)]
+    pub fn get(&self, slot: u32) -> Arrival {
+        either!(self, memory => memory.slots.get(slot))
+    }
+
+    #[inline(always)]
+    pub fn set(&mut self, slot: u32, value: Arrival) {
+        while !either!(self, memory => memory.slots.set(slot, value)) {
+            self.widen();
+        }
+    }
+
+    pub fn set_time(&mut self, slot: u32, time: Nanos) {
+        self.set(slot, Arrival { time, ..self.get(slot) });
+    }
+
+    pub fn copy(&mut self, first: u32, from: &Self, slots: &[u32]) {
+        while !either!(self, own => either!(from, from => own.slots.copy(first, &from.slots, slots)))
+        {
+            self.widen();
+        }
+    }
+
+    pub fn join(&mut self, slot: u32, inputs: &[u32]) {
+        either!(self, memory => memory.slots.join(slot, inputs));
+    }
+
+    #[inline(always)]
+    pub fn empty(&mut self, slots: Range<u32>) {
+        let slots = slots.start as usize..slots.end as usize;
+        match self {
+            Self::Narrow(memory) => memory.slots.times[slots].fill(i32::MIN),
+            Self::Wide(memory) => memory.slots.times[slots].fill(i64::MIN),
+        }
+    }
+
+    #[inline(always)]
+    pub fn is_filled(&self, slot: u32) -> bool {
+        match self {
+            Self::Narrow(memory) => memory.slots.times[slot as usize] != i32::MIN,
+            Self::Wide(memory) => memory.slots.times[slot as usize] != i64::MIN,
+        }
     }
 }
 
@@ -102,7 +185,7 @@ impl InletSlots {
 
     /// The index of the inlet from a shard, and its slots.
     #[inline]
-    pub fn find(&self, from: ShardId) -> Result<(usize, std::ops::Range<u32>), SimError> {
+    pub fn find(&self, from: ShardId) -> Result<(usize, Range<u32>), SimError> {
         let inlets = &self.0[..self.0.len() - 1];
         let index = inlets.binary_search_by_key(&from, |&(own, _)| own).or(Err(STRAY))?;
         Ok((index, self.0[index].1..self.0[index + 1].1))

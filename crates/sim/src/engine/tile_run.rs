@@ -1,101 +1,27 @@
 //! One variant of one tile while it is simulated: all that the kernel reads and writes.
 
 use bytes::Bytes;
-use ripplecast_tile::packed::{PADDING, Pack};
-use ripplecast_tile::program::{Class, Code, LANES, Mask, lanes_of};
-use ripplecast_tile::{Decoder, Detail, Phase, Program, ShardId, WaitKind, WindowId};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_tile::packed::PADDING;
+use ripplecast_tile::program::{Code, LANES, lanes_of};
+use ripplecast_tile::{Decoder, Detail, Phase, Program, ShardId, WindowId};
+use ripplecast_trace::Nanos;
 
 use super::SimError;
 use super::accounts::{Accounts, Booked, Ledger};
 use super::kernel::Execute;
-use super::slots::Slots;
+use super::memory::{Bundle, Memory, Spares, Width, either};
+use super::prices::Prices;
+use super::slots::Origins;
 use super::state::{ShardState, after_cut};
-use crate::effects::{Effect, Effects, HALF};
+use super::tape::{Cursor, Tape};
+use crate::Model;
+use crate::digest::salt;
+use crate::effects::HALF;
 use crate::model::Rules;
-use crate::noise::Detours;
-use crate::priced::{LEFT_OUT, Pricing, link_price};
-use crate::vector::{Lanes, Vector, Vectorised, prefetch, prefetch_list};
-use crate::{Costs, Model};
-
-/// Up to [`LANES`] ranks, with what every row needs first.
-#[derive(Clone, Debug, Default)]
-#[repr(C)]
-pub(super) struct Bundle {
-    /// The lanes that have entered a phase.
-    pub in_span: Mask,
-    /// A bit for each of `waits` that may not be zero.
-    pub kinds: u8,
-    pub clock: Lanes,
-    /// Each rank's number, times 2^32.
-    pub rank: Lanes,
-    /// The number of the event that waited last.
-    pub event: Lanes,
-    pub busy_ns: Lanes,
-    /// The longest wait, and the waiting of each kind, since the span was last booked.
-    pub longest_ns: Lanes,
-    pub longest_origin: Lanes,
-    pub waits: [Lanes; WaitKind::COUNT],
-    pub fraction: Lanes,
-    pub profile: Lanes,
-    pub phase: Lanes,
-    pub node: Lanes,
-    /// The time up to which the span is booked.
-    pub booked: Lanes,
-}
-
-impl Bundle {
-    /// As far as the waiting for senders.
-    pub const HOT_BYTES: usize = std::mem::offset_of!(Self, waits) + size_of::<Lanes>();
-}
-
-/// The memory of tiles that are finished, for those to come. The last is likely still in the cache.
-#[derive(Debug, Default)]
-pub(super) struct Spares(Vec<(Vec<Bundle>, Slots)>);
-
-/// All of a bundle that its wait for a cut needs.
-#[derive(Debug)]
-pub(super) struct Parked([Lanes; 5], Mask);
-
-impl Spares {
-    /// Takes the memory of a settled tile that has only its last cut left to wait for.
-    pub fn park(&mut self, run: &mut TileRun) -> Vec<Parked> {
-        let (bundles, slots) =
-            (std::mem::take(&mut run.state.bundles), std::mem::take(&mut run.state.slots));
-        let park =
-            |it: &Bundle| Parked([it.clock, it.rank, it.event, it.phase, it.node], it.in_span);
-        let parked = bundles.iter().map(park).collect();
-        self.0.push((bundles, slots));
-        parked
-    }
-
-    pub fn unpark(&mut self, run: &mut TileRun, parked: Vec<Parked>) {
-        let State { bundles, slots, .. } = &mut run.state;
-        (*bundles, *slots) = self.0.pop().unwrap_or_default();
-        slots.make_room(run.program.wiring.slots());
-        bundles.resize_with(parked.len(), Bundle::default);
-        for (it, Parked(lanes, in_span)) in bundles.iter_mut().zip(&parked) {
-            [it.clock, it.rank, it.event, it.phase, it.node] = *lanes;
-            (it.booked, it.in_span) = (it.clock, *in_span);
-        }
-    }
-
-    /// It must have been settled, so that its bundles have nothing booked.
-    pub fn keep(&mut self, run: TileRun) {
-        self.0.push((run.state.bundles, run.state.slots));
-    }
-}
-
-/// A place between two rows of a program: how much of each list is done, or the next slot to fill.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Cursor {
-    pub instruction: u32,
-    pub times: u32,
-    pub edge: u32,
-    pub input: u32,
-    pub post: u32,
-    pub join: u32,
-}
+use crate::noise::{Detours, Pattern};
+use crate::priced::Pricing;
+use crate::span::{EDGE_NS, FIRST_NS, LATEST_NS, WORK_NS};
+use crate::vector::{Lanes, Vector, Vectorised, Word, unpack};
 
 /// Which tile it is, and under what.
 #[derive(Clone, Copy)]
@@ -107,24 +33,8 @@ pub(crate) struct Setting<'a> {
     pub counts_waiting: bool,
 }
 
-/// What a variant makes of a program's times.
-#[derive(Debug)]
-pub(super) struct Prices {
-    /// For each link, its dearest cost before any slow-down.
-    pub link_ns: Vec<i64>,
-    pub effects: Effects,
-    /// Whether the times have yet to be scaled.
-    pub scales: bool,
-    /// Whether a negative `link_ns` means that its edges are left out.
-    pub leaves_edges_out: bool,
-}
-
 #[derive(Debug)]
 pub(super) struct State {
-    pub bundles: Vec<Bundle>,
-    /// By bundle, then by source. Empty if no rank here has noise.
-    pub detours: Vec<Detours>,
-    pub slots: Slots,
     pub prices: Prices,
     pub accounts: Accounts,
     /// If detail is wanted: for each track, when each of its waits ended.
@@ -134,6 +44,7 @@ pub(super) struct State {
 #[derive(Debug)]
 pub(super) struct TileRun {
     pub program: Program,
+    pub memory: Width,
     pub state: State,
     /// Before the first instruction.
     pub start: Cursor,
@@ -181,23 +92,6 @@ fn check_fit(setting: Setting<'_>, program: &Program, state: &ShardState) -> Res
     if fits { Ok(()) } else { Err(MISFIT) }
 }
 
-/// Asks for all at once what the scheduler would otherwise miss one list after another.
-fn prefetch_program(Program { wiring, times, .. }: &Program) {
-    prefetch(times, 0, 1024);
-    prefetch_list(&wiring.classes);
-    prefetch_list(&wiring.inlets);
-    prefetch_list(&wiring.carry);
-    prefetch_list(&wiring.cuts);
-    prefetch_list(&wiring.stages);
-    prefetch_list(&wiring.needs);
-    prefetch_list(&wiring.sends);
-    prefetch(&wiring.instructions, 0, 256);
-    prefetch(&wiring.edge_slot, 0, 512);
-    prefetch(&wiring.edge_link, 0, 512);
-    prefetch_list(&wiring.join_slot);
-    prefetch_list(&wiring.outlet_slot);
-}
-
 impl TileRun {
     /// Takes a tile's program, or the whole tile if the variant changes single events in it.
     pub fn decode(
@@ -225,13 +119,7 @@ impl TileRun {
         events: &Events,
         (state, spares): (ShardState, &mut Spares),
     ) -> Result<Self, SimError> {
-        let mut run = Self::unpriced(setting, program, (state, spares))?;
-        run.fractions = Some(events.fractions.clone());
-        run.state.prices.leaves_edges_out = setting.model.costs() == Costs::Model;
-        for (link, ns) in run.program.wiring.links.iter().zip(&mut run.state.prices.link_ns) {
-            *ns = link_price(setting.model, setting.rules, link).map_or(LEFT_OUT, |_| *ns);
-        }
-        Ok(run)
+        Self::open(setting, program, Some(events.fractions.clone()), (state, spares))
     }
 
     /// With a program whose times are as recorded, under anchored costs.
@@ -240,242 +128,241 @@ impl TileRun {
         program: Program,
         (state, spares): (ShardState, &mut Spares),
     ) -> Result<Self, SimError> {
-        let mut run = Self::unpriced(setting, program, (state, spares))?;
-        run.state.prices.scales = run.state.prices.effects.scales;
-        let (changed, recorded) = (&setting.rules.network, &setting.model.plan().network);
-        if changed != recorded {
-            for (link, ns) in run.program.wiring.links.iter().zip(&mut run.state.prices.link_ns) {
-                *ns = ns.wrapping_add(changed.change_ns(recorded, link));
-            }
-        }
-        Ok(run)
+        Self::open(setting, program, None, (state, spares))
     }
 
-    fn unpriced(
+    fn open(
         setting: Setting<'_>,
         program: Program,
+        fractions: Option<Vec<i64>>,
         (state, spares): (ShardState, &mut Spares),
     ) -> Result<Self, SimError> {
-        prefetch_program(&program);
         check_fit(setting, &program, &state)?;
         let Setting { model, rules, window, shard, counts_waiting } = setting;
-        let (wiring, preamble) = (&*program.wiring, program.preamble());
-        let (mut bundles, mut slots) = spares.0.pop().unwrap_or_default();
-        let first_event = &preamble.first_event;
-        let detours = model.instructions.run(Prepare {
-            setting,
-            state: &state,
-            first_event,
-            bundles: &mut bundles,
+        let (plan, wiring, preamble) = (model.plan(), &*program.wiring, program.preamble());
+        let recorded_ns = preamble.link_cost_ns.iter().copied().fold(0, i64::max);
+        let prices = Prices::new(setting, wiring, preamble.link_cost_ns, fractions.is_some());
+        let dearest_ns =
+            prices.link_ns.iter().fold(recorded_ns, |most, ns| most.max(ns.saturating_abs()));
+        let times = state.clocks.iter().copied().chain(state.carried.iter().map(|own| own.time));
+        let (first_ns, last_ns) = times.fold((i64::MAX, i64::MIN), |(first, last), time| {
+            (first.min(time.0), last.max(time.0))
         });
-        slots.make_room(wiring.slots());
-        (0..).zip(&state.carried).for_each(|(slot, &value)| slots.set(slot, value));
+        let length_ns = (plan.windows[window.index()].end - plan.window_start(window)).0;
+        let is_narrow = last_ns.saturating_sub(first_ns).max(length_ns) <= LATEST_NS - FIRST_NS
+            && prices.most_ns(preamble.longest_ns) < WORK_NS
+            && prices.most_ns(dearest_ns) < EDGE_NS
+            && rules.patterns.iter().all(Pattern::is_narrow)
+            && Origins::of(plan).are_narrow();
+
+        let (mut memory, zero_ns) = (spares.take(is_narrow), first_ns.wrapping_sub(FIRST_NS));
+        either!(&mut memory, own => own.begin((wiring.slots(), zero_ns, Origins::of(plan)), &prices.link_ns));
+        (0..).zip(&state.carried).for_each(|(slot, &value)| memory.set(slot, value));
+        let prepare = Prepare { setting, state: &state, times: preamble.rest, memory: &mut memory };
         let start = Cursor {
-            times: (program.times.len() - preamble.rest.len()) as u32,
+            times: (program.times.len() - model.instructions.run(prepare).len()) as u32,
             post: wiring.carried,
             join: wiring.first_join_slot(),
             ..Cursor::default()
         };
-        let mut link_ns = preamble.link_cost_ns;
-        // A table of exactly one vector is the fastest to look up.
-        link_ns.resize(link_ns.len().max(LANES), 0);
-        let effects = Effects::new(rules, shard, &wiring.classes);
-        let state = State {
-            bundles,
-            detours: if state.detours.is_empty() { detours } else { state.detours },
-            slots,
-            prices: Prices { link_ns, effects, scales: false, leaves_edges_out: false },
-            accounts: Accounts::new(window, shard, counts_waiting),
-            ready_log: None,
-        };
-        Ok(Self { program, state, start, fractions: None })
+        let accounts = Accounts::new(window, shard, zero_ns, counts_waiting);
+        let state = State { prices, accounts, ready_log: None };
+        Ok(Self { program, memory, state, start, fractions })
     }
 
     pub fn execute(
         &mut self,
-        setting: Setting<'_>,
+        Setting { model, rules, .. }: Setting<'_>,
         ledger: &mut Ledger,
         cursor: &mut Cursor,
         until: u32,
     ) {
-        let rules = setting.rules;
-        setting.model.instructions.run(Execute { run: self, rules, ledger, cursor, until });
+        model.instructions.run(Execute::<false> {
+            run: self,
+            rules,
+            ledger,
+            cursor,
+            until,
+            lane: 0,
+        });
     }
 
     /// Moves a cursor on without running anything. Ranks learn only their phases and event numbers.
     pub fn skip(&mut self, rules: &Rules, cursor: &mut Cursor, until: u32, learns: bool) {
-        let (wiring, state) = (&*self.program.wiring, &mut self.state);
-        let (mut times, mut bundle) = (&self.program.times[cursor.times as usize..], 0);
-        for instruction in &wiring.instructions[cursor.instruction as usize..until as usize] {
-            let (mask, count) = (instruction.mask, instruction.mask.count_ones());
-            let pack = instruction.code.has_pack().then(|| Pack::take(&mut times, count));
+        let (mut tape, mut index) = (Tape::<false>::new(&self.program, cursor, until, 0), 0);
+        while let Some(instruction) = tape.next_if(|_| true) {
+            let (mask, pack) = (instruction.mask, tape.skip(instruction));
             let values =
-                lanes_of(mask).zip(0..).filter_map(|(lane, at)| Some((lane, pack?.get(at))));
+                lanes_of(mask).zip(0..).filter_map(|(lane, at)| Some((lane, pack?.get(at) as i32)));
             match instruction.code {
-                Code::Row => bundle = instruction.operand as usize,
-                Code::Post => cursor.post += count,
-                Code::Edge => cursor.edge += count,
+                Code::Row => index = instruction.operand as usize,
                 Code::Join => {
                     (cursor.input, cursor.join) =
                         (cursor.input + instruction.operand, cursor.join + 1)
                 }
-                Code::Wait | Code::Cut => {
-                    cursor.edge += u32::from(instruction.code == Code::Cut);
-                    let event = &mut state.bundles[bundle].event.0;
-                    values.take_while(|_| learns).for_each(|(lane, more)| event[lane] += more);
+                Code::Wait | Code::Cut if learns => {
+                    let event = either!(&mut self.memory, own => &mut own.bundles[index].event.0);
+                    values.for_each(|(lane, more)| event[lane] = event[lane].wrapping_add(more));
                 }
                 Code::Enter if learns => {
-                    let own = &mut state.bundles[bundle];
-                    values.for_each(|(lane, phase)| own.phase.0[lane] = phase);
-                    own.in_span |= mask;
-                    state.prices.choose_profiles(rules, &wiring.classes, own, mask);
+                    either!(&mut self.memory, Memory { bundles, slots, .. } => {
+                        let own = &mut bundles[index];
+                        values.for_each(|(lane, phase)| own.phase.0[lane] = phase);
+                        own.in_span |= mask;
+                        let setting = (rules, &self.program.wiring.classes[..], slots.naming);
+                        self.state.prices.choose_profiles(setting, own, mask);
+                    })
                 }
-                Code::Enter | Code::Work => {}
+                _ => {}
             }
         }
-        cursor.instruction = until;
-        cursor.times = (self.program.times.len() - times.len()) as u32;
+        tape.save(&self.program, cursor, until);
+    }
+
+    /// Puts every rank at the time in a slot, with nothing to book.
+    pub fn restart_at(&mut self, slot: u32) {
+        either!(&mut self.memory, Memory { bundles, slots, .. } => {
+            let clock = Lanes([slots.times[slot as usize]; LANES]);
+            bundles.iter_mut().for_each(|bundle| (bundle.clock, bundle.booked) = (clock, clock));
+        });
     }
 
     /// Books every span as far as its rank has come, and hands over all that has been booked.
     pub fn settle(&mut self, model: &Model, ledger: &mut Ledger) -> Booked {
-        model.instructions.run(Settle { state: &mut self.state, ledger })
+        model.instructions.run(Settle { run: self, ledger })
     }
 
+    #[inline(always)]
     pub fn clock(&self, track: usize) -> Nanos {
-        Nanos(self.state.bundles[track / LANES].clock.0[track % LANES])
+        Nanos(either!(&self.memory, own => {
+            own.slots.zero_ns.wrapping_add(own.bundles[track / LANES].clock.get(track))
+        }))
     }
 
-    /// Whether a cursor is at the end of times that were those of the instructions.
+    /// A track's phase, and the low 32 bits of the number of the event that waited last.
+    pub fn place(&self, track: usize) -> (Phase, u32) {
+        either!(&self.memory, own => {
+            let Bundle { phase, event, salt, .. } = &own.bundles[track / LANES];
+            (Phase(phase.get(track) as u32), (event.get(track) - salt.get(track)) as u32)
+        })
+    }
+
+    /// Whether a cursor is at the end of times and edges that were those of the instructions.
     pub fn check_end(&self, cursor: &Cursor) -> Result<(), SimError> {
-        let is_whole = self.program.times[cursor.times as usize..] == PADDING;
+        let rest = Tape::<false>::new(&self.program, cursor, cursor.instruction, 0);
+        let is_whole = rest.times == PADDING && rest.edges.is_at_end();
         if is_whole { Ok(()) } else { Err(SimError::Inconsistent("a tile's times are damaged")) }
     }
 
-    /// The shard's state for its next window.
-    pub fn end(&mut self, setting: Setting<'_>) -> ShardState {
-        let (state, tracks) = (&mut self.state, self.program.wiring.tracks as usize);
-        let column = |of: fn(&Bundle) -> &Lanes| {
-            let mut all = Vec::with_capacity(state.bundles.len() * LANES);
-            state.bundles.iter().for_each(|bundle| all.extend(of(bundle).0));
-            all.truncate(tracks);
-            all
-        };
-        let clocks = column(|bundle| &bundle.clock).into_iter().map(Nanos).collect();
-        let mut fractions = match self.fractions.take() {
-            Some(fractions) => fractions,
-            None if state.prices.scales => column(|bundle| &bundle.fraction),
-            None => Vec::new(),
-        };
-        let mut carried: Vec<_> =
-            self.program.wiring.carry.iter().map(|&slot| state.slots.get(slot)).collect();
-        let is_cut = setting.model.plan().windows[setting.window.index()].cut;
+    /// The shard's state for its next window. It is empty if the segment ends here.
+    pub fn end(&mut self, Setting { model, window, .. }: Setting<'_>) -> ShardState {
+        if model.segment_of(window).end == window.0 + 1 {
+            return ShardState::default();
+        }
+        let mut state = either!(&self.memory, Memory { bundles, detours, slots, .. } => {
+            let mut state = ShardState::default();
+            state.clocks.reserve_exact(bundles.len() * LANES);
+            for Bundle { clock, fraction, .. } in bundles {
+                let clocks = clock.map::<i64>(|ns| ns.wrapping_add(slots.zero_ns));
+                state.clocks.extend(clocks.0.map(Nanos));
+                if self.state.prices.scales {
+                    state.fractions.extend(fraction.0.map(|own| i64::from(own as u32)));
+                }
+            }
+            state.detours.extend(detours.iter().map(|own| own.moved(slots.zero_ns)));
+            state
+        });
+        let ShardState { clocks, fractions, carried, .. } = &mut state;
+        let tracks = self.program.wiring.tracks as usize;
+        clocks.truncate(tracks);
+        fractions.truncate(tracks);
+        if let Some(priced) = self.fractions.take() {
+            *fractions = priced;
+        }
+        carried.extend(self.program.wiring.carry.iter().map(|&slot| self.memory.get(slot)));
+        let is_cut = model.plan().windows[window.index()].cut;
         if is_cut {
             carried[0] = after_cut(carried[0].time);
         }
         if is_cut || fractions.iter().all(|&fraction| fraction == HALF) {
             fractions.clear();
         }
-        ShardState {
-            clocks,
-            fractions,
-            carried,
-            nics: Vec::new(),
-            detours: std::mem::take(&mut state.detours),
-        }
+        state
     }
 }
 
-impl Prices {
-    /// For some lanes that have just entered a phase.
-    pub fn choose_profiles(
-        &mut self,
-        rules: &Rules,
-        classes: &[Class],
-        bundle: &mut Bundle,
-        mask: Mask,
-    ) {
-        for lane in lanes_of(mask) {
-            let (rank, phase) =
-                (RankId((bundle.rank.0[lane] >> 32) as u32), Phase(bundle.phase.0[lane] as u32));
-            bundle.profile.0[lane] = self.effects.profile(rules, rank, phase, classes) as i64;
-        }
-    }
-
-    /// The effect on a class for the first of some lanes, after all of them that share it.
-    #[inline(always)]
-    pub fn effect<V: Vector>(&self, bundle: &Bundle, class: u32, mask: Mask) -> (Mask, &Effect) {
-        if !self.effects.varies {
-            return (mask, self.effects.of(0, class));
-        }
-        let first = bundle.profile.0[mask.trailing_zeros() as usize % LANES];
-        (
-            V::load(&bundle.profile, mask).equal(V::splat(first), mask),
-            self.effects.of(first as usize, class),
-        )
-    }
-}
-
-/// Sets a tile's bundles up, and makes their detours unless the state has them.
-struct Prepare<'a> {
+/// Sets a tile's bundles and detours up, and gives the times that follow their first events.
+struct Prepare<'a, 't> {
     setting: Setting<'a>,
     state: &'a ShardState,
-    first_event: &'a [i64],
+    times: &'t [u8],
     /// With nothing booked.
-    bundles: &'a mut Vec<Bundle>,
+    memory: &'a mut Width,
 }
 
-impl Vectorised for Prepare<'_> {
-    type Output = Vec<Detours>;
+impl<'t> Vectorised for Prepare<'_, 't> {
+    type Output = &'t [u8];
 
     #[inline(always)]
-    fn run<V: Vector>(self) -> Self::Output {
-        #[inline(always)]
-        fn fill<T>(lanes: &mut Lanes, values: &[T], of: impl Fn(&T) -> i64) {
-            match values.first_chunk::<LANES>() {
-                Some(all) => (0..LANES).for_each(|lane| lanes.0[lane] = of(&all[lane])),
-                None => lanes.0.iter_mut().zip(values).for_each(|(lane, value)| *lane = of(value)),
-            }
+    fn run<V: Vector<Word = i64>>(self) -> &'t [u8] {
+        let Self { setting, state, times, memory } = self;
+        match memory {
+            Width::Narrow(memory) => prepare::<V::Narrow>(setting, state, times, memory),
+            Width::Wide(memory) => prepare::<V>(setting, state, times, memory),
         }
-        let Self {
-            setting: Setting { model, rules, window, shard, .. },
-            state,
-            first_event,
-            bundles,
-        } = self;
-        let (plan, sources) = (&**model.plan(), rules.patterns.len());
-        let ranks = &plan.shards[shard.index()].ranks;
-        bundles.resize_with(ranks.len().div_ceil(LANES), Bundle::default);
-        for (bundle, first) in bundles.iter_mut().zip((0..).step_by(LANES)) {
-            prefetch(std::slice::from_ref(bundle), 1, size_of::<Bundle>());
-            bundle.in_span = 0;
-            fill(&mut bundle.clock, &state.clocks[first..], |clock| clock.0);
-            fill(&mut bundle.rank, &ranks[first..], |rank| i64::from(rank.0) << 32);
-            fill(&mut bundle.node, &ranks[first..], |rank| plan.rank_node[rank.index()].into());
-            fill(&mut bundle.event, &first_event[first..], |&event| event);
-            (bundle.fraction, bundle.booked) = (Lanes::splat(HALF), bundle.clock);
-            fill(&mut bundle.fraction, state.fractions.get(first..).unwrap_or_default(), |&own| {
-                own
-            });
-        }
-        let mut detours = Vec::new();
-        if state.detours.is_empty()
-            && rules.in_shard(shard).next().is_some_and(|(at, _)| at < sources)
-        {
-            let segment = model.recorded_start(window);
-            detours.reserve_exact(bundles.len() * sources);
-            for ranks in ranks.chunks(LANES) {
-                for source in 0..sources {
-                    detours.push(rules.detours::<V>((plan, ranks), source, segment));
-                }
-            }
-        }
-        detours
     }
+}
+
+#[inline(always)]
+fn prepare<'t, V: Vector>(
+    Setting { model, rules, window, shard, .. }: Setting<'_>,
+    state: &ShardState,
+    mut times: &'t [u8],
+    Memory { bundles, detours, slots, .. }: &mut Memory<V::Word>,
+) -> &'t [u8] {
+    /// Lanes that there are no values for repeat the last.
+    #[inline(always)]
+    fn lanes<T, W: Word>(values: &[T], of: impl Fn(&T) -> i64) -> Lanes<W> {
+        match values.first_chunk::<LANES>() {
+            Some(all) => Lanes::of(|lane| of(&all[lane])),
+            None => Lanes::of(|lane| of(&values[lane.min(values.len() - 1)])),
+        }
+    }
+    let (plan, zero_ns) = (&**model.plan(), slots.zero_ns);
+    let ranks = &plan.shards[shard.index()].ranks;
+    bundles.resize_with(ranks.len().div_ceil(LANES), Bundle::default);
+    for (bundle, first) in bundles.iter_mut().zip((0..).step_by(LANES)) {
+        let (own, mask) = (&ranks[first..], !0 >> LANES.saturating_sub(ranks.len() - first));
+        let numbers = V::Narrow::load(&lanes(own, |rank| rank.0.into()), mask);
+        bundle.in_span = 0;
+        bundle.clock = lanes(&state.clocks[first..], |clock| clock.0.wrapping_sub(zero_ns));
+        bundle.origin = (V::of_narrow(numbers) << slots.naming.region_bits).lanes();
+        bundle.event = (salt(numbers) + unpack(&mut times, mask)).lanes();
+        (bundle.salt, bundle.booked) = (salt(numbers).lanes(), bundle.clock);
+        bundle.node = lanes(own, |rank| plan.rank_node[rank.index()].into());
+        bundle.fraction = match state.fractions.get(first..) {
+            Some(own @ [_, ..]) => lanes(own, |&fraction| fraction),
+            _ => Lanes::splat(HALF),
+        };
+    }
+    detours.clear();
+    detours.extend(state.detours.iter().map(|own| own.moved(zero_ns.wrapping_neg())));
+    let sources = rules.patterns.len();
+    if detours.is_empty() && rules.in_shard(shard).next().is_some_and(|(at, _)| at < sources) {
+        let key = |source| (source, rules.source_key(source, model.recorded_start(window)));
+        let keys: Vec<_> = (0..sources).map(key).collect();
+        for ranks in ranks.chunks(LANES) {
+            for &key in &keys {
+                let (key, noisy) = rules.noise_keys::<V::Narrow>((plan, ranks), key);
+                detours.push(Detours::new(key, noisy));
+            }
+        }
+    }
+    times
 }
 
 struct Settle<'a> {
-    state: &'a mut State,
+    run: &'a mut TileRun,
     ledger: &'a mut Ledger,
 }
 
@@ -483,7 +370,11 @@ impl Vectorised for Settle<'_> {
     type Output = Booked;
 
     #[inline(always)]
-    fn run<V: Vector>(self) -> Booked {
-        self.state.accounts.settle::<V>(self.ledger, &mut self.state.bundles)
+    fn run<V: Vector<Word = i64>>(self) -> Booked {
+        let Self { run: TileRun { memory, state: State { accounts, .. }, .. }, ledger } = self;
+        match memory {
+            Width::Narrow(memory) => accounts.settle::<V::Narrow>(ledger, &mut memory.bundles),
+            Width::Wide(memory) => accounts.settle::<V>(ledger, &mut memory.bundles),
+        }
     }
 }

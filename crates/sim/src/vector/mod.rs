@@ -1,69 +1,115 @@
 //! One integer for each rank of a bundle, and arithmetic on all of them at once.
 //!
-//! The engine is written once against [`Vector`]. Every implementation gives the same bits in the
-//! lanes of a mask, and may leave anything in the others. Arithmetic wraps.
+//! The engine is written once against [`Vector`], whose lanes have 32 or 64 bits. Every implementation
+//! gives the same bits in the lanes of a mask, and may leave anything in the others. Arithmetic wraps.
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod instructions;
 mod plain;
 
+use std::fmt::Debug;
 use std::ops::{Add, BitAnd, BitXor, Mul, Shl, Shr, Sub};
-use std::sync::LazyLock;
 
-use ripplecast_tile::packed::Pack;
-use ripplecast_tile::program::{LANES, Mask, lanes_of};
+use ripplecast_tile::packed::{Pack, Short};
+use ripplecast_tile::program::{LANES, Mask};
 
+pub use instructions::InstructionSet;
+pub(crate) use instructions::Vectorised;
 pub(crate) use plain::{Portable, Single};
+
+/// What a lane holds.
+pub(crate) trait Word: Copy + Debug + Default + Ord + Into<i64> + Send + 'static {
+    const BITS: u32;
+    const MIN: i64 = i64::MIN >> (64 - Self::BITS);
+    const MAX: i64 = i64::MAX >> (64 - Self::BITS);
+    /// Keeps the low bits.
+    fn cut(value: i64) -> Self;
+}
+
+impl Word for i32 {
+    const BITS: u32 = 32;
+
+    #[inline(always)]
+    fn cut(value: i64) -> Self {
+        value as i32
+    }
+}
+
+impl Word for i64 {
+    const BITS: u32 = 64;
+
+    #[inline(always)]
+    fn cut(value: i64) -> Self {
+        value
+    }
+}
 
 /// A vector in memory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(align(64))]
-pub(crate) struct Lanes(pub [i64; LANES]);
+pub(crate) struct Lanes<W = i64>(pub [W; LANES]);
 
-impl Lanes {
-    pub const fn splat(value: i64) -> Self {
-        Self([value; LANES])
+impl<W: Word> Lanes<W> {
+    #[inline(always)]
+    pub fn splat(value: i64) -> Self {
+        Self([W::cut(value); LANES])
     }
 
     #[inline(always)]
-    pub fn add<V: Vector>(&mut self, more: V, mask: Mask) {
-        (V::load(self, mask) + V::splat(0).with(more, mask)).store_all(self, mask);
+    pub fn of(mut of_lane: impl FnMut(usize) -> i64) -> Self {
+        let mut all = Self::splat(0);
+        for (lane, value) in all.0.iter_mut().enumerate() {
+            *value = W::cut(of_lane(lane));
+        }
+        all
+    }
+
+    #[inline(always)]
+    pub fn get(&self, lane: usize) -> i64 {
+        self.0[lane % LANES].into()
+    }
+
+    #[inline(always)]
+    pub fn map<T: Word>(&self, map: impl Fn(i64) -> i64) -> Lanes<T> {
+        Lanes::of(
+            #[inline(always)]
+            |lane| map(self.get(lane)),
+        )
+    }
+
+    /// `more` must be zero outside the mask.
+    #[inline(always)]
+    pub fn add<V: Vector<Word = W>>(&mut self, more: V, mask: Mask) {
+        (V::load(self, mask) + more).store_all(self, mask);
     }
 }
 
-/// Shifts are logical.
+/// Comparisons are signed, and shifts are logical.
 pub(crate) trait Vector:
     Copy
     + Add<Output = Self>
     + Sub<Output = Self>
-    + Mul<Output = Self>
     + BitAnd<Output = Self>
-    + BitXor<Output = Self>
     + Shl<u32, Output = Self>
     + Shr<u32, Output = Self>
 {
+    type Word: Word;
+    /// The same lanes with 32 bits each.
+    type Narrow: Narrow;
+
     fn splat(value: i64) -> Self;
-    fn load(from: &Lanes, mask: Mask) -> Self;
-    fn store(self, to: &mut Lanes, mask: Mask);
-    /// The same, and cheaper, if its other lanes are still as it loaded them from there.
-    #[inline(always)]
-    fn store_all(self, to: &mut Lanes, mask: Mask) {
-        self.store(to, mask);
-    }
-    fn get(self, lane: usize) -> i64;
+    fn load(from: &Lanes<Self::Word>, mask: Mask) -> Self;
+    fn lanes(self) -> Lanes<Self::Word>;
     /// Does some work in a function of its own, which leaves the registers to the code around it.
     /// The closure must be `#[inline(always)]`.
     fn apart<T>(work: impl FnOnce() -> T) -> T;
+    /// It takes the lanes as unsigned.
+    fn of_narrow(narrow: Self::Narrow) -> Self;
+    fn to_narrow(self) -> Self::Narrow;
 
-    /// The product of the low 32 bits of each.
-    fn mul_words(self, other: Self) -> Self;
-    /// The product with the low 32 bits of `word`.
-    #[inline(always)]
-    fn mul_by_word(self, word: Self) -> Self {
-        self.mul_words(word) + ((self >> 32).mul_words(word) << 32)
-    }
     fn max(self, other: Self) -> Self;
     fn min(self, other: Self) -> Self;
     /// The lanes of `mask` in which it is less.
@@ -76,31 +122,143 @@ pub(crate) trait Vector:
     fn with_where_less(self, other: Self, a: Self, b: Self) -> Self {
         self.with(other, a.less(b, Mask::MAX))
     }
-    fn sum(self, mask: Mask) -> i64;
-    fn greatest(self, mask: Mask) -> i64;
-    /// Maps each lane's low 32 bits to a number that is not negative, and drops its fraction.
-    fn map_words(self, map: impl Fn(u32) -> f32) -> Self;
+
+    /// The second of two in the lanes in which it is less than `other`, and else the first.
+    #[inline(always)]
+    fn choose_where_less(self, other: Self, [first, second]: [Self::Narrow; 2]) -> Self::Narrow {
+        match Self::Word::BITS {
+            32 => first.with_where_less(second, self.to_narrow(), other.to_narrow()),
+            _ => first.with(second, self.less(other, Mask::MAX)),
+        }
+    }
+
+    /// A length times a factor with 32 bits after the point, plus a fraction: the whole part, and
+    /// the new fraction.
+    #[inline(always)]
+    fn mul_fixed(self, factor: i64, fraction: Self::Narrow) -> (Self, Self::Narrow) {
+        let (mut whole, mut rest) = (self.lanes(), fraction.lanes());
+        for (whole, rest) in whole.0.iter_mut().zip(&mut rest.0) {
+            let own = Single::<i64>((*whole).into()).mul_fixed(factor, Single(*rest));
+            (*whole, *rest) = (Word::cut(own.0.0), own.1.0);
+        }
+        (Self::load(&whole, Mask::MAX), Self::Narrow::load(&rest, Mask::MAX))
+    }
+
+    /// Adds each length times its unsigned weight to any of the `sums`.
+    #[inline(always)]
+    fn add_weighted(self, weights: Self::Narrow, sums: &mut Lanes) {
+        let (own, weights) = (self.lanes(), weights.lanes());
+        for (lane, sum) in sums.0.iter_mut().enumerate() {
+            let ns = own.get(lane) & (u64::MAX >> (64 - Self::Word::BITS)) as i64;
+            *sum = sum.wrapping_add(ns.wrapping_mul((weights.0[lane] as u32).into()));
+        }
+    }
+
+    #[inline(always)]
+    fn store(self, to: &mut Lanes<Self::Word>, mask: Mask) {
+        *to = Self::load(to, mask).with(self, mask).lanes();
+    }
+
+    /// The same, and cheaper, if its other lanes are still as it loaded them from there.
+    #[inline(always)]
+    fn store_all(self, to: &mut Lanes<Self::Word>, _: Mask) {
+        *to = self.lanes();
+    }
+
+    #[inline(always)]
+    fn get(self, lane: usize) -> i64 {
+        self.lanes().get(lane)
+    }
+
+    /// Zero outside the mask.
+    #[inline(always)]
+    fn only(self, mask: Mask) -> Self {
+        Self::splat(0).with(self, mask)
+    }
+
+    #[inline(always)]
+    fn sum(self) -> i64 {
+        self.lanes().0.into_iter().fold(0, |sum: i64, own| sum.wrapping_add(own.into()))
+    }
+
+    #[inline(always)]
+    fn greatest(self, mask: Mask) -> i64 {
+        let all = Self::splat(Self::Word::MIN).with(self, mask).lanes().0;
+        all.into_iter().fold(all[0], Ord::max).into()
+    }
+
+    /// Adds each lane to its own of the `sums`. It must be zero outside the mask.
+    #[inline(always)]
+    fn add_into(self, sums: &mut Lanes, _: Mask) {
+        let own = self.lanes();
+        for (lane, sum) in sums.0.iter_mut().enumerate() {
+            *sum = sum.wrapping_add(own.get(lane));
+        }
+    }
+
+    /// Adds each lane to that entry of a table, or to its last. It must be zero outside the mask.
+    #[inline(always)]
+    fn add_at(self, table: &mut [i64], indices: Self::Narrow, _: Mask) {
+        let Some(last) = table.len().checked_sub(1) else { return };
+        // All lanes cost less than a loop whose length cannot be foreseen.
+        let (own, indices) = std::hint::black_box((self.lanes(), indices.lanes()));
+        for (lane, index) in indices.0.into_iter().enumerate() {
+            let entry = &mut table[(index as u32 as usize).min(last)];
+            *entry = entry.wrapping_add(own.get(lane));
+        }
+    }
 
     /// A pack's values, one for each lane of `mask`, and zero in the others.
-    fn unpack(pack: Pack<'_>, mask: Mask) -> Self;
-    /// The first of `values`, one for each lane of `mask`.
-    fn expand(values: &[u32], mask: Mask) -> Self;
-    /// Writes the lanes of `mask` to the first places of `to`, and nothing else.
-    fn compress(self, to: &mut [i64], mask: Mask);
-    /// Each lane's entry of a table that is not empty. An index past its end reads any.
-    fn look_up(self, table: &[i64], mask: Mask) -> Self;
-    /// The entries at the first of `indices`, one for each lane of `mask`. Neighbouring ranks often
-    /// read neighbouring entries, or all the same one, and that is far cheaper.
     #[inline(always)]
-    fn gather(table: &[i64], indices: &[u32], mask: Mask) -> Self {
-        Self::expand(indices, mask).look_up(table, mask)
+    fn unpack(pack: Short<'_>, mask: Mask) -> Self {
+        let offsets = Self::Narrow::unpack(Short { base: 0, ..pack }, mask);
+        Self::of_narrow(offsets) + Self::splat(pack.base.into()).only(mask)
     }
-    /// Adds each lane of `values` to that entry. They must be zero outside `mask`.
+
+    /// Writes the lanes of `mask` to the first places of `to`, and anything to the others.
     #[inline(always)]
-    fn add_to(self, table: &mut [i64], values: Self, mask: Mask) {
-        for lane in lanes_of(mask) {
-            let entry = &mut table[(self.get(lane) as usize).min(table.len() - 1)];
-            *entry = entry.wrapping_add(values.get(lane));
+    fn compress(self, to: &mut [Self::Word], mask: Mask) {
+        plain::compress(&self.lanes(), to, mask);
+    }
+
+    /// Each lane's entry of a table that has at least [`LANES`]. An index past its end reads any.
+    #[inline(always)]
+    fn look_up(table: &[Self::Word], indices: Self::Narrow, mask: Mask) -> Self {
+        let indices = indices.lanes();
+        let entry = |lane| table[(indices.get(lane) as usize).min(table.len() - 1)].into();
+        Self::load(&Lanes::of(entry), mask)
+    }
+
+    /// The same for the values of a pack. If those are close together, that can be far cheaper.
+    #[inline(always)]
+    fn look_up_near(table: &[Self::Word], (_, indices): (Short, Self::Narrow), mask: Mask) -> Self {
+        Self::look_up(table, indices, mask)
+    }
+}
+
+/// What only vectors of 32 bits need.
+pub(crate) trait Narrow:
+    Vector<Word = i32, Narrow = Self> + Mul<Output = Self> + BitXor<Output = Self>
+{
+    /// Maps each lane to a number from 0 to 2^30, and drops its fraction.
+    fn map_words(self, map: impl Fn(u32) -> f32) -> Self;
+}
+
+/// Takes the next pack off a stream, with a value for each lane of `mask`.
+#[inline(always)]
+pub(crate) fn unpack<V: Vector>(stream: &mut &[u8], mask: Mask) -> V {
+    #[cold]
+    #[inline(never)]
+    fn of_any<W: Word>(mut stream: &[u8], mask: Mask) -> (Lanes<W>, &[u8]) {
+        let pack = Pack::take(&mut stream, mask.count_ones());
+        (plain::spread(mask, |index| pack.get(index)), stream)
+    }
+    match Short::take(stream, mask) {
+        Some(pack) => V::unpack(pack, mask),
+        None => {
+            let values;
+            (values, *stream) = of_any(stream, mask);
+            V::load(&values, mask)
         }
     }
 }
@@ -128,73 +286,6 @@ pub(crate) fn prefetch<T>(items: &[T], at: usize, bytes: usize) {
 #[inline(always)]
 pub(crate) fn prefetch_list<T>(items: &[T]) {
     prefetch(items, 0, size_of_val(items).min(4096));
-}
-
-/// Work that is compiled once for each set of vector instructions.
-pub(crate) trait Vectorised {
-    type Output;
-    /// Implementations must be `#[inline(always)]`, and so must all that they call with a `V`.
-    fn run<V: Vector>(self) -> Self::Output;
-}
-
-/// A set of vector instructions that this processor has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct InstructionSet(Kind);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Kind {
-    Baseline,
-    #[cfg(target_arch = "x86_64")]
-    Avx2,
-    #[cfg(target_arch = "x86_64")]
-    Avx512,
-}
-
-impl InstructionSet {
-    /// Slowest first.
-    pub fn all() -> Vec<Self> {
-        let mut all = vec![Self(Kind::Baseline)];
-        #[cfg(target_arch = "x86_64")]
-        {
-            macro_rules! has {
-                ($($feature:tt),*) => { $(std::is_x86_feature_detected!($feature))&&* };
-            }
-            if has!("avx2", "bmi1", "bmi2", "lzcnt", "popcnt") {
-                all.push(Self(Kind::Avx2));
-                if has!("avx512f", "avx512dq", "avx512bw", "avx512vl", "avx512vbmi") {
-                    all.push(Self(Kind::Avx512));
-                }
-            }
-        }
-        all
-    }
-
-    #[inline]
-    #[allow(unsafe_code)]
-    pub(crate) fn run<W: Vectorised>(self, work: W) -> W::Output {
-        match self.0 {
-            Kind::Baseline => with_baseline(work),
-            // SAFETY: only `all` makes a set, after it has found every feature that these enable.
-            #[cfg(target_arch = "x86_64")]
-            Kind::Avx2 => unsafe { avx2::run(work) },
-            #[cfg(target_arch = "x86_64")]
-            Kind::Avx512 => unsafe { avx512::run(work) },
-        }
-    }
-}
-
-/// The fastest.
-impl Default for InstructionSet {
-    fn default() -> Self {
-        static FASTEST: LazyLock<InstructionSet> =
-            LazyLock::new(|| InstructionSet::all().pop().expect("there is a baseline"));
-        *FASTEST
-    }
-}
-
-#[inline(never)]
-fn with_baseline<W: Vectorised>(work: W) -> W::Output {
-    work.run::<Portable>()
 }
 
 /// Implements the operators of a [`Vector`] from an expression for each.

@@ -1,47 +1,87 @@
 //! Vectors in plain Rust: one for rows with a single rank, and one for any processor.
 
-use std::array::from_fn;
+use std::ops::{Add, BitAnd, BitXor, Mul, Shl, Shr, Sub};
 
-use ripplecast_tile::packed::Pack;
+use ripplecast_tile::packed::Short;
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
 
-use super::{Lanes, Vector, operators};
+use super::{Lanes, Narrow, Vector, Word};
 
 /// The only lane of every mask that it meets.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Single(pub i64);
+pub(crate) struct Single<W = i64>(pub W);
+
+/// Loops of a fixed length, for processors that have no vector of their own here.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Portable<W>(Lanes<W>);
+
+/// Implements an operator for both, from what it does to one lane.
+macro_rules! lanewise {
+    ($($trait:ident $name:ident($a:ident, $b:ident: $other:ty) $of:tt $body:block)*) => {$(
+        impl<W: Word> $trait<$other> for Single<W> {
+            type Output = Self;
+            #[inline(always)]
+            fn $name(self, other: $other) -> Self {
+                let ($a, $b): (i64, _) = (self.0.into(), other.$of(0));
+                Self(W::cut($body))
+            }
+        }
+
+        impl<W: Word> $trait<$other> for Portable<W> {
+            type Output = Self;
+            #[inline(always)]
+            fn $name(self, other: $other) -> Self {
+                Self(Lanes::of(|lane| {
+                    let ($a, $b) = (self.get(lane), other.$of(lane));
+                    $body
+                }))
+            }
+        }
+    )*};
+}
+
+/// A number of bits is the same in every lane.
+trait Bits: Sized {
+    #[inline(always)]
+    fn bits(self, _: usize) -> Self {
+        self
+    }
+}
+
+impl Bits for u32 {}
+
+lanewise!(
+    Add add(a, b: Self) get { a.wrapping_add(b) }
+    Sub sub(a, b: Self) get { a.wrapping_sub(b) }
+    Mul mul(a, b: Self) get { a.wrapping_mul(b) }
+    BitAnd bitand(a, b: Self) get { a & b }
+    BitXor bitxor(a, b: Self) get { a ^ b }
+    Shl shl(a, bits: u32) bits { a << bits }
+    Shr shr(a, bits: u32) bits { ((a as u64 & u64::MAX >> (64 - W::BITS)) >> bits) as i64 }
+);
 
 #[inline(always)]
 fn only(mask: Mask) -> usize {
     mask.trailing_zeros() as usize % LANES
 }
 
-operators!(Single:
-    Add add(a, b: Self) { Self(a.0.wrapping_add(b.0)) }
-    Sub sub(a, b: Self) { Self(a.0.wrapping_sub(b.0)) }
-    Mul mul(a, b: Self) { Self(a.0.wrapping_mul(b.0)) }
-    BitAnd bitand(a, b: Self) { Self(a.0 & b.0) }
-    BitXor bitxor(a, b: Self) { Self(a.0 ^ b.0) }
-    Shl shl(a, bits: u32) { Self(a.0 << bits) }
-    Shr shr(a, bits: u32) { Self((a.0 as u64 >> bits) as i64) }
-);
+impl<W: Word> Vector for Single<W> {
+    type Word = W;
+    type Narrow = Single<i32>;
 
-impl Vector for Single {
     #[inline(always)]
     fn splat(value: i64) -> Self {
-        Self(value)
+        Self(W::cut(value))
     }
 
     #[inline(always)]
-    fn load(from: &Lanes, mask: Mask) -> Self {
+    fn load(from: &Lanes<W>, mask: Mask) -> Self {
         Self(from.0[only(mask)])
     }
 
     #[inline(always)]
-    fn store(self, to: &mut Lanes, mask: Mask) {
-        if mask != 0 {
-            to.0[only(mask)] = self.0;
-        }
+    fn lanes(self) -> Lanes<W> {
+        Lanes([self.0; LANES])
     }
 
     #[inline(always)]
@@ -50,13 +90,13 @@ impl Vector for Single {
     }
 
     #[inline(always)]
-    fn get(self, _: usize) -> i64 {
-        self.0
+    fn of_narrow(narrow: Single<i32>) -> Self {
+        Self::splat((narrow.0 as u32).into())
     }
 
     #[inline(always)]
-    fn mul_words(self, other: Self) -> Self {
-        Self((u64::from(self.0 as u32) * u64::from(other.0 as u32)) as i64)
+    fn to_narrow(self) -> Single<i32> {
+        Single::splat(self.0.into())
     }
 
     #[inline(always)]
@@ -85,107 +125,104 @@ impl Vector for Single {
     }
 
     #[inline(always)]
-    fn sum(self, mask: Mask) -> i64 {
-        Self(0).with(self, mask).0
+    fn mul_fixed(self, factor: i64, fraction: Single<i32>) -> (Self, Single<i32>) {
+        let (ns, part) = (self.0.into(), u64::from(factor as u32));
+        let low = u64::from(ns as u32) * part + u64::from(fraction.0 as u32);
+        let rest = ((ns as u64 >> 32) * part + (low >> 32)) as i64;
+        (Self::splat(ns.wrapping_mul(factor >> 32).wrapping_add(rest)), Single(low as i32))
+    }
+
+    #[inline(always)]
+    fn add_weighted(self, weight: Single<i32>, sums: &mut Lanes) {
+        sums.0[0] = sums.0[0].wrapping_add(self.get(0).wrapping_mul((weight.0 as u32).into()));
+    }
+
+    #[inline(always)]
+    fn store(self, to: &mut Lanes<W>, mask: Mask) {
+        if mask != 0 {
+            to.0[only(mask)] = self.0;
+        }
+    }
+
+    #[inline(always)]
+    fn store_all(self, to: &mut Lanes<W>, mask: Mask) {
+        self.store(to, mask);
+    }
+
+    #[inline(always)]
+    fn get(self, _: usize) -> i64 {
+        self.0.into()
+    }
+
+    #[inline(always)]
+    fn sum(self) -> i64 {
+        self.0.into()
     }
 
     #[inline(always)]
     fn greatest(self, mask: Mask) -> i64 {
-        Self(i64::MIN).with(self, mask).0
+        Self::splat(W::MIN).with(self, mask).0.into()
     }
 
+    #[inline(always)]
+    fn add_into(self, sums: &mut Lanes, mask: Mask) {
+        sums.0[only(mask)] = sums.0[only(mask)].wrapping_add(self.0.into());
+    }
+
+    #[inline(always)]
+    fn add_at(self, table: &mut [i64], index: Single<i32>, _: Mask) {
+        let at = (index.0 as u32 as usize).min(table.len() - 1);
+        table[at] = table[at].wrapping_add(self.0.into());
+    }
+
+    #[inline(always)]
+    fn unpack(pack: Short<'_>, _: Mask) -> Self {
+        Self::splat(i64::from(pack.base) + i64::from(pack.offset(0)))
+    }
+
+    #[inline(always)]
+    fn compress(self, to: &mut [W], _: Mask) {
+        to.iter_mut().take(1).for_each(|first| *first = self.0);
+    }
+
+    #[inline(always)]
+    fn look_up(table: &[W], index: Single<i32>, _: Mask) -> Self {
+        Self(table.get(index.0 as u32 as usize).copied().unwrap_or_default())
+    }
+}
+
+impl Narrow for Single<i32> {
     #[inline(always)]
     fn map_words(self, map: impl Fn(u32) -> f32) -> Self {
-        Self(map(self.0 as u32) as i64)
-    }
-
-    #[inline(always)]
-    fn unpack(pack: Pack<'_>, _: Mask) -> Self {
-        Self(pack.get(0))
-    }
-
-    #[inline(always)]
-    fn expand(values: &[u32], _: Mask) -> Self {
-        Self(values[0].into())
-    }
-
-    #[inline(always)]
-    fn compress(self, to: &mut [i64], _: Mask) {
-        to[0] = self.0;
-    }
-
-    #[inline(always)]
-    fn look_up(self, table: &[i64], _: Mask) -> Self {
-        Self(table[(self.0 as usize).min(table.len() - 1)])
+        Self(map(self.0 as u32) as i32)
     }
 }
 
-/// Loops of a fixed length, for processors that have no vector of their own here.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Portable(pub(super) [i64; LANES]);
-
-impl Portable {
+impl<W: Word> Portable<W> {
     #[inline(always)]
-    fn each(mut of_lane: impl FnMut(usize) -> i64) -> Self {
-        let mut all = [0; LANES];
-        for (lane, value) in all.iter_mut().enumerate() {
-            *value = of_lane(lane);
-        }
-        Self(all)
-    }
-
-    #[inline(always)]
-    fn zip(self, other: Self, map: impl Fn(Single, Single) -> Single) -> Self {
-        Self::each(|lane| map(Single(self.0[lane]), Single(other.0[lane])).0)
-    }
-
-    #[inline(always)]
-    fn test(self, other: Self, holds: impl Fn(i64, i64) -> bool) -> Mask {
-        let bits = Self::each(|lane| i64::from(holds(self.0[lane], other.0[lane])) << lane);
-        bits.0.iter().fold(0, |mask, bit| mask | bit) as Mask
-    }
-
-    /// The `index`th value in the `index`th lane of the mask.
-    #[inline(always)]
-    fn spread(mask: Mask, value: impl Fn(usize) -> i64) -> Self {
-        if mask == Mask::MAX {
-            return Self::each(value);
-        }
-        let mut all = [0; LANES];
-        lanes_of(mask).enumerate().for_each(|(index, lane)| all[lane] = value(index));
-        Self(all)
+    fn test(self, other: Self, holds: impl Fn(W, W) -> bool) -> Mask {
+        let bit = |lane: usize| i64::from(holds(self.0.0[lane], other.0.0[lane])) << lane;
+        Lanes::<W>::of(bit).0.iter().fold(0, |mask, &bit| mask | bit.into() as Mask)
     }
 }
 
-operators!(Portable:
-    Add add(a, b: Self) { a.zip(b, |a, b| a + b) }
-    Sub sub(a, b: Self) { a.zip(b, |a, b| a - b) }
-    Mul mul(a, b: Self) { a.zip(b, |a, b| a * b) }
-    BitAnd bitand(a, b: Self) { a.zip(b, |a, b| a & b) }
-    BitXor bitxor(a, b: Self) { a.zip(b, |a, b| a ^ b) }
-    Shl shl(a, bits: u32) { a.zip(a, |a, _| a << bits) }
-    Shr shr(a, bits: u32) { a.zip(a, |a, _| a >> bits) }
-);
+impl<W: Word> Vector for Portable<W> {
+    type Word = W;
+    type Narrow = Portable<i32>;
 
-impl Vector for Portable {
     #[inline(always)]
     fn splat(value: i64) -> Self {
-        Self([value; LANES])
+        Self(Lanes::splat(value))
     }
 
     #[inline(always)]
-    fn load(from: &Lanes, _: Mask) -> Self {
-        Self(from.0)
+    fn load(from: &Lanes<W>, _: Mask) -> Self {
+        Self(*from)
     }
 
     #[inline(always)]
-    fn store(self, to: &mut Lanes, mask: Mask) {
-        to.0 = Self(to.0).with(self, mask).0;
-    }
-
-    #[inline(always)]
-    fn store_all(self, to: &mut Lanes, _: Mask) {
-        to.0 = self.0;
+    fn lanes(self) -> Lanes<W> {
+        self.0
     }
 
     #[inline(always)]
@@ -194,23 +231,23 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
-    fn get(self, lane: usize) -> i64 {
-        self.0[lane % LANES]
+    fn of_narrow(narrow: Portable<i32>) -> Self {
+        Self(narrow.0.map(|word| (word as u32).into()))
     }
 
     #[inline(always)]
-    fn mul_words(self, other: Self) -> Self {
-        self.zip(other, Single::mul_words)
+    fn to_narrow(self) -> Portable<i32> {
+        Portable(self.0.map(|word| word))
     }
 
     #[inline(always)]
     fn max(self, other: Self) -> Self {
-        self.zip(other, Single::max)
+        Self(Lanes::of(|lane| self.0.0[lane].max(other.0.0[lane]).into()))
     }
 
     #[inline(always)]
     fn min(self, other: Self) -> Self {
-        self.zip(other, Single::min)
+        Self(Lanes::of(|lane| self.0.0[lane].min(other.0.0[lane]).into()))
     }
 
     #[inline(always)]
@@ -225,62 +262,42 @@ impl Vector for Portable {
 
     #[inline(always)]
     fn with(self, other: Self, mask: Mask) -> Self {
-        let taken = Self::each(|lane| -i64::from(i64::from(mask) & (1 << lane) != 0));
+        let taken = Self(Lanes::of(|lane| -i64::from(i32::from(mask) & (1 << lane) != 0)));
         self ^ ((self ^ other) & taken)
     }
 
     #[inline(always)]
-    fn sum(self, mask: Mask) -> i64 {
-        Self::splat(0).with(self, mask).0.into_iter().fold(0, i64::wrapping_add)
-    }
-
-    #[inline(always)]
-    fn greatest(self, mask: Mask) -> i64 {
-        Self::splat(i64::MIN).with(self, mask).0.into_iter().fold(i64::MIN, Ord::max)
-    }
-
-    #[inline(always)]
-    fn map_words(self, map: impl Fn(u32) -> f32) -> Self {
-        let mapped: [f32; LANES] = from_fn(|lane| map(self.0[lane] as u32));
-        Self::each(|lane| mapped[lane] as i64)
-    }
-
-    #[inline(always)]
-    fn unpack(pack: Pack<'_>, mask: Mask) -> Self {
+    fn unpack(pack: Short<'_>, mask: Mask) -> Self {
+        let base = i64::from(pack.base);
         match pack.width {
-            0 => Self::splat(0).with(Self::splat(pack.base), mask),
-            _ => Self::spread(mask, |index| pack.get(index as u32)),
+            0 => Self::splat(base).only(mask),
+            _ => Self(spread(mask, |index| base + i64::from(pack.offset(index)))),
         }
-    }
-
-    #[inline(always)]
-    fn expand(values: &[u32], mask: Mask) -> Self {
-        let values = &values[..mask.count_ones() as usize];
-        Self::spread(mask, |index| values[index].into())
-    }
-
-    #[inline(always)]
-    fn compress(self, to: &mut [i64], mask: Mask) {
-        if mask == Mask::MAX {
-            return to[..LANES].copy_from_slice(&self.0);
-        }
-        to.iter_mut().zip(lanes_of(mask)).for_each(|(to, lane)| *to = self.0[lane]);
-    }
-
-    #[inline(always)]
-    fn look_up(self, table: &[i64], mask: Mask) -> Self {
-        Self::each(|lane| Single(self.0[lane]).look_up(table, mask).0)
     }
 }
 
-/// A value of up to this many bits lies within four bytes, wherever it begins.
-#[cfg(target_arch = "x86_64")]
-pub(super) const NARROW_BITS: u32 = 25;
+impl Narrow for Portable<i32> {
+    #[inline(always)]
+    fn map_words(self, map: impl Fn(u32) -> f32) -> Self {
+        Self(self.0.map(|word| (map(word as u32) as i32).into()))
+    }
+}
 
-/// For the packs that a processor's own vector cannot take.
-#[cfg(target_arch = "x86_64")]
-#[inline(never)]
-#[cold]
-pub(super) fn unpack_slowly(base: i64, width: u32, bits: &[u8], mask: Mask) -> Lanes {
-    Lanes(Portable::unpack(Pack { base, width, bits }, mask).0)
+/// The `index`th value in the `index`th lane of the mask, and zero in the others.
+#[inline(always)]
+pub(super) fn spread<W: Word>(mask: Mask, value: impl Fn(u32) -> i64) -> Lanes<W> {
+    if mask == Mask::MAX {
+        return Lanes::of(|lane| value(lane as u32));
+    }
+    let mut all = Lanes::splat(0);
+    lanes_of(mask).zip(0..).for_each(|(lane, index)| all.0[lane] = W::cut(value(index)));
+    all
+}
+
+#[inline(always)]
+pub(super) fn compress<W: Word>(lanes: &Lanes<W>, to: &mut [W], mask: Mask) {
+    match to.first_chunk_mut() {
+        Some(all) if mask == Mask::MAX => *all = lanes.0,
+        _ => to.iter_mut().zip(lanes_of(mask)).for_each(|(to, lane)| *to = lanes.0[lane]),
+    }
 }

@@ -186,7 +186,7 @@ impl Channels {
         {
             self.parked.pop();
             let slot = &mut self.outlooks[place as usize].parked[track as usize];
-            *slot = slot.filter(|&slot| !graph.0[place as usize].run.state.slots.is_filled(slot));
+            *slot = slot.filter(|&slot| !graph.0[place as usize].run.memory.is_filled(slot));
             if slot.is_some() {
                 self.begin_pass(time_ns);
                 let ns = self.bound(graph, Node::Track(place, track)).max(known_ns);
@@ -215,7 +215,7 @@ impl Channels {
                     continue;
                 }
                 let mut promises = Vec::new();
-                debts.retain(|debt| !tile.run.state.slots.is_filled(debt.slot));
+                debts.retain(|debt| !tile.run.memory.is_filled(debt.slot));
                 for debt in debts {
                     let ns = self.bound(graph, Node::Slot(place as u32, debt.slot));
                     if ns > debt.promised_ns {
@@ -264,9 +264,9 @@ impl Channels {
     #[inline]
     fn known(&mut self, (tiles, _): Graph<'_>, node: Node, stack: &mut Vec<Node>) -> i64 {
         if let Node::Slot(place, slot) = node
-            && tiles[place as usize].run.state.slots.is_filled(slot)
+            && tiles[place as usize].run.memory.is_filled(slot)
         {
-            return tiles[place as usize].run.state.slots.times[slot as usize];
+            return tiles[place as usize].run.memory.get(slot).time.0;
         }
         let bound = *self.memo(node);
         if bound.pass != self.pass && bound.ns <= self.horizon_ns {

@@ -34,7 +34,7 @@ impl Lookahead {
                         (Code::Post, _) => all.posts.push((track as u32, work_ns[track])),
                         (Code::Work, Some(pack)) => work_ns[track] += tile.least_ns(pack.get(at)),
                         (Code::Edge, Some(pack)) => {
-                            let link = wiring.edge_link[all.cost_ns.len()] as usize;
+                            let link = tile.all_edges.links[all.cost_ns.len()] as usize;
                             all.cost_ns.push(tile.least_ns(prices.link_ns[link] - pack.get(at)));
                         }
                         _ => {}

@@ -139,7 +139,7 @@ impl Timestamps {
         let (tile, mut rows) = (&mut self.tiles[place as usize], 0);
         let stop = loop {
             if !std::mem::take(&mut released)
-                && let Some(stop) = tile.stop(track, &mut context.ledger, self.queue.is_some())
+                && let Some(stop) = tile.stop(track, self.queue.is_some())
             {
                 break stop;
             }
@@ -184,7 +184,7 @@ impl Timestamps {
                 Listener::Join(Some(slot)) => self.filled.push((place, slot)),
                 Listener::Join(None) => {}
                 Listener::Outlet(to, at) => {
-                    let value = self.tiles[place as usize].run.state.slots.get(slot);
+                    let value = self.tiles[place as usize].run.memory.get(slot);
                     match (context.shard(place as usize), context.place(to)) {
                         (from, Some(to)) => self.deliver((from, to), at, value)?,
                         (from, None) => {
@@ -205,8 +205,8 @@ impl Timestamps {
     ) -> Result<(), SimError> {
         let tile = &mut self.tiles[place];
         let slot = tile.inlets.find(from)?.1.nth(at as usize);
-        let slot = slot.filter(|&slot| !tile.run.state.slots.is_filled(slot)).ok_or(STRAY)?;
-        tile.run.state.slots.set(slot, value);
+        let slot = slot.filter(|&slot| !tile.run.memory.is_filled(slot)).ok_or(STRAY)?;
+        tile.run.memory.set(slot, value);
         self.filled.push((place as u32, slot));
         self.unfinished -= 1;
         Ok(())
@@ -252,7 +252,7 @@ impl Timestamps {
             if let Some(detail) = tile.take_detail(setting)? {
                 context.detail[place] = detail;
             }
-            context.spares.keep(tile.run);
+            context.spares.keep(tile.run.memory);
         }
         std::mem::take(&mut self.nics).keep(&mut ends);
         (self.ends, self.channels) = (Some(ends), None);

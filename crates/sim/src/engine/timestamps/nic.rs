@@ -5,19 +5,21 @@
 //! those recorded before it, wherever windows end.
 
 use ripplecast_tile::{Inputs, Program};
+use ripplecast_trace::Nanos;
 use rustc_hash::FxHashMap;
 
 use super::tile::Tracked;
 use crate::engine::SimError;
 use crate::engine::accounts::Ledger;
 use crate::engine::difference::recorded_tile;
-use crate::engine::slots::UNFILLED;
+use crate::engine::memory::Spares;
 use crate::engine::state::{Calendar, ShardState};
-use crate::engine::tile_run::{Events, Setting, Spares};
+use crate::engine::tile_run::{Events, Setting};
 use crate::model::Rules;
 
 /// A NIC remembers this many busy stretches. A send from before them all finds it free.
 const MAX_BOOKINGS: usize = 1024;
+const UNKNOWN: i64 = i64::MIN;
 const NO_SEND: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug)]
@@ -112,8 +114,8 @@ impl Nics {
             recorded.step(setting, ledger);
             stages.push((recorded.cursor.post, level));
         }
-        let (tile, times) = (&detail.tile, &recorded.run.state.slots.times);
-        let time_ns = |slot: u32| times[detail.program_slot(slot) as usize];
+        let tile = &detail.tile;
+        let time_ns = |slot: u32| recorded.run.memory.get(detail.program_slot(slot)).time.0;
         let (mut slot, mut edges, mut lengths) =
             (tile.carried, tile.edge_slot.iter(), events.pricing.nic_ns.iter());
         for ((_, entries), (rank, &nic)) in tile.track_spans().zip(ranks.iter().zip(&nics)) {
@@ -134,7 +136,7 @@ impl Nics {
                         place,
                         slot: own,
                         length_ns,
-                        start_ns: UNFILLED,
+                        start_ns: UNKNOWN,
                     });
                 }
                 slot += u32::from(action.posts);
@@ -169,7 +171,8 @@ impl Nics {
         else {
             return false;
         };
-        send.start_ns = std::mem::replace(&mut tile.run.state.slots.times[slot as usize], UNFILLED);
+        send.start_ns = tile.run.memory.get(slot).time.0;
+        tile.run.memory.empty(slot..slot + 1);
         self.changed.push(send.nic);
         true
     }
@@ -178,10 +181,10 @@ impl Nics {
     pub fn serve(&mut self, tiles: &mut [Tracked], filled: &mut Vec<(u32, u32)>) {
         while let Some(index) = self.changed.pop() {
             let nic = &mut self.nics[index as usize];
-            let is_due = |send: &&Send| send.nic == index && send.start_ns != UNFILLED;
+            let is_due = |send: &&Send| send.nic == index && send.start_ns != UNKNOWN;
             while let Some(send) = self.sends.get(nic.next as usize).filter(is_due) {
-                let slots = &mut tiles[send.place as usize].run.state.slots;
-                slots.times[send.slot as usize] = nic.book(send.start_ns, send.length_ns);
+                let time = Nanos(nic.book(send.start_ns, send.length_ns));
+                tiles[send.place as usize].run.memory.set_time(send.slot, time);
                 filled.push((send.place, send.slot));
                 nic.next += 1;
             }
@@ -193,7 +196,7 @@ impl Nics {
     pub fn blocker(&self, tile: &Tracked, slot: u32) -> Option<(Option<i64>, (u32, u32))> {
         let send = self.send_of(tile, slot)?;
         let next = &self.sends[self.nics[send.nic as usize].next as usize];
-        Some((Some(send.start_ns).filter(|&ns| ns != UNFILLED), (next.place, next.slot)))
+        Some((Some(send.start_ns).filter(|&ns| ns != UNKNOWN), (next.place, next.slot)))
     }
 
     /// Hands each NIC's bookings on to the next window, without those that no rank can still meet.

@@ -6,7 +6,9 @@
 
 use std::iter::repeat_n;
 use std::ops::Range;
+use std::sync::Arc;
 
+use ripplecast_tile::edges;
 use ripplecast_tile::program::{Code, LANES, Mask};
 use ripplecast_tile::{ShardId, Wiring};
 
@@ -15,12 +17,12 @@ use crate::detail::expand;
 use crate::effects::{ONE, scale};
 use crate::engine::SimError;
 use crate::engine::accounts::Ledger;
-use crate::engine::kernel::{Execute, ExecuteLane, ready_ns};
-use crate::engine::slots::{InletSlots, UNFILLED};
+use crate::engine::kernel::{Execute, ready_ns};
+use crate::engine::slots::InletSlots;
 use crate::engine::state::ShardState;
-use crate::engine::tile_run::{Cursor, Events, Setting, TileRun};
+use crate::engine::tape::Cursor;
+use crate::engine::tile_run::{Events, Setting, TileRun};
 use crate::scenario::changes::Change;
-use crate::vector::{Portable, Single};
 
 const NONE: u32 = u32::MAX;
 
@@ -71,6 +73,7 @@ pub(super) struct Track {
 
 pub(super) struct Tracked {
     pub run: TileRun,
+    pub all_edges: Arc<edges::Edges>,
     pub rows: Vec<Row>,
     pub tracks: Vec<Track>,
     pub inlets: InletSlots,
@@ -105,7 +108,7 @@ fn rows_of(
     run: &mut TileRun,
 ) -> Result<(Vec<Row>, Vec<Range<u32>>), SimError> {
     let (wiring, mut cursor) = (run.program.wiring.clone(), run.start);
-    let (mut rows, mut joins) = (Vec::new(), Vec::new());
+    let (mut rows, mut joins, mut edge) = (Vec::new(), Vec::new(), 0);
     for unit in wiring.instructions.chunk_by(|_, it| !matches!(it.code, Code::Row | Code::Join)) {
         let (from, until) = (cursor, cursor.instruction + unit.len() as u32);
         run.skip(setting.rules, &mut cursor, until, false);
@@ -117,7 +120,8 @@ fn rows_of(
             .iter()
             .take_while(|it| matches!(it.code, Code::Wait | Code::Cut | Code::Edge));
         let (count, bundle, mask) = (wait.count() as u32, unit[0].operand, unit[0].mask);
-        let edges = Edges { instruction: from.instruction + 1 + count, edge: cursor.edge };
+        edge += unit.iter().map(edges::count_of).sum::<usize>() as u32;
+        let edges = Edges { instruction: from.instruction + 1 + count, edge };
         rows.push(Row { cursor: from, until, bundle, mask, waits: count > 0, edges, next: NONE });
     }
     run.check_end(&cursor)?;
@@ -135,9 +139,10 @@ fn least_factor(Setting { rules, shard, .. }: Setting<'_>) -> i64 {
 
 impl Tracked {
     pub fn new(setting: Setting<'_>, mut run: TileRun) -> Result<Self, SimError> {
+        let all_edges = run.program.wiring.edges()?.clone();
         let (mut rows, joins) = rows_of(setting, &mut run)?;
         let wiring = run.program.wiring.clone();
-        run.state.slots.times[wiring.carried as usize..wiring.slots() as usize].fill(UNFILLED);
+        run.memory.empty(wiring.carried..wiring.slots());
         let mut firsts = vec![NONE; wiring.bundles()];
         for (index, row) in rows.iter_mut().enumerate().rev() {
             row.next = std::mem::replace(&mut firsts[row.bundle as usize], index as u32);
@@ -158,6 +163,7 @@ impl Tracked {
             inlets: InletSlots::new(&run.program.inlets, wiring.first_inlet_slot()),
             least_factor: if run.state.prices.scales { least_factor(setting) } else { ONE },
             run,
+            all_edges,
             rows,
             tracks: vec![Track::default(); wiring.tracks as usize],
             sends: Vec::new(),
@@ -179,7 +185,7 @@ impl Tracked {
     pub fn take_detail(&mut self, setting: Setting<'_>) -> Result<Option<ShardDetail>, SimError> {
         let Some((events, began)) = self.detail.take() else { return Ok(None) };
         let slots = (0..self.wiring().slots())
-            .map(|slot| self.run.state.slots.get(events.detail.program_slot(slot)));
+            .map(|slot| self.run.memory.get(events.detail.program_slot(slot)));
         let slots = slots.collect();
         expand(setting, events, began, (slots, self.run.state.ready_log.take())).map(Some)
     }
@@ -191,7 +197,7 @@ impl Tracked {
     /// The least that the scenario can make of a time in the program, or of a sum of them.
     #[inline(always)]
     pub fn least_ns(&self, ns: i64) -> i64 {
-        scale(Single(ns.max(0)), self.least_factor, Single(0)).0.0
+        scale(ns.max(0), self.least_factor, 0).0
     }
 
     /// Puts a track before its first row, from this one of its bundle on.
@@ -224,9 +230,9 @@ impl Tracked {
             let edge = (edges.edge + place) as usize;
             let may_be_left_out = prices.leaves_edges_out && last.code == Code::Edge;
             if last.mask & lane_of(track) != 0
-                && !(may_be_left_out && prices.link_ns[wiring.edge_link[edge] as usize] < 0)
+                && !(may_be_left_out && prices.link_ns[self.all_edges.links[edge] as usize] < 0)
             {
-                return Some((wiring.edge_slot[edge], edge));
+                return Some((self.all_edges.slots[edge], edge));
             }
         }
     }
@@ -240,12 +246,12 @@ impl Tracked {
 
     /// Why the track's next row cannot run now, if it cannot. If it is parked, it listens.
     #[inline(always)]
-    pub fn stop(&mut self, track: u32, ledger: &mut Ledger, is_ordered: bool) -> Option<Stop> {
+    pub fn stop(&mut self, track: u32, is_ordered: bool) -> Option<Stop> {
         let Track { row, mut unknown } = self.tracks[track as usize];
         let Some(row) = self.rows.get(row as usize) else { return Some(Stop::Done) };
         // The last edge is likely to be the last one filled.
         while let Some((slot, _)) = self.pop_edge(track, &mut unknown) {
-            if !self.run.state.slots.is_filled(slot) {
+            if !self.run.memory.is_filled(slot) {
                 self.tracks[track as usize].unknown = unknown;
                 self.next[track as usize] =
                     std::mem::replace(&mut self.heads[slot as usize], track);
@@ -256,7 +262,7 @@ impl Tracked {
             return None;
         }
         let own = (&row.cursor, row.until, lane_of(track));
-        let [time_ns, work_ns] = ready_ns(&self.run, own, &mut ledger.by_kind);
+        let [time_ns, work_ns] = ready_ns(&mut self.run, own);
         Some(Stop::Ends(time_ns, self.least_ns(work_ns)))
     }
 
@@ -271,8 +277,8 @@ impl Tracked {
         let Row { mut cursor, until, edges, next, .. } =
             self.rows[self.tracks[track as usize].row as usize];
         let mut post = cursor.post;
-        let row = Execute { run: &mut self.run, rules, ledger, cursor: &mut cursor, until };
-        model.instructions.run(ExecuteLane(row, lane_of(track)));
+        let (run, cursor, lane) = (&mut self.run, &mut cursor, lane_of(track));
+        model.instructions.run(Execute::<true> { run, rules, ledger, cursor, until, lane });
         for at in edges.instruction..until {
             let own = self.wiring().instructions[at as usize];
             if own.code == Code::Post {
@@ -308,7 +314,7 @@ impl Tracked {
         Some(Listener::Join((*missing == 0).then(|| {
             let inputs =
                 &self.run.program.wiring.join_slot[inputs.start as usize..inputs.end as usize];
-            self.run.state.slots.join::<Portable>(slot, inputs);
+            self.run.memory.join(slot, inputs);
             slot
         })))
     }

@@ -1,0 +1,94 @@
+//! What a variant makes of the times in one tile's program.
+
+use ripplecast_tile::program::{Class, LANES, Mask, lanes_of};
+use ripplecast_tile::{Phase, Wiring, WorkKind};
+
+use super::memory::Bundle;
+use super::slots::Origins;
+use super::tile_run::Setting;
+use crate::Costs;
+use crate::effects::{Effect, Effects};
+use crate::model::Rules;
+use crate::priced::{LEFT_OUT, link_price};
+use crate::vector::{Narrow, Word};
+
+#[derive(Debug)]
+pub(super) struct Prices {
+    /// For each link, its dearest cost before any slow-down.
+    pub link_ns: Vec<i64>,
+    pub effects: Effects,
+    /// Whether the times have yet to be scaled.
+    pub scales: bool,
+    /// Whether a negative `link_ns` means that its edges are left out.
+    pub leaves_edges_out: bool,
+    /// How many of the classes are compute.
+    pub computes: u32,
+}
+
+impl Prices {
+    /// Takes the program's cost of each link. If it `is_priced`, its times are those of the variant
+    /// already, and otherwise they are as recorded.
+    pub fn new(
+        setting: Setting<'_>,
+        wiring: &Wiring,
+        mut link_ns: Vec<i64>,
+        is_priced: bool,
+    ) -> Self {
+        let Setting { model, rules, shard, .. } = setting;
+        let (changed, recorded) = (&rules.network, &model.plan().network);
+        let links = wiring.links.iter().zip(&mut link_ns);
+        if is_priced {
+            links.for_each(|(link, ns)| {
+                *ns = link_price(model, rules, link).map_or(LEFT_OUT, |_| *ns)
+            });
+        } else if changed != recorded {
+            links.for_each(|(link, ns)| *ns = ns.wrapping_add(changed.change_ns(recorded, link)));
+        }
+        // A table of one vector is the fastest to look up.
+        link_ns.resize(link_ns.len() + 2 * LANES, 0);
+        let effects = Effects::new(rules, shard, &wiring.classes);
+        Self {
+            link_ns,
+            scales: effects.scales && !is_priced,
+            effects,
+            leaves_edges_out: is_priced && model.costs() == Costs::Model,
+            computes: wiring.classes.partition_point(|class| class.kind == WorkKind::Compute)
+                as u32,
+        }
+    }
+
+    /// The most that the variant can make of a length in the program.
+    pub fn most_ns(&self, ns: i64) -> i64 {
+        ns.saturating_abs().saturating_mul(if self.scales { self.effects.most } else { 1 })
+    }
+
+    /// For some lanes that have just entered a phase.
+    pub fn choose_profiles<W: Word>(
+        &mut self,
+        (rules, classes, naming): (&Rules, &[Class], Origins),
+        bundle: &mut Bundle<W>,
+        mask: Mask,
+    ) {
+        for lane in lanes_of(mask) {
+            let (rank, phase) =
+                (naming.split(bundle.origin.get(lane)).0, Phase(bundle.phase.0[lane] as u32));
+            bundle.profile.0[lane] = self.effects.profile(rules, rank, phase, classes) as i32;
+        }
+    }
+
+    /// The effect on a class for the first of some lanes, after all of them that share it.
+    #[inline(always)]
+    pub fn effect<N: Narrow, W>(
+        &self,
+        bundle: &Bundle<W>,
+        class: u32,
+        mask: Mask,
+    ) -> (Mask, &Effect) {
+        if !self.effects.varies {
+            return (mask, self.effects.of(0, class));
+        }
+        let first = bundle.profile.get(mask.trailing_zeros() as usize);
+        let same = N::load(&bundle.profile, mask).equal(N::splat(first), mask);
+        (same, self.effects.of(first as usize, class))
+    }
+}

@@ -1,0 +1,123 @@
+//! Reads a program from a cursor on: its instructions, and with each its times, edges or posts.
+
+use ripplecast_tile::Program;
+use ripplecast_tile::edges::EdgeReader;
+use ripplecast_tile::packed::{Pack, Short};
+use ripplecast_tile::program::{Code, Instruction, Mask};
+
+use crate::vector::{Vector, unpack};
+
+/// A place between two instructions of a program: how much of each list is done, or the next slot
+/// to fill.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Cursor {
+    pub instruction: u32,
+    pub times: u32,
+    pub edges: u32,
+    /// As in the [`EdgeReader`].
+    pub lowest: u32,
+    pub input: u32,
+    pub post: u32,
+    pub join: u32,
+}
+
+/// A [`Cursor`] as what is left of each list. If `PART`, it shows only what one lane does.
+#[derive(Clone, Copy)]
+pub(super) struct Tape<'a, const PART: bool> {
+    pub instructions: &'a [Instruction],
+    pub times: &'a [u8],
+    pub edges: EdgeReader<'a>,
+    post: u32,
+    /// That lane, and all the lanes of the last instruction.
+    lane: Mask,
+    lanes: Mask,
+}
+
+impl<'a, const PART: bool> Tape<'a, PART> {
+    #[inline(always)]
+    pub fn new(program: &'a Program, at: &Cursor, until: u32, lane: Mask) -> Self {
+        let stream = &program.wiring.edge_stream[at.edges as usize..];
+        Self {
+            instructions: &program.wiring.instructions[at.instruction as usize..until as usize],
+            times: &program.times[at.times as usize..],
+            edges: EdgeReader { stream, lowest: at.lowest },
+            post: at.post,
+            lane,
+            lanes: 0,
+        }
+    }
+
+    #[inline(always)]
+    pub fn save(self, program: &Program, at: &mut Cursor, until: u32) {
+        at.instruction = until - self.instructions.len() as u32;
+        at.times = (program.times.len() - self.times.len()) as u32;
+        at.edges = (program.wiring.edge_stream.len() - self.edges.stream.len()) as u32;
+        (at.lowest, at.post) = (self.edges.lowest, self.post);
+    }
+
+    /// Passes all of an instruction that has been taken, and gives its times.
+    #[inline(always)]
+    pub fn skip(&mut self, instruction: Instruction) -> Option<Pack<'a>> {
+        let count = instruction.mask.count_ones();
+        self.edges.skip(instruction);
+        self.post += if instruction.code == Code::Post { count } else { 0 };
+        instruction.code.has_pack().then(|| Pack::take(&mut self.times, count))
+    }
+
+    #[inline(always)]
+    pub fn next_if(&mut self, wanted: impl Fn(Code) -> bool) -> Option<Instruction> {
+        while PART
+            && let Some((&other, rest)) = self.instructions.split_first()
+            && other.mask & self.lane == 0
+        {
+            self.skip(other);
+            self.instructions = rest;
+        }
+        let (&next, rest) =
+            self.instructions.split_first().filter(|(next, _)| wanted(next.code))?;
+        self.instructions = rest;
+        if PART {
+            self.lanes = next.mask;
+            return Some(Instruction { mask: self.lane, ..next });
+        }
+        Some(next)
+    }
+
+    /// How many of the last instruction's lanes come before the one that it shows.
+    #[inline(always)]
+    fn place(&self) -> u32 {
+        (self.lanes & (self.lane - 1)).count_ones()
+    }
+
+    #[inline(always)]
+    pub fn times<V: Vector>(&mut self, mask: Mask) -> V {
+        if PART {
+            let pack = Pack::take(&mut self.times, self.lanes.count_ones());
+            return V::splat(pack.get(self.place()));
+        }
+        unpack(&mut self.times, mask)
+    }
+
+    /// The first of the slots that a post fills.
+    #[inline(always)]
+    pub fn posts(&mut self, mask: Mask) -> u32 {
+        let first = self.post + if PART { self.place() } else { 0 };
+        self.post += if PART { self.lanes } else { mask }.count_ones();
+        first
+    }
+
+    /// An edge's slots and whether they are all in a row, and its links.
+    #[inline(always)]
+    pub fn edges(&mut self, mask: Mask) -> ((Short<'a>, bool), Short<'a>) {
+        if !PART {
+            return (self.edges.slots(mask), self.edges.links(mask));
+        }
+        let (slots, in_a_row) = self.edges.slots(self.lanes);
+        let (links, place) = (self.edges.links(self.lanes), self.place());
+        let only = |pack: Short<'a>, more: u32| Short {
+            base: pack.base.wrapping_add(pack.offset(place)).wrapping_add(more),
+            ..Short::ZEROS
+        };
+        ((only(slots, place * u32::from(in_a_row)), false), only(links, 0))
+    }
+}
