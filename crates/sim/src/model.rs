@@ -82,15 +82,16 @@ impl Rules {
         else {
             unreachable!("sources of noise come first")
         };
-        let (mut owners, mut noisy) = (Lanes::splat(0), 0 as Mask);
-        for (lane, (owner, &rank)) in owners.0.iter_mut().zip(ranks).enumerate().take(LANES) {
-            noisy |= Mask::from(selection.has_rank(rank)) << lane;
-            *owner = match sharing {
-                Sharing::Rank => rank.0 as i32,
-                Sharing::Node => plan.node_of(rank).id.0 as i32,
-                Sharing::All => 0,
-            };
-        }
+        let has = |all: Mask, &rank| all << 1 | Mask::from(selection.has_rank(rank));
+        let noisy = match selection.limits() {
+            [false, ..] => Mask::MAX >> LANES.saturating_sub(ranks.len()),
+            _ => ranks.iter().take(LANES).rfold(0, has),
+        };
+        let owners = match sharing {
+            Sharing::Rank => Lanes::of_first(ranks, |rank| rank.0.into()),
+            Sharing::Node => Lanes::of_first(ranks, |&rank| plan.node_of(rank).id.0.into()),
+            Sharing::All => Lanes::splat(0),
+        };
         ((mix(N::load(&owners, 1) + N::splat(key)) ^ N::splat(key >> 32)).lanes(), noisy)
     }
 }

@@ -4,6 +4,7 @@
 //! where some ranks are in them, so no checkpoint holds it. Draws use integers, and floats that are
 //! only added and multiplied, which gives the same bits on every processor.
 
+use std::hint::cold_path;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,20 +24,21 @@ const CELL_DETOURS: i64 = 64;
 /// From one draw's counter to the next.
 const STRIDE: i64 = 0x9e37_79b1;
 
-/// An exponential variate with a mean of 1, from a counter.
+const EXPONENTIAL_UNIT: f32 = std::f32::consts::LN_2 / (1 << 23) as f32;
+
+/// An exponential variate with a mean of 1 / [`EXPONENTIAL_UNIT`], from a counter.
 #[inline(always)]
 fn exponential(counter: u32) -> f32 {
-    /// ln(1 + x) / x between 0 and 1, highest power first.
-    const LOG: [f32; 6] = [-0.023_690, 0.100_288, -0.208_671, 0.324_413, -0.499_188, 0.999_982];
+    const WHOLE: f32 = (1 << 23) as f32;
+    /// (log2(1 + x) - x) / (x (1 - x)) between 0 and 1, lowest power first. Each is for x times 2^23.
+    const BEND: [f32; 3] =
+        [0.438_07 / WHOLE, -0.236_69 / WHOLE / WHOLE, 0.080_31 / WHOLE / WHOLE / WHOLE];
     let word = (counter ^ (counter >> 16)).wrapping_mul(0x21f0_aaad);
     let word = (word ^ (word >> 15)).wrapping_mul(0x735a_2d97);
-    // A uniform variate, times 2^31.
-    let bits = ((word >> 1 | 1) as i32 as f32).to_bits();
-    let x = f32::from_bits(bits & 0x007f_ffff | 0x3f80_0000) - 1.;
-    let square = x * x;
-    let [a, b, c] = [LOG[0] * x + LOG[1], LOG[2] * x + LOG[3], LOG[4] * x + LOG[5]];
-    let log = (a * square + b) * (square * x) + c * x;
-    (((127 + 31) - (bits >> 23) as i32) as f32 * std::f32::consts::LN_2 - log).abs()
+    // A uniform variate, times 2^31. Its bits are nearly its logarithm.
+    let bits = ((word >> 1) as i32 as f32).to_bits() as i32;
+    let x = (bits & 0x007f_ffff) as f32;
+    (((127 + 31) << 23) - bits) as f32 - x * (WHOLE - x) * ((BEND[2] * x + BEND[1]) * x + BEND[0])
 }
 
 /// Who has the same detours at the same times.
@@ -133,6 +135,22 @@ impl<W: Word> Detours<W> {
         Self { start_ns, place: Lanes::splat(0), key }
     }
 
+    /// Takes those that start before `until_ns` out of some work.
+    #[inline(always)]
+    fn take<V: Vector<Word = W>>(
+        &mut self,
+        (pattern, zero_ns): (&Pattern, i64),
+        work: &mut [V; 2],
+        until_ns: V,
+        mask: Mask,
+    ) {
+        let (start_ns, place) = (V::load(&self.start_ns, mask), V::Narrow::load(&self.place, mask));
+        let mut cursor = Cursor { key: &self.key, start_ns, place, zero_ns };
+        cursor.take(pattern, work, until_ns, mask);
+        cursor.start_ns.store_all(&mut self.start_ns, mask);
+        cursor.place.store_all(&mut self.place, mask);
+    }
+
     pub fn forget_places(&mut self) {
         self.start_ns = self.start_ns.map(|ns| if ns == Self::NEVER { ns } else { Self::LOST });
     }
@@ -163,7 +181,7 @@ struct Cursor<'a, V: Vector> {
 /// Random noise, for lanes with a zero of their own.
 #[derive(Clone, Copy)]
 struct Cells {
-    mean_gap_ns: f32,
+    unit_ns: f32,
     bits: u32,
     /// A cell that starts before any time in the lanes, and how far before their zero that is.
     first: i64,
@@ -174,7 +192,12 @@ impl Cells {
     #[inline(always)]
     fn new(mean_gap_ns: i64, bits: u32, zero_ns: i64) -> Self {
         let first = (zero_ns - LATEST_NS) >> bits;
-        Self { mean_gap_ns: mean_gap_ns as f32, bits, first, before_ns: zero_ns - (first << bits) }
+        Self {
+            unit_ns: mean_gap_ns as f32 * EXPONENTIAL_UNIT,
+            bits,
+            first,
+            before_ns: zero_ns - (first << bits),
+        }
     }
 
     #[inline(always)]
@@ -186,14 +209,14 @@ impl Cells {
     /// It is at least 1, and no longer than any cell need be.
     #[inline(always)]
     fn gap_ns<V: Vector>(self, counter: V::Narrow) -> V {
-        V::splat(1)
-            + V::of_narrow(counter.map_words(
-                #[inline(always)]
-                |counter| {
-                    let gap_ns = exponential(counter) * self.mean_gap_ns;
-                    if gap_ns < WORK_NS as f32 { gap_ns } else { WORK_NS as f32 }
-                },
-            ))
+        V::of_narrow(counter.map_words(
+            #[inline(always)]
+            |counter| {
+                let gap_ns = exponential(counter) * self.unit_ns;
+                let gap_ns = if gap_ns > 1. { gap_ns } else { 1. };
+                if gap_ns < WORK_NS as f32 { gap_ns } else { WORK_NS as f32 }
+            },
+        ))
     }
 }
 
@@ -207,24 +230,28 @@ fn interrupt<V: Vector>([now_ns, end_ns]: &mut [V; 2], [start_ns, length_ns]: [V
 }
 
 impl<V: Vector> Cursor<'_, V> {
-    /// Takes the detours that start before `until_ns` out of some work.
     #[inline(always)]
     fn take(&mut self, pattern: &Pattern, work: &mut [V; 2], until_ns: V, mask: Mask) {
         let until_ns = V::splat(V::Word::MIN).with(until_ns, mask);
         match pattern {
             &Pattern::Random { detour_ns, mean_gap_ns, cell_bits } => {
                 let cells = Cells::new(mean_gap_ns, cell_bits, self.zero_ns);
-                let begin_ns = V::splat((-self.zero_ns).max(V::Word::MIN));
-                let first_ns = cells.start_ns((work[0] - V::splat(detour_ns)).max(begin_ns));
-                self.start_ns = self.start_ns.with(self.start_ns.max(first_ns), mask);
-                while let due @ 1.. = self.start_ns.less(work[1].min(until_ns), mask) {
-                    let end_ns = self.enter_cell(cells, due);
-                    self.take_random(
-                        (cells, detour_ns),
-                        work,
-                        [until_ns.min(end_ns), end_ns],
-                        mask,
-                    );
+                let size_ns = V::splat(1 << cell_bits);
+                let mut end_ns = cells.start_ns(self.start_ns - V::splat(1)) + size_ns;
+                if self.start_ns.is_ever_less((work[0] - size_ns).min(until_ns)) {
+                    cold_path();
+                    let begin_ns = V::splat((-self.zero_ns).max(V::Word::MIN));
+                    let first_ns = cells.start_ns((work[0] - V::splat(detour_ns)).max(begin_ns));
+                    self.start_ns = self.start_ns.with(self.start_ns.max(first_ns), mask);
+                    end_ns = self.enter_cell(cells, self.start_ns.less(until_ns, mask));
+                }
+                loop {
+                    self.take_random((cells, detour_ns), work, [until_ns.min(end_ns), end_ns]);
+                    if !self.start_ns.is_ever_less(work[1].min(until_ns)) {
+                        break;
+                    }
+                    end_ns =
+                        self.enter_cell(cells, self.start_ns.less(work[1].min(until_ns), mask));
                 }
             }
             Pattern::Cycle(cycle) => {
@@ -262,15 +289,14 @@ impl<V: Vector> Cursor<'_, V> {
         (cells, detour_ns): (Cells, i64),
         work: &mut [V; 2],
         [until_ns, end_ns]: [V; 2],
-        mask: Mask,
     ) {
         // A lane that has stopped never goes on, so draws need not wait to learn which have.
         let mut counter = self.place;
-        while self.start_ns.less(work[1].min(until_ns), mask) != 0 {
+        while self.start_ns.is_ever_less(work[1].min(until_ns)) {
             counter = counter + V::Narrow::splat(STRIDE);
             let (start_ns, until_ns) = (self.start_ns, work[1].min(until_ns));
             interrupt(work, [start_ns, V::splat(detour_ns)], until_ns);
-            let next_ns = start_ns + cells.gap_ns::<V>(counter).min(end_ns - start_ns);
+            let next_ns = (start_ns + cells.gap_ns::<V>(counter)).min(end_ns);
             self.start_ns = start_ns.with_where_less(next_ns, start_ns, until_ns);
             self.place = start_ns.choose_where_less(until_ns, [self.place, counter]);
         }
@@ -332,6 +358,24 @@ pub(crate) fn finish<V: Vector>(
     mut work: [V; 2],
     mask: Mask,
 ) -> V {
+    if let ([pattern], [only], 1) = (patterns, &mut *sources, active & 1) {
+        only.take((pattern, zero_ns), &mut work, V::splat(latest_ns::<V::Word>()), mask);
+        return work[1];
+    }
+    V::apart(
+        #[inline(always)]
+        move || finish_in_turns((patterns, sources, zero_ns), active, work, mask),
+    )
+}
+
+/// The same for any number of sources.
+#[inline(always)]
+fn finish_in_turns<V: Vector>(
+    (patterns, sources, zero_ns): (&[Pattern], &mut [Detours<V::Word>], i64),
+    active: u32,
+    mut work: [V; 2],
+    mask: Mask,
+) -> V {
     let (count, mut source) = (sources.len(), 0);
     // Each source in turn takes its detours that no other's comes before, until none has any.
     let mut idle_turns = 0;
@@ -344,14 +388,10 @@ pub(crate) fn finish<V: Vector>(
                     until_ns = until_ns.min(V::load(&detours.start_ns, mask) + V::splat(1));
                 }
             }
-            let Detours { start_ns, place, key } = &mut sources[source];
-            let before_ns = V::load(start_ns, mask);
-            let mut cursor =
-                Cursor { key, start_ns: before_ns, place: V::Narrow::load(place, mask), zero_ns };
-            cursor.take(&patterns[source], &mut work, until_ns, mask);
-            cursor.start_ns.store_all(start_ns, mask);
-            cursor.place.store_all(place, mask);
-            if count > 1 && cursor.start_ns.equal(before_ns, mask) != mask {
+            let own = &mut sources[source];
+            let before_ns = V::load(&own.start_ns, mask);
+            own.take((&patterns[source], zero_ns), &mut work, until_ns, mask);
+            if V::load(&own.start_ns, mask).equal(before_ns, mask) != mask {
                 idle_turns = 1;
             }
         }
@@ -390,7 +430,7 @@ mod tests {
     #[test]
     fn draws_are_exponential() {
         let mut draws: Vec<f32> =
-            (0..1_000_000).map(|at| exponential((at * STRIDE) as u32)).collect();
+            (0..1_000_000).map(|at| exponential((at * STRIDE) as u32) * EXPONENTIAL_UNIT).collect();
         let pairs = draws.windows(2).map(|pair| f64::from((pair[0] - 1.) * (pair[1] - 1.)));
         assert!(pairs.sum::<f64>().abs() < 4e3, "neighbours are correlated");
         draws.sort_unstable_by(f32::total_cmp);

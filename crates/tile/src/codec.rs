@@ -18,6 +18,7 @@ use crate::{Detail, Inlet, Inputs, Outlet, Program, ShardId, Tile, Wiring};
 const VERSION: u8 = 2;
 const HEAD_BYTES: usize = 9;
 const CUT_SHORT: TileError = TileError::Damaged("it is cut short");
+const UNREADABLE: TileError = TileError::Damaged("it does not decompress");
 const MAX_PLAIN_BYTES: usize = 1 << 28;
 
 thread_local! {
@@ -39,7 +40,9 @@ pub enum TileError {
 /// A tile's bytes, as far as its times.
 pub(crate) fn begin_program(wiring: &Wiring, tile: &Tile) -> Vec<u8> {
     let mut bytes = vec![VERSION; HEAD_BYTES];
-    compress(&wiring.to_bytes(), &mut bytes);
+    // A run of an irregular job decodes new wiring in every tile, so that has the faster codec.
+    let plain = wiring.to_bytes();
+    push_frame(&lz4_flex::block::compress(&plain), plain.len(), &mut bytes);
     let peers = tile.inlets.iter().map(|it| it.from).chain(tile.outlets.iter().map(|it| it.to));
     push_all(&Vec::from_iter(peers.map(|shard| shard.0.into())), &mut bytes);
     bytes
@@ -125,7 +128,7 @@ impl Decoder {
         }
         let (stored, wiring) = match self.known.get_key_value(stored) {
             Some((stored, wiring)) => (stored.clone(), wiring.clone()),
-            None => (stored.into(), Arc::new(Wiring::from_bytes(&decompress(&mut { stored })?)?)),
+            None => (stored.into(), Arc::new(wiring_of(stored)?)),
         };
         self.known.insert(stored.clone(), wiring.clone());
         Ok(last.insert((stored, wiring)).1.clone())
@@ -149,16 +152,26 @@ impl Tile {
     }
 }
 
-/// Appends both sizes and one frame.
+fn wiring_of(mut stored: &[u8]) -> Result<Wiring, TileError> {
+    let (frame, plain_size) = frame(&mut stored)?;
+    let plain = lz4_flex::block::decompress(frame, plain_size.min(MAX_PLAIN_BYTES));
+    Wiring::from_bytes(&plain.or(Err(UNREADABLE))?)
+}
+
 pub(crate) fn compress(plain: &[u8], out: &mut Vec<u8>) {
     let frame = COMPRESSOR
         .with_borrow_mut(|compressor| compressor.compress(plain))
         .expect("compressing in memory succeeds");
-    out.extend([plain.len(), frame.len()].map(|size| (size as u32).to_le_bytes()).as_flattened());
+    push_frame(&frame, plain.len(), out);
+}
+
+/// Appends both sizes and the frame.
+fn push_frame(frame: &[u8], plain_size: usize, out: &mut Vec<u8>) {
+    out.extend([plain_size, frame.len()].map(|size| (size as u32).to_le_bytes()).as_flattened());
     out.extend(frame);
 }
 
-/// Takes what [`compress`] wrote: the frame, and its size when plain.
+/// Takes what [`push_frame`] wrote: the frame, and its size when plain.
 fn frame<'a>(bytes: &mut &'a [u8]) -> Result<(&'a [u8], usize), TileError> {
     let sizes = take(bytes, 8)?.as_chunks().0;
     let [plain_size, size] = [0, 1].map(|index| u32::from_le_bytes(sizes[index]) as usize);
@@ -169,5 +182,5 @@ pub(crate) fn decompress(bytes: &mut &[u8]) -> Result<Vec<u8>, TileError> {
     let (frame, plain_size) = frame(bytes)?;
     DECOMPRESSOR
         .with_borrow_mut(|zstd| zstd.decompress(frame, plain_size.min(MAX_PLAIN_BYTES)))
-        .map_err(|_| TileError::Damaged("it does not decompress"))
+        .or(Err(UNREADABLE))
 }

@@ -7,6 +7,7 @@ use crate::edges::Edges;
 use crate::program::{Code, Cut, Instruction, LANES, Mask, Prefix, Stage, lanes_of};
 use crate::schedule::{CUT_LEAD, Schedule};
 use crate::tracks::{Item, Tracks, each_lane};
+use crate::wiring::Links;
 use crate::{Tile, Wiring};
 
 /// A row or a join.
@@ -56,7 +57,7 @@ fn tables(tile: &Tile, tracks: &Tracks) -> Wiring {
         posts: tile.posts,
         joins: tile.join_inputs.len() as u32,
         classes: tracks.classes.clone(),
-        links: tile.links.clone(),
+        links: Links::new(&tile.links),
         inlets: tile.inlets.iter().map(|inlet| inlet.values).collect(),
         outlets: tile.outlets.iter().map(|outlet| outlet.values).collect(),
         ..Wiring::default()

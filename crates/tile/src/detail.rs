@@ -140,6 +140,7 @@ impl Detail {
             .map(|(&phase, entries)| Span { phase: Phase(phase as u32), entries });
         let mut tile = Tile {
             actions: tables.actions,
+            links: wiring.links.decode()?,
             seen: tables.seen,
             tracks: tracks.collect(),
             spans: spans.collect(),
@@ -224,7 +225,6 @@ fn rewire(tile: &mut Tile, (program, all): (&Program, &Edges), starts: &[Start])
     tile.join_inputs = joins.map(|join| join.operand).collect();
     (tile.carried, tile.posts) = (wiring.carried, wiring.posts);
     (tile.inlets, tile.outlets) = (program.inlets.clone(), program.outlets.clone());
-    tile.links.clone_from(&wiring.links);
     posts
 }
 

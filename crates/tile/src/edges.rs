@@ -1,11 +1,15 @@
 //! The slots and links of a program's edges, in a stream that the engine reads as it is.
 //!
-//! An edge instruction has a pack of slots and a pack of links, and a cut has only the first. The
-//! base of a pack of slots says how far their lowest is from that of the pack before, so rows that
-//! are alike have the same bytes.
+//! Each edge instruction and each cut has a head of eight bytes, and then the bits of its slots and of
+//! its links. The head gives their lowest slot by how far it is from that of the head before, so rows
+//! that are alike have the same bytes.
 
-use crate::packed::{self, SHORT_REACH, Short};
+use crate::packed::{self, SHORT_BITS, Short};
 use crate::program::{Code, Instruction, LANES, Mask};
+
+/// The bytes that end a stream, so that any head and its bits can be read at once.
+const REACH: usize = 8 + 64 + 72;
+const LINK_BASE_BITS: u32 = 20;
 
 /// For each lane of each edge instruction, and once for each cut instruction.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,37 +26,44 @@ pub struct EdgeReader<'a> {
     pub lowest: u32,
 }
 
+/// The edges of one instruction.
+#[derive(Clone, Copy, Debug)]
+pub struct EdgePacks<'a> {
+    pub slots: Short<'a>,
+    /// Whether they are [`LANES`] consecutive ones. Their pack then has only the first.
+    pub in_a_row: bool,
+    pub links: Short<'a>,
+}
+
 impl<'a> EdgeReader<'a> {
-    /// Also gives whether they are [`LANES`] consecutive ones, in which case the pack has only the first.
+    /// A stream that is damaged gives any values.
     #[inline(always)]
-    pub fn slots(&mut self, mask: Mask) -> (Short<'a>, bool) {
-        let pack = self.links(mask);
-        let step = (pack.base >> 2) ^ (pack.base >> 1 & 1).wrapping_neg();
-        self.lowest = self.lowest.wrapping_add(step);
-        (Short { base: self.lowest, ..pack }, pack.base & 1 == 1)
-    }
-
-    /// A stream that is damaged gives zeros.
-    #[inline(always)]
-    pub fn links(&mut self, mask: Mask) -> Short<'a> {
-        Short::take(&mut self.stream, mask).unwrap_or_else(|| {
+    pub fn take(&mut self, mask: Mask) -> EdgePacks<'a> {
+        if self.stream.len() < REACH {
             std::hint::cold_path();
-            Short::ZEROS
-        })
-    }
-
-    #[inline(always)]
-    pub fn skip(&mut self, Instruction { code, mask, .. }: Instruction) {
-        if matches!(code, Code::Edge | Code::Cut) {
-            self.slots(mask);
+            self.stream = &[0; REACH + 1];
         }
-        if code == Code::Edge {
-            self.links(mask);
+        let all: &[u8; REACH] = self.stream.first_chunk().expect("it is long enough");
+        let head = u64::from_le_bytes(all.as_chunks().0[0]);
+        let width = |at: u32| ((head >> at) as u32 & 63).min(SHORT_BITS);
+        let (slot_bits, link_bits) = (width(32), width(38));
+        let bytes = |width: u32| (mask.count_ones() * width + 7) as usize / 8;
+        let pack = |base, width, at: usize| Short {
+            base,
+            width,
+            bits: all[at..].first_chunk().expect("no pack is longer"),
+        };
+        self.lowest = self.lowest.wrapping_add((head as i32 >> 1) as u32);
+        self.stream = &self.stream[8 + bytes(slot_bits) + bytes(link_bits)..];
+        EdgePacks {
+            slots: pack(self.lowest, slot_bits, 8),
+            in_a_row: head & 1 == 1,
+            links: pack((head >> (64 - LINK_BASE_BITS)) as u32, link_bits, 8 + bytes(slot_bits)),
         }
     }
 
     pub fn is_at_end(&self) -> bool {
-        self.stream.len() == SHORT_REACH
+        self.stream.len() == REACH
     }
 }
 
@@ -68,26 +79,32 @@ pub fn count_of(instruction: &Instruction) -> usize {
 
 impl Edges {
     pub(crate) fn to_stream(&self, instructions: &[Instruction]) -> Vec<u8> {
-        let (mut stream, mut before, mut done) = (Vec::with_capacity(2 * self.slots.len()), 0, 0);
-        let mut values = [0; LANES];
+        let (mut stream, mut before, mut done) = (Vec::with_capacity(3 * self.slots.len()), 0, 0);
         for instruction in instructions.iter().filter(|instruction| count_of(instruction) > 0) {
-            let own = done..done + count_of(instruction);
-            let (slots, values) = (&self.slots[own.clone()], &mut values[..own.len()]);
-            values.iter_mut().zip(slots).for_each(|(value, &slot)| *value = slot.into());
-            let lowest = slots.iter().copied().fold(u32::MAX, u32::min);
-            let step = lowest.wrapping_sub(std::mem::replace(&mut before, lowest)) as i32;
-            let in_a_row = own.len() == LANES && slots.iter().copied().eq((lowest..).take(LANES));
-            let tag = ((step << 1) ^ (step >> 31)) << 1 | i32::from(in_a_row);
-            let stored = if in_a_row { &[][..] } else { &*values };
-            packed::push_tagged(tag as u32, stored, lowest.into(), &mut stream);
-            if instruction.code == Code::Edge {
-                let links = values.iter_mut().zip(&self.links[own.clone()]);
-                links.for_each(|(value, &link)| *value = link.into());
-                packed::push(values, &mut stream);
+            let count = count_of(instruction);
+            let [(slots, lowest, highest), (links, least, most)] =
+                [&self.slots, &self.links].map(|all| {
+                    let (mut values, own) = ([0; LANES], &all[done..done + count]);
+                    values.iter_mut().zip(own).for_each(|(value, &own)| *value = own.into());
+                    let bounds = |(least, most): (u32, u32), &own| (least.min(own), most.max(own));
+                    let (least, most) = own.iter().fold((u32::MAX, 0), bounds);
+                    (values, i64::from(least), i64::from(most))
+                });
+            let in_a_row = count == LANES && slots.iter().copied().eq((lowest..).take(LANES));
+            let least = least.min((1 << LINK_BASE_BITS) - 1);
+            let slot_bits = if in_a_row { 0 } else { packed::width_for(highest - lowest) };
+            let link_bits = packed::width_for(most - least);
+            let step = (lowest - std::mem::replace(&mut before, lowest)) << 1 | i64::from(in_a_row);
+            let head = u64::from(step as u32)
+                | u64::from(slot_bits | link_bits << 6) << 32
+                | (least as u64) << (64 - LINK_BASE_BITS);
+            packed::write((head, 8), &slots[..count], (lowest, slot_bits), &mut stream);
+            if link_bits > 0 {
+                packed::write((0, 0), &links[..count], (least, link_bits), &mut stream);
             }
-            done = own.end;
+            done += count;
         }
-        stream.extend([0; SHORT_REACH]);
+        stream.extend([0; REACH]);
         stream
     }
 
@@ -104,11 +121,9 @@ impl Edges {
             }
         };
         for instruction in instructions.iter().filter(|instruction| count_of(instruction) > 0) {
-            let (count, mask) = (count_of(instruction), instruction.mask);
-            append(&mut all.slots, count, reader.slots(mask));
-            let is_edge = instruction.code == Code::Edge;
-            let links = if is_edge { reader.links(mask) } else { Short::ZEROS };
-            append(&mut all.links, count, (links, false));
+            let (count, packs) = (count_of(instruction), reader.take(instruction.mask));
+            append(&mut all.slots, count, (packs.slots, packs.in_a_row));
+            append(&mut all.links, count, (packs.links, false));
         }
         reader.is_at_end().then_some(all)
     }

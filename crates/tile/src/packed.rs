@@ -1,7 +1,7 @@
 //! Up to [`LANES`] integers that are not negative, packed so that one vector unpacks them.
 //!
 //! A pack is a byte with its width and the size of its base, the base, and then each value less the
-//! base in that many bits. A stream of packs ends with [`PADDING`], so any pack can be read in words.
+//! base in that many bits. A stream of packs ends with [`PADDING`], so any pack can be read in vectors.
 
 use std::hint::cold_path;
 
@@ -9,14 +9,14 @@ use ripplecast_trace::with_newer_instructions;
 
 use crate::program::{LANES, Mask};
 
-pub const PADDING: [u8; 8] = [0; 8];
+pub const PADDING: [u8; SHORT_REACH] = [0; SHORT_REACH];
 /// A value of up to this many bits lies within one unaligned word. Wider ones take a word each.
 const MAX_PACKED_BITS: u32 = 56;
 pub const SHORT_BITS: u32 = 32;
 /// The bytes that a [`Short`] pack needs to have before the stream's end.
-pub(crate) const SHORT_REACH: usize = 5 + 72;
+const SHORT_REACH: usize = 5 + 72;
 const BASE_BYTES: [usize; 4] = [0, 1, 2, 4];
-const MAX_PACK_BYTES: usize = 5 + 8 * LANES;
+const MAX_PACK_BYTES: usize = 8 + 8 * LANES;
 
 #[inline(always)]
 pub fn push(values: &[i64], out: &mut Vec<u8>) {
@@ -26,20 +26,15 @@ pub fn push(values: &[i64], out: &mut Vec<u8>) {
         None => values.iter().fold((i64::MAX, 0), bounds),
     };
     assert!(least >= 0 && values.len() <= LANES, "a pack cannot hold {values:?}");
-    let size = base_size(least);
+    let size = [0, 1, 2, 3, 3, 0, 0, 0, 0][bits(least).div_ceil(8) as usize];
     let saved_bits = (bits(most) - bits((most - least).max(0))) as usize * values.len();
     let (size, base) = match size {
         1.. if saved_bits + 8 > 8 * BASE_BYTES[size] => (size, least),
         _ => (0, 0),
     };
-    write(values, (size, base), (most, base), out);
-}
-
-/// A pack whose base says something else: its values are stored less the `least` of them.
-#[inline(always)]
-pub(crate) fn push_tagged(tag: u32, values: &[i64], least: i64, out: &mut Vec<u8>) {
-    let most = values.iter().copied().fold(least, i64::max);
-    write(values, (base_size(tag.into()), tag.into()), (most, least), out);
+    let width = width_for(most - base);
+    let head = u64::from(width.min(MAX_PACKED_BITS + 1)) << 2 | size as u64 | (base as u64) << 8;
+    write((head, 1 + BASE_BYTES[size]), values, (base, width), out);
 }
 
 #[inline(always)]
@@ -47,25 +42,28 @@ fn bits(value: i64) -> u32 {
     i64::BITS - value.leading_zeros()
 }
 
-/// An index into [`BASE_BYTES`]. It is 0 for a value that no base can hold.
+/// The width of values up to this one.
 #[inline(always)]
-fn base_size(base: i64) -> usize {
-    [0, 1, 2, 3, 3, 0, 0, 0, 0][bits(base).div_ceil(8) as usize]
-}
-
-#[inline(always)]
-fn write(values: &[i64], (size, base): (usize, i64), (most, less): (i64, i64), out: &mut Vec<u8>) {
-    let code = match bits(most - less) {
+pub(crate) fn width_for(most: i64) -> u32 {
+    match bits(most) {
         // Each value of a short pack must lie within four bytes.
         bits @ 27..=SHORT_BITS => bits.next_multiple_of(4),
-        bits => bits.min(MAX_PACKED_BITS + 1),
-    };
-    let (width, first) = (width_of(code) as usize, out.len());
+        bits => width_of(bits),
+    }
+}
+
+/// Appends the first bytes of a head, and then each value less a base in so many bits.
+#[inline(always)]
+pub(crate) fn write(
+    (head, head_bytes): (u64, usize),
+    values: &[i64],
+    (base, width): (i64, u32),
+    out: &mut Vec<u8>,
+) {
+    let (width, first) = (width as usize, out.len());
     out.extend_from_slice(&[0; MAX_PACK_BYTES + 8]);
     let bytes: &mut [u8; MAX_PACK_BYTES + 8] = out.last_chunk_mut().expect("they were just added");
-    let head = u64::from(code) << 2 | size as u64 | (base as u64) << 8;
     bytes[..8].copy_from_slice(&head.to_le_bytes());
-    let head_bytes = 1 + BASE_BYTES[size];
     let (mut at, mut word, mut filled) = (head_bytes, 0u64, 0);
     let mut put = |value: u64, width: usize| {
         word |= value << filled;
@@ -73,7 +71,7 @@ fn write(values: &[i64], (size, base): (usize, i64), (most, less): (i64, i64), o
         filled += width;
         (at, word, filled) = (at + filled / 8, word >> (filled & 56), filled % 8);
     };
-    let above = |value: i64| (value - less) as u64;
+    let above = |value: i64| (value - base) as u64;
     match width {
         0 => {}
         64 => values.iter().for_each(|&value| {
@@ -165,13 +163,14 @@ pub struct Short<'a> {
 impl<'a> Short<'a> {
     pub const ZEROS: Self = Self { base: 0, width: 0, bits: &[0; 72] };
 
-    /// Leaves the stream alone if its next pack is not short, or is near its end.
+    /// Leaves the stream alone if its next pack is not short, or it has no more.
     #[inline(always)]
     pub fn take(stream: &mut &'a [u8], mask: Mask) -> Option<Self> {
         let all: &[u8; SHORT_REACH] = stream.first_chunk()?;
         let head = u64::from_le_bytes(*all.first_chunk()?);
         let (base_bytes, width) = ((1 << (head & 3)) >> 1, u32::from(head as u8 >> 2));
         if width > SHORT_BITS {
+            cold_path();
             return None;
         }
         let bits = all[1 + base_bytes..].first_chunk()?;

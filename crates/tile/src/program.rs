@@ -41,7 +41,7 @@ pub enum Code {
     /// Fills the next post slots. They come of work in the region `operand`.
     Post,
     /// A call of the class `operand` waits for the edges that follow. The pack has the number of its
-    /// event, less that of the rank's previous wait in the tile, or else its first event.
+    /// event, less that of the rank's previous wait in the tile or else its first event, modulo 2^32.
     Wait,
     /// Takes the next edges, which are of a collective if `operand` is 1. The pack has what each
     /// costs less than the dearest of its link.
@@ -141,7 +141,7 @@ pub struct Preamble<'a> {
 
 impl Program {
     pub fn preamble(&self) -> Preamble<'_> {
-        let (mut rest, links) = (&self.times[..], self.wiring.links.len());
+        let (mut rest, links) = (&self.times[..], self.wiring.links.count as usize);
         let longest_ns = Pack::take(&mut rest, 1).get(0);
         let mut link_cost_ns = take_all(&mut rest, links);
         link_cost_ns.resize(links, 0);

@@ -83,7 +83,8 @@ impl Tracks {
                 counts[Code::Edge as usize] as usize
             };
             let mut since_wait = |event: u64| {
-                Some((event - waited_at.replace(event).unwrap_or(track.first_event)) as i64)
+                let more = event - waited_at.replace(event).unwrap_or(track.first_event);
+                Some((more as u32).into())
             };
             for span in spans {
                 spans_done += 1;

@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use ripplecast_trace::with_newer_instructions;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,7 @@ pub struct Wiring {
     pub joins: u32,
     /// Those of compute come first.
     pub classes: Vec<Class>,
-    pub links: Vec<Link>,
+    pub links: Links,
     /// How many values each has. They are in the order in which they become known.
     pub inlets: Vec<u32>,
     pub outlets: Vec<u32>,
@@ -51,6 +52,25 @@ pub struct Wiring {
     pub carry: Vec<u32>,
 }
 
+/// Most runs need only their number, and an irregular job has thousands in each tile.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Links {
+    pub count: u32,
+    bytes: Bytes,
+}
+
+impl Links {
+    pub(crate) fn new(links: &[Link]) -> Self {
+        let bytes = postcard::to_stdvec(links).expect("links serialise").into();
+        Self { count: links.len() as u32, bytes }
+    }
+
+    pub fn decode(&self) -> Result<Vec<Link>, TileError> {
+        let links = postcard::from_bytes::<Vec<Link>>(&self.bytes).ok();
+        links.filter(|links| links.len() == self.count as usize).ok_or(DAMAGED)
+    }
+}
+
 impl Wiring {
     pub fn bundles(&self) -> usize {
         (self.tracks as usize).div_ceil(LANES)
@@ -73,16 +93,7 @@ impl Wiring {
             items.iter().map(of).collect()
         }
         let mut bytes = postcard::to_stdvec(self).expect("wiring serialises");
-        let mut bundle = 0;
-        // Rows that are alike should have the same bytes, so each has how far its bundle is on.
-        let operands = self.instructions.iter().map(|it| match it.code {
-            Code::Row => match it.operand.checked_sub(std::mem::replace(&mut bundle, it.operand)) {
-                Some(further) => 2 * further,
-                None => 2 * it.operand + 1,
-            },
-            _ => it.operand,
-        });
-        narrow(&Vec::from_iter(operands), &mut bytes);
+        narrow(&field(&self.instructions, |it| it.operand), &mut bytes);
         bytes.extend(self.instructions.iter().map(|it| (it.kind as u8) << 3 | it.code as u8));
         bytes.extend(self.instructions.iter().flat_map(|it| it.mask.to_le_bytes()));
         for column in [
@@ -152,6 +163,7 @@ impl Wiring {
             [self.carried, self.posts, self.joins].map(u64::from).iter().sum::<u64>() + inlets;
         slots <= MAX_SLOTS
             && self.tracks <= MAX_TRACKS
+            && self.links.count as usize <= self.links.bytes.len()
             && outlets == self.outlet_slot.len() as u64
             && inputs == self.join_slot.len() as u64
             && self.cuts.iter().all(|cut| below(&[cut.own_last, cut.last], slots))
@@ -200,6 +212,8 @@ impl Wiring {
             & pairs.fold(true, |all, (&before, &head)| all & may_follow(before, head));
 
         let classes = self.classes.len() as u32;
+        let (whole, beyond) =
+            (self.tracks / LANES as u32, u16::MAX << (self.tracks as usize % LANES));
         let (mut posts, mut joins, mut inputs, mut faults) = (0u32, 0u32, 0u64, 0u32);
         for ((&head, &mask), &operand) in heads.iter().zip(masks).zip(operands) {
             let lanes = u16::from_le_bytes(mask).count_ones();
@@ -209,29 +223,21 @@ impl Wiring {
             inputs += u64::from(if is(head, Join) { operand } else { 0 });
             faults |= u32::from(has_class & (operand >= classes))
                 | u32::from(if is(head, Join) { operand } else { lanes } == 0)
+                | u32::from(is(head, Row) & (operand > whole))
+                | u32::from(
+                    is(head, Row) & (operand == whole) & (u16::from_le_bytes(mask) & beyond != 0),
+                )
                 | u32::from(head >> 3 >= WaitKind::COUNT as u8);
         }
 
-        let (mut bundle, mut last_track) = (0u32, 0);
-        let instruction = |((&head, &mask), &operand): ((&u8, &[u8; 2]), &u32)| {
-            let (mask, is_row) =
-                (u16::from_le_bytes(mask), u32::from(is(head, Row)).wrapping_neg());
-            let kept = !((operand & is_row & 1).wrapping_neg());
-            bundle = (bundle & kept).wrapping_add((operand & is_row) >> 1);
-            last_track = last_track.max(u64::from(bundle) << LANES | u64::from(mask));
-            Instruction {
-                code: Code::ALL[usize::from(head & 7)],
-                kind: KINDS[usize::from(head >> 3 & 7)],
-                mask,
-                operand: bundle & is_row | operand & !is_row,
-            }
+        let instruction = |((&head, &mask), &operand): ((&u8, &[u8; 2]), &u32)| Instruction {
+            code: Code::ALL[usize::from(head & 7)],
+            kind: KINDS[usize::from(head >> 3 & 7)],
+            mask: u16::from_le_bytes(mask),
+            operand,
         };
         let instructions = heads.iter().zip(masks).zip(operands).map(instruction).collect();
-        let tracks = (last_track >> LANES) * LANES as u64
-            + u64::from(u16::BITS - (last_track as u16).leading_zeros());
-        is_whole &= faults == 0
-            && tracks <= self.tracks.into()
-            && [posts, joins] == [self.posts, self.joins];
+        is_whole &= faults == 0 && [posts, joins] == [self.posts, self.joins];
         is_whole.then_some((instructions, inputs))
     }
 
@@ -242,8 +248,8 @@ impl Wiring {
             let rows = self.instructions.chunk_by(|_, next| next.code != Code::Row);
             let is_whole = { rows }.all(|row| row.iter().all(|it| it.mask & !row[0].mask == 0))
                 && below(&edges.slots, self.slots().into())
-                && below(&edges.links, self.links.len().max(1) as u64)
-                && (!self.links.is_empty()
+                && below(&edges.links, self.links.count.max(1).into())
+                && (self.links.count > 0
                     || self.instructions.iter().all(|it| it.code != Code::Edge));
             is_whole.then_some(edges.into())
         };

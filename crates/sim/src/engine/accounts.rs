@@ -97,7 +97,13 @@ impl Ledger {
             return self.add_caused(rank, region, sum_ns);
         }
         let bits = self.naming.region_bits;
-        length.add_at(&mut self.caused_ns, (origin >> bits).to_narrow(), late);
+        let (ranks, lane) = ((origin >> bits).to_narrow(), late.trailing_zeros() as usize);
+        let first = ranks.get(lane) - lane as i64;
+        let in_a_row = V::Narrow::splat(first) + V::Narrow::load(&Lanes::of(|at| at as i64), late);
+        match self.caused_ns.get_mut(first as usize..).and_then(<[i64]>::first_chunk_mut) {
+            Some(sums) if ranks.equal(in_a_row, late) == late => length.add_into(sums, late),
+            _ => length.add_at(&mut self.caused_ns, ranks, late),
+        }
         let (regions, mut left) = (origin & V::splat((1 << bits) - 1), late);
         while left != 0 {
             let region = regions.get(left.trailing_zeros() as usize);
@@ -211,7 +217,7 @@ impl Accounts {
             outline.end = outline.end.max(Nanos(self.zero_ns.wrapping_add(clock.greatest(same))));
             let busy_ns = take::<V>(&mut bundle.busy_ns, same);
             if self.counts_waiting && ledger.probe.as_ref().is_none_or(|own| own.counts(phase)) {
-                busy_ns.add_into(&mut ledger.totals_of(self.shard, index).busy_ns, same);
+                busy_ns.add_into(&mut ledger.totals_of(self.shard, index).busy_ns.0, same);
             }
             if bundle.kinds != 0 {
                 self.book_waiting::<V>(ledger, (index, bundle), at, same);
@@ -236,7 +242,7 @@ impl Accounts {
             (ledger.totals_of(self.shard, index), V::splat(0), 0);
         for kind in lanes_of(bundle.kinds.into()) {
             let own = take::<V>(&mut bundle.waits[kind], mask);
-            own.add_into(&mut totals.waits[kind], mask);
+            own.add_into(&mut totals.waits[kind].0, mask);
             outline.waits.0[kind].0 = outline.waits.0[kind].0.wrapping_add(own.sum());
             (waited, sum_ns) = (waited + own, own.sum().wrapping_add(sum_ns));
         }

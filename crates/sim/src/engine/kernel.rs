@@ -1,26 +1,22 @@
-//! Executes a program's instructions. This is where a run spends its time, and the only place that
-//! works out when a wait ends:
-//!
-//! ```text
-//! ready = max(start, cause + cost for each edge)      then each piece of work moves the clock on
-//! ```
+//! Executes a program's instructions. This is where a run spends its time: each row waits for its
+//! [causes](super::causes), and then each piece of work moves its clock on.
 //!
 //! It checks nothing about order. Whoever calls it must know that the slots that it reads are filled.
 
 use std::hint::cold_path;
 
-use ripplecast_tile::Wiring;
-use ripplecast_tile::packed::Short;
 use ripplecast_tile::program::{Code, Instruction, LANES, Mask, lanes_of};
+use ripplecast_tile::{Phase, Wiring};
 
 use super::accounts::{Accounts, Ledger, Waiting};
+use super::causes::{Causes, adjacent, causes};
 use super::memory::{Bundle, ByKind, Memory, Width, either};
 use super::prices::Prices;
 use super::slots::Slots;
 use super::tape::{Cursor, Tape};
 use super::tile_run::{State, TileRun};
 use crate::digest::weight;
-use crate::effects::{HALF, ONE};
+use crate::effects::HALF;
 use crate::model::Rules;
 use crate::noise::{self, Detours};
 use crate::span::latest_ns;
@@ -42,7 +38,7 @@ struct Overflow {
     row: (usize, Mask),
     work: Instruction,
     work_ns: Lanes,
-    has_waited: Mask,
+    has_waited: bool,
 }
 
 impl<const PART: bool> Vectorised for Execute<'_, PART> {
@@ -70,7 +66,8 @@ impl<const PART: bool> Execute<'_, PART> {
             (Tape::<PART>::new(program, cursor, until, lane), &*program.wiring);
         let mut overflow = None;
         if let Width::Narrow(memory) = memory {
-            let (kernel, rows) = Kernel::new((wiring, rules, ledger), state, memory, &mut overflow);
+            let (kernel, rows) =
+                Kernel::new((wiring, rules, ledger, until), state, memory, &mut overflow);
             tape = V::apart(
                 #[inline(always)]
                 || kernel.rows::<V::Narrow, PART>(tape, rows, cursor),
@@ -82,7 +79,7 @@ impl<const PART: bool> Execute<'_, PART> {
         if let Width::Wide(memory) = memory {
             let rest = overflow.take();
             let (mut kernel, rows) =
-                Kernel::new((wiring, rules, ledger), state, memory, &mut overflow);
+                Kernel::new((wiring, rules, ledger, until), state, memory, &mut overflow);
             if let Some(rest) = rest {
                 tape = kernel.resume::<R, PART>(tape, (rows.0, rows.1), &rest);
             }
@@ -100,17 +97,18 @@ impl<const PART: bool> Execute<'_, PART> {
 #[inline(always)]
 pub(super) fn ready_ns(run: &mut TileRun, (cursor, until, lane): (&Cursor, u32, Mask)) -> [i64; 2] {
     let mut tape = Tape::<true>::new(&run.program, cursor, until, lane);
-    let [row, wait] = [(); 2].map(|()| tape.next_if(|_| true).expect("a row has its wait"));
+    let [row, wait] = [(); 2].map(|()| tape.next().expect("a row has its wait"));
     tape.times::<Single>(lane);
     let ready_ns = either!(&mut run.memory, Memory { bundles, slots, link_ns, by_kind, .. } => {
         let (bundle, tables) = (&bundles[row.operand as usize], (&*slots, &link_ns[..]));
         let start = Single::load(&bundle.clock, lane);
-        let causes = causes(&mut tape, (tables, &run.state.prices), (bundle, wait), start, by_kind);
+        let causes = causes::<_, true, false>(&mut tape, (tables, &run.state.prices), (bundle, wait), start, by_kind);
         slots.zero_ns.wrapping_add(causes.ready.get(0))
     });
     let mut work_ns = 0;
-    while let Some(next) = tape.next_if(|code| matches!(code, Code::Work | Code::Enter)) {
-        work_ns += tape.times::<Single>(lane).0 * i64::from(next.code == Code::Work);
+    while matches!(tape.code(), Code::Work | Code::Enter) {
+        let is_work = tape.take().code == Code::Work;
+        work_ns += tape.times::<Single>(lane).0 * i64::from(is_work);
     }
     [ready_ns, work_ns]
 }
@@ -129,6 +127,7 @@ struct Kernel<'a, W> {
     /// Where the slots of posts end, and how many sources of noise each bundle has.
     posts: usize,
     sources: usize,
+    until: u32,
 }
 
 type Rows<'a, W> = (&'a mut [Bundle<W>], &'a mut [Detours<W>]);
@@ -141,19 +140,10 @@ struct Row<'a, W> {
     detours: &'a mut [Detours<W>],
 }
 
-/// A row after its wait, in registers.
-struct Leg<V> {
-    clock: V,
-    /// Work that ends by then meets no detour.
-    quiet_ns: V,
-    /// The lanes that have done no work since their wait.
-    has_waited: Mask,
-}
-
 impl<'a, W: Word> Kernel<'a, W> {
     #[inline(always)]
     fn new(
-        (wiring, rules, ledger): (&'a Wiring, &'a Rules, &'a mut Ledger),
+        (wiring, rules, ledger, until): (&'a Wiring, &'a Rules, &'a mut Ledger, u32),
         State { prices, accounts, ready_log }: &'a mut State,
         Memory { bundles, detours, slots, link_ns, by_kind }: &'a mut Memory<W>,
         overflow: &'a mut Option<Overflow>,
@@ -163,7 +153,7 @@ impl<'a, W: Word> Kernel<'a, W> {
         #[rustfmt::skip]
         let kernel = Self {
             wiring, rules, ledger, slots, link_ns, by_kind, prices, accounts, ready_log, overflow,
-            posts, sources,
+            posts, sources, until,
         };
         (kernel, (bundles, detours))
     }
@@ -186,7 +176,7 @@ impl<'a, W: Word> Kernel<'a, W> {
         (bundles, detours): Rows<'_, W>,
         cursor: &mut Cursor,
     ) -> Tape<'t, PART> {
-        while let Some(Instruction { code, mask, operand, .. }) = tape.next_if(|_| true) {
+        while let Some(Instruction { code, mask, operand, .. }) = tape.next() {
             if code == Code::Join {
                 let inputs = &self.wiring.join_slot[cursor.input as usize..][..operand as usize];
                 self.slots.join(cursor.join, inputs);
@@ -226,26 +216,24 @@ impl<'a, W: Word> Kernel<'a, W> {
     ) -> Tape<'t, PART> {
         let row = &mut self.row_at(rows, row);
         row.detours.iter_mut().for_each(Detours::forget_places);
-        let clock = V::load(&row.bundle.clock, row.mask);
-        let mut leg = Leg { clock, quiet_ns: noise::quiet_ns(row.detours, row.mask), has_waited };
-        self.work(row, &mut leg, work, V::load(&work_ns.map(|ns| ns), work.mask));
-        self.leg(&mut tape, row, leg);
+        self.interrupted(row, (work, has_waited), V::load(&work_ns.map(|ns| ns), work.mask));
+        self.leg(&mut tape, row, V::load(&row.bundle.clock, row.mask));
         tape
     }
 
-    /// Returns whether it got to its end, as the next three do.
+    /// Returns whether it got to its end.
     #[inline(always)]
     fn row<V: Vector<Word = W>, const PART: bool>(
         &mut self,
         tape: &mut Tape<'_, PART>,
         row: &mut Row<'_, W>,
     ) -> bool {
-        let (mut clock, mut has_waited) = (V::load(&row.bundle.clock, row.mask), 0);
-        if let Some(wait) = tape.next_if(|code| matches!(code, Code::Wait | Code::Cut)) {
-            (clock, has_waited) = (self.wait(tape, row, wait, clock), wait.mask);
+        let mut clock = V::load(&row.bundle.clock, row.mask);
+        if matches!(tape.code(), Code::Wait | Code::Cut) {
+            let wait = tape.take();
+            clock = self.wait(tape, row, wait, clock);
         }
-        let quiet_ns = noise::quiet_ns(row.detours, row.mask);
-        self.leg(tape, row, Leg { clock, quiet_ns, has_waited })
+        self.leg(tape, row, clock)
     }
 
     #[inline(always)]
@@ -253,101 +241,112 @@ impl<'a, W: Word> Kernel<'a, W> {
         &mut self,
         tape: &mut Tape<'_, PART>,
         row: &mut Row<'_, W>,
-        mut leg: Leg<V>,
+        mut clock: V,
     ) -> bool {
         loop {
-            if let Some(work) = tape.next_if(|code| code == Code::Work) {
-                let mut work_ns = tape.times::<V>(work.mask);
-                if self.prices.scales {
-                    work_ns = self.scaled(row.bundle, work, work_ns);
-                }
-                if !self.work(row, &mut leg, work, work_ns) {
+            let hit = match self.prices.scales {
+                true => self.quietly::<V, PART, true>(tape, row, clock),
+                false => self.quietly::<V, PART, false>(tape, row, clock),
+            };
+            if let Some((work, work_ns)) = hit {
+                // All lanes of a wait go on with the same piece of work.
+                let before = self.until as usize - tape.instructions.len() - 2;
+                let has_waited = self.wiring.instructions[before].code == Code::Edge;
+                let (kernel, row) = (&mut *self, &mut *row);
+                if !V::apart(
+                    #[inline(always)]
+                    move || kernel.interrupted(row, (work, has_waited), work_ns),
+                ) {
                     return false;
                 }
-            } else if let Some(Instruction { mask, operand, .. }) =
-                tape.next_if(|code| code == Code::Post)
-            {
-                let own = tape.posts(mask) as usize..self.posts;
-                let origin = V::load(&row.bundle.origin, mask) + V::splat(operand.into());
-                leg.clock.compress(&mut self.slots.times[own.clone()], mask);
-                origin.compress(&mut self.slots.origins[own], mask);
-            } else if let Some(Instruction { mask, .. }) = tape.next_if(|code| code == Code::Enter)
-            {
+            } else if tape.code() == Code::Enter {
                 cold_path();
-                leg.clock.store_all(&mut row.bundle.clock, row.mask);
+                let mask = tape.take().mask;
                 let (phases, own) = (tape.times::<V::Narrow>(mask), (row.index, &mut *row.bundle));
                 V::apart(
                     #[inline(always)]
                     || self.enter::<V>(own, mask, phases),
                 );
             } else {
-                leg.clock.store_all(&mut row.bundle.clock, row.mask);
                 return true;
             }
+            clock = V::load(&row.bundle.clock, row.mask);
         }
     }
 
+    /// Works and posts as far as it can, and leaves the clock in the bundle. If it stops at a piece
+    /// of work that may meet a detour, it gives that. It calls nothing, and so stays in registers.
     #[inline(always)]
-    fn work<V: Vector<Word = W>>(
+    fn quietly<V: Vector<Word = W>, const PART: bool, const SCALES: bool>(
+        &mut self,
+        outer: &mut Tape<'_, PART>,
+        Row { bundle, detours, mask, .. }: &mut Row<'_, W>,
+        mut clock: V,
+    ) -> Option<(Instruction, V)> {
+        let (mut tape, bundle, prices, mask) = (*outer, &mut **bundle, &*self.prices, *mask);
+        let (quiet_ns, computes) = (noise::quiet_ns::<V>(detours, mask), prices.computes);
+        let Slots { times, origins, .. } = &mut *self.slots;
+        let (times, origins) = (&mut times[..self.posts], &mut origins[..self.posts]);
+        let hit = loop {
+            let code = tape.code();
+            if code == Code::Work {
+                let work = tape.take();
+                let mut work_ns = tape.times::<V>(work.mask);
+                if SCALES {
+                    work_ns = prices.scaled(bundle, work, work_ns);
+                }
+                if quiet_ns.is_ever_less(clock + work_ns) {
+                    break Some((work, work_ns));
+                }
+                if work.operand < computes {
+                    bundle.busy_ns.add(work_ns, mask);
+                }
+                clock = clock + work_ns;
+            } else if code == Code::Post {
+                let Instruction { mask, operand, .. } = tape.take();
+                let first = tape.posts(mask) as usize;
+                let origin = V::load(&bundle.origin, mask) + V::splat(operand.into());
+                clock.compress(&mut times[first..], mask);
+                origin.compress(&mut origins[first..], mask);
+            } else {
+                break None;
+            }
+        };
+        clock.store_all(&mut bundle.clock, mask);
+        *outer = tape;
+        hit
+    }
+
+    /// Does a piece of work with its detours, unless that overflows.
+    #[inline(always)]
+    fn interrupted<V: Vector<Word = W>>(
         &mut self,
         row: &mut Row<'_, W>,
-        leg: &mut Leg<V>,
-        work: Instruction,
+        (work, has_waited): (Instruction, bool),
         work_ns: V,
     ) -> bool {
-        let (start, mut end) = (leg.clock, leg.clock + work_ns);
-        if leg.quiet_ns.less(end, work.mask) != 0 {
+        let start = V::load(&row.bundle.clock, row.mask);
+        let mut end = start + work_ns;
+        // Work of no length takes no time, but a wait cannot end inside a detour.
+        let mut left = if has_waited { work.mask } else { V::splat(0).less(work_ns, work.mask) };
+        while left != 0 {
+            let (same, effect) = self.prices.effect::<V::Narrow, W>(row.bundle, work.operand, left);
+            let sources = (&self.rules.patterns[..], &mut *row.detours, self.slots.zero_ns);
+            end = noise::finish(sources, effect.noise, [start, end], same);
+            left &= !same;
+        }
+        if W::BITS < 64 && V::splat(latest_ns::<W>()).less(end, work.mask) != 0 {
             cold_path();
-            // Work of no length takes no time, but a wait cannot end inside a detour.
-            let mut left = V::splat(0).less(work_ns, work.mask) | leg.has_waited & work.mask;
-            while left != 0 {
-                let (same, effect) =
-                    self.prices.effect::<V::Narrow, W>(row.bundle, work.operand, left);
-                let sources = (&self.rules.patterns[..], &mut *row.detours, self.slots.zero_ns);
-                let (active, span) = (effect.noise, [start, end]);
-                end = V::apart(
-                    #[inline(always)]
-                    move || noise::finish(sources, active, span, same),
-                );
-                left &= !same;
-            }
-            leg.quiet_ns = noise::quiet_ns(row.detours, row.mask);
-            if W::BITS < 64 && V::splat(latest_ns::<W>()).less(end, work.mask) != 0 {
-                start.store_all(&mut row.bundle.clock, row.mask);
-                let (row, work_ns) = ((row.index, row.mask), work_ns.lanes().map(|ns| ns));
-                let work_ns = Portable::load(&work_ns, work.mask).only(work.mask).lanes();
-                *self.overflow = Some(Overflow { row, work, work_ns, has_waited: leg.has_waited });
-                return false;
-            }
+            let work_ns = Portable::load(&work_ns.lanes().map(|ns| ns), 0).only(work.mask).lanes();
+            *self.overflow =
+                Some(Overflow { row: (row.index, row.mask), work, work_ns, has_waited });
+            return false;
         }
         if work.operand < self.prices.computes {
             row.bundle.busy_ns.add(end - start, row.mask);
         }
-        (leg.clock, leg.has_waited) = (end, leg.has_waited & !work.mask);
+        end.store_all(&mut row.bundle.clock, row.mask);
         true
-    }
-
-    #[inline(always)]
-    fn scaled<V: Vector<Word = W>>(
-        &self,
-        bundle: &mut Bundle<W>,
-        work: Instruction,
-        mut ns: V,
-    ) -> V {
-        let mut left = work.mask;
-        while left != 0 {
-            let (same, effect) = self.prices.effect::<V::Narrow, W>(bundle, work.operand, left);
-            if effect.work != ONE {
-                // A length of zero leaves both as they are.
-                let own_ns = if same == work.mask { ns } else { ns.only(same) };
-                let fraction = V::Narrow::load(&bundle.fraction, same);
-                let (scaled_ns, rest) = own_ns.mul_fixed(effect.work, fraction);
-                rest.store_all(&mut bundle.fraction, same);
-                ns = ns - own_ns + scaled_ns;
-            }
-            left &= !same;
-        }
-        ns
     }
 
     #[inline(always)]
@@ -359,14 +358,16 @@ impl<'a, W: Word> Kernel<'a, W> {
         start: V,
     ) -> V {
         let (bundle, mask) = (&mut *row.bundle, wait.mask);
-        let event = V::Narrow::load(&bundle.event, mask) + tape.times(mask);
+        let event = V::Narrow::load(&bundle.event, mask) + tape.even_times(mask);
         event.store_all(&mut bundle.event, mask);
         let tables = ((&*self.slots, self.link_ns), &*self.prices);
-        let Causes { ready, latest, slot, pack, kinds } =
-            causes(tape, tables, (bundle, wait), start, self.by_kind);
+        let Causes { ready, latest, slot, pack, kinds } = match self.prices.changes_edges() {
+            true => causes::<V, PART, false>(tape, tables, (bundle, wait), start, self.by_kind),
+            false => causes::<V, PART, true>(tape, tables, (bundle, wait), start, self.by_kind),
+        };
         (ready - start).add_weighted(weight(event), &mut self.accounts.wait_digest);
         let (mut late, mut length) = (start.less(latest, mask), latest - start);
-        if let Some(probe) = &self.ledger.probe {
+        if let Some(probe) = self.ledger.probe.as_ref().filter(|_| self.accounts.counts_waiting) {
             cold_path();
             let (naming, zero_ns) = (self.slots.naming, self.slots.zero_ns);
             let [from, to] = [start.lanes(), latest.lanes()];
@@ -374,7 +375,7 @@ impl<'a, W: Word> Kernel<'a, W> {
                 let (rank, phase) = (naming.split(bundle.origin.get(lane)).0, bundle.phase.0[lane]);
                 let span = zero_ns + from.get(lane)..zero_ns + to.get(lane);
                 probe.see_wait(self.accounts.window, rank, span);
-                late &= !(Mask::from(!probe.counts(ripplecast_tile::Phase(phase as u32))) << lane);
+                late &= !(Mask::from(!probe.counts(Phase(phase as u32))) << lane);
             }
             length = length.only(late);
         }
@@ -418,102 +419,4 @@ impl<'a, W: Word> Kernel<'a, W> {
             self.prices.choose_profiles(setting, bundle, mask);
         }
     }
-}
-
-/// What the edges of a wait come to. Outside its mask, both times are its start.
-struct Causes<V: Vector> {
-    ready: V,
-    /// The latest start of a cause, or else of the wait itself, and that cause's slot.
-    latest: V,
-    slot: V::Narrow,
-    /// If all that it waits for is one slot or one row of them: the first, and whether it is a row.
-    pack: Option<(u32, bool)>,
-    /// A bit for each kind of wait among the edges.
-    kinds: u8,
-}
-
-/// One entry of a table in all lanes, or a row of entries from that one on.
-#[inline(always)]
-fn adjacent<V: Vector>(table: &[V::Word], first: u32, in_a_row: bool, mask: Mask) -> V {
-    let from = table.get(first as usize..).unwrap_or_default();
-    match from.first_chunk::<LANES>() {
-        Some(&row) if in_a_row => V::load(&Lanes(row), mask),
-        Some(&[only, ..]) => V::splat(only.into()),
-        None => V::splat(0),
-    }
-}
-
-/// The entries of a table at the values of a pack, and those values.
-#[inline(always)]
-fn entries<V: Vector>(
-    table: &[V::Word],
-    (pack, in_a_row): (Short<'_>, bool),
-    mask: Mask,
-) -> (V, V::Narrow) {
-    if pack.width == 0 {
-        let steps = V::Narrow::load(&Lanes::of(|lane| lane as i64), mask);
-        let steps = steps & V::Narrow::splat(-i64::from(in_a_row));
-        return (
-            adjacent(table, pack.base, in_a_row, mask),
-            V::Narrow::splat(pack.base.into()) + steps,
-        );
-    }
-    let indices = V::Narrow::unpack(pack, mask);
-    (V::look_up_near(table, (pack, indices), mask), indices)
-}
-
-/// Reads the edges of a wait. If they are of several kinds, `by_kind` gets the latest of each.
-#[inline(always)]
-fn causes<V: Vector, const PART: bool>(
-    tape: &mut Tape<'_, PART>,
-    ((slots, link_ns), prices): ((&Slots<V::Word>, &[V::Word]), &Prices),
-    (bundle, wait): (&Bundle<V::Word>, Instruction),
-    start: V,
-    by_kind: &mut ByKind<V::Word>,
-) -> Causes<V> {
-    let slot = V::Narrow::splat(0);
-    let mut all = Causes { ready: start, latest: start, slot, pack: None, kinds: 0 };
-    if wait.code == Code::Cut {
-        let slot = tape.edges.slots(wait.mask).0.base;
-        let last = adjacent(&slots.times, slot, false, wait.mask);
-        let (ready, kinds) = (start.with(start.max(last), wait.mask), 1 << wait.kind as u8);
-        return Causes { ready, latest: ready, pack: Some((slot, false)), kinds, ..all };
-    }
-    while let Some(edge) = tape.next_if(|code| code == Code::Edge) {
-        let (mut mask, (pack, links)) = (edge.mask, tape.edges(edge.mask));
-        let (mut time, slot) = entries::<V>(&slots.times, pack, mask);
-        let (link_ns, _) = entries::<V>(link_ns, (links, false), mask);
-        let mut cost_ns = (link_ns - tape.times(mask)).max(V::splat(0));
-        let mut left = if prices.scales { mask } else { 0 };
-        while left != 0 {
-            let (same, effect) = prices.effect::<V::Narrow, _>(bundle, wait.operand, left);
-            let factor = effect.edge[edge.operand as usize % 2];
-            if factor != ONE {
-                let (scaled_ns, _) = cost_ns.mul_fixed(factor, V::Narrow::splat(HALF));
-                cost_ns = if same == mask { scaled_ns } else { cost_ns.with(scaled_ns, same) };
-            }
-            left &= !same;
-        }
-        if prices.leaves_edges_out {
-            mask &= !link_ns.less(V::splat(0), mask);
-        }
-        if mask != Mask::MAX {
-            time = V::splat(V::Word::MIN).with(time, mask);
-        }
-        all.ready = all.ready.max(time + cost_ns);
-        let kind = 1 << edge.kind as u8;
-        if all.kinds & !kind != 0 {
-            if all.kinds.is_power_of_two() {
-                all.latest.store_all(&mut by_kind[all.kinds.ilog2() as usize], wait.mask);
-            }
-            let own = &mut by_kind[edge.kind as usize];
-            let latest = if all.kinds & kind == 0 { start } else { V::load(own, wait.mask) };
-            latest.max(time).store_all(own, wait.mask);
-        }
-        all.slot = all.latest.choose_where_less(time, [all.slot, slot]);
-        all.latest = all.latest.max(time);
-        all.pack = (all.kinds == 0 && pack.0.width == 0).then_some((pack.0.base, pack.1));
-        all.kinds |= kind;
-    }
-    all
 }

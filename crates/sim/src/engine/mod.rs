@@ -7,6 +7,7 @@
 
 mod accounts;
 mod baseline;
+mod causes;
 mod dense;
 mod difference;
 mod kernel;

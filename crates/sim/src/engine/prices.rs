@@ -1,16 +1,16 @@
 //! What a variant makes of the times in one tile's program.
 
-use ripplecast_tile::program::{Class, LANES, Mask, lanes_of};
-use ripplecast_tile::{Phase, Wiring, WorkKind};
+use ripplecast_tile::program::{Class, Instruction, LANES, Mask, lanes_of};
+use ripplecast_tile::{Phase, TileError, Wiring, WorkKind};
 
 use super::memory::Bundle;
 use super::slots::Origins;
 use super::tile_run::Setting;
 use crate::Costs;
-use crate::effects::{Effect, Effects};
+use crate::effects::{Effect, Effects, HALF, ONE};
 use crate::model::Rules;
 use crate::priced::{LEFT_OUT, link_price};
-use crate::vector::{Narrow, Word};
+use crate::vector::{Narrow, Vector, Word};
 
 #[derive(Debug)]
 pub(super) struct Prices {
@@ -33,28 +33,34 @@ impl Prices {
         wiring: &Wiring,
         mut link_ns: Vec<i64>,
         is_priced: bool,
-    ) -> Self {
+    ) -> Result<Self, TileError> {
         let Setting { model, rules, shard, .. } = setting;
         let (changed, recorded) = (&rules.network, &model.plan().network);
-        let links = wiring.links.iter().zip(&mut link_ns);
-        if is_priced {
-            links.for_each(|(link, ns)| {
-                *ns = link_price(model, rules, link).map_or(LEFT_OUT, |_| *ns)
-            });
-        } else if changed != recorded {
-            links.for_each(|(link, ns)| *ns = ns.wrapping_add(changed.change_ns(recorded, link)));
+        if is_priced || changed != recorded {
+            for (link, ns) in wiring.links.decode()?.iter().zip(&mut link_ns) {
+                *ns = match link_price(model, rules, link) {
+                    Some(_) if is_priced => *ns,
+                    Some(more_ns) => ns.wrapping_add(more_ns),
+                    None => LEFT_OUT,
+                };
+            }
         }
         // A table of one vector is the fastest to look up.
         link_ns.resize(link_ns.len() + 2 * LANES, 0);
         let effects = Effects::new(rules, shard, &wiring.classes);
-        Self {
+        Ok(Self {
             link_ns,
             scales: effects.scales && !is_priced,
             effects,
             leaves_edges_out: is_priced && model.costs() == Costs::Model,
             computes: wiring.classes.partition_point(|class| class.kind == WorkKind::Compute)
                 as u32,
-        }
+        })
+    }
+
+    #[inline(always)]
+    pub fn changes_edges(&self) -> bool {
+        self.scales || self.leaves_edges_out
     }
 
     /// The most that the variant can make of a length in the program.
@@ -74,6 +80,50 @@ impl Prices {
                 (naming.split(bundle.origin.get(lane)).0, Phase(bundle.phase.0[lane] as u32));
             bundle.profile.0[lane] = self.effects.profile(rules, rank, phase, classes) as i32;
         }
+    }
+
+    #[inline(always)]
+    pub fn scaled<V: Vector>(
+        &self,
+        bundle: &mut Bundle<V::Word>,
+        work: Instruction,
+        mut ns: V,
+    ) -> V {
+        let mut left = work.mask;
+        while left != 0 {
+            let (same, effect) = self.effect::<V::Narrow, _>(bundle, work.operand, left);
+            if effect.work != ONE {
+                // A length of zero leaves both as they are.
+                let own_ns = if same == work.mask { ns } else { ns.only(same) };
+                let fraction = V::Narrow::load(&bundle.fraction, same);
+                let (scaled_ns, rest) = own_ns.mul_fixed(effect.work, fraction);
+                rest.store_all(&mut bundle.fraction, same);
+                ns = ns - own_ns + scaled_ns;
+            }
+            left &= !same;
+        }
+        ns
+    }
+
+    /// The cost of an edge of a wait of some class.
+    #[inline(always)]
+    pub fn scaled_edge<V: Vector>(
+        &self,
+        bundle: &Bundle<V::Word>,
+        (class, edge): (u32, Instruction),
+        mut ns: V,
+    ) -> V {
+        let mut left = edge.mask;
+        while left != 0 {
+            let (same, effect) = self.effect::<V::Narrow, _>(bundle, class, left);
+            let factor = effect.edge[edge.operand as usize % 2];
+            if factor != ONE {
+                let (scaled_ns, _) = ns.mul_fixed(factor, V::Narrow::splat(HALF));
+                ns = if same == edge.mask { scaled_ns } else { ns.with(scaled_ns, same) };
+            }
+            left &= !same;
+        }
+        ns
     }
 
     /// The effect on a class for the first of some lanes, after all of them that share it.

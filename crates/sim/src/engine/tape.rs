@@ -1,11 +1,11 @@
 //! Reads a program from a cursor on: its instructions, and with each its times, edges or posts.
 
 use ripplecast_tile::Program;
-use ripplecast_tile::edges::EdgeReader;
+use ripplecast_tile::edges::{EdgePacks, EdgeReader};
 use ripplecast_tile::packed::{Pack, Short};
 use ripplecast_tile::program::{Code, Instruction, Mask};
 
-use crate::vector::{Vector, unpack};
+use crate::vector::{Vector, Word, unpack};
 
 /// A place between two instructions of a program: how much of each list is done, or the next slot
 /// to fill.
@@ -59,13 +59,16 @@ impl<'a, const PART: bool> Tape<'a, PART> {
     #[inline(always)]
     pub fn skip(&mut self, instruction: Instruction) -> Option<Pack<'a>> {
         let count = instruction.mask.count_ones();
-        self.edges.skip(instruction);
+        if matches!(instruction.code, Code::Edge | Code::Cut) {
+            self.edges.take(instruction.mask);
+        }
         self.post += if instruction.code == Code::Post { count } else { 0 };
         instruction.code.has_pack().then(|| Pack::take(&mut self.times, count))
     }
 
+    /// That of the next instruction. At the end it is that of a row.
     #[inline(always)]
-    pub fn next_if(&mut self, wanted: impl Fn(Code) -> bool) -> Option<Instruction> {
+    pub fn code(&mut self) -> Code {
         while PART
             && let Some((&other, rest)) = self.instructions.split_first()
             && other.mask & self.lane == 0
@@ -73,14 +76,24 @@ impl<'a, const PART: bool> Tape<'a, PART> {
             self.skip(other);
             self.instructions = rest;
         }
-        let (&next, rest) =
-            self.instructions.split_first().filter(|(next, _)| wanted(next.code))?;
-        self.instructions = rest;
+        self.instructions.first().map_or(Code::Row, |next| next.code)
+    }
+
+    /// Takes the instruction whose code it has just given.
+    #[inline(always)]
+    pub fn take(&mut self) -> Instruction {
+        let next = *self.instructions.split_off_first().expect("there is an instruction");
         if PART {
             self.lanes = next.mask;
-            return Some(Instruction { mask: self.lane, ..next });
+            return Instruction { mask: self.lane, ..next };
         }
-        Some(next)
+        next
+    }
+
+    #[inline(always)]
+    pub fn next(&mut self) -> Option<Instruction> {
+        self.code();
+        (!self.instructions.is_empty()).then(|| self.take())
     }
 
     /// How many of the last instruction's lanes come before the one that it shows.
@@ -95,7 +108,26 @@ impl<'a, const PART: bool> Tape<'a, PART> {
             let pack = Pack::take(&mut self.times, self.lanes.count_ones());
             return V::splat(pack.get(self.place()));
         }
-        unpack(&mut self.times, mask)
+        if V::Word::BITS == 64 {
+            return unpack(&mut self.times, mask);
+        }
+        // A narrow tile has no longer pack, unless it is damaged. It then ends in the wrong place.
+        match Short::take(&mut self.times, mask) {
+            Some(pack) => V::unpack(pack, mask),
+            None => V::splat(0),
+        }
+    }
+
+    /// The same where all lanes often have one value.
+    #[inline(always)]
+    pub fn even_times<V: Vector>(&mut self, mask: Mask) -> V {
+        let (value, rest) = match self.times {
+            [0, rest @ ..] if !PART => (0, rest),
+            [1, value, rest @ ..] if !PART => (*value, rest),
+            _ => return self.times(mask),
+        };
+        self.times = rest;
+        if mask == Mask::MAX { V::splat(value.into()) } else { V::splat(value.into()).only(mask) }
     }
 
     /// The first of the slots that a post fills.
@@ -106,18 +138,18 @@ impl<'a, const PART: bool> Tape<'a, PART> {
         first
     }
 
-    /// An edge's slots and whether they are all in a row, and its links.
     #[inline(always)]
-    pub fn edges(&mut self, mask: Mask) -> ((Short<'a>, bool), Short<'a>) {
+    pub fn edges(&mut self, mask: Mask) -> EdgePacks<'a> {
         if !PART {
-            return (self.edges.slots(mask), self.edges.links(mask));
+            return self.edges.take(mask);
         }
-        let (slots, in_a_row) = self.edges.slots(self.lanes);
-        let (links, place) = (self.edges.links(self.lanes), self.place());
+        let (EdgePacks { slots, in_a_row, links }, place) =
+            (self.edges.take(self.lanes), self.place());
         let only = |pack: Short<'a>, more: u32| Short {
             base: pack.base.wrapping_add(pack.offset(place)).wrapping_add(more),
             ..Short::ZEROS
         };
-        ((only(slots, place * u32::from(in_a_row)), false), only(links, 0))
+        let slots = only(slots, place * u32::from(in_a_row));
+        EdgePacks { slots, in_a_row: false, links: only(links, 0) }
     }
 }

@@ -21,7 +21,7 @@ use crate::model::Rules;
 use crate::noise::{Detours, Pattern};
 use crate::priced::Pricing;
 use crate::span::{EDGE_NS, FIRST_NS, LATEST_NS, WORK_NS};
-use crate::vector::{Lanes, Vector, Vectorised, Word, unpack};
+use crate::vector::{Lanes, Vector, Vectorised, unpack};
 
 /// Which tile it is, and under what.
 #[derive(Clone, Copy)]
@@ -141,7 +141,7 @@ impl TileRun {
         let Setting { model, rules, window, shard, counts_waiting } = setting;
         let (plan, wiring, preamble) = (model.plan(), &*program.wiring, program.preamble());
         let recorded_ns = preamble.link_cost_ns.iter().copied().fold(0, i64::max);
-        let prices = Prices::new(setting, wiring, preamble.link_cost_ns, fractions.is_some());
+        let prices = Prices::new(setting, wiring, preamble.link_cost_ns, fractions.is_some())?;
         let dearest_ns =
             prices.link_ns.iter().fold(recorded_ns, |most, ns| most.max(ns.saturating_abs()));
         let times = state.clocks.iter().copied().chain(state.carried.iter().map(|own| own.time));
@@ -190,7 +190,7 @@ impl TileRun {
     /// Moves a cursor on without running anything. Ranks learn only their phases and event numbers.
     pub fn skip(&mut self, rules: &Rules, cursor: &mut Cursor, until: u32, learns: bool) {
         let (mut tape, mut index) = (Tape::<false>::new(&self.program, cursor, until, 0), 0);
-        while let Some(instruction) = tape.next_if(|_| true) {
+        while let Some(instruction) = tape.next() {
             let (mask, pack) = (instruction.mask, tape.skip(instruction));
             let values =
                 lanes_of(mask).zip(0..).filter_map(|(lane, at)| Some((lane, pack?.get(at) as i32)));
@@ -320,28 +320,21 @@ fn prepare<'t, V: Vector>(
     mut times: &'t [u8],
     Memory { bundles, detours, slots, .. }: &mut Memory<V::Word>,
 ) -> &'t [u8] {
-    /// Lanes that there are no values for repeat the last.
-    #[inline(always)]
-    fn lanes<T, W: Word>(values: &[T], of: impl Fn(&T) -> i64) -> Lanes<W> {
-        match values.first_chunk::<LANES>() {
-            Some(all) => Lanes::of(|lane| of(&all[lane])),
-            None => Lanes::of(|lane| of(&values[lane.min(values.len() - 1)])),
-        }
-    }
     let (plan, zero_ns) = (&**model.plan(), slots.zero_ns);
     let ranks = &plan.shards[shard.index()].ranks;
     bundles.resize_with(ranks.len().div_ceil(LANES), Bundle::default);
     for (bundle, first) in bundles.iter_mut().zip((0..).step_by(LANES)) {
         let (own, mask) = (&ranks[first..], !0 >> LANES.saturating_sub(ranks.len() - first));
-        let numbers = V::Narrow::load(&lanes(own, |rank| rank.0.into()), mask);
+        let numbers = V::Narrow::load(&Lanes::of_first(own, |rank| rank.0.into()), mask);
         bundle.in_span = 0;
-        bundle.clock = lanes(&state.clocks[first..], |clock| clock.0.wrapping_sub(zero_ns));
+        bundle.clock =
+            Lanes::of_first(&state.clocks[first..], |clock| clock.0.wrapping_sub(zero_ns));
         bundle.origin = (V::of_narrow(numbers) << slots.naming.region_bits).lanes();
         bundle.event = (salt(numbers) + unpack(&mut times, mask)).lanes();
         (bundle.salt, bundle.booked) = (salt(numbers).lanes(), bundle.clock);
-        bundle.node = lanes(own, |rank| plan.rank_node[rank.index()].into());
+        bundle.node = Lanes::of_first(own, |rank| plan.rank_node[rank.index()].into());
         bundle.fraction = match state.fractions.get(first..) {
-            Some(own @ [_, ..]) => lanes(own, |&fraction| fraction),
+            Some(own @ [_, ..]) => Lanes::of_first(own, |&fraction| fraction),
             _ => Lanes::splat(HALF),
         };
     }

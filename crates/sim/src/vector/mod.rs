@@ -67,6 +67,15 @@ impl<W: Word> Lanes<W> {
         all
     }
 
+    /// Lanes that there are no values for repeat the last.
+    #[inline(always)]
+    pub fn of_first<T>(values: &[T], of: impl Fn(&T) -> i64) -> Self {
+        match values.first_chunk::<LANES>() {
+            Some(all) => Self::of(|lane| of(&all[lane])),
+            None => Self::of(|lane| of(&values[lane.min(values.len() - 1)])),
+        }
+    }
+
     #[inline(always)]
     pub fn get(&self, lane: usize) -> i64 {
         self.0[lane % LANES].into()
@@ -114,6 +123,11 @@ pub(crate) trait Vector:
     fn min(self, other: Self) -> Self;
     /// The lanes of `mask` in which it is less.
     fn less(self, other: Self, mask: Mask) -> Mask;
+    /// Whether it is less in any lane at all.
+    #[inline(always)]
+    fn is_ever_less(self, other: Self) -> bool {
+        self.less(other, Mask::MAX) != 0
+    }
     fn equal(self, other: Self, mask: Mask) -> Mask;
     /// With the lanes of `mask` taken from `other`.
     fn with(self, other: Self, mask: Mask) -> Self;
@@ -189,9 +203,9 @@ pub(crate) trait Vector:
 
     /// Adds each lane to its own of the `sums`. It must be zero outside the mask.
     #[inline(always)]
-    fn add_into(self, sums: &mut Lanes, _: Mask) {
+    fn add_into(self, sums: &mut [i64; LANES], _: Mask) {
         let own = self.lanes();
-        for (lane, sum) in sums.0.iter_mut().enumerate() {
+        for (lane, sum) in sums.iter_mut().enumerate() {
             *sum = sum.wrapping_add(own.get(lane));
         }
     }
@@ -200,10 +214,14 @@ pub(crate) trait Vector:
     #[inline(always)]
     fn add_at(self, table: &mut [i64], indices: Self::Narrow, _: Mask) {
         let Some(last) = table.len().checked_sub(1) else { return };
+        let indices = indices.lanes().map::<i32>(|at| (at as u32).min(last as u32).into());
+        let own = self.lanes().map::<i64>(|own| own);
         // All lanes cost less than a loop whose length cannot be foreseen.
-        let (own, indices) = std::hint::black_box((self.lanes(), indices.lanes()));
-        for (lane, index) in indices.0.into_iter().enumerate() {
-            let entry = &mut table[(index as u32 as usize).min(last)];
+        let (own, indices) = std::hint::black_box((&own, &indices));
+        for (lane, &index) in indices.0.iter().enumerate() {
+            #[allow(unsafe_code)]
+            // SAFETY: no index is past the last.
+            let entry = unsafe { table.get_unchecked_mut(index as u32 as usize) };
             *entry = entry.wrapping_add(own.get(lane));
         }
     }
@@ -218,7 +236,10 @@ pub(crate) trait Vector:
     /// Writes the lanes of `mask` to the first places of `to`, and anything to the others.
     #[inline(always)]
     fn compress(self, to: &mut [Self::Word], mask: Mask) {
-        plain::compress(&self.lanes(), to, mask);
+        match to.first_chunk_mut() {
+            Some(all) if mask == Mask::MAX => *all = self.lanes().0,
+            _ => plain::compress_last(self.lanes(), to, mask),
+        }
     }
 
     /// Each lane's entry of a table that has at least [`LANES`]. An index past its end reads any.
@@ -247,20 +268,12 @@ pub(crate) trait Narrow:
 /// Takes the next pack off a stream, with a value for each lane of `mask`.
 #[inline(always)]
 pub(crate) fn unpack<V: Vector>(stream: &mut &[u8], mask: Mask) -> V {
-    #[cold]
-    #[inline(never)]
-    fn of_any<W: Word>(mut stream: &[u8], mask: Mask) -> (Lanes<W>, &[u8]) {
-        let pack = Pack::take(&mut stream, mask.count_ones());
-        (plain::spread(mask, |index| pack.get(index)), stream)
+    if let Some(pack) = Short::take(stream, mask) {
+        return V::unpack(pack, mask);
     }
-    match Short::take(stream, mask) {
-        Some(pack) => V::unpack(pack, mask),
-        None => {
-            let values;
-            (values, *stream) = of_any(stream, mask);
-            V::load(&values, mask)
-        }
-    }
+    std::hint::cold_path();
+    let pack = Pack::take(stream, mask.count_ones());
+    V::load(&plain::spread(mask, |index| pack.get(index)), mask)
 }
 
 /// Asks for the cache lines of so many bytes from `items[at]` on. That place need not exist.
@@ -280,12 +293,6 @@ pub(crate) fn prefetch<T>(items: &[T], at: usize, bytes: usize) {
         }
         let _ = address;
     }
-}
-
-/// The same for the start of a list.
-#[inline(always)]
-pub(crate) fn prefetch_list<T>(items: &[T]) {
-    prefetch(items, 0, size_of_val(items).min(4096));
 }
 
 /// Implements the operators of a [`Vector`] from an expression for each.

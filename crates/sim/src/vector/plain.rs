@@ -165,8 +165,8 @@ impl<W: Word> Vector for Single<W> {
     }
 
     #[inline(always)]
-    fn add_into(self, sums: &mut Lanes, mask: Mask) {
-        sums.0[only(mask)] = sums.0[only(mask)].wrapping_add(self.0.into());
+    fn add_into(self, sums: &mut [i64; LANES], mask: Mask) {
+        sums[only(mask)] = sums[only(mask)].wrapping_add(self.0.into());
     }
 
     #[inline(always)]
@@ -294,10 +294,10 @@ pub(super) fn spread<W: Word>(mask: Mask, value: impl Fn(u32) -> i64) -> Lanes<W
     all
 }
 
+/// As [`Vector::compress`], a lane at a time.
 #[inline(always)]
-pub(super) fn compress<W: Word>(lanes: &Lanes<W>, to: &mut [W], mask: Mask) {
-    match to.first_chunk_mut() {
-        Some(all) if mask == Mask::MAX => *all = lanes.0,
-        _ => to.iter_mut().zip(lanes_of(mask)).for_each(|(to, lane)| *to = lanes.0[lane]),
-    }
+pub(super) fn compress_last<W: Word>(lanes: Lanes<W>, to: &mut [W], mask: Mask) {
+    std::hint::cold_path();
+    let lanes = std::hint::black_box(lanes);
+    to.iter_mut().zip(lanes_of(mask)).for_each(|(to, lane)| *to = lanes.0[lane]);
 }

@@ -179,6 +179,12 @@ impl Vector for Narrow {
     }
 
     #[inline(always)]
+    fn is_ever_less(self, other: Self) -> bool {
+        let [low, high] = other.greater(self).0;
+        unsafe { _mm256_movemask_epi8(_mm256_or_si256(low, high)) != 0 }
+    }
+
+    #[inline(always)]
     fn equal(self, b: Self, mask: Mask) -> Mask {
         let a = self;
         each!(a, b => _mm256_cmpeq_epi32(a, b)).to_mask() & mask
@@ -219,7 +225,7 @@ impl Vector for Narrow {
 
     #[inline(always)]
     fn unpack(Short { base, width, bits }: Short<'_>, mask: Mask) -> Self {
-        let width = width.min(SHORT_BITS) as usize;
+        let width = width as usize;
         let [bytes, shifts, ones, _]: [__m256i; 4] = unsafe { transmute(PLACES.0[width]) };
         let firsts = Table([0, width]);
         // SAFETY: the last of the loads ends within 16 bytes and one and a half widths.
@@ -233,9 +239,13 @@ impl Vector for Narrow {
 
     #[inline(always)]
     fn compress(self, to: &mut [i32], mask: Mask) {
-        let Some(to) = to.first_chunk_mut::<LANES>().filter(|_| mask != Mask::MAX) else {
-            return plain::compress(&self.lanes(), to, mask);
+        let Some(to) = to.first_chunk_mut::<LANES>() else {
+            return plain::compress_last(self.lanes(), to, mask);
         };
+        if mask == Mask::MAX {
+            *to = self.lanes().0;
+            return;
+        }
         let (a, order) = (self, Self([order(mask as u8, 1), order((mask >> 8) as u8, 1)]));
         let packed = each!(a, order => _mm256_permutevar8x32_epi32(a, order)).lanes().0;
         to[..8].copy_from_slice(&packed[..8]);

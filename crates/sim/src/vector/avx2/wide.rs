@@ -136,6 +136,15 @@ impl Vector for Wide {
     }
 
     #[inline(always)]
+    fn is_ever_less(self, other: Self) -> bool {
+        let [a, b, c, d] = other.greater(self).0;
+        unsafe {
+            let any = _mm256_or_si256(_mm256_or_si256(a, b), _mm256_or_si256(c, d));
+            _mm256_movemask_epi8(any) != 0
+        }
+    }
+
+    #[inline(always)]
     fn equal(self, b: Self, mask: Mask) -> Mask {
         let a = self;
         each!(a, b => _mm256_cmpeq_epi64(a, b)).to_mask() & mask
@@ -154,7 +163,7 @@ impl Vector for Wide {
     #[inline(always)]
     fn compress(self, to: &mut [i64], mask: Mask) {
         let Some(to) = to.first_chunk_mut::<LANES>() else {
-            return plain::compress(&self.lanes(), to, mask);
+            return plain::compress_last(self.lanes(), to, mask);
         };
         let (a, order) = (self, Self::of_mask(mask, 1));
         let packed = each!(a, order => _mm256_permutevar8x32_epi32(a, order)).lanes().0;

@@ -140,7 +140,7 @@ impl Vector for Narrow {
 
     #[inline(always)]
     fn unpack(Short { base, width, bits }: Short<'_>, mask: Mask) -> Self {
-        let [bytes, shifts, ones] = &PLACES[width.min(SHORT_BITS) as usize];
+        let [bytes, shifts, ones] = &PLACES[width as usize];
         let [bytes, shifts] = [Self::load(bytes, mask).0, Self::load(shifts, mask).0];
         unsafe {
             // SAFETY: a short pack has over 64 bytes.
@@ -154,7 +154,7 @@ impl Vector for Narrow {
     fn compress(self, to: &mut [i32], mask: Mask) {
         match to.first_chunk_mut() {
             Some(to) => *to = Self(unsafe { _mm512_maskz_compress_epi32(mask, self.0) }).lanes().0,
-            None => plain::compress(&self.lanes(), to, mask),
+            None => plain::compress_last(self.lanes(), to, mask),
         }
     }
 

@@ -114,7 +114,7 @@ impl Vector for Wide {
     #[inline(always)]
     fn compress(self, to: &mut [i64], mask: Mask) {
         let Some(to) = to.first_chunk_mut::<LANES>() else {
-            return plain::compress(&self.lanes(), to, mask);
+            return plain::compress_last(self.lanes(), to, mask);
         };
         let (a, mask) = (self, split(mask));
         let packed = each!(a, mask => _mm512_maskz_compress_epi64(mask, a)).lanes().0;
