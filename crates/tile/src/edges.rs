@@ -39,11 +39,10 @@ impl<'a> EdgeReader<'a> {
     /// A stream that is damaged gives any values.
     #[inline(always)]
     pub fn take(&mut self, mask: Mask) -> EdgePacks<'a> {
-        if self.stream.len() < REACH {
+        let Some(all) = self.stream.first_chunk::<REACH>() else {
             std::hint::cold_path();
-            self.stream = &[0; REACH + 1];
-        }
-        let all: &[u8; REACH] = self.stream.first_chunk().expect("it is long enough");
+            return EdgePacks { slots: Short::ZEROS, in_a_row: false, links: Short::ZEROS };
+        };
         let head = u64::from_le_bytes(all.as_chunks().0[0]);
         let width = |at: u32| ((head >> at) as u32 & 63).min(SHORT_BITS);
         let (slot_bits, link_bits) = (width(32), width(38));

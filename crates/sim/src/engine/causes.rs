@@ -9,7 +9,6 @@ use ripplecast_tile::program::{Code, Instruction, LANES, Mask};
 
 use super::memory::{Bundle, ByKind};
 use super::prices::Prices;
-use super::slots::Slots;
 use super::tape::Tape;
 use crate::vector::{Lanes, Vector, Word};
 
@@ -50,17 +49,17 @@ fn entries<V: Vector>(
     (adjacent(table, pack.base, in_a_row, mask), indices)
 }
 
-/// Reads the edges of a wait. If they are of several kinds, `by_kind` gets the latest of each. It
+/// Reads the edges of a wait, given the times of slots and the costs of links. If they are of several kinds, `by_kind` gets the latest of each. It
 /// may be `PLAIN` unless the prices [change edges](Prices::changes_edges).
 #[inline(always)]
 pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
     outer: &mut Tape<'_, PART>,
-    ((slots, link_ns), prices): ((&Slots<V::Word>, &[V::Word]), &Prices),
+    ([times, link_ns], prices): ([&[V::Word]; 2], &Prices),
     (bundle, wait): (&Bundle<V::Word>, Instruction),
     start: V,
     by_kind: &mut ByKind<V::Word>,
 ) -> Causes<V> {
-    let (mut tape, times, never) = (*outer, &slots.times[..], V::splat(V::Word::MIN));
+    let (mut tape, never) = (*outer, V::splat(V::Word::MIN));
     assert!(times.len().min(link_ns.len()) >= LANES, "tables have a row more than their entries");
     let (mut ready, mut latest, mut slot, mut kinds) = (start, never, V::Narrow::splat(0), 0u8);
     if wait.code == Code::Cut {

@@ -100,7 +100,7 @@ pub(super) fn ready_ns(run: &mut TileRun, (cursor, until, lane): (&Cursor, u32, 
     let [row, wait] = [(); 2].map(|()| tape.next().expect("a row has its wait"));
     tape.times::<Single>(lane);
     let ready_ns = either!(&mut run.memory, Memory { bundles, slots, link_ns, by_kind, .. } => {
-        let (bundle, tables) = (&bundles[row.operand as usize], (&*slots, &link_ns[..]));
+        let (bundle, tables) = (&bundles[row.operand as usize], [&slots.times[..], link_ns]);
         let start = Single::load(&bundle.clock, lane);
         let causes = causes::<_, true, false>(&mut tape, (tables, &run.state.prices), (bundle, wait), start, by_kind);
         slots.zero_ns.wrapping_add(causes.ready.get(0))
@@ -360,7 +360,7 @@ impl<'a, W: Word> Kernel<'a, W> {
         let (bundle, mask) = (&mut *row.bundle, wait.mask);
         let event = V::Narrow::load(&bundle.event, mask) + tape.even_times(mask);
         event.store_all(&mut bundle.event, mask);
-        let tables = ((&*self.slots, self.link_ns), &*self.prices);
+        let tables = ([&self.slots.times[..], self.link_ns], &*self.prices);
         let Causes { ready, latest, slot, pack, kinds } = match self.prices.changes_edges() {
             true => causes::<V, PART, false>(tape, tables, (bundle, wait), start, self.by_kind),
             false => causes::<V, PART, true>(tape, tables, (bundle, wait), start, self.by_kind),

@@ -52,13 +52,14 @@ fn compare(graph: &MemoryGraph, recorded: &Output, flags: &str, rarity: u32) -> 
     Some(source.1.into_inner())
 }
 
-const CHANGES: [&str; 6] = [
+const CHANGES: [&str; 7] = [
     "--jitter rank=1,share=5%,detour=200us --seeds 2",
     "--jitter rank=2..3,detour=30us,period=1ms",
     "--slow-compute rank=3,by=7%",
     "--slow-compute rank=2,by=-60% --slow-comm rank=1,by=300%",
     "--delay rank=1,step=1,for=3ms --shorten rank=0,event=4,by=1ms",
     "--slow-compute rank=3,step=1,by=1%",
+    "--delay rank=2,step=1,for=3s --slow-compute rank=1,by=390%",
 ];
 
 #[test]

@@ -92,7 +92,7 @@ fn random_programs_match_the_oracle() {
 fn every_instruction_set_gives_the_same_bits() {
     for pattern in Pattern::APPLICATIONS {
         let graph = laid_out(&generated(pattern), None, 29);
-        for case in Case::all().into_iter().filter(|case| !case.model_costs) {
+        for case in Case::all().into_iter().chain(Case::long()).filter(|case| !case.model_costs) {
             let results = InstructionSet::all().into_iter().map(|instructions| {
                 let mut model = Model::new(graph.plan.clone(), &case.scenario()).unwrap();
                 model.instructions = instructions;
@@ -109,6 +109,13 @@ fn every_instruction_set_gives_the_same_bits() {
 #[test]
 fn ocean_matches_the_oracle() {
     matches_the_oracle(Pattern::Ocean);
+}
+
+#[test]
+fn times_too_long_for_narrow_lanes_match_the_oracle() {
+    let trace = generated(Pattern::Ocean);
+    let graphs = [laid_out(&trace, None, 23), laid_out(&trace, Some(700), 5)];
+    matches_the_oracle_in(&graphs, &Case::long(), &[2], "ocean");
 }
 
 #[test]
@@ -326,17 +333,17 @@ fn the_model_gives_the_digests_of_its_version() {
         writer.finish(&trace).unwrap();
     }
     let pinned = [
-        ("", "957cade3821516b97ae18d056cdd9431"),
-        ("--jitter share=2% --seed 3", "de2e457055b3d4bd3639d11f0ebd47a2"),
+        ("", "e784738aa51b495d3c616ce04f45c661"),
+        ("--jitter share=2% --seed 3", "a7301063a6f59e1c774cdb54cdf2d1ec"),
         (
             "--jitter node=1,detour=50us,period=1ms --slow-compute rank=2,by=7%",
-            "b3f7a1df2f95e4aef9ba1b00b6da4e73",
+            "1ed0bd688c25bcbaf507de8acd7e5436",
         ),
         (
             "--slow-comm by=20% --network latency=+1us,bandwidth=50% --delay rank=1,step=9,for=1ms",
-            "8a6de4aeac31d9cc3d79c5ee23733539",
+            "406e342785b7a95e3034513869c0fadf",
         ),
-        ("--costs model --loggp g=5us", "b6fe382651a769d2341f842cb36c5d6f"),
+        ("--costs model --loggp g=5us", "b9955a88a06f19e0b0b0e48514081c6e"),
     ];
     for graph in [laid_out(&trace, None, 1), laid_out(&trace, Some(50), 2)] {
         let digest =
