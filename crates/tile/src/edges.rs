@@ -1,11 +1,11 @@
 //! The slots and links of a program's edges, in a stream that the engine reads as it is.
 //!
-//! Each edge instruction and each cut has a head of eight bytes, and then the bits of its slots and of
+//! Each edge instruction and each cut has a head of eight bytes, and then its [`Sources`] and the bits of
 //! its links. The head gives their lowest slot by how far it is from that of the head before, so rows
 //! that are alike have the same bytes.
 
 use crate::packed::{self, SHORT_BITS, Short};
-use crate::program::{Code, Instruction, LANES, Mask};
+use crate::program::{Code, Instruction, LANES, Mask, lanes_of};
 
 /// The bytes that end a stream, so that any head and its bits can be read at once.
 const REACH: usize = 8 + 64 + 72;
@@ -26,26 +26,57 @@ pub struct EdgeReader<'a> {
     pub lowest: u32,
 }
 
-/// The edges of one instruction.
+/// The slots that the lanes of one instruction read.
 #[derive(Clone, Copy, Debug)]
-pub struct EdgePacks<'a> {
-    pub slots: Short<'a>,
-    /// Whether they are [`LANES`] consecutive ones. Their pack then has only the first.
-    pub in_a_row: bool,
-    pub links: Short<'a>,
+pub enum Sources<'a> {
+    One(u32),
+    Runs(Runs),
+    Any(Short<'a>),
+}
+
+/// Neighbouring lanes read neighbouring slots, as in a grid. A lane reads its own number plus the
+/// first of `starts`, or plus the second from lane `turn` on.
+#[derive(Clone, Copy, Debug)]
+pub struct Runs {
+    pub starts: [u32; 2],
+    pub turn: u32,
+}
+
+impl Runs {
+    fn of(slots: &[u32], mask: Mask) -> Option<Self> {
+        let mut starts =
+            lanes_of(mask).zip(slots).map(|(lane, slot)| (lane, slot.checked_sub(lane as u32)));
+        let first = starts.next().filter(|_| slots.len() > 2)?.1?;
+        let (turn, second) = starts.find(|own| own.1 != Some(first)).unwrap_or((0, Some(first)));
+        let runs = Self { starts: [first, second?], turn: turn as u32 };
+        starts.all(|own| own.1 == second).then_some(runs)
+    }
+}
+
+impl Sources<'_> {
+    /// That of one of the lanes of a mask.
+    #[inline(always)]
+    pub fn of_lane(self, mask: Mask, lane: u32) -> u32 {
+        match self {
+            Self::One(slot) => slot,
+            Self::Runs(Runs { starts, turn }) => {
+                starts[usize::from(lane >= turn)].wrapping_add(lane)
+            }
+            Self::Any(pack) => pack.of_lane(mask, lane),
+        }
+    }
 }
 
 impl<'a> EdgeReader<'a> {
-    /// A stream that is damaged gives any values.
+    /// The slots and the links of an instruction. A stream that is damaged gives any.
     #[inline(always)]
-    pub fn take(&mut self, mask: Mask) -> EdgePacks<'a> {
+    pub fn take(&mut self, mask: Mask) -> (Sources<'a>, Short<'a>) {
         let Some(all) = self.stream.first_chunk::<REACH>() else {
             std::hint::cold_path();
-            return EdgePacks { slots: Short::ZEROS, in_a_row: false, links: Short::ZEROS };
+            return (Sources::One(0), Short::ZEROS);
         };
         let head = u64::from_le_bytes(all.as_chunks().0[0]);
-        let width = |at: u32| ((head >> at) as u32 & 63).min(SHORT_BITS);
-        let (slot_bits, link_bits) = (width(32), width(38));
+        let field = |at: u32| ((head >> at) as u32 & 63).min(SHORT_BITS);
         let bytes = |width: u32| (mask.count_ones() * width + 7) as usize / 8;
         let pack = |base, width, at: usize| Short {
             base,
@@ -53,12 +84,16 @@ impl<'a> EdgeReader<'a> {
             bits: all[at..].first_chunk().expect("no pack is longer"),
         };
         self.lowest = self.lowest.wrapping_add((head as i32 >> 1) as u32);
-        self.stream = &self.stream[8 + bytes(slot_bits) + bytes(link_bits)..];
-        EdgePacks {
-            slots: pack(self.lowest, slot_bits, 8),
-            in_a_row: head & 1 == 1,
-            links: pack((head >> (64 - LINK_BASE_BITS)) as u32, link_bits, 8 + bytes(slot_bits)),
-        }
+        let (sources, end) = if head & 1 == 1 {
+            let second = self.lowest.wrapping_add(u32::from_le_bytes(all.as_chunks().0[2]));
+            (Sources::Runs(Runs { starts: [self.lowest, second], turn: field(32) }), 12)
+        } else if field(32) == 0 {
+            (Sources::One(self.lowest), 8)
+        } else {
+            (Sources::Any(pack(self.lowest, field(32), 8)), 8 + bytes(field(32)))
+        };
+        self.stream = &self.stream[end + bytes(field(38))..];
+        (sources, pack((head >> (64 - LINK_BASE_BITS)) as u32, field(38), end))
     }
 
     pub fn is_at_end(&self) -> bool {
@@ -89,15 +124,26 @@ impl Edges {
                     let (least, most) = own.iter().fold((u32::MAX, 0), bounds);
                     (values, i64::from(least), i64::from(most))
                 });
-            let in_a_row = count == LANES && slots.iter().copied().eq((lowest..).take(LANES));
+            let runs = Runs::of(&self.slots[done..done + count], instruction.mask);
+            let (lowest, slot_bits) = match runs {
+                Some(runs) => (runs.starts[0].into(), runs.turn),
+                None => (lowest, packed::width_for(highest - lowest)),
+            };
             let least = least.min((1 << LINK_BASE_BITS) - 1);
-            let slot_bits = if in_a_row { 0 } else { packed::width_for(highest - lowest) };
             let link_bits = packed::width_for(most - least);
-            let step = (lowest - std::mem::replace(&mut before, lowest)) << 1 | i64::from(in_a_row);
-            let head = u64::from(step as u32)
+            let step = (lowest - std::mem::replace(&mut before, lowest)) << 1;
+            let head = u64::from(step as u32 | u32::from(runs.is_some()))
                 | u64::from(slot_bits | link_bits << 6) << 32
                 | (least as u64) << (64 - LINK_BASE_BITS);
-            packed::write((head, 8), &slots[..count], (lowest, slot_bits), &mut stream);
+            match runs {
+                Some(Runs { starts: [first, second], .. }) => packed::write(
+                    (head, 8),
+                    &[second.wrapping_sub(first).into()],
+                    (0, 32),
+                    &mut stream,
+                ),
+                None => packed::write((head, 8), &slots[..count], (lowest, slot_bits), &mut stream),
+            }
             if link_bits > 0 {
                 packed::write((0, 0), &links[..count], (least, link_bits), &mut stream);
             }
@@ -112,17 +158,12 @@ impl Edges {
         let count = instructions.iter().map(count_of).sum();
         let mut all = Self { slots: Vec::with_capacity(count), links: Vec::with_capacity(count) };
         let mut reader = EdgeReader { stream, lowest: 0 };
-        let append = |list: &mut Vec<u32>, count: usize, (pack, in_a_row): (Short<'_>, bool)| {
-            let places = 0..count as u32;
-            match pack.width {
-                0 => list.extend(places.map(|at| pack.base.wrapping_add(at * u32::from(in_a_row)))),
-                _ => list.extend(places.map(|at| pack.base.wrapping_add(pack.offset(at)))),
-            }
-        };
         for instruction in instructions.iter().filter(|instruction| count_of(instruction) > 0) {
-            let (count, packs) = (count_of(instruction), reader.take(instruction.mask));
-            append(&mut all.slots, count, (packs.slots, packs.in_a_row));
-            append(&mut all.links, count, (packs.links, false));
+            let (mask, (sources, links)) = (instruction.mask, reader.take(instruction.mask));
+            for lane in lanes_of(mask).take(count_of(instruction)) {
+                all.slots.push(sources.of_lane(mask, lane as u32));
+                all.links.push(links.of_lane(mask, lane as u32));
+            }
         }
         reader.is_at_end().then_some(all)
     }

@@ -20,6 +20,7 @@ pub mod packed;
 mod plan;
 pub mod program;
 mod schedule;
+mod shapes;
 mod slots;
 mod template;
 mod tile;

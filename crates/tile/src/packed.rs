@@ -178,6 +178,12 @@ impl<'a> Short<'a> {
         Some(Self { base: ((head >> 8) & ((1 << (8 * base_bytes)) - 1)) as u32, width, bits })
     }
 
+    /// The value for one of the lanes of its mask, modulo 2^32.
+    #[inline(always)]
+    pub fn of_lane(&self, mask: Mask, lane: u32) -> u32 {
+        self.base.wrapping_add(self.offset((mask & !(Mask::MAX << lane)).count_ones()))
+    }
+
     /// Without the base.
     #[inline(always)]
     pub fn offset(&self, index: u32) -> u32 {

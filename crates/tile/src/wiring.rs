@@ -1,20 +1,19 @@
 //! All of a [`Program`](crate::Program) but its peers and times, and its bytes before compression.
 //!
 //! Wiring that decodes has every index in range, and instructions that use up its lists exactly.
-//! Only its edges are checked later, by those who expand them: the engine takes any without harm.
+//! Only its edges and posts are checked later, by those who expand them: the engine takes any without harm.
 
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use ripplecast_trace::with_newer_instructions;
 use serde::{Deserialize, Serialize};
 
-use crate::column::{from_deltas, narrow, take, to_deltas, widen};
+use crate::column::{from_deltas, narrow, to_deltas, widen};
 use crate::edges::Edges;
 use crate::program::{Class, Code, Cut, Instruction, LANES, Prefix, Stage};
-use crate::{Link, TileError, WaitKind};
+use crate::{Link, TileError, shapes};
 
-const DAMAGED: TileError = TileError::Damaged("its wiring does not add up");
+pub(crate) const DAMAGED: TileError = TileError::Damaged("its wiring does not add up");
 const MAX_SLOTS: u64 = 1 << 27;
 const MAX_TRACKS: u32 = 1 << 24;
 
@@ -93,9 +92,7 @@ impl Wiring {
             items.iter().map(of).collect()
         }
         let mut bytes = postcard::to_stdvec(self).expect("wiring serialises");
-        narrow(&field(&self.instructions, |it| it.operand), &mut bytes);
-        bytes.extend(self.instructions.iter().map(|it| (it.kind as u8) << 3 | it.code as u8));
-        bytes.extend(self.instructions.iter().flat_map(|it| it.mask.to_le_bytes()));
+        shapes::write(&self.instructions, &mut bytes);
         for column in [
             &to_deltas(&field(&self.stages, |stage| stage.level)),
             &to_deltas(&field(&self.stages, |stage| stage.instructions)),
@@ -118,14 +115,7 @@ impl Wiring {
     pub(crate) fn from_bytes(bytes: &[u8]) -> Result<Self, TileError> {
         let (tables, mut columns) = postcard::take_from_bytes::<Self>(bytes)
             .map_err(|_| TileError::Damaged("its tables do not parse"))?;
-        let operands = widen(&mut columns)?;
-        let heads = take(&mut columns, operands.len())?;
-        let masks = take(&mut columns, 2 * operands.len())?.as_chunks().0;
-        let (instructions, inputs) = with_newer_instructions(
-            #[inline(always)]
-            || tables.instructions_of(heads, masks, &operands),
-        )
-        .ok_or(DAMAGED)?;
+        let (instructions, inputs) = shapes::read(&tables, &mut columns)?;
         let mut next = || widen(&mut columns);
         let [levels, ends, needs, sends] = [next()?, next()?, next()?, next()?].map(from_deltas);
         let stages = (levels.into_iter().zip(ends).zip(needs).zip(sends))
@@ -190,63 +180,15 @@ impl Wiring {
             && self.sends.iter().all(|send| Some(send.values) <= outlet(send.channel))
     }
 
-    /// Also gives how many inputs its joins have. Irregular jobs have new wiring in every tile, so
-    /// each loop here is one that the compiler makes vectors of, or has no branch.
-    #[inline(always)]
-    fn instructions_of(
-        &self,
-        heads: &[u8],
-        masks: &[[u8; 2]],
-        operands: &[u32],
-    ) -> Option<(Vec<Instruction>, u64)> {
-        use Code::{Cut, Edge, Join, Post, Row, Wait, Work};
-        let is = |head: u8, code: Code| head & 7 == code as u8;
-        let may_follow = |before: u8, head: u8| {
-            let is_wait = is(head, Wait) | is(head, Cut);
-            (is(head, Row) | is(head, Join) | !is(before, Join))
-                & (!is_wait | is(before, Row))
-                & (!is(head, Edge) | is(before, Wait) | is(before, Edge))
-        };
-        let pairs = heads.iter().zip(heads.get(1..).unwrap_or_default());
-        let mut is_whole = heads.first().is_none_or(|&head| may_follow(Join as u8, head))
-            & pairs.fold(true, |all, (&before, &head)| all & may_follow(before, head));
-
-        let classes = self.classes.len() as u32;
-        let (whole, beyond) =
-            (self.tracks / LANES as u32, u16::MAX << (self.tracks as usize % LANES));
-        let (mut posts, mut joins, mut inputs, mut faults) = (0u32, 0u32, 0u64, 0u32);
-        for ((&head, &mask), &operand) in heads.iter().zip(masks).zip(operands) {
-            let lanes = u16::from_le_bytes(mask).count_ones();
-            let has_class = is(head, Wait) | is(head, Cut) | is(head, Work);
-            posts = posts.wrapping_add(if is(head, Post) { lanes } else { 0 });
-            joins += u32::from(is(head, Join));
-            inputs += u64::from(if is(head, Join) { operand } else { 0 });
-            faults |= u32::from(has_class & (operand >= classes))
-                | u32::from(if is(head, Join) { operand } else { lanes } == 0)
-                | u32::from(is(head, Row) & (operand > whole))
-                | u32::from(
-                    is(head, Row) & (operand == whole) & (u16::from_le_bytes(mask) & beyond != 0),
-                )
-                | u32::from(head >> 3 >= WaitKind::COUNT as u8);
-        }
-
-        let instruction = |((&head, &mask), &operand): ((&u8, &[u8; 2]), &u32)| Instruction {
-            code: Code::ALL[usize::from(head & 7)],
-            kind: KINDS[usize::from(head >> 3 & 7)],
-            mask: u16::from_le_bytes(mask),
-            operand,
-        };
-        let instructions = heads.iter().zip(masks).zip(operands).map(instruction).collect();
-        is_whole &= faults == 0 && [posts, joins] == [self.posts, self.joins];
-        is_whole.then_some((instructions, inputs))
-    }
-
-    /// The stream's edges, once they are known to be in range and each instruction to be within its row.
+    /// The stream's edges, once they and the posts are known to be in range.
     pub fn edges(&self) -> Result<&Arc<Edges>, TileError> {
         let expand = || {
             let edges = Edges::of_stream(&self.edge_stream, &self.instructions)?;
+            let posts = self.instructions.iter().filter(|it| it.code == Code::Post);
             let rows = self.instructions.chunk_by(|_, next| next.code != Code::Row);
             let is_whole = { rows }.all(|row| row.iter().all(|it| it.mask & !row[0].mask == 0))
+                && posts.map(|it| u64::from(it.mask.count_ones())).sum::<u64>()
+                    == u64::from(self.posts)
                 && below(&edges.slots, self.slots().into())
                 && below(&edges.links, self.links.count.max(1).into())
                 && (self.links.count > 0
@@ -256,15 +198,6 @@ impl Wiring {
         self.edges.get_or_init(expand).as_ref().ok_or(DAMAGED)
     }
 }
-
-/// By their numbers, and then any, so that three bits are always an index.
-const KINDS: [WaitKind; 8] = {
-    let (mut all, mut at) = ([WaitKind::Progress; 8], 0);
-    while at < WaitKind::COUNT {
-        (all[at], at) = (WaitKind::ALL[at], at + 1);
-    }
-    all
-};
 
 fn below(values: &[u32], limit: u64) -> bool {
     // The sign tells, and every processor has vectors for that.

@@ -93,7 +93,7 @@ impl Ledger {
         longest_ns.max(length).store_all(&mut bundle.longest_ns, late);
 
         if is_one {
-            let (rank, region) = self.naming.split(origin.get(0));
+            let (rank, region) = self.naming.split(origin.get(late.trailing_zeros() as usize));
             return self.add_caused(rank, region, sum_ns);
         }
         let bits = self.naming.region_bits;

@@ -4,6 +4,7 @@
 //! ready = max(start, cause + cost for each edge)
 //! ```
 
+use ripplecast_tile::edges::{Runs, Sources};
 use ripplecast_tile::packed::Short;
 use ripplecast_tile::program::{Code, Instruction, LANES, Mask};
 
@@ -15,66 +16,73 @@ use crate::vector::{Lanes, Vector, Word};
 /// What the edges of a wait come to. Outside its mask, both times are its start.
 pub(super) struct Causes<V: Vector> {
     pub ready: V,
-    /// The latest start of a cause, or else of the wait itself, and the latest cause's slot.
+    /// The latest start of a cause, or else of the wait itself.
     pub latest: V,
-    pub slot: V::Narrow,
-    /// If all that it waits for is one slot or one row of them: the first, and whether it is a row.
-    pub pack: Option<(u32, bool)>,
+    /// The latest cause's origin, in the lanes that are late, and whether it is the same in all lanes.
+    pub origin: (V, bool),
     /// A bit for each kind of wait among the edges.
     pub kinds: u8,
 }
 
-/// One entry of a table in all lanes, or a row of entries from that one on.
 #[inline(always)]
-pub(super) fn adjacent<V: Vector>(table: &[V::Word], first: u32, in_a_row: bool, mask: Mask) -> V {
+fn row_of<W>(table: &[W], first: u32) -> &[W; LANES] {
     let first = (first as usize).min(table.len() - LANES);
-    let row = table[first..].first_chunk().expect("a table has a row more than its entries");
-    if in_a_row { V::load(&Lanes(*row), mask) } else { V::splat(row[0].into()) }
+    table[first..].first_chunk().expect("a table has a row more than its entries")
 }
 
-/// The entries of a table at the values of a pack, and those values.
+/// The entries of a table at the values of a pack.
 #[inline(always)]
-fn entries<V: Vector>(
-    table: &[V::Word],
-    pack: Short<'_>,
-    in_a_row: bool,
-    mask: Mask,
-) -> (V, V::Narrow) {
-    if pack.width > 0 {
-        let indices = V::Narrow::unpack(pack, mask);
-        return (V::look_up_near(table, (pack, indices), mask), indices);
+fn entries<V: Vector>(table: &[V::Word], pack: Short<'_>, mask: Mask) -> V {
+    if pack.width == 0 {
+        return V::splat(row_of(table, pack.base)[0].into());
     }
-    let (first, lanes) = (V::Narrow::splat(pack.base.into()), Lanes::of(|lane| lane as i64));
-    let indices = if in_a_row { first + V::Narrow::load(&lanes, mask) } else { first };
-    (adjacent(table, pack.base, in_a_row, mask), indices)
+    V::look_up_near(table, (pack, V::Narrow::unpack(pack, mask)), mask)
 }
 
-/// Reads the edges of a wait, given the times of slots and the costs of links. If they are of several kinds, `by_kind` gets the latest of each. It
+#[inline(always)]
+fn in_runs<V: Vector>(table: &[V::Word], Runs { starts, turn }: Runs, mask: Mask) -> V {
+    let (first, second) = (Lanes(*row_of(table, starts[0])), Lanes(*row_of(table, starts[1])));
+    let lanes = V::load(&Lanes::of(|lane| lane as i64), mask);
+    V::load(&second, mask).with_where_less(V::load(&first, mask), lanes, V::splat(turn.into()))
+}
+
+/// Reads the edges of a wait, given the times and origins of slots and the costs of links. If they are of several kinds, `by_kind` gets the latest of each. It
 /// may be `PLAIN` unless the prices [change edges](Prices::changes_edges).
 #[inline(always)]
 pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
     outer: &mut Tape<'_, PART>,
-    ([times, link_ns], prices): ([&[V::Word]; 2], &Prices),
+    ([times, origins, link_ns], prices): ([&[V::Word]; 3], &Prices),
     (bundle, wait): (&Bundle<V::Word>, Instruction),
     start: V,
     by_kind: &mut ByKind<V::Word>,
 ) -> Causes<V> {
+    let origins = &origins[..times.len()];
     let (mut tape, never) = (*outer, V::splat(V::Word::MIN));
     assert!(times.len().min(link_ns.len()) >= LANES, "tables have a row more than their entries");
-    let (mut ready, mut latest, mut slot, mut kinds) = (start, never, V::Narrow::splat(0), 0u8);
+    let (mut ready, mut latest, mut origin, mut kinds) = (start, never, V::splat(0), 0u8);
     if wait.code == Code::Cut {
-        let first = outer.edges(wait.mask).slots.base;
-        let ready = start.with(start.max(adjacent(times, first, false, wait.mask)), wait.mask);
-        let (pack, kinds) = (Some((first, false)), 1 << wait.kind as u8);
-        return Causes { ready, latest: ready, slot, pack, kinds };
+        let slot = outer.edges(wait.mask).0.of_lane(1, 0);
+        let ready = start.with(start.max(V::splat(row_of(times, slot)[0].into())), wait.mask);
+        let origin = (V::splat(row_of(origins, slot)[0].into()), true);
+        return Causes { ready, latest: ready, origin, kinds: 1 << wait.kind as u8 };
     }
-    let mut pack = None;
+    // An origin that needs a look-up is noted as its slot, with all bits flipped.
+    let mut is_one = false;
     while tape.code() == Code::Edge {
         let edge = tape.take();
-        let (mut mask, packs) = (edge.mask, tape.edges(edge.mask));
-        pack = (kinds == 0 && packs.slots.width == 0).then_some((packs.slots.base, packs.in_a_row));
-        let (mut time, own_slot) = entries::<V>(times, packs.slots, packs.in_a_row, mask);
-        let (link_ns, _) = entries::<V>(link_ns, packs.links, false, mask);
+        let (mut mask, (sources, links)) = (edge.mask, tape.edges(edge.mask));
+        is_one = kinds == 0 && matches!(sources, Sources::One(_));
+        let (mut time, own_origin) = match sources {
+            Sources::One(slot) => {
+                (V::splat(row_of(times, slot)[0].into()), V::splat(row_of(origins, slot)[0].into()))
+            }
+            Sources::Runs(runs) => (in_runs(times, runs, mask), in_runs(origins, runs, mask)),
+            Sources::Any(pack) => {
+                let slots = V::Narrow::unpack(pack, mask);
+                (V::look_up_near(times, (pack, slots), mask), V::splat(-1) - V::of_narrow(slots))
+            }
+        };
+        let link_ns = entries::<V>(link_ns, links, mask);
         let mut cost_ns = (link_ns - tape.even_times(mask)).max(V::splat(0));
         if !PLAIN && prices.scales {
             cost_ns = prices.scaled_edge(bundle, (wait.operand, edge), cost_ns);
@@ -95,9 +103,14 @@ pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
             let before = if kinds & kind == 0 { never } else { V::load(own, wait.mask) };
             before.max(time).store_all(own, wait.mask);
         }
-        slot = latest.choose_where_less(time, [slot, own_slot]);
+        origin = origin.with_where_less(own_origin, latest, time);
         (latest, kinds) = (latest.max(time), kinds | kind);
     }
     *outer = tape;
-    Causes { ready, latest: latest.max(start), slot, pack, kinds }
+    let unknown = origin.less(V::splat(0), start.less(latest, wait.mask));
+    if unknown != 0 {
+        let slots = (V::splat(-1) - origin).only(unknown).to_narrow();
+        origin = origin.with(V::look_up(origins, slots, unknown), unknown);
+    }
+    Causes { ready, latest: latest.max(start), origin: (origin, is_one), kinds }
 }

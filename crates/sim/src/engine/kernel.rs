@@ -9,7 +9,7 @@ use ripplecast_tile::program::{Code, Instruction, LANES, Mask, lanes_of};
 use ripplecast_tile::{Phase, Wiring};
 
 use super::accounts::{Accounts, Ledger, Waiting};
-use super::causes::{Causes, adjacent, causes};
+use super::causes::{Causes, causes};
 use super::memory::{Bundle, ByKind, Memory, Width, either};
 use super::prices::Prices;
 use super::slots::Slots;
@@ -100,7 +100,7 @@ pub(super) fn ready_ns(run: &mut TileRun, (cursor, until, lane): (&Cursor, u32, 
     let [row, wait] = [(); 2].map(|()| tape.next().expect("a row has its wait"));
     tape.times::<Single>(lane);
     let ready_ns = either!(&mut run.memory, Memory { bundles, slots, link_ns, by_kind, .. } => {
-        let (bundle, tables) = (&bundles[row.operand as usize], [&slots.times[..], link_ns]);
+        let (bundle, tables) = (&bundles[row.operand as usize], [&slots.times[..], &slots.origins, link_ns]);
         let start = Single::load(&bundle.clock, lane);
         let causes = causes::<_, true, false>(&mut tape, (tables, &run.state.prices), (bundle, wait), start, by_kind);
         slots.zero_ns.wrapping_add(causes.ready.get(0))
@@ -304,7 +304,7 @@ impl<'a, W: Word> Kernel<'a, W> {
                 clock = clock + work_ns;
             } else if code == Code::Post {
                 let Instruction { mask, operand, .. } = tape.take();
-                let first = tape.posts(mask) as usize;
+                let first = (tape.posts(mask) as usize).min(times.len());
                 let origin = V::load(&bundle.origin, mask) + V::splat(operand.into());
                 clock.compress(&mut times[first..], mask);
                 origin.compress(&mut origins[first..], mask);
@@ -360,8 +360,8 @@ impl<'a, W: Word> Kernel<'a, W> {
         let (bundle, mask) = (&mut *row.bundle, wait.mask);
         let event = V::Narrow::load(&bundle.event, mask) + tape.even_times(mask);
         event.store_all(&mut bundle.event, mask);
-        let tables = ([&self.slots.times[..], self.link_ns], &*self.prices);
-        let Causes { ready, latest, slot, pack, kinds } = match self.prices.changes_edges() {
+        let tables = ([&self.slots.times[..], &self.slots.origins, self.link_ns], &*self.prices);
+        let Causes { ready, latest, origin, kinds } = match self.prices.changes_edges() {
             true => causes::<V, PART, false>(tape, tables, (bundle, wait), start, self.by_kind),
             false => causes::<V, PART, true>(tape, tables, (bundle, wait), start, self.by_kind),
         };
@@ -380,12 +380,6 @@ impl<'a, W: Word> Kernel<'a, W> {
             length = length.only(late);
         }
         if late != 0 && self.accounts.counts_waiting {
-            let origin = match pack {
-                Some((first, in_a_row)) => {
-                    (adjacent(&self.slots.origins, first, in_a_row, mask), !in_a_row)
-                }
-                None => (V::look_up(&self.slots.origins, slot, late), false),
-            };
             let region = self.wiring.classes[wait.operand as usize].region;
             let waiting = Waiting { start, length, late, kinds, origin };
             self.ledger.book_wait((bundle, self.by_kind), region, waiting);

@@ -1,7 +1,7 @@
 //! Reads a program from a cursor on: its instructions, and with each its times, edges or posts.
 
 use ripplecast_tile::Program;
-use ripplecast_tile::edges::{EdgePacks, EdgeReader};
+use ripplecast_tile::edges::{EdgeReader, Sources};
 use ripplecast_tile::packed::{Pack, Short};
 use ripplecast_tile::program::{Code, Instruction, Mask};
 
@@ -139,17 +139,12 @@ impl<'a, const PART: bool> Tape<'a, PART> {
     }
 
     #[inline(always)]
-    pub fn edges(&mut self, mask: Mask) -> EdgePacks<'a> {
+    pub fn edges(&mut self, mask: Mask) -> (Sources<'a>, Short<'a>) {
         if !PART {
             return self.edges.take(mask);
         }
-        let (EdgePacks { slots, in_a_row, links }, place) =
-            (self.edges.take(self.lanes), self.place());
-        let only = |pack: Short<'a>, more: u32| Short {
-            base: pack.base.wrapping_add(pack.offset(place)).wrapping_add(more),
-            ..Short::ZEROS
-        };
-        let slots = only(slots, place * u32::from(in_a_row));
-        EdgePacks { slots, in_a_row: false, links: only(links, 0) }
+        let ((sources, links), lane) = (self.edges.take(self.lanes), self.lane.trailing_zeros());
+        let link = Short { base: links.of_lane(self.lanes, lane), ..Short::ZEROS };
+        (Sources::One(sources.of_lane(self.lanes, lane)), link)
     }
 }

@@ -63,6 +63,19 @@ fn matches_the_oracle(pattern: Pattern) {
     }
 }
 
+/// Each takes some of an ocean's tiles past what lanes of 32 bits hold, in another way.
+fn long_cases() -> Vec<Case> {
+    let none = Case::default;
+    vec![
+        Case { delay: Some((5, 0, 5_000_000_000)), jitter: vec!["share=2%"], ..none() },
+        Case { slow_compute: Some((17, 390)), jitter: vec!["share=3%"], ..none() },
+        Case { jitter: vec!["share=80%,detour=9ms"], slow_comm: Some(("halo", 30)), ..none() },
+        Case { jitter: vec!["detour=200ms,period=260ms", "rank=3,share=9%"], ..none() },
+        Case { jitter: vec!["share=20%,detour=700ms"], ..none() },
+        Case { more_latency_ns: 130_000_000, ..none() },
+    ]
+}
+
 pub fn random_program(seed: u64) -> MemoryTrace {
     let program = generate(seed, Scale { ranks: 4..=40, steps: 3..=8, ..Scale::SIMULATED });
     execute(&program, &Machine::draw(seed), None).table.import().unwrap()
@@ -92,7 +105,7 @@ fn random_programs_match_the_oracle() {
 fn every_instruction_set_gives_the_same_bits() {
     for pattern in Pattern::APPLICATIONS {
         let graph = laid_out(&generated(pattern), None, 29);
-        for case in Case::all().into_iter().chain(Case::long()).filter(|case| !case.model_costs) {
+        for case in Case::all().into_iter().chain(long_cases()).filter(|case| !case.model_costs) {
             let results = InstructionSet::all().into_iter().map(|instructions| {
                 let mut model = Model::new(graph.plan.clone(), &case.scenario()).unwrap();
                 model.instructions = instructions;
@@ -115,7 +128,7 @@ fn ocean_matches_the_oracle() {
 fn times_too_long_for_narrow_lanes_match_the_oracle() {
     let trace = generated(Pattern::Ocean);
     let graphs = [laid_out(&trace, None, 23), laid_out(&trace, Some(700), 5)];
-    matches_the_oracle_in(&graphs, &Case::long(), &[2], "ocean");
+    matches_the_oracle_in(&graphs, &long_cases(), &[2], "ocean");
 }
 
 #[test]

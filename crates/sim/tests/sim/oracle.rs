@@ -72,19 +72,6 @@ impl Case {
         ]
     }
 
-    /// Each takes some of an ocean's tiles past what lanes of 32 bits hold, in another way.
-    pub fn long() -> Vec<Self> {
-        let none = Self::default;
-        vec![
-            Self { delay: Some((5, 0, 5_000_000_000)), jitter: vec!["share=2%"], ..none() },
-            Self { slow_compute: Some((17, 390)), jitter: vec!["share=3%"], ..none() },
-            Self { jitter: vec!["share=80%,detour=9ms"], slow_comm: Some(("halo", 30)), ..none() },
-            Self { jitter: vec!["detour=200ms,period=260ms", "rank=3,share=9%"], ..none() },
-            Self { jitter: vec!["share=20%,detour=700ms"], ..none() },
-            Self { more_latency_ns: 130_000_000, ..none() },
-        ]
-    }
-
     pub fn flags(&self) -> Vec<(&'static str, String)> {
         let mut flags = vec![("seed", self.seed.to_string())];
         for (index, clause) in self.jitter.iter().enumerate() {

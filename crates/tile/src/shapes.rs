@@ -1,0 +1,129 @@
+//! The bytes of a program's instructions. Rows that do the same in other bundles or at other levels
+//! have one *shape*, which is stored and checked once.
+//!
+//! Irregular jobs have new shapes in every tile, so each loop over them is one that the compiler
+//! makes vectors of, or has no branch.
+
+use ripplecast_trace::with_newer_instructions;
+use rustc_hash::FxHashMap;
+
+use crate::column::{narrow, take, widen};
+use crate::program::{Code, Instruction, LANES, Mask};
+use crate::wiring::DAMAGED;
+use crate::{TileError, WaitKind, Wiring};
+
+const MAX_INSTRUCTIONS: usize = 1 << 26;
+
+/// By their numbers, and then any, so that three bits are always an index.
+const KINDS: [WaitKind; 8] = {
+    let (mut all, mut at) = ([WaitKind::Progress; 8], 0);
+    while at < WaitKind::COUNT {
+        (all[at], at) = (WaitKind::ALL[at], at + 1);
+    }
+    all
+};
+
+fn head_of(instruction: &Instruction) -> u8 {
+    (instruction.kind as u8) << 3 | instruction.code as u8
+}
+
+pub(crate) fn write(instructions: &[Instruction], out: &mut Vec<u8>) {
+    let word = |it: &Instruction| {
+        u64::from(it.operand) << 32 | u64::from(it.mask) << 8 | u64::from(head_of(it))
+    };
+    let mut words: Vec<u64> = instructions.iter().map(word).collect();
+    let (mut rest, mut known) = (words.as_mut_slice(), FxHashMap::<&[u64], u32>::default());
+    let [mut operands, mut lengths, mut shapes, mut firsts] = [const { Vec::new() }; 4];
+    let (mut heads, mut masks) = (Vec::new(), Vec::new());
+    for unit in instructions.chunk_by(|_, next| !matches!(next.code, Code::Row | Code::Join)) {
+        let own = rest.split_off_mut(..unit.len()).expect("each has its word");
+        own[0] &= u64::from(u32::MAX);
+        firsts.push(unit[0].operand);
+        shapes.push(*known.entry(own).or_insert_with_key(|own| {
+            operands.extend(own.iter().map(|word| (word >> 32) as u32));
+            heads.extend(unit.iter().map(head_of));
+            masks.extend(unit.iter().map(|it| it.mask.to_le_bytes()));
+            lengths.push(unit.len() as u32);
+            lengths.len() as u32 - 1
+        }));
+    }
+    [operands, lengths, shapes, firsts].iter().for_each(|column| narrow(column, out));
+    out.extend(heads);
+    out.extend(masks.as_flattened());
+}
+
+/// Also gives how many inputs the joins have.
+pub(crate) fn read(
+    tables: &Wiring,
+    bytes: &mut &[u8],
+) -> Result<(Vec<Instruction>, u64), TileError> {
+    let [operands, lengths, shapes, firsts] =
+        [widen(bytes)?, widen(bytes)?, widen(bytes)?, widen(bytes)?];
+    let heads = take(bytes, operands.len())?;
+    let masks = take(bytes, 2 * operands.len())?.as_chunks().0;
+    let all = with_newer_instructions(
+        #[inline(always)]
+        || instructions_of((heads, masks, &operands), tables.classes.len() as u32, lengths.len()),
+    );
+    let mut rest = all.as_deref().ok_or(DAMAGED)?;
+    let shape = |&length: &u32| {
+        let own = rest.split_off(..length as usize)?;
+        matches!(own.first()?.code, Code::Row | Code::Join).then_some(own)
+    };
+    let known: Vec<_> = lengths.iter().map(shape).collect::<Option<_>>().ok_or(DAMAGED)?;
+    let length = |&shape: &u32| known.get(shape as usize).map_or(MAX_INSTRUCTIONS, |own| own.len());
+    let count: usize = shapes.iter().map(length).sum();
+    if count >= MAX_INSTRUCTIONS || shapes.len() != firsts.len() {
+        return Err(DAMAGED);
+    }
+    let (mut instructions, mut joins, mut inputs) = (Vec::with_capacity(count), 0, 0);
+    for (&shape, &operand) in shapes.iter().zip(&firsts) {
+        let (first, own) = (instructions.len(), known[shape as usize]);
+        instructions.extend_from_slice(own);
+        instructions[first].operand = operand;
+        let tracks =
+            u64::from(operand) * LANES as u64 + u64::from(Mask::BITS - own[0].mask.leading_zeros());
+        match own[0].code {
+            Code::Join if operand > 0 => (joins, inputs) = (joins + 1, inputs + u64::from(operand)),
+            Code::Row if tracks <= tables.tracks.into() => {}
+            _ => return Err(DAMAGED),
+        }
+    }
+    (joins == tables.joins).then_some((instructions, inputs)).ok_or(DAMAGED)
+}
+
+/// Those of so many shapes, one after the other, if they are in an order that the engine can run.
+#[inline(always)]
+fn instructions_of(
+    (heads, masks, operands): (&[u8], &[[u8; 2]], &[u32]),
+    classes: u32,
+    shapes: usize,
+) -> Option<Vec<Instruction>> {
+    use Code::{Cut, Edge, Join, Row, Wait, Work};
+    let is = |head: u8, code: Code| head & 7 == code as u8;
+    let may_follow = |before: u8, head: u8| {
+        let is_wait = is(head, Wait) | is(head, Cut);
+        (is(head, Row) | is(head, Join) | !is(before, Join))
+            & (!is_wait | is(before, Row))
+            & (!is(head, Edge) | is(before, Wait) | is(before, Edge))
+            & (head >> 3 < WaitKind::COUNT as u8)
+    };
+    let pairs = heads.iter().zip(heads.get(1..).unwrap_or_default());
+    let is_in_order = pairs.fold(true, |all, (&before, &head)| all & may_follow(before, head));
+    let columns = || heads.iter().zip(masks).zip(operands);
+    let (mut firsts, mut faults) = (0u32, 0u32);
+    for ((&head, &mask), &operand) in columns() {
+        let has_class = is(head, Wait) | is(head, Cut) | is(head, Work);
+        firsts += u32::from(is(head, Row) | is(head, Join));
+        faults |= u32::from(has_class & (operand >= classes))
+            | u32::from(!is(head, Join) & (u16::from_le_bytes(mask) == 0));
+    }
+    let instruction = |((&head, &mask), &operand): ((&u8, &[u8; 2]), &u32)| Instruction {
+        code: Code::ALL[usize::from(head & 7)],
+        kind: KINDS[usize::from(head >> 3 & 7)],
+        mask: u16::from_le_bytes(mask),
+        operand,
+    };
+    (is_in_order && faults == 0 && firsts as usize == shapes)
+        .then(|| columns().map(instruction).collect())
+}
