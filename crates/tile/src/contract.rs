@@ -6,7 +6,8 @@ use std::ops::Range;
 use crate::edges::Edges;
 use crate::program::{Code, Cut, Instruction, LANES, Mask, Prefix, Stage, lanes_of};
 use crate::schedule::{CUT_LEAD, Schedule};
-use crate::tracks::{Item, Tracks, each_lane};
+use crate::times::Order;
+use crate::tracks::{Item, Part, Tracks, each_lane};
 use crate::wiring::Links;
 use crate::{Tile, Wiring};
 
@@ -18,8 +19,12 @@ struct Unit {
     slot: u32,
 }
 
-/// Also gives the program's number for each of the tile's slots.
-pub(crate) fn contract(tile: &Tile, tracks: &Tracks, schedule: &Schedule) -> (Wiring, Vec<u32>) {
+/// Also gives the program's number for each of the tile's slots, and the order of its values.
+pub(crate) fn contract(
+    tile: &Tile,
+    tracks: &Tracks,
+    schedule: &Schedule,
+) -> (Wiring, Vec<u32>, Order) {
     let (mut unordered, mut units) = (Vec::new(), Vec::new());
     let mut levels = schedule.wait_level.as_slice();
     for bundle in 0..tile.tracks.len().div_ceil(LANES) {
@@ -36,7 +41,7 @@ pub(crate) fn contract(tile: &Tile, tracks: &Tracks, schedule: &Schedule) -> (Wi
         unordered.push(Item::new(Code::Join, inputs).on(0));
         units.push(Unit { level, instructions: at..at + 1, slot });
     }
-    units.sort_by_key(|unit| unit.level);
+    units.sort_by_cached_key(|unit| unit.level);
     let mut instructions = Vec::with_capacity(unordered.len());
     for unit in &mut units {
         let first = instructions.len();
@@ -44,10 +49,10 @@ pub(crate) fn contract(tile: &Tile, tracks: &Tracks, schedule: &Schedule) -> (Wi
         unit.instructions = first..instructions.len();
     }
     let mut wiring = Wiring { instructions, ..tables(tile, tracks) };
-    let (slot_of, edges) = number_slots(&mut wiring, tile, (tracks, schedule), &units);
+    let (slot_of, edges, order) = number_slots(&mut wiring, tile, (tracks, schedule), &units);
     add_stages(&mut wiring, (&units, &edges.slots), schedule, &slot_of);
     wiring.edge_stream = edges.to_stream(&wiring.instructions);
-    (wiring, slot_of)
+    (wiring, slot_of, order)
 }
 
 fn tables(tile: &Tile, tracks: &Tracks) -> Wiring {
@@ -67,19 +72,21 @@ fn tables(tile: &Tile, tracks: &Tracks) -> Wiring {
 /// What is left of one track.
 #[derive(Clone, Copy, Default)]
 struct Lane<'a> {
-    items: &'a [Item],
+    /// With one more after the last.
+    parts: &'a [Part],
     /// Of its waits.
     levels: &'a [u32],
 }
 
 impl Lane<'_> {
     /// The level of its next row.
-    fn level(&self) -> u32 {
-        match self.items.first().map(|item| item.code) {
-            None => u32::MAX,
-            Some(Code::Wait) => self.levels[0],
-            Some(Code::Cut) => self.levels[0] - CUT_LEAD,
-            Some(_) => 0,
+    #[inline(always)]
+    fn level(&self, items: &[Item]) -> u32 {
+        let [part, _, ..] = self.parts else { return u32::MAX };
+        match items[part.first as usize].code() {
+            Code::Wait => self.levels[0],
+            Code::Cut => self.levels[0] - CUT_LEAD,
+            _ => 0,
         }
     }
 }
@@ -91,56 +98,63 @@ fn add_rows<'a>(
     out: &mut Vec<Instruction>,
     units: &mut Vec<Unit>,
 ) {
-    let mut lanes = [Lane::default(); LANES];
+    let (mut lanes, items) = ([Lane::default(); LANES], tracks.items.as_slice());
     for (lane, track) in lanes.iter_mut().zip(bundle * LANES..tracks.ends.len()) {
-        let items = tracks.items_of(track);
-        let waits = items.iter().filter(|item| item.code == Code::Wait).count()
-            + usize::from(items.last().is_some_and(|item| item.code == Code::Cut));
-        *lane = Lane { items, levels: levels.split_off(..waits).expect("every wait has a level") };
+        let parts = tracks.parts_of(track);
+        let ends_in_cut = matches!(parts, [.., last, after] if last.first + 1 == after.first && items[last.first as usize].code() == Code::Cut);
+        let waits = parts[..parts.len() - 1].iter().filter(|part| part.edges > 0).count()
+            + usize::from(ends_in_cut);
+        *lane = Lane { parts, levels: levels.split_off(..waits).expect("every wait has a level") };
     }
-    let mut next = lanes.map(|lane| lane.level());
+    let mut next = lanes.map(|lane| lane.level(items));
+    let (mut edges, mut legs) = ([&[][..]; LANES], [&[][..]; LANES]);
     loop {
         let level = next.iter().copied().fold(u32::MAX, u32::min);
-        let Some(leader) = next.iter().position(|&own| own == level && own != u32::MAX) else {
+        if level == u32::MAX {
             break;
-        };
-        let (head, mut mask) = (lanes[leader].items[0], 0);
-        let (mut edges, mut legs) = ([&[][..]; LANES], [&[][..]; LANES]);
-        for (at, lane) in lanes.iter_mut().enumerate().skip(leader) {
-            if next[at] != level || lane.items[0] != head {
-                continue;
+        }
+        let due = (0..LANES).fold(0, |due, lane| due | Mask::from(next[lane] == level) << lane);
+        let leader = lanes[due.trailing_zeros() as usize].parts[0];
+        let (head, mut mask) = (items[leader.first as usize], 0);
+        for at in lanes_of(due) {
+            let lane = &mut lanes[at];
+            let (part, after) = (lane.parts[0], lane.parts[1]);
+            if let [first, rest @ ..] = &items[part.first as usize..after.first as usize]
+                && *first == head
+            {
+                (edges[at], legs[at]) = rest.split_at(part.edges as usize);
+                *lane = Lane {
+                    parts: &lane.parts[1..],
+                    levels: &lane.levels[usize::from(part.edges > 0)..],
+                };
+                (next[at], mask) = (lane.level(items), mask | 1 << at);
             }
-            let count = |from: usize, holds: fn(Code) -> bool| {
-                from + lane.items[from..].iter().take_while(|item| holds(item.code)).count()
-            };
-            let leg = count(1, |code| code == Code::Edge);
-            let end = count(leg, |code| !matches!(code, Code::Wait | Code::Cut));
-            (edges[at], legs[at]) = (&lane.items[1..leg], &lane.items[leg..end]);
-            lane.items = &lane.items[end..];
-            lane.levels = &lane.levels[usize::from(head.code == Code::Wait)..];
-            (next[at], mask) = (lane.level(), mask | 1 << at);
         }
         let first = out.len();
-        out.extend([Item::new(Code::Row, bundle as u32).on(mask), head.on(mask)]);
-        align(edges, mask, out);
-        align(legs, mask, out);
+        out.extend_from_slice(&[Item::new(Code::Row, bundle as u32).on(mask), head.on(mask)]);
+        align(&mut edges, mask, out);
+        align(&mut legs, mask, out);
         units.push(Unit { level, instructions: first..out.len(), slot: 0 });
     }
 }
 
 /// Instructions that take each lane through its items in order. The lane with the most to do leads.
-fn align(mut lanes: [&[Item]; LANES], mask: Mask, out: &mut Vec<Instruction>) {
+#[inline(always)]
+fn align(lanes: &mut [&[Item]; LANES], mask: Mask, out: &mut Vec<Instruction>) {
     let first = lanes[mask.trailing_zeros() as usize];
     if lanes_of(mask).skip(1).all(|lane| lanes[lane] == first) {
         return out.extend(first.iter().map(|item| item.on(mask)));
     }
-    loop {
-        let longest = lanes_of(mask).map(|lane| lanes[lane]).max_by_key(|items| items.len());
-        let Some(&item) = longest.and_then(<[Item]>::first) else { break };
-        let mut same = 0;
-        for lane in lanes_of(mask) {
-            if lanes[lane].first() == Some(&item) {
-                (lanes[lane], same) = (&lanes[lane][1..], same | 1 << lane);
+    let mut busy =
+        lanes_of(mask).fold(0, |busy, lane| busy | Mask::from(!lanes[lane].is_empty()) << lane);
+    while let Some(longest) = lanes_of(busy).map(|lane| lanes[lane].len() * LANES + lane).max() {
+        let (item, mut same) = (lanes[longest % LANES][0], 0);
+        for lane in lanes_of(busy) {
+            if let [first, rest @ ..] = lanes[lane]
+                && *first == item
+            {
+                (lanes[lane], same) = (rest, same | 1 << lane);
+                busy ^= Mask::from(rest.is_empty()) << lane;
             }
         }
         out.push(item.on(same));
@@ -153,9 +167,20 @@ fn number_slots(
     tile: &Tile,
     (tracks, schedule): (&Tracks, &Schedule),
     units: &[Unit],
-) -> (Vec<u32>, Edges) {
-    let mut edges = Edges::default();
-    let level = |&slot: &u32| schedule.slot_level[slot as usize];
+) -> (Vec<u32>, Edges, Order) {
+    let (mut edges, mut values) = (Edges::default(), Order::with_capacity(tracks.items.len()));
+    edges.slots.reserve(tile.edge_slot.len());
+    edges.links.reserve(tile.edge_slot.len());
+    let mut keys = Vec::new();
+    let mut sort_by_level = |slots: &mut [u32]| {
+        let key =
+            |(at, &slot): (u64, &u32)| u64::from(schedule.slot_level[slot as usize]) << 32 | at;
+        keys.clear();
+        keys.extend((0..).zip(&*slots).map(key));
+        keys.sort_unstable();
+        keys.iter_mut().for_each(|key| *key = slots[*key as u32 as usize].into());
+        slots.iter_mut().zip(&keys).for_each(|(slot, &key)| *slot = key as u32);
+    };
     let mut order: Vec<u32> = (0..tile.carried).collect();
     let (mut next, mut joins) = (tracks.starts.clone(), Vec::new());
     let input_ends: Vec<_> = (tile.join_inputs.iter())
@@ -172,30 +197,33 @@ fn number_slots(
             wiring.join_slot.extend(&tile.join_slot[end - operand as usize..end]);
             joins.push(unit.slot);
         }
-        each_lane(instructions, &mut next, |instruction, indices| match instruction.code {
-            Code::Post => order.extend(indices.iter().map(|post| tile.carried + post)),
-            Code::Edge => {
-                edges.slots.extend(indices.iter().map(|&edge| tile.edge_slot[edge as usize]));
-                edges.links.extend(indices.iter().map(|&edge| tile.edge_link[edge as usize]));
+        each_lane(instructions, &mut next, |instruction, indices| {
+            values.push(instruction, indices);
+            match instruction.code {
+                Code::Post => order.extend(indices.iter().map(|post| tile.carried + post)),
+                Code::Edge => {
+                    edges.slots.extend(indices.iter().map(|&edge| tile.edge_slot[edge as usize]));
+                    edges.links.extend(indices.iter().map(|&edge| tile.edge_link[edge as usize]));
+                }
+                Code::Cut => {
+                    edges.slots.push(unit.slot);
+                    edges.links.push(0);
+                }
+                _ => {}
             }
-            Code::Cut => {
-                edges.slots.push(unit.slot);
-                edges.links.push(0);
-            }
-            _ => {}
         });
     }
     for inlet in &tile.inlets {
         let first = order.len();
         order.extend((first as u32..).take(inlet.values as usize));
-        order[first..].sort_by_key(level);
+        sort_by_level(&mut order[first..]);
     }
     order.extend(joins);
     wiring.outlet_slot.clone_from(&tile.outlet_slot);
     let mut slots = wiring.outlet_slot.as_mut_slice();
     for outlet in &tile.outlets {
         let own = slots.split_off_mut(..outlet.values as usize);
-        own.expect("every outlet has its slots").sort_by_key(level);
+        sort_by_level(own.expect("every outlet has its slots"));
     }
     let mut slot_of = vec![0; order.len()];
     (0..).zip(order).for_each(|(number, slot)| slot_of[slot as usize] = number);
@@ -209,7 +237,7 @@ fn number_slots(
         Cut { own_last, last, ..*cut }
     };
     wiring.cuts = schedule.cuts.iter().map(renumber).collect();
-    (slot_of, edges)
+    (slot_of, edges, values)
 }
 
 /// A stage begins wherever more inlet values are needed, and at each part of a cut.

@@ -78,7 +78,13 @@ pub(crate) fn write(
             put(above(value) & 0xffff_ffff, 32);
             put(above(value) >> 32, 32);
         }),
-        // Two at a time halve the chain of shifts.
+        // Several at a time shorten the chain of shifts.
+        1..=14 if let Some(all) = values.as_array::<LANES>() => {
+            for &[a, b, c, d] in all.as_chunks().0 {
+                let [low, high] = [(a, b), (c, d)].map(|(a, b)| above(a) | above(b) << width);
+                put(low | high << (2 * width), 4 * width);
+            }
+        }
         1..=28 => {
             let (pairs, last) = values.as_chunks();
             pairs.iter().for_each(|&[a, b]| put(above(a) | above(b) << width, 2 * width));

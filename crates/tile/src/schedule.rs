@@ -51,26 +51,37 @@ impl Vertices {
     fn of(tile: &Tile, ends_at_cut: bool) -> Self {
         let mut all = Self { slot_vertex: vec![NONE; tile.carried as usize], ..Self::default() };
         all.leaves_after.clone_from(&all.slot_vertex);
+        all.slot_vertex.reserve(tile.slots() as usize);
+        all.leaves_after.reserve(tile.posts as usize);
+        all.causes.reserve(tile.edge_slot.len() + tile.tracks.len() + tile.join_slot.len());
+        let actions: Vec<_> =
+            tile.actions.iter().map(|action| (action.edges, action.posts)).collect();
         let mut edges = tile.edge_slot.as_slice();
         for (_, entries) in tile.track_spans() {
-            let (mut previous, end) = (NONE, entries.end);
-            for entry in entries {
-                let (action, mut own) = (tile.action_of(entry), &[][..]);
-                if ends_at_cut && entry + 1 == end {
-                    own = &tile.carry;
-                } else if action.edges > 0 {
-                    (own, edges) = edges.split_at(action.edges as usize);
-                }
-                if action.posts {
+            let (mut previous, mut own) = (NONE, &tile.action[entries]);
+            let mut add = |posts: bool, causes: &[u32]| {
+                if posts {
                     all.slot_vertex.push(previous);
-                    all.leaves_after.push(if let &[only] = own { only } else { NONE });
+                    all.leaves_after.push(if let &[only] = causes { only } else { NONE });
                 }
-                if !own.is_empty() {
+                if !causes.is_empty() {
                     all.follows.push(previous != NONE);
-                    all.causes.extend(own);
+                    causes.iter().for_each(|&cause| all.causes.push(cause));
                     previous = all.ends.len() as u32;
                     all.ends.push(all.causes.len() as u32);
                 }
+            };
+            let entering = if ends_at_cut { own.split_off_last() } else { None };
+            for &action in own {
+                let (count, posts) = actions[action as usize];
+                if count > 0 || posts {
+                    let causes;
+                    (causes, edges) = edges.split_at(count as usize);
+                    add(posts, causes);
+                }
+            }
+            if let Some(&action) = entering {
+                add(actions[action as usize].1, &tile.carry);
             }
         }
         all.waits = all.ends.len() as u32;
@@ -85,6 +96,7 @@ impl Vertices {
         all
     }
 
+    #[inline(always)]
     fn causes_of(&self, vertex: usize) -> &[u32] {
         let first = vertex.checked_sub(1).map_or(0, |before| self.ends[before]);
         &self.causes[first as usize..self.ends[vertex] as usize]
@@ -150,8 +162,28 @@ impl<'a> Window<'a> {
         Self { tiles, vertices, levels: (0..count).map(|_| AtomicU32::new(0)).collect() }
     }
 
+    #[inline(always)]
     fn level(&self, vertex: u32) -> u32 {
         self.levels.get(vertex as usize).map_or(0, |level| level.load(Relaxed))
+    }
+
+    /// Sets a wait's level if all that it needs is known, and says whether that was so.
+    #[inline(always)]
+    fn settle(&self, own: &Vertices, vertex: u32) -> bool {
+        let index = (vertex - own.first) as usize;
+        let Some(&follows) = own.follows.get(index) else { return false };
+        let mut highest = 0;
+        let mut is_known = |cause: u32| {
+            let level = self.level(cause);
+            highest = level.max(highest);
+            level > 0 || cause == NONE
+        };
+        let is_ready = (!follows || is_known(vertex - 1))
+            && own.causes_of(index).iter().all(|&it| is_known(it));
+        if is_ready {
+            self.levels[vertex as usize].store(highest + STEP, Relaxed);
+        }
+        is_ready
     }
 
     /// Each thread searches backwards from its own shards' vertices. Two may find the same level
@@ -162,7 +194,9 @@ impl<'a> Window<'a> {
             // A vertex with its shard, how many of its causes are known, and their highest level.
             let mut path: Vec<(u32, usize, usize, u32)> = Vec::new();
             for root in (firsts[home]..).take(self.vertices[home].ends.len()) {
-                path.extend((self.level(root) == 0).then_some((root, home, 0, 0)));
+                if self.level(root) == 0 && !self.settle(&self.vertices[home], root) {
+                    path.push((root, home, 0, 0));
+                }
                 'vertices: while let Some((vertex, shard, mut known, mut highest)) = path.pop() {
                     let own = &self.vertices[shard];
                     let index = (vertex - own.first) as usize;
@@ -186,8 +220,12 @@ impl<'a> Window<'a> {
                             }
                             let is_near = (cause.wrapping_sub(own.first) as usize) < own.ends.len();
                             let far = || firsts.partition_point(|&first| first <= cause) - 1;
+                            let other = if is_near { shard } else { far() };
+                            if self.settle(&self.vertices[other], cause) {
+                                continue;
+                            }
                             path.push((vertex, shard, known, highest));
-                            path.push((cause, if is_near { shard } else { far() }, 0, 0));
+                            path.push((cause, other, 0, 0));
                             continue 'vertices;
                         }
                         (known, highest) = (known + 1, highest.max(level));

@@ -107,7 +107,7 @@ impl TileTemplate {
         let mut cuts: Vec<_> = schedule.cuts.iter().map(|cut| cut.last).collect();
         cuts.sort_unstable();
         let mut tracks = Tracks::of(tile, origins, (&cuts, ends_at_cut));
-        let (wiring, slot_of) = contract(tile, &tracks, schedule);
+        let (wiring, slot_of, order) = contract(tile, &tracks, schedule);
         let mut inputs: Vec<_> = (0..tile.carried).map(|slot| (slot, false)).collect();
         inputs.resize((tile.first_join_slot() - tile.posts) as usize, (0, false));
         for (slot, is_join) in (tile.first_inlet_slot()..).zip(brings_join) {
@@ -118,7 +118,7 @@ impl TileTemplate {
         let pieces = Pieces::of(tile, &tracks.flags);
         let template = Self {
             head: begin_program(&wiring, tile),
-            order: Order::of(&wiring.instructions, &tracks.starts),
+            order,
             inputs: inputs::Template::new(&inputs, slots),
             detail: detail::Template::new(tile, &tracks.flags, &pieces),
             links: tile.links.len(),

@@ -110,14 +110,24 @@ impl Order {
     pub fn of(instructions: &[Instruction], starts: &[Start]) -> Self {
         let lanes = instructions.iter().filter(|instruction| instruction.code.has_pack());
         let count = lanes.map(|instruction| instruction.mask.count_ones() as usize).sum();
-        let mut all = Self { packs: Vec::new(), indices: Vec::with_capacity(count) };
-        each_lane(instructions, &mut starts.to_vec(), |instruction, indices| {
-            if instruction.code.has_pack() {
-                all.packs.push([list_of(instruction.code) as u8, indices.len() as u8]);
-                all.indices.extend_from_slice(indices);
-            }
+        let mut all = Self::with_capacity(count);
+        each_lane(instructions, &mut starts.to_vec(), |instruction, own| {
+            all.push(instruction, own)
         });
         all
+    }
+
+    pub fn with_capacity(values: usize) -> Self {
+        Self { packs: Vec::new(), indices: Vec::with_capacity(values) }
+    }
+
+    /// Takes the next instruction from [`each_lane`].
+    #[inline(always)]
+    pub fn push(&mut self, instruction: &Instruction, indices: &[u32]) {
+        if instruction.code.has_pack() {
+            self.packs.push([list_of(instruction.code) as u8, indices.len() as u8]);
+            self.indices.extend_from_slice(indices);
+        }
     }
 
     fn packs(&self) -> impl Iterator<Item = (usize, &[u32])> {

@@ -11,23 +11,52 @@ pub(crate) const HAS_GAP: u8 = 1;
 pub(crate) const GAP_BEGINS: u8 = 2;
 pub(crate) const RESIDUAL_BEGINS: u8 = 4;
 pub(crate) const FLAG_BITS: u32 = 3;
+const NO_PIECE: u32 = u32::MAX;
 
-/// An instruction for one lane.
+/// An instruction for one lane, in one word so that lanes are quick to compare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Item {
-    pub code: Code,
-    pub kind: WaitKind,
-    pub operand: u32,
-}
+pub(crate) struct Item(u64);
 
 impl Item {
+    #[inline(always)]
     pub fn new(code: Code, operand: u32) -> Self {
-        Self { code, kind: WaitKind::LateSender, operand }
+        Self::of_kind(code, WaitKind::LateSender, operand)
     }
 
-    pub fn on(self, mask: u16) -> Instruction {
-        Instruction { code: self.code, kind: self.kind, mask, operand: self.operand }
+    #[inline(always)]
+    fn of_kind(code: Code, kind: WaitKind, operand: u32) -> Self {
+        Self(code as u64 | (kind as u64) << 8 | u64::from(operand) << 32)
     }
+
+    #[inline(always)]
+    pub fn code(self) -> Code {
+        Code::ALL[self.0 as usize % 8]
+    }
+
+    #[inline(always)]
+    pub fn on(self, mask: u16) -> Instruction {
+        let kind = WaitKind::ALL[usize::from((self.0 >> 8) as u8)];
+        Instruction { code: self.code(), kind, mask, operand: (self.0 >> 32) as u32 }
+    }
+}
+
+/// One track's part of a row: where among the items it begins, and how many edges follow its first.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Part {
+    pub first: u32,
+    pub edges: u32,
+}
+
+/// What [`Tracks::of`] needs of an action.
+#[derive(Clone, Copy)]
+struct Brief {
+    gap_class: u32,
+    class: u32,
+    edges: u32,
+    events: u32,
+    posts: bool,
+    resumes: bool,
+    at_cut: WaitKind,
 }
 
 /// By [`Code`]: the values of all tracks' items, track after track. Cuts share those of waits.
@@ -43,7 +72,9 @@ pub(crate) fn list_of(code: Code) -> usize {
 pub(crate) struct Tracks {
     pub classes: Vec<Class>,
     pub items: Vec<Item>,
-    /// For each track, where its items end.
+    /// One more follows the last.
+    pub parts: Vec<Part>,
+    /// For each track, where its parts end.
     pub ends: Vec<u32>,
     pub starts: Vec<Start>,
     /// For each entry.
@@ -61,80 +92,106 @@ impl Tracks {
         (cuts, ends_at_cut): (&[u32], bool),
     ) -> Self {
         let mut all = Self::default();
-        all.items.reserve(tile.entries() + tile.edge_slot.len());
-        all.flags.reserve(tile.entries());
-        let classes = all.classify(&tile.actions);
-        let edge_of = |link: &Link| Item {
-            code: Code::Edge,
-            kind: WaitKind::of(link.kind),
-            operand: link.is_collective().into(),
+        let brief = |(action, [gap_class, class]): (&Action, [u32; 2])| {
+            let &Action { edges, events, posts, resumes, op, .. } = action;
+            Brief { gap_class, class, edges, events, posts, resumes, at_cut: WaitKind::at_cut(op) }
+        };
+        let briefs: Vec<_> =
+            tile.actions.iter().zip(all.classify(&tile.actions)).map(brief).collect();
+        let edge_of = |link: &Link| {
+            Item::of_kind(Code::Edge, WaitKind::of(link.kind), link.is_collective().into())
         };
         let edges: Vec<_> = tile.links.iter().map(edge_of).collect();
+        let mut items =
+            Vec::with_capacity(tile.entries() + tile.edge_slot.len() + tile.posts as usize);
+        let (mut parts, mut waits) = (Vec::new(), Vec::new());
+        all.flags = vec![0; tile.entries()];
         // For each class of gap, the last span that had an entry in its region.
         let mut seen_in = vec![0; all.classes.len()];
-        let (mut counts, mut spans_done) = (Start::default(), 0);
-        for (track, (spans, entries)) in tile.tracks.iter().zip(tile.track_spans()) {
-            all.starts.push(counts);
-            let (mut event, mut waited_at, mut entry) = (track.first_event, None, entries.start);
-            let mut push = |all: &mut Self, item: Item, value: Option<i64>| {
-                all.items.push(item);
-                all.values[list_of(item.code)].extend(value);
-                counts[list_of(item.code)] += 1;
-                counts[Code::Edge as usize] as usize
-            };
-            let mut since_wait = |event: u64| {
-                let more = event - waited_at.replace(event).unwrap_or(track.first_event);
-                Some((more as u32).into())
-            };
+        let (mut works, mut posts, mut edge, mut spans_done) = (0, 0, 0, 0);
+        for (spans, entries) in tile.track_spans() {
+            let mut start = Start::default();
+            for (code, count) in [
+                (Code::Enter, spans_done),
+                (Code::Work, works),
+                (Code::Post, posts),
+                (Code::Wait, waits.len() as u32),
+                (Code::Edge, edge as u32),
+            ] {
+                start[code as usize] = count;
+            }
+            all.starts.push(start);
+            parts.extend(
+                (!spans.is_empty()).then_some(Part { first: items.len() as u32, edges: 0 }),
+            );
+            let (mut since_wait, mut first) = (0u32, entries.start);
+            let entering = if ends_at_cut { entries.end } else { 0 }.wrapping_sub(1);
             for span in spans {
                 spans_done += 1;
-                let mut edge = push(&mut all, Item::new(Code::Enter, 0), Some(span.phase.0.into()));
-                let mut piece = None;
-                for entry in entry..entry + span.entries as usize {
-                    let action = tile.action_of(entry);
-                    let [gap_class, class] = classes[tile.action[entry] as usize];
-                    let mut flags = 0;
+                items.push(Item::new(Code::Enter, 0));
+                all.values[Code::Enter as usize].push(span.phase.0.into());
+                let (own, mut piece) = (first..first + span.entries as usize, NO_PIECE);
+                let columns =
+                    tile.action[own.clone()].iter().zip(&tile.gap.short_ns()[own.clone()]);
+                for (entry, ((&action, &gap_ns), flags)) in
+                    own.clone().zip(columns.zip(&mut all.flags[own.clone()]))
+                {
+                    let action = &briefs[action as usize];
                     // A delay may go before a region's first call, so that gap stays even if empty.
-                    let is_first = std::mem::replace(&mut seen_in[gap_class as usize], spans_done)
-                        != spans_done;
-                    if tile.gap.short_ns()[entry] > 0 || is_first && !action.resumes {
-                        flags |= HAS_GAP;
-                        if piece.replace(gap_class) != Some(gap_class) {
-                            flags |= GAP_BEGINS;
-                            push(&mut all, Item::new(Code::Work, gap_class), None);
+                    let is_first =
+                        std::mem::replace(&mut seen_in[action.gap_class as usize], spans_done)
+                            != spans_done;
+                    if gap_ns > 0 || is_first && !action.resumes {
+                        *flags = HAS_GAP;
+                        if piece != action.gap_class {
+                            (*flags, piece, works) =
+                                (HAS_GAP | GAP_BEGINS, action.gap_class, works + 1);
+                            items.push(Item::new(Code::Work, piece));
                         }
                     }
                     if action.posts {
                         let origin = origins.next().expect("every post has an origin");
-                        push(&mut all, Item::new(Code::Post, origin), None);
-                        piece = None;
+                        items.push(Item::new(Code::Post, origin));
+                        (piece, posts) = (NO_PIECE, posts + 1);
                     }
-                    if action.edges == 1 && cuts.binary_search(&tile.edge_slot[edge]).is_ok()
-                        || ends_at_cut && entry + 1 == entries.end
-                    {
-                        let kind = WaitKind::at_cut(action.op);
-                        let item = Item { code: Code::Cut, kind, operand: class };
-                        push(&mut all, item, since_wait(event));
-                    }
-                    if action.edges > 0 {
-                        push(&mut all, Item::new(Code::Wait, class), since_wait(event));
-                        for _ in 0..action.edges {
-                            edge = push(&mut all, edges[tile.edge_link[edge] as usize], None);
+                    if action.edges > 0 || entry == entering {
+                        let mut begin = |items: &mut Vec<Item>, item, edges| {
+                            parts.push(Part { first: items.len() as u32, edges });
+                            items.push(item);
+                            waits.push(std::mem::take(&mut since_wait).into());
+                        };
+                        if entry == entering
+                            || action.edges == 1
+                                && cuts.binary_search(&tile.edge_slot[edge]).is_ok()
+                        {
+                            begin(
+                                &mut items,
+                                Item::of_kind(Code::Cut, action.at_cut, action.class),
+                                0,
+                            );
                         }
-                        piece = None;
+                        if action.edges > 0 {
+                            begin(&mut items, Item::new(Code::Wait, action.class), action.edges);
+                            for &link in &tile.edge_link[edge..][..action.edges as usize] {
+                                items.push(edges[link as usize]);
+                            }
+                            (piece, edge) = (NO_PIECE, edge + action.edges as usize);
+                        }
                     }
-                    if action.events > 0 && piece.replace(class) != Some(class) {
-                        flags |= RESIDUAL_BEGINS;
-                        push(&mut all, Item::new(Code::Work, class), None);
+                    if action.events > 0 && piece != action.class {
+                        (*flags, piece, works) =
+                            (*flags | RESIDUAL_BEGINS, action.class, works + 1);
+                        items.push(Item::new(Code::Work, piece));
                     }
-                    event += u64::from(action.events);
-                    all.flags.push(flags);
+                    since_wait = since_wait.wrapping_add(action.events);
                 }
-                entry += span.entries as usize;
+                first = own.end;
             }
-            all.ends.push(all.items.len() as u32);
+            all.ends.push(parts.len() as u32);
         }
-        all
+        parts.push(Part { first: items.len() as u32, edges: 0 });
+        all.values[Code::Wait as usize] = waits;
+        Self { items, parts, ..all }
     }
 
     /// For each action, the class of its gap and its own.
@@ -150,9 +207,10 @@ impl Tracks {
         actions.iter().map(|action| of(action).map(number)).collect()
     }
 
-    pub fn items_of(&self, track: usize) -> &[Item] {
+    /// A track's parts, and the one after them.
+    pub fn parts_of(&self, track: usize) -> &[Part] {
         let first = track.checked_sub(1).map_or(0, |before| self.ends[before]);
-        &self.items[first as usize..self.ends[track] as usize]
+        &self.parts[first as usize..=self.ends[track] as usize]
     }
 }
 
