@@ -30,8 +30,9 @@ mod words;
 pub use memo::Memo;
 pub use removal::Removal;
 pub use retime::{Retimed, Retimer, Timed};
+pub use ripplecast_sim::DETAIL_BYTES_PER_EVENT;
 use ripplecast_sim::SimError;
-pub use run::{Cache, DETAIL_BYTES_PER_EVENT, Run};
+pub use run::{Cache, Run};
 pub use summary::Summary;
 pub use waits::Stored;
 

@@ -40,6 +40,19 @@ impl<K: Clone + Eq + Hash, V> Memo<K, V> {
         self.shelf.lock().kept.get(key)?.value.try_lock()?.clone()
     }
 
+    /// Takes the new sizes of those values that can grow.
+    pub fn measure(&self, bytes_of: impl Fn(&V) -> Option<usize>) {
+        let shelf = &mut *self.shelf.lock();
+        for kept in shelf.kept.values_mut().filter(|kept| kept.bytes > 0) {
+            let value = kept.value.try_lock();
+            if let Some(bytes) = value.and_then(|value| bytes_of(value.as_ref()?)) {
+                shelf.bytes = shelf.bytes - kept.bytes + bytes.max(1);
+                kept.bytes = bytes.max(1);
+            }
+        }
+        shelf.evict(self.limit_bytes, shelf.clock);
+    }
+
     /// The value of `key`. `compute` gives it with its size in bytes.
     pub fn get<E>(
         &self,
@@ -74,8 +87,9 @@ impl<K: Clone + Eq + Hash, V> Memo<K, V> {
         };
         if let Some(kept) = shelf.kept.get_mut(key).filter(|_| ours) {
             kept.bytes = bytes.max(1);
+            let newest = kept.used;
             shelf.bytes += bytes.max(1);
-            shelf.evict(self.limit_bytes, key);
+            shelf.evict(self.limit_bytes, newest);
         }
         Ok(held.insert(Arc::new(value)).clone())
     }
@@ -83,13 +97,14 @@ impl<K: Clone + Eq + Hash, V> Memo<K, V> {
 
 impl<K: Eq + Hash, V> Shelf<K, V> {
     /// Drops the least recently used down to seven eighths of the limit, so that it sorts rarely.
-    fn evict(&mut self, limit_bytes: usize, newest: &K) {
+    /// The one that was used at the time `spared` stays.
+    fn evict(&mut self, limit_bytes: usize, spared: u64) {
         if self.bytes <= limit_bytes {
             return;
         }
-        let droppable = |key: &K, kept: &Kept<V>| kept.bytes > 0 && key != newest;
-        let mut ages: Vec<_> = (self.kept.iter().filter(|(key, kept)| droppable(key, kept)))
-            .map(|(_, kept)| (kept.used, kept.bytes))
+        let droppable = |kept: &Kept<V>| kept.bytes > 0 && kept.used != spared;
+        let mut ages: Vec<_> = (self.kept.values().filter(|kept| droppable(kept)))
+            .map(|kept| (kept.used, kept.bytes))
             .collect();
         ages.sort_unstable();
         let mut dropped_to = 0;
@@ -100,7 +115,7 @@ impl<K: Eq + Hash, V> Shelf<K, V> {
             self.bytes -= bytes;
             dropped_to = used;
         }
-        self.kept.retain(|key, kept| !droppable(key, kept) || kept.used > dropped_to);
+        self.kept.retain(|_, kept| !droppable(kept) || kept.used > dropped_to);
     }
 }
 

@@ -177,9 +177,11 @@ impl<'a> Path<'a> {
         let mut path = Self { run, at: At::Done, view: None, reached_ns: i64::MAX, events: 0 };
         path.at = match anchor {
             Anchor::Wait(place) => At::Wait(place),
-            Anchor::Cut(window) => {
-                At::Slot(window, ShardId(0), path.enter(window)?.detail.shards[0].tile.carry[0])
-            }
+            Anchor::Cut(window) => At::Slot(
+                window,
+                ShardId(0),
+                path.enter(window)?.detail.shard(ShardId(0)).tile.carry[0],
+            ),
             Anchor::Leaving(phase) => path.last_to_leave(phase)?.map_or(At::Done, At::End),
         };
         Ok(path)
@@ -229,7 +231,7 @@ impl<'a> Path<'a> {
                     Err((shard, carried)) => self.carried_from(window, shard, carried)?,
                 };
                 // With model costs, a send may have queued for its node's network card.
-                let end_ns = view.detail.shards[shard.index()].slots[slot as usize].time.0;
+                let end_ns = view.detail.shard(shard).slots[slot as usize].time.0;
                 let queued =
                     source.map(|place| Piece { end_ns, ..Piece::of(&view.call(place), None) });
                 Ok(queued.ok().filter(|piece| piece.length_ns() > 0))

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rayon::prelude::*;
-use ripplecast_sim::{Priced, Replayer, Rerun, SimError, Totals, Walk, Walked};
+use ripplecast_sim::{
+    DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Walk, Walked,
+};
 use ripplecast_tile::{Phase, ShardId, Span, Tile, WindowId};
 use ripplecast_trace::RankId;
 
@@ -17,9 +19,9 @@ use crate::survey::Survey;
 use crate::view::{Row, View, track_rows};
 use crate::{BlameError, Memo, Removal, Result, Summary};
 
-/// About what a window in detail takes for each of its events.
-pub const DETAIL_BYTES_PER_EVENT: u64 = 48;
 const SHEET_BYTES_PER_ENTRY: usize = 36;
+/// A path may well pass through all of so few shards.
+const PREFETCHED_SHARDS: usize = 64;
 const PLACES_BYTES: usize = 64 << 20;
 const SURVEY_BYTES: usize = 4 << 20;
 
@@ -123,13 +125,15 @@ impl Run {
 
     /// A window in a run where some work, none of it before the window, is shorter.
     pub(crate) fn view_without(&self, window: WindowId, removed: &[Removal]) -> Result<Arc<View>> {
+        // A view grows as its shards are looked at.
+        self.cache.parts.measure(|kept| Some(kept.downcast_ref::<View>()?.detail.bytes()));
         self.kept(window, Part::View(removed.to_vec()), || {
             let mut walk = self.walk_without(window, removed)?;
             let view = self.step_in_detail(&mut walk)?.0;
             if removed.is_empty() {
                 self.remember(&walk);
             }
-            let bytes = view.bytes();
+            let bytes = view.detail.bytes();
             Ok((view, bytes))
         })
     }
@@ -149,7 +153,10 @@ impl Run {
                 let mut walk = self.walk(WindowId(window))?;
                 let view = self.step_in_detail(&mut walk)?.0;
                 self.remember(&walk);
-                let bytes = view.bytes();
+                if self.summary.plan.shards.len() <= PREFETCHED_SHARDS {
+                    view.detail.expand_all();
+                }
+                let bytes = view.detail.bytes();
                 self.kept(WindowId(window), Part::View(Vec::new()), || Ok((view, bytes)))?;
             }
             Ok(())

@@ -10,9 +10,9 @@ use ripplecast_sim::{Arrival, ShardDetail, WindowDetail};
 use ripplecast_tile::{Action, LinkKind, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::RankId;
 
+use crate::Summary;
 use crate::answer::WaitKind;
 use crate::path::Piece;
-use crate::{DETAIL_BYTES_PER_EVENT, Summary};
 
 /// Where an entry is. It is the same in every re-simulation of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,8 +35,10 @@ pub(crate) struct Row<'a> {
 
 /// One track's entries, in order.
 pub(crate) fn track_rows(tile: &Tile, track: usize) -> impl Iterator<Item = Row<'_>> {
-    let (spans, entries) = tile.track_spans().nth(track).unwrap_or((&[], 0..0));
-    rows(tile, tile.tracks[track].first_event, spans, entries)
+    let first_span: u32 = tile.tracks[..track].iter().map(|own| own.spans).sum();
+    let (before, spans) = tile.spans.split_at(first_span as usize);
+    let (own, first) = (&tile.tracks[track], before.iter().map(|span| span.entries).sum::<u32>());
+    rows(tile, own.first_event, &spans[..own.spans as usize], first as usize..tile.entries())
 }
 
 fn rows<'a>(
@@ -171,8 +173,8 @@ pub(crate) struct View {
 
 impl View {
     pub fn new(summary: Arc<Summary>, detail: WindowDetail) -> Self {
-        let tracks = detail.shards.iter().map(|_| OnceLock::new()).collect();
-        let indices = detail.shards.iter().map(|_| OnceLock::new()).collect();
+        let tracks = summary.plan.shards.iter().map(|_| OnceLock::new()).collect();
+        let indices = summary.plan.shards.iter().map(|_| OnceLock::new()).collect();
         Self { summary, detail, tracks, indices }
     }
 
@@ -183,7 +185,7 @@ impl View {
     /// A rank's entries, in order.
     pub fn calls(&self, rank: RankId) -> impl Iterator<Item = Call<'_>> {
         let (shard, track) = self.summary.place_of(rank);
-        let (own, start) = (&self.detail.shards[shard.index()], &self.tracks(shard)[track]);
+        let (own, start) = (self.detail.shard(shard), &self.tracks(shard)[track]);
         let first_event = own.tile.tracks[track].first_event;
         let spans = &own.tile.spans[start.spans.clone()];
         let mut next_edge = start.first_edge;
@@ -211,8 +213,11 @@ impl View {
 
     /// The first entry of a phase that ends at `end_ns`, where none ends later.
     pub fn leaving(&self, phase: Phase, end_ns: i64) -> Option<Place> {
-        let mut shards = self.detail.shards.iter().zip(&self.summary.plan.shards);
-        shards.find_map(|(own, shard)| {
+        let shards = (0..).map(ShardId).zip(&self.summary.plan.shards);
+        let mut last = shards
+            .filter(|&(id, _)| self.detail.phase_end(id, phase).is_some_and(|end| end.0 >= end_ns));
+        last.find_map(|(id, shard)| {
+            let own = self.detail.shard(id);
             shard.ranks.iter().zip(own.tile.track_spans()).find_map(|(&rank, (spans, entries))| {
                 let at = spans.binary_search_by_key(&phase, |span| span.phase).ok()?;
                 let first = entries.start
@@ -224,17 +229,9 @@ impl View {
         })
     }
 
-    /// About what it takes with all its indices. Open requests can make that far more than its events.
-    pub fn bytes(&self) -> usize {
-        let items = |own: &ShardDetail| {
-            own.tile.entries() + own.tile.tracks.len() + own.tile.carried as usize / 2
-        };
-        self.detail.shards.iter().map(items).sum::<usize>() * DETAIL_BYTES_PER_EVENT as usize
-    }
-
     pub fn call(&self, place: Place) -> Call<'_> {
         let (shard, track) = self.summary.place_of(place.rank);
-        let (own, start) = (&self.detail.shards[shard.index()], &self.tracks(shard)[track]);
+        let (own, start) = (self.detail.shard(shard), &self.tracks(shard)[track]);
         let (phase, event, first_edge) = self.index(shard).entries[place.entry];
         let event = own.tile.tracks[track].first_event + u64::from(event);
         let row = Row { entry: place.entry, phase, event, action: own.tile.action_of(place.entry) };
@@ -250,14 +247,14 @@ impl View {
     /// A rank's clock at the end of the window.
     pub fn clock_ns(&self, rank: RankId) -> i64 {
         let (shard, track) = self.summary.place_of(rank);
-        let own = &self.detail.shards[shard.index()];
+        let own = self.detail.shard(shard);
         self.entries(rank).next_back().map_or(own.began[track], |last| own.end[last]).0
     }
 
     /// The entry whose start a slot holds, or else the slot's place in the previous window's carry.
     pub fn source(&self, mut shard: ShardId, mut slot: u32) -> Result<Place, (ShardId, u32)> {
         loop {
-            let ShardDetail { tile, slots, .. } = &self.detail.shards[shard.index()];
+            let ShardDetail { tile, slots, .. } = self.detail.shard(shard);
             if slot < tile.carried {
                 return Err((shard, slot));
             } else if slot < tile.first_inlet_slot() {
@@ -281,9 +278,9 @@ impl View {
 
     /// The shard and slot from which a shard's `number`th inlet value came.
     fn across(&self, to: ShardId, mut number: u32) -> (ShardId, u32) {
-        for inlet in &self.detail.shards[to.index()].tile.inlets {
+        for inlet in &self.detail.shard(to).tile.inlets {
             if number < inlet.values {
-                let from = &self.detail.shards[inlet.from.index()].tile;
+                let from = &self.detail.shard(inlet.from).tile;
                 let earlier = from.outlets.iter().take_while(|outlet| outlet.to != to);
                 let first: u32 = earlier.map(|outlet| outlet.values).sum();
                 return (inlet.from, from.outlet_slot[(first + number) as usize]);
@@ -311,15 +308,16 @@ impl View {
             start_ns: shard.start[entry].0,
             end_ns: shard.end[entry].0,
             first,
-            at_cut: entry + 1 == start.entries.end && self.detail.last_entry.is_some(),
+            at_cut: entry + 1 == start.entries.end && self.summary.ends_at_cut(self.window().0),
             first_edge,
             shard,
         }
     }
 
     fn tracks(&self, shard: ShardId) -> &[TrackStart] {
+        // This may wait for the pool, which must not happen inside the lock.
+        let tile = &self.detail.shard(shard).tile;
         self.tracks[shard.index()].get_or_init(|| {
-            let tile = &self.detail.shards[shard.index()].tile;
             let (mut span, mut edge) = (0, 0);
             let start = |(spans, entries): (&[_], Range<usize>)| {
                 let (first_span, first_edge) = (span, edge);
@@ -332,8 +330,8 @@ impl View {
     }
 
     fn index(&self, shard: ShardId) -> &Index {
+        let tile = &self.detail.shard(shard).tile;
         self.indices[shard.index()].get_or_init(|| {
-            let tile = &self.detail.shards[shard.index()].tile;
             let mut entries = Vec::with_capacity(tile.entries());
             let mut posts = Vec::with_capacity(tile.posts as usize);
             let mut edge = 0;

@@ -22,7 +22,7 @@ mod tolerance;
 mod totals;
 mod vector;
 
-pub use detail::{ShardDetail, WindowDetail};
+pub use detail::{DETAIL_BYTES_PER_EVENT, ShardDetail, WindowDetail};
 pub use digest::Digest;
 pub use engine::{
     Baseline, Checkpoint, Frame, Keeps, Output, Partition, Poll, Protocol, Read, Shift, SimError,

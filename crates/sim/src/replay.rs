@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rayon::prelude::*;
 use ripplecast_tile::{GraphPlan, Part, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::Nanos;
 
@@ -70,11 +69,6 @@ impl Replayer {
             .read(&Read { window, shards: shard.0..shard.0 + 1, part: Part::Detail })?
             .pop();
         Ok(Tile::decode(&tile.ok_or(SimError::Inconsistent("no such tile"))?)?)
-    }
-
-    pub fn detail(&self, window: WindowId) -> Result<WindowDetail, SimError> {
-        let walked = self.walk(window)?.step(true)?;
-        walked.and_then(|walked| walked.detail).ok_or(SimError::Inconsistent("no such window"))
     }
 
     /// The totals of some windows, under the run's model with any probe.
@@ -177,7 +171,9 @@ impl Walk {
     pub fn step(&mut self, detail: bool) -> Result<Option<Walked>, SimError> {
         let (window, base) = (WindowId(self.next), self.base);
         let model = self.changed.as_ref().unwrap_or(&self.run.model);
-        let Some(planned) = model.plan().windows.get(window.index()) else { return Ok(None) };
+        if window.index() >= model.plan().windows.len() {
+            return Ok(None);
+        }
         let keeps = if detail { Keeps::Detail } else { Keeps::Summaries };
         let task =
             Task { keeps, ..task(model, window.0..window.0 + 1, rayon::current_num_threads()) };
@@ -189,12 +185,7 @@ impl Walk {
         if self.changed.is_none() && outline != self.run.outline.windows[window.index()] {
             return Err(OTHER_DIGEST);
         }
-        let detail = detail.then(|| {
-            let mut shards = output.detail;
-            shards.par_iter_mut().for_each(|shard| shard.shift(base));
-            let last_entry = planned.cut.then(|| shards[0].slots[shards[0].tile.carry[0] as usize]);
-            WindowDetail { window, shards, last_entry }
-        });
+        let detail = detail.then(|| WindowDetail::new(model.clone(), window, base, output.detail));
         let phases = (tally.phases.into_iter())
             .map(|((_, phase), part)| (phase, PhaseOutline { end: base + part.end, ..part }))
             .collect();

@@ -112,7 +112,7 @@ impl<'a> Wave<'a> {
     fn compare(&mut self, with: &View, without: &View) {
         let mut slowest = None;
         self.died = true;
-        let shards = with.detail.shards.iter().zip(&without.detail.shards);
+        let shards = with.detail.shards().zip(without.detail.shards());
         for ((was, other), shard) in shards.zip(&self.run.summary.plan.shards) {
             let late = |a: Nanos, b: Nanos| (a - b).0;
             // A message that is still on its way keeps the delay alive.

@@ -22,7 +22,8 @@ use super::state::ShardState;
 use super::tile_run::{Setting, TileRun};
 use super::timestamps::Timestamps;
 use super::{Checkpoint, Frame, Keeps, Output, Partition, Poll, SimError, Task, Traffic};
-use crate::{Model, ShardDetail, Tally};
+use crate::detail::Log;
+use crate::{Model, Tally};
 
 /// Instructions between two looks at the network: about a millisecond's work.
 const BUDGET: i64 = 100_000;
@@ -36,7 +37,7 @@ pub(super) struct Context {
     pub shards: Range<u32>,
     pub decoder: Decoder,
     /// By place: a shard's number, counted from the partition's first.
-    pub detail: Vec<ShardDetail>,
+    pub detail: Vec<Log>,
     pub ledger: Ledger,
     pub spares: Spares,
     /// By variant.
@@ -66,6 +67,24 @@ impl Context {
             self.baseline.add_section(setting, cuts, &booked);
         }
         self.add(turn, &booked);
+        if let Some(log) = self.detail.get_mut((setting.shard.0 - self.shards.start) as usize) {
+            log.slots = (0..run.program.wiring.slots()).map(|slot| run.memory.get(slot)).collect();
+            log.readies_ns = run.state.ready_log.take().unwrap_or_default();
+            log.phases = booked.phases;
+        }
+    }
+
+    /// Opens a tile in the way that `open` does, and logs it if detail is wanted.
+    pub fn open(
+        &mut self,
+        (place, bytes, state): (usize, &Bytes, ShardState),
+        open: impl FnOnce(&mut Self, ShardState) -> Result<TileRun, SimError>,
+    ) -> Result<TileRun, SimError> {
+        let Some(log) = self.detail.get_mut(place) else { return open(self, state) };
+        *log = Log::new(bytes.clone(), &state);
+        let mut run = open(self, state)?;
+        run.state.ready_log = Some(vec![Vec::new(); run.program.wiring.tracks as usize]);
+        Ok(run)
     }
 
     fn add(&mut self, turn: Turn, booked: &Booked) {
@@ -186,7 +205,7 @@ impl Dense {
             drained: false,
             context: Context {
                 decoder: Decoder::default(),
-                detail: vec![ShardDetail::default(); detailed],
+                detail: vec![Log::default(); detailed],
                 ledger: Ledger::new(model.plan()).probed(model.probe.clone()),
                 spares: Spares::default(),
                 tallies: vec![Tally::default(); variants],

@@ -18,10 +18,9 @@ use super::memory::Width;
 use super::slots::{Batch, InletSlots, STRAY};
 use super::state::ShardState;
 use super::tape::Cursor;
-use super::tile_run::{Events, Setting, TileRun};
-use super::{Keeps, SimError};
+use super::tile_run::{Setting, TileRun};
+use super::SimError;
 use crate::Model;
-use crate::detail::expand;
 use crate::vector::prefetch;
 
 /// A tile's way through its stages.
@@ -99,8 +98,6 @@ struct Open {
     is_listed: bool,
     /// How many of its cuts it has passed.
     cuts: usize,
-    /// Only if detail is wanted.
-    events: Option<(Events, ShardState)>,
 }
 
 impl Open {
@@ -200,32 +197,16 @@ impl Levels {
         }
         let shard = context.shard(place);
         let setting = self.turn.setting(model, shard);
-        let (decoder, state) = (&mut context.decoder, start.state(setting));
-        let (mut events, began) =
-            (None, (context.task.keeps == Keeps::Detail).then(|| state.clone()));
-        let state = (state, &mut context.spares);
-        let run = if let Some(began) = began {
-            let own = Events::new(setting, decoder.detail(shard, &bytes)?, &began)?;
-            let mut run = match setting.rules.changes_an_event(model.plan(), setting.window, shard)
-            {
-                true => {
-                    TileRun::priced(setting, own.detail.retimed(&own.pricing.lengths), &own, state)?
-                }
-                false => TileRun::new(setting, own.detail.program.clone(), state)?,
-            };
-            run.state.ready_log = Some(vec![Vec::new(); began.clocks.len()]);
-            events = Some((own, began));
-            run
-        } else {
-            TileRun::decode(setting, (decoder, &bytes), state)?
-        };
+        let run = context.open((place, &bytes, start.state(setting)), |context, state| {
+            TileRun::decode(setting, (&mut context.decoder, &bytes), (state, &mut context.spares))
+        })?;
         let mut staged = Staged::new(run);
         let wiring = &*staged.run.program.wiring;
         let inlets = InletSlots::new(&staged.run.program.inlets, wiring.first_inlet_slot());
         let received = vec![0; wiring.inlets.len()];
         staged.run.memory.empty(wiring.first_inlet_slot()..staged.cursor.join);
         let mut open =
-            Box::new(Open { staged, inlets, received, met: 0, is_listed: true, cuts: 0, events });
+            Box::new(Open { staged, inlets, received, met: 0, is_listed: true, cuts: 0 });
         for same in held.chunk_by(|a, b| a.0 == b.0) {
             open.receive(same[0].0, same.iter().map(|&(_, place, value)| (place, value)))?;
         }
@@ -296,18 +277,11 @@ impl Levels {
             self.places[place] = Place::Open(open);
             return Ok(done);
         }
-        let Open { staged: Staged { mut run, cursor, .. }, cuts, events, .. } = *open;
+        let Open { staged: Staged { mut run, cursor, .. }, cuts, .. } = *open;
         run.check_end(&cursor)?;
         context.book(setting, self.turn, (&mut run, cuts));
         self.ends[place] = run.end(setting);
         self.unfinished -= 1;
-        if let Some((events, began)) = events {
-            let slots = (0..run.program.wiring.slots())
-                .map(|slot| run.memory.get(events.detail.program_slot(slot)));
-            let slots = slots.collect();
-            context.detail[place] =
-                expand(setting, events, began, (slots, run.state.ready_log.take()))?;
-        }
         context.spares.keep(run.memory);
         Ok(done)
     }

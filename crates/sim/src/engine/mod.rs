@@ -33,7 +33,8 @@ use slots::Batch;
 pub use state::{Checkpoint, ShardState};
 pub(crate) use tile_run::{Events, Setting};
 
-use crate::{Costs, Model, ScenarioError, ShardDetail, Tally, Totals};
+use crate::detail::Log;
+use crate::{Costs, Model, ScenarioError, Tally, Totals};
 
 /// A query goes back at most this many windows to find a checkpoint.
 const CHECKPOINT_WINDOWS: u32 = 8;
@@ -220,7 +221,7 @@ pub struct Output {
     pub end: Option<Checkpoint>,
     /// By shard, on the segment's clock.
     #[serde(skip)]
-    pub detail: Vec<ShardDetail>,
+    pub detail: Vec<Log>,
 }
 
 impl Output {

@@ -29,6 +29,16 @@ pub struct ShardState {
 }
 
 impl ShardState {
+    /// All that single events' times follow from.
+    pub(crate) fn for_detail(&self) -> Self {
+        Self {
+            clocks: self.clocks.clone(),
+            fractions: self.fractions.clone(),
+            carried: self.carried.clone(),
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn into_clocks(self) -> Vec<Nanos> {
         self.clocks
     }

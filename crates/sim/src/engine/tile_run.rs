@@ -62,11 +62,7 @@ pub(crate) struct Events {
 }
 
 impl Events {
-    pub(super) fn new(
-        setting: Setting<'_>,
-        detail: Detail,
-        state: &ShardState,
-    ) -> Result<Self, SimError> {
+    pub fn new(setting: Setting<'_>, detail: Detail, state: &ShardState) -> Result<Self, SimError> {
         let Setting { model, rules, shard, .. } = setting;
         check_fit(setting, &detail.program, state)?;
         if detail.tile.spans.iter().any(|span| span.phase.index() >= model.plan().phases()) {

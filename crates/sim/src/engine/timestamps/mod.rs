@@ -24,7 +24,7 @@ use super::dense::{Context, Scheduler, Start, Turn};
 use super::slots::{Batch, STRAY};
 use super::state::ShardState;
 use super::tile_run::{Events, TileRun};
-use super::{Keeps, Protocol, SimError};
+use super::{Protocol, SimError};
 use crate::noise::NEVER_NS;
 use crate::{Costs, Model};
 
@@ -67,36 +67,27 @@ impl Timestamps {
         let (mut nics, mut open) = (Nics::default(), Vec::with_capacity(tiles.len()));
         for (place, (bytes, start)) in tiles.iter().zip(starts).enumerate() {
             let setting = turn.setting(&model, context.shard(place));
-            let (mut state, decoder) = (start.state(setting), &mut context.decoder);
-            let calendars = std::mem::take(&mut state.nics);
-            let (by_model, in_detail) =
-                (model.costs() == Costs::Model, context.task.keeps == Keeps::Detail);
-            if !by_model && !in_detail {
-                let run = TileRun::decode(setting, (decoder, bytes), (state, &mut context.spares))?;
-                open.push(Tracked::new(setting, run)?);
-                continue;
-            }
-            let events = Events::new(setting, decoder.detail(setting.shard, bytes)?, &state)?;
-            if by_model {
-                let recorded = decoder.inputs(setting.shard, bytes)?;
-                nics.add_tile(
-                    setting,
-                    place as u32,
-                    (&events, calendars),
-                    recorded,
-                    &mut context.ledger,
-                )?;
-            }
-            let (program, began) =
-                (events.detail.retimed(&events.pricing.lengths), in_detail.then(|| state.clone()));
-            let tile = Tracked::new(
-                setting,
-                TileRun::priced(setting, program, &events, (state, &mut context.spares))?,
-            )?;
-            open.push(match began {
-                Some(began) => tile.in_detail(events, began),
-                None => tile,
-            });
+            let run =
+                context.open((place, bytes, start.state(setting)), |context, mut state| {
+                    let (decoder, spares) = (&mut context.decoder, &mut context.spares);
+                    if model.costs() == Costs::Anchored {
+                        return TileRun::decode(setting, (decoder, bytes), (state, spares));
+                    }
+                    let events =
+                        Events::new(setting, decoder.detail(setting.shard, bytes)?, &state)?;
+                    let (calendars, recorded) =
+                        (std::mem::take(&mut state.nics), decoder.inputs(setting.shard, bytes)?);
+                    nics.add_tile(
+                        setting,
+                        place as u32,
+                        (&events, calendars),
+                        recorded,
+                        &mut context.ledger,
+                    )?;
+                    let program = events.detail.retimed(&events.pricing.lengths);
+                    TileRun::priced(setting, program, &events, (state, spares))
+                })?;
+            open.push(Tracked::new(setting, run)?);
         }
         nics.order(&mut open);
         let tracks = (0..).zip(&open).flat_map(|(place, tile)| {
@@ -249,9 +240,6 @@ impl Timestamps {
             let setting = self.turn.setting(model, context.shard(place));
             context.book(setting, self.turn, (&mut tile.run, 0));
             ends.push(tile.run.end(setting));
-            if let Some(detail) = tile.take_detail(setting)? {
-                context.detail[place] = detail;
-            }
             context.spares.keep(tile.run.memory);
         }
         std::mem::take(&mut self.nics).keep(&mut ends);

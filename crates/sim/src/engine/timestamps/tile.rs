@@ -12,16 +12,13 @@ use ripplecast_tile::edges;
 use ripplecast_tile::program::{Code, LANES, Mask};
 use ripplecast_tile::{ShardId, Wiring};
 
-use crate::ShardDetail;
-use crate::detail::expand;
 use crate::effects::{ONE, scale};
 use crate::engine::SimError;
 use crate::engine::accounts::Ledger;
 use crate::engine::kernel::{Execute, ready_ns};
 use crate::engine::slots::InletSlots;
-use crate::engine::state::ShardState;
 use crate::engine::tape::Cursor;
-use crate::engine::tile_run::{Events, Setting, TileRun};
+use crate::engine::tile_run::{Setting, TileRun};
 use crate::scenario::changes::Change;
 
 const NONE: u32 = u32::MAX;
@@ -86,7 +83,6 @@ pub(super) struct Tracked {
     next: Vec<u32>,
     /// For each listener that is no track: its outlet and its place there, or its join.
     owners: Vec<(u32, u32)>,
-    detail: Option<(Events, ShardState)>,
     /// No time is scaled by less.
     least_factor: i64,
 }
@@ -171,23 +167,9 @@ impl Tracked {
             heads,
             next,
             owners,
-            detail: None,
         };
         (0..wiring.tracks).for_each(|track| own.move_to(track, firsts[track as usize / LANES]));
         Ok(own)
-    }
-
-    pub fn in_detail(mut self, events: Events, began: ShardState) -> Self {
-        self.run.state.ready_log = Some(vec![Vec::new(); self.tracks.len()]);
-        Self { detail: Some((events, began)), ..self }
-    }
-
-    pub fn take_detail(&mut self, setting: Setting<'_>) -> Result<Option<ShardDetail>, SimError> {
-        let Some((events, began)) = self.detail.take() else { return Ok(None) };
-        let slots = (0..self.wiring().slots())
-            .map(|slot| self.run.memory.get(events.detail.program_slot(slot)));
-        let slots = slots.collect();
-        expand(setting, events, began, (slots, self.run.state.ready_log.take())).map(Some)
     }
 
     pub fn wiring(&self) -> &Wiring {
