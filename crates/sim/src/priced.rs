@@ -9,7 +9,7 @@ use ripplecast_tile::program::Class;
 use ripplecast_tile::{Action, Lengths, Link, LinkKind, Network, Phase, ShardId, Tile, WorkKind};
 use ripplecast_trace::Op;
 
-use crate::effects::{Effects, HALF, scale};
+use crate::effects::{Effects, HALF, ONE, scale};
 use crate::model::{Rule, Rules};
 use crate::scenario::changes::Change;
 use crate::{Costs, Model};
@@ -68,10 +68,21 @@ impl Pricing {
         };
         let classes: Vec<_> = tile.actions.iter().flat_map(classes_of).collect();
         let mut effects = Effects::new(rules, shard, &classes);
-        let mut all = Self { lengths: Lengths::of(tile), ..Self::default() };
+        let noise = Vec::with_capacity(tile.entries());
+        let mut all = Self { lengths: Lengths::of(tile), noise, nic_ns: Vec::new() };
         let Lengths { gap_ns, residual_ns, cost_ns } = &mut all.lengths;
         let (network, by_model) = (&rules.network, model.costs() == Costs::Model);
         let prices: Vec<_> = tile.links.iter().map(|link| link_price(model, rules, link)).collect();
+        // For each action under model costs: its own time, and how long it takes the NIC.
+        let modelled = |action: &Action| {
+            let gaps_ns = i64::from(action.off_node_sends) * network.off_node.gap_ns;
+            let nic_ns = || gaps_ns + network.off_node.transfer_ns(action.off_node_bytes);
+            (
+                overhead_ns(network, action).filter(|_| by_model),
+                (by_model && action.takes_nic()).then(nic_ns),
+            )
+        };
+        let modelled: Vec<_> = tile.actions.iter().map(modelled).collect();
         let (ranks, mut edge) = (&model.plan().shards[shard.index()].ranks, 0);
         let one_offs: Vec<_> = rules.in_shard(shard).map(|(_, rule)| rule).collect();
         for (track, ((spans, entries), fraction)) in tile.track_spans().zip(fractions).enumerate() {
@@ -84,6 +95,9 @@ impl Pricing {
                     let [gap, body] =
                         [0, 1].map(|part| effects.of(profile, 2 * tile.action[entry] + part));
                     let scaled = |ns, factor, fraction: &mut i64| {
+                        if factor == ONE {
+                            return ns;
+                        }
                         let (ns, left) = scale(ns, factor, *fraction);
                         *fraction = left;
                         ns
@@ -102,14 +116,12 @@ impl Pricing {
                         }
                         (edge, *fraction) = (edge + 1, HALF);
                     }
-                    let own_ns = overhead_ns(network, action).filter(|_| by_model);
+                    let (own_ns, nic_ns) = modelled[tile.action[entry] as usize];
                     residual_ns[entry] =
                         scaled(own_ns.unwrap_or(residual_ns[entry]), body.work, fraction);
                     residual_ns[entry] += taking_in_ns;
                     all.noise.push(body.noise);
-                    if by_model && action.takes_nic() {
-                        let gaps_ns = i64::from(action.off_node_sends) * network.off_node.gap_ns;
-                        let ns = gaps_ns + network.off_node.transfer_ns(action.off_node_bytes);
+                    if let Some(ns) = nic_ns {
                         all.nic_ns.push(scaled(ns, body.edge[0], &mut { HALF }));
                     }
                 }

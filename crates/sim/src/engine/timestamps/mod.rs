@@ -188,6 +188,7 @@ impl Timestamps {
         Ok(())
     }
 
+    #[inline(always)]
     fn deliver(
         &mut self,
         (from, place): (ShardId, usize),

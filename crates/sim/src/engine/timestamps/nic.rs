@@ -19,6 +19,7 @@ use crate::model::Rules;
 
 /// A NIC remembers this many busy stretches. A send from before them all finds it free.
 const MAX_BOOKINGS: usize = 1024;
+const FEW_BOOKINGS: usize = 8;
 const UNKNOWN: i64 = i64::MIN;
 const NO_SEND: u32 = u32::MAX;
 
@@ -43,14 +44,28 @@ struct Nic {
     place: u32,
     /// Ascending, and apart from each other.
     bookings: Vec<[i64; 2]>,
+    /// How many of the first of those no longer count.
+    forgotten: usize,
     /// The next send to book it.
     next: u32,
 }
 
 impl Nic {
     fn book(&mut self, mut start_ns: i64, length_ns: i64) -> i64 {
-        let bookings = &mut self.bookings;
-        let mut at = bookings.partition_point(|&[_, end_ns]| end_ns <= start_ns);
+        let (bookings, forgotten) = (&mut self.bookings, self.forgotten);
+        // Most sends come after all that are booked, or nearly.
+        let later = bookings[forgotten..]
+            .iter()
+            .rev()
+            .take(FEW_BOOKINGS)
+            .take_while(|it| it[1] > start_ns)
+            .count();
+        let mut at = match later {
+            FEW_BOOKINGS => {
+                forgotten + bookings[forgotten..].partition_point(|it| it[1] <= start_ns)
+            }
+            _ => bookings.len() - later,
+        };
         while let Some(&[_, end_ns]) =
             bookings.get(at).filter(|next| next[0] < start_ns + length_ns.max(1))
         {
@@ -58,15 +73,17 @@ impl Nic {
         }
         if length_ns > 0 {
             let end_ns = start_ns + length_ns;
-            let first = at - usize::from(at > 0 && bookings[at - 1][1] == start_ns);
-            let last = at + usize::from(bookings.get(at).is_some_and(|next| next[0] == end_ns));
-            let whole = bookings[first..last]
-                .iter()
-                .fold([start_ns, end_ns], |a, b| [a[0].min(b[0]), a[1].max(b[1])]);
-            bookings.splice(first..last, [whole]);
+            let follows = at > forgotten && bookings[at - 1][1] == start_ns;
+            match (follows, bookings.get(at).is_some_and(|next| next[0] == end_ns)) {
+                (true, true) => bookings[at - 1][1] = bookings.remove(at)[1],
+                (true, false) => bookings[at - 1][1] = end_ns,
+                (false, true) => bookings[at][0] = start_ns,
+                (false, false) => bookings.insert(at, [start_ns, end_ns]),
+            }
         }
-        if bookings.len() > MAX_BOOKINGS {
-            bookings.remove(0);
+        self.forgotten = forgotten.max(bookings.len().saturating_sub(MAX_BOOKINGS));
+        if self.forgotten >= MAX_BOOKINGS {
+            bookings.drain(..std::mem::take(&mut self.forgotten));
         }
         start_ns
     }
@@ -107,6 +124,10 @@ impl Nics {
             calendars.into_iter().map(|(node, own)| (nic_of(node), own)).collect();
         calendars.into_iter().for_each(|(nic, own)| self.nics[nic as usize].bookings = own);
 
+        self.track_nics.push(nics.clone());
+        if events.pricing.nic_ns.is_empty() {
+            return Ok(());
+        }
         let setting = Setting { rules: &Rules::none(plan), counts_waiting: false, ..setting };
         let (mut recorded, mut stages) =
             (recorded_tile(setting, program, (&inputs, 0), &mut Spares::default())?, Vec::new());
@@ -144,13 +165,17 @@ impl Nics {
                 last_cause_ns = causes.map(|&slot| time_ns(slot)).fold(last_cause_ns, i64::max);
             }
         }
-        self.track_nics.push(nics);
         Ok(())
     }
 
     /// Puts the sends in order, once every tile has been added.
     pub fn order(&mut self, tiles: &mut [Tracked]) {
-        self.sends.sort_unstable_by_key(|send| (send.nic, send.order));
+        self.sends.sort_by_key(|send| send.nic);
+        for own in self.sends.chunk_by_mut(|a, b| a.nic == b.nic) {
+            own.sort_unstable_by_key(|send| send.order.0);
+            let ties = own.chunk_by_mut(|a, b| a.order.0 == b.order.0);
+            ties.for_each(|tied| tied.sort_unstable_by_key(|send| send.order));
+        }
         self.nics.iter_mut().for_each(|nic| nic.next = NO_SEND);
         for (index, send) in self.sends.iter().enumerate().rev() {
             let tile = &mut tiles[send.place as usize];
@@ -165,6 +190,7 @@ impl Nics {
     }
 
     /// If a slot that has just been posted is a send's, empties it until the NIC is booked.
+    #[inline(always)]
     pub fn take(&mut self, tile: &mut Tracked, slot: u32) -> bool {
         let Some(send) =
             tile.sends.get(slot as usize).and_then(|&at| self.sends.get_mut(at as usize))
@@ -178,6 +204,7 @@ impl Nics {
     }
 
     /// Books every send whose turn has come, and fills its slot.
+    #[inline(always)]
     pub fn serve(&mut self, tiles: &mut [Tracked], filled: &mut Vec<(u32, u32)>) {
         while let Some(index) = self.changed.pop() {
             let nic = &mut self.nics[index as usize];
@@ -208,6 +235,7 @@ impl Nics {
             }
         }
         for (mut nic, earliest_ns) in self.nics.into_iter().zip(earliest_ns) {
+            nic.bookings.drain(..nic.forgotten);
             nic.bookings.retain(|&[_, end_ns]| end_ns > earliest_ns);
             states[nic.place as usize].nics.push((nic.node, nic.bookings));
         }
