@@ -144,12 +144,12 @@ impl<'a, W: Word> Kernel<'a, W> {
     #[inline(always)]
     fn new(
         (wiring, rules, ledger, until): (&'a Wiring, &'a Rules, &'a mut Ledger, u32),
-        State { prices, accounts, ready_log }: &'a mut State,
+        State { prices, accounts, ready_log, posts_end }: &'a mut State,
         Memory { bundles, detours, slots, link_ns, by_kind }: &'a mut Memory<W>,
         overflow: &'a mut Option<Overflow>,
     ) -> (Self, Rows<'a, W>) {
         let sources = if detours.is_empty() { 0 } else { rules.patterns.len() };
-        let posts = wiring.first_inlet_slot() as usize;
+        let posts = *posts_end as usize;
         #[rustfmt::skip]
         let kernel = Self {
             wiring, rules, ledger, slots, link_ns, by_kind, prices, accounts, ready_log, overflow,

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use ripplecast_tile::program::Prefix;
 use ripplecast_tile::{Arrival, ShardId, Wiring};
 
+use super::SimError;
 use super::accounts::Ledger;
 use super::dense::{Context, Scheduler, Start, Turn};
 use super::memory::Width;
@@ -19,7 +20,6 @@ use super::slots::{Batch, InletSlots, STRAY};
 use super::state::ShardState;
 use super::tape::Cursor;
 use super::tile_run::{Setting, TileRun};
-use super::SimError;
 use crate::Model;
 use crate::vector::prefetch;
 

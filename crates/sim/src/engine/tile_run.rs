@@ -39,6 +39,8 @@ pub(super) struct State {
     pub accounts: Accounts,
     /// If detail is wanted: for each track, when each of its waits ended.
     pub ready_log: Option<Vec<Vec<i64>>>,
+    /// A post may write anything to the slots after its own, up to this one.
+    pub posts_end: u32,
 }
 
 #[derive(Debug)]
@@ -162,7 +164,12 @@ impl TileRun {
             ..Cursor::default()
         };
         let accounts = Accounts::new(window, shard, zero_ns, counts_waiting);
-        let state = State { prices, accounts, ready_log: None };
+        let state = State {
+            prices,
+            accounts,
+            ready_log: None,
+            posts_end: program.wiring.first_inlet_slot(),
+        };
         Ok(Self { program, memory, state, start, fractions })
     }
 

@@ -1,4 +1,4 @@
-//! The scheduler that runs one rank's wait at a time, for `--protocol ordered` and for model costs.
+//! The scheduler in which each rank goes its own way, for `--protocol ordered` and for model costs.
 //!
 //! Under `ordered`, a wait leaves the queue only when every rank here has gone as far as it can, and
 //! no value still to come from another partition can put an earlier one into the queue. That is the
@@ -10,16 +10,17 @@ mod nic;
 mod queue;
 mod tile;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use ripplecast_tile::program::{LANES, lanes_of};
 use ripplecast_tile::{Arrival, ShardId};
 use ripplecast_trace::with_newer_instructions;
 
 use self::channels::Channels;
 use self::nic::Nics;
 use self::queue::{Event, Queue};
-use self::tile::{Listener, Stop, Tracked};
+use self::tile::{Listener, Stop, Tracked, lane_of};
 use super::dense::{Context, Scheduler, Start, Turn};
 use super::slots::{Batch, STRAY};
 use super::state::ShardState;
@@ -42,6 +43,8 @@ pub(super) struct Timestamps {
     woken: Vec<(u32, u32)>,
     /// By place and slot: those that are filled, and whose listeners have yet to hear of it.
     filled: Vec<(u32, u32)>,
+    /// By place and row, oldest first: those that may have lanes which wait for the others.
+    gathering: VecDeque<(u32, u32)>,
     /// `None` unless waits end in timestamp order.
     queue: Option<Queue>,
     /// `None` without a queue, or if this partition has every shard.
@@ -111,6 +114,7 @@ impl Timestamps {
             nics,
             woken,
             filled,
+            gathering: VecDeque::new(),
             queue: ordered.then(Queue::default),
             outgoing: BTreeMap::new(),
             unpromised_rows: 0,
@@ -118,28 +122,16 @@ impl Timestamps {
         })
     }
 
-    /// Runs a track until it has to stop. `released` lets its first wait end without the queue.
+    /// Sees whether a track can go on, and returns how many lanes that let run.
     #[inline(always)]
-    fn run_track(
+    fn look_at(
         &mut self,
         (model, context): (&Model, &mut Context),
         (place, track): (u32, u32),
-        mut released: bool,
-    ) -> i64 {
-        let setting = self.turn.setting(model, context.shard(place as usize));
-        let (tile, mut rows) = (&mut self.tiles[place as usize], 0);
-        let stop = loop {
-            if !std::mem::take(&mut released)
-                && let Some(stop) = tile.stop(track, self.queue.is_some())
-            {
-                break stop;
-            }
-            tile.run_row((setting, &mut context.ledger), track, |tile, slot| {
-                if !self.nics.take(tile, slot) && tile.has_listeners(slot) {
-                    self.filled.push((place, slot));
-                }
-            });
-            rows += 1;
+    ) -> u32 {
+        let tile = &mut self.tiles[place as usize];
+        let Some(stop) = tile.stop(track, self.queue.is_some()) else {
+            return self.gather((model, context), (place, track));
         };
         match (stop, &mut self.queue) {
             (Stop::Done, _) => self.unfinished -= 1,
@@ -158,9 +150,43 @@ impl Timestamps {
                 stop,
             );
         }
+        0
+    }
+
+    /// Takes a track that may run its next row. It waits for the row's other lanes, until nothing
+    /// else can be done, since a whole row costs little more than one lane.
+    #[inline(always)]
+    fn gather(&mut self, with: (&Model, &mut Context), (place, track): (u32, u32)) -> u32 {
+        let tile = &mut self.tiles[place as usize];
+        let index = tile.tracks[track as usize].row;
+        let row = &mut tile.rows[index as usize];
+        let is_first = row.gathered == 0;
+        row.gathered |= lane_of(track);
+        if row.gathered == row.mask || row.is_split {
+            return self.run_gathered(with, (place, index));
+        }
+        self.gathering.extend(is_first.then_some((place, index)));
+        0
+    }
+
+    #[inline(always)]
+    fn run_gathered(
+        &mut self,
+        (model, context): (&Model, &mut Context),
+        (place, row): (u32, u32),
+    ) -> u32 {
+        let setting = self.turn.setting(model, context.shard(place as usize));
+        let tile = &mut self.tiles[place as usize];
+        let first_track = tile.rows[row as usize].bundle * LANES as u32;
+        let lanes = tile.run_gathered((setting, &mut context.ledger), row, |tile, slot| {
+            if !self.nics.take(tile, slot) && tile.has_listeners(slot) {
+                self.filled.push((place, slot));
+            }
+        });
+        self.woken.extend(lanes_of(lanes).map(|lane| (place, first_track + lane as u32)));
         self.nics.serve(&mut self.tiles, &mut self.filled);
-        self.unpromised_rows += rows as u64;
-        rows
+        self.unpromised_rows += u64::from(lanes.count_ones());
+        lanes.count_ones()
     }
 
     #[inline(always)]
@@ -222,13 +248,19 @@ impl Timestamps {
     ) -> Result<bool, SimError> {
         let mut worked = false;
         while *budget > 0 {
-            if let Some(slot) = self.filled.pop() {
-                self.tell_listeners(context, slot)?;
+            let is_releasing = self.queue.as_ref().is_some_and(Queue::has_legs_to_run);
+            let lanes = if let Some(slot) = self.filled.pop() {
+                self.tell_listeners(context, slot).map(|()| 0)?
+            } else if let Some(track) = self.woken.pop() {
+                self.look_at((model, context), track)
+            } else if !is_releasing && let Some(row) = self.gathering.pop_front() {
+                self.run_gathered((model, context), row)
+            } else if let Some(track) = self.release() {
+                self.gather((model, context), track)
             } else {
-                let woken = self.woken.pop();
-                let Some(track) = woken.or_else(|| self.release()) else { break };
-                *budget -= 1 + ROW_COST * self.run_track((model, context), track, woken.is_none());
-            }
+                break;
+            };
+            *budget -= ROW_COST * i64::from(lanes);
             self.channels.iter_mut().for_each(Channels::note_change);
             worked = true;
         }
@@ -274,9 +306,8 @@ impl Scheduler for Timestamps {
         if self.unpromised_rows >= THOROUGH_ROWS * self.ranks {
             (horizon_ns, self.unpromised_rows) = (NEVER_NS, 0);
         }
-        if let Some(channels) =
-            self.channels.as_mut().filter(|_| self.filled.is_empty() && self.woken.is_empty())
-        {
+        let is_idle = self.filled.is_empty() && self.woken.is_empty() && self.gathering.is_empty();
+        if let Some(channels) = self.channels.as_mut().filter(|_| is_idle) {
             channels.promise(context, (&self.tiles, &self.nics), (self.turn, horizon_ns), wanted);
         }
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ripplecast_tile::edges;
-use ripplecast_tile::program::{Code, LANES, Mask};
+use ripplecast_tile::program::{Code, LANES, Mask, lanes_of};
 use ripplecast_tile::{ShardId, Wiring};
 
 use crate::effects::{ONE, scale};
@@ -54,7 +54,11 @@ pub(super) struct Row {
     pub until: u32,
     pub bundle: u32,
     pub mask: Mask,
+    /// The lanes that may run it and have not, and whether any have run it without the rest.
+    pub gathered: Mask,
+    pub is_split: bool,
     waits: bool,
+    posts_end: u32,
     edges: Edges,
     /// The next of its bundle.
     next: u32,
@@ -88,7 +92,7 @@ pub(super) struct Tracked {
 }
 
 #[inline(always)]
-fn lane_of(track: u32) -> Mask {
+pub(super) fn lane_of(track: u32) -> Mask {
     1 << (track as usize % LANES)
 }
 
@@ -118,7 +122,18 @@ fn rows_of(
         let (count, bundle, mask) = (wait.count() as u32, unit[0].operand, unit[0].mask);
         edge += unit.iter().map(edges::count_of).sum::<usize>() as u32;
         let edges = Edges { instruction: from.instruction + 1 + count, edge };
-        rows.push(Row { cursor: from, until, bundle, mask, waits: count > 0, edges, next: NONE });
+        rows.push(Row {
+            cursor: from,
+            until,
+            bundle,
+            mask,
+            gathered: 0,
+            is_split: false,
+            waits: count > 0,
+            posts_end: cursor.post,
+            edges,
+            next: NONE,
+        });
     }
     run.check_end(&cursor)?;
     Ok((rows, joins))
@@ -248,29 +263,50 @@ impl Tracked {
         Some(Stop::Ends(time_ns, self.least_ns(work_ns)))
     }
 
-    /// Runs a track's next row, and hands each slot that it posted to `posted`.
+    /// Runs a row's gathered lanes and gives them. It hands each slot that they posted to `posted`.
     #[inline(always)]
-    pub fn run_row(
+    pub fn run_gathered(
         &mut self,
-        (Setting { model, rules, .. }, ledger): (Setting<'_>, &mut Ledger),
-        track: u32,
+        (setting, ledger): (Setting<'_>, &mut Ledger),
+        row: u32,
         mut posted: impl FnMut(&mut Self, u32),
-    ) {
-        let Row { mut cursor, until, edges, next, .. } =
-            self.rows[self.tracks[track as usize].row as usize];
-        let mut post = cursor.post;
-        let (run, cursor, lane) = (&mut self.run, &mut cursor, lane_of(track));
-        model.instructions.run(Execute::<true> { run, rules, ledger, cursor, until, lane });
-        for at in edges.instruction..until {
-            let own = self.wiring().instructions[at as usize];
-            if own.code == Code::Post {
-                if own.mask & lane_of(track) != 0 {
-                    posted(self, post + place_in(own.mask, track));
+    ) -> Mask {
+        let own = &mut self.rows[row as usize];
+        let (lanes, Row { cursor: start, until, bundle, mask, edges, next, .. }) =
+            (std::mem::take(&mut own.gathered), *own);
+        own.is_split |= lanes != mask;
+        // Rows run in any order, so later slots may be filled already.
+        self.run.state.posts_end = own.posts_end;
+        let tracks = || lanes_of(lanes).map(|lane| bundle * LANES as u32 + lane as u32);
+        if lanes == mask {
+            let mut cursor = start;
+            self.run.execute(setting, ledger, &mut cursor, until);
+            (start.post..cursor.post).for_each(|slot| posted(self, slot));
+        }
+        for track in tracks().filter(|_| lanes != mask) {
+            let (run, rules, lane, mut post) =
+                (&mut self.run, setting.rules, lane_of(track), start.post);
+            let cursor = &mut { start };
+            setting.model.instructions.run(Execute::<true> {
+                run,
+                rules,
+                ledger,
+                cursor,
+                until,
+                lane,
+            });
+            for at in edges.instruction..until {
+                let own = self.wiring().instructions[at as usize];
+                if own.code == Code::Post {
+                    if own.mask & lane != 0 {
+                        posted(self, post + place_in(own.mask, track));
+                    }
+                    post += own.mask.count_ones();
                 }
-                post += own.mask.count_ones();
             }
         }
-        self.move_to(track, next);
+        tracks().for_each(|track| self.move_to(track, next));
+        lanes
     }
 
     #[inline(always)]
