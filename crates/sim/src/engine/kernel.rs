@@ -22,6 +22,9 @@ use crate::noise::{self, Detours};
 use crate::span::latest_ns;
 use crate::vector::{Lanes, Portable, Single, Vector, Vectorised, Word, prefetch};
 
+/// How many slots a row is taken to read and to post, for asking for their memory.
+const ROW_SLOTS: u32 = 4 * LANES as u32;
+
 /// Runs the instructions from a cursor up to `until`, which is where a row or a join begins. If
 /// `PART`, they are one row, and only its `lane` runs.
 pub(super) struct Execute<'a, const PART: bool> {
@@ -176,6 +179,14 @@ impl<'a, W: Word> Kernel<'a, W> {
         (bundles, detours): Rows<'_, W>,
         cursor: &mut Cursor,
     ) -> Tape<'t, PART> {
+        // Rows mostly read what those of the stage before posted, and in the same order.
+        let mut read = std::mem::replace(&mut cursor.stage_post, cursor.post);
+        if !PART {
+            tape.prefetch(0, 256);
+            (0..2).for_each(|index| prefetch(bundles, index, Bundle::<W>::HOT_BYTES));
+            self.slots.prefetch(read, 4 * ROW_SLOTS);
+            read += 4 * ROW_SLOTS;
+        }
         while let Some(Instruction { code, mask, operand, .. }) = tape.next() {
             if code == Code::Join {
                 let inputs = &self.wiring.join_slot[cursor.input as usize..][..operand as usize];
@@ -186,7 +197,11 @@ impl<'a, W: Word> Kernel<'a, W> {
             debug_assert!(code == Code::Row, "wiring is checked");
             if !PART {
                 prefetch(bundles, operand as usize + 2, Bundle::<W>::HOT_BYTES);
-                prefetch(tape.times, 256, 128);
+                prefetch(detours, (operand as usize + 2) * self.sources, 128);
+                tape.prefetch(256, 128);
+                self.slots.prefetch(tape.post + 2 * ROW_SLOTS, ROW_SLOTS);
+                self.slots.prefetch(read, ROW_SLOTS);
+                read = (read + ROW_SLOTS).min(cursor.post);
             }
             let mut row = self.row_at((bundles, detours), (operand as usize, mask));
             let is_done;

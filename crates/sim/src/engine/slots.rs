@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::SimError;
 use super::memory::{Width, either};
 use crate::span;
-use crate::vector::Word;
+use crate::vector::{Word, prefetch};
 
 pub(super) const STRAY: SimError =
     SimError::Inconsistent("two tiles disagree on what they exchange");
@@ -67,6 +67,12 @@ impl<W: Word> Slots<W> {
         if self.times.len() < count {
             [self.times, self.origins] = [(); 2].map(|()| vec![W::default(); count + count / 8]);
         }
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, first: u32, count: u32) {
+        prefetch(&self.times, first as usize, count as usize * size_of::<W>());
+        prefetch(&self.origins, first as usize, count as usize * size_of::<W>());
     }
 
     pub fn widened(&self) -> Slots<i64> {

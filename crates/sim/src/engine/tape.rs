@@ -5,7 +5,7 @@ use ripplecast_tile::edges::{EdgeReader, Sources};
 use ripplecast_tile::packed::{Pack, Short};
 use ripplecast_tile::program::{Code, Instruction, Mask};
 
-use crate::vector::{Vector, Word, unpack};
+use crate::vector::{Vector, Word, prefetch, unpack};
 
 /// A place between two instructions of a program: how much of each list is done, or the next slot
 /// to fill.
@@ -19,6 +19,8 @@ pub(super) struct Cursor {
     pub input: u32,
     pub post: u32,
     pub join: u32,
+    /// What `post` was a stage ago. It is only a hint.
+    pub stage_post: u32,
 }
 
 /// A [`Cursor`] as what is left of each list. If `PART`, it shows only what one lane does.
@@ -27,7 +29,7 @@ pub(super) struct Tape<'a, const PART: bool> {
     pub instructions: &'a [Instruction],
     pub times: &'a [u8],
     pub edges: EdgeReader<'a>,
-    post: u32,
+    pub post: u32,
     /// That lane, and all the lanes of the last instruction.
     lane: Mask,
     lanes: Mask,
@@ -53,6 +55,14 @@ impl<'a, const PART: bool> Tape<'a, PART> {
         at.times = (program.times.len() - self.times.len()) as u32;
         at.edges = (program.wiring.edge_stream.len() - self.edges.stream.len()) as u32;
         (at.lowest, at.post) = (self.edges.lowest, self.post);
+    }
+
+    /// Asks for the memory of each list, from so many bytes ahead on.
+    #[inline(always)]
+    pub fn prefetch(&self, ahead: usize, bytes: usize) {
+        prefetch(self.instructions, ahead / size_of::<Instruction>(), bytes);
+        prefetch(self.times, ahead, bytes);
+        prefetch(self.edges.stream, ahead, bytes);
     }
 
     /// Passes all of an instruction that has been taken, and gives its times.
