@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use ripplecast_api::ApiError;
 use ripplecast_net::memory::Dice;
 use ripplecast_net::{Coalescer, Lane, Net, NetError, Request};
+use ripplecast_schedule::Backoff;
 use ripplecast_store::disk::Disk;
 use ripplecast_trace::ServerId;
 use tokio::sync::{Notify, watch};
@@ -25,6 +26,7 @@ use crate::{Catalogue, Command, Fence, Outcome, Profile, life};
 
 /// How long a read or a proposal looks for a leader. It outlasts an election or two.
 const LEADER_PATIENCE: Duration = Duration::from_secs(8);
+const PROMPT: Duration = Duration::from_millis(250);
 const UNPACED_MEMBERS: usize = 16;
 
 /// What a server does if its disk is empty and it has no address to join.
@@ -86,6 +88,7 @@ pub(crate) struct Node {
     pub suspects: Mutex<Vec<ServerId>>,
     pub suspected: Notify,
     pub confirmations: Coalescer<bool>,
+    pub touches: Coalescer<bool>,
     pub reads: Coalescer<Result<(), ApiError>>,
     /// When the next of those may begin.
     pub next_read: Mutex<Instant>,
@@ -122,10 +125,11 @@ impl Node {
         let mut ask = Ask { id: self.dice.roll(), command, cluster: self.cluster(), have: 0 };
         let (mut leader, asked) = (self.leader.subscribe(), Instant::now());
         let tries = async {
-            let mut pause_ms = 2;
+            let mut backoff = Backoff::from_millis(2, 250);
             loop {
                 let target = leader.borrow_and_update().as_ref().map(|lead| lead.contact.id);
                 ask.have = self.replica.version();
+                let pause = backoff.next_pause();
                 let attempt = async {
                     if let Some(target) = target {
                         let reply = self.net.call(target, &ask, LEADER_PATIENCE).await;
@@ -134,7 +138,7 @@ impl Node {
                         }
                     }
                     self.lost_touch.notify_one();
-                    sleep(Duration::from_millis(pause_ms)).await;
+                    sleep(pause).await;
                     None
                 };
                 let answer = tokio::select! { biased; answer = attempt => answer, _ = leader.changed() => None };
@@ -144,7 +148,6 @@ impl Node {
                     *confirmed = confirmed.max(Some(asked));
                     return outcome;
                 }
-                pause_ms = (2 * pause_ms).min(250);
             }
         };
         timeout(LEADER_PATIENCE, tries).await.unwrap_or_else(|_| Err(no_majority()))
@@ -189,6 +192,7 @@ impl Control {
             suspects: Mutex::default(),
             suspected: Notify::new(),
             confirmations: Coalescer::default(),
+            touches: Coalescer::default(),
             reads: Coalescer::default(),
             next_read: Mutex::new(Instant::now()),
             confirmed: Mutex::default(),
@@ -280,6 +284,13 @@ impl Control {
     pub async fn read_within(&self, age: Duration) -> Result<Arc<Catalogue>, ApiError> {
         let is_recent = self.0.confirmed.lock().is_some_and(|since| since.elapsed() < age);
         if is_recent { Ok(self.catalogue()) } else { self.read_paced().await }
+    }
+
+    /// Whether the leader answers at once. However many ask, it gets one question at a time.
+    pub async fn is_in_touch(&self) -> bool {
+        let ask = async { timeout(PROMPT, self.read()).await.is_ok_and(|read| read.is_ok()) };
+        let is_recent = self.0.confirmed.lock().is_some_and(|since| since.elapsed() < PROMPT);
+        is_recent || timeout(PROMPT, self.0.touches.run(ask)).await.unwrap_or(false)
     }
 
     /// Resolves once this server finds that it cannot reach a majority. It first looks after 3 s.

@@ -12,11 +12,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use ripplecast_api::{ApiError, Progress};
 use ripplecast_net::Lane;
+use ripplecast_schedule::Backoff;
 use tokio::sync::watch;
 
 use crate::{Command, Control, Fence, Finished, Job};
 
-const MAX_RETRY_PAUSE_MS: u64 = 1000;
+const RETRIES: Backoff = Backoff::from_millis(25, 1000);
 const NO_ROOM_PAUSE: Duration = Duration::from_secs(3);
 
 /// One attempt at a job, as its leader holds it.
@@ -54,8 +55,7 @@ impl Attempt {
             tracing::warn!(job = %fence.job, attempt = fence.attempt, %error, "the attempt failed");
             if error.is_transient() {
                 // Gives the cluster time to notice what went wrong.
-                let pause_ms = (25 << fence.attempt.min(8)).min(MAX_RETRY_PAUSE_MS);
-                tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+                tokio::time::sleep(RETRIES.after(fence.attempt)).await;
             } else if error.waits_for_room() {
                 tokio::time::sleep(NO_ROOM_PAUSE).await;
             }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ripplecast_api::ApiError;
 use ripplecast_net::{Lane, Request};
+use ripplecast_schedule::Backoff;
 use ripplecast_store::disk::offload;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
@@ -95,13 +96,12 @@ async fn offer(node: &Node) -> ServerId {
 async fn find_cluster(node: &Node) -> Result<ServerId, ApiError> {
     let own = node.contact.id;
     if !node.settings.join.is_empty() {
-        let mut pause_ms = 20;
+        let mut backoff = Backoff::from_millis(20, 500);
         loop {
             node.lost_touch.notify_one();
-            if let Ok(cluster) = timeout(Duration::from_millis(pause_ms), offer(node)).await {
+            if let Ok(cluster) = timeout(backoff.next_pause(), offer(node)).await {
                 return Ok(cluster);
             }
-            pause_ms = (2 * pause_ms).min(500);
         }
     }
     match node.settings.founding {

@@ -27,8 +27,16 @@ pub struct Server {
     process: Option<Child>,
 }
 
+impl Server {
+    /// While this file exists, a server with `slow_disk.c` preloaded has a slow disk.
+    pub fn slow_disk_flag(&self) -> PathBuf {
+        self.log.with_extension("slow")
+    }
+}
+
 pub struct Cluster {
     binary: PathBuf,
+    preload: Option<PathBuf>,
     pub own_disks: bool,
     pub servers: Vec<Server>,
     pub network: Network,
@@ -37,6 +45,16 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(binary: &Path, dir: &Path, count: usize, own_disks: bool) -> anyhow::Result<Self> {
+        Self::preloading(binary, dir, count, own_disks, None)
+    }
+
+    pub fn preloading(
+        binary: &Path,
+        dir: &Path,
+        count: usize,
+        own_disks: bool,
+        preload: Option<PathBuf>,
+    ) -> anyhow::Result<Self> {
         // On an address of its own, no stranger takes the port of a server that is down.
         let ip = IpAddr::from([127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255)]);
         let (network, mut servers, mut ports) = (Network::new()?, Vec::new(), Vec::new());
@@ -65,7 +83,8 @@ impl Cluster {
         }
         let urls: Vec<_> = servers.iter().map(|server| server.listen.to_string()).collect();
         let client = Client::new(&ClientConfig::new(urls.join(","), None))?;
-        let mut cluster = Self { binary: binary.to_owned(), own_disks, servers, network, client };
+        let mut cluster =
+            Self { binary: binary.to_owned(), preload, own_disks, servers, network, client };
         cluster.spawn(0, &["--new-cluster".into()])?;
         (1..count).try_for_each(|index| cluster.revive(index))?;
         Ok(cluster)
@@ -86,6 +105,9 @@ impl Cluster {
         // In our group, a paused server would get SIGHUP when the shell that started us ends.
         command.process_group(0);
         command.env("TOKIO_WORKER_THREADS", "2").stdin(Stdio::null()).stdout(Stdio::null());
+        if let Some(library) = &self.preload {
+            command.env("LD_PRELOAD", library).env("SLOW_DISK_FLAG", server.slow_disk_flag());
+        }
         command.stderr(File::options().create(true).append(true).open(&server.log)?);
         let process = command.spawn().with_context(|| format!("cannot run {:?}", self.binary))?;
         server.process = Some(process);

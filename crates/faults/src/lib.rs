@@ -9,6 +9,7 @@
 
 mod check;
 mod cluster;
+mod delays;
 mod directed;
 mod disk;
 mod history;
@@ -20,6 +21,7 @@ mod reference;
 mod trial;
 
 pub use check::Verdict;
+pub use delays::Delays;
 pub use directed::Directed;
 pub use menu::Size;
 pub use trial::{Trial, judge};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::{Args, Parser, Subcommand};
 use ripplecast_api::ClientConfig;
-use ripplecast_faults::{Directed, Size, Trial, judge};
+use ripplecast_faults::{Delays, Directed, Size, Trial, judge};
 
 /// Records what clients see while servers fail, and checks it against the promises
 #[derive(Parser)]
@@ -58,6 +58,8 @@ enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
+    /// Measure the time that runs and questions lose to one fault, on five servers
+    Delays(Delays),
     /// Check the histories in a folder again
     Check {
         #[arg(long)]
@@ -103,6 +105,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Direct { which, dir } => {
             return which.run(&binary, &dir).map(|()| ExitCode::SUCCESS);
         }
+        Command::Delays(delays) => return delays.measure(&binary).map(|()| ExitCode::SUCCESS),
         Command::Check { dir } => dir,
     };
     let trials = (0..).map(|number| dir.join(format!("trial-{number}")));

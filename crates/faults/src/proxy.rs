@@ -5,16 +5,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use ripplecast_trace::ServerId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until};
 
 /// A peer opens with its lane's byte and a frame's header, which starts with the frame's length.
 const OPENING_BYTES: usize = 26;
+const SLOW_DELAY: Duration = Duration::from_millis(100);
+/// For each byte, which makes 10 Mbit/s.
+const SLOW_PACE: Duration = Duration::from_nanos(800);
 
 #[derive(Default)]
 pub struct Links {
@@ -23,6 +29,20 @@ pub struct Links {
     /// Raising a server's count ends its connections.
     pub resets: BTreeMap<usize, u64>,
     pub servers: BTreeMap<ServerId, usize>,
+    /// All of this server's connections share one slow link.
+    pub slow: Option<usize>,
+    /// Until when that link is taken, inwards and outwards.
+    busy_until: Mutex<[Option<Instant>; 2]>,
+}
+
+impl Links {
+    /// If the bytes go by the slow link, when it has sent them.
+    fn book(&self, (from, to): (usize, usize), bytes: usize) -> Option<Instant> {
+        let slow = self.slow.filter(|slow| [from, to].contains(slow))?;
+        let until = &mut self.busy_until.lock()[usize::from(slow == from)];
+        *until = Some((*until).max(Some(Instant::now()))? + SLOW_PACE * bytes as u32);
+        *until
+    }
 }
 
 pub struct Network {
@@ -69,9 +89,8 @@ async fn carry(
     let from = move |links: &Links| links.servers.get(&id).copied().unwrap_or(usize::MAX);
     let resets = |links: &Links| [to, from(links)].map(|it| links.resets.get(&it).copied());
     let before = resets(&links.borrow());
-    let forth = move |links: &Links| !links.cut.contains(&(from(links), to));
-    let back = move |links: &Links| !links.cut.contains(&(to, from(links)));
-    links.wait_for(forth).await.map(drop).map_err(io::Error::other)?;
+    let (forth, back) = (move |it: &Links| (from(it), to), move |it: &Links| (to, from(it)));
+    links.wait_for(|it| !it.cut.contains(&forth(it))).await.map(drop).map_err(io::Error::other)?;
     callee.write_all(&opening).await?;
     let (caller, callee) = (caller.into_split(), callee.into_split());
     tokio::select! {
@@ -85,15 +104,36 @@ async fn pump(
     mut from: OwnedReadHalf,
     mut to: OwnedWriteHalf,
     mut links: watch::Receiver<Links>,
-    is_open: impl Fn(&Links) -> bool,
+    ends: impl Fn(&Links) -> (usize, usize),
 ) -> io::Result<()> {
-    let mut buffer = vec![0; 64 << 10];
-    loop {
-        let length = from.read(&mut buffer).await.unwrap_or(0);
-        links.wait_for(&is_open).await.map(drop).map_err(io::Error::other)?;
-        if length == 0 {
-            return Ok(());
+    let (on_the_way, mut arriving) = mpsc::channel(16);
+    let (booking, ends) = (links.clone(), &ends);
+    let read = async move {
+        let mut buffer = vec![0; 64 << 10];
+        while let Ok(length @ 1..) = from.read(&mut buffer).await {
+            let sent = {
+                let links = booking.borrow();
+                links.book(ends(&links), length)
+            };
+            if let Some(sent) = sent {
+                sleep_until(sent).await;
+            }
+            let piece = (sent.map(|sent| sent + SLOW_DELAY), buffer[..length].to_vec());
+            on_the_way.send(piece).await.map_err(io::Error::other)?;
         }
-        to.write_all(&buffer[..length]).await?;
-    }
+        Ok(())
+    };
+    let write = async {
+        loop {
+            let piece = arriving.recv().await;
+            let is_open = |links: &Links| !links.cut.contains(&ends(links));
+            links.wait_for(is_open).await.map(drop).map_err(io::Error::other)?;
+            let Some((due, bytes)) = piece else { return Ok(()) };
+            if let Some(due) = due {
+                sleep_until(due).await;
+            }
+            to.write_all(&bytes).await?;
+        }
+    };
+    tokio::try_join!(read, write).map(drop)
 }

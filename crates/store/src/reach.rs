@@ -7,9 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use ripplecast_net::{Lane, Request};
 use ripplecast_trace::RankId;
-use serde::{Deserialize, Serialize};
 
 use crate::record::Group;
 use crate::{GROUP_RANKS, Owner, Store, StoreError};
@@ -17,20 +15,7 @@ use crate::{GROUP_RANKS, Owner, Store, StoreError};
 const QUIET_BEFORE_PING: Duration = Duration::from_millis(1500);
 const PING_PATIENCE: Duration = Duration::from_millis(2500);
 
-#[derive(Serialize, Deserialize)]
-struct Ping;
-
-impl Request for Ping {
-    const NAME: &'static str = "store.ping";
-    const LANE: Lane = Lane::Fast;
-    type Reply = ();
-}
-
 impl Store {
-    pub(crate) fn serve_pings(&self) {
-        self.handle(|_, Ping| async {});
-    }
-
     /// Does a client's `work` on these ranks, but gives it up once too few of their holders answer.
     pub async fn unless_cut_off<T, E: From<StoreError>>(
         &self,
@@ -64,10 +49,10 @@ impl Store {
             groups.iter().map(|&number| layout.holders(Group { owner, number })).collect();
         let mut silent: BTreeSet<_> = holders.iter().flatten().copied().collect();
         silent.remove(&self.id());
-        let ping = |&server| async move { (server, self.call(server, &Ping, PING_PATIENCE).await) };
+        let ping = |&server| async move { (server, self.0.net.ping(server, PING_PATIENCE).await) };
         let mut replies: FuturesUnordered<_> = silent.iter().map(ping).collect();
-        while let Some((server, reply)) = replies.next().await {
-            if reply.is_ok() {
+        while let Some((server, has_answered)) = replies.next().await {
+            if has_answered {
                 silent.remove(&server);
             }
         }

@@ -127,6 +127,7 @@ impl Store {
         let start = self.id().0 as usize % near.len().max(1);
         near.rotate_left(start);
         near.retain(|server| *server != self.id());
+        self.0.net.sort_by_health(&mut near);
         near.insert(0, self.id());
 
         let (mut found, mut failure) = (vec![None; wanted.ids.len()], None);

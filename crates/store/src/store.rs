@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use ripplecast_net::{Coalescer, Lane, Net, Request};
+use ripplecast_schedule::Backoff;
 use ripplecast_trace::ServerId;
 use tokio::sync::{Notify, Semaphore, watch};
 
@@ -115,7 +116,6 @@ impl Store {
         }));
         store.serve_writes();
         store.serve_reads();
-        store.serve_pings();
         store.serve_census();
         store.serve_seals();
         store.serve_repair();
@@ -240,13 +240,12 @@ where
     F: Future<Output = Result<T, StoreError>>,
 {
     let deadline = tokio::time::Instant::now() + Duration::from_secs(20);
-    let mut pause = Duration::from_millis(10);
+    let mut backoff = Backoff::from_millis(10, 500);
     loop {
         match attempt().await {
             Err(error) if error.is_transient() && tokio::time::Instant::now() < deadline => {}
             outcome => return outcome,
         }
-        tokio::time::sleep(pause).await;
-        pause = (pause * 2).min(Duration::from_millis(500));
+        tokio::time::sleep(backoff.next_pause()).await;
     }
 }

@@ -2,15 +2,18 @@
 //!
 //! A paused server accepts connections and then says nothing, just as one does that is working on a
 //! long answer. So a call has no deadline of its own. It runs on a thread, and while it is quiet the
-//! server must keep answering `/healthz`, or the call is abandoned.
+//! server must keep answering `/healthz`, or the call is abandoned. Long before that, a server that
+//! does not soon say that it is fit has a second one asked beside it. A busy server is still fit.
 
 use std::io::{self, Read};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
-use std::time::Duration;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
+use ripplecast_schedule::Budget;
 use ureq::Agent;
 use ureq::http::{HeaderValue, Method, Request, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
@@ -19,6 +22,10 @@ use crate::{ApiError, ClientConfig, ErrorKind, SERVERS_HEADER, VERSION_HEADER};
 
 const QUIET_BEFORE_PROBE: Duration = Duration::from_millis(1500);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A long poll has ended by then.
+const QUIET_BEFORE_BACKUP: Duration = Duration::from_millis(550);
+const FITNESS_TIMEOUT: Duration = Duration::from_millis(400);
+const BACKUP_BURST: u32 = 8;
 /// Ends the thread of an abandoned call, and a call whose own connection alone has died.
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(300);
 const PIECE_BYTES: usize = 64 << 10;
@@ -40,9 +47,23 @@ pub(super) enum Failure {
     Error(ApiError),
 }
 
+/// A second server that may be asked while the first is still at work.
+pub(super) struct Backup<'a> {
+    pub server: &'a str,
+    /// Set if the outcome is that server's.
+    pub has_won: bool,
+}
+
 enum Piece {
     Bytes(Vec<u8>),
     End(Result<(), Failure>),
+}
+
+/// What the threads of one try tell it.
+enum News {
+    Reply { is_backup: bool, piece: Piece },
+    Fit(bool),
+    Alive(bool),
 }
 
 #[derive(Clone, Debug)]
@@ -52,6 +73,7 @@ pub(super) struct Transport {
     /// The catalogue's, in the latest reply. By it the cluster knows a try that was abandoned.
     version: Arc<AtomicU64>,
     servers: usize,
+    backups: Arc<Mutex<Budget>>,
 }
 
 impl Transport {
@@ -93,20 +115,23 @@ impl Transport {
             .new_agent();
         let authorization = config.token.as_deref().map(bearer).transpose()?;
         let servers = config.url.split(',').count();
-        Ok(Self { agent, authorization, version: Arc::default(), servers })
+        let backups = Arc::new(Mutex::new(Budget::new(BACKUP_BURST)));
+        Ok(Self { agent, authorization, version: Arc::default(), servers, backups })
     }
 
     /// Hands the body of a successful reply to `take`, piece by piece.
     pub fn attempt(
         &self,
         server: &str,
+        mut backup: Option<&mut Backup<'_>>,
         call: &Call,
         take: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<(), Failure> {
-        match self.send(server, call, take) {
+        self.backups.lock().handle_request();
+        match self.send(server, backup.as_deref_mut(), call, take) {
             // The refusal has brought this client up to date.
             Err(Failure::Error(error)) if error == ApiError::overtaken() => {
-                self.send(server, call, take)
+                self.send(server, backup, call, take)
             }
             outcome => outcome,
         }
@@ -115,56 +140,119 @@ impl Transport {
     fn send(
         &self,
         server: &str,
+        mut backup: Option<&mut Backup<'_>>,
         call: &Call,
         take: &mut dyn FnMut(&[u8]) -> io::Result<()>,
+    ) -> Result<(), Failure> {
+        let (sender, news) = sync_channel(8);
+        // Both servers get the same version, so that the slower one's change counts as late.
+        let version = self.version.load(Relaxed);
+        self.start(server, call, (version, false), &sender)?;
+        // When each probe is next due. None while it is out, or has no more use.
+        let after = |quiet| Some(Instant::now() + quiet);
+        let mut ask_alive = after(QUIET_BEFORE_PROBE);
+        let mut ask_fit = backup.as_ref().and(after(QUIET_BEFORE_BACKUP));
+        // Whether the reply that has begun is the backup's.
+        let (mut chosen, mut is_probed) = (None, false);
+        loop {
+            if ask_alive.take_if(|due| *due <= Instant::now()).is_some() {
+                is_probed = true;
+                self.probe(format!("{server}/healthz"), PROBE_TIMEOUT, &sender, |it| {
+                    News::Alive(it.is_some())
+                })?;
+            }
+            if ask_fit.take_if(|due| *due <= Instant::now()).is_some() && chosen.is_none() {
+                // An earlier release has no such route.
+                let is_fit =
+                    |reply: Option<Vec<u8>>| News::Fit(reply.is_some_and(|it| it != b"false"));
+                self.probe(format!("{server}/fitz"), FITNESS_TIMEOUT, &sender, is_fit)?;
+            }
+            let due = ask_alive.into_iter().chain(ask_fit).min();
+            let wait = due.map_or(SOCKET_TIMEOUT, |due| due - Instant::now().min(due));
+            match news.recv_timeout(wait) {
+                Ok(News::Reply { is_backup, piece }) if chosen.is_none_or(|it| it == is_backup) => {
+                    let is_final = |failure: &Failure| matches!(failure, Failure::Error(error) if !error.is_transient());
+                    if is_backup
+                        && chosen.is_none()
+                        && matches!(&piece, Piece::End(Err(it)) if !is_final(it))
+                    {
+                        continue;
+                    }
+                    backup.iter_mut().for_each(|backup| backup.has_won = is_backup);
+                    (chosen, is_probed, ask_alive) =
+                        (Some(is_backup), false, after(QUIET_BEFORE_PROBE));
+                    match piece {
+                        Piece::Bytes(bytes) => take(&bytes).map_err(|error| {
+                            let cause = format!("the reply cannot be written: {error}");
+                            Failure::Error(ApiError::internal(cause))
+                        })?,
+                        Piece::End(outcome) => return outcome,
+                    }
+                }
+                Ok(News::Fit(true)) => ask_fit = after(QUIET_BEFORE_BACKUP),
+                Ok(News::Fit(false)) if chosen.is_none() && self.backups.lock().poll_backup() => {
+                    let second = backup.as_ref().expect("fitness is asked only with a backup");
+                    self.start(second.server, call, (version, true), &sender)?;
+                }
+                // A backup that breaks off in mid-reply is not waited for.
+                Ok(News::Alive(true)) if is_probed && chosen != Some(true) => {
+                    ask_alive = after(QUIET_BEFORE_PROBE);
+                }
+                Ok(News::Alive(_)) if is_probed => {
+                    let reason = "it has stopped responding".into();
+                    return Err(Failure::Silent { reason, nobody_there: false });
+                }
+                Ok(_) | Err(_) => {}
+            }
+        }
+    }
+
+    /// Sends the call from a thread of its own.
+    fn start(
+        &self,
+        server: &str,
+        call: &Call,
+        (version, is_backup): (u64, bool),
+        news: &SyncSender<News>,
     ) -> Result<(), Failure> {
         let mut request = Request::builder()
             .method(call.method.clone())
             .uri(format!("{server}{}", call.path))
             .header(header::CONTENT_TYPE, call.content_type)
             .header(SERVERS_HEADER, self.servers)
-            .header(VERSION_HEADER, self.version.load(Relaxed));
+            .header(VERSION_HEADER, version);
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }
         let request = request.body(()).map_err(|error| Failure::Error(ApiError::invalid(error)))?;
         let (agent, body, version) = (self.agent.clone(), call.body.clone(), self.version.clone());
-        let (sender, pieces) = sync_channel(8);
-        std::thread::Builder::new()
-            .name("ripplecast-http".into())
-            .spawn(move || {
-                let outcome = exchange(&agent, request, &body, &sender, &version);
-                // Nobody listens any more if the call was abandoned.
-                let _ = sender.send(Piece::End(outcome));
-            })
-            .map_err(|error| silent(error.into()))?;
-        let mut responsive = true;
-        loop {
-            // The reply may have come while the probe was failing.
-            let quiet = if responsive { QUIET_BEFORE_PROBE } else { Duration::ZERO };
-            match pieces.recv_timeout(quiet) {
-                Ok(Piece::Bytes(bytes)) => {
-                    responsive = true;
-                    take(&bytes).map_err(|error| {
-                        let cause = format!("the reply cannot be written: {error}");
-                        Failure::Error(ApiError::internal(cause))
-                    })?;
-                }
-                Ok(Piece::End(outcome)) => return outcome,
-                Err(RecvTimeoutError::Timeout) if responsive => responsive = self.probe(server),
-                Err(_) => {
-                    let reason = "it has stopped responding".into();
-                    return Err(Failure::Silent { reason, nobody_there: false });
-                }
-            }
-        }
+        let news = news.clone();
+        spawn(move || {
+            // Nobody listens any more if the call was abandoned.
+            let tell = |piece| news.send(News::Reply { is_backup, piece }).is_ok();
+            tell(Piece::End(exchange(&agent, request, &body, tell, &version)));
+        })
     }
 
-    fn probe(&self, server: &str) -> bool {
-        let request = self.agent.get(format!("{server}/healthz"));
-        let reply = request.config().timeout_global(Some(PROBE_TIMEOUT)).build().call();
-        reply.and_then(|mut reply| reply.body_mut().read_to_vec()).is_ok()
+    /// `word` gets the body of the reply, if one comes in time.
+    fn probe(
+        &self,
+        url: String,
+        timeout: Duration,
+        news: &SyncSender<News>,
+        word: fn(Option<Vec<u8>>) -> News,
+    ) -> Result<(), Failure> {
+        let (agent, news) = (self.agent.clone(), news.clone());
+        spawn(move || {
+            let reply = agent.get(url).config().timeout_global(Some(timeout)).build().call();
+            news.send(word(reply.and_then(|mut it| it.body_mut().read_to_vec()).ok())).ok();
+        })
     }
+}
+
+fn spawn(work: impl FnOnce() + Send + 'static) -> Result<(), Failure> {
+    let thread = std::thread::Builder::new().name("ripplecast-http".into()).spawn(work);
+    thread.map(drop).map_err(|error| silent(error.into()))
 }
 
 fn bearer(token: &str) -> Result<HeaderValue, ApiError> {
@@ -180,7 +268,7 @@ fn exchange(
     agent: &Agent,
     request: Request<()>,
     body: &[u8],
-    pieces: &SyncSender<Piece>,
+    pieces: impl Fn(Piece) -> bool,
     version: &AtomicU64,
 ) -> Result<(), Failure> {
     let reply = match *request.method() {
@@ -204,7 +292,7 @@ fn exchange(
     let mut buffer = vec![0; PIECE_BYTES];
     loop {
         let length = body.read(&mut buffer).map_err(|error| silent(error.into()))?;
-        if length == 0 || pieces.send(Piece::Bytes(buffer[..length].to_vec())).is_err() {
+        if length == 0 || !pieces(Piece::Bytes(buffer[..length].to_vec())) {
             return Ok(());
         }
     }

@@ -16,11 +16,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use ripplecast_schedule::Backoff;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{Method, Uri};
 
-use self::attempt::{Call, Failure, Transport};
+use self::attempt::{Backup, Call, Failure, Transport};
 use crate::ApiError;
 
 const JSON: &str = "application/json";
@@ -162,9 +163,9 @@ impl Client {
         let mut written = 0;
         loop {
             let (before, mut broke) = (written, false);
-            let outcome = self.retry(|server| {
+            let outcome = self.retry(|server, _| {
                 let mut seen = 0;
-                let outcome = self.transport.attempt(server, &call, &mut |piece| {
+                let outcome = self.transport.attempt(server, None, &call, &mut |piece| {
                     let repeated = (written - seen).min(piece.len() as u64) as usize;
                     output.write_all(&piece[repeated..])?;
                     seen += piece.len() as u64;
@@ -190,9 +191,13 @@ impl Client {
     ) -> Result<Vec<u8>, ApiError> {
         let call = Call { method, path, content_type, body };
         let mut reply = Vec::new();
-        self.retry(|server| {
+        // An upload sent twice at once would only add to a jam, and other changes are rare.
+        let may_overlap = call.method == Method::GET || call.path == "/v1/runs";
+        self.retry(|server, backup| {
             reply.clear();
-            self.transport.attempt(server, &call, &mut |piece| reply.write_all(piece))
+            self.transport.attempt(server, backup.filter(|_| may_overlap), &call, &mut |piece| {
+                reply.write_all(piece)
+            })
         })?;
         Ok(reply)
     }
@@ -201,9 +206,12 @@ impl Client {
         self.silent.lock().get(server).is_some_and(|since| since.elapsed() < SHUNNED_FOR)
     }
 
-    fn retry(&self, mut attempt: impl FnMut(&str) -> Result<(), Failure>) -> Result<(), ApiError> {
+    fn retry(
+        &self,
+        mut attempt: impl FnMut(&str, Option<&mut Backup<'_>>) -> Result<(), Failure>,
+    ) -> Result<(), ApiError> {
         let mut first_failure = None;
-        let mut pause = Duration::from_millis(20);
+        let mut backoff = Backoff::from_millis(20, 500);
         // What a server said explains more than another's silence.
         let mut said = None;
         loop {
@@ -215,9 +223,16 @@ impl Client {
             let mut asked_pause = Duration::MAX;
             let mut order: Vec<usize> = (first..servers.len()).chain(0..first).collect();
             order.sort_by_cached_key(|&index| self.is_shunned(&servers[index]));
-            for index in order {
+            for (at, &first) in order.iter().enumerate() {
+                let second = order[(at + 1) % order.len()];
+                let mut backup = Backup { server: &servers[second], has_won: false };
+                let outcome = attempt(&servers[first], (first != second).then_some(&mut backup));
+                if backup.has_won {
+                    self.silent.lock().insert(servers[first].clone(), Instant::now());
+                }
+                let index = if backup.has_won { second } else { first };
                 let server = &servers[index];
-                match attempt(server) {
+                match outcome {
                     Err(Failure::Silent { reason, nobody_there }) => {
                         nobody_listens &= nobody_there;
                         if !nobody_there {
@@ -252,11 +267,11 @@ impl Client {
                         .cure("check RIPPLECAST_URL, and that the cluster is up")
                 }));
             }
+            let pause = backoff.next_pause();
             let asked_pause = if asked_pause == Duration::MAX { pause } else { asked_pause };
             // Clients that were refused together must not come back together.
             let spread = 1. + f64::from(getrandom::u32().unwrap_or(0) % 500) / 1000.;
             std::thread::sleep(pause.max(asked_pause).min(left).mul_f64(spread));
-            pause = (pause * 2).min(Duration::from_millis(500));
         }
     }
 }

@@ -78,6 +78,27 @@ fn waits_for_a_slow_server_that_is_alive() {
 }
 
 #[test]
+fn asks_a_second_server_beside_one_that_says_it_is_unfit_and_takes_the_first_answer() {
+    let unfit = |answers: bool| {
+        let (probed, probe) = std::sync::mpsc::sync_channel(8);
+        let probe = std::sync::Mutex::new(probe);
+        server(move |head, _| match head {
+            _ if head.contains("/fitz") => reply(200, "false"),
+            _ if head.contains("/healthz") => (probed.try_send(()).ok(), reply(200, "true")).1,
+            _ if answers => (probe.lock().unwrap().recv().ok(), reply(200, "1")).1,
+            _ => loop {
+                std::thread::park();
+            },
+        })
+    };
+    let good = server(|_, _| reply(200, "2"));
+    assert_eq!(client(&[&unfit(false), &good]).get::<u32>("/x", &()), Ok(2));
+    let cut_off = server(|_, _| failure(&ApiError::unavailable("no leader")));
+    let client = client(&[&unfit(true), &cut_off]).with_patience(Duration::ZERO);
+    assert_eq!(client.get::<u32>("/x", &()), Ok(1));
+}
+
+#[test]
 fn retries_a_refusal_only_if_it_says_when() {
     let full = |retry_after_ms| {
         let resource = "queued runs".into();

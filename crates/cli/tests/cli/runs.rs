@@ -5,6 +5,7 @@ mod oracle;
 
 use ripplecast_sim::MemoryGraph;
 use ripplecast_synth::{Pattern, Spec};
+use rustix::process::Signal;
 
 use crate::support::{Site, int};
 
@@ -26,6 +27,21 @@ fn a_cluster_gives_the_oracles_digest() {
             }
         }
     }
+}
+
+#[test]
+fn the_default_plan_of_a_large_job_uses_several_groups_and_goes_on_without_a_paused_member() {
+    let site = Site::cluster(8);
+    site.json("generate ocean --name t --ranks 8192 --steps 12");
+    let run = |flags: &str| site.json(&format!("run t --jitter share=2% --fresh {flags}"));
+    let (planned, alone) = (run(""), run("--partitions 1"));
+    assert!(int(&planned["servers"]) > 4 && int(&planned["partitions"]) >= 4, "{planned}");
+    assert!(int(&planned["data_messages"]) > 0);
+    assert_eq!(planned["digest"], alone["digest"]);
+    site.signal(3, Signal::STOP);
+    let hit = run("");
+    site.signal(3, Signal::CONT);
+    assert_eq!(hit["digest"], alone["digest"]);
 }
 
 #[test]

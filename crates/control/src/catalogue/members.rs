@@ -90,6 +90,15 @@ impl Catalogue {
         if draining && self.workers().all(|member| member.id == server) {
             return Err(ApiError::conflict("no other server could take over").cure("add one first"));
         }
+        let machines = |without| {
+            let staying = self.members.values().filter(|it| !it.draining && Some(it.id) != without);
+            staying.map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+        };
+        let is_leaving = draining && self.upgraded && self.is_alive(server);
+        if is_leaving && machines(None) == 2 && machines(Some(server)) == 1 {
+            let cause = "that would leave one machine, which can save no uploads and no runs";
+            return Err(ApiError::conflict(cause).cure("add a server on another machine first"));
+        }
         self.member_mut(server)?.draining = draining;
         if draining {
             self.forget(server);

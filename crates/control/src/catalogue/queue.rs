@@ -94,6 +94,11 @@ impl Catalogue {
             .map_err(|error| error.cure("delete old runs or traces, or add servers"))
     }
 
+    /// Whether a job competes for the slots of small ones.
+    pub fn is_small(&self, job: &Job) -> bool {
+        job.needs.events <= capacity(self.workers()).events
+    }
+
     /// The jobs that have not started, in the order in which they are considered.
     pub fn queue(&self) -> Vec<Waiting> {
         self.admit().1

@@ -15,14 +15,14 @@ use parking_lot::Mutex;
 use ripplecast_net::{Lane, NetError, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
 use super::suspicion::Suspicion;
 use super::{commit, confirm};
 use crate::control::Node;
 use crate::discovery::Lead;
 use crate::raft::Raft;
-use crate::{Command, Control, Member};
+use crate::{Command, Control, JobId, Member};
 
 /// Voters and leaders of jobs are probed this often, and in a small cluster everyone.
 const TICK: Duration = Duration::from_millis(200);
@@ -30,6 +30,8 @@ const TICK: Duration = Duration::from_millis(200);
 const PROBES_PER_TICK: u64 = 50;
 const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
 const SECOND_PATIENCE: Duration = Duration::from_millis(600);
+/// The same two for a server that leads a run, which stands still until the verdict.
+const RUN_LEADER_TIMEOUTS: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(400)];
 /// A server that answers again within this time was only slow, or the network was.
 const FALSE_ALARM: Duration = Duration::from_secs(3);
 const MAX_SLACK_S: u64 = 8;
@@ -166,11 +168,9 @@ impl Prober<'_> {
     }
 
     /// Whether a server that counts as up should be marked down.
-    async fn has_failed(&self, member: &Member, slack: Duration) -> bool {
+    async fn has_failed(&self, member: &Member, is_ousted: bool, slack: Duration) -> bool {
         let begun = Instant::now();
-        // The last leader's silence has already lasted through an election.
-        let ousted = self.node.ousted.lock().take_if(|ousted| *ousted == member.id).is_some();
-        let mut timeout = if ousted { TICK } else { FIRST_PATIENCE + slack };
+        let mut timeout = if is_ousted { TICK } else { FIRST_PATIENCE + slack };
         loop {
             let asked = Instant::now();
             if self.probe(member, timeout).await == Reply::Answered
@@ -192,6 +192,26 @@ impl Prober<'_> {
         }
     }
 
+    /// Resolves, while another probe is out, if a server that leads a run is silent, and few others are.
+    async fn holds_up_a_run(&self, member: &Member, is_ousted: bool, slack: Duration) {
+        let [first, second] = RUN_LEADER_TIMEOUTS;
+        sleep(if is_ousted { Duration::ZERO } else { first + slack }).await;
+        let leads_a_run = || {
+            let catalogue = self.node.replica.get();
+            let mut jobs = catalogue.jobs.values();
+            jobs.any(|job| job.leader == Some(member.id) && matches!(job.id, JobId::Run(_)))
+        };
+        while !leads_a_run() {
+            sleep(TICK / 4).await;
+        }
+        let is_lost = confirm(self.node, self.raft).await
+            && self.probe(member, second + slack).await == Reply::Silent
+            && self.suspicion.lock().delay(Instant::now()).is_zero();
+        if !is_lost {
+            std::future::pending().await
+        }
+    }
+
     async fn check(&self, member: &Member, history: &mut History) {
         let (server, boot) = (member.id, member.boot);
         if history.last_false_alarm.is_some_and(|at| at.elapsed() > SLACK_LASTS) {
@@ -200,7 +220,14 @@ impl Prober<'_> {
         let slack = Duration::from_secs(history.slack_s);
         let command = if member.alive {
             history.down_since = None;
-            if !self.has_failed(member, slack).await {
+            // The last leader's silence has already lasted through an election.
+            let is_ousted = self.node.ousted.lock().take_if(|it| *it == server).is_some();
+            let has_failed = tokio::select! {
+                biased;
+                has_failed = self.has_failed(member, is_ousted, slack) => has_failed,
+                () = self.holds_up_a_run(member, is_ousted, slack) => true,
+            };
+            if !has_failed {
                 return;
             }
             tracing::warn!(%server, address = member.address, "a server is down");

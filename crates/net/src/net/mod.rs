@@ -3,6 +3,7 @@
 //! Until [`Net::open`], only the control lane is served, so a server that has not caught up
 //! answers nothing else.
 
+mod health;
 mod serve;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
+use ripplecast_schedule::Health;
 use ripplecast_trace::ServerId;
 use rustc_hash::FxHashMap;
 use tokio::io::BufReader;
@@ -76,6 +78,7 @@ struct Shared {
     calls: RwLock<FxHashMap<u64, CallHandler>>,
     frames: RwLock<FxHashMap<u64, FrameHandler>>,
     traffic: Traffic,
+    health: Mutex<Health>,
     opened: CancellationToken,
     closed: CancellationToken,
 }
@@ -83,7 +86,7 @@ struct Shared {
 impl Net {
     /// Must be called on the runtime that will carry the fast and bulk lanes.
     pub fn new(id: ServerId, dialer: impl Dialer, options: NetOptions) -> Self {
-        Self(Arc::new(Shared {
+        let net = Self(Arc::new(Shared {
             id,
             dialer: Box::new(dialer),
             options,
@@ -93,9 +96,12 @@ impl Net {
             calls: RwLock::default(),
             frames: RwLock::default(),
             traffic: Traffic::default(),
+            health: Mutex::new(Health::new(id)),
             opened: CancellationToken::new(),
             closed: CancellationToken::new(),
-        }))
+        }));
+        net.handle(|_, health::Echo| async {});
+        net
     }
 
     pub fn id(&self) -> ServerId {

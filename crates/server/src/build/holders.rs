@@ -16,7 +16,8 @@ use super::peers;
 use crate::Server;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long one holder has before the next is asked too.
+/// How long one holder has before the next is asked too: within the budget for that, and beyond it.
+const EARLY_HEDGE_DELAY: Duration = Duration::from_millis(150);
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long a holder that counts as up is waited for. It outlasts the slowest verdict on it.
@@ -32,6 +33,9 @@ pub(super) async fn ask_or<R, T>(
 where
     R: Request<Reply = Result<Option<T>, BuildError>>,
 {
+    let net = &server.net;
+    net.health(|health, _| health.backups.handle_request());
+    net.sort_by_health(&mut holders);
     holders.sort_by_key(|&holder| !peers::is_usable(server, holder));
     let (begun, mut unasked) = (Instant::now(), holders.clone().into_iter());
     let is_worth_waiting_for = |&holder: &ServerId| match server.store.is_live(holder) {
@@ -41,8 +45,21 @@ where
     let mut asked = FuturesUnordered::new();
     while holders.iter().any(is_worth_waiting_for) {
         asked.extend(unasked.next().map(|holder| ask(server, holder, request)));
-        match timeout(HEDGE_DELAY, asked.next()).await {
-            Ok(Some((_, Some(found)))) => return Ok(found),
+        let mut reply = timeout(EARLY_HEDGE_DELAY, asked.next()).await;
+        if reply.is_err() {
+            holders[..holders.len() - unasked.len()].iter().for_each(|&late| net.check_on(late));
+            if unasked.len() == 0 || !net.health(|health, _| health.backups.poll_backup()) {
+                reply = timeout(HEDGE_DELAY - EARLY_HEDGE_DELAY, asked.next()).await;
+            }
+        }
+        match reply {
+            Ok(Some((holder, Some(found)))) => {
+                holders
+                    .iter()
+                    .take_while(|&&it| it != holder)
+                    .for_each(|&it| net.note_overtaken(it));
+                return Ok(found);
+            }
             Ok(Some((lacking, None))) => holders.retain(|&holder| holder != lacking),
             Ok(None) | Err(_) => {}
         }

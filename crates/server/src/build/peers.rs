@@ -4,31 +4,25 @@
 //! made again only once.
 
 use std::hash::BuildHasher;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use ripplecast_graph::BuildError;
 use ripplecast_net::Request;
 use ripplecast_trace::ServerId;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 
 use super::build_error;
 use crate::Server;
 
 /// A task may take this long. The death of its server is noticed much sooner.
 pub(super) const TASK_PATIENCE: Duration = Duration::from_secs(6 * 3600);
-/// How long a server that failed a call is passed over, in case only the path to it is cut.
-const SHUNNED_FOR: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
-struct Shunned(Mutex<FxHashMap<ServerId, Instant>>);
-
-/// Whether a server is worth calling now.
+/// Whether a server is worth calling now. One that failed a call is passed over for a while, in
+/// case only the path to it is cut.
 pub(super) fn is_usable(server: &Server, id: ServerId) -> bool {
-    let shunned = server.state::<Shunned>().0.lock().get(&id).copied();
     id == server.id
-        || (server.control.catalogue().members.get(&id).is_some_and(|member| member.alive)
-            && shunned.is_none_or(|since| since.elapsed() > SHUNNED_FOR))
+        || (server.control.catalogue().is_alive(id)
+            && !server.net.health(|health, now| health.has_failed(now, id)))
 }
 
 /// Orders servers afresh for each `purpose`.
@@ -74,11 +68,8 @@ where
 
 /// Notes that a call to a server failed, and tells the Raft leader if that is news.
 pub(super) fn shun(server: &Server, id: ServerId) {
-    if is_usable(server, id) {
-        let shunned = server.state::<Shunned>();
-        let mut shunned = shunned.0.lock();
-        shunned.retain(|_, since| since.elapsed() < SHUNNED_FOR);
-        shunned.insert(id, Instant::now());
+    if id != server.id && is_usable(server, id) {
+        server.net.health(|health, now| health.handle_failure(now, id));
         server.control.suspect(id);
     }
 }

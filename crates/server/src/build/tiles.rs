@@ -47,7 +47,11 @@ impl Shelf {
     fn read_here(&self, server: &Server, shards: Range<u32>, part: Part) -> Option<Vec<Bytes>> {
         let get = |kind| {
             let keys = shards.clone().map(|shard| CacheKey { kind, ..self.key(shard) });
-            server.store.cache().get_many(self.basis.owner(), &Vec::from_iter(keys))
+            let begun = std::time::Instant::now();
+            let tiles = server.store.cache().get_many(self.basis.owner(), &Vec::from_iter(keys))?;
+            let (took, bytes) = (begun.elapsed(), tiles.iter().map(|it| it.len() as u64).sum());
+            server.net.health(|health, now| health.handle_read(now, took, bytes));
+            Some(tiles)
         };
         let mut parts: Vec<_> =
             KINDS[..=part as usize].iter().copied().map(get).collect::<Option<_>>()?;

@@ -28,6 +28,7 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(alive))
         .routes(routes!(ready))
+        .routes(routes!(fit))
         .routes(routes!(status))
         .routes(routes!(drain))
         .routes(routes!(forget))
@@ -40,6 +41,16 @@ pub(super) fn routes() -> Routes {
 )]
 async fn alive() -> Json<bool> {
     Json(true)
+}
+
+/// Says whether this server reaches its cluster promptly, and has no slow disk or link.
+#[utoipa::path(
+    get, path = "/fitz", tag = "cluster", security(()),
+    responses((status = OK, description = "False if another would serve better", body = bool))
+)]
+async fn fit(State(server): State<Arc<Server>>) -> Json<bool> {
+    let is_impaired = server.net.health(|health, now| health.is_impaired(now));
+    Json(!is_impaired && server.control.is_in_touch().await)
 }
 
 /// Succeeds once this server has joined its cluster and caught up.

@@ -8,10 +8,10 @@ use ripplecast_api::ApiError;
 use ripplecast_control::{Attempt, Finished, JobId};
 use ripplecast_sim::Keeps;
 use ripplecast_store::Owner;
-use tokio::sync::mpsc;
 
 use super::leader::{Leader, Shared};
 use super::pass::Pass;
+use super::planner::Shape;
 use super::record::Stretch;
 use super::results::Results;
 use super::{Spec, resume};
@@ -39,8 +39,6 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     }
     results.load(&server, &done).await?;
 
-    let (finished, to_save) = mpsc::unbounded_channel();
-    let saving = resume::keep_saving(&server, &attempt, owner, done.clone(), to_save);
     let events = |stretch: &Stretch| -> u64 {
         stretch.windows.clone().map(|at| graph.plan.windows[at as usize].events).sum()
     };
@@ -56,20 +54,20 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         } else {
             Keeps::Summaries
         },
-        finished,
+        is_small: catalogue.is_small(&attempt.job),
         all_events: graph.plan.events() * passes.len() as u64,
         passes_at_once: 1,
         shared: Mutex::new(Shared {
             results,
-            next_task: 0,
+            finished: done.clone(),
+            tasks: 0,
             done_events: done.iter().map(events).sum(),
-            suspects: Default::default(),
             speeds: Default::default(),
         }),
     };
-    let partitions = spec.partitions.unwrap_or(1);
+    let shape = Shape::of(&passes[0], &spec, false);
     leader.passes_at_once = leader
-        .planning(&passes[0], |planner| planner.passes_at_once(partitions))?
+        .planning(&passes[0], &shape, &leader.workers(&shape)?, |planner| planner.passes_at_once())?
         .min(passes.len());
     let has_baselines = !recorded.is_empty() && recorded.iter().all(|own| own.baseline.is_some());
     let simulate = |pass: u32| {
@@ -86,7 +84,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         stream::iter(0..passes.len() as u32).map(simulate).buffer_unordered(leader.passes_at_once);
     tokio::select! {
         outcome = simulating.try_collect::<()>() => outcome?,
-        error = saving => return Err(error),
+        error = resume::keep_saving(&leader, done.len()) => return Err(error),
     }
     let results = leader.shared.into_inner().results;
     let result = results.publish(&server, owner, &spec, (passes, &recorded)).await?;

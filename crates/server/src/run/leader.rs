@@ -1,28 +1,23 @@
-//! What the passes of one attempt at a run share: the servers that they trust, and their results.
+//! What the passes of one attempt at a run share: their workers, and their results.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_control::{Attempt, Job, JobId, Member};
+use ripplecast_schedule::Workers;
 use ripplecast_sim::{Keeps, Model};
 use ripplecast_store::Owner;
 use ripplecast_trace::ServerId;
-use tokio::sync::mpsc;
 
 use super::Spec;
-use super::crew::{Crew, Planner, check_room, least_bytes};
+use super::planner::{Planner, Shape, check_room};
 use super::record::Stretch;
 use super::results::Results;
 use super::speeds::Speeds;
 use crate::Server;
 use crate::build::Graph;
 use crate::memory::room_bytes;
-
-/// A server that failed a task is left out until the cluster has had time to notice too.
-const SUSPICION: Duration = Duration::from_secs(5);
 
 pub(super) struct Leader<'a> {
     pub server: &'a Arc<Server>,
@@ -32,7 +27,8 @@ pub(super) struct Leader<'a> {
     pub graph: &'a Graph,
     pub owner: Owner,
     pub keeps: Keeps,
-    pub finished: mpsc::UnboundedSender<Stretch>,
+    /// Whether the queue counts the run as small.
+    pub is_small: bool,
     /// Over all passes.
     pub all_events: u64,
     pub passes_at_once: usize,
@@ -42,61 +38,63 @@ pub(super) struct Leader<'a> {
 /// What all passes add to.
 pub(super) struct Shared {
     pub results: Results,
-    pub next_task: u32,
+    /// In the order in which they were finished, those of earlier attempts first.
+    pub finished: Vec<Stretch>,
+    pub tasks: u32,
     pub done_events: u64,
-    pub suspects: BTreeMap<ServerId, Instant>,
     pub speeds: Speeds,
 }
 
+fn no_server() -> ApiError {
+    ApiError::unavailable("no server with enough memory is up and not draining")
+}
+
 impl Leader<'_> {
-    /// How many servers are left out for now.
-    pub fn suspects(&self) -> usize {
-        let suspects = &mut self.shared.lock().suspects;
-        suspects.retain(|_, since| since.elapsed() < SUSPICION);
-        suspects.len()
+    pub fn next_task(&self) -> u32 {
+        let tasks = &mut self.shared.lock().tasks;
+        *tasks += 1;
+        *tasks
     }
 
-    /// Gives `plan` the servers that can work now.
+    /// The servers that should work now.
+    pub fn workers(&self, shape: &Shape) -> Result<Workers, ApiError> {
+        let catalogue = self.server.control.catalogue();
+        let fit = catalogue.workers().filter(|it| room_bytes(it.memory_bytes) >= shape.least_bytes);
+        let up: Vec<ServerId> = fit.map(|member| member.id).collect();
+        if up.is_empty() {
+            check_room(&catalogue, shape.least_bytes)?;
+            return Err(no_server());
+        }
+        let workers = self.server.net.health(|health, now| health.workers(now, &up));
+        workers.out.iter().for_each(|&server| self.server.net.check_on(server));
+        Ok(workers)
+    }
+
     pub fn planning<T>(
         &self,
         model: &Model,
-        plan: impl FnOnce(Planner<'_>) -> T,
+        shape: &Shape,
+        workers: &Workers,
+        plan: impl FnOnce(&Planner<'_>) -> T,
     ) -> Result<T, ApiError> {
         let (catalogue, shared) = (self.server.control.catalogue(), self.shared.lock());
-        let least_bytes = least_bytes(model, self.spec.protocol());
-        let mut all: Vec<&Member> = catalogue.workers().map(|member| &**member).collect();
-        all.retain(|member| room_bytes(member.memory_bytes) >= least_bytes);
-        let trusted: Vec<&Member> = all
-            .iter()
-            .filter(|member| !shared.suspects.contains_key(&member.id))
-            .copied()
-            .collect();
-        let workers = if trusted.is_empty() { &all } else { &trusted };
-        if workers.is_empty() {
-            check_room(&catalogue, least_bytes)?;
-            return Err(ApiError::unavailable(
-                "no server with enough memory is up and not draining",
-            ));
+        let members = |ids: &[ServerId]| -> Vec<&Member> {
+            ids.iter().filter_map(|id| catalogue.members.get(id)).map(|it| &**it).collect()
+        };
+        let (together, apart) = (members(&workers.together), members(&workers.alone));
+        if together.is_empty() {
+            return Err(no_server());
         }
         let is_going = |job: &&Arc<Job>| job.admitted && matches!(job.id, JobId::Run(_));
-        let (protocol, placement) = (self.spec.protocol(), &self.graph.placement);
-        Ok(plan(Planner {
+        Ok(plan(&Planner {
             model,
-            events: model.plan().events(),
-            protocol,
-            placement,
+            shape,
+            placement: &self.graph.placement,
             speeds: &shared.speeds,
-            workers,
+            workers: &together,
+            apart: &apart,
             runs: catalogue.jobs.values().filter(is_going).count() as u64,
             passes: self.passes_at_once as u64,
         }))
-    }
-
-    pub fn crews(&self, model: &Model, recorded: &[Stretch]) -> Result<Vec<Crew>, ApiError> {
-        self.planning(model, |planner| match self.spec.partitions {
-            _ if !recorded.is_empty() => planner.singles(),
-            Some(partitions) => vec![planner.fixed(partitions)],
-            None => planner.crews(),
-        })
     }
 }

@@ -1,9 +1,9 @@
-//! A server's part in a crew: it runs its partitions of a stretch and, as head, saves the result.
+//! A server's part in a worker group: it runs its partitions of a task and, as head, saves the result.
 //!
-//! A task ends at the first sign that a frame may have been lost. It leaves nothing behind but
-//! checkpoints and blobs that no manifest names.
+//! A task ends at the first sign that a frame may have been lost, or that a peer is beyond its
+//! limits. It leaves nothing behind but checkpoints and blobs that no manifest names.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,148 +11,43 @@ use crossbeam_channel::{Receiver, Sender};
 use futures::FutureExt;
 use futures::future::{select_all, try_join_all};
 use parking_lot::Mutex;
-use ripplecast_api::{ApiError, Effort, RunId};
+use ripplecast_api::{ApiError, Effort};
 use ripplecast_control::{Fence, JobId};
-use ripplecast_net::{Lane, NetError, Outlet, Payload, Request};
-use ripplecast_sim::{Baseline, Checkpoint, Frame, Keeps, MODEL_VERSION, Model, Output, SimError};
-use ripplecast_sim::{Tally, Task, Traffic};
-use ripplecast_store::{BlobRef, Owner};
+use ripplecast_net::{NetError, Outlet, Payload};
+use ripplecast_schedule::Health;
+use ripplecast_sim::{Baseline, Checkpoint, Frame, Keeps, MODEL_VERSION, Model, Output};
+use ripplecast_sim::{Tally, Task};
+use ripplecast_store::BlobRef;
 use ripplecast_trace::ServerId;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::Spec;
-use super::crew::share_bytes;
+use super::messages::{Address, Assignment, Blame, Failure, GiveUp, Message, Report, Share};
 use super::partition::{Driver, Mail};
+use super::planner::share_bytes;
 use super::record::{self, Stretch, Sums, TaskId};
 use crate::Server;
 use crate::build::{self, Graph};
 use crate::memory::{self, User};
 
-/// Calls end when a server is lost or a partition runs out of patience, never by this clock.
+/// Calls end when a server is lost or a partition times out, never by this clock.
 const UNHURRIED: Duration = Duration::from_secs(24 * 3600);
-
-/// Names a task, in a catalogue at least as new as `version`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Address {
-    pub run: RunId,
-    pub id: TaskId,
-    pub version: u64,
-}
-
-/// Asks a crew's head to have one stretch simulated and saved.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Order {
-    pub run: RunId,
-    pub id: TaskId,
-    pub version: u64,
-    pub model_version: u32,
-    pub pass: u32,
-    pub task: Task,
-    /// For each partition.
-    pub servers: Vec<ServerId>,
-    pub start: Option<BlobRef>,
-    /// If only what differs is to be simulated: the tallies and baselines of the recorded stretches
-    /// that hold its windows.
-    pub recorded: Vec<[BlobRef; 2]>,
-    pub owner: Owner,
-    /// How long a partition waits for a frame.
-    pub patience: Duration,
-}
-
-impl Order {
-    pub fn address(&self) -> Address {
-        Address { run: self.run, id: self.id, version: self.version }
-    }
-
-    pub fn members(&self) -> BTreeSet<ServerId> {
-        self.servers.iter().copied().collect()
-    }
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Report {
-    pub stretch: Stretch,
-    pub tallies: Vec<Tally>,
-    pub traffic: Traffic,
-    pub efforts: Vec<(ServerId, Effort)>,
-    pub spared_events: u64,
-}
-
-/// Why a task failed, and which server to avoid for a while.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Setback {
-    pub error: ApiError,
-    pub suspect: Option<ServerId>,
-    /// Whether it only found that too much differs from the recording.
-    pub too_wide: bool,
-}
-
-impl Setback {
-    pub fn of(server: ServerId) -> impl Fn(NetError) -> Self {
-        move |error| Self { error: error.into(), suspect: Some(server), too_wide: false }
-    }
-}
-
-impl From<ApiError> for Setback {
-    fn from(error: ApiError) -> Self {
-        Self { error, suspect: None, too_wide: false }
-    }
-}
-
-impl From<SimError> for Setback {
-    fn from(error: SimError) -> Self {
-        Self { too_wide: matches!(error, SimError::TooWide), ..super::failure(error).into() }
-    }
-}
-
-impl Request for Order {
-    const NAME: &'static str = "run.stretch";
-    type Reply = Result<Report, Setback>;
-}
-
-/// Asks a member for its own partitions. The reply holds their encoded [`Output`].
-#[derive(Serialize, Deserialize)]
-struct Share(Order);
-
-impl Request for Share {
-    const NAME: &'static str = "run.share";
-    const LANE: Lane = Lane::Bulk;
-    type Reply = Result<(Payload, Effort), Setback>;
-}
-
-#[derive(Serialize, Deserialize)]
-struct Letter {
-    to: Address,
-    partition: u32,
-    frame: Payload,
-}
-
-impl ripplecast_net::Frame for Letter {
-    const NAME: &'static str = "run.frame";
-}
-
-/// Tells a member that a task's result is no longer wanted.
-#[derive(Serialize, Deserialize)]
-pub(super) struct GiveUp(pub Address);
-
-impl ripplecast_net::Frame for GiveUp {
-    const NAME: &'static str = "run.give_up";
-}
+/// A partition with this many unread frames has its task ended. Peers run only a few segments ahead.
+const MAX_UNREAD_FRAMES: usize = 1 << 20;
 
 type Inbox = (Sender<Mail>, Receiver<Mail>);
 
-/// The inboxes of one task's partitions. Frames may come before the order does.
+/// The inboxes of one task's partitions. Frames may come before the assignment does.
 #[derive(Default)]
-struct Desk {
+struct Mailboxes {
     inboxes: Mutex<BTreeMap<u32, Inbox>>,
     over: CancellationToken,
 }
 
-impl Desk {
+impl Mailboxes {
     fn inbox(&self, partition: u32) -> Inbox {
-        // What a task's peers can send is bounded by the size of its stretch.
+        // A bounded channel would take all its memory at once, so senders check the length.
         self.inboxes.lock().entry(partition).or_insert_with(crossbeam_channel::unbounded).clone()
     }
 
@@ -166,77 +61,115 @@ impl Desk {
 
 /// What a server keeps for one attempt at one run, until that attempt is over.
 #[derive(Default)]
-struct Office {
+struct AttemptState {
     passes: OnceCell<(Arc<Graph>, Vec<Arc<Model>>)>,
-    desks: Mutex<BTreeMap<TaskId, Arc<Desk>>>,
+    mailboxes: Mutex<BTreeMap<TaskId, Arc<Mailboxes>>>,
 }
 
 #[derive(Default)]
-struct Offices {
-    open: Mutex<BTreeMap<Fence, Arc<Office>>>,
-    turns: OnceLock<Semaphore>,
+struct Attempts {
+    open: Mutex<BTreeMap<Fence, Arc<AttemptState>>>,
+    /// For large runs, and for small ones.
+    turns: [OnceLock<Semaphore>; 2],
 }
 
-fn desk(server: &Arc<Server>, Address { run, id, version }: Address) -> (Arc<Office>, Arc<Desk>) {
+fn mailboxes(
+    server: &Arc<Server>,
+    Address { run, id, version }: Address,
+) -> (Arc<AttemptState>, Arc<Mailboxes>) {
     let fence = Fence { job: JobId::Run(run), attempt: id.attempt };
-    let offices = server.state::<Offices>();
-    let mut open = offices.open.lock();
-    let office = open.entry(fence).or_insert_with(|| {
-        let (server, offices) = (server.clone(), offices.clone());
+    let attempts = server.state::<Attempts>();
+    let mut open = attempts.open.lock();
+    let attempt = open.entry(fence).or_insert_with(|| {
+        let (server, attempts) = (server.clone(), attempts.clone());
         server.clone().spawn(async move {
             server.control.until(|catalogue| (catalogue.version >= version).then_some(())).await;
             server.control.superseded(fence).await;
-            let office = offices.open.lock().remove(&fence).unwrap_or_default();
-            office.desks.lock().values().for_each(|desk| desk.close());
+            let attempt = attempts.open.lock().remove(&fence).unwrap_or_default();
+            attempt.mailboxes.lock().values().for_each(|mailboxes| mailboxes.close());
         });
         Arc::default()
     });
-    (office.clone(), office.desks.lock().entry(id).or_default().clone())
+    (attempt.clone(), attempt.mailboxes.lock().entry(id).or_default().clone())
 }
 
 pub(super) fn register(server: &Arc<Server>) {
-    server.handle(|server, _, order: Order| async move { head(&server, order).await });
-    server.handle(|server, _, Share(order)| async move {
-        let (output, effort) = simulate(&server, order).await?;
+    server
+        .handle(|server, _, assignment: Assignment| async move { head(&server, assignment).await });
+    server.handle(|server, _, Share(assignment)| async move {
+        let (output, effort) = tokio::select! {
+            biased;
+            failure = trouble(&server, &assignment) => return Err(failure),
+            outcome = simulate(&server, assignment.clone()) => outcome?,
+        };
         Ok((Payload(server.compute(move || record::encode(&output)).await), effort))
     });
-    server.on_frame(|server, _, GiveUp(address)| desk(server, address).1.close());
-    server.on_frame(|server, _, Letter { to, partition, frame }| {
-        let desk = desk(server, to).1;
-        if !desk.over.is_cancelled() {
-            desk.inbox(partition).0.send(Mail::Encoded(frame.0)).ok();
+    server.on_frame(|server, _, GiveUp(address)| mailboxes(server, address).1.close());
+    server.on_frame(|server, _, Message { to, partition, frame }| {
+        let mailboxes = mailboxes(server, to).1;
+        if !mailboxes.over.is_cancelled() {
+            let inbox = mailboxes.inbox(partition).0;
+            if inbox.len() >= MAX_UNREAD_FRAMES {
+                return mailboxes.close();
+            }
+            inbox.send(Mail::Encoded(frame.0)).ok();
         }
     });
 }
 
-/// Sends an order to the head of its crew, and waits until it is done or a member is lost.
-pub(super) async fn dispatch(server: &Server, order: &Order) -> Result<Report, Setback> {
-    let head = order.servers[0];
+/// Sends an assignment to the head of its group, and waits until it is done or a member is lost.
+pub(super) async fn dispatch(server: &Server, assignment: &Assignment) -> Result<Report, Failure> {
+    let (heads, limits) = (&assignment.servers[..1], assignment.limits());
+    let head = heads[0];
+    let unreachable = |error: NetError| Failure { error: error.into(), blame: Blame::Server(head) };
     tokio::select! {
-        reply = server.net.call(head, order, UNHURRIED) => reply.map_err(Setback::of(head))?,
-        lost = server.control.lost(&Vec::from_iter(order.members())) => Err(Setback {
-            error: ApiError::unavailable(format!("server {lost} was lost")),
-            suspect: Some(lost),
-            too_wide: false,
-        }),
+        biased;
+        reply = server.net.call(head, assignment, UNHURRIED) => reply.map_err(unreachable)?,
+        lost = server.control.lost(&Vec::from_iter(assignment.members())) => {
+            Err(Failure::unavailable(Blame::Nobody, format!("server {lost} was lost")))
+        }
+        // A slow link to the head costs a task only one round trip.
+        () = server.net.watch(heads, |health, _| health.is_silent(head, limits).then_some(())) => {
+            Err(Failure::of_link(server.id, head)(NetError::TimedOut))
+        }
     }
 }
 
-async fn head(server: &Arc<Server>, order: Order) -> Result<Report, Setback> {
+/// Resolves once this server's disk, or its link to another member, is beyond the task's limits.
+async fn trouble(server: &Server, assignment: &Assignment) -> Failure {
+    let (own, limits) = (server.id, assignment.limits());
+    let peers = Vec::from_iter(assignment.members().into_iter().filter(|&peer| peer != own));
+    let look = |health: &Health, now| {
+        if health.has_slow_disk(now) && !limits.tolerates_slowness() {
+            let cause = format!("server {own} has a slow disk");
+            return Some(Failure::unavailable(Blame::SlowDisk(own), cause));
+        }
+        let &peer = peers.iter().find(|&&peer| health.exceeds(peer, limits))?;
+        let cause = format!("server {peer} answers server {own} slowly or not at all");
+        Some(Failure::unavailable(Blame::Link { reporter: own, peer }, cause))
+    };
+    server.net.watch(&peers, look).await
+}
+
+async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Failure> {
     let share = async |member: ServerId| {
         if member == server.id {
-            return simulate(server, order.clone())
+            return simulate(server, assignment.clone())
                 .await
                 .map(|(own, effort)| (own, (member, effort)));
         }
-        let reply = server.net.call(member, &Share(order.clone()), UNHURRIED).await;
-        let (Payload(bytes), effort) = reply.map_err(Setback::of(member))??;
+        let reply = server.net.call(member, &Share(assignment.clone()), UNHURRIED).await;
+        let (Payload(bytes), effort) = reply.map_err(Failure::of_link(server.id, member))??;
         Ok((server.compute(move || record::decode(&bytes)).await?, (member, effort)))
     };
-    let shares = try_join_all(order.members().into_iter().map(share)).await?;
+    let shares = tokio::select! {
+        biased;
+        failure = trouble(server, &assignment) => return Err(failure),
+        shares = try_join_all(assignment.members().into_iter().map(share)) => shares?,
+    };
     let (outputs, efforts) = shares.into_iter().unzip();
-    let (first_pass, is_relative) = (order.pass == 0, !order.recorded.is_empty());
-    let has_baseline = order.task.keeps == Keeps::Baseline;
+    let (first_pass, is_relative) = (assignment.pass == 0, !assignment.recorded.is_empty());
+    let has_baseline = assignment.task.keeps == Keeps::Baseline;
     let (blobs, output) = server
         .compute(move || {
             let mut output = Output::merge(outputs);
@@ -252,7 +185,7 @@ async fn head(server: &Arc<Server>, order: Order) -> Result<Report, Setback> {
             (blobs, output)
         })
         .await;
-    let Order { id, pass, task, servers, owner, .. } = order;
+    let Assignment { id, pass, task, servers, owner, .. } = assignment;
     let blobs = server.store.put_many(owner, blobs).await.map_err(ApiError::from)?;
     let stretch = Stretch {
         windows: task.windows,
@@ -275,7 +208,7 @@ pub(super) struct Shared {
     pub graph: Arc<Graph>,
     pub model: Arc<Model>,
     pub task: Arc<Task>,
-    pub order: Order,
+    pub assignment: Assignment,
 }
 
 enum Route {
@@ -285,28 +218,29 @@ enum Route {
 
 /// Carries frames to a task's partitions.
 pub(super) struct Post {
+    from: ServerId,
     address: Address,
     routes: Vec<Route>,
 }
 
 impl Post {
     /// Returns how many bytes went onto the network.
-    pub fn send(&self, partition: u32, frame: Frame) -> Result<u64, Setback> {
+    pub fn send(&self, partition: u32, frame: Frame) -> Result<u64, Failure> {
         match &self.routes[partition as usize] {
             // A partition that has finished has no use for promises.
             Route::Here(inbox) => Ok(inbox.send(Mail::Frame(frame)).map_or(0, |()| 0)),
             Route::To(server, outlet) => {
                 let frame = Payload(record::encode(&frame));
                 let bytes = frame.0.len() as u64;
-                let letter = Letter { to: self.address, partition, frame };
-                outlet.send(&letter).map(|()| bytes).map_err(Setback::of(*server))
+                let message = Message { to: self.address, partition, frame };
+                outlet.send(&message).map(|()| bytes).map_err(Failure::of_link(self.from, *server))
             }
         }
     }
 }
 
-/// Closes a desk however its task ends, which stops the task's threads.
-struct Closing(Arc<Desk>);
+/// Closes the mailboxes however their task ends, which stops the task's threads.
+struct Closing(Arc<Mailboxes>);
 
 impl Drop for Closing {
     fn drop(&mut self) {
@@ -314,51 +248,63 @@ impl Drop for Closing {
     }
 }
 
-async fn simulate(server: &Arc<Server>, order: Order) -> Result<(Output, Effort), Setback> {
-    let (office, desk) = desk(server, order.address());
-    let _closing = Closing(desk.clone());
+async fn simulate(
+    server: &Arc<Server>,
+    assignment: Assignment,
+) -> Result<(Output, Effort), Failure> {
+    let (attempt, mailboxes) = mailboxes(server, assignment.address());
+    let _closing = Closing(mailboxes.clone());
     let work = async {
-        let shared = prepare(server, &office, order).await?;
-        let own = (0..).zip(&shared.order.servers).filter(|(_, to)| **to == server.id);
+        let shared = prepare(server, &attempt, assignment).await?;
+        let own = (0..).zip(&shared.assignment.servers).filter(|(_, to)| **to == server.id);
         let bytes = share_bytes(&shared.model, &shared.task, own.map(|(index, _)| index));
         let _held = memory::reserve(server, User::Run, bytes).await;
         let mut outlets = BTreeMap::new();
-        for peer in shared.order.members().into_iter().filter(|&peer| peer != server.id) {
-            outlets.insert(peer, Arc::new(server.net.outlet(peer).map_err(Setback::of(peer))?));
+        for peer in shared.assignment.members().into_iter().filter(|&peer| peer != server.id) {
+            outlets.insert(
+                peer,
+                Arc::new(server.net.outlet(peer).map_err(Failure::of_link(server.id, peer))?),
+            );
         }
-        let broken =
-            outlets.iter().map(|(&peer, outlet)| outlet.broken().map(Setback::of(peer)).boxed());
+        let broken = outlets
+            .iter()
+            .map(|(&peer, outlet)| outlet.broken().map(Failure::of_link(server.id, peer)).boxed());
         let broken = select_all(broken.chain([std::future::pending().boxed()]));
         tokio::select! {
             biased;
-            outputs = run_partitions(shared, &desk, &outlets) => outputs,
-            (setback, ..) = broken => Err(setback),
+            outputs = run_partitions(shared, &mailboxes, &outlets) => outputs,
+            (failure, ..) = broken => Err(failure),
         }
     };
-    let outcome = desk.over.run_until_cancelled(work).await;
-    outcome.unwrap_or_else(|| Err(ApiError::unavailable("the stretch was given up").into()))
+    let outcome = mailboxes.over.run_until_cancelled(work).await;
+    outcome.unwrap_or_else(|| Err(ApiError::unavailable("the task was given up").into()))
 }
 
-async fn prepare(server: &Arc<Server>, office: &Office, order: Order) -> Result<Shared, Setback> {
-    if order.model_version != MODEL_VERSION {
+async fn prepare(
+    server: &Arc<Server>,
+    attempt: &AttemptState,
+    assignment: Assignment,
+) -> Result<Shared, Failure> {
+    if assignment.model_version != MODEL_VERSION {
         let error = ApiError::unavailable(format!("server {} runs another release", server.id));
-        return Err(Setback { suspect: Some(server.id), ..error.into() });
+        return Err(Failure { error, blame: Blame::Server(server.id) });
     }
-    let catalogue = server.control.reach(order.version).await?;
-    let passes = office.passes.get_or_try_init(async || {
-        let run = catalogue.run(order.run)?;
+    let catalogue = server.control.reach(assignment.version).await?;
+    let passes = attempt.passes.get_or_try_init(async || {
+        let run = catalogue.run(assignment.run)?;
         let (graph, spec) = (build::graph(server, run.trace).await?, Spec::of(run)?);
         let plan = graph.plan.clone();
         Ok::<_, ApiError>((graph, server.compute(move || spec.passes(&plan)).await?))
     });
     let (graph, passes) = passes.await?;
-    let (model, task) = (passes[order.pass as usize].clone(), Arc::new(order.task.clone()));
-    Ok(Shared { server: server.clone(), graph: graph.clone(), model, task, order })
+    let (model, task) =
+        (passes[assignment.pass as usize].clone(), Arc::new(assignment.task.clone()));
+    Ok(Shared { server: server.clone(), graph: graph.clone(), model, task, assignment })
 }
 
 async fn load_recorded(
     server: &Server,
-    order: &Order,
+    assignment: &Assignment,
 ) -> Result<Option<(Tally, Baseline)>, ApiError> {
     let load = async |[tallies, baseline]: &[BlobRef; 2]| {
         tokio::try_join!(
@@ -367,9 +313,9 @@ async fn load_recorded(
         )
     };
     let mut whole = None;
-    for (tallies, mut baseline) in try_join_all(order.recorded.iter().map(load)).await? {
+    for (tallies, mut baseline) in try_join_all(assignment.recorded.iter().map(load)).await? {
         let (own_tally, own_baseline): &mut (Tally, Baseline) = whole.get_or_insert_default();
-        baseline.retain(&order.task.windows);
+        baseline.retain(&assignment.task.windows);
         own_baseline.merge(baseline);
         tallies.iter().take(1).for_each(|tally| own_tally.merge(tally));
     }
@@ -378,34 +324,40 @@ async fn load_recorded(
 
 async fn run_partitions(
     shared: Shared,
-    desk: &Desk,
+    mailboxes: &Mailboxes,
     outlets: &BTreeMap<ServerId, Arc<Outlet>>,
-) -> Result<(Output, Effort), Setback> {
-    let (server, order) = (shared.server.clone(), &shared.order);
-    let start: Option<Checkpoint> = match &order.start {
+) -> Result<(Output, Effort), Failure> {
+    let (server, assignment) = (shared.server.clone(), &shared.assignment);
+    let start: Option<Checkpoint> = match &assignment.start {
         Some(blob) => Some(record::load(&server, blob).await?),
         None => None,
     };
-    let mut recorded = load_recorded(&server, order).await?;
+    let mut recorded = load_recorded(&server, assignment).await?;
     let route = |(index, to): (u32, &ServerId)| match outlets.get(to) {
         Some(outlet) => Route::To(*to, outlet.clone()),
-        None => Route::Here(desk.inbox(index).0),
+        None => Route::Here(mailboxes.inbox(index).0),
     };
-    let post =
-        Post { address: order.address(), routes: (0..).zip(&order.servers).map(route).collect() };
-    let own: Vec<u32> =
-        (0..).zip(&order.servers).filter(|(_, to)| **to == server.id).map(|(at, _)| at).collect();
+    let post = Post {
+        from: server.id,
+        address: assignment.address(),
+        routes: (0..).zip(&assignment.servers).map(route).collect(),
+    };
+    let own: Vec<u32> = (0..)
+        .zip(&assignment.servers)
+        .filter(|(_, to)| **to == server.id)
+        .map(|(at, _)| at)
+        .collect();
     let common = Arc::new((shared, post, start));
     let mut results = Vec::new();
     for index in own {
         let (sender, result) = oneshot::channel();
-        let (common, inbox) = (common.clone(), desk.inbox(index).1);
-        let (offices, runtime) = (server.state::<Offices>(), tokio::runtime::Handle::current());
+        let (common, inbox) = (common.clone(), mailboxes.inbox(index).1);
+        let (attempts, runtime) = (server.state::<Attempts>(), tokio::runtime::Handle::current());
         let recorded = recorded.take();
         let drive = move || {
             let (shared, post, start) = &*common;
-            let turns =
-                offices.turns.get_or_init(|| Semaphore::new(shared.server.config.threads.max(1)));
+            let turns = attempts.turns[usize::from(shared.assignment.is_small)]
+                .get_or_init(|| Semaphore::new(shared.server.config.threads.max(1)));
             sender
                 .send(
                     Driver { shared, post, index, inbox, runtime, turns }

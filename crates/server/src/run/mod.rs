@@ -1,18 +1,18 @@
 //! Runs: from a submitted scenario to a published timeline, and back to its detail.
 //!
-//! A run is cut into **stretches** of windows. A `pass` hands each to a `crew` of servers,
-//! whose head has every `member` simulate its partitions of the ranks, and then saves the result.
-//! A saved stretch is never redone, and doing one twice gives the same result. Only the leader's
-//! fenced commit publishes anything.
+//! The `planner` forms worker groups, and a `pass` drives the scheduler that gives them **tasks**:
+//! ranges of windows. A group's head has every `member` simulate its partitions of the ranks, and
+//! saves the result as a **stretch**. That is never redone, and doing a task twice gives the same
+//! result. Only the leader's fenced commit publishes anything.
 
-mod agenda;
 mod attempt;
-mod crew;
 mod leader;
 mod manners;
 mod member;
+mod messages;
 mod partition;
 mod pass;
+mod planner;
 mod published;
 mod record;
 mod results;

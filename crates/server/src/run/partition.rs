@@ -1,7 +1,8 @@
 //! The thread that drives one partition: it feeds it tiles and frames, and posts what comes out.
 //!
 //! A server may have more of these than cores. Each holds one of the server's turns while it works
-//! and gives it up while it waits, so no more than `threads` of them run at once.
+//! and gives it up while it waits, so no more than `threads` of them run at once for large runs,
+//! and as many for small ones.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,10 +23,11 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::manners::Manners;
-use super::member::{Post, Setback, Shared};
+use super::member::{Post, Shared};
+use super::messages::Failure;
 use super::{failure, record};
 
-/// A thread lets others have its turn this often, so that a small run is not stuck behind a large.
+/// A thread lets others have its turn this often, so that runs share the cores.
 const TURN: Duration = Duration::from_millis(50);
 
 pub(super) enum Mail {
@@ -63,8 +65,8 @@ impl Driver<'_> {
         &self,
         start: Option<&Checkpoint>,
         recorded: Option<(Tally, Baseline)>,
-    ) -> Result<(Output, Effort), Setback> {
-        let Shared { order, model, task, server, .. } = self.shared;
+    ) -> Result<(Output, Effort), Failure> {
+        let Shared { assignment, model, task, server, .. } = self.shared;
         let mut partition = match recorded {
             Some(recorded) => {
                 ripplecast_sim::difference(model, task.windows.clone(), recorded, RARITY)?
@@ -86,10 +88,10 @@ impl Driver<'_> {
             let poll = partition.advance()?;
             self.send(&mut *partition, false, &mut effort)?;
             while let Some((window, state)) = partition.poll_checkpoint() {
-                if order.pass == 0 {
+                if assignment.pass == 0 {
                     // A checkpoint only saves a query time, so a full disk is no reason to stop.
-                    let key = order.id.checkpoint_key(window, self.index);
-                    server.store.cache().put(order.owner, key, &record::encode(&state)).ok();
+                    let key = assignment.id.checkpoint_key(window, self.index);
+                    server.store.cache().put(assignment.owner, key, &record::encode(&state)).ok();
                 }
             }
             laps.book(&mut effort.work_ns);
@@ -115,7 +117,7 @@ impl Driver<'_> {
                     if !manners.spin(|| !self.inbox.is_empty()) {
                         self.send(&mut *partition, true, &mut effort)?;
                         turn = None;
-                        let mail = self.inbox.recv_timeout(order.patience);
+                        let mail = self.inbox.recv_timeout(assignment.timeout);
                         take(&mut *partition, mail.or(Err(unheard()))?)?;
                     }
                     laps.book(&mut effort.waiting_ns);
@@ -140,7 +142,7 @@ impl Driver<'_> {
         partition: &mut dyn Partition,
         nulls: bool,
         effort: &mut Effort,
-    ) -> Result<(), Setback> {
+    ) -> Result<(), Failure> {
         for (to, frame) in partition.poll_frames(nulls) {
             effort.frames += 1;
             effort.frame_bytes += self.post.send(to, frame)?;
@@ -158,7 +160,7 @@ impl Driver<'_> {
     /// Gets tiles from other servers. If it knows which it needs of the next window, it asks for
     /// those meanwhile.
     fn fetch(&self, reads: Vec<Read>, ahead: &mut Ahead) -> Tiles {
-        let Shared { server, graph, task, model, order } = self.shared;
+        let Shared { server, graph, task, model, assignment } = self.shared;
         let (window, next) = (reads[0].window, WindowId(reads[0].window.0 + 1));
         let ask = |reads: Vec<Read>| {
             let (server, graph) = (Arc::clone(server), Arc::clone(graph));
@@ -168,18 +170,18 @@ impl Driver<'_> {
             AbortOnDropHandle::new(self.runtime.spawn(all.map_ok(|parts| parts.concat())))
         };
         let tiles = ahead.remove(&window).unwrap_or_else(|| ask(reads));
-        if task.windows.contains(&next.0) && order.recorded.is_empty() {
+        if task.windows.contains(&next.0) && assignment.recorded.is_empty() {
             ahead.entry(next).or_insert_with(|| ask(task.reads(model, next, self.index)));
         }
         self.runtime.block_on(tiles).map_err(ApiError::unavailable)?
     }
 }
 
-fn take(partition: &mut dyn Partition, mail: Mail) -> Result<(), Setback> {
+fn take(partition: &mut dyn Partition, mail: Mail) -> Result<(), Failure> {
     match mail {
         Mail::Frame(frame) => Ok(partition.handle_frame(frame).map_err(failure)?),
         Mail::Encoded(bytes) => take(partition, Mail::Frame(record::decode(&bytes)?)),
-        Mail::Stop => Err(ApiError::unavailable("the stretch was given up").into()),
+        Mail::Stop => Err(ApiError::unavailable("the task was given up").into()),
     }
 }
 

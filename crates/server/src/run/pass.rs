@@ -1,248 +1,182 @@
-//! One pass over the graph: hands out its stretches, and replaces those that fail or lag.
-//!
-//! A stretch counts as done once, however many crews were given it.
+//! Drives the [`Scheduler`] for one pass over the graph: sends its tasks, and brings it their replies.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
-use futures::future::{AbortHandle, Abortable, BoxFuture, FutureExt};
+use futures::future::{AbortHandle, Abortable, BoxFuture, Fuse, FusedFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use ripplecast_api::{ApiError, Progress};
+use ripplecast_schedule::{Action, Scheduler, Spread, Workers};
 use ripplecast_sim::{MODEL_VERSION, Model, Task};
 use ripplecast_trace::ServerId;
+use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
-use super::agenda::Agenda;
-use super::crew::{Crew, Planner};
 use super::leader::Leader;
-use super::member::{GiveUp, Order, Report, Setback, dispatch};
+use super::member::dispatch;
+use super::messages::{Assignment, Blame, Failure, GiveUp, Report};
+use super::planner::{GroupPlan, Shape};
 use super::record::{Stretch, TaskId};
+use super::resume::until_saving_works;
 
-/// For each core of a crew: a stretch should outweigh its start.
-const CORE_EVENTS: u64 = 10_000_000;
-/// Going by timestamp takes about this many times as long, and following a difference as much less.
-const PACE_STEP: u64 = 10;
-/// The most events in a stretch, from one core up to many. Each has totals to save and to read, but
-/// a question about a part of it simulates up to half of it again, on one server.
-const MAX_EVENTS: Range<u64> = 150_000_000..400_000_000;
-const PATIENCE: Duration = Duration::from_secs(8);
-/// A stretch is also given to an idle crew once it has taken this many times the usual time.
-const LAG_FACTOR: f64 = 2.;
-const LEAST_LAG: Duration = Duration::from_millis(250);
-const REPLAN: Duration = Duration::from_millis(25);
+/// How long a partition waits for a frame from peers that seem well. It doubles with each failure.
+const FRAME_TIMEOUT: Duration = Duration::from_secs(8);
+/// How often progress is told, and health, members and speeds are looked at.
 const TICK: Duration = Duration::from_millis(50);
-/// After so many failures a stretch goes to one server by itself.
-const SHARED_TRIES: u32 = 3;
+/// Windows that fail again after this many failures may have nowhere to be saved.
+const DOUBT_AFTER: u32 = 3;
 
-fn is_one_server(crews: &[Crew]) -> bool {
-    crews.iter().flat_map(|crew| &crew.servers).all(|&server| server == crews[0].servers[0])
-}
-
-struct Going {
-    order: Arc<Order>,
-    since: Instant,
+struct Sent {
+    assignment: Arc<Assignment>,
+    events: u64,
+    failures: u32,
     abort: AbortHandle,
 }
 
-type Reply = (TaskId, Result<Report, Setback>);
+type Reply = (u32, Result<Report, Failure>);
 
 pub(super) struct Pass<'a> {
     leader: &'a Leader<'a>,
     number: u32,
-    model: &'a Arc<Model>,
+    model: &'a Model,
+    shape: Shape,
     /// The stretches of the run as recorded, if it simulates only what differs from them.
     recorded: &'a [Stretch],
-    agenda: Agenda,
-    /// In a stretch of several segments.
-    most_events: u64,
-    crews: Vec<Crew>,
-    going: BTreeMap<TaskId, Going>,
+    scheduler: Scheduler,
+    workers: Workers,
+    groups: Vec<GroupPlan>,
+    /// Whether the groups were planned with all that is known of speeds.
+    knows_speeds: bool,
+    sent: BTreeMap<u32, Sent>,
     replies: FuturesUnordered<Abortable<BoxFuture<'static, Reply>>>,
     /// By first window.
-    failures: BTreeMap<u32, u32>,
-    /// Seconds for each event, in finished stretches, ascending.
-    paces: Vec<f64>,
+    done: BTreeMap<u32, Stretch>,
 }
 
 impl<'a> Pass<'a> {
     pub fn new(
         leader: &'a Leader<'a>,
         number: u32,
-        (model, recorded): (&'a Arc<Model>, &'a [Stretch]),
+        (model, recorded): (&'a Model, &'a [Stretch]),
         done: Vec<Stretch>,
     ) -> Result<Self, ApiError> {
-        let crews = leader.crews(model, recorded)?;
-        let threads = u64::from(crews[0].cores).min(crews[0].servers.len() as u64);
-        let pace = if leader.planning(model, |planner| planner.goes_by_timestamp())? {
-            PACE_STEP
-        } else {
-            1
-        };
-        let least = CORE_EVENTS * threads;
-        let cores = if is_one_server(&crews) { crews[0].cores.into() } else { threads };
-        let most = (CORE_EVENTS * cores).clamp(MAX_EVENTS.start, MAX_EVENTS.end) / pace;
-        let (sizes, most_events) = match recorded {
-            // There `portion` makes equal stretches, of small parts.
-            [] if is_one_server(&crews) => ((CORE_EVENTS / pace, 2 * most), most),
-            [] => (((least / pace).min(most), 2 * most), most),
-            // It keeps no checkpoints, so it takes whole segments.
-            _ => ((CORE_EVENTS * PACE_STEP, u64::MAX), MAX_EVENTS.end),
-        };
-        let edges: BTreeSet<u32> = crews.iter().map(|crew| crew.home.start).collect();
-        let agenda = Agenda::new(model.clone(), done, sizes, &Vec::from_iter(edges));
-        let (going, replies, failures, paces) = Default::default();
+        let shape = Shape::of(model, leader.spec, !recorded.is_empty());
+        let workers = leader.workers(&shape)?;
+        let groups = leader.planning(model, &shape, &workers, |planner| planner.groups())?;
+        let scheduler = Scheduler::new(
+            &shape.windows,
+            &Vec::from_iter(done.iter().map(|stretch| stretch.windows.clone())),
+            shape.task_sizes(&groups),
+            groups.iter().map(GroupPlan::group).collect(),
+        );
+        let done = done.into_iter().map(|stretch| (stretch.windows.start, stretch)).collect();
+        let (sent, replies, knows_speeds) = (BTreeMap::new(), FuturesUnordered::new(), true);
         Ok(Self {
             leader,
             number,
             model,
+            shape,
             recorded,
-            agenda,
-            most_events,
-            crews,
-            going,
+            scheduler,
+            workers,
+            groups,
+            knows_speeds,
+            sent,
             replies,
-            failures,
-            paces,
+            done,
         })
     }
 
     /// Gives the stretches that are done: all, unless too much differs from the recording.
     pub async fn run(mut self) -> Result<Vec<Stretch>, ApiError> {
-        let mut planned = (Instant::now(), 0);
-        while !(self.agenda.is_all_taken() && self.going.is_empty()) {
-            let suspects = self.leader.suspects();
-            // Members, suspects and speeds all change, and planning is cheap next to a stretch.
-            if planned.0.elapsed() > REPLAN || planned.1 != suspects {
-                self.crews = self.leader.crews(self.model, self.recorded)?;
-                planned = (Instant::now(), suspects);
+        let Leader { server, attempt, .. } = *self.leader;
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut unsaveable = pin!(Fuse::terminated());
+        while !self.scheduler.is_finished() {
+            let may_start = unsaveable.is_terminated();
+            if may_start {
+                self.act()?;
             }
-            self.hand_out()?;
-            self.report_progress();
+            let due = self.scheduler.poll_timeout().filter(|_| may_start);
             tokio::select! {
                 Some(reply) = self.replies.next() => match reply {
+                    Err(_cancelled) => {}
                     Ok((id, Ok(report))) => self.finish(id, report),
-                    Ok((_, Err(Setback { too_wide: true, .. }))) => break,
-                    Ok((id, Err(setback))) => self.fail(id, setback).await?,
-                    Err(_given_up) => {}
+                    Ok((_, Err(Failure { blame: Blame::TooWide, .. }))) => break,
+                    Ok((id, Err(failure))) => {
+                        if self.sent.get(&id).is_some_and(|sent| sent.failures >= DOUBT_AFTER) {
+                            unsaveable.set(until_saving_works(server, attempt).fuse());
+                        }
+                        self.fail(id, failure)?;
+                    }
                 },
-                () = tokio::time::sleep(TICK) => {}
+                () = &mut unsaveable, if !may_start => {}
+                () = sleep_until(due.unwrap_or_else(Instant::now).into()), if due.is_some() => {}
+                _ = ticks.tick(), if may_start => {
+                    self.replan()?;
+                    self.report_progress();
+                }
             }
         }
-        Vec::from_iter(self.going.keys().copied()).into_iter().for_each(|id| _ = self.give_up(id));
-        Ok(self.agenda.done.into_values().collect())
+        Vec::from_iter(self.sent.keys().copied()).into_iter().for_each(|id| self.cancel(id));
+        Ok(self.done.into_values().collect())
     }
 
-    /// Fills the crews' slots: each with its own stretches first, then with any, then with laggards.
-    fn hand_out(&mut self) -> Result<(), ApiError> {
-        let mut busy: BTreeMap<ServerId, usize> = BTreeMap::new();
-        self.going.values().for_each(|going| *busy.entry(going.order.servers[0]).or_default() += 1);
-        let slots = self.crews.iter().map(|crew| crew.slots as u64).sum();
-        let most_slots = self.crews.iter().map(|crew| crew.slots).max().unwrap_or(0);
-        for (own, slot) in
-            [true, false].into_iter().flat_map(|own| (0..most_slots).map(move |s| (own, s)))
-        {
-            for at in 0..self.crews.len() {
-                let crew = &self.crews[at];
-                let busy = busy.entry(crew.servers[0]).or_default();
-                if *busy > slot || slot >= crew.slots {
-                    continue;
-                }
-                let events = self.portion(slots);
-                let windows = if own {
-                    let mut parts = self.idle_parts(crew).into_iter().chain([crew.home.clone()]);
-                    parts.find_map(|part| self.agenda.take_own(&part, events))
-                } else {
-                    let homes = self.crews.iter().map(|crew| &crew.home);
-                    let other = self.agenda.take_other(homes, events);
-                    other.or_else(|| self.laggard(crew).filter(|_| *busy == 0))
-                };
-                if let Some(windows) = windows {
-                    *busy += 1;
-                    self.start(at, windows)?;
-                }
+    fn act(&mut self) -> Result<(), ApiError> {
+        // A server that has nobody to hand over to must put up with its own disk.
+        if self.workers.is_crowded || self.leader.server.config.embedded {
+            self.scheduler.handle_crowding(Instant::now());
+        }
+        while let Some(action) = self.scheduler.poll_action(Instant::now()) {
+            match action {
+                Action::Start(task) => self.start(task)?,
+                Action::Cancel(id) => self.cancel(id),
             }
         }
         Ok(())
     }
 
-    /// Of one part of a crew's home for each slot, those where it has nothing going. Stretches far
-    /// apart in time have their busy ranks in different partitions, and so even each other out.
-    fn idle_parts(&self, crew: &Crew) -> Vec<Range<u32>> {
-        let bound = |slot: usize| crew.home.start + (crew.home.len() * slot / crew.slots) as u32;
-        let own = self.going.values().filter(|going| going.order.servers[0] == crew.servers[0]);
-        let is_idle =
-            |part: &Range<u32>| !own.clone().any(|g| part.contains(&g.order.task.windows.start));
-        (0..crew.slots).map(|slot| bound(slot)..bound(slot + 1)).filter(is_idle).collect()
-    }
-
-    /// How many events the next stretch should have. The first are small, to learn who is slow,
-    /// and so are the last, so that the crews end together.
-    fn portion(&self, slots: u64) -> u64 {
-        if is_one_server(&self.crews) {
-            // As many for each slot, with room for the last part, so that no remainder is left.
-            let events = self.model.plan().events();
-            let count = slots * events.div_ceil(slots * self.most_events).max(1);
-            return events / count + events / count / 8;
+    fn replan(&mut self) -> Result<(), ApiError> {
+        let workers = self.leader.workers(&self.shape)?;
+        if workers != self.workers || !self.knows_speeds {
+            self.groups = self
+                .leader
+                .planning(self.model, &self.shape, &workers, |planner| planner.groups())?;
+            self.scheduler.handle_groups(self.groups.iter().map(GroupPlan::group).collect());
+            (self.workers, self.knows_speeds) = (workers, true);
         }
-        let wanted = if self.paces.is_empty() { 0 } else { self.agenda.waiting_events / slots };
-        wanted.min(self.most_events)
+        Ok(())
     }
 
-    /// A stretch that only one other crew has, and has had for too long.
-    fn laggard(&self, idle: &Crew) -> Option<Range<u32>> {
-        let pace = self.paces.get(self.paces.len() / 2)?;
-        let lags = |going: &&Going| {
-            let windows = &going.order.task.windows;
-            let usual = Duration::from_secs_f64(pace * self.agenda.events(windows.clone()) as f64);
-            going.since.elapsed() > usual.mul_f64(LAG_FACTOR).max(LEAST_LAG)
-                && !idle.servers.iter().any(|server| going.order.servers.contains(server))
-                && self.tasks_of(windows).len() == 1
-        };
-        self.going.values().find(lags).map(|going| going.order.task.windows.clone())
-    }
-
-    fn tasks_of(&self, windows: &Range<u32>) -> Vec<TaskId> {
-        let same = self.going.iter().filter(|(_, going)| going.order.task.windows == *windows);
-        same.map(|(&id, _)| id).collect()
-    }
-
-    fn start(&mut self, crew: usize, windows: Range<u32>) -> Result<(), ApiError> {
-        let failures = self.failures.get(&windows.start).copied().unwrap_or(0);
+    fn start(&mut self, task: ripplecast_schedule::Task) -> Result<(), ApiError> {
+        let ripplecast_schedule::Task { id: number, windows, events, spread, failures, limits } =
+            task;
         let leader = self.leader;
-        let Crew { servers, bounds, in_flight, .. } = match failures {
-            ..SHARED_TRIES => self.crews[crew].clone(),
-            _ if !self.recorded.is_empty() => {
-                self.crews[(crew + failures as usize) % self.crews.len()].clone()
+        let GroupPlan { servers, bounds, in_flight, .. } = match spread {
+            Spread::Group(group) => self.groups[group].clone(),
+            Spread::Server(server) | Spread::Partition(server) => {
+                let only = Workers { together: vec![server], ..Workers::default() };
+                leader.planning(self.model, &self.shape, &only, |planner| {
+                    planner.alone(spread == Spread::Partition(server))
+                })?
             }
-            SHARED_TRIES => {
-                leader.planning(self.model, |planner| planner.alone(windows.start as usize))?
-            }
-            // One partition waits for nobody, so it can tell a fault from a graph that is stuck.
-            _ => leader.planning(self.model, |planner| {
-                let workers = &planner.workers[failures as usize % planner.workers.len()..];
-                Planner { workers, ..planner }.fixed(1)
-            })?,
         };
         let holding = self
             .recorded
             .iter()
             .filter(|own| own.windows.start < windows.end && windows.start < own.windows.end);
         let recorded = holding.filter_map(|own| Some([own.tallies, own.baseline?])).collect();
-        let number = {
-            let next_task = &mut leader.shared.lock().next_task;
-            *next_task += 1;
-            *next_task
-        };
-        let id = TaskId { attempt: leader.attempt.fence.attempt, number };
-        let order = Arc::new(Order {
+        let before = self.done.range(..windows.start).next_back().map(|(_, before)| before);
+        let assignment = Arc::new(Assignment {
             run: leader.run,
-            id,
+            id: TaskId { attempt: leader.attempt.fence.attempt, number: leader.next_task() },
             version: leader.server.control.catalogue().version,
             model_version: MODEL_VERSION,
             pass: self.number,
-            start: self.agenda.start_of(windows.start),
+            start: before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end),
             task: Task {
                 windows,
                 bounds,
@@ -253,81 +187,62 @@ impl<'a> Pass<'a> {
             recorded,
             servers,
             owner: leader.owner,
-            patience: PATIENCE * 2u32.pow(failures.min(6)),
+            timeout: FRAME_TIMEOUT * 2u32.pow(failures.min(6)),
+            leniency: limits.leniency,
+            is_small: leader.is_small,
         });
-        let (server, sent) = (leader.server.clone(), order.clone());
+        let (server, sent) = (leader.server.clone(), assignment.clone());
         let (abort, registration) = AbortHandle::new_pair();
-        let reply = async move { (id, dispatch(&server, &sent).await) };
+        let reply = async move { (number, dispatch(&server, &sent).await) };
         self.replies.push(Abortable::new(reply.boxed(), registration));
-        self.going.insert(id, Going { order, since: Instant::now(), abort });
+        self.sent.insert(number, Sent { assignment, events, failures, abort });
         Ok(())
     }
 
-    fn give_up(&mut self, id: TaskId) -> Option<Going> {
-        let going = self.going.remove(&id)?;
-        going.abort.abort();
-        for member in going.order.members() {
-            // A member that does not hear this runs out of patience instead.
+    fn cancel(&mut self, id: u32) {
+        let Some(Sent { assignment, abort, .. }) = self.sent.remove(&id) else { return };
+        abort.abort();
+        for member in assignment.members() {
+            // A member that does not hear this times out instead.
             let outlet = self.leader.server.net.outlet(member);
-            outlet.and_then(|outlet| outlet.send(&GiveUp(going.order.address()))).ok();
+            outlet.and_then(|outlet| outlet.send(&GiveUp(assignment.address()))).ok();
         }
-        Some(going)
     }
 
-    fn finish(&mut self, id: TaskId, report: Report) {
-        let Some(going) = self.going.remove(&id) else { return };
-        let windows = &going.order.task.windows;
-        for twin in self.tasks_of(windows) {
-            self.give_up(twin);
+    fn finish(&mut self, id: u32, report: Report) {
+        if !self.scheduler.handle_success(Instant::now(), id) {
+            return;
         }
-        let events = self.agenda.events(windows.clone());
-        let pace = going.since.elapsed().as_secs_f64() / events.max(1) as f64;
-        self.paces.insert(self.paces.partition_point(|&other| other < pace), pace);
+        let Sent { assignment, events, .. } = self.sent.remove(&id).expect("the task was sent");
         let mut shared = self.leader.shared.lock();
         if self.recorded.is_empty() {
-            shared.speeds.measure(self.model.plan(), &going.order, events, &report.efforts);
+            shared.speeds.measure(self.model.plan(), &assignment, events, &report.efforts);
+            self.knows_speeds = false;
         }
         shared.done_events += events;
-        self.agenda.done.insert(windows.start, report.stretch.clone());
-        self.leader.finished.send(report.stretch.clone()).ok();
+        shared.finished.push(report.stretch.clone());
+        self.done.insert(report.stretch.windows.start, report.stretch.clone());
         shared.results.add(report, events);
     }
 
-    async fn fail(
-        &mut self,
-        id: TaskId,
-        Setback { error, suspect, .. }: Setback,
-    ) -> Result<(), ApiError> {
-        let Some(going) = self.give_up(id) else { return Ok(()) };
+    fn fail(&mut self, id: u32, Failure { error, blame }: Failure) -> Result<(), ApiError> {
+        let Some(sent) = self.sent.get(&id) else { return Ok(()) };
         if !error.is_transient() {
             return Err(error);
         }
-        let windows = going.order.task.windows.clone();
-        tracing::warn!(run = %self.leader.run, ?windows, ?suspect, %error, "a stretch failed");
-        let failures = self.failures.entry(windows.start).or_default();
-        *failures += 1;
-        // A fault that lasts should not be tried against at full speed.
-        tokio::time::sleep(TICK * (*failures - 1).min(20)).await;
-        if *failures > SHARED_TRIES {
-            super::resume::until_saving_works(self.leader.server, self.leader.attempt).await;
-        }
-        if let Some(suspect) = suspect {
-            self.leader.shared.lock().suspects.insert(suspect, Instant::now());
-            self.leader.server.control.suspect(suspect);
-        }
-        if self.tasks_of(&windows).is_empty() {
-            self.agenda.put_back(windows);
-        }
-        Ok(())
+        let windows = &sent.assignment.task.windows;
+        tracing::warn!(run = %self.leader.run, ?windows, ?blame, %error, "a task failed");
+        blame.record(self.leader.server);
+        self.scheduler.handle_failure(Instant::now(), id);
+        self.replan()
     }
 
     fn report_progress(&self) {
-        let oldest = self.going.values().min_by_key(|going| going.since);
-        let doing = match oldest.filter(|going| going.since.elapsed() > PATIENCE / 2) {
-            Some(going) => {
-                let members: Vec<_> =
-                    going.order.members().iter().map(ServerId::to_string).collect();
-                format!("simulating, and waiting for servers {}", members.join(", "))
+        let oldest = self.scheduler.oldest();
+        let doing = match oldest.filter(|(since, _)| since.elapsed() > FRAME_TIMEOUT / 2) {
+            Some((_, servers)) => {
+                let servers: Vec<_> = servers.iter().map(ServerId::to_string).collect();
+                format!("simulating, and waiting for servers {}", servers.join(", "))
             }
             None => "simulating".to_owned(),
         };

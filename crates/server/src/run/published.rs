@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunId, RunState, RunSummary};
 use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_schedule::Link;
 use ripplecast_sim::{Checkpoint, Outline, Read, Replayer, Scenario, SimError, Source, Task};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_tile::WindowId;
@@ -25,7 +26,7 @@ use crate::upgrade::v1;
 
 const RUNS_KEPT_OPEN: usize = 16;
 /// A checkpoint that is slow to come is not worth waiting for: an earlier one will do.
-const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(2);
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct PublishedRun {
     pub id: RunId,
@@ -171,12 +172,16 @@ impl ClusterSource {
         let mut holders: BTreeMap<ServerId, Vec<u32>> = BTreeMap::new();
         (0..).zip(servers).for_each(|(at, &server)| holders.entry(server).or_default().push(at));
         let catalogue = self.server.control.catalogue();
-        if !holders.keys().all(|&holder| catalogue.is_alive(holder)) {
+        let link = |holder| self.server.net.health(|health, now| health.link(now, holder));
+        if !holders.keys().all(|&holder| catalogue.is_alive(holder) && link(holder) < Link::Slow) {
             return None;
         }
         let ask = |(holder, partitions)| async move {
             let request = Checkpoints { owner: *owner, task: *task, window, partitions };
-            self.server.net.call(holder, &request, CHECKPOINT_PATIENCE).await
+            let net = &self.server.net;
+            net.call(holder, &request, CHECKPOINT_TIMEOUT)
+                .await
+                .inspect_err(|_| net.check_on(holder))
         };
         let parts = try_join_all(holders.into_iter().map(ask)).await.ok()?;
         Some(parts.into_iter().flatten().map(|Payload(bytes)| bytes).collect())

@@ -46,7 +46,7 @@ pub(super) enum Sums {
     Relative(Option<BlobRef>),
 }
 
-/// Windows that one crew simulated in one pass, and where their results are.
+/// Windows that one worker group simulated in one pass, and where their results are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stretch {
     pub windows: Range<u32>,

@@ -11,7 +11,7 @@ use ripplecast_sim::{Costs, MODEL_VERSION, Model, Outline, Tally, Traffic};
 use ripplecast_store::Owner;
 use ripplecast_trace::{Nanos, ServerId};
 
-use super::member::Report;
+use super::messages::Report;
 use super::record::{self, Manifest, Publication, Stretch, Sums};
 use super::{Spec, failure};
 use crate::Server;

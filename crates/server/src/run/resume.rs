@@ -7,15 +7,15 @@ use futures::future::try_join_all;
 use ripplecast_api::{ApiError, Progress, RunId};
 use ripplecast_control::{Attempt, Catalogue};
 use ripplecast_sim::{MODEL_VERSION, Model, Scenario};
-use ripplecast_store::Owner;
+use ripplecast_store::BlobRef;
 use ripplecast_tile::WindowId;
-use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Spec;
+use super::leader::Leader;
 use super::record::{self, Saved, Stretch};
 use crate::Server;
 
-const SAVE_EVERY: Duration = Duration::from_millis(400);
+const SAVE_EVERY: Duration = Duration::from_millis(250);
 
 fn saved_before(attempt: &Attempt) -> Saved {
     let saved = record::decode::<Saved>(&attempt.job.saved).ok();
@@ -41,26 +41,33 @@ pub(super) async fn until_saving_works(server: &Server, attempt: &Attempt) {
 }
 
 /// Records finished stretches in the catalogue, off the run's path. Ends only if that fails.
-pub(super) async fn keep_saving(
-    server: &Server,
-    attempt: &Attempt,
-    owner: Owner,
-    done: Vec<Stretch>,
-    mut finished: UnboundedReceiver<Stretch>,
-) -> ApiError {
-    let mut saved = saved_before(attempt);
-    let mut unsaved = if saved.stretches.is_empty() { done } else { Vec::new() };
+///
+/// The first `known` are no news. A new list takes in those before it that are not twice as long,
+/// so the catalogue names at most log2 of the stretches' number.
+pub(super) async fn keep_saving(leader: &Leader<'_>, mut known: usize) -> ApiError {
+    // Each with the index of its first stretch.
+    let (mut lists, mut listed) = (Vec::<(usize, BlobRef)>::new(), 0);
     loop {
         tokio::time::sleep(SAVE_EVERY).await;
-        unsaved.extend(std::iter::from_fn(|| finished.try_recv().ok()));
-        if unsaved.is_empty() {
-            continue;
-        }
-        match server.store.put(owner, record::encode(&std::mem::take(&mut unsaved))).await {
-            Ok(blob) => saved.stretches.push(blob),
+        let (first, list) = {
+            let finished = &leader.shared.lock().finished;
+            if finished.len() == known {
+                continue;
+            }
+            known = finished.len();
+            let mut first = std::mem::replace(&mut listed, known);
+            while let Some((start, _)) = lists.pop_if(|it| first - it.0 < 2 * (known - first)) {
+                first = start;
+            }
+            (first, record::encode(&&finished[first..]))
+        };
+        match leader.server.store.put(leader.owner, list).await {
+            Ok(blob) => lists.push((first, blob)),
             Err(error) => return error.into(),
         }
-        if let Err(error) = attempt.save(record::encode(&saved)).await {
+        let stretches = lists.iter().map(|&(_, blob)| blob).collect();
+        let saved = record::encode(&Saved { model_version: MODEL_VERSION, stretches });
+        if let Err(error) = leader.attempt.save(saved).await {
             return error;
         }
     }

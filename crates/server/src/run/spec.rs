@@ -8,8 +8,8 @@ use ripplecast_sim::{Costs, MODEL_VERSION, Model, Protocol, Scenario};
 use ripplecast_tile::GraphPlan;
 use serde::{Deserialize, Serialize};
 
-use super::crew::{check_room, pass_variants, window_bytes};
 use super::failure;
+use super::planner::{PACE_STEP, check_room, pass_variants, window_bytes};
 use crate::{Server, build};
 
 pub(super) const MAX_PARTITIONS: u32 = 1024;
@@ -89,8 +89,17 @@ pub async fn submit(
     spec.scenario.check().map_err(failure)?;
     let plan = build::graph(server, trace.id).await?.plan.clone();
     let check = move || {
-        let variants = Vec::from_iter(spec.passes(&plan)?.iter().map(|pass| pass.variants()));
-        spec.submission(&plan, &variants)
+        let passes = spec.passes(&plan)?;
+        let variants = Vec::from_iter(passes.iter().map(|pass| pass.variants()));
+        let mut submission = spec.submission(&plan, &variants)?;
+        // One that may follow a difference must not queue behind those that simulate every rank.
+        let is_planned = spec.partitions.is_none() && spec.protocol.is_none();
+        if is_planned && passes.iter().all(|pass| pass.is_local() && pass.is_worth_a_baseline()) {
+            let selected = passes.iter().map(|pass| pass.selected_shards().count()).max();
+            let each = submission.needs.events / plan.shards.len() as u64 / PACE_STEP;
+            submission.needs.events = each * selected.unwrap_or(1) as u64;
+        }
+        Ok::<_, ApiError>(submission)
     };
     let submission = tokio::task::spawn_blocking(check).await.map_err(ApiError::internal)??;
     let submission = Submission { key, fresh, ..submission };

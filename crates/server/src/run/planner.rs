@@ -1,17 +1,19 @@
 //! The planner: which servers work together, and into how many partitions they split the ranks.
 //!
 //! A partition is worth a thread only with enough ranks to outweigh a hand-over, and a server only
-//! with enough to outweigh a round trip. Cores beyond that take other stretches.
+//! with enough to outweigh a round trip. Cores beyond that take other tasks.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ripplecast_api::ApiError;
 use ripplecast_control::{Catalogue, Member};
+use ripplecast_schedule::{Sizes, Window, WorkerGroup};
 use ripplecast_sim::{Costs, Model, Protocol, Task, split_shards};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::ServerId;
 
+use super::Spec;
 use super::speeds::Speeds;
 use crate::build::{CREW_SERVERS, Placement, Row, SERVER_RANKS};
 use crate::memory::{self, room_bytes};
@@ -19,9 +21,9 @@ use crate::memory::{self, room_bytes};
 const PARTITION_RANKS: usize = 512;
 /// In a run with fewer events than this for each rank, a rank counts for less.
 const RANK_EVENTS: u64 = 400;
-/// A server with more cores than this shares them between two stretches, if the run has them.
-const STRETCH_CORES: u32 = 16;
-/// Stretches that a crew of several servers takes beyond those that fill its cores.
+/// A server with more cores than this shares them between two tasks, if the run has them.
+const TASK_CORES: u32 = 16;
+/// Tasks that a group of several servers takes beyond those that fill its cores.
 const SPARE_SLOTS: u64 = 1;
 /// What one run may hold in open windows on one server, or for each core if that is more.
 const SERVER_BYTES: u64 = 560 << 20;
@@ -31,16 +33,18 @@ const LOCAL_IN_FLIGHT: u64 = 4;
 const MAX_IN_FLIGHT: u64 = 64;
 /// The partitions of all the passes that go side by side.
 const MAX_PASS_THREADS: u64 = 128;
+/// For each core of a group: a task should outweigh its start.
+const CORE_EVENTS: u64 = 10_000_000;
+/// Going by timestamp takes about this many times as long, and following a difference as much less.
+pub(super) const PACE_STEP: u64 = 10;
+/// The most events in a task, from one core up to many. Each has totals to save and to read, but
+/// a question about a part of it simulates up to half of it again, on one server.
+const MAX_EVENTS: Range<u64> = 150_000_000..400_000_000;
 
 /// Roughly the memory of the largest window while it is open, in one variant.
 pub(super) fn window_bytes(plan: &GraphPlan, by_timestamp: bool) -> u64 {
     let events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
     events * if by_timestamp { 32 } else { 12 } + u64::from(plan.ranks()) * 400
-}
-
-/// What a pass needs of a server that simulates it alone, as one may have to after faults.
-pub(super) fn least_bytes(model: &Model, protocol: Protocol) -> u64 {
-    model.variants() as u64 * window_bytes(model.plan(), goes_by_timestamp(model, protocol))
 }
 
 /// What these partitions of a task hold at most.
@@ -72,18 +76,89 @@ pub(super) fn pass_variants(plan: &GraphPlan) -> usize {
     (SERVER_BYTES / 2 / window_bytes(plan, false).max(1)).max(1) as usize
 }
 
-/// Servers that simulate a stretch together. The first is their head.
+/// What planning needs to know of a pass, worked out once.
+pub(super) struct Shape {
+    pub windows: Vec<Window>,
+    events: u64,
+    /// How many segments could be simulated side by side for as long as the largest takes.
+    parallel_segments: usize,
+    window_bytes: u64,
+    /// What it needs of a server that simulates it alone, as one may have to after faults.
+    pub least_bytes: u64,
+    by_timestamp: bool,
+    variants: u64,
+    is_difference: bool,
+    /// If the user chose them.
+    partitions: Option<u32>,
+}
+
+impl Shape {
+    pub fn of(model: &Model, spec: &Spec, is_difference: bool) -> Self {
+        let (plan, by_timestamp) = (model.plan(), goes_by_timestamp(model, spec.protocol()));
+        let (mut windows, mut largest) = (Vec::new(), 1);
+        for segment in model.segments() {
+            let own = &plan.windows[segment.start as usize..segment.end as usize];
+            largest = largest.max(own.iter().map(|window| window.events).sum());
+            let own = own.iter().enumerate();
+            windows
+                .extend(own.map(|(at, it)| Window { events: it.events, starts_segment: at == 0 }));
+        }
+        let (events, window_bytes) = (plan.events(), window_bytes(plan, by_timestamp));
+        Self {
+            windows,
+            events,
+            parallel_segments: (events / largest) as usize,
+            window_bytes,
+            least_bytes: model.variants() as u64 * window_bytes,
+            by_timestamp,
+            variants: model.variants() as u64,
+            is_difference,
+            partitions: spec.partitions,
+        }
+    }
+
+    pub fn task_sizes(&self, groups: &[GroupPlan]) -> Sizes {
+        if self.is_difference {
+            // It keeps no checkpoints, so it takes whole segments.
+            let (least, most) = (CORE_EVENTS * PACE_STEP, MAX_EVENTS.end);
+            return Sizes { least, most, longest_segment: u64::MAX };
+        }
+        let GroupPlan { servers, cores, .. } = &groups[0];
+        let is_one_server = groups.iter().flat_map(|it| &it.servers).all(|it| *it == servers[0]);
+        let threads = u64::from(*cores).min(servers.len() as u64);
+        // On one server the scheduler makes equal tasks, of small pieces.
+        let (least_cores, cores) =
+            if is_one_server { (1, u64::from(*cores)) } else { (threads, threads) };
+        let pace = if self.by_timestamp { PACE_STEP } else { 1 };
+        let most = (CORE_EVENTS * cores).clamp(MAX_EVENTS.start, MAX_EVENTS.end) / pace;
+        Sizes {
+            least: (CORE_EVENTS * least_cores / pace / self.variants).min(most),
+            most,
+            longest_segment: 2 * most,
+        }
+    }
+}
+
+/// A worker group, and how its servers share a task. The first is their head.
 #[derive(Clone, Debug)]
-pub(super) struct Crew {
+pub(super) struct GroupPlan {
     /// For each partition.
     pub servers: Vec<ServerId>,
     pub bounds: Vec<u32>,
     /// The windows whose tiles they hold.
     pub home: Range<u32>,
     pub cores: u32,
-    /// How many stretches they take at once, so that one fills the pauses of another.
+    /// How many tasks they take at once, so that one fills the pauses of another.
     pub slots: usize,
     pub in_flight: u32,
+}
+
+impl GroupPlan {
+    pub fn group(&self) -> WorkerGroup {
+        let mut servers = self.servers.clone();
+        servers.dedup();
+        WorkerGroup { servers, home: self.home.clone(), slots: self.slots }
+    }
 }
 
 /// The workers that hold some windows' tiles.
@@ -104,30 +179,38 @@ impl Holders<'_> {
 
 pub(super) struct Planner<'a> {
     pub model: &'a Model,
-    /// Of the whole graph.
-    pub events: u64,
-    pub protocol: Protocol,
+    pub shape: &'a Shape,
     pub placement: &'a Placement,
     pub speeds: &'a Speeds,
     /// Never empty.
     pub workers: &'a [&'a Member],
+    /// Further workers, which must not share a task.
+    pub apart: &'a [&'a Member],
     /// How many runs share their memory now, and how many passes share this run's.
     pub runs: u64,
     pub passes: u64,
 }
 
 impl Planner<'_> {
-    /// As many crews as the graph can keep busy.
-    pub fn crews(&self) -> Vec<Crew> {
+    pub fn groups(&self) -> Vec<GroupPlan> {
+        match self.shape.partitions {
+            _ if self.shape.is_difference => self.singles(),
+            Some(partitions) => vec![self.fixed(partitions)],
+            None => self.by_rows(),
+        }
+    }
+
+    /// As many groups as the graph can keep busy.
+    fn by_rows(&self) -> Vec<GroupPlan> {
         let widest = self.worth(self.model.plan().ranks() as usize, SERVER_RANKS);
         let mut rows = self.rows();
-        // With too few segments for a crew on each row, neighbouring rows make one crew.
-        let wanted = self.parallel_segments().max(1);
+        // With too few segments for a group on each row, neighbouring rows make one group.
+        let wanted = self.shape.parallel_segments.max(1);
         let together = rows.len().div_ceil(wanted).min(widest / rows[0].members.len().max(1));
         if together > 1 {
             rows = rows.chunks(together).map(Holders::join).collect();
         }
-        let mut crews = Vec::new();
+        let mut groups = Vec::new();
         for Holders { members, cells, home } in rows {
             // Nodes that share a card may straddle cells, so model costs split the shards afresh.
             let by_cell = members.len() == cells.len() && self.model.costs() == Costs::Anchored;
@@ -136,13 +219,14 @@ impl Planner<'_> {
                 && members.len() <= widest
                 && self.speeds.weights(&members).1
             {
-                crews.push(self.crew(&members, &cells, home));
+                groups.push(self.group(&members, &cells, home));
             } else if !members.is_empty() {
                 let size = members.len().div_ceil(members.len().div_ceil(widest));
-                crews.extend(members.chunks(size).map(|own| self.mixed(own, home.clone())));
+                groups.extend(members.chunks(size).map(|own| self.mixed(own, home.clone())));
             }
         }
-        crews
+        groups.extend(self.apart.iter().map(|&member| self.mixed(&[member], 0..0)));
+        groups
     }
 
     /// Every worker, once: those that hold each row of tiles, and then the rest.
@@ -167,24 +251,17 @@ impl Planner<'_> {
 
     /// Into how many parts of `least` ranks it pays to split that many.
     fn worth(&self, ranks: usize, least: usize) -> usize {
-        let events = (self.events / u64::from(self.model.plan().ranks().max(1))).min(RANK_EVENTS);
+        let events =
+            (self.shape.events / u64::from(self.model.plan().ranks().max(1))).min(RANK_EVENTS);
         (ranks * events as usize / RANK_EVENTS as usize / least).max(1)
     }
 
-    /// How many segments could be simulated side by side for as long as the largest takes.
-    fn parallel_segments(&self) -> usize {
-        let plan = self.model.plan();
-        let events = |windows: Range<u32>| windows.map(|at| plan.windows[at as usize].events).sum();
-        let largest: u64 = self.model.segments().map(events).max().unwrap_or(0);
-        (self.events / largest.max(1)) as usize
-    }
-
-    /// One crew with exactly this many partitions, on as many servers as it can use.
-    pub fn fixed(&self, partitions: u32) -> Crew {
+    /// One group with exactly this many partitions, on as many servers as it can use.
+    fn fixed(&self, partitions: u32) -> GroupPlan {
         let members = &self.workers[..self.workers.len().min(partitions as usize)];
         let server = |at: usize| members[at * members.len() / partitions as usize].id;
         let shards = 0..self.model.plan().shards.len() as u32;
-        Crew {
+        GroupPlan {
             servers: (0..partitions as usize).map(server).collect(),
             bounds: split_shards(self.model, shards, &vec![1; partitions as usize]),
             home: 0..self.model.plan().windows.len() as u32,
@@ -195,15 +272,15 @@ impl Planner<'_> {
     }
 
     /// For following a difference: the servers that hold the tiles where it begins, each by itself,
-    /// with one partition a stretch and a stretch for each core.
-    pub fn singles(&self) -> Vec<Crew> {
+    /// with one partition a task and a task for each core.
+    fn singles(&self) -> Vec<GroupPlan> {
         let first = self.model.selected_shards().next().unwrap_or_default();
         let single = |(at, row): (usize, &Row)| {
             let cells = row.cells.iter().filter(|cell| cell.shards.contains(&first.0));
             let mut holders = cells.flat_map(|cell| &cell.holders);
             let holder = holders.find_map(|&id| self.workers.iter().find(|own| own.id == id));
             let member = *holder.unwrap_or(&self.workers[at % self.workers.len()]);
-            Crew {
+            GroupPlan {
                 servers: vec![member.id],
                 bounds: vec![0, self.model.plan().shards.len() as u32],
                 home: row.windows.clone(),
@@ -217,25 +294,29 @@ impl Planner<'_> {
     }
 
     /// One server by itself, which no fault between servers can stop.
-    pub fn alone(&self, turn: usize) -> Crew {
-        self.mixed(&[self.workers[turn % self.workers.len()]], 0..0)
+    pub fn alone(&self, in_one_partition: bool) -> GroupPlan {
+        match self.shape.is_difference {
+            true => self.singles().swap_remove(0),
+            false if in_one_partition => self.fixed(1),
+            false => self.mixed(&self.workers[..1], 0..0),
+        }
     }
 
-    /// A crew that shares the shards by its members' speed, wherever their tiles are.
-    fn mixed(&self, members: &[&Member], home: Range<u32>) -> Crew {
+    /// A group that shares the shards by its members' speed, wherever their tiles are.
+    fn mixed(&self, members: &[&Member], home: Range<u32>) -> GroupPlan {
         let (weights, _) = self.speeds.weights(members);
         let bounds = split_shards(self.model, 0..self.model.plan().shards.len() as u32, &weights);
         let shares: Vec<_> = bounds.windows(2).map(|pair| pair[0]..pair[1]).collect();
-        self.crew(members, &shares, home)
+        self.group(members, &shares, home)
     }
 
-    fn crew(&self, members: &[&Member], shares: &[Range<u32>], home: Range<u32>) -> Crew {
+    fn group(&self, members: &[&Member], shares: &[Range<u32>], home: Range<u32>) -> GroupPlan {
         let shards = &self.model.plan().shards;
         let (mut servers, mut bounds) = (Vec::new(), vec![0]);
         let open = self.open_windows(members);
-        let has_two_stretches = open >= 2 && self.parallel_segments() >= 4;
+        let has_two_tasks = open >= 2 && self.shape.parallel_segments >= 4;
         for (member, share) in members.iter().zip(shares) {
-            let halves = has_two_stretches && members.len() == 1 && member.cores > STRETCH_CORES;
+            let halves = has_two_tasks && members.len() == 1 && member.cores > TASK_CORES;
             let cores = if halves { member.cores / 2 } else { member.cores };
             let ranks: usize = share.clone().map(|shard| shards[shard as usize].ranks.len()).sum();
             let partitions = self.worth(ranks, PARTITION_RANKS).min(cores as usize);
@@ -248,19 +329,16 @@ impl Planner<'_> {
             if members.len() > 1 { (SPARE_SLOTS, MAX_IN_FLIGHT) } else { (0, LOCAL_IN_FLIGHT) };
         let slots = (u64::from(cores) / servers.len() as u64 + spare).min(open);
         let in_flight = (open / slots).clamp(1, most_in_flight) as u32;
-        Crew { servers, bounds, home, cores, slots: slots as usize, in_flight }
+        GroupPlan { servers, bounds, home, cores, slots: slots as usize, in_flight }
     }
 
     /// How many passes may go side by side, so that their round trips overlap. Each must still
     /// have room for a few windows in each variant, on one server by itself.
-    pub fn passes_at_once(&self, partitions: u32) -> usize {
+    pub fn passes_at_once(&self) -> usize {
         let open = self.workers.iter().map(|&worker| self.open_windows(&[worker])).min();
         let fitting = open.unwrap_or(1) / LOCAL_IN_FLIGHT / self.model.variants() as u64;
-        fitting.min(MAX_PASS_THREADS / u64::from(partitions.max(4))).max(1) as usize
-    }
-
-    pub fn goes_by_timestamp(&self) -> bool {
-        goes_by_timestamp(self.model, self.protocol)
+        fitting.min(MAX_PASS_THREADS / u64::from(self.shape.partitions.unwrap_or(1).max(4))).max(1)
+            as usize
     }
 
     /// How many windows fit in the members' memory at once.
@@ -270,7 +348,6 @@ impl Planner<'_> {
             wanted.min(member.memory_bytes / 2 / self.runs.max(2)) / self.passes
         };
         let least = members.iter().map(budget).min().unwrap_or(0);
-        let bytes = window_bytes(self.model.plan(), self.goes_by_timestamp());
-        (least * members.len() as u64 / bytes.max(1)).max(1)
+        (least * members.len() as u64 / self.shape.window_bytes.max(1)).max(1)
     }
 }

@@ -1,0 +1,163 @@
+//! The work queue: the windows that no task has, in the smallest pieces that a task may take.
+//!
+//! A piece can start at a segment's start, or once the piece before it is done and has left its
+//! checkpoint. Each piece is waiting, ready, taken or done, and is done once.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Window {
+    pub events: u64,
+    /// Whether it depends on no window before it.
+    pub starts_segment: bool,
+}
+
+/// The sizes of tasks, in events.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// Less would not outweigh a task's start.
+    pub least: u64,
+    /// The most in a task of several segments.
+    pub most: u64,
+    /// A longer segment is done in several tasks, one after the other.
+    pub longest_segment: u64,
+}
+
+pub(crate) struct Piece {
+    windows: Range<u32>,
+    events: u64,
+    is_whole_segments: bool,
+    /// Whether it needs the checkpoint of the piece before it.
+    follows: bool,
+    is_done: bool,
+    pub failures: u32,
+}
+
+/// Pieces are named by their index, and those of one task are neighbours.
+pub(crate) struct WorkQueue {
+    pub pieces: Vec<Piece>,
+    ready: BTreeSet<usize>,
+    pub untaken_events: u64,
+    pub undone: usize,
+}
+
+impl WorkQueue {
+    /// Also cuts at each of `edges` that starts a segment.
+    pub fn new(
+        windows: &[Window],
+        done: &[Range<u32>],
+        sizes: Sizes,
+        edges: &BTreeSet<u32>,
+    ) -> Self {
+        let mut is_wanted = vec![true; windows.len()];
+        done.iter().for_each(|done| is_wanted[done.start as usize..done.end as usize].fill(false));
+        let (mut pieces, mut first, mut events) = (Vec::<Piece>::new(), 0, 0);
+        for (at, window) in windows.iter().enumerate() {
+            let next = at + 1;
+            if !is_wanted[at] {
+                first = next;
+                continue;
+            }
+            events += window.events;
+            // What follows a checkpoint must wait for it, so it does not take other segments along.
+            let is_chained = !windows[first].starts_segment;
+            let is_full = events >= sizes.least || is_chained || edges.contains(&(next as u32));
+            let is_at_cut = windows.get(next).is_none_or(|next| next.starts_segment);
+            let is_last = is_wanted.get(next) != Some(&true);
+            if is_last || events >= sizes.longest_segment || is_full && is_at_cut {
+                pieces.push(Piece {
+                    windows: first as u32..next as u32,
+                    events,
+                    is_whole_segments: !is_chained && is_at_cut,
+                    follows: is_chained && first > 0 && is_wanted[first - 1],
+                    is_done: false,
+                    failures: 0,
+                });
+                (first, events) = (next, 0);
+            }
+        }
+        let ready = (0..pieces.len()).filter(|&at| !pieces[at].follows).collect();
+        let untaken_events = pieces.iter().map(|piece| piece.events).sum();
+        Self { undone: pieces.len(), pieces, ready, untaken_events }
+    }
+
+    pub fn windows(&self, pieces: &Range<usize>) -> Range<u32> {
+        self.pieces[pieces.start].windows.start..self.pieces[pieces.end - 1].windows.end
+    }
+
+    pub fn events(&self, pieces: &Range<usize>) -> u64 {
+        self.pieces[pieces.clone()].iter().map(|piece| piece.events).sum()
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// The pieces that begin in these windows.
+    pub fn within(&self, windows: &Range<u32>) -> Range<usize> {
+        let before = |window| self.pieces.partition_point(|piece| piece.windows.start < window);
+        before(windows.start)..before(windows.end)
+    }
+
+    /// The first piece of `home` that is ready, with as many of the next as fit in `events`.
+    pub fn take_first(&mut self, home: Range<usize>, events: u64) -> Option<Range<usize>> {
+        let first = *self.ready.range(home.clone()).next()?;
+        let (mut end, mut left) = (first + 1, events.saturating_sub(self.pieces[first].events));
+        while end < home.end && self.joins(end - 1, end, &mut left) {
+            end += 1;
+        }
+        Some(self.take(first..end))
+    }
+
+    /// The last piece that is ready in the fullest of `homes`, or anywhere, with as many of those
+    /// before it as fit in `events`.
+    pub fn take_last(&mut self, homes: &[Range<usize>], events: u64) -> Option<Range<usize>> {
+        let anywhere = *self.ready.last()?;
+        let fullest = homes.iter().max_by_key(|&home| self.ready.range(home.clone()).count());
+        let last = fullest.and_then(|home| self.ready.range(home.clone()).next_back());
+        let last = last.copied().unwrap_or(anywhere);
+        let (mut first, mut left) = (last, events.saturating_sub(self.pieces[last].events));
+        while first > 0 && self.joins(first, first - 1, &mut left) {
+            first -= 1;
+        }
+        Some(self.take(first..last + 1))
+    }
+
+    /// Whether a task that has one piece can also have its neighbour, out of the events `left`.
+    fn joins(&self, taken: usize, neighbour: usize, left: &mut u64) -> bool {
+        let (own, other) = (&self.pieces[taken], &self.pieces[neighbour]);
+        let touches =
+            own.windows.end == other.windows.start || other.windows.end == own.windows.start;
+        let joins = touches
+            && own.is_whole_segments
+            && other.is_whole_segments
+            && other.events <= *left
+            && self.ready.contains(&neighbour);
+        *left -= if joins { other.events } else { 0 };
+        joins
+    }
+
+    fn take(&mut self, pieces: Range<usize>) -> Range<usize> {
+        pieces.clone().for_each(|at| assert!(self.ready.remove(&at), "a piece was taken twice"));
+        self.untaken_events -= self.events(&pieces);
+        pieces
+    }
+
+    pub fn put_back(&mut self, pieces: Range<usize>) {
+        self.untaken_events += self.events(&pieces);
+        for at in pieces {
+            assert!(!self.pieces[at].is_done && self.ready.insert(at), "a piece came back twice");
+        }
+    }
+
+    pub fn finish(&mut self, pieces: Range<usize>) {
+        for piece in &mut self.pieces[pieces.clone()] {
+            assert!(!std::mem::replace(&mut piece.is_done, true), "a piece was done twice");
+        }
+        self.undone -= pieces.len();
+        if self.pieces.get(pieces.end).is_some_and(|next| next.follows) {
+            self.ready.insert(pieces.end);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! What a run's leader and the members of its worker groups send each other.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ripplecast_api::{ApiError, Effort, RunId};
+use ripplecast_net::{Lane, NetError, Payload, Request};
+use ripplecast_schedule::Limits;
+use ripplecast_sim::{SimError, Tally, Task, Traffic};
+use ripplecast_store::{BlobRef, Owner};
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::record::{Stretch, TaskId};
+use crate::Server;
+
+/// Names a task, in a catalogue at least as new as `version`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Address {
+    pub run: RunId,
+    pub id: TaskId,
+    pub version: u64,
+}
+
+/// Asks a worker group's head to have one task simulated and saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Assignment {
+    pub run: RunId,
+    pub id: TaskId,
+    pub version: u64,
+    pub model_version: u32,
+    pub pass: u32,
+    pub task: Task,
+    /// For each partition.
+    pub servers: Vec<ServerId>,
+    pub start: Option<BlobRef>,
+    /// If only what differs is to be simulated: the tallies and baselines of the recorded stretches
+    /// that hold its windows.
+    pub recorded: Vec<[BlobRef; 2]>,
+    pub owner: Owner,
+    /// How long a partition waits for a frame.
+    pub timeout: Duration,
+    /// Of its [`Limits`].
+    pub leniency: u32,
+    /// Small runs take turns at the cores among themselves, and never wait for a large one's.
+    pub is_small: bool,
+}
+
+impl Assignment {
+    pub fn address(&self) -> Address {
+        Address { run: self.run, id: self.id, version: self.version }
+    }
+
+    pub fn limits(&self) -> Limits {
+        Limits { leniency: self.leniency }
+    }
+
+    pub fn members(&self) -> BTreeSet<ServerId> {
+        self.servers.iter().copied().collect()
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Report {
+    pub stretch: Stretch,
+    pub tallies: Vec<Tally>,
+    pub traffic: Traffic,
+    pub efforts: Vec<(ServerId, Effort)>,
+    pub spared_events: u64,
+}
+
+/// Why a task failed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Failure {
+    pub error: ApiError,
+    pub blame: Blame,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Blame {
+    Nobody,
+    /// The task only found that too much differs from the recording.
+    TooWide,
+    Server(ServerId),
+    SlowDisk(ServerId),
+    /// The link between the two is broken, silent or slow.
+    Link {
+        reporter: ServerId,
+        peer: ServerId,
+    },
+}
+
+impl Blame {
+    /// Enters it in the leader's record of health.
+    pub fn record(self, leader: &Server) {
+        let net = &leader.net;
+        match self {
+            Self::Nobody | Self::TooWide => {}
+            Self::Server(server) => {
+                net.health(|health, now| health.handle_failure(now, server));
+                leader.control.suspect(server);
+            }
+            Self::SlowDisk(server) => {
+                net.health(|health, now| health.handle_slow_disk(now, server))
+            }
+            Self::Link { reporter, peer } => {
+                net.health(|health, now| health.handle_bad_pair(now, reporter, peer));
+                [reporter, peer].into_iter().for_each(|server| net.check_on(server));
+                leader.control.suspect(peer);
+            }
+        }
+    }
+}
+
+impl Failure {
+    pub fn of_link(reporter: ServerId, peer: ServerId) -> impl Fn(NetError) -> Self {
+        move |error| {
+            let blame = match error {
+                NetError::Refused(_) | NetError::Replaced(_) => Blame::Server(peer),
+                _ => Blame::Link { reporter, peer },
+            };
+            Self { error: error.into(), blame }
+        }
+    }
+
+    pub fn unavailable(blame: Blame, cause: String) -> Self {
+        Self { error: ApiError::unavailable(cause), blame }
+    }
+}
+
+impl From<ApiError> for Failure {
+    fn from(error: ApiError) -> Self {
+        Self { error, blame: Blame::Nobody }
+    }
+}
+
+impl From<SimError> for Failure {
+    fn from(error: SimError) -> Self {
+        let blame = if matches!(error, SimError::TooWide) { Blame::TooWide } else { Blame::Nobody };
+        Self { error: super::failure(error), blame }
+    }
+}
+
+impl Request for Assignment {
+    const NAME: &'static str = "run.task";
+    type Reply = Result<Report, Failure>;
+}
+
+/// Asks a member for its own partitions. The reply holds their encoded `Output`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Share(pub Assignment);
+
+impl Request for Share {
+    const NAME: &'static str = "run.share";
+    const LANE: Lane = Lane::Bulk;
+    const CANCELLABLE: bool = true;
+    type Reply = Result<(Payload, Effort), Failure>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Message {
+    pub to: Address,
+    pub partition: u32,
+    pub frame: Payload,
+}
+
+impl ripplecast_net::Frame for Message {
+    const NAME: &'static str = "run.frame";
+}
+
+/// Tells a member that a task's result is no longer wanted.
+#[derive(Serialize, Deserialize)]
+pub(super) struct GiveUp(pub Address);
+
+impl ripplecast_net::Frame for GiveUp {
+    const NAME: &'static str = "run.give_up";
+}
