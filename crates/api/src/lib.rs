@@ -6,8 +6,6 @@
 mod client;
 mod cluster;
 mod compare;
-mod error;
-mod ids;
 pub mod queries;
 mod runs;
 mod tokens;
@@ -20,17 +18,16 @@ pub use compare::{
     Change, CompareQuery, Compared, Comparison, LatencyPoint, Scatter, Spread, StepChange,
     Tolerance, ToleranceRequest,
 };
-pub use error::{ApiError, ErrorKind, Refusal};
-pub use ids::{RunId, TraceId, check_trace_name};
+pub use ripplecast_common::{
+    ApiError, ErrorKind, Progress, Refusal, RunId, RunState, TraceId, TraceState, check_trace_name,
+};
 pub use ripplecast_sim::Scenario;
 pub use runs::{
-    Effort, Progress, Protocol, RunInfo, RunList, RunRequest, RunState, RunSummary, StallAt,
-    StepTimes, VariantSummary, Wait,
+    Effort, Protocol, RunInfo, RunList, RunRequest, RunSummary, StallAt, StepTimes, VariantSummary,
+    Wait,
 };
 pub use tokens::{Revoked, Token, TokenRequest};
-pub use traces::{
-    Deleted, Finding, Health, RestepRequest, TraceInfo, TraceList, TraceState, TraceSummary,
-};
+pub use traces::{Deleted, Finding, Health, RestepRequest, TraceInfo, TraceList, TraceSummary};
 
 /// In a reply, the version that the server's catalogue has reached. In a call that changes
 /// something, one from an earlier reply: the change then undoes nothing that happened later.

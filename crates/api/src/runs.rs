@@ -5,7 +5,7 @@ use ripplecast_trace::{Nanos, RankId, ServerId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, Comparison, RunId, Spread};
+use crate::{ApiError, Comparison, Progress, RunId, RunState, Spread};
 
 /// The engine's rule for which events are safe. Both give the same digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -51,32 +51,6 @@ pub struct StallAt {
 pub struct Wait {
     /// The longest to wait, up to 60,000. After it the reply shows the progress so far.
     pub wait_ms: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum RunState {
-    Queued,
-    Running,
-    Published,
-    Failed,
-    Cancelled,
-}
-
-impl RunState {
-    pub fn is_final(self) -> bool {
-        !matches!(self, Self::Queued | Self::Running)
-    }
-}
-
-/// How far a build or a run has come.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Progress {
-    /// What is going on, or what it is waiting for: "matching messages".
-    pub doing: String,
-    pub done: u64,
-    /// Zero if it is not known.
-    pub total: u64,
 }
 
 /// The step times of one run, in brief.

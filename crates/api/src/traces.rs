@@ -5,20 +5,7 @@ use ripplecast_trace::{Nanos, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ApiError, Progress, RunId, TraceId};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum TraceState {
-    /// Takes chunks until every rank has been declared.
-    Uploading,
-    /// Sealed, and its graph is being built.
-    Building,
-    /// Can be run.
-    Ready,
-    /// Cannot be run. See the error.
-    Failed,
-}
+use crate::{ApiError, Progress, RunId, TraceId, TraceState};
 
 /// One thing that was repaired, left out or not modelled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ripplecast_api::ApiError;
+use ripplecast_common::ApiError;
 use ripplecast_net::memory::Dice;
 use ripplecast_net::{Coalescer, Lane, Net, NetError, Request};
 use ripplecast_schedule::Backoff;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ripplecast_api::TraceState;
+use ripplecast_common::TraceState;
 use ripplecast_net::{Lane, NetError, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use ripplecast_api::{ApiError, Progress};
+use ripplecast_common::{ApiError, Progress};
 use ripplecast_net::Lane;
 use ripplecast_schedule::Backoff;
 use tokio::sync::watch;

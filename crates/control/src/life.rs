@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ripplecast_api::ApiError;
+use ripplecast_common::ApiError;
 use ripplecast_net::{Lane, Request};
 use ripplecast_schedule::Backoff;
 use ripplecast_store::disk::offload;

@@ -15,7 +15,7 @@ mod wire;
 use std::io;
 
 use futures::future::BoxFuture;
-use ripplecast_api::ApiError;
+use ripplecast_common::ApiError;
 use ripplecast_trace::ServerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use ripplecast_api::{ApiError, ErrorKind, Refusal};
+use ripplecast_common::{ApiError, ErrorKind, Refusal};
 use ripplecast_trace::{RankId, ServerId};
 use serde::{Deserialize, Serialize};
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ripplecast_api::{ApiError, ErrorKind, Refusal, RunId, RunState, TraceId, TraceState};
+use ripplecast_common::{ApiError, ErrorKind, Refusal, RunId, RunState, TraceId, TraceState};
 use ripplecast_trace::{ChunkHash, TraceHeader};
 
 use super::{
@@ -222,7 +222,7 @@ impl Catalogue {
         header: TraceHeader,
         unix_ms: u64,
     ) -> Result<TraceId, ApiError> {
-        ripplecast_api::check_trace_name(&name)?;
+        ripplecast_common::check_trace_name(&name)?;
         by.may_follow(&name)?;
         if let Some(trace) = self.trace_named(&name) {
             by.may_upload(trace)?;

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ripplecast_api::{ApiError, RunState, TraceId, TraceState};
+use ripplecast_common::{ApiError, RunState, TraceId, TraceState};
 
 use super::{Catalogue, Finished, FormerGraph, JobId, Needs};
 

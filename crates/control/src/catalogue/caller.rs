@@ -1,6 +1,6 @@
 //! Who is asking, and what each role allows.
 
-use ripplecast_api::{ApiError, ErrorKind};
+use ripplecast_common::{ApiError, ErrorKind};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalogue, Trace};

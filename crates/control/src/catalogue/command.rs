@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use ripplecast_api::{ApiError, RunId, TraceId};
+use ripplecast_common::{ApiError, RunId, TraceId};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 

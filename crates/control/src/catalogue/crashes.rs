@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ripplecast_api::{ApiError, RunState};
+use ripplecast_common::{ApiError, RunState};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use ripplecast_api::{ApiError, RunId, TraceId};
+use ripplecast_common::{ApiError, RunId, TraceId};
 use ripplecast_trace::{ChunkHash, ServerId};
 use serde::Serialize;
 

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ripplecast_api::ApiError;
+use ripplecast_common::ApiError;
 use ripplecast_trace::ServerId;
 
 use super::{Caller, Catalogue, Member, Profile};

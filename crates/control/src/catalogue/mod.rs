@@ -20,7 +20,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ripplecast_api::{ApiError, RunId, RunState, TraceId, TraceState};
+use ripplecast_common::{ApiError, RunId, RunState, TraceId, TraceState};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use ripplecast_api::{ApiError, RunState};
+use ripplecast_common::{ApiError, RunState};
 use ripplecast_trace::ServerId;
 
 use super::apply::check_room;

@@ -3,7 +3,7 @@
 //! A sealed trace's steps never change, so a run always answers from the graph that it ran on. A
 //! derived trace reads the chunks of the one that was uploaded, which outlive that trace for its sake.
 
-use ripplecast_api::{ApiError, TraceId, TraceState};
+use ripplecast_common::{ApiError, TraceId, TraceState};
 use ripplecast_trace::{StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use ripplecast_api::ApiError;
+use ripplecast_common::ApiError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ripplecast_api::{ApiError, RunId, RunState, TraceId, TraceState};
+use ripplecast_common::{ApiError, RunId, RunState, TraceId, TraceState};
 use ripplecast_trace::{ServerId, TraceHeader};
 use serde::Deserialize;
 

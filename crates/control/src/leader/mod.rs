@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
-use ripplecast_api::ApiError;
+use ripplecast_common::ApiError;
 use ripplecast_net::{Lane, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use openraft::entry::RaftEntry;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 use parking_lot::Mutex;
-use ripplecast_api::{ApiError, ErrorKind};
+use ripplecast_common::{ApiError, ErrorKind};
 use ripplecast_store::disk::{Disk, is_full, offload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
-use ripplecast_api::ApiError;
+use ripplecast_common::ApiError;
 
 use super::log::Edit;
 use super::{Entry, Log, LogId, Membership, Proposal, Snapshot, SnapshotMeta, Types};

@@ -11,7 +11,7 @@ mod recovery;
 use std::fmt;
 
 use bytes::Bytes;
-use ripplecast_api::ApiError;
+use ripplecast_common::ApiError;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 

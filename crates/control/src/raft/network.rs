@@ -12,7 +12,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use ripplecast_api::ApiError;
+use ripplecast_common::ApiError;
 use ripplecast_net::{Lane, NetError, Payload, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use openraft::entry::RaftEntry;
 use openraft::vote::RaftLeaderId;
-use ripplecast_api::ApiError;
+use ripplecast_common::ApiError;
 use ripplecast_trace::ServerId;
 use tokio::time::{Instant, sleep, timeout_at};
 

@@ -1,6 +1,6 @@
 //! The rules of the queue and of ownership.
 
-use ripplecast_api::{ApiError, ErrorKind, RunId, RunState, TraceId, TraceState};
+use ripplecast_common::{ApiError, ErrorKind, RunId, RunState, TraceId, TraceState};
 use ripplecast_control::*;
 use ripplecast_net::memory::Dice;
 use ripplecast_trace::ServerId;

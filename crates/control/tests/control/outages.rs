@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ripplecast_api::RunState;
+use ripplecast_common::RunState;
 use ripplecast_control::*;
 use ripplecast_store::disk::SimDisk;
 use ripplecast_store::{GROUP_RANKS, Owner, Sealing, StoreError, Upload};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use ripplecast_api::{RunId, RunState, TraceId};
+use ripplecast_common::{RunId, RunState, TraceId};
 use ripplecast_control::*;
 use ripplecast_store::disk::SimDisk;
 use tokio::time::sleep;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ripplecast_api::{ApiError, RunState, TraceId};
+use ripplecast_common::{ApiError, RunState, TraceId};
 use ripplecast_control::*;
 use ripplecast_net::memory::{Dice, MemoryNetwork};
 use ripplecast_net::{Lane, Net};

@@ -1,0 +1,10 @@
+//! What clients and every layer of a server share: the error type, and the ids and states of traces
+//! and runs. It knows nothing of simulation.
+
+mod error;
+mod ids;
+mod states;
+
+pub use error::{ApiError, ErrorKind, Refusal};
+pub use ids::{RunId, TraceId, check_trace_name};
+pub use states::{Progress, RunState, TraceState};
