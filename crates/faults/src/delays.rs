@@ -1,7 +1,7 @@
 //! Measures how much time one fault, left in place, costs runs and questions.
 //!
 //! Each round with a fault follows one without, since the machine may be busy with other work.
-//! Every client but two of the askers begins at the server that is hit. Results are compared too.
+//! Every client but those of two askers begins at the server that is hit. Results are compared too.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -85,6 +85,7 @@ pub struct Delays {
 /// What the clients share.
 struct Bench<'a> {
     options: &'a Delays,
+    history: Arc<History>,
     urls: Vec<String>,
     /// The first reply to each request. All runs are the same, so later ones must equal it.
     replies: Mutex<BTreeMap<String, String>>,
@@ -107,13 +108,45 @@ fn all_or<T: ValueEnum>(chosen: &[T]) -> &[T] {
 impl Delays {
     /// Prints a table.
     pub fn measure(&self, binary: &Path) -> anyhow::Result<()> {
-        let history = Arc::new(History::create(&self.dir)?);
+        fs::create_dir_all(&self.dir)?;
         let shim = self.dir.join("slow_disk.so");
         fs::write(shim.with_extension("c"), include_str!("slow_disk.c"))?;
         let mut cc = Command::new("cc");
         cc.args(["-shared", "-fPIC", "-o"]).arg(&shim).arg(shim.with_extension("c")).arg("-ldl");
         ensure!(cc.status().context("cannot run cc")?.success(), "cannot compile {shim:?}");
-        let mut cluster = Cluster::preloading(binary, &self.dir, SERVERS, false, Some(shim))?;
+        println!("The slowest of each in seconds, and in brackets without the fault.\n");
+        println!("| Fault | Hits | Large run | Small run | `why` |\n|---|---|---|---|---|");
+        let mut kept = None;
+        for &fault in all_or(&self.faults) {
+            for &victim in all_or(&self.victims) {
+                let dir = self.dir.join(format!("{fault:?}-{victim:?}"));
+                let (mut cluster, bench) =
+                    kept.take().map_or_else(|| self.start(binary, &dir, &shim), Ok)?;
+                let is_whole = cluster.expect_whole(&bench.history, LIMIT);
+                ensure!(is_whole, "the cluster did not recover");
+                let calm = bench.round(&mut cluster, None)?;
+                let hit = bench.round(&mut cluster, Some((fault, victim)))?;
+                let cell = |at: usize| format!("{:.1} ({:.1})", hit.0[at], calm.0[at]);
+                println!("| {fault:?} | {victim:?} | {} |", [0, 1, 2].map(cell).join(" | "));
+                // Tiles have two copies, so a cluster that has lost one is not used again.
+                if fault != Fault::Destroyed {
+                    // What servers have learnt of this fault must not help with the next.
+                    sleep(Duration::from_secs(6));
+                    kept = Some((cluster, bench));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn start(
+        &self,
+        binary: &Path,
+        dir: &Path,
+        shim: &Path,
+    ) -> anyhow::Result<(Cluster, Bench<'_>)> {
+        let history = Arc::new(History::create(dir)?);
+        let cluster = Cluster::preloading(binary, dir, SERVERS, false, Some(shim.into()))?;
         ensure!(cluster.expect_whole(&history, LIMIT), "the cluster did not start");
         let mut user = User::new(&cluster.client, history.clone(), Rng::new(), Arc::default());
         let small = (0..SMALL_TRACES).map(|at| (format!("small-{at}"), 512, 2 * STALLED_STEP));
@@ -122,24 +155,10 @@ impl Delays {
             user.send(&name, &spec.with_stall(7, STALLED_STEP, 300_000_000), true);
             cluster.client.wait_for_trace(&name, |_| {})?;
         }
-
         let urls = cluster.client.servers().to_vec();
-        let bench = Bench { options: self, urls, replies: Mutex::default() };
+        let bench = Bench { options: self, history, urls, replies: Mutex::default() };
         bench.run_twice(&cluster.client)?;
-        println!("The slowest of each in seconds, and in brackets without the fault.\n");
-        println!("| Fault | Hits | Large run | Small run | `why` |\n|---|---|---|---|---|");
-        for &fault in all_or(&self.faults) {
-            for &victim in all_or(&self.victims) {
-                ensure!(cluster.expect_whole(&history, LIMIT), "the cluster did not recover");
-                let calm = bench.round(&mut cluster, None)?;
-                let hit = bench.round(&mut cluster, Some((fault, victim)))?;
-                let cell = |at: usize| format!("{:.1} ({:.1})", hit.0[at], calm.0[at]);
-                println!("| {fault:?} | {victim:?} | {} |", [0, 1, 2].map(cell).join(" | "));
-                // What servers have learnt of this fault must not help with the next.
-                sleep(Duration::from_secs(6));
-            }
-        }
-        Ok(())
+        Ok((cluster, bench))
     }
 }
 
