@@ -5,16 +5,14 @@
 //! With two away nobody can tell, and both stay needed until one returns or an operator gives it up.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ripplecast_net::Lane;
+use ripplecast_schedule::Backoff;
 use ripplecast_store::{Health, Member, Standing, Store};
 use ripplecast_trace::ServerId;
 use tokio::time::sleep;
 
 use crate::{Catalogue, Command, Control};
-
-const MAX_BACKOFF: u32 = 8;
 
 impl Control {
     /// Keeps `store` told of the members, until this server stops.
@@ -53,24 +51,28 @@ impl Control {
     /// The leader counts until no server is needed or in doubt, so that the next loss is a first.
     async fn count_after_changes(self, store: Store) {
         self.ready().await;
-        let (mut settled, mut counted, mut backoff) = (0, 0, 1);
+        let (mut settled, mut counted, mut fruitless) = (0, 0, 0u32);
         loop {
             let pause_ms = 500 + 20 * self.catalogue().members.len() as u64;
-            sleep(Duration::from_millis(pause_ms) * backoff).await;
+            // The first count after a grace period may come before repair has had its turn.
+            let backoff = Backoff::from_millis(pause_ms, 8 * pause_ms);
+            sleep(backoff.after(fruitless.saturating_sub(1))).await;
             let catalogue = self.catalogue();
             let version = catalogue.members_version;
             let leads = self.leader().is_some_and(|(leader, _)| leader == self.id());
             if !leads || version == settled || !can_cover(&catalogue, &[]) {
-                backoff = 1;
+                fruitless = 0;
                 continue;
             }
             let health = self.count_copies(&store).await;
+            let (missing, in_doubt) = (health.under_replicated, health.in_doubt.len());
+            tracing::debug!(unix_ms = self.0.unix_ms(), missing, in_doubt, "counted the copies");
             if health.complete && health.in_doubt.is_empty() && catalogue.needed().next().is_none()
             {
                 settled = health.epoch;
             }
             let waits = catalogue.needed().any(|member| store.is_awaited(member.id));
-            backoff = if version != counted || waits { 1 } else { (2 * backoff).min(MAX_BACKOFF) };
+            fruitless = if version != counted || waits { 0 } else { fruitless + 1 };
             counted = version;
         }
     }

@@ -184,6 +184,20 @@ fn damaged_commands_are_refused_or_applied_without_a_panic() {
 }
 
 #[test]
+fn a_drain_that_would_leave_one_machine_is_refused() {
+    let mut catalogue = catalogue();
+    for id in [2, 3] {
+        let (address, machine) = (format!("address-{id}"), format!("machine-{id}"));
+        let profile = Profile { id: ServerId(id), address, machine, ..Profile::default() };
+        apply(&mut catalogue, Command::Join { profile, free_disk_bytes: 0 }).unwrap();
+    }
+    let drain = |id| Command::Drain { by: Caller::admin(), server: ServerId(id), draining: true };
+    apply(&mut catalogue, drain(1)).unwrap();
+    assert_eq!(apply(&mut catalogue, drain(2)).unwrap_err().kind, ErrorKind::Conflict);
+    assert_eq!(catalogue.workers().count(), 2);
+}
+
+#[test]
 fn a_folder_in_use_again_removes_only_a_server_that_is_down_and_covered() {
     let mut catalogue = catalogue();
     let profile = Profile { id: ServerId(2), address: "elsewhere".into(), ..Profile::default() };
