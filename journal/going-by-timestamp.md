@@ -31,6 +31,13 @@ machine with a load of 30 to 120, where 0.1.0 itself varied by a factor of two. 
   stores may write past a row's last post, which was harmless in the stored order and wrong here: the
   first version gave other digests. The scheduler now tells the kernel where the row's posts end.
 
+With a release build, the median of three ratios to 0.1.0, each pair run in turn under a load of about 60:
+
+| Time, as a share of 0.1.0's | `ocean` | `solver`, 8,192 ranks | `split`, 4,096 | Fresh wiring, 4,096 | FD4 |
+|---|---|---|---|---|---|
+| `ordered` | 0.22 | 0.44 | 0.91 | 0.41 | 1.4 |
+| Model costs | 0.60 | 0.91 | 0.46 | 0.92 | 1.9 |
+
 ## Not built
 
 - **Model costs by levels.** A NIC takes sends in recorded order, so a send can depend on one of a higher level,
@@ -38,6 +45,8 @@ machine with a load of 30 to 120, where 0.1.0 itself varied by a factor of two. 
 - **Any order within the safe horizon**, with no queue. With one partition that is `ahead` under another name.
 
 ## What is left
+
+Under `ordered`, FD4 spends over a third of its time in the scheduler, and a fifth running single lanes.
 
 Model costs still decode and price every event, replay the recording to order each NIC's sends, and write the
 times again. No one of those is over 7% on FD4, whose wiring never repeats, and together they are about half.

@@ -22,6 +22,8 @@ const TILE_RANK_EVENTS: u64 = 64;
 /// compared in more steps with as many others.
 const ENOUGH_STEPS: usize = 12;
 const SUSPECT_SHARDS: usize = 8;
+/// Fewer cells than these are not worth a thread.
+const THREAD_CELLS: usize = 1 << 15;
 const LEAST_ROLE_RANKS: usize = 2;
 /// A role has a bit for each kind of call, and above those its number of collectives.
 const CALL_BITS: u64 = 56;
@@ -137,13 +139,21 @@ fn call_bit(op: Op) -> u64 {
 /// A root or the end of a pipeline makes other calls than the rest, but does the same work as
 /// those whose calls are most like its own. So do ranks that only leave out or add some calls.
 fn merge_small_roles(cells: &mut [Cell]) {
+    let count = |cells: &[Cell]| {
+        let mut own = FxHashMap::<_, usize>::default();
+        for cell in cells.iter().filter(|cell| cell.role != OFF_CPU) {
+            *own.entry((cell.sample, cell.region, cell.role)).or_default() += 1;
+        }
+        own
+    };
+    let counts: Vec<_> = cells.par_chunks(THREAD_CELLS).map(count).collect();
     let mut sizes = BTreeMap::<_, BTreeMap<u64, usize>>::new();
-    for cell in cells.iter().filter(|cell| cell.role != OFF_CPU) {
-        *sizes.entry((cell.sample, cell.region)).or_default().entry(cell.role).or_default() += 1;
+    for ((sample, region, role), count) in counts.into_iter().flatten() {
+        *sizes.entry((sample, region)).or_default().entry(role).or_default() += count;
     }
-    for cell in cells {
-        let Some(roles) = sizes.get(&(cell.sample, cell.region)) else { continue };
-        let Some(&size) = roles.get(&cell.role) else { continue };
+    cells.par_iter_mut().with_min_len(THREAD_CELLS).for_each(|cell| {
+        let Some(roles) = sizes.get(&(cell.sample, cell.region)) else { return };
+        let Some(&size) = roles.get(&cell.role) else { return };
         let takes_in = |&(&role, &larger): &(&u64, &usize)| match size < LEAST_ROLE_RANKS {
             true => larger >= LEAST_ROLE_RANKS,
             false => {
@@ -156,7 +166,7 @@ fn merge_small_roles(cells: &mut [Cell]) {
             .min_by_key(|&(role, &size)| ((role ^ cell.role).count_ones(), Reverse(size)));
         cell.role =
             nearest.map_or(if size < LEAST_ROLE_RANKS { 0 } else { cell.role }, |own| *own.0);
-    }
+    });
 }
 
 /// As many steps as that many shards can be read in, spread so as to fall in with no period.

@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 use rayon::prelude::*;
 use ripplecast_tile::RegionId;
 use ripplecast_trace::RankId;
-use rustc_hash::FxHashMap;
 
 use crate::norm::{Norm, median};
 
@@ -81,9 +80,12 @@ pub(crate) struct SlowRank {
 /// total says, in whatever regions that lies.
 pub(super) fn compare(mut cells: Vec<Cell>, samples: usize, same_work: bool) -> Loads {
     cells.par_sort_unstable();
-    let mut loads = FxHashMap::<RankId, Vec<Load>>::default();
+    // By rank. One that has no cells has no loads.
+    let ranks = cells.iter().map(|cell| cell.rank.index() + 1).max().unwrap_or(0);
+    let mut loads = vec![Vec::<Load>::new(); ranks];
     for cell in &cells {
-        let own = loads.entry(cell.rank).or_insert_with(|| vec![Load::default(); samples]);
+        let own = &mut loads[cell.rank.index()];
+        own.resize(samples, Load::default());
         own[cell.sample].total_ns += cell.own_ns;
     }
     let key = |cell: &Cell| (cell.sample, cell.role, cell.region);
@@ -91,7 +93,7 @@ pub(super) fn compare(mut cells: Vec<Cell>, samples: usize, same_work: bool) -> 
         let pace_ns = match alike {
             [Cell { role: OFF_CPU, .. }, ..] => 0,
             [alone] => {
-                let own = &mut loads.get_mut(&alone.rank).expect("it has a total")[alone.sample];
+                let own = &mut loads[alone.rank.index()][alone.sample];
                 own.alone = own.alone.max((alone.own_ns, alone.region));
                 continue;
             }
@@ -99,11 +101,12 @@ pub(super) fn compare(mut cells: Vec<Cell>, samples: usize, same_work: bool) -> 
             [a, b] => a.pace_ns.min(b.pace_ns),
             _ => middle(alike.iter().map(|cell| cell.pace_ns)),
         };
-        let total_ns = median(alike.iter().map(|cell| loads[&cell.rank][cell.sample].total_ns));
+        let total_ns =
+            median(alike.iter().map(|cell| loads[cell.rank.index()][cell.sample].total_ns));
         for cell in alike {
             let peers_ns =
                 (cell.own_ns as f64 / cell.pace_ns.max(1) as f64 * pace_ns as f64) as i64;
-            let own = &mut loads.get_mut(&cell.rank).expect("it has a total")[cell.sample];
+            let own = &mut loads[cell.rank.index()][cell.sample];
             own.peers_ns += peers_ns;
             own.excess_ns += cell.own_ns - peers_ns;
             own.worst = own.worst.max((cell.own_ns - peers_ns, cell.region));
@@ -115,20 +118,20 @@ pub(super) fn compare(mut cells: Vec<Cell>, samples: usize, same_work: bool) -> 
     }
     // A rank whose work is like no other's is still slow if it has more than any others do.
     for sample in (0..samples).filter(|_| same_work) {
-        let others_ns = loads.values().map(|own| own[sample].main.1).max().unwrap_or(0);
-        for own in loads.values_mut().map(|own| &mut own[sample]) {
+        let others_ns =
+            loads.iter().filter_map(|own| Some(own.get(sample)?.main.1)).max().unwrap_or(0);
+        for own in loads.iter_mut().filter_map(|own| own.get_mut(sample)) {
             if own.total_ns > others_ns && others_ns > 0 && 2 * own.alone.0 > own.total_ns {
                 (own.peers_ns, own.excess_ns) = (others_ns, own.total_ns - others_ns);
                 (own.worst, own.main) = (own.alone, (0, others_ns));
             }
         }
     }
-    for own in loads.values_mut().flatten().filter(|_| same_work) {
+    for own in loads.iter_mut().flatten().filter(|_| same_work) {
         own.excess_ns = own.excess_ns.min(own.total_ns - own.main.1);
     }
-    let mut loads: Vec<_> = loads.into_iter().collect();
+    let mut loads: Vec<_> = (0..).map(RankId).zip(loads).collect();
     loads.retain(|(_, own)| own.iter().any(|load| load.peers_ns > 0));
-    loads.sort_unstable_by_key(|&(rank, _)| rank);
     loads
 }
 
