@@ -60,17 +60,16 @@ shards. At 128 ranks that was over half of the time.
 | `coupled`, the same | 89 to 93 | 113 to 119 | 99 to 103 | |
 | Share of the tiles' bytes that jitter on node 417 reads | 1.5% | 2.7% | 3.2% | |
 
-Shards stay at 128 ranks for now. Larger ones are clearly faster for dense runs, but one node's what-if
-then reads over 2% of the graph, and we have not measured their effect on questions, on the build's memory
-or on hundreds of servers. A tile that wakes is read whole, though it needs only its program and inputs,
-which are 40% of it. Storing the rest apart would allow 512.
+Larger shards are clearly faster for dense runs, but one node's what-if then read over 2% of the graph, since
+a tile that woke was read whole. It needs only its program and inputs, which are 36% of it. Those are now stored
+apart, and shards have 512 ranks.
 
 ## What is left
 
 For `ocean` with slower halos and 128 ranks a shard: the kernel 42%, the scheduler and its copying 17%,
 settling and preparing bundles 10%, allocation and moves 8%. Jitter adds about what it adds to the probe.
-Where wiring never repeats, decompressing and checking it is a third of the time. Not built: 32-bit times
-within a tile, slots that are reused, and a wiring format that needs no decoding.
+Where wiring never repeats, decompressing and checking it is a third of the time. [Narrow lanes](narrow-lanes.md)
+goes on from there.
 
 ## `ordered` and model costs became slower
 
