@@ -155,7 +155,7 @@ impl Tile {
 fn wiring_of(mut stored: &[u8]) -> Result<Wiring, TileError> {
     let (frame, plain_size) = frame(&mut stored)?;
     let plain = lz4_flex::block::decompress(frame, plain_size.min(MAX_PLAIN_BYTES));
-    Wiring::from_bytes(&plain.or(Err(UNREADABLE))?)
+    Wiring::from_bytes(&plain.or(Err(UNREADABLE))?.into())
 }
 
 pub(crate) fn compress(plain: &[u8], out: &mut Vec<u8>) {

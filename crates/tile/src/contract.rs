@@ -51,7 +51,7 @@ pub(crate) fn contract(
     let mut wiring = Wiring { instructions, ..tables(tile, tracks) };
     let (slot_of, edges, order) = number_slots(&mut wiring, tile, (tracks, schedule), &units);
     add_stages(&mut wiring, (&units, &edges.slots), schedule, &slot_of);
-    wiring.edge_stream = edges.to_stream(&wiring.instructions);
+    wiring.edge_stream = edges.to_stream(&wiring.instructions).into();
     (wiring, slot_of, order)
 }
 

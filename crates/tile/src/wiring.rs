@@ -40,7 +40,7 @@ pub struct Wiring {
     #[serde(skip)]
     pub sends: Vec<Prefix>,
     #[serde(skip)]
-    pub edge_stream: Vec<u8>,
+    pub edge_stream: Bytes,
     #[serde(skip)]
     pub(crate) edges: OnceLock<Option<Arc<Edges>>>,
     #[serde(skip)]
@@ -112,7 +112,7 @@ impl Wiring {
         bytes
     }
 
-    pub(crate) fn from_bytes(bytes: &[u8]) -> Result<Self, TileError> {
+    pub(crate) fn from_bytes(bytes: &Bytes) -> Result<Self, TileError> {
         let (tables, mut columns) = postcard::take_from_bytes::<Self>(bytes)
             .map_err(|_| TileError::Damaged("its tables do not parse"))?;
         let (instructions, inputs) = shapes::read(&tables, &mut columns)?;
@@ -139,7 +139,7 @@ impl Wiring {
             join_slot: from_deltas(next()?),
             outlet_slot: from_deltas(next()?),
             carry: from_deltas(next()?),
-            edge_stream: columns.to_vec(),
+            edge_stream: bytes.slice_ref(columns),
             ..tables
         };
         let is_whole = wiring.has_its_slots(inputs) && wiring.has_its_stages();

@@ -69,11 +69,11 @@ impl<const PART: bool> Execute<'_, PART> {
             (Tape::<PART>::new(program, cursor, until, lane), &*program.wiring);
         let mut overflow = None;
         if let Width::Narrow(memory) = memory {
-            let (kernel, rows) =
+            let (kernel, bundles) =
                 Kernel::new((wiring, rules, ledger, until), state, memory, &mut overflow);
             tape = V::apart(
                 #[inline(always)]
-                || kernel.rows::<V::Narrow, PART>(tape, rows, cursor),
+                || kernel.rows::<V::Narrow, PART>(tape, bundles, cursor),
             );
         }
         if overflow.is_some() {
@@ -81,14 +81,14 @@ impl<const PART: bool> Execute<'_, PART> {
         }
         if let Width::Wide(memory) = memory {
             let rest = overflow.take();
-            let (mut kernel, rows) =
+            let (mut kernel, bundles) =
                 Kernel::new((wiring, rules, ledger, until), state, memory, &mut overflow);
             if let Some(rest) = rest {
-                tape = kernel.resume::<R, PART>(tape, (rows.0, rows.1), &rest);
+                tape = kernel.resume::<R, PART>(tape, bundles, &rest);
             }
             tape = V::apart(
                 #[inline(always)]
-                || kernel.rows::<V, PART>(tape, rows, cursor),
+                || kernel.rows::<V, PART>(tape, bundles, cursor),
             );
         }
         tape.save(program, cursor, until);
@@ -120,6 +120,7 @@ struct Kernel<'a, W> {
     wiring: &'a Wiring,
     rules: &'a Rules,
     ledger: &'a mut Ledger,
+    detours: &'a mut [Detours<W>],
     slots: &'a mut Slots<W>,
     link_ns: &'a [W],
     by_kind: &'a mut ByKind<W>,
@@ -133,14 +134,11 @@ struct Kernel<'a, W> {
     until: u32,
 }
 
-type Rows<'a, W> = (&'a mut [Bundle<W>], &'a mut [Detours<W>]);
-
 /// Some lanes of the bundle at an index.
 struct Row<'a, W> {
     index: usize,
     mask: Mask,
     bundle: &'a mut Bundle<W>,
-    detours: &'a mut [Detours<W>],
 }
 
 impl<'a, W: Word> Kernel<'a, W> {
@@ -150,25 +148,15 @@ impl<'a, W: Word> Kernel<'a, W> {
         State { prices, accounts, ready_log, posts_end }: &'a mut State,
         Memory { bundles, detours, slots, link_ns, by_kind }: &'a mut Memory<W>,
         overflow: &'a mut Option<Overflow>,
-    ) -> (Self, Rows<'a, W>) {
+    ) -> (Self, &'a mut [Bundle<W>]) {
         let sources = if detours.is_empty() { 0 } else { rules.patterns.len() };
         let posts = *posts_end as usize;
         #[rustfmt::skip]
         let kernel = Self {
             wiring, rules, ledger, slots, link_ns, by_kind, prices, accounts, ready_log, overflow,
-            posts, sources, until,
+            detours, posts, sources, until,
         };
-        (kernel, (bundles, detours))
-    }
-
-    #[inline(always)]
-    fn row_at<'b>(
-        &self,
-        (bundles, detours): Rows<'b, W>,
-        (index, mask): (usize, Mask),
-    ) -> Row<'b, W> {
-        let detours = &mut detours[index * self.sources..][..self.sources];
-        Row { index, mask, bundle: &mut bundles[index], detours }
+        (kernel, bundles)
     }
 
     /// It stops early only at an overflow.
@@ -176,7 +164,7 @@ impl<'a, W: Word> Kernel<'a, W> {
     fn rows<'t, V: Vector<Word = W>, const PART: bool>(
         mut self,
         mut tape: Tape<'t, PART>,
-        (bundles, detours): Rows<'_, W>,
+        bundles: &mut [Bundle<W>],
         cursor: &mut Cursor,
     ) -> Tape<'t, PART> {
         // Rows mostly read what those of the stage before posted, and in the same order.
@@ -197,13 +185,14 @@ impl<'a, W: Word> Kernel<'a, W> {
             debug_assert!(code == Code::Row, "wiring is checked");
             if !PART {
                 prefetch(bundles, operand as usize + 2, Bundle::<W>::HOT_BYTES);
-                prefetch(detours, (operand as usize + 2) * self.sources, 128);
+                prefetch(self.detours, (operand as usize + 2) * self.sources, 128);
                 tape.prefetch(256, 128);
                 self.slots.prefetch(tape.post + 2 * ROW_SLOTS, ROW_SLOTS);
                 self.slots.prefetch(read, ROW_SLOTS);
                 read = (read + ROW_SLOTS).min(cursor.post);
             }
-            let mut row = self.row_at((bundles, detours), (operand as usize, mask));
+            let mut row =
+                Row { index: operand as usize, mask, bundle: &mut bundles[operand as usize] };
             let is_done;
             if !PART && mask.is_power_of_two() {
                 let (kernel, mut own) = (&mut self, tape);
@@ -226,11 +215,13 @@ impl<'a, W: Word> Kernel<'a, W> {
     fn resume<'t, V: Vector<Word = W>, const PART: bool>(
         &mut self,
         mut tape: Tape<'t, PART>,
-        rows: Rows<'_, W>,
-        &Overflow { row, work, work_ns, has_waited }: &Overflow,
+        bundles: &mut [Bundle<W>],
+        &Overflow { row: (index, mask), work, work_ns, has_waited }: &Overflow,
     ) -> Tape<'t, PART> {
-        let row = &mut self.row_at(rows, row);
-        row.detours.iter_mut().for_each(Detours::forget_places);
+        let row = &mut Row { index, mask, bundle: &mut bundles[index] };
+        self.detours[index * self.sources..][..self.sources]
+            .iter_mut()
+            .for_each(Detours::forget_places);
         self.interrupted(row, (work, has_waited), V::load(&work_ns.map(|ns| ns), work.mask));
         self.leg(&mut tape, row, V::load(&row.bundle.clock, row.mask));
         tape
@@ -295,11 +286,11 @@ impl<'a, W: Word> Kernel<'a, W> {
     fn quietly<V: Vector<Word = W>, const PART: bool, const SCALES: bool>(
         &mut self,
         outer: &mut Tape<'_, PART>,
-        Row { bundle, detours, mask, .. }: &mut Row<'_, W>,
+        Row { bundle, mask, .. }: &mut Row<'_, W>,
         mut clock: V,
     ) -> Option<(Instruction, V)> {
         let (mut tape, bundle, prices, mask) = (*outer, &mut **bundle, &*self.prices, *mask);
-        let (quiet_ns, computes) = (noise::quiet_ns::<V>(detours, mask), prices.computes);
+        let (quiet_ns, computes) = (V::load(&bundle.quiet_ns, mask), prices.computes);
         let Slots { times, origins, .. } = &mut *self.slots;
         let (times, origins) = (&mut times[..self.posts], &mut origins[..self.posts]);
         let hit = loop {
@@ -342,11 +333,12 @@ impl<'a, W: Word> Kernel<'a, W> {
     ) -> bool {
         let start = V::load(&row.bundle.clock, row.mask);
         let mut end = start + work_ns;
+        let detours = &mut self.detours[row.index * self.sources..][..self.sources];
         // Work of no length takes no time, but a wait cannot end inside a detour.
         let mut left = if has_waited { work.mask } else { V::splat(0).less(work_ns, work.mask) };
         while left != 0 {
             let (same, effect) = self.prices.effect::<V::Narrow, W>(row.bundle, work.operand, left);
-            let sources = (&self.rules.patterns[..], &mut *row.detours, self.slots.zero_ns);
+            let sources = (&self.rules.patterns[..], &mut *detours, self.slots.zero_ns);
             end = noise::finish(sources, effect.noise, [start, end], same);
             left &= !same;
         }
@@ -361,6 +353,7 @@ impl<'a, W: Word> Kernel<'a, W> {
             row.bundle.busy_ns.add(end - start, row.mask);
         }
         end.store_all(&mut row.bundle.clock, row.mask);
+        noise::quiet_ns::<V>(detours, row.mask).store_all(&mut row.bundle.quiet_ns, row.mask);
         true
     }
 

@@ -17,6 +17,8 @@ pub(super) struct Bundle<W> {
     /// A bit for each of `waits` that may not be zero.
     pub kinds: u8,
     pub clock: Lanes<W>,
+    /// Work that ends by then meets no detour, and fits the lanes.
+    pub quiet_ns: Lanes<W>,
     /// Each rank as an origin, with no region.
     pub origin: Lanes<W>,
     /// The number of the event that waited last, plus the `salt`.
@@ -81,10 +83,12 @@ impl Width {
             let Bundle { clock, origin, busy_ns, longest_ns, longest_origin, booked, .. } = own;
             let [clock, origin, busy_ns, longest_ns, longest_origin, booked] =
                 [clock, origin, busy_ns, longest_ns, longest_origin, booked].map(wide);
+            // Each rank's next piece of work finds it again.
+            let quiet_ns = Lanes::splat(i64::MIN);
             let waits = own.waits.each_ref().map(wide);
             #[rustfmt::skip]
             let own = Bundle {
-                in_span, kinds, clock, origin, event, busy_ns, longest_ns, longest_origin, waits,
+                in_span, kinds, clock, quiet_ns, origin, event, busy_ns, longest_ns, longest_origin, waits,
                 fraction, profile, phase, salt, node, booked,
             };
             own

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use ripplecast_tile::{Arrival, GraphPlan, RegionId, ShardId, WindowId};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::{Nanos, RankId, with_newer_instructions};
 use serde::{Deserialize, Serialize};
 
 use super::SimError;
@@ -41,6 +41,16 @@ impl ShardState {
 
     pub(crate) fn into_clocks(self) -> Vec<Nanos> {
         self.clocks
+    }
+
+    /// The earliest of its times, and the latest.
+    pub(super) fn bounds_ns(&self) -> (i64, i64) {
+        let widen = |(first, last): (i64, i64), time: Nanos| (first.min(time.0), last.max(time.0));
+        let carried = self.carried.iter().map(|own| own.time).fold((i64::MAX, i64::MIN), widen);
+        with_newer_instructions(
+            #[inline(always)]
+            || self.clocks.iter().copied().fold(carried, widen),
+        )
     }
 
     /// At the trace's start, or else just after a cut that was over at `time`.

@@ -18,7 +18,7 @@ use crate::Model;
 use crate::digest::salt;
 use crate::effects::HALF;
 use crate::model::Rules;
-use crate::noise::{Detours, Pattern};
+use crate::noise::{Detours, Pattern, quiet_ns};
 use crate::priced::Pricing;
 use crate::span::{EDGE_NS, FIRST_NS, LATEST_NS, WORK_NS};
 use crate::vector::{Lanes, Vector, Vectorised, unpack};
@@ -142,10 +142,7 @@ impl TileRun {
         let prices = Prices::new(setting, wiring, preamble.link_cost_ns, fractions.is_some())?;
         let dearest_ns =
             prices.link_ns.iter().fold(recorded_ns, |most, ns| most.max(ns.saturating_abs()));
-        let times = state.clocks.iter().copied().chain(state.carried.iter().map(|own| own.time));
-        let (first_ns, last_ns) = times.fold((i64::MAX, i64::MIN), |(first, last), time| {
-            (first.min(time.0), last.max(time.0))
-        });
+        let (first_ns, last_ns) = state.bounds_ns();
         let length_ns = (plan.windows[window.index()].end - plan.window_start(window)).0;
         let is_narrow = last_ns.saturating_sub(first_ns).max(length_ns) <= LATEST_NS - FIRST_NS
             && prices.most_ns(preamble.longest_ns) < WORK_NS
@@ -353,6 +350,10 @@ fn prepare<'t, V: Vector>(
                 detours.push(Detours::new(key, noisy));
             }
         }
+    }
+    let sources = detours.len() / bundles.len().max(1);
+    for (index, bundle) in bundles.iter_mut().enumerate() {
+        bundle.quiet_ns = quiet_ns::<V>(&detours[index * sources..][..sources], !0).lanes();
     }
     times
 }
