@@ -89,6 +89,7 @@ def main() -> None:
                 command = prepare_loggopsim(site, trace, folder, options.loggopsim.resolve())
             else:
                 command = prepare_simgrid(site, trace, folder, options.smpirun)
+        command = ["taskset", "--cpu-list", str(CORES[-1]), *command]
         seconds: dict[str, list[float]] = {who: [] for who in ["peer", *SCENARIOS]}
         with embedded(options.binary, home, CORES[-1]) as site:
             for _ in range(options.repeats):
@@ -106,7 +107,7 @@ def main() -> None:
     for who, times in seconds.items():
         middle = statistics.median(times)
         print(
-            f"{who}: {' '.join(f'{time:.2f}' for time in times)} CPU s, "
+            f"{who}: {' '.join(f'{time:.3f}' for time in times)} CPU s, "
             f"{events / middle / 1e6:.3f} M events/s, "
             f"{statistics.median(seconds['peer']) / middle:.1f} times the peer"
         )

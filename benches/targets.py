@@ -12,13 +12,24 @@ import random
 import shutil
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import CORES, Cluster, Timed, arguments, cluster_in, embedded, embedded_once, median
+from cluster import (
+    CORES,
+    Cluster,
+    Timed,
+    arguments,
+    cluster_in,
+    embedded,
+    embedded_once,
+    meanwhile,
+    median,
+)
 from measure import JITTER, STEP_EVENTS, Trace
 from questions import time_questions
 from shapes import table
@@ -49,6 +60,44 @@ class Row:
         return f"{self.name:<18}{figure(own)}{against} {self.unit} {self.note}".rstrip()
 
 
+@dataclass
+class Median(Timed):
+    """The middle one of several repeats."""
+
+    # The seconds of the fastest and the slowest.
+    scatter: str
+
+
+def middle_of(calls: list[Timed]) -> Median:
+    seconds = sorted(call.seconds for call in calls)
+    return Median(**vars(median(calls)), scatter=f"{seconds[0]:.3g}-{seconds[-1]:.3g}")
+
+
+def stored_bytes(home: str, pattern: str = "*") -> int:
+    total = 0
+    for path in Path(home).rglob(pattern):
+        with suppress(FileNotFoundError):
+            total += path.stat().st_blocks * 512
+    return total
+
+
+def make_watching_disk(site: Cluster, home: str, command: str) -> tuple[Timed, float, float]:
+    """Also gives the bytes an event of all but the trace's own data, afterwards and at the peak."""
+    totals = []
+
+    def look() -> None:
+        # A folder may go while it is listed.
+        with suppress(FileNotFoundError):
+            totals.append(stored_bytes(home))
+        time.sleep(0.05)
+
+    with meanwhile(look):
+        made = site.call(command)
+    derived, total = stored_bytes(home, "*.cache"), stored_bytes(home)
+    peak = max(*totals, total) - (total - derived)
+    return made, derived / made.reply["events"], peak / made.reply["events"]
+
+
 def check(holds: bool, failure: str) -> None:
     if not holds:
         raise SystemExit(failure)
@@ -71,7 +120,7 @@ class Targets:
 
     def _build(self, name: str, made: list[Timed]) -> None:
         cost = [it.server_cpu_seconds / it.reply["events"] * 1e9 for it in made]
-        self._add(name, cost, "ns/event")
+        self._add(name, cost, "ns/event", f"of {made[0].reply['events'] / 1e6:.4g} M")
 
     def _trace(self, pattern: str, share: float, stall: bool = False) -> Trace:
         steps = share * self.options.events / self.options.ranks / STEP_EVENTS[pattern]
@@ -98,13 +147,13 @@ class Targets:
             with self._servers(homes, CORES[-1]) as sites:
                 yield sites
 
-    def _alternate(self, sites: list[Cluster], call: Callable[[Cluster], Timed]) -> list[Timed]:
+    def _alternate(self, sites: list[Cluster], call: Callable[[Cluster], Timed]) -> list[Median]:
         rounds = [[call(site) for site in sites] for _ in range(self.options.repeats)]
         for own in zip(*rounds, strict=True):
             check(len({it.reply.get("digest") for it in own}) == 1, "repeats gave other digests")
-        return [median(list(own)) for own in zip(*rounds, strict=True)]
+        return [middle_of(list(own)) for own in zip(*rounds, strict=True)]
 
-    def _runs(self, sites: list[Cluster], scenario: str, how: str = "") -> list[Timed]:
+    def _runs(self, sites: list[Cluster], scenario: str, how: str = "") -> list[Median]:
         runs = self._alternate(sites, lambda site: site.call(f"run {scenario} {how} --fresh"))
         dense = sites[0].call(f"run {scenario} --partitions 2").reply
         check(dense["digest"] == runs[0].reply["digest"], f"{scenario}: digests differ")
@@ -116,7 +165,8 @@ class Targets:
     def _rate(self, sites: list[Cluster], name: str, scenario: str, how: str = "") -> Timed:
         runs = self._runs(sites, scenario, how)
         rate = runs[0].reply["events"] / runs[0].seconds / 1e6
-        self._add(name, [run.seconds for run in runs], note=f"{rate:.0f} M/s")
+        note = f"{rate:.0f} M/s; {' '.join(run.scatter for run in runs)}"
+        self._add(name, [run.seconds for run in runs], note=note)
         return runs[0]
 
     def _local(self, sites: list[Cluster], trace: Trace, dense: Timed) -> None:
@@ -183,16 +233,22 @@ class Targets:
                     self._add("wide wave", [own.seconds / dense.seconds], "dense runs")
 
     def imported(self) -> None:
-        """One core: a job with fresh wiring in every step, and the traces given with --trace."""
+        """One core: the traces given with --trace."""
+        for path in self.options.trace:
+            self._imported(path)
+
+    def irregular(self) -> None:
+        """One core: a job with fresh wiring in every step."""
         with self._folders() as (folder, *_):
-            irregular = table("irregular", 20, self.options.seed, Path(folder).parent)[0]
-            for path in irregular, *self.options.trace:
-                name = path.stem.split("-")[0][:10]
-                with self._one_core(f"import {path} --name t") as sites:
-                    self._build(f"{name} build", self.made)
-                    self._rate(sites, name, f"t {JITTER}")
-                    self._rate(sites, f"{name} ordered", f"t {JITTER}", "--protocol ordered")
-                    self._rate(sites, f"{name} model", f"t {JITTER} --costs model")
+            self._imported(table("irregular", 20, self.options.seed, Path(folder).parent)[0])
+
+    def _imported(self, path: Path) -> None:
+        name = path.stem.split("-")[0][:10]
+        with self._one_core(f"import {path} --name t") as sites:
+            self._build(f"{name} build", self.made)
+            self._rate(sites, name, f"t {JITTER}")
+            self._rate(sites, f"{name} ordered", f"t {JITTER}", "--protocol ordered")
+            self._rate(sites, f"{name} model", f"t {JITTER} --costs model")
 
     def protocols(self) -> None:
         """One core: going by timestamp."""
@@ -201,18 +257,25 @@ class Targets:
             self._rate(sites, "ordered", f"{trace.name} {JITTER}", "--protocol ordered")
             self._rate(sites, "model costs", f"{trace.name} {JITTER} --costs model")
 
+    def build(self) -> None:
+        """One core: a build, without the cost of sharing cores and caches among threads."""
+        command = self._trace("ocean", 0.2).command()
+        with self._folders() as homes, self._servers(homes, CORES[-1]) as sites:
+            self._build("one-core build", [site.call(command) for site in sites])
+
     def machine(self) -> None:
         """All cores: a build, a run, and independent one-core runs."""
         trace = self._trace("ocean", 1, stall=True)
         with self._folders() as homes:
             with self._servers(homes) as sites:
-                made = [site.call(trace.command()) for site in sites]
+                pairs = zip(sites, homes, strict=False)
+                watched = [make_watching_disk(*pair, trace.command()) for pair in pairs]
+                made, sizes, peaks = map(list, zip(*watched, strict=True))
                 events = made[0].reply["events"]
                 self._build("build", made)
                 self._add("build memory", [site.take_peak_mib() for site in sites], "MiB")
-                caches = [Path(home).rglob("*.cache") for home in homes]
-                sizes = [sum(file.stat().st_size for file in own) / events for own in caches]
                 self._add("derived data", sizes, "B/event")
+                self._add("at the peak", peaks, "B/event")
             with self._servers(homes) as sites:
                 whole = self._rate(sites, "all cores", f"{trace.name} {JITTER}")
                 self._add("run memory", [site.take_peak_mib() for site in sites], "MiB")
