@@ -13,9 +13,9 @@ const SAMPLED_RANKS: u32 = 128;
 const SAMPLED_EVENTS: u64 = 1 << 16;
 const FILTER_WORDS: usize = 1 << 13;
 
-/// A key's word of the filter, and its bit there.
+/// A key's word of the filter, and its two bits there.
 fn filter_bit(key: u64) -> (usize, u64) {
-    (key as usize / 64 % FILTER_WORDS, 1 << (key % 64))
+    (key as usize / 64 % FILTER_WORDS, 1 << (key % 64) | 1 << (key >> 58))
 }
 
 /// Which halves a survey notes for the fit.
@@ -26,7 +26,7 @@ pub(crate) enum Sampling {
     /// All that some calls close, on some of so many ranks.
     Calls { ranks: u32, below: u64 },
     /// Those with these keys, whose other sides are on the `sampled` ranks. They are on `ranks`. All
-    /// three are ascending. `filter` has a bit set for each key.
+    /// three are ascending. `filter` has bits set for each key.
     Partners { ranks: Vec<u32>, sampled: Vec<u32>, keys: Vec<u64>, filter: Vec<u64> },
 }
 
@@ -77,7 +77,7 @@ impl Sampling {
         let (Self::Partners { keys, filter, .. }, (word, bit)) = (self, filter_bit(key)) else {
             return false;
         };
-        filter[word] & bit != 0 && keys.binary_search(&key).is_ok()
+        filter[word] & bit == bit && keys.binary_search(&key).is_ok()
     }
 
     pub fn wants(&self, half: &Sample) -> bool {

@@ -170,6 +170,9 @@ impl<'a> Surveyor<'a> {
             let key = weight.channel.key(half.number);
             balance = balance.wrapping_add(weight.balance);
             if key <= weight.watched_below {
+                while self.ends.all.get(call + 16).is_some_and(|end| end[0] as usize <= index) {
+                    call += 16;
+                }
                 call +=
                     self.ends.all[call..].iter().take_while(|end| end[0] as usize <= index).count();
                 let closed = call.checked_sub(1).map_or(0, |before| self.ends.all[before][1]);

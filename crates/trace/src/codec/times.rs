@@ -117,8 +117,11 @@ pub fn read(
 #[inline(always)]
 fn read_codes(bytes: &[u8], shape: &[u32], codes: &[Code], values: &mut [Nanos]) -> Option<usize> {
     let (mut position, mut done) = (0, 0);
+    let short =
+        |&Code { least_ns, order }: &Code| (least_ns.wrapping_sub(1 << order), order.into());
+    let short: Vec<_> = codes.iter().map(short).collect();
     loop {
-        done += read_short_codes(bytes, &mut position, &shape[done..], codes, &mut values[done..]);
+        done += read_short_codes(bytes, &mut position, &shape[done..], &short, &mut values[done..]);
         let Some(value) = values.get_mut(done) else { return Some(position) };
         let Code { least_ns, order } = *codes.get(shape[done] as usize)?;
         let above_ns;
@@ -128,12 +131,13 @@ fn read_codes(bytes: &[u8], shape: &[u32], codes: &[Code], values: &mut [Nanos])
 }
 
 /// Reads as far as a code is too long for a word, or too near the end. Returns how many it read.
+/// Each of `codes` is what to add to a number, and the order.
 #[inline(always)]
 fn read_short_codes(
     bytes: &[u8],
     position: &mut usize,
     shape: &[u32],
-    codes: &[Code],
+    codes: &[(u64, u32)],
     values: &mut [Nanos],
 ) -> usize {
     let Some(first) = load(bytes, *position) else { return 0 };
@@ -143,21 +147,21 @@ fn read_short_codes(
         (first, WORD_BITS - *position as u32 % 8, *position / 8 + 7);
     let mut count = 0;
     for (value, &shape) in values.iter_mut().zip(shape) {
-        let (Some(code), Some(more)) = (codes.get(shape as usize), bytes.get(next..next + 8))
+        let (Some(&(bias_ns, order)), Some(more)) =
+            (codes.get(shape as usize), bytes.get(next..next + 8))
         else {
             break;
         };
         word |= u64::from_le_bytes(more.as_chunks().0[0]) << bits;
         (next, bits) = (next + (63 - bits as usize) / 8, bits | WORD_BITS);
         let zeros = word.trailing_zeros();
-        let low_bits = zeros + u32::from(code.order);
+        let low_bits = zeros + order;
         let length = zeros + 1 + low_bits;
         if length > WORD_BITS {
             break;
         }
         let highest = 1 << low_bits;
-        let above_ns = (word >> (zeros + 1) & (highest - 1) | highest) - (1 << code.order);
-        value.0 = (code.least_ns + above_ns) as i64;
+        value.0 = bias_ns.wrapping_add(word >> (zeros + 1) & (highest - 1) | highest) as i64;
         (word, bits, count) = (word >> length, bits - length, count + 1);
     }
     *position = 8 * next - bits as usize;
