@@ -1,6 +1,6 @@
 //! Matching in MPI's order, and traces that are refused or trimmed.
 
-use ripplecast_graph::build_in_memory;
+use ripplecast_graph::{MemoryGraph, build_in_memory};
 use ripplecast_tile::Tile;
 use ripplecast_trace::{
     ChunkSink, Collective, MemoryTrace, Op, Part, PartKind, RankId, TraceBuilder, TraceHeader,
@@ -122,6 +122,37 @@ fn a_far_wait_keeps_edges_only_for_messages_that_no_later_one_covers() {
         let (_, cost_ns) = wait.causes[links.len() - 2];
         assert!(post_ns > 1 << 40);
         assert_eq!(late[0].last().unwrap().end, post_ns + cost_ns + wait.residual);
+    }
+}
+
+/// With a tag for each message, none covers another, and every edge is kept.
+#[test]
+fn covered_sends_receives_and_null_requests_change_no_time() {
+    let graph = |tags: bool| {
+        let mut trace = TraceBuilder::new(2);
+        for turn in 0..5000 {
+            let (at, tag) = (1_000_000 * (turn as i64 + 1), if tags { turn as i32 } else { 0 });
+            let sender = trace.rank(0).bytes(1 << 20).tag(tag).compute_until(at);
+            sender.isend(1, 2 * turn, at + 100).isend(RankId::NONE.0, 2 * turn + 1, at + 200);
+            trace.rank(1).bytes(1 << 20).tag(tag).compute_until(at).irecv(0, turn, at + 100);
+        }
+        for (rank, requests) in [(0, 10_000), (1, 5000)] {
+            trace.rank(rank).wait(&Vec::from_iter(0..requests), 5_000_110_000);
+        }
+        build(&trace.finish(), Some(2000))
+    };
+    let [covered, whole] = [false, true].map(graph);
+    let bytes =
+        |graph: &MemoryGraph| graph.tiles.iter().flatten().map(|it| it.len()).sum::<usize>();
+    assert!(2 * bytes(&covered) < bytes(&whole));
+    for (late, event) in [(0, 0), (1, 20), (0, 9000), (1, 9000)] {
+        let change = |rank, own| if (rank, own) == (late, event) { DELAY } else { 0 };
+        let [ours, theirs] = [&covered, &whole].map(|graph| replay(graph, &change));
+        for (ours, theirs) in ours.iter().zip(&theirs) {
+            assert!(ours.iter().map(|it| it.end).eq(theirs.iter().map(|it| it.end)));
+            let [ours, theirs] = [ours, theirs].map(|all| all.last().unwrap());
+            assert!(ours.end > 5_000_000_000 + DELAY && ours.links.len() < theirs.links.len());
+        }
     }
 }
 
