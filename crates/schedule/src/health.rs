@@ -111,7 +111,8 @@ pub struct Health {
     failed: Expiring<ServerId>,
     overtaken: Expiring<ServerId>,
     pub(crate) slow_disks: Expiring<ServerId>,
-    slow_reads: u32,
+    /// How many in a row, and when the last one ended.
+    slow_reads: Option<(u32, Instant)>,
     /// Who reported, and about whom.
     pub(crate) bad_pairs: Expiring<(ServerId, ServerId)>,
     /// Reported, and not heard from since.
@@ -128,7 +129,7 @@ impl Health {
             failed: Expiring(BTreeMap::new()),
             overtaken: Expiring(BTreeMap::new()),
             slow_disks: Expiring(BTreeMap::new()),
-            slow_reads: 0,
+            slow_reads: None,
             bad_pairs: Expiring(BTreeMap::new()),
             unheard: Expiring(BTreeMap::new()),
             backups: Budget::new(BACKUP_BURST),
@@ -191,8 +192,13 @@ impl Health {
     /// This server has read from its own disk.
     pub fn handle_read(&mut self, now: Instant, took: Duration, bytes: u64) {
         let is_slow = took > SLOW_READ + Duration::from_nanos(bytes * SLOW_READ_NS_PER_BYTE);
-        self.slow_reads = if is_slow { self.slow_reads + 1 } else { 0 };
-        if self.slow_reads >= SLOW_READS {
+        self.slow_reads = match self.slow_reads {
+            _ if !is_slow => None,
+            // One pause of the server holds up all the reads that are under way.
+            Some((count, last)) if now < last + took => Some((count, last)),
+            earlier => Some((earlier.map_or(1, |(count, _)| count + 1), now)),
+        };
+        if self.slow_reads.is_some_and(|(count, _)| count >= SLOW_READS) {
             self.handle_slow_disk(now, self.own);
         }
     }
@@ -245,5 +251,47 @@ impl Health {
     pub fn is_impaired(&self, now: Instant) -> bool {
         let bad = self.pings.values().filter(|pings| pings.link() != Link::Good).count();
         self.has_slow_disk(now) || bad >= 2 && 2 * bad > self.pings.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: ServerId = ServerId(1);
+
+    #[test]
+    fn a_server_that_was_paused_blames_neither_its_peer_nor_its_disk() {
+        let (mut health, before) = (Health::new(ServerId(0)), Instant::now());
+        assert!(health.handle_wait(before, PEER));
+        assert_eq!(health.poll_ping(before, PEER), Ping::Send);
+        let pause = Duration::from_secs(5);
+        let mut now = before + pause;
+        health.poll_ping(now, PEER);
+        (0..8).for_each(|_| health.handle_read(now, pause, 0));
+        assert_eq!((health.link(now, PEER), health.has_slow_disk(now)), (Link::Good, false));
+
+        for _ in 0..12 {
+            now += PING_TICK;
+            health.poll_ping(now, PEER);
+            health.handle_read(now, PING_TICK, 0);
+        }
+        assert_eq!((health.link(now, PEER), health.has_slow_disk(now)), (Link::Silent, true));
+    }
+
+    #[test]
+    fn of_a_bad_pair_one_works_alone_and_whoever_is_in_two_is_left_out() {
+        let (mut health, now) = (Health::new(ServerId(0)), Instant::now());
+        let up = [0, 1, 2, 3, 4].map(ServerId);
+        health.handle_bad_pair(now, up[2], PEER);
+        assert_eq!(health.workers(now, &up).out, [PEER]);
+        health.handle_wait(now, PEER);
+        health.poll_ping(now, PEER);
+        health.handle_pong(now, PEER, true);
+        assert_eq!(health.workers(now, &up).alone, [PEER]);
+        health.handle_bad_pair(now, up[2], up[3]);
+        let workers = health.workers(now, &up);
+        assert_eq!((workers.out, workers.together.len()), (vec![up[2]], 4));
+        assert_eq!(health.workers(now + REPORT_LASTS, &up).together, up);
     }
 }
