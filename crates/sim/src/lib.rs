@@ -25,11 +25,11 @@ mod vector;
 pub use detail::{DETAIL_BYTES_PER_EVENT, ShardDetail, WindowDetail};
 pub use digest::Digest;
 pub use engine::{
-    Baseline, Checkpoint, Frame, Keeps, Output, Partition, Poll, Protocol, Read, Shift, SimError,
-    Task, Traffic, difference, partition, split_shards,
+    Baseline, Checkpoint, Frame, Keeps, Output, Partition, Poll, Protocol, RARITY, Read, Shift,
+    SimError, Task, Traffic, difference, partition, split_shards,
 };
 pub use local::{LocalRun, MemoryGraph, run_alone, run_task};
-pub use model::{MAX_VARIANTS, Model, RARITY};
+pub use model::{MAX_VARIANTS, Model};
 pub use outline::{LongestWait, Outline, PhaseOutline, Tally, Waits, WindowOutline};
 pub use priced::Priced;
 pub use replay::{Replayer, Source, Walk, Walked};

@@ -9,6 +9,7 @@ use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_tile::{Evidence, GraphPlan, Network, Parameter, Part, RegionId, ShardId, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
+use crate::RARITY;
 use crate::digest::{draw, mix};
 use crate::noise::{self, Pattern, Sharing};
 use crate::rerun::Probe;
@@ -19,9 +20,6 @@ use crate::vector::{InstructionSet, Lanes, Narrow, Single};
 
 /// The most variants that share one pass over the graph.
 pub const MAX_VARIANTS: usize = 8;
-/// Simulating only what differs pays while no more than one in this many tiles does.
-pub const RARITY: u32 = 6;
-const MAX_UNCUT_WINDOWS: u32 = 32;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Rule {
@@ -261,16 +259,9 @@ impl Model {
             && self.variants.iter().all(|variant| variant.network == self.plan.network)
     }
 
-    /// Whether a run as recorded is worth a baseline: its shards are many, and its cuts near enough
-    /// for a question to do without checkpoints.
+    /// Whether a run as recorded has shards enough to be worth a baseline.
     pub fn is_worth_a_baseline(&self) -> bool {
-        let ends = self.fresh_starts[1..].iter().copied().chain([self.plan.windows.len() as u32]);
         self.plan.shards.len() >= 2 * RARITY as usize
-            && self
-                .fresh_starts
-                .iter()
-                .zip(ends)
-                .all(|(start, end)| end - start <= MAX_UNCUT_WINDOWS)
     }
 
     /// Those that any rule of any variant selects.

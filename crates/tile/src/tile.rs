@@ -116,9 +116,15 @@ impl WaitKind {
         Self::Progress,
     ];
 
-    /// The kind of wait in the call that ends a window at a cut.
+    /// The kind of wait in a call that is a cut.
     pub fn at_cut(op: Op) -> Self {
         if let Op::Collective(kind) = op { Self::of_collective(kind) } else { Self::Collective }
+    }
+
+    /// Any blocking collective may be a cut in some layout, and a window that ends there shows only
+    /// its call. So the call decides, even where its edge is of another kind, as across two groups.
+    pub fn of_collective_edge(self, op: Op) -> Self {
+        if matches!(op, Op::Wait | Op::Test) { self } else { Self::at_cut(op) }
     }
 
     fn of_collective(kind: Collective) -> Self {
@@ -175,6 +181,13 @@ pub struct Arrival {
     /// in the window before.
     pub rank: RankId,
     pub region: RegionId,
+}
+
+impl Arrival {
+    #[must_use]
+    pub fn later(self, by: Nanos) -> Self {
+        Self { time: self.time + by, ..self }
+    }
 }
 
 impl Ord for Arrival {

@@ -69,7 +69,7 @@ impl Driver<'_> {
         let Shared { assignment, model, task, server, .. } = self.shared;
         let mut partition = match recorded {
             Some(recorded) => {
-                ripplecast_sim::difference(model, task.windows.clone(), recorded, RARITY)?
+                ripplecast_sim::difference(model, (task.windows.clone(), start), recorded, RARITY)?
             }
             None => ripplecast_sim::partition(model, task, self.index, start)?,
         };

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_tile::program::Cut;
-use ripplecast_tile::{Arrival, Decoder, ShardId, WindowId};
+use ripplecast_tile::{Arrival, Decoder, Part, ShardId, WindowId};
 use ripplecast_trace::Nanos;
 
 use super::accounts::{Booked, Ledger};
@@ -18,7 +18,7 @@ use super::baseline::Baseline;
 use super::levels::{Levels, Staged};
 use super::memory::Spares;
 use super::slots::Batch;
-use super::state::ShardState;
+use super::state::{STALE, ShardState, Wave};
 use super::tile_run::{Setting, TileRun};
 use super::timestamps::Timestamps;
 use super::{Checkpoint, Frame, Keeps, Output, Partition, Poll, SimError, Task, Traffic};
@@ -162,6 +162,8 @@ struct Stream {
     turn: Turn,
     end: u32,
     starts: Vec<Start>,
+    /// Instead of those, if it goes on from where a difference ended.
+    wave: Option<Wave>,
     open: Option<Box<dyn Scheduler>>,
 }
 
@@ -230,8 +232,12 @@ impl Dense {
         let segment = model.segment_of(window);
         self.unopened.start = segment.end.min(self.unopened.end);
         for variant in 0..model.variants() {
+            let wave = match from.filter(|_| segment.start != window.0) {
+                Some(Checkpoint::Waves(all)) => Some(all.get(variant).ok_or(STALE)?.clone()),
+                _ => None,
+            };
             let start = |shard| match from {
-                _ if segment.start == window.0 => Ok(Start(None)),
+                _ if segment.start == window.0 || wave.is_some() => Ok(Start(None)),
                 Some(from) => Ok(Start(Some(from.restore(
                     model.plan(),
                     (window, ShardId(shard)),
@@ -241,15 +247,20 @@ impl Dense {
             };
             let starts = shards.clone().map(start).collect::<Result<_, _>>()?;
             let turn = Turn { window, variant: variant as u32 };
-            self.streams.push(Stream { turn, end: self.unopened.start, starts, open: None });
+            self.streams.push(Stream { turn, end: self.unopened.start, starts, wave, open: None });
         }
         Ok(true)
     }
 
     fn open_window(&mut self, at: usize) -> Result<(), SimError> {
         let (stream, context) = (&mut self.streams[at], &mut self.context);
-        let (turn, starts) = (stream.turn, std::mem::take(&mut stream.starts));
+        let (turn, mut starts) = (stream.turn, std::mem::take(&mut stream.starts));
         let tiles = &self.tiles[&turn.window];
+        if let Some(wave) = stream.wave.take() {
+            for ((shard, tile), start) in context.shards.clone().zip(tiles).zip(&mut starts) {
+                start.0 = Some(wave.state(ShardId(shard), (&mut context.decoder, tile))?);
+            }
+        }
         let open = stream.open.insert(match context.task.goes_by_timestamp(&context.model) {
             true => Box::new(Timestamps::new(context, turn, tiles, starts)?),
             false => Box::new(Levels::new(turn, tiles, starts)),
@@ -360,7 +371,11 @@ impl Partition for Dense {
                     break;
                 } else if !self.tiles.contains_key(&window) {
                     let Context { model, task, .. } = &self.context;
-                    return Ok(Poll::Needs(task.reads(model, window, self.index)));
+                    let mut reads = task.reads(model, window, self.index);
+                    if self.streams[at].wave.is_some() {
+                        reads.iter_mut().for_each(|read| read.part = read.part.max(Part::Inputs));
+                    }
+                    return Ok(Poll::Needs(reads));
                 }
                 self.open_window(at)?;
                 worked = true;

@@ -6,7 +6,7 @@
 //!
 //! Safety: stages run in the order of their levels over all awake shards. So when one runs, every
 //! stage that could still change its inlets has run, and silence means "nothing differs up to here".
-//! Nothing is undone. If too many shards wake, it gives up with [`SimError::TooWide`].
+//! Nothing is undone. If it goes over its [`Budget`], it gives up with [`SimError::TooWide`].
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -14,21 +14,20 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ripplecast_tile::program::Cut;
-use ripplecast_tile::{Arrival, Decoder, GraphPlan, Inputs, Phase, Program, RegionId, ShardId};
+use ripplecast_tile::{Arrival, Decoder, GraphPlan, Phase, RegionId, ShardId};
 use ripplecast_tile::{Part, WaitKind, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
 use super::accounts::{Booked, Ledger};
+use super::awake::{Awake, Delivery, Stored, stages_of};
 use super::baseline::{Baseline, CutTops, Entries, Section};
+use super::budget::Budget;
 use super::dense::Turn;
-use super::levels::Staged;
 use super::memory::Spares;
-use super::slots::{InletSlots, STRAY};
-use super::state::{ShardState, after_cut};
-use super::tile_run::{Setting, TileRun};
-use super::{Checkpoint, Frame, Output, Partition, Poll, Read, SimError};
+use super::state::Wave;
+use super::tile_run::Setting;
+use super::{Checkpoint, Frame, Output, Partition, Poll, Read, SimError, Task};
 use crate::model::Rules;
 use crate::{Digest, LongestWait, Model, PhaseOutline, Tally, Totals};
 
@@ -42,124 +41,83 @@ pub struct Shift {
     pub by: Nanos,
 }
 
-/// One partition with every shard, for whole segments. `recorded` has the first tally and the
-/// baseline of the run as recorded. It gives up if over one in `rarity` of the tiles so far have woken.
+/// One partition with every shard. Within a segment it can `start` only where another ended.
+/// `recorded` has the first tally and the baseline of the run as recorded. It gives up if over one
+/// in `rarity` of the tiles wake, and sooner where no cut holds the wave back.
 pub fn difference(
     model: &Arc<Model>,
-    windows: Range<u32>,
+    (windows, start): (Range<u32>, Option<&Checkpoint>),
     recorded: (Tally, Baseline),
     rarity: u32,
 ) -> Result<Box<dyn Partition>, SimError> {
-    if !model.has_only_rules() || model.segment_of(WindowId(windows.start)).start != windows.start {
-        return Err(SimError::TooWide);
-    }
-    let plan = model.plan();
+    let (plan, window, variants) = (model.plan(), WindowId(windows.start), model.variants());
+    let waves = match start {
+        _ if !model.has_only_rules() => return Err(SimError::TooWide),
+        _ if model.segment_of(window).start == window.0 => vec![Wave::default(); variants],
+        Some(Checkpoint::Waves(waves)) if waves.len() == variants => waves.clone(),
+        _ => return Err(SimError::TooWide),
+    };
+    let events = windows.clone().map(|at| plan.windows[at as usize].events).sum();
     Ok(Box::new(Difference {
-        turn: Turn { window: WindowId(windows.start), variant: 0 },
-        windows,
-        waves: (0..model.variants()).map(|_| Wave::default()).collect(),
-        as_recorded: Rules::none(plan),
-        ledgers: [Ledger::new(plan), Ledger::new(plan)],
         model: model.clone(),
+        as_recorded: Rules::none(plan),
         recorded,
-        rarity: rarity.into(),
+        turn: Turn { window, variant: 0 },
+        end: WindowId(windows.end),
+        events,
+        sections: Arc::default(),
+        selected: Vec::new(),
         section: None,
         after: Nanos::ZERO,
+        waves,
+        tallies: vec![Tally::default(); variants],
         tiles: BTreeMap::new(),
         decoder: Decoder::default(),
         sleepers: BTreeMap::new(),
         awake: BTreeMap::new(),
+        resting: BTreeMap::new(),
         queue: BinaryHeap::new(),
+        ledgers: [Ledger::new(plan), Ledger::new(plan)],
         spares: Spares::default(),
         shifts: Vec::new(),
-        counts: [0; 2],
+        budget: Budget::new(rarity, events * variants as u64),
+        checkpoint: None,
     }))
 }
 
-/// A tile as the recording entered it, moved by `offset_ns`, with every inlet filled.
-pub(super) fn recorded_tile(
-    setting: Setting<'_>,
-    program: Program,
-    (inputs, offset_ns): (&Inputs, i64),
-    spares: &mut Spares,
-) -> Result<Staged, SimError> {
-    let state = recorded_state(&program, inputs, Nanos(offset_ns));
-    Ok(with_inlets(TileRun::new(setting, program, (state, spares))?, inputs, Nanos(offset_ns)))
-}
-
-fn moved(value: Arrival, offset: Nanos) -> Arrival {
-    Arrival { time: value.time + offset, ..value }
-}
-
-fn recorded_state(program: &Program, inputs: &Inputs, offset: Nanos) -> ShardState {
-    let carried = &inputs.slots[..program.wiring.carried as usize];
-    ShardState {
-        clocks: inputs.began.iter().map(|&time| time + offset).collect(),
-        carried: carried.iter().map(|&value| moved(value, offset)).collect(),
-        ..ShardState::default()
-    }
-}
-
-fn with_inlets(mut run: TileRun, inputs: &Inputs, offset: Nanos) -> Staged {
-    let wiring = &run.program.wiring;
-    for (slot, &value) in
-        (wiring.first_inlet_slot()..).zip(&inputs.slots[wiring.carried as usize..])
-    {
-        run.memory.set(slot, moved(value, offset));
-    }
-    Staged::new(run)
-}
-
-/// A shard that is awake in the present section.
-struct Awake {
-    /// It has run to the section's end.
-    recorded: Staged,
-    changed: Staged,
-    inlets: InletSlots,
-    cut: Option<Cut>,
-}
-
-impl Awake {
-    /// The level of the changed tile's next stage, unless that belongs to the cut.
-    fn level(&self) -> Option<u32> {
-        self.changed.level().filter(|&level| self.cut.is_none_or(|cut| level < cut.gather_level))
-    }
-}
-
-/// One variant's way through the windows.
-#[derive(Default)]
-struct Wave {
-    /// From the recorded clock to the segment's, for a shard that is asleep.
-    offset: Nanos,
-    /// The shards that ended the window before in another state than was recorded.
-    states: BTreeMap<ShardId, ShardState>,
-    tally: Tally,
-}
+type Woken = BTreeMap<ShardId, Box<Awake>>;
 
 struct Difference {
     model: Arc<Model>,
     as_recorded: Rules,
     recorded: (Tally, Baseline),
     turn: Turn,
-    windows: Range<u32>,
+    end: WindowId,
+    events: u64,
+    /// Those of the window, and the shards that the variant's rules select in it.
+    sections: Arc<[Section]>,
+    selected: Vec<ShardId>,
     /// The present section, once it has begun, and the recorded time of the cut before it.
     section: Option<usize>,
     after: Nanos,
+    /// By variant.
     waves: Vec<Wave>,
+    tallies: Vec<Tally>,
     /// Those of the window that have been read.
-    tiles: BTreeMap<ShardId, Arc<(Bytes, Program, Inputs)>>,
+    tiles: BTreeMap<ShardId, Stored>,
     decoder: Decoder,
     /// Shards to wake, with the values that have come for them.
-    sleepers: BTreeMap<ShardId, Vec<(ShardId, u32, Arrival)>>,
-    awake: BTreeMap<ShardId, Awake>,
+    sleepers: BTreeMap<ShardId, Vec<Delivery>>,
+    /// Those that have woken in this section, and those that did so only earlier in the turn.
+    awake: Woken,
+    resting: Woken,
     queue: BinaryHeap<Reverse<(u32, ShardId)>>,
     /// Of the awake tiles, as recorded and as changed.
     ledgers: [Ledger; 2],
     spares: Spares,
     shifts: Vec<Shift>,
-    /// Sections of single tiles: those that woke, and all.
-    counts: [u64; 2],
-    rarity: u64,
+    budget: Budget,
+    checkpoint: Option<(WindowId, Checkpoint)>,
 }
 
 impl Difference {
@@ -167,16 +125,14 @@ impl Difference {
         &mut self.waves[self.turn.variant as usize]
     }
 
-    fn sections(&self) -> Result<&[Section], SimError> {
-        self.recorded.1.windows.get(&self.turn.window).map(Vec::as_slice).ok_or(MISFIT)
-    }
-
     fn begin_turn(&mut self, model: &Model) -> Result<(), SimError> {
-        let (Turn { window, variant }, (recorded, _)) = (self.turn, &self.recorded);
-        let wave = &mut self.waves[variant as usize];
+        let (Turn { window, variant }, (recorded, baseline)) = (self.turn, &mut self.recorded);
+        let (plan, wave) = (model.plan(), &mut self.waves[variant as usize]);
         if model.segment_of(window).start == window.0 {
-            wave.offset = Nanos::ZERO - model.plan().window_start(window);
-            wave.states.clear();
+            *wave = Wave { offset: Nanos::ZERO - plan.window_start(window), ..Wave::default() };
+        }
+        if variant == 0 {
+            self.sections = baseline.windows.remove(&window).ok_or(MISFIT)?.into();
         }
         let waiting = |(&(_, phase), own): (&(WindowId, Phase), &PhaseOutline)| {
             let waits = if variant == 0 { own.waits } else { Default::default() };
@@ -184,91 +140,65 @@ impl Difference {
         };
         let phases = recorded.phases.range((window, Phase(0))..=(window, Phase(u32::MAX)));
         let digest = recorded.windows.get(&window).ok_or(MISFIT)?.digest;
-        wave.tally.add_part(window, digest, &Vec::from_iter(phases.map(waiting)));
+        let phases = Vec::from_iter(phases.map(waiting));
         self.sleepers.extend(wave.states.keys().map(|&shard| (shard, Vec::new())));
+        self.add(digest, &phases);
+        let rules = model.variants[variant as usize].rules.iter();
+        let rules = Vec::from_iter(rules.filter(|rule| rule.reaches(plan, window)));
+        let is_selected = |&shard: &ShardId| rules.iter().any(|it| it.selection.has_shard(shard));
+        self.selected = (0..plan.shards.len() as u32).map(ShardId).filter(is_selected).collect();
         self.begin_section(model, 0);
         Ok(())
     }
 
     fn begin_section(&mut self, model: &Model, section: usize) {
-        let (plan, rules) = (model.plan(), &model.variants[self.turn.variant as usize].rules);
+        let (plan, all) = (model.plan(), self.sections.len());
+        let window = &plan.windows[self.turn.window.index()];
         self.section = Some(section);
         // Nothing follows the cut that ends a window.
-        let is_last = self.sections().is_ok_and(|all| all.len() == section + 1);
-        if section > 0 && is_last && plan.windows[self.turn.window.index()].cut {
-            return;
+        let busy = all.saturating_sub(window.cut.into()).max(1);
+        if section < busy {
+            self.sleepers.extend(self.selected.iter().map(|&shard| (shard, Vec::new())));
+            let (events, has_cut) = (window.events / busy as u64, section + 1 < all || window.cut);
+            self.budget.begin_section(events.max(1), plan.shards.len(), has_cut);
         }
-        for rule in rules.iter().filter(|rule| rule.reaches(plan, self.turn.window)) {
-            let selected = (0..plan.shards.len() as u32)
-                .map(ShardId)
-                .filter(|&shard| rule.selection.has_shard(shard));
-            self.sleepers.extend(selected.map(|shard| (shard, Vec::new())));
-        }
-        self.counts[1] += plan.shards.len() as u64;
     }
 
     fn unread(&self) -> impl Iterator<Item = ShardId> {
         self.sleepers.keys().copied().filter(|shard| !self.tiles.contains_key(shard))
     }
 
+    /// Runs a shard's section as recorded, and lists its first stage as changed.
     fn wake(
         &mut self,
         model: &Model,
         section: usize,
-        shard: ShardId,
-    ) -> Result<Option<Awake>, SimError> {
-        let tile = self.tiles[&shard].clone();
-        let ((bytes, program, inputs), offset) = (&*tile, self.wave().offset);
-        let (stages, cuts) = (&program.wiring.stages, &program.wiring.cuts);
-        let before =
-            section.checked_sub(1).map(|before| cuts.get(before).ok_or(MISFIT)).transpose()?;
-        let first =
-            before.map_or(0, |cut| stages.partition_point(|stage| stage.level <= cut.wait_level));
-        if first == stages.len() {
-            return Ok(None);
-        }
-        let state = self
-            .wave()
-            .states
-            .remove(&shard)
-            .unwrap_or_else(|| recorded_state(program, inputs, offset));
-        let setting = self.turn.setting(model, shard);
-        let as_recorded = Setting { rules: &self.as_recorded, ..setting };
-        let mut recorded =
-            recorded_tile(as_recorded, program.clone(), (inputs, offset.0), &mut self.spares)?;
-        let decoder = &mut self.decoder;
-        let mut changed = with_inlets(
-            TileRun::decode(setting, (decoder, bytes), (state, &mut self.spares))?,
-            inputs,
-            offset,
-        );
-        if let Some(cut) = before {
-            for (tile, rules) in [(&mut recorded, as_recorded.rules), (&mut changed, setting.rules)]
-            {
-                begin_after(tile, rules, (first, cut), self.after + offset);
-            }
-        }
-        let cut = cuts.get(section).copied();
-        while recorded.level().is_some_and(|level| cut.is_none_or(|cut| level < cut.wait_level)) {
-            recorded.step(as_recorded, &mut self.ledgers[0]);
-        }
-        self.counts[0] += 1;
-        let inlets = InletSlots::new(&program.inlets, program.wiring.first_inlet_slot());
-        Ok(Some(Awake { recorded, changed, inlets, cut }))
-    }
-
-    fn deliver(
-        &mut self,
-        to: ShardId,
-        (from, place, value): (ShardId, u32, Arrival),
+        (shard, values): (ShardId, Vec<Delivery>),
     ) -> Result<(), SimError> {
-        match self.awake.get_mut(&to) {
-            None => self.sleepers.entry(to).or_default().push((from, place, value)),
-            Some(awake) => {
-                let slot = awake.inlets.find(from)?.1.nth(place as usize).ok_or(STRAY)?;
-                awake.changed.run.memory.set(slot, value);
-            }
+        let (stored, wave) = (&self.tiles[&shard], &mut self.waves[self.turn.variant as usize]);
+        if stored.program.wiring.cuts.len() + 1 != self.sections.len() {
+            return Err(MISFIT);
+        } else if stages_of(&stored.program, section).is_empty() {
+            return Ok(());
         }
+        let setting = self.turn.setting(model, shard);
+        let settings = [Setting { rules: &self.as_recorded, ..setting }, setting];
+        let mut own = match self.resting.remove(&shard) {
+            Some(own) => own,
+            None => {
+                let (state, tools) =
+                    (wave.states.remove(&shard), (&mut self.decoder, &mut self.spares));
+                Box::new(Awake::open(settings, (stored, wave.offset), state, tools)?)
+            }
+        };
+        own.enter(settings, (stored, wave.offset), (section, self.after))?;
+        let end = own.cut.map(|cut| cut.wait_level);
+        while own.recorded.level().is_some_and(|level| end.is_none_or(|end| level < end)) {
+            own.recorded.step(settings[0], &mut self.ledgers[0]);
+        }
+        values.into_iter().try_for_each(|value| own.receive(value))?;
+        self.queue.extend(own.level().map(|level| Reverse((level, shard))));
+        self.awake.insert(shard, own);
         Ok(())
     }
 
@@ -282,7 +212,13 @@ impl Difference {
             }
         }
         self.queue.extend(own.level().map(|level| Reverse((level, shard))));
-        differing.into_iter().try_for_each(|(to, value)| self.deliver(to, value))
+        for (to, value) in differing {
+            match self.awake.get_mut(&to) {
+                Some(own) => own.receive(value)?,
+                None => self.sleepers.entry(to).or_default().push(value),
+            }
+        }
+        Ok(())
     }
 
     /// Books what an awake shard has done more than was recorded, and gives what it has done.
@@ -302,13 +238,12 @@ impl Difference {
     }
 
     fn add(&mut self, digest: Digest, phases: &[(Phase, PhaseOutline)]) {
-        let window = self.turn.window;
-        self.wave().tally.add_part(window, digest, phases);
+        self.tallies[self.turn.variant as usize].add_part(self.turn.window, digest, phases);
     }
 
     fn end_section(&mut self, model: &Model, index: usize) -> Result<(), SimError> {
-        let (section, mut awake) =
-            (self.sections()?.get(index).ok_or(MISFIT)?.clone(), std::mem::take(&mut self.awake));
+        let (sections, mut awake) = (self.sections.clone(), std::mem::take(&mut self.awake));
+        let section = sections.get(index).ok_or(MISFIT)?;
         let mut changed = BTreeMap::<Phase, PhaseOutline>::new();
         for (&shard, own) in &mut awake {
             while own
@@ -353,7 +288,7 @@ impl Difference {
         &mut self,
         model: &Model,
         tops: &CutTops,
-        mut awake: BTreeMap<ShardId, Awake>,
+        mut awake: Woken,
     ) -> Result<(), SimError> {
         let (offset, window) = (self.wave().offset, self.turn.window);
         let (&[(phase, region, kind)], is_awake) =
@@ -361,7 +296,7 @@ impl Difference {
         else {
             return Err(SimError::TooWide);
         };
-        let entries = |(&shard, own): (&ShardId, &Awake)| {
+        let entries = |(&shard, own): (&ShardId, &Box<Awake>)| {
             let cut = own.cut.filter(|cut| own.changed.level() == Some(cut.wait_level));
             Ok(Entries::of(self.turn.setting(model, shard), &own.changed, cut.ok_or(MISFIT)?))
         };
@@ -371,7 +306,7 @@ impl Difference {
         let first = tops
             .first
             .greatest((&is_awake, first), |Reverse((time, rank))| Reverse((time + offset, rank)))?;
-        let last = tops.last.greatest((&is_awake, last), |last| moved(last, offset))?;
+        let last = tops.last.greatest((&is_awake, last), |last| last.later(offset))?;
         let was_last = tops.last.greatest((&|_| false, None), |last| last)?;
         let (Some(Reverse(first)), Some(last), Some(was_last)) = (first, last, was_last) else {
             return Err(MISFIT);
@@ -419,49 +354,50 @@ impl Difference {
             }
         }
         self.add(digest, &[(phase, outline)]);
-        let runs = awake.into_values().flat_map(|own| [own.recorded.run, own.changed.run]);
-        runs.for_each(|run| self.spares.keep(run.memory));
+        self.resting.extend(awake);
+        self.budget.pass_cut();
         (self.after, self.wave().offset) = (was_last.time, offset + by);
         Ok(())
     }
 
-    fn end_turn(&mut self, model: &Model, awake: BTreeMap<ShardId, Awake>) -> Result<(), SimError> {
-        for (shard, Awake { mut recorded, mut changed, .. }) in awake {
-            changed.run.check_end(&changed.cursor)?;
+    fn end_turn(&mut self, model: &Model, awake: Woken) -> Result<(), SimError> {
+        for (shard, mut own) in awake {
+            own.changed.run.check_end(&own.changed.cursor)?;
             let setting = self.turn.setting(model, shard);
-            let (was, is) = (recorded.run.end(setting), changed.run.end(setting));
+            let (was, is) = (own.recorded.run.end(setting), own.changed.run.end(setting));
             if (&was.clocks, &was.fractions, &was.carried)
                 != (&is.clocks, &is.fractions, &is.carried)
             {
                 self.wave().states.insert(shard, is);
             }
+            own.close(&mut self.spares);
         }
+        std::mem::take(&mut self.resting).into_values().for_each(|own| own.close(&mut self.spares));
         self.section = None;
         self.turn.variant = (self.turn.variant + 1) % self.waves.len() as u32;
         if self.turn.variant == 0 {
             self.turn.window.0 += 1;
             self.tiles.clear();
+            let next = self.turn.window;
+            if self.goes_on() && Task::is_checkpoint(model, next) {
+                self.checkpoint = Some((next, Checkpoint::Waves(self.waves[..1].to_vec())));
+            }
         }
         Ok(())
     }
-}
 
-/// Puts a tile at its first stage after a cut that was over at `time`.
-fn begin_after(tile: &mut Staged, rules: &Rules, (stage, cut): (usize, &Cut), time: Nanos) {
-    while tile.stage < stage {
-        tile.pass().for_each(|send| _ = tile.send(send));
+    /// Whether the segment of the window that it has just finished has more.
+    fn goes_on(&self) -> bool {
+        let next = self.turn.window.0;
+        next > 0 && self.model.segment_of(WindowId(next - 1)).end != next
     }
-    let until = tile.wiring().stages[stage - 1].instructions;
-    tile.run.skip(rules, &mut tile.cursor, until, true);
-    tile.run.memory.set(cut.last, after_cut(time));
-    tile.run.restart_at(cut.last);
 }
 
 impl Partition for Difference {
     fn handle_tiles(&mut self, tiles: Vec<Bytes>) -> Result<(), SimError> {
         for (shard, bytes) in Vec::from_iter(self.unread()).into_iter().zip(tiles) {
             let (program, inputs) = self.decoder.inputs(shard, &bytes)?;
-            self.tiles.insert(shard, Arc::new((bytes, program, inputs)));
+            self.tiles.insert(shard, Stored { bytes, program, inputs });
         }
         Ok(())
     }
@@ -472,7 +408,7 @@ impl Partition for Difference {
 
     fn advance(&mut self) -> Result<Poll, SimError> {
         let (model, window) = (self.model.clone(), self.turn.window);
-        if window.0 == self.windows.end {
+        if window == self.end {
             return Ok(Poll::Done);
         } else if self.section.is_none() {
             self.begin_turn(&model)?;
@@ -483,16 +419,14 @@ impl Partition for Difference {
                 shards: shard.0..shard.0 + 1,
                 part: model.part(window, shard).max(Part::Inputs),
             };
-            if (self.counts[0] + self.sleepers.len() as u64) * self.rarity > self.counts[1] {
+            if !self.budget.allows(self.sleepers.len()) {
                 return Err(SimError::TooWide);
             } else if self.unread().next().is_some() {
                 return Ok(Poll::Needs(self.unread().map(read).collect()));
             }
-            for (shard, values) in std::mem::take(&mut self.sleepers) {
-                let Some(awake) = self.wake(&model, section, shard)? else { continue };
-                self.queue.extend(awake.level().map(|level| Reverse((level, shard))));
-                self.awake.insert(shard, awake);
-                values.into_iter().try_for_each(|value| self.deliver(shard, value))?;
+            self.budget.wake(self.sleepers.len());
+            for sleeper in std::mem::take(&mut self.sleepers) {
+                self.wake(&model, section, sleeper)?;
             }
             match self.queue.pop() {
                 Some(Reverse((_, shard))) => self.run_stage(&model, shard)?,
@@ -507,21 +441,18 @@ impl Partition for Difference {
     }
 
     fn poll_checkpoint(&mut self) -> Option<(WindowId, Checkpoint)> {
-        None
+        self.checkpoint.take()
     }
 
     fn finish(self: Box<Self>) -> Output {
-        let events: u64 =
-            self.windows.clone().map(|at| self.model.plan().windows[at as usize].events).sum();
-        let [woken, all] = self.counts.map(u128::from);
-        let spared_events = (u128::from(events) * (all - woken) / all.max(1)) as u64;
+        let end = self.goes_on().then_some(Checkpoint::Waves(self.waves));
         let [was, is] = self.ledgers.map(Ledger::into_totals);
-        let tallies = self.waves.into_iter().map(|wave| wave.tally).collect();
         Output {
-            tallies,
+            tallies: self.tallies,
+            end,
             totals: Totals::sum([is, was.negated()]),
             shifts: self.shifts,
-            spared_events,
+            spared_events: self.budget.spared(self.events),
             ..Output::default()
         }
     }

@@ -6,7 +6,9 @@
 //! only the tiles that a change reaches, and takes the rest from the `baseline`.
 
 mod accounts;
+mod awake;
 mod baseline;
+mod budget;
 mod causes;
 mod dense;
 mod difference;
@@ -28,6 +30,7 @@ use ripplecast_tile::{Part, ShardId, TileError, WindowId};
 use serde::{Deserialize, Serialize};
 
 pub use baseline::Baseline;
+pub use budget::RARITY;
 pub use difference::{Shift, difference};
 use slots::Batch;
 pub use state::{Checkpoint, ShardState};

@@ -4,12 +4,15 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_tile::{Arrival, GraphPlan, RegionId, ShardId, WindowId};
+use bytes::Bytes;
+use ripplecast_tile::{Arrival, Decoder, GraphPlan, Inputs, Program, RegionId, ShardId, WindowId};
 use ripplecast_trace::{Nanos, RankId, with_newer_instructions};
 use serde::{Deserialize, Serialize};
 
 use super::SimError;
 use crate::noise::Detours;
+
+pub(super) const STALE: SimError = SimError::Inconsistent("a checkpoint does not fit the graph");
 
 /// A node, and from when to when its NIC is booked.
 pub(super) type Calendar = (u32, Vec<[i64; 2]>);
@@ -53,6 +56,16 @@ impl ShardState {
         )
     }
 
+    /// As the recording entered a tile, moved by `offset`.
+    pub(super) fn recorded(program: &Program, inputs: &Inputs, offset: Nanos) -> Self {
+        let carried = &inputs.slots[..program.wiring.carried as usize];
+        Self {
+            clocks: inputs.began.iter().map(|&time| time + offset).collect(),
+            carried: carried.iter().map(|value| value.later(offset)).collect(),
+            ..Self::default()
+        }
+    }
+
     /// At the trace's start, or else just after a cut that was over at `time`.
     pub(super) fn fresh(plan: &GraphPlan, shard: ShardId, window: WindowId, time: Nanos) -> Self {
         let ranks = &plan.shards[shard.index()].ranks;
@@ -69,6 +82,29 @@ pub(super) fn after_cut(time: Nanos) -> Arrival {
     Arrival { time, rank: RankId::NONE, region: RegionId(0) }
 }
 
+/// How one variant differs from the recording between two windows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Wave {
+    /// From the recorded clock to the segment's, for all shards but those in `states`.
+    pub(super) offset: Nanos,
+    pub(super) states: BTreeMap<ShardId, ShardState>,
+}
+
+impl Wave {
+    /// A shard's state, given the tile that it enters, as far as its inputs.
+    pub(super) fn state(
+        &self,
+        shard: ShardId,
+        (decoder, tile): (&mut Decoder, &Bytes),
+    ) -> Result<ShardState, SimError> {
+        if let Some(state) = self.states.get(&shard) {
+            return Ok(state.clone());
+        }
+        let (program, inputs) = decoder.inputs(shard, tile)?;
+        Ok(ShardState::recorded(&program, &inputs, self.offset))
+    }
+}
+
 /// The state at the start of a window, on its segment's clock.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Checkpoint {
@@ -76,6 +112,8 @@ pub enum Checkpoint {
     AfterCut(Vec<Nanos>),
     /// For some shards, their state in each variant.
     Shards(BTreeMap<ShardId, Vec<ShardState>>),
+    /// For each variant. The rest is in the window's tiles.
+    Waves(Vec<Wave>),
 }
 
 impl Checkpoint {
@@ -87,9 +125,12 @@ impl Checkpoint {
 
     /// About what it takes in memory.
     pub fn bytes(&self) -> usize {
-        let Self::Shards(shards) = self else { return 0 };
         let bytes = |own: &ShardState| 8 * size_of_val(&*own.clocks) + size_of_val(&*own.carried);
-        shards.values().flatten().map(bytes).sum()
+        match self {
+            Self::AfterCut(_) => 0,
+            Self::Shards(shards) => shards.values().flatten().map(bytes).sum(),
+            Self::Waves(waves) => waves.iter().flat_map(|own| own.states.values()).map(bytes).sum(),
+        }
     }
 
     pub fn is_whole(&self, plan: &GraphPlan) -> bool {
@@ -107,7 +148,8 @@ impl Checkpoint {
                 times.get(variant).map(|&time| ShardState::fresh(plan, shard, window, time))
             }
             Self::Shards(shards) => shards.get(&shard).and_then(|all| all.get(variant)).cloned(),
+            Self::Waves(_) => None,
         };
-        state.ok_or(SimError::Inconsistent("a checkpoint does not fit the graph"))
+        state.ok_or(STALE)
     }
 }

@@ -5,11 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use ripplecast_sim::{
-    Checkpoint, Keeps, MAX_VARIANTS, MemoryGraph, Model, Output, Read, Shift, SimError, Source,
-    Task, Totals, difference, run_alone, run_task,
+    Checkpoint, Keeps, MAX_VARIANTS, MemoryGraph, Model, Output, RARITY, Read, Shift, SimError,
+    Source, Task, Totals, difference, run_alone, run_task,
 };
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::WindowId;
+use ripplecast_trace::{ChunkSink, Collective, Event, MemoryTrace, Nanos, Op, Part, PartKind};
+use ripplecast_trace::{RankId, RankWriter, RegionKey, Step, TraceHeader};
 
 use crate::engine::{random_program, seeds};
 use crate::support::{laid_out, scenario, tiles};
@@ -35,16 +37,25 @@ fn dense(graph: &MemoryGraph, flags: &str, keeps: Keeps) -> (Arc<Model>, Output)
     (model, output)
 }
 
-/// How many tiles it read, unless it gave up.
+/// How many tiles it read, unless it gave up. It goes in two tasks, and a dense one that begins
+/// where the first ended must agree with the second.
 fn compare(graph: &MemoryGraph, recorded: &Output, flags: &str, rarity: u32) -> Option<usize> {
     let (model, expected) = dense(graph, flags, Keeps::Summaries);
-    let (windows, source) =
-        (0..graph.plan.windows.len() as u32, Counted(graph, AtomicUsize::new(0)));
-    let base = (recorded.tallies[0].clone(), recorded.baseline.clone());
-    let output = match run_alone(difference(&model, windows, base, rarity).unwrap(), &source) {
-        Err(SimError::TooWide) => return None,
-        output => output.expect(flags),
+    let (end, source) = (graph.plan.windows.len() as u32, Counted(graph, AtomicUsize::new(0)));
+    let follow = |windows, start| {
+        let base = (recorded.tallies[0].clone(), recorded.baseline.clone());
+        match run_alone(difference(&model, (windows, start), base, rarity).unwrap(), &source) {
+            Err(SimError::TooWide) => None,
+            output => Some(output.expect(flags)),
+        }
     };
+    let middle = end / 2;
+    let first = follow(0..middle, None)?;
+    let second = follow(middle..end, first.end.as_ref())?;
+    let task = Task::new(&model, middle..end, 2);
+    let (rest, _) = run_task(&model, task, first.end.as_ref(), graph).unwrap();
+    assert_eq!(second.tallies, rest.tallies, "{flags}");
+    let output = Output::merge(vec![first, second]);
     assert_eq!(output.tallies, expected.tallies, "{flags}");
     let parts =
         [recorded.totals.clone(), output.totals, Shift::totals(&output.shifts, &graph.plan)];
@@ -98,6 +109,52 @@ fn random_programs_come_out_alike() {
         compared > CHANGES.len() * count as usize / 2,
         "only {compared} were followed to the end"
     );
+}
+
+/// The sum is found at the same level as the barrier, and is waited for after it.
+#[test]
+fn a_collective_that_is_open_across_a_barrier_comes_out_alike() {
+    let trace = MemoryTrace::default();
+    trace.begin(&TraceHeader { ranks: 4, ..TraceHeader::default() }).unwrap();
+    let [sum, barrier] = [Collective::Allreduce, Collective::Barrier];
+    let begin = Part { request: Some(1), bytes: 8, ..Part::new(PartKind::Collective(sum)) };
+    for rank in 0..4u32 {
+        let mut writer = RankWriter::new(RankId(rank), &rank.to_string());
+        for step in 0..3u32 {
+            let events = [
+                (Op::Compute, None, 0, 100 + rank),
+                (Op::Icollective(sum), Some(begin), 100 + rank, 105),
+                (Op::Compute, None, 105, 200),
+                (Op::Collective(barrier), Some(Part::new(PartKind::Collective(barrier))), 200, 202),
+                (Op::Wait, Some(Part::complete(1)), 202, 203),
+                (Op::Compute, None, 203, 300),
+            ];
+            for (op, part, start, end) in events {
+                let [start, end] = [start, end].map(|us| Nanos(1000 * i64::from(300 * step + us)));
+                let (region, step, parts) = (RegionKey::NONE, Step(step), part.as_slice());
+                writer.push(Event { op, region, parts, step, start, end }, &trace).unwrap();
+            }
+        }
+        writer.finish(&trace).unwrap();
+    }
+    for graph in [laid_out(&trace, None, 1), laid_out(&trace, None, 2)] {
+        let (_, recorded) = dense(&graph, "", Keeps::Baseline);
+        for flags in ["--slow-comm rank=1,by=100000%", "--slow-compute rank=3,by=50%"] {
+            let flags = format!("{flags} --slow-compute rank=0..3,by=-99%");
+            assert!(compare(&graph, &recorded, &flags, 0).is_some(), "{flags}");
+        }
+    }
+}
+
+#[test]
+fn a_change_that_dies_out_is_followed_without_cuts() {
+    let graph = laid_out(&Spec::new(Pattern::Split, 256, 1, 1).in_memory(), Some(4_000), 1);
+    assert!(graph.plan.windows.len() > 32 && graph.plan.windows.iter().all(|own| !own.cut));
+    let (_, recorded) = dense(&graph, "", Keeps::Baseline);
+    let flags = "--shorten rank=70,event=4,by=1us";
+    let read = compare(&graph, &recorded, flags, RARITY).unwrap();
+    assert!(read * 20 < graph.plan.windows.len() * graph.plan.shards.len(), "{read}");
+    assert_eq!(compare(&graph, &recorded, "--slow-compute rank=7,by=400%", RARITY), None);
 }
 
 #[test]

@@ -11,8 +11,7 @@ use rustc_hash::FxHashMap;
 use super::tile::Tracked;
 use crate::engine::SimError;
 use crate::engine::accounts::Ledger;
-use crate::engine::difference::recorded_tile;
-use crate::engine::memory::Spares;
+use crate::engine::awake::recorded_tile;
 use crate::engine::state::{Calendar, ShardState};
 use crate::engine::tile_run::{Events, Setting};
 use crate::model::Rules;
@@ -129,8 +128,7 @@ impl Nics {
             return Ok(());
         }
         let setting = Setting { rules: &Rules::none(plan), counts_waiting: false, ..setting };
-        let (mut recorded, mut stages) =
-            (recorded_tile(setting, program, (&inputs, 0), &mut Spares::default())?, Vec::new());
+        let (mut recorded, mut stages) = (recorded_tile(setting, program, &inputs)?, Vec::new());
         while let Some(level) = recorded.level() {
             recorded.step(setting, ledger);
             stages.push((recorded.cursor.post, level));
