@@ -116,15 +116,10 @@ impl WaitKind {
         Self::Progress,
     ];
 
-    /// The kind of wait in a call that is a cut.
+    /// The kind of wait in a blocking collective. A window that ends at a cut shows only its call, so
+    /// the call decides everywhere, even if its edge is of another kind, as across two groups.
     pub fn at_cut(op: Op) -> Self {
         if let Op::Collective(kind) = op { Self::of_collective(kind) } else { Self::Collective }
-    }
-
-    /// Any blocking collective may be a cut in some layout, and a window that ends there shows only
-    /// its call. So the call decides, even where its edge is of another kind, as across two groups.
-    pub fn of_collective_edge(self, op: Op) -> Self {
-        if matches!(op, Op::Wait | Op::Test) { self } else { Self::at_cut(op) }
     }
 
     fn of_collective(kind: Collective) -> Self {

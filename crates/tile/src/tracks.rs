@@ -3,8 +3,10 @@
 //! A program holds the same values in the order of its rows. [`each_lane`] goes from one order to
 //! the other, and is the only thing that does.
 
+use ripplecast_trace::Op;
+
 use crate::program::{Class, Code, Instruction, LANES, lanes_of};
-use crate::{Action, Link, Tile, WaitKind, WorkKind};
+use crate::{Action, Link, LinkKind, Tile, WaitKind, WorkKind};
 
 /// Flags of an entry: which of its two lengths are in a piece of work, and which begin one.
 pub(crate) const HAS_GAP: u8 = 1;
@@ -57,6 +59,7 @@ struct Brief {
     posts: bool,
     resumes: bool,
     at_cut: WaitKind,
+    completes_requests: bool,
 }
 
 /// By [`Code`]: the values of all tracks' items, track after track. Cuts share those of waits.
@@ -94,7 +97,9 @@ impl Tracks {
         let mut all = Self::default();
         let brief = |(action, [gap_class, class]): (&Action, [u32; 2])| {
             let &Action { edges, events, posts, resumes, op, .. } = action;
-            Brief { gap_class, class, edges, events, posts, resumes, at_cut: WaitKind::at_cut(op) }
+            let (at_cut, completes_requests) =
+                (WaitKind::at_cut(op), matches!(op, Op::Wait | Op::Test));
+            Brief { gap_class, class, edges, events, posts, resumes, at_cut, completes_requests }
         };
         let briefs: Vec<_> =
             tile.actions.iter().zip(all.classify(&tile.actions)).map(brief).collect();
@@ -173,7 +178,15 @@ impl Tracks {
                         if action.edges > 0 {
                             begin(&mut items, Item::new(Code::Wait, action.class), action.edges);
                             for &link in &tile.edge_link[edge..][..action.edges as usize] {
-                                items.push(edges[link as usize]);
+                                let is_blocking = !action.completes_requests
+                                    && matches!(
+                                        tile.links[link as usize].kind,
+                                        LinkKind::Collective(_)
+                                    );
+                                items.push(match is_blocking {
+                                    true => Item::of_kind(Code::Edge, action.at_cut, 1),
+                                    false => edges[link as usize],
+                                });
                             }
                             (piece, edge) = (NO_PIECE, edge + action.edges as usize);
                         }
