@@ -327,9 +327,12 @@ impl<'a> Window<'a> {
             return;
         }
         let levels: Vec<_> = meetings.iter().map(|&(level, _)| level).collect();
+        let root =
+            |(_, slots): &(u32, Vec<[u32; 2]>)| self.vertices[0].slot_vertex[slots[0][1] as usize];
+        let roots: Vec<_> = meetings.iter().map(root).collect();
         let crossed = (0..self.tiles.len())
             .into_par_iter()
-            .map(|shard| self.crossed(shard, &schedules[shard], &levels, ends_at_cut))
+            .map(|shard| self.crossed(shard, &schedules[shard], (&levels, &roots), ends_at_cut))
             .reduce_with(|a, b| a.iter().zip(b).map(|(a, b)| a | b).collect());
         let cuts = meetings.iter().zip(crossed.unwrap_or_default()).filter(|(_, crossed)| !crossed);
         for ((level, slots), _) in cuts {
@@ -347,11 +350,12 @@ impl<'a> Window<'a> {
     }
 
     /// For each of the meetings at `levels`, whether the shard uses a value from before it after it.
+    /// `roots` are their vertices. Another join at the same level comes of values from before.
     fn crossed(
         &self,
         shard: usize,
         own: &Schedule,
-        levels: &[u32],
+        (levels, roots): (&[u32], &[u32]),
         ends_at_cut: bool,
     ) -> Vec<bool> {
         let (vertices, tile) = (&self.vertices[shard], &self.tiles[shard].0);
@@ -365,8 +369,13 @@ impl<'a> Window<'a> {
             }
         };
         for index in 0..vertices.ends.len() {
-            let filled = vertices.causes_of(index).iter().map(|&cause| self.level(cause)).min();
-            cross(filled.unwrap_or(0), self.level(vertices.first + index as u32));
+            let causes = vertices.causes_of(index).iter();
+            let mut filled = causes.clone().map(|&cause| self.level(cause)).min().unwrap_or(0);
+            if let Ok(at) = levels.binary_search(&filled) {
+                let is_other = |&cause: &u32| cause != roots[at] && self.level(cause) == filled;
+                filled -= u32::from({ causes }.any(is_other));
+            }
+            cross(filled, self.level(vertices.first + index as u32));
         }
         for &slot in tile.carry.iter().filter(|_| !ends_at_cut) {
             cross(own.slot_level[slot as usize].saturating_sub(1), u32::MAX);
