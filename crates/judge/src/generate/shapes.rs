@@ -152,7 +152,9 @@ impl Writer {
         ranks.sort_unstable();
         let pairs: Vec<_> = ranks.iter().copied().zip(servers.iter().copied().cycle()).collect();
         let comm = self.communicator(ranks, None);
-        let (step, every) = (self.stencil(comm, self.work_ns), self.rng.u32(1..=6));
+        let step = self.stencil(comm, self.work_ns);
+        // A server that never writes would have no events.
+        let every = self.rng.u32(1..=6).min(self.steps);
         let write_ns = self.work_ns * i64::from(every) * self.rng.i64(1..7) / 10;
         let write = self.compute(&servers, "write", write_ns);
         let output = [self.along(&pairs, "output").concat(), write].concat();
