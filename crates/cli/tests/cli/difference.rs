@@ -59,6 +59,12 @@ fn a_local_change_reads_few_tiles_and_gives_the_dense_runs_answers_through_a_cra
     assert!(int(&run["simulated_events"]) * 2 > int(&run["events"]), "{run}");
     assert_same_as_dense(&site, wide, &run);
 
+    // A small change dies out there.
+    let brief = "wide --delay rank=70,step=2,for=1us";
+    let run = site.json(&format!("run {brief}"));
+    assert!(int(&run["simulated_events"]) * 6 < int(&run["events"]), "{run}");
+    assert_same_as_dense(&site, brief, &run);
+
     let long = [
         format!("{wide} --jitter rank=70,share=2% --seeds 9"),
         "sea --jitter node=17,share=2% --seeds 32".to_owned(),

@@ -119,9 +119,8 @@ impl Shape {
 
     pub fn task_sizes(&self, groups: &[GroupPlan]) -> Sizes {
         if self.is_difference {
-            // It keeps no checkpoints, so it takes whole segments.
             let (least, most) = (CORE_EVENTS * PACE_STEP, MAX_EVENTS.end);
-            return Sizes { least, most, longest_segment: u64::MAX };
+            return Sizes { least, most, longest_segment: most };
         }
         let GroupPlan { servers, cores, .. } = &groups[0];
         let is_one_server = groups.iter().flat_map(|it| &it.servers).all(|it| *it == servers[0]);

@@ -155,13 +155,11 @@ impl Difference {
         let (plan, all) = (model.plan(), self.sections.len());
         let window = &plan.windows[self.turn.window.index()];
         self.section = Some(section);
+        self.sleepers.extend(self.selected.iter().map(|&shard| (shard, Vec::new())));
         // Nothing follows the cut that ends a window.
         let busy = all.saturating_sub(window.cut.into()).max(1);
-        if section < busy {
-            self.sleepers.extend(self.selected.iter().map(|&shard| (shard, Vec::new())));
-            let (events, has_cut) = (window.events / busy as u64, section + 1 < all || window.cut);
-            self.budget.begin_section(events.max(1), plan.shards.len(), has_cut);
-        }
+        let events = if section < busy { (window.events / busy as u64).max(1) } else { 0 };
+        self.budget.begin_section(events, plan.shards.len(), section + 1 < all || window.cut);
     }
 
     fn unread(&self) -> impl Iterator<Item = ShardId> {
@@ -296,11 +294,12 @@ impl Difference {
         else {
             return Err(SimError::TooWide);
         };
-        let entries = |(&shard, own): (&ShardId, &Box<Awake>)| {
+        let entries = |shard: ShardId, own: &Awake| {
             let cut = own.cut.filter(|cut| own.changed.level() == Some(cut.wait_level));
             Ok(Entries::of(self.turn.setting(model, shard), &own.changed, cut.ok_or(MISFIT)?))
         };
-        let entries: Vec<_> = awake.iter().map(entries).collect::<Result<_, SimError>>()?;
+        let entries = awake.iter().map(|(&shard, own)| entries(shard, own));
+        let entries: Vec<_> = entries.collect::<Result<_, SimError>>()?;
         let (first, last) =
             (entries.iter().map(|own| own.first).max(), entries.iter().map(|own| own.last).max());
         let first = tops
