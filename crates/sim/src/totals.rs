@@ -1,6 +1,7 @@
 //! Where the time of some windows went, by rank, region and node. Totals add up in any order.
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 use std::ops::{AddAssign, Range};
 
 use ripplecast_tile::Phase;
@@ -82,20 +83,23 @@ impl TotalsPlan {
 impl Totals {
     /// Adds up any number of totals in one sweep.
     pub fn sum(parts: impl IntoIterator<Item = Self>) -> Self {
-        let (parts, mut sum) = (Vec::from_iter(parts), Self::default());
-        sum.ranks.reserve_exact(parts.iter().map(|part| part.ranks.len()).sum());
+        let (mut sum, mut ranks, mut heat) = (Self::default(), Vec::new(), BTreeMap::new());
         for part in parts {
-            sum.ranks.extend(part.ranks);
+            ranks.push(part.ranks);
             sum.regions.resize(sum.regions.len().max(part.regions.len()), RegionTotals::default());
             sum.regions.iter_mut().zip(part.regions).for_each(|(own, other)| *own += other);
             for (phase, nodes) in part.heat {
-                sum.heat.entry(phase).or_default().extend(nodes);
+                heat.entry(phase).or_insert_with(Vec::new).push(nodes);
             }
         }
-        Self::fold(&mut sum.ranks);
-        sum.heat.values_mut().for_each(Self::fold);
-        sum.heat.retain(|_, nodes| !nodes.is_empty());
+        sum.ranks = add_up(ranks, (|rank| rank.0, RankId));
+        let heat = heat.into_iter().map(|(phase, lists)| (phase, Self::by_node(lists)));
+        sum.heat = heat.filter(|(_, nodes)| !nodes.is_empty()).collect();
         sum
+    }
+
+    pub(crate) fn by_node(lists: Vec<Vec<(u32, Nanos)>>) -> Vec<(u32, Nanos)> {
+        add_up(lists, (identity, identity))
     }
 
     #[must_use]
@@ -110,21 +114,34 @@ impl Totals {
         self.heat.values_mut().flatten().for_each(|(_, ns)| less(ns));
         self
     }
+}
 
-    /// Sorts by key, adds up the values of each, and leaves out the zeros.
-    pub(crate) fn fold<K: Ord + Copy, V: AddAssign + Copy + Default + PartialEq>(
-        pairs: &mut Vec<(K, V)>,
-    ) {
-        pairs.sort_by_key(|&(key, _)| key);
-        pairs.dedup_by(|later, kept| {
-            let same = later.0 == kept.0;
-            if same {
+/// One list, ascending, with the sum of each key's values and without the zeros. The two functions
+/// go from a key to its number and back.
+fn add_up<K: Copy, V: AddAssign + Copy + Default + PartialEq>(
+    lists: Vec<Vec<(K, V)>>,
+    (number, key): (impl Fn(K) -> u32, impl Fn(u32) -> K),
+) -> Vec<(K, V)> {
+    let count: usize = lists.iter().map(Vec::len).sum();
+    let last = lists.iter().flatten().map(|&(own, _)| number(own)).max().unwrap_or(0);
+    let mut sums: Vec<_>;
+    if (last as usize) < 4 * count {
+        sums = (0..=last).map(|at| (key(at), V::default())).collect();
+        lists.iter().flatten().for_each(|&(own, value)| sums[number(own) as usize].1 += value);
+    } else {
+        sums = lists.concat();
+        sums.sort_unstable_by_key(|&(own, _)| number(own));
+        sums.dedup_by(|later, kept| {
+            let is_same = number(later.0) == number(kept.0);
+            if is_same {
                 kept.1 += later.1;
             }
-            same
+            is_same
         });
-        pairs.retain(|(_, value)| *value != V::default());
     }
+    sums.retain(|(_, value)| *value != V::default());
+    sums.shrink_to_fit();
+    sums
 }
 
 #[cfg(test)]

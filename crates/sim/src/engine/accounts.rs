@@ -133,9 +133,7 @@ impl Ledger {
         for phases in &self.plan.windows[window.index()].phases {
             for (_, entries) in self.heat.range_mut(phases.clone()) {
                 if entries.len() > 2 * self.plan.nodes.len() {
-                    let mut sums = vec![Nanos::ZERO; self.plan.nodes.len()];
-                    entries.drain(..).for_each(|(node, ns)| sums[node as usize] += ns);
-                    entries.extend((0..).zip(sums).filter(|&(_, ns)| ns != Nanos::ZERO));
+                    fold(entries);
                 }
             }
         }
@@ -156,7 +154,7 @@ impl Ledger {
         };
         let ranks = (0..).map(RankId).zip(self.caused_ns.iter().zip(&places).map(of_rank));
         let ranks = ranks.filter(|(_, totals)| *totals != RankTotals::default()).collect();
-        self.heat.values_mut().for_each(Totals::fold);
+        self.heat.values_mut().for_each(fold);
         self.heat.retain(|_, nodes| !nodes.is_empty());
         Totals { ranks, regions: self.regions, heat: self.heat }
     }
@@ -288,6 +286,10 @@ impl Accounts {
             .map(|lanes| std::mem::take(lanes).0.into_iter().fold(0, i64::wrapping_add));
         Booked { digest: Digest { waits, phases }, phases: std::mem::take(&mut self.phases) }
     }
+}
+
+fn fold(heat: &mut Vec<(u32, Nanos)>) {
+    *heat = Totals::by_node(vec![std::mem::take(heat)]);
 }
 
 /// Some lanes, which it leaves at zero.
