@@ -104,6 +104,16 @@ pub async fn submit(
     let submission = tokio::task::spawn_blocking(check).await.map_err(ApiError::internal)??;
     let submission = Submission { key, fresh, ..submission };
     let catalogue = server.control.catalogue();
+    // The catalogue knows a repeat by its identity, which changes with the model's version.
+    let is_repeated = |run: &&Arc<Run>| {
+        let spec = || serde_json::to_string(&Spec::of(run).ok()?).ok();
+        submission.key.is_some()
+            && (&run.submission.key, &run.owner, run.trace) == (&submission.key, &by.user, trace.id)
+            && spec().as_ref() == Some(&submission.spec)
+    };
+    if let Some(run) = catalogue.runs.values().find(is_repeated) {
+        return Ok(run.id);
+    }
     let stands_in = |run: &Arc<Run>| {
         let same = run.trace == trace.id && run.submission.identity == submission.identity;
         same && run.state == RunState::Published

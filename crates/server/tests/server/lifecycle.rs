@@ -1,9 +1,11 @@
 //! Starting, stopping and wiping servers.
 
-use ripplecast_api::{Client, ClientConfig, ErrorKind, TraceId};
-use ripplecast_control::{Caller, Command};
-use ripplecast_server::{Config, Founding, Server};
+use ripplecast_api::{Client, ClientConfig, ErrorKind, RunRequest, TraceId};
+use ripplecast_control::{Caller, Command, Submission};
+use ripplecast_server::{Config, Founding, Server, run};
+use ripplecast_synth::{Pattern, Spec};
 
+use crate::build::{ended, upload};
 use crate::common::{cluster, member, start};
 
 async fn create(server: &Server, name: &str) -> TraceId {
@@ -69,4 +71,24 @@ async fn a_wiped_founder_that_nobody_reaches_sends_clients_on_to_the_others() {
     for server in [&wiped, &servers[0], &servers[1]] {
         server.stop().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_submit_that_is_repeated_after_an_upgrade_finds_its_run() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = start(Config::embedded(folder.path())).await;
+    upload(&server, &Spec::new(Pattern::Ocean, 4, 2, 0).in_memory());
+    let (trace, key) = (ended(&server).await, Some("k".to_owned()));
+    let (spec, identity) = (r#"{"scenario": {}}"#.into(), "of an earlier model".into());
+    let submission = Submission { spec, identity, key: key.clone(), ..Submission::default() };
+    let command = Command::Submit { by: Caller::admin(), trace: trace.id, submission };
+    let first = server.control.propose(command).await.unwrap().run();
+
+    let repeat = |partitions| {
+        let request = RunRequest { key: key.clone(), partitions, ..RunRequest::default() };
+        run::submit(&server, Caller::admin(), &trace, request)
+    };
+    assert_eq!(repeat(None).await, Ok(first));
+    assert_eq!(repeat(Some(2)).await.unwrap_err().kind, ErrorKind::Conflict);
+    server.stop().await;
 }
