@@ -78,7 +78,7 @@ pub struct Delays {
     #[arg(long, default_value_t = 100)]
     steps: u32,
     /// Of each run. Choose it so that a run takes about 2 s
-    #[arg(long, default_value_t = 4)]
+    #[arg(long, default_value_t = 8)]
     seeds: u32,
 }
 
@@ -157,13 +157,13 @@ impl Delays {
         }
         let urls = cluster.client.servers().to_vec();
         let bench = Bench { options: self, history, urls, replies: Mutex::default() };
-        bench.run_twice(&cluster.client)?;
+        bench.make_large_runs(&cluster.client)?;
         Ok((cluster, bench))
     }
 }
 
 impl Bench<'_> {
-    /// Two clients make two runs each, one after the other, while four ask `why` of small runs.
+    /// Two clients make large runs, while four ask `why` of small runs.
     fn round(
         &self,
         cluster: &mut Cluster,
@@ -174,7 +174,7 @@ impl Bench<'_> {
         let (runners, askers) = clients.split_at(2);
         let is_over = &AtomicBool::new(false);
         scope(|scope| {
-            let run = |client| move || self.run_twice(client);
+            let run = |client| move || self.make_large_runs(client);
             let runs: Vec<_> = runners.iter().map(|client| scope.spawn(run(client))).collect();
             let ask = |client| move || self.ask_until(client, is_over);
             let whys: Vec<_> = askers.chunks(2).map(|client| scope.spawn(ask(client))).collect();
@@ -218,9 +218,17 @@ impl Bench<'_> {
         Ok((run.run, begun.elapsed().as_secs_f64()))
     }
 
-    fn run_twice(&self, client: &Client) -> anyhow::Result<Slowest> {
-        let run = || self.run(client, TRACE, self.options.seeds);
-        Ok(Slowest([run()?.1.max(run()?.1), 0., 0.]))
+    /// Makes two at least, and goes on until one has begun after the fault, however quick they are.
+    fn make_large_runs(&self, client: &Client) -> anyhow::Result<Slowest> {
+        let (run, begun) = (|| self.run(client, TRACE, self.options.seeds), Instant::now());
+        let mut slowest = run()?.1;
+        loop {
+            let is_last = begun.elapsed() > 2 * ONSET;
+            slowest = slowest.max(run()?.1);
+            if is_last {
+                return Ok(Slowest([slowest, 0., 0.]));
+            }
+        }
     }
 
     /// Keeps making a small run and asking about it. Questions have a client of their own, which has
