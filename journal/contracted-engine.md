@@ -23,9 +23,7 @@ rows. A step of `ocean` becomes 0.07 instructions an event, and 0.75 bytes.
 | LAMMPS, 8 ranks | 7.6 | 0.39 | 2.2 |
 | FD4 | 7.4 | | 6.5 |
 
-Vectors go across ranks. **Vectors across steps were not built.** They need segments with the same wiring,
-which `split`, FD4 and the recordings never have, and a run with no cuts has one segment. They would help
-small jobs with regular loops, where half of our lanes are empty. That is an argument, and no measurement.
+Vectors go across ranks, and [not across steps](vectors-across-steps.md).
 
 ## What made it faster
 

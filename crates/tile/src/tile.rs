@@ -179,6 +179,7 @@ pub struct Arrival {
 }
 
 impl Arrival {
+    #[inline]
     #[must_use]
     pub fn later(self, by: Nanos) -> Self {
         Self { time: self.time + by, ..self }

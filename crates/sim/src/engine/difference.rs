@@ -205,8 +205,10 @@ impl Difference {
         for send in own.changed.step(self.turn.setting(model, shard), &mut self.ledgers[1]) {
             let (to, first, slots) = own.changed.send(send);
             for (place, &slot) in (first..).zip(&own.changed.wiring().outlet_slot[slots]) {
-                let [was, is] = [&own.recorded, &own.changed].map(|tile| tile.run.memory.get(slot));
-                differing.extend((was != is).then_some((to, (shard, place, is))));
+                let is = own.changed.run.memory.get(slot);
+                if is != own.recorded.run.memory.get(slot) {
+                    differing.push((to, (shard, place, is)));
+                }
             }
         }
         self.queue.extend(own.level().map(|level| Reverse((level, shard))));
