@@ -93,7 +93,9 @@ offset, and the shards that differ. The others are in the next window's recorded
 from it, so a long segment is a chain of tasks, and those before a wave grows wide are kept.
 
 The chain runs on one thread. A wave that stays just under the limit costs a seventh of the dense loop's CPU time, but may take
-longer than the dense loop on 32 cores. We did not find such a wave.
+longer than the dense loop on 32 cores. We have not measured one.
+
+On 9 steps of `split`, a delay of 5 ms in step 7 simulates 26% of the events, and takes 1.7 s on one core where the dense loop takes 6.7.
 
 ## A cut that was none
 

@@ -68,10 +68,8 @@ Direct collectives save a third of `solver`'s rounds, but their frames grow with
 partitions, and already quadruple at 16.
 
 The fringe is the real remedy for `split`: an eighth of the rounds for 66% more work at 512 ranks a
-partition, and less with larger ones. It is not in the engine. Tiles are wired shard to shard when the
-graph is built, so the thinnest fringe there would be a ring of whole shards, and it does little for a
-solver and costs much where I/O servers talk to everyone. It is the next thing to try if traces without
-cuts matter on a slow network.
+partition. It does little for a solver, and costs much where I/O servers talk to everyone.
+[Below](#a-fringe-of-rows) it is built on stored programs.
 
 ### Again, with the contracted engine
 
@@ -86,11 +84,47 @@ kernel; the planner's are medians of three, the others single runs.
 | | 1 ms more | 1.93 | 3.08 | 2.61 | 2.42 | 2.28 | 2.63 |
 
 With AVX2 the first trace took 0.61 s, 0.83 s with the delay, and 2.22 s on one server. The delay adds
-about half a millisecond for each of the 240 exchanges a step. A fringe four messages deep would save
-seven eighths of that, 0.19 s, by the counts above. But the thinnest fringe that tiles allow is a ring of
-whole shards, and around a square of 64 shards that is 36 more: 56% more work, or about 0.3 s. That is
-an estimate; it was not built. Fewer partitions win only on the smaller trace, where one beats any
-number over the slow network. The planner does not know the round trip, and so loses a third there.
+about half a millisecond for each of the 240 exchanges a step. Fewer partitions win only on the smaller
+trace, where one beats any number over the slow network. The planner does not know the round trip, and so
+loses a third there.
+
+### A fringe of rows
+
+We had put a fringe at 56% more work, taking it for a ring of whole shards. It need not be: `fringe` in
+[paths/engine-designs](paths/engine-designs) runs stored programs row by row, in a bare kernel. A round is *k*
+messages deep. In each, a partition runs its own rows and those that they depend on within the round. Every
+partition ends with the clocks of a sequential run.
+
+Time is virtual, since the machine was loaded: each partition has a core, and is charged the CPU time that it took, best of
+three. A trip takes 0.05 ms, or 0.55 with 1 ms more a round trip. The engine runs under the same rules, with 2% jitter and
+without encoding its frames. CPU times scattered by up to a factor of two between two runs; the counts are exact.
+
+| `split`, milliseconds | 65,536 ranks, 2 steps: rounds | Work | No delay | 1 ms more | 8,192 ranks, 8 steps: rounds | Work | No delay | 1 ms more |
+|---|---|---|---|---|---|---|---|---|
+| The engine, 1 partition | | 1 | 1,224 | 1,030 | | 1 | 685 | 695 |
+| 2 | | 1 | 629 | 577 | | 1 | 570 | 1,597 |
+| 4 | | 1 | 272 | 552 | | 1 | 365 | 1,436 |
+| 8 | | 1 | 146 | 398 | | 1 | 175 | 1,265 |
+| The bare kernel, 1 partition | | 1 | 412 | 412 | | 1 | 397 | 397 |
+| 2 | 668 | 1 | 470 | 677 | 3,251 | 1 | 343 | 1,459 |
+| 4 | 668 | 1 | 232 | 561 | 3,251 | 1 | 277 | 1,755 |
+| 8 | 668 | 1 | 99 | 431 | 3,251 | 1 | 226 | 1,806 |
+| 8, fringe 2 deep | 334 | 1.10 | 83 | 249 | 1,626 | 1.04 | 142 | 952 |
+| 8, 4 deep | 167 | 1.26 | 116 | 198 | 813 | 1.09 | 85 | 491 |
+| 8, 8 deep | 84 | 1.38 | 95 | 136 | 407 | 1.20 | 75 | 277 |
+| 8, 16 deep | 42 | 1.46 | 105 | **125** | 204 | 1.40 | 59 | 160 |
+| 8, 32 deep | 21 | 1.53 | 149 | 158 | 102 | 1.79 | 58 | **108** |
+
+A row is as deep as its deepest lane, so there are more rounds than exchanges.
+
+**The fringe wins, and fewer partitions do not.** Two partitions make about as many trips in a row as eight. With each row
+charged what it costs in the engine, a fringe 8 deep takes 270 ms on the larger trace, against the engine's 398, and one 32
+deep takes 146 ms on the smaller, against 695 on one partition. And it matters more as the kernel gets faster: here the delay
+makes the engine on eight partitions 2.7 times slower, where the target is 2. Real servers add fixed costs to both sides of that.
+
+It is still not in the engine. Each partition would have to find its rows from its neighbours' wiring, in a pass over every edge
+that the times above leave out, and `split`'s wiring never repeats. So the build would have to store fringes, for a fixed split of the
+shards. The kernel would also need to run rows without booking them, and to take over a rank's clock and fractions.
 
 ## How often to send
 

@@ -34,5 +34,5 @@ beforehand for both, and a batch of 16 sections stays in the cache if it fits.
   segments with the same wiring. `solver`'s never are.
 
 Wrong guesses: we expected recordings never to repeat their wiring, and MITgcm's does, 45 times on average. And our
-first figures had across steps 3.3 to 4 times faster on full batches of both patterns. Across ranks then read a
+first figures had across steps 3.2 to 4 times faster on full batches of both patterns. Across ranks then read a
 copy of the wiring for each section, which the engine does not, and expanded full vectors as if they were masked.
