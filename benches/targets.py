@@ -111,6 +111,7 @@ class Targets:
         self.binaries: list[Path] = [options.binary, *filter(None, [options.against])]
         self.node = f"--jitter node={min(417, options.ranks // 64)},share=2%"
         self.rows: list[Row] = []
+        self.failures: list[str] = []
         # How each binary made the last trace for one core.
         self.made: list[Timed] = []
 
@@ -159,7 +160,8 @@ class Targets:
         check(dense["digest"] == runs[0].reply["digest"], f"{scenario}: digests differ")
         steps = [run.reply["step_times"]["mean_ns"] for run in runs]
         limit = next(share for flag, share in DIFFERENCES.items() if flag in scenario)
-        check(max(steps) <= min(steps) * (1 + limit), f"{scenario}: mean steps of {steps} ns")
+        if max(steps) > min(steps) * (1 + limit):
+            self.failures.append(f"FAILED {scenario}: mean steps of {steps} ns")
         return runs
 
     def _rate(self, sites: list[Cluster], name: str, scenario: str, how: str = "") -> Timed:
@@ -363,7 +365,8 @@ def main() -> None:
     if unknown := set(options.groups) - set(names):
         parser.error(f"there is no group {unknown.pop()}")
 
-    targets, failures = Targets(options), []
+    targets = Targets(options)
+    failures = targets.failures
     for name in options.groups:
         try:
             getattr(targets, name)()
