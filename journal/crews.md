@@ -42,7 +42,7 @@ which is safe because both give the same result.
   three now.
 - Taking over stretches was meant to cover bad machines too. It does not cover a slow disk or link,
   because the crew that takes over reads the tiles from that same machine: 49 to 60 s instead of 9.6 s.
-  Asking the second holder after a short wait is the thing to try.
+  Asking the second holder after a short wait is the thing to try. [It now is](slow-servers.md).
 
 ## Machines
 
