@@ -94,8 +94,9 @@ fn random_programs_match_the_oracle() {
         Case { shorten: Some((2, 5, 20_000)), more_latency_ns: 3_000, ..none() },
         Case { model_costs: true, jitter: vec!["rank=0,share=9%"], ..none() },
     ];
-    // The first has allreduces across two groups, which are cuts in one layout only.
-    for seed in [247].into_iter().chain(0..seeds(24)) {
+    // The first has allreduces across two groups, which are cuts in one layout only. The second
+    // is fitted with no handshake.
+    for seed in [247, 69].into_iter().chain(0..seeds(24)) {
         let trace = random_program(seed);
         let graphs = [laid_out(&trace, None, 19), laid_out(&trace, Some(150), 3)];
         matches_the_oracle_in(&graphs, &cases, &[3], &format!("seed {seed}"));
