@@ -115,7 +115,13 @@ impl<'a> History<'a> {
         self.overrun(piece, work, priced_ns, least_ns)
     }
 
-    /// The same for all that a piece's rank computed in its phase.
+    /// Whether a piece is compute between two polls.
+    pub fn is_pause(&mut self, piece: &Piece) -> Result<bool> {
+        let own = self.profile(piece.rank(), piece.phase, piece.place.window)?;
+        Ok(!piece.gap && own.pauses.binary_search(&piece.event).is_ok())
+    }
+
+    /// By how much a rank's compute overran, all of it in a piece's phase.
     pub fn step_overrun(
         &mut self,
         piece: &Piece,
@@ -236,8 +242,8 @@ impl<'a> History<'a> {
     pub fn is_shared(&mut self, piece: &Piece, excess_ns: i64) -> Result<bool> {
         let (phase, window, mut added) = (piece.phase, piece.place.window, Vec::new());
         for peer in self.peers(piece.rank(), phase, window)? {
-            let now_ns = self.profile(peer, phase, window)?.time_in_ns(piece.region);
-            added.push(now_ns - self.model(peer, phase, window)?.time_in_ns(piece.region));
+            let now_ns = self.profile(peer, phase, window)?.work_in_ns(piece.region);
+            added.push(now_ns - self.model(peer, phase, window)?.work_in_ns(piece.region));
         }
         Ok(median(added).is_some_and(|added_ns| 2 * added_ns >= excess_ns))
     }

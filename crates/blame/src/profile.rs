@@ -32,6 +32,8 @@ pub(crate) struct Profile {
     events: FxHashMap<RegionId, usize>,
     /// The time in those polls and pauses.
     polling_ns: FxHashMap<RegionId, i64>,
+    /// The events that are compute between two polls, ascending.
+    pub pauses: Vec<u64>,
     pub pieces: usize,
     pub compute_pieces: u32,
 }
@@ -83,7 +85,7 @@ impl Profile {
     }
 
     fn add(&mut self, sheet: &Sheet, track: usize, phase: Phase) {
-        let mut polled = None;
+        let (mut polled, mut paused) = (None, None);
         for row in sheet.rows(track, phase) {
             let (action, priced) = (row.action, &sheet.priced);
             let is_poll = matches!(action.op, Op::Test | Op::Probe);
@@ -92,12 +94,16 @@ impl Profile {
             if action.events > 0 && !is_poll && !is_pause && !is_mark {
                 *self.events.entry(action.region).or_default() += 1;
             }
-            if is_poll || is_pause {
+            // Compute after a poll was a pause if another poll follows it.
+            if is_poll {
                 let gap_ns = if polled.is_some() { priced.gap_ns[row.entry] } else { 0 };
                 *self.polling_ns.entry(action.region).or_default() +=
-                    gap_ns + priced.body_ns[row.entry];
+                    paused.map_or(gap_ns, |(_, ns)| ns) + priced.body_ns[row.entry];
+                self.pauses.extend(paused.map(|(event, _)| event));
             }
             polled = is_poll.then_some(action.region);
+            paused =
+                is_pause.then(|| (row.event, priced.gap_ns[row.entry] + priced.body_ns[row.entry]));
             let gap = (!action.resumes).then_some((true, priced.gap_ns[row.entry]));
             let body = (action.events > 0).then_some((false, priced.body_ns[row.entry]));
             for (gap, length_ns) in gap.into_iter().chain(body) {
@@ -115,6 +121,10 @@ impl Profile {
 
     pub fn total_compute_ns(&self) -> i64 {
         self.compute_ns.values().sum()
+    }
+
+    pub fn total_polling_ns(&self) -> i64 {
+        self.polling_ns.values().sum()
     }
 
     /// How many of the program's own events lie in a region.

@@ -149,8 +149,17 @@ impl Run {
                 listing.judge(kind, waits)?;
             }
         }
+        listing.judge_lone_steps()?;
         listing.add_overruns(steps.clone())?;
-        listing.add_other_groups(steps)?;
+        listing.add_other_groups(steps.clone())?;
+        if listing.entries.iter().all(|entry| entry.step == 0) {
+            listing.add_hidden_loss(steps)?;
+        }
+        if query.steps.is_none()
+            && let Some(piece) = self.long_in_shut_down()?
+        {
+            listing.notes.push(words::long_shut_down(piece.rank(), Nanos(piece.length_ns())));
+        }
         let entries = std::mem::take(&mut listing.entries);
         let found =
             summary.list(query, entries, |entry| match (&entry.overrun, &entry.answer) {
@@ -228,6 +237,46 @@ impl Listing<'_> {
         let stays = |entry: &Entry| lost && entry.step == step;
         self.entries.retain(|entry| stays(entry) || !is_aside(entry));
         self.entries.iter_mut().filter(|entry| stays(entry)).for_each(|entry| entry.last = true);
+        Ok(())
+    }
+
+    /// Sets aside those of the worst steps that are like no others and only had more work, such as
+    /// one whose ranks were out of step after a stall. They stay if no worse one has an origin.
+    fn judge_lone_steps(&mut self) -> Result<()> {
+        let steps = self.entries.iter().filter(|own| own.rank.is_none() && own.answer.is_none());
+        let mut steps: Vec<_> = steps.map(|own| (Reverse(own.excess_ns), own.step)).collect();
+        steps.sort_unstable();
+        let mut has_origin = false;
+        for (_, step) in steps.into_iter().take(DEFAULT_STALLS as usize) {
+            let why = self.explain(step, None)?;
+            has_origin |= why.origin.is_some();
+            if has_origin && why.is_mostly(CauseKind::MoreWork) {
+                self.entries.retain(|own| own.step != step);
+                self.notes.push(words::heavier_step(&why));
+            }
+        }
+        Ok(())
+    }
+
+    /// Before a run is called clean, its longest step and a longish one are asked about.
+    fn add_hidden_loss(&mut self, steps: Range<usize>) -> Result<()> {
+        let summary = &*self.run.summary;
+        let mut steps: Vec<_> = steps.filter(|&step| step > 0).collect();
+        steps.sort_by_key(|&step| Reverse(summary.lengths.value_ns(step)));
+        for &step in [0, steps.len() / 4].iter().filter_map(|&at| steps.get(at)) {
+            if summary.quicker_than(step).is_none() {
+                break;
+            }
+            let why = self.explain(step, None)?;
+            let in_calls = why.causes.iter().filter(|own| own.kind == CauseKind::SlowTransfers);
+            let lost_ns: i64 = in_calls.map(|own| own.excess_ns.0).sum();
+            if matches!(why.verdict, Verdict::Origin | Verdict::Undecided)
+                || lost_ns >= summary.least_hidden_ns(step)
+            {
+                self.entries.push(Entry { last: true, ..Entry::answered(step, why) });
+                break;
+            }
+        }
         Ok(())
     }
 

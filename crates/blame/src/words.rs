@@ -14,6 +14,17 @@ use crate::answer::{
 /// The most ranks that a sentence names.
 const NAMED_RANKS: usize = 8;
 
+pub(crate) const DOUBTFUL_GROUP: &str = "Its long work comes as often as the steps of another group do. The steps were found from the \
+     calls, so it may belong there. `ripplecast restep` chooses other steps.";
+
+pub(crate) fn doubtful_norm(steps_are_found: bool) -> String {
+    let but = match steps_are_found {
+        true => "The steps were found from the calls, and `ripplecast restep` chooses others",
+        false => "The quickest step did without it",
+    };
+    format!("Many steps are as long, so such work may be the program's own. {but}.")
+}
+
 /// An op's word in an event table.
 pub(crate) fn op(op: Op) -> String {
     op.word().to_owned()
@@ -78,8 +89,8 @@ pub(crate) fn answer(why: &Why) -> String {
             format!("{subject}, and the trace cannot tell what else held it up.")
         }
         (Verdict::Undecided, _) => format!(
-            "{subject}: it lost time inside calls, and the trace cannot tell whether they waited for \
-             {}, which computed too long in it, or for the network.",
+            "{subject}, and the trace cannot tell whether {} began that by computing too long, or \
+             something else did, such as the network.",
             ranks(why.candidates.iter().copied(), why.candidates.len() as u32)
         ),
         _ if why.rank.is_none() => format!("{subject}, and is healthy."),
@@ -124,6 +135,19 @@ pub(crate) fn alike_steps(steps: &[u32], period: Option<u32>, why: &Why, listed:
         why.step,
         time(why.excess_ns),
         causes(why)
+    )
+}
+
+pub(crate) fn heavier_step(why: &Why) -> String {
+    let (step, excess) = (why.step, time(why.excess_ns));
+    format!("Step {step} is not listed. It took {excess} more than usual{}.", causes(why))
+}
+
+pub(crate) fn long_shut_down(rank: RankId, length: Nanos) -> String {
+    format!(
+        "After the last step, rank {rank} held the job up for {} outside MPI. The trace cannot tell \
+         whether it stalled, or did work of its own such as final output.",
+        time(length)
     )
 }
 

@@ -193,6 +193,8 @@ impl Case {
                     .collect(),
             ),
         };
+        let stays = asked.iter().map(|&s| self.disturbed.longest_stay(group, &steps[s]));
+        let beside = stays.filter(|_| matches!(ask, Ask::During(_))).collect();
         let all = 0..program.ranks();
         let serves = |rank: &u32| !program.groups.iter().any(|group| group.ranks.contains(rank));
         Truth {
@@ -200,6 +202,7 @@ impl Case {
             culprits: self.fault.as_ref().map_or(Vec::new(), |fault| fault.culprits().to_vec()),
             wait: if marked && trouble == Trouble::Stall { self.clear_wait() } else { None },
             ask,
+            beside,
             uneven: all.clone().filter(|rank| self.oversleeps() || serves(rank)).collect(),
             busier: all.filter(serves).chain(self.busier_group()).collect(),
             noisy: false,

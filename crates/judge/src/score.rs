@@ -51,6 +51,9 @@ pub struct Truth {
     pub trouble: Trouble,
     pub culprits: Vec<u32>,
     pub ask: Ask,
+    /// Times whose steps may have lost nothing. They may be healthy, but must name no wrong rank.
+    #[serde(default)]
+    pub beside: Vec<Range<i64>>,
     /// A step and a rank whose longest wait in it is asked about.
     #[serde(default)]
     pub wait: Option<(u32, u32)>,
@@ -101,7 +104,20 @@ pub fn examine(trace: &impl Answers, truth: &Truth) -> Report {
 fn ask(trace: &impl Answers, truth: &Truth, report: &mut Report) -> Result<()> {
     let (outcome, answer) = truth.of_stalls(&trace.stalls()?);
     report.add(outcome, format!("stalls: {answer}"));
-    for step in truth.ask.steps(list(&trace.steps()?["steps"])) {
+    let steps = trace.steps()?;
+    let asked = truth.ask.steps(list(&steps["steps"]));
+    let beside = Ask::During(truth.beside.clone()).steps(list(&steps["steps"]));
+    for step in beside.into_iter().filter(|step| !asked.contains(step)) {
+        let why = trace.why(step, None)?;
+        let named = if why["origin"].is_object() { &why["origin"] } else { &why["causes"][0] };
+        if truth.of_why(&why) == Outcome::WrongRank
+            && !blames_start_up(&why)
+            && !truth.is_minor(named)
+        {
+            report.add(Outcome::WrongRank, format!("why --step {step}: {}", why["answer"]));
+        }
+    }
+    for step in asked {
         let why = trace.why(step, None)?;
         if !blames_start_up(&why) {
             report.add(truth.of_why(&why), format!("why --step {step}: {}", why["answer"]));
@@ -256,6 +272,7 @@ mod tests {
             trouble,
             culprits,
             ask: Ask::Middle,
+            beside: Vec::new(),
             wait: None,
             uneven: vec![9],
             busier: vec![9],

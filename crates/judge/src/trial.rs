@@ -123,6 +123,7 @@ pub fn disguised(seed: u64, case: &Case, plain: &Report) -> (Table, Truth) {
     disguise_of(seed).apply(seed, &mut table, &mut truth);
     if marked && case.program.shape != Shape::Farm {
         truth.ask = Ask::Steps(plain.gains.iter().map(|&(step, _)| step).collect());
+        truth.beside.clear();
     }
     (table, truth)
 }
@@ -254,7 +255,8 @@ pub fn real(product: &Product, interpreter: &Interpreter, seed: u64) -> Trial {
         let fault = case.fault.as_ref().context("a real case has a fault")?;
         let printed = record(disturbed, true)?;
         let mut truth = case.truth(marked);
-        truth.noisy = true;
+        // Its times are the executor's.
+        (truth.noisy, truth.beside) = (true, Vec::new());
         // A real MPI buffers otherwise than the executor, so other ranks may be the ones that wait.
         if truth.wait.is_some() {
             truth.wait = Some(longest_call(&printed).context("no call printed")?);

@@ -157,6 +157,10 @@ pub struct GraphPlan {
     pub evidence: Vec<Evidence>,
     /// What the trace has that is not modelled, in words.
     pub unmodelled: Vec<String>,
+    /// Whether the steps were found from the calls, and are not the program's own marks.
+    pub steps_are_found: bool,
+    /// Whether clocks were set by the messages between them, which may bound them on one side only.
+    pub clocks_are_estimated: bool,
 }
 
 impl GraphPlan {

@@ -83,6 +83,7 @@ impl Run {
         let has_few_steps = |rank: RankId| plan.group_of(rank).steps.len() < LEAST_STEPS;
         let repeats: Vec<_> = repeats.into_iter().flatten().collect();
         let calls: FxHashMap<_, _> = repeats.iter().map(|own| (own.rank, own.calls)).collect();
+        let does_less = ranks_that_do_less(&repeats);
         let mut long = long_pieces(repeats, least_ns);
         long.retain(|piece| piece.taken_over || piece.outside || has_few_steps(piece.place.rank));
         long.sort_by_key(|piece| (Reverse(piece.excess_ns), piece.place, piece.gap));
@@ -93,11 +94,14 @@ impl Run {
         let step_ns = summary.outline.total().0 / steps as i64;
         let loads = load::compare(cells.concat(), SLICES, false);
         let mut slow = load::slow(loads, SLICES as f64 / share / steps as f64, step_ns);
+        // Steps that were found may be a farm's turns, of which a slow worker just takes fewer.
         slow.retain(|own| {
             let group = usize::from(plan.rank_group[own.rank.index()]);
             let is_peer =
                 |rank: RankId| rank != own.rank && calls.get(&rank) == calls.get(&own.rank);
-            has_few_steps(own.rank) || loose[group] && !plan.group_ranks(group).any(is_peer)
+            has_few_steps(own.rank)
+                || loose[group] && !plan.group_ranks(group).any(is_peer)
+                || plan.steps_are_found && does_less.contains(&own.rank)
         });
         Ok(Survey { slow, long, sampled: share < 1. })
     }
@@ -194,6 +198,22 @@ fn slice(lengths: &[i64], number: usize) -> (i64, i64) {
         .fold((0., 0.), |(sum, squares), &ns| (sum + ns as f64, squares + (ns as f64).powi(2)));
     let weight = lengths.len() as f64 / (SLICES * own.len()) as f64;
     ((sum_ns * weight) as i64, (squares / sum_ns.max(1.)) as i64)
+}
+
+/// Those that repeat their main work less often than the middle one of the ranks that have it.
+fn ranks_that_do_less(repeats: &[Repeats]) -> BTreeSet<RankId> {
+    let mut main = FxHashMap::<RankId, &Repeats>::default();
+    let time_ns = |own: &&Repeats| own.norm.usual_ns * own.count as i64;
+    for own in repeats.iter().filter(|own| own.sort.2 || own.sort.1 == Op::Compute) {
+        let most = main.entry(own.rank).or_insert(own);
+        *most = std::cmp::max_by_key(own, *most, |own| (time_ns(own), own.sort));
+    }
+    let mut main: Vec<_> = main.into_values().collect();
+    main.sort_unstable_by_key(|own| (own.sort, own.count));
+    let fewer = main.chunk_by(|a, b| a.sort == b.sort).flat_map(|alike| {
+        alike.iter().filter(|own| own.count < alike[alike.len() / 2].count).map(|own| own.rank)
+    });
+    fewer.collect()
 }
 
 /// The pieces that stand out from their rank's own and from what is common on its peers.

@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use ripplecast_tile::{Phase, RegionId};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::{Nanos, Op, RankId};
 
 use super::search::Search;
 use super::suspect::{Finding, Suspect, kind_of};
 use crate::answer::{Cause, CauseKind, OriginKind, Verdict, Why};
 use crate::path::{Leg, Piece};
 use crate::rhythm::Kind;
-use crate::{Result, Run};
+use crate::{Result, Run, words};
 
 /// The most events to re-simulate for one step's path. The last leg followed stands for the rest.
 const SAMPLE_EVENTS: u64 = 8_000_000;
@@ -103,17 +103,27 @@ impl Search<'_> {
         {
             (unusual, why.usual_ns, why.causes) = (false, Nanos(kind.usual_ns), Vec::new());
         }
-        // Where steps vary by nature, a slower network hides in their scatter, but not on the path.
-        if !unusual && target.wait.is_none() && self.has_slow_calls()? {
-            why.causes = self.spread_causes()?;
-            unusual = why.is_mostly(CauseKind::SlowTransfers);
-            why.causes.retain(|_| unusual);
+        if !unusual && let Some((call, excess_ns)) = self.slow_calls()? {
+            let cause =
+                self.run.cause(CauseKind::SlowTransfers, call.rank(), call.region, excess_ns);
+            (unusual, why.causes) = (true, vec![cause]);
+            why.usual_ns = why.usual_ns.min(why.duration_ns - Nanos(excess_ns));
         }
         if unusual && target.wait.is_none() && why.is_mostly(CauseKind::SlowTransfers) {
-            let pieces = self.glance()?;
-            if let Some(call) = pieces.iter().max_by_key(|piece| piece.residual_ns) {
-                why.candidates = self.unseen_sources(call, target.lost_ns())?;
+            let (pieces, lost_ns) = (self.glance()?, (why.duration_ns - why.usual_ns).0);
+            let calls = pieces.iter().filter(|piece| kind_of(piece) == OriginKind::Transfer);
+            if let Some(call) = calls.max_by_key(|piece| piece.residual_ns) {
+                why.candidates = self.unseen_sources(call, lost_ns)?;
+                // A poll ends late because it was kept waiting, as well as by a slow transfer.
+                if matches!(call.op, Op::Test | Op::Probe) {
+                    let slow = self.run.always_slow(false)?.into_iter();
+                    let slow = slow.filter(|own| 4 * own.excess_ns.0 >= lost_ns);
+                    why.candidates.extend(slow.map(|own| own.rank));
+                }
             }
+            why.candidates.extend(self.rivals(lost_ns));
+            why.candidates.sort_unstable();
+            why.candidates.dedup();
             if !why.candidates.is_empty() {
                 (why.verdict, why.causes) = (Verdict::Undecided, Vec::new());
                 return Ok(());
@@ -148,6 +158,12 @@ impl Search<'_> {
             if target.wait.is_some() {
                 why.usual_ns = why.usual_ns.min(Nanos(summary.longest_waits.usual_ns(target.step)));
             }
+        } else if let Some(gain_ns) = self.hidden_gain_ns() {
+            why.usual_ns = why.usual_ns.min(why.duration_ns - Nanos(gain_ns));
+            (why.verdict, why.candidates) = (Verdict::Undecided, self.rivals(gain_ns).collect());
+            why.candidates.sort_unstable();
+            why.candidates.dedup();
+            self.notes.push(words::doubtful_norm(summary.plan.steps_are_found));
         } else if let Some(piece) = holders.first() {
             let excess_ns = self.history.over_peers_ns(piece)?;
             let step_ns = summary.lengths.value_ns(target.step);
@@ -160,16 +176,17 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Whether the step is notably long, by no more than twice what its calls take over their cost.
-    fn has_slow_calls(&mut self) -> Result<bool> {
-        let (pieces, target) = (self.glance()?, self.target);
-        let seen_ns: i64 = pieces.iter().map(Piece::length_ns).sum();
-        let calls = pieces.iter().filter(|piece| kind_of(piece) == OriginKind::Transfer);
-        let share =
-            calls.map(|piece| piece.residual_ns).sum::<i64>() as f64 / seen_ns.max(1) as f64;
-        let least_ns = target.notable_ns.max(target.usual_ns / HOLDS_PARTS);
-        Ok((least_ns..=(2. * share * target.duration_ns() as f64) as i64)
-            .contains(&target.lost_ns()))
+    /// What an overrun costs a step that looks usual, if most steps may hold one: the quickest is
+    /// shorter by as much, or the steps are a guess and each may be several of the program's.
+    fn hidden_gain_ns(&self) -> Option<i64> {
+        let (summary, target) = (&*self.run.summary, self.target);
+        let outside = self.tried.iter().filter(|own| own.main.kind != OriginKind::Transfer);
+        let gain_ns = outside.map(|own| own.gain_ns).max()?;
+        let quick_ns = summary.quicker_than(target.step).map(|own| summary.lengths.value_ns(own));
+        let may_hide = summary.plan.steps_are_found
+            || quick_ns.is_some_and(|ns| 4 * (target.duration_ns() - ns) >= 3 * gain_ns);
+        let counts = gain_ns >= summary.least_hidden_ns(target.step);
+        (may_hide && counts && target.wait.is_none() && !target.alone).then_some(gain_ns)
     }
 
     /// For each rank whose compute holds the path, its longest piece there. Longest held first.

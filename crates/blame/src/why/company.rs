@@ -5,13 +5,14 @@
 //! overran outside MPI at the same time, if there is one, and otherwise one of them or the network.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use rayon::prelude::*;
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::{Op, RankId, Unmodelled};
 use rustc_hash::FxHashSet;
 
-use super::search::Search;
+use super::search::{RECENT_STEPS, Search};
 use super::suspect::{Finding, Suspect, kind_of};
 use crate::Result;
 use crate::answer::OriginKind;
@@ -19,6 +20,8 @@ use crate::path::Piece;
 
 /// The most ranks that are removed along with one. A scenario takes 256 clauses.
 pub(super) const MAX_COMPANY: usize = 128;
+/// How many earlier steps are searched for a stall that a wrong clock may have moved.
+const DOUBTED_STEPS: usize = 3;
 
 impl Search<'_> {
     /// A suspect with the calls that overran beside it, under the one that most likely began it.
@@ -53,7 +56,12 @@ impl Search<'_> {
             late.truncate(MAX_COMPANY);
             finding.main = sources.remove(0);
             (finding.companions, finding.more_companions) = (sources, more);
-            finding.undecided = finding.more_held > 0;
+            // What a server or another model does at the same time may be its own job.
+            let groups = &self.run.summary.plan.rank_group;
+            let is_stranger = groups[finding.main.rank().index()] != groups[piece.rank().index()]
+                && finding.main.kind == OriginKind::Compute
+                && !piece.unlinked;
+            finding.undecided = finding.more_held > 0 || is_stranger;
         } else {
             let culprit = self.culprit(&late)?.filter(|_| finding.more_held == 0);
             finding.undecided = culprit.is_none();
@@ -77,17 +85,66 @@ impl Search<'_> {
     /// goes one way, clocks can be so far apart that waiting for them looks like a slow transfer.
     pub fn unseen_sources(&mut self, call: &Piece, excess_ns: i64) -> Result<Vec<RankId>> {
         let (run, plan) = (self.run, &self.run.summary.plan);
-        if self.target.is_large() || self.target.alone || plan.step_of(call.phase).is_none() {
+        if self.target.is_large() || self.target.alone {
             return Ok(Vec::new());
         }
-        let mut loads = run.loads_in(call.phase)?;
-        loads.retain(|(rank, own)| {
-            4 * own[0].excess_ns >= 3 * excess_ns
-                && plan.node_of(*rank).id != plan.node_of(call.rank()).id
-        });
-        let pieces = loads.iter().map(|&(rank, _)| call.on(rank)).collect();
-        let (found, _) = self.confirm(pieces, excess_ns * 3 / 4, Self::step_suspect)?;
-        Ok(found.iter().map(Suspect::rank).collect())
+        let mut ranks = Vec::new();
+        for phase in self.phases_to_doubt(call) {
+            let mut loads = run.loads_in(phase)?;
+            loads.retain(|(rank, own)| {
+                4 * own[0].excess_ns >= 3 * excess_ns
+                    && plan.node_of(*rank).id != plan.node_of(call.rank()).id
+            });
+            let pieces = loads.iter().map(|&(rank, _)| Piece { phase, ..call.on(rank) }).collect();
+            let (found, _) = self.confirm(pieces, excess_ns * 3 / 4, Self::step_suspect)?;
+            ranks.extend(found.iter().map(Suspect::rank));
+        }
+        Ok(ranks)
+    }
+
+    /// A call's own step and, if the clocks are an estimate, the last few long ones.
+    fn phases_to_doubt(&self, call: &Piece) -> BTreeSet<Phase> {
+        let summary = &*self.run.summary;
+        let step = if summary.plan.clocks_are_estimated { self.target.step + 1 } else { 0 };
+        let long = (0..step).rev().take(RECENT_STEPS).filter(|&at| summary.lengths.is_long(at));
+        let earlier = long.take(DOUBTED_STEPS).map(|at| summary.group().phase_at(at));
+        let own = summary.plan.step_of(call.phase).map(|_| call.phase);
+        own.into_iter().chain(earlier).collect()
+    }
+
+    /// Adds the ranks that overran as much in the same work one after another, as in a pipeline.
+    /// Each gives back only its own part.
+    pub fn add_series(&mut self, finding: &mut Finding) -> Result<()> {
+        let Suspect { piece, kind, excess_ns, .. } = finding.main;
+        if kind != OriginKind::Compute
+            || finding.pieces() > 1
+            || !finding.is_removable()
+            || !self.target.unusual
+            || 4 * finding.gain_ns >= 3 * self.target.sought_ns
+        {
+            return Ok(());
+        }
+        let mut ranks: FxHashSet<_> = finding.removed().map(Suspect::rank).collect();
+        let is_alike = |other: &&Piece| {
+            (other.phase, other.region, kind_of(other)) == (piece.phase, piece.region, kind)
+                && other.length_ns() >= excess_ns
+                && ranks.insert(other.rank())
+        };
+        let early = self.done_early(piece.phase)?;
+        let alike = self.seen().chain(&early).filter(is_alike).copied().collect();
+        let (others, more) = self.confirm(alike, excess_ns * 3 / 4, Self::suspect)?;
+        let mut joint = finding.clone();
+        joint.companions.extend(others);
+        if more == 0
+            && (finding.companions.len() + 1..=MAX_COMPANY).contains(&joint.companions.len())
+        {
+            joint.gain_ns = self.gain_ns(&joint)?;
+            if 2 * joint.gain_ns >= 2 * finding.gain_ns + excess_ns {
+                self.tried.retain(|other| !joint.covers(&other.main.piece));
+                *finding = joint;
+            }
+        }
+        Ok(())
     }
 
     /// Whether a suspect's rank computed no longer in its step than the ranks that made the same calls.

@@ -12,6 +12,7 @@ mod elsewhere;
 mod recurrence;
 mod scan;
 mod search;
+mod slow_calls;
 mod suspect;
 mod target;
 mod trial;
@@ -114,6 +115,22 @@ impl Run {
         {
             (found, why.causes) = (None, search.spread_causes()?);
         }
+        // A rank that was sorted into the wrong group overruns whenever its own group's step comes.
+        let plan = &self.summary.plan;
+        if plan.steps_are_found
+            && plan.stepping_groups().len() > 1
+            && let Some(period) = recurrence.and_then(|own| own.period)
+            && plan.stepping_groups().iter().any(|other| {
+                (other.steps.len() * period as usize).abs_diff(self.summary.group().steps.len())
+                    < period as usize
+            })
+            && let Some(finding) = found.take_if(|own| own.main.kind == OriginKind::Compute)
+        {
+            why.candidates = vec![finding.main.rank()];
+            why.verdict = Verdict::Undecided;
+            why.notes = vec![words::DOUBTFUL_GROUP.to_owned()];
+            return Ok(());
+        }
         // A call that ran a little long is not why a step is long that a slow rank costs far more.
         if let Some(own) = found.as_ref().filter(|own| own.main.kind == OriginKind::Transfer)
             && target.wait.is_none()
@@ -141,12 +158,9 @@ impl Run {
         }
 
         if let Some(finding) = found.as_mut().filter(|own| own.undecided) {
-            let is_rival = |own: &&Finding| {
-                own.main.kind != OriginKind::Transfer && 2 * own.excess_ns() >= finding.excess_ns()
-            };
-            let rivals: Vec<_> =
-                search.tried.iter().filter(is_rival).map(|own| own.main.rank()).collect();
-            finding.nearby.extend(rivals);
+            finding.nearby.extend(search.rivals(finding.excess_ns()));
+        } else if let Some(finding) = &mut found {
+            search.add_series(finding)?;
         }
         if let Some(finding) = &found {
             why.causes.clear();

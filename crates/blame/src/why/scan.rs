@@ -9,9 +9,9 @@ use ripplecast_trace::Step;
 
 use super::search::Search;
 use super::suspect::{Finding, Suspect};
-use super::target::Target;
+use super::target::{LARGE_EVENTS, Target};
 use crate::answer::{OriginKind, Why};
-use crate::path::Piece;
+use crate::path::{Leg, Path, Piece};
 use crate::survey::{LEAST_STEPS, LongPiece};
 use crate::{Result, Run};
 
@@ -93,6 +93,25 @@ impl Run {
         self.name(&mut why, &Search::new(self, target).weigh_alone(suspect.clone())?);
         why.answer = crate::words::overrun(&why);
         Ok(why)
+    }
+
+    /// The compute that shut-down spent longest in, if that is a twentieth of the run and over a
+    /// usual step. It has no like to be compared with.
+    pub(crate) fn long_in_shut_down(&self) -> Result<Option<Piece>> {
+        let (summary, phase) = (&*self.summary, self.summary.group().shut_down());
+        let Some(last) = summary.group().steps.len().checked_sub(1) else { return Ok(None) };
+        let least_ns = summary.lengths.usual_ns(last).max(summary.outline.total().0 / 20);
+        let mut long = Vec::new();
+        for leg in Leg::of_phases(summary, &(phase..=phase)) {
+            if leg.length_ns() > least_ns && leg.events <= LARGE_EVENTS {
+                let mut path = Path::new(self, leg.anchor)?;
+                while let Some(piece) = path.back_to(leg.span_ns.start)? {
+                    long.extend(Some(piece).filter(|own| own.length_ns() > least_ns));
+                }
+            }
+        }
+        long.retain(|own| own.is_compute() && own.phase == phase);
+        Ok(long.into_iter().max_by_key(Piece::length_ns))
     }
 
     fn piece(&self, long: &LongPiece) -> Result<Piece> {

@@ -26,7 +26,7 @@ const DEEP_EVENTS: u64 = 400_000_000;
 /// The same for a wait that looks ordinary, and for a step, whose origin is rarely far back.
 const QUICK_EVENTS: u64 = 12_000_000;
 /// How many steps before a step are searched for its origin.
-const RECENT_STEPS: usize = 16;
+pub(super) const RECENT_STEPS: usize = 16;
 /// A usual step has room for 200 pieces that are long enough to matter. A longer path, as in a
 /// pipeline, has only its longest compared with their history.
 const MAX_LOOKED_UP: usize = 256;
@@ -73,7 +73,7 @@ impl<'a> Search<'a> {
         // Stalls that hide each other must be seen before an earlier one is blamed for their time.
         self.try_together(0)?;
         if let Some(first) = target.legs.first() {
-            self.search_ranks(first)?;
+            self.search_ranks()?;
             let within = self.tried.len();
             self.search_before(first)?;
             self.try_together(within)?;
@@ -244,7 +244,7 @@ impl<'a> Search<'a> {
 
     /// Tries the step's own work that was done before the step before it had ended, as in a
     /// pipeline. Then tries the ranks that hold the path longest, each with all that it lost.
-    fn search_ranks(&mut self, first: &Leg) -> Result<()> {
+    fn search_ranks(&mut self) -> Result<()> {
         let target = self.target;
         let open = |search: &Self| target.shows && 4 * search.best_gain_ns() < 3 * target.sought_ns;
         if !open(self) && !target.catching_up {
@@ -252,18 +252,10 @@ impl<'a> Search<'a> {
         }
         let mut pieces: Vec<_> = self.seen().copied().collect();
         if target.wait.is_none() {
-            let (mut path, within) = (self.path_before(first)?, pieces.len());
-            let most_events = path.events + QUICK_EVENTS;
-            let earlier = self.run.summary.group().start_up..target.phase;
-            while let Some(piece) = path.back_to(i64::MIN)?
-                && !earlier.contains(&piece.phase)
-                && path.events <= most_events
-            {
-                pieces.push(piece);
-            }
-            let before = self.tried.len();
-            self.try_longest_first(pieces[within..].iter())?;
+            let (early, before) = (self.done_early(target.phase)?, self.tried.len());
+            self.try_longest_first(early.iter())?;
             self.try_together(before)?;
+            pieces.extend(early);
         }
         let mut held = BTreeMap::<RankId, Vec<Piece>>::new();
         for piece in pieces {
@@ -278,6 +270,21 @@ impl<'a> Search<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The path before the step or wait began, back to the first piece of a phase before this one.
+    pub fn done_early(&self, phase: Phase) -> Result<Vec<Piece>> {
+        let Some(first) = self.target.legs.first() else { return Ok(Vec::new()) };
+        let (mut path, mut pieces) = (self.path_before(first)?, Vec::new());
+        let most_events = path.events + QUICK_EVENTS;
+        let earlier = self.run.summary.group().start_up..phase;
+        while let Some(piece) = path.back_to(i64::MIN)?
+            && !earlier.contains(&piece.phase)
+            && path.events <= most_events
+        {
+            pieces.push(piece);
+        }
+        Ok(pieces)
     }
 
     /// Tries one rank's overruns as one: those that stand out singly, and else its whole step.
@@ -402,7 +409,7 @@ impl<'a> Search<'a> {
     }
 
     /// By simulation, or else as an estimate.
-    fn gain_ns(&self, finding: &Finding) -> Result<i64> {
+    pub fn gain_ns(&self, finding: &Finding) -> Result<i64> {
         match finding.is_removable() {
             true => trial::gain_ns(self.run, self.target, finding),
             false => Ok(finding.excess_ns().min(self.target.sought_ns)),

@@ -164,6 +164,7 @@ impl Search<'_> {
         // A loop of polls that backs off oversleeps by up to as long as it was kept waiting.
         let waited_ns = piece.hop.map_or(0, |hop| piece.start_ns - hop.entered_ns);
         let is_poll = !piece.gap && matches!(piece.op, Op::Test | Op::Probe);
+        let is_poll = is_poll || overrun.is_some() && self.history.is_pause(piece)?;
         let overrun =
             overrun.filter(|&(ns, _)| !is_poll || ns > waited_ns.clamp(PAUSE_NS.0, PAUSE_NS.1));
         let noisy = !self.run.replayer.scenario().jitter.is_empty();
@@ -187,6 +188,10 @@ impl Search<'_> {
         };
         let own = self.history.profile(rank, piece.phase, window)?;
         let usual = self.history.model(rank, piece.phase, window)?;
+        // Pauses between polls are waiting, and longest on the ranks that were held up.
+        if 4 * (own.total_polling_ns() - usual.total_polling_ns()) >= 3 * excess_ns {
+            return Ok(None);
+        }
         // Beside its peers alone, a rank that took on more of the work is not slow.
         if self.target.alone {
             let mut counts = Vec::new();

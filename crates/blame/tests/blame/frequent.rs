@@ -103,7 +103,9 @@ fn a_loss_that_all_ranks_share_is_not_healthy_and_buries_no_stall() {
     let (why, stalls) = (built.why(250), built.stalls());
     assert_eq!((why.verdict, why.causes[0].kind), (Verdict::NoSingleOrigin, CauseKind::AllRanks));
     assert_eq!((stalls.found, stalls.stalls[0].step.0), (2, 50));
-    assert!(stalls.notes[0].starts_with("100 long steps from step 200 to 299"), "{stalls:?}");
+    assert!(stalls.stalls[1].step.0 >= 200, "{stalls:?}");
+    let all = "100 long steps from step 200 to 299 are listed as one";
+    assert!(stalls.notes[0].starts_with(all), "{stalls:?}");
 }
 
 #[test]

@@ -9,10 +9,10 @@ use ripplecast_judge::{Answers, Case, Outcome, Table, examine, trial};
 use ripplecast_trace::{RankId, Step};
 use serde_json::{Value, to_value};
 
-use crate::support::Built;
+use crate::support::{Built, assert_near};
 
-const ONCE_MISSED: &str =
-    "4077,5217,5493,10203,13828,14871,14885,15152,100406,101478,101903,302426";
+const ONCE_MISSED: &str = "517,765,1224,4077,5217,5493,10203,13828,14871,14885,15152,25778,29493,30720,\
+     31518,32556,100406,101478,101903,302426,304305,305055,305811,305984";
 
 impl Answers for Built {
     fn steps(&self) -> Result<Value> {
@@ -65,4 +65,16 @@ fn no_wrong_rank_is_named_and_no_loss_is_called_healthy() {
     let counts = counts.into_inner();
     println!("{counts:?}");
     assert!(counts.keys().all(|&outcome| outcome <= Outcome::CannotTell));
+}
+
+#[test]
+fn ranks_that_stall_one_after_another_are_named_and_removed_together() {
+    let case = Case::simulated(520);
+    let built = Built::new(&case.disturbed.table.import().unwrap());
+    let why = built.why(28);
+    let origin = why.origin.as_ref().unwrap();
+    let lost_ns = case.disturbed.total_ns() - case.undisturbed.total_ns();
+    assert_eq!(origin.companions, 3);
+    assert_near(origin.gain_ns.0, lost_ns, lost_ns / 100);
+    assert_near(built.gain_of(&why), lost_ns, lost_ns / 100);
 }

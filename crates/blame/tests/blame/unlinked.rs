@@ -100,7 +100,10 @@ fn a_network_that_stays_slow_is_no_frozen_rank() {
         (why.verdict, why.causes[0].kind),
         (Verdict::NoSingleOrigin, CauseKind::SlowTransfers)
     );
-    assert_eq!(built.stalls().found, 1);
+    let stalls = built.stalls();
+    assert_eq!((stalls.found, stalls.stalls[0].verdict), (1, Verdict::NoSingleOrigin));
+    let all = "8 long steps from step 20 to 27 are listed as one";
+    assert!(stalls.notes[0].starts_with(all), "{stalls:?}");
 }
 
 #[test]
@@ -193,6 +196,23 @@ fn a_rank_that_was_stopped_in_shut_down_is_listed_though_nobody_waited() {
     }));
     let stalls = built.stalls();
     assert_eq!((stalls.found, stalls.stalls[0].origin.as_ref().unwrap().rank.0), (1, 2));
+}
+
+#[test]
+fn long_compute_in_shut_down_is_noted_as_a_doubt() {
+    for lost_ns in [0, STALL] {
+        let built = Built::new(&Job::run(4, 9, |job| {
+            job.work("work", &[]);
+            job.allreduce();
+            if job.step == 8 {
+                (0..4).for_each(|rank| _ = job.rank(rank).step(Step::NONE.0).compute(MS));
+                job.rank(2).compute(MS + lost_ns);
+            }
+        }));
+        let notes = built.stalls().notes;
+        let is_noted = notes.iter().any(|note| note.starts_with("After the last step, rank 2"));
+        assert_eq!(is_noted, lost_ns > 0, "{notes:?}");
+    }
 }
 
 #[test]

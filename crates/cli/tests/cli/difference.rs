@@ -40,7 +40,7 @@ fn passes(run: &Value) -> i64 {
 fn a_local_change_reads_few_tiles_and_gives_the_dense_runs_answers_through_a_crash() {
     let site = Site::cluster(3);
     site.json("generate ocean --name sea --ranks 4096 --steps 12 --seed 3");
-    // This protocol reads the whole of every tile.
+    // Model costs need the whole of every tile.
     let graph_bytes = int(&site.json("run sea --costs model")["effort"]["tile_bytes"]);
     for (scenario, part) in
         [("sea --jitter node=17,share=2%", 6), ("sea --slow-compute rank=600,by=-30%", 25)]

@@ -43,6 +43,11 @@ impl Execution {
         edges.windows(2).map(|pair| pair[0]..pair[1]).collect()
     }
 
+    /// Where most of a step went: the longest stay in one region of the rank that left it last.
+    pub(crate) fn longest_stay(&self, ranks: &[u32], step: &Range<i64>) -> Range<i64> {
+        self.grown_stay(self, ranks, step)
+    }
+
     /// Where a step lost its time: the stay in one region, on the rank that left it last, that is
     /// longest beyond the same stay in `before`. If it lost none, that is its longest stay.
     pub(crate) fn grown_stay(&self, before: &Self, ranks: &[u32], step: &Range<i64>) -> Range<i64> {
