@@ -199,6 +199,12 @@ pub(super) fn pick(levels: &[Level]) -> Option<Level> {
         .or_else(roughly)
 }
 
+/// The best marked loop around the one that was `taken`, or else within it.
+pub(super) fn rival(taken: &Level, levels: &[Level]) -> Option<Level> {
+    let others = loops(levels).into_iter().filter(|other| !other.is_like(taken));
+    others.max_by_key(|other| (other.is_longer_than(taken), other.shape.marks))
+}
+
 /// The median, by count, of the levels that each rank would choose by itself.
 pub(super) fn middle_choice(patterns: &[&RankPattern]) -> Option<Level> {
     let choose = |pattern| {

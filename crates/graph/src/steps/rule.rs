@@ -188,7 +188,11 @@ impl Rule {
             let Some(level) = choose_among(&left) else { break };
             give(&mut ways, &left, level);
         }
-        Ok(Self { ways, description: describe(&main, each, &levels), ..Self::default() })
+        Ok(Self {
+            ways,
+            description: describe(&main, each, &levels, wanted.is_none()),
+            ..Self::default()
+        })
     }
 
     pub fn labeller(&self, rank: RankId) -> Labeller {
@@ -288,7 +292,7 @@ fn other_counts(levels: &[Level], taken: Option<&Level>) -> Option<String> {
     (!counts.is_empty()).then(|| counts.join(", "))
 }
 
-fn describe(level: &Level, each: u32, levels: &[Level]) -> String {
+fn describe(level: &Level, each: u32, levels: &[Level], is_guess: bool) -> String {
     let end = match level.shape.op {
         Op::Compute => "a block of compute".to_owned(),
         op => format!("the same {}", op.word()),
@@ -301,9 +305,16 @@ fn describe(level: &Level, each: u32, levels: &[Level]) -> String {
     };
     let others = other_counts(levels, Some(level));
     let others = others.map_or(String::new(), |counts| format!(" Others repeat {counts} times."));
+    let guess = level::rival(level, levels).filter(|_| is_guess).map_or(String::new(), |rival| {
+        format!(
+            " Which loop is the time step is a guess: the next likeliest is \
+             `ripplecast restep TRACE --name NEW --step-count {}`.",
+            rival.shape.count
+        )
+    });
     format!(
         "They were found: a pattern of calls repeats {times} times, about every {length}, and \
-         {step} with {end}.{others} {CURE}"
+         {step} with {end}.{others} {CURE}{guess}"
     )
 }
 

@@ -249,6 +249,21 @@ fn a_solvers_iterations_are_pieces_of_a_time_step() {
 }
 
 #[test]
+fn steps_among_nested_loops_are_called_a_guess_with_the_command_for_the_other() {
+    let job = implicit(60, |_| 6);
+    let said = job.steps_from(StepChoice::Pattern);
+    let (_, other) = said.split_once("a guess").unwrap().1.split_once("--step-count ").unwrap();
+    let other: u32 = other.trim_end_matches(['`', '.']).parse().unwrap();
+    assert!(other >= 360, "{said}");
+    assert_eq!(job.steps(StepChoice::Count(other)), other as usize);
+    assert!(!job.steps_from(StepChoice::Count(60)).contains("guess"));
+
+    let mut plain = Job::new(2);
+    (0..60).for_each(|_| _ = plain.work("step", MS).halo("step"));
+    assert!(!plain.steps_from(StepChoice::Pattern).contains("guess"));
+}
+
+#[test]
 fn a_count_takes_the_loop_that_repeats_so_often_or_joins_a_shorter_ones_rounds() {
     assert_eq!(implicit(60, |_| 6).steps(StepChoice::Count(360)), 360);
     let converging = implicit(30, |step| 40 / (1 + step) + 2);
