@@ -4,6 +4,7 @@
 //! Nothing here does I/O. An answer depends on the run alone, never on what has been cached.
 
 pub mod answer;
+mod diagnose;
 mod episode;
 mod groups;
 mod heat;

@@ -276,7 +276,7 @@ impl Run {
             .get(&walk.next_window(), || Ok::<_, std::convert::Infallible>((walk.clone(), bytes)));
     }
 
-    fn go_on(&self) -> Result<()> {
+    pub(crate) fn go_on(&self) -> Result<()> {
         if self.abandoned.load(Ordering::Relaxed) { Err(BlameError::Abandoned) } else { Ok(()) }
     }
 }

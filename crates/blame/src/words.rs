@@ -50,6 +50,17 @@ fn ranks(named: impl Iterator<Item = RankId>, all: u32) -> String {
     }
 }
 
+pub(crate) fn not_running(cause: Option<OffCpuCause>) -> &'static str {
+    match cause {
+        Some(OffCpuCause::Preempted) => "preempted",
+        Some(OffCpuCause::Stopped) => "stopped",
+        Some(OffCpuCause::Sleeping) => "asleep",
+        Some(OffCpuCause::PageFaults) => "taking page faults",
+        Some(OffCpuCause::Io) => "waiting for I/O",
+        None => "not running",
+    }
+}
+
 pub(crate) fn answer(why: &Why) -> String {
     let (duration, usual) = (time(why.duration_ns), time(why.usual_ns));
     let subject = match (why.rank, why.verdict) {
@@ -198,14 +209,7 @@ fn blame(origin: &Origin, asked: Step) -> String {
         }
         OriginKind::Noise => format!("{who} lost {excess} to the scenario's jitter"),
         OriginKind::OffCpu => {
-            let state = match origin.cause {
-                Some(OffCpuCause::Preempted) => "preempted",
-                Some(OffCpuCause::Stopped) => "stopped",
-                Some(OffCpuCause::Sleeping) => "asleep",
-                Some(OffCpuCause::PageFaults) => "taking page faults",
-                Some(OffCpuCause::Io) => "waiting for I/O",
-                None => "not running",
-            };
+            let state = not_running(origin.cause);
             format!("{who} was {state} for {excess} inside an MPI call")
         }
     };

@@ -62,7 +62,7 @@ pub fn trace(text: &mut Text, trace: &TraceInfo) {
     }
     if let Some(run) = trace.run {
         text.gap();
-        text.line(format!("The as-recorded run is {run}. Next: ripplecast stalls {name}"));
+        text.line(format!("The as-recorded run is {run}. Next: ripplecast diagnose {name}"));
     }
 }
 

@@ -32,14 +32,21 @@ pub struct Case {
 
 impl Case {
     pub fn simulated(seed: u64) -> Self {
+        Self::draw(seed, Self::scale(seed), false)
+    }
+
+    pub(crate) fn undisturbed(seed: u64) -> Self {
+        Self::control(seed, Self::scale(seed))
+    }
+
+    fn scale(seed: u64) -> Scale {
         let usual = Scale::SIMULATED;
-        let scale = match Rng::with_seed(seed ^ 0x7363_616c).u32(..100) {
+        match Rng::with_seed(seed ^ 0x7363_616c).u32(..100) {
             0..3 => Scale { ranks: 150..=600, steps: 16..=24, ..usual },
             3..10 => Scale { ranks: 4..=16, steps: 150..=400, ..usual },
             10..17 => Scale { steps: 6..=11, ..usual },
             _ => usual,
-        };
-        Self::draw(seed, scale, false)
+        }
     }
 
     /// For a busy machine: always a fault, on a rank, and far larger than the machine's own.
@@ -47,12 +54,16 @@ impl Case {
         Self::draw(seed, Scale::REAL, true)
     }
 
-    fn draw(seed: u64, scale: Scale, real: bool) -> Self {
+    fn control(seed: u64, scale: Scale) -> Self {
         let (program, machine) = (generate(seed, scale), Machine::draw(seed));
         let undisturbed = execute(&program, &machine, None);
         let hit = (0..undisturbed.steps(&program.groups[0].ranks).len()).collect();
         let disturbed = undisturbed.clone();
-        let mut case = Self { program, machine, fault: None, undisturbed, disturbed, hit };
+        Self { program, machine, fault: None, undisturbed, disturbed, hit }
+    }
+
+    fn draw(seed: u64, scale: Scale, real: bool) -> Self {
+        let mut case = Self::control(seed, scale);
         let rng = &mut Rng::with_seed(seed ^ 0x6661_756c);
         if !real && rng.u32(..10) == 0 {
             return case;
@@ -68,6 +79,13 @@ impl Case {
                 fault = larger(planted, real);
             }
         }
+    }
+
+    /// It may cost nothing. A slower network is up to 128 times the least, which seldom does.
+    pub(crate) fn draw_any_fault(&self, rng: &mut Rng) -> Fault {
+        let fault = self.draw_fault(rng, false);
+        let doublings = if fault.culprits().is_empty() { rng.u32(..8) } else { 0 };
+        (0..doublings).fold(fault, |own, _| larger(own.clone(), false).unwrap_or(own))
     }
 
     fn draw_fault(&self, rng: &mut Rng, real: bool) -> Fault {

@@ -51,20 +51,20 @@ impl Machine {
     }
 
     /// The link between two ranks, for traffic that belongs to `step`.
-    pub(crate) fn link(&self, ends: [u32; 2], step: Option<u32>, fault: Option<&Fault>) -> Link {
+    pub(crate) fn link(&self, ends: [u32; 2], step: Option<u32>, faults: &[Fault]) -> Link {
         if self.node(ends[0]) == self.node(ends[1]) {
             return self.on_node;
         }
-        match fault {
-            Some(Fault::Network { extra_latency_ns, bandwidth_percent, steps })
+        faults.iter().fold(self.off_node, |link, fault| match fault {
+            Fault::Network { extra_latency_ns, bandwidth_percent, steps }
                 if steps.as_ref().is_none_or(|steps| step.is_some_and(|s| steps.contains(&s))) =>
             {
                 Link {
-                    latency_ns: self.off_node.latency_ns + extra_latency_ns,
-                    byte_ns: self.off_node.byte_ns * 100.0 / f64::from(*bandwidth_percent),
+                    latency_ns: link.latency_ns + extra_latency_ns,
+                    byte_ns: link.byte_ns * 100.0 / f64::from(*bandwidth_percent),
                 }
             }
-            _ => self.off_node,
-        }
+            _ => link,
+        })
     }
 }

@@ -41,8 +41,8 @@ pub(crate) struct Effects {
     pub varies: bool,
     /// No time is scaled by more than this whole number.
     pub most: i64,
-    /// For each profile, the rules that hold.
-    profiles: Vec<Vec<usize>>,
+    /// For each profile, the rules that hold and where its effects begin.
+    profiles: Vec<(Vec<usize>, usize)>,
     holding: Vec<usize>,
     /// By profile, then by class.
     table: Vec<Effect>,
@@ -51,17 +51,18 @@ pub(crate) struct Effects {
 impl Effects {
     pub fn new(rules: &Rules, shard: ShardId, classes: &[Class]) -> Self {
         let (mut effects, mut most) = (Self::default(), 1.);
-        for (index, Rule { selection, change, .. }) in rules.in_shard(shard) {
+        for (index, rule @ Rule { selection, change, .. }) in rules.in_shard(shard) {
             let [ranks, steps, regions] = selection.limits();
-            if let Change::SlowComm { factor, .. } | Change::SlowCompute { factor } = change {
-                most *= factor.max(1.);
-            }
-            let scales = matches!(change, Change::SlowComm { .. } | Change::SlowCompute { .. });
+            most *= rule.factors()[1];
+            let scales = matches!(
+                change,
+                Change::SlowComm { .. } | Change::SlowCompute { .. } | Change::Balance
+            );
             // Noise is only ever drawn for the ranks that have it.
             if scales || matches!(change, Change::Jitter { .. }) && (steps || regions) {
                 effects.rules.push(index);
                 effects.scales |= scales;
-                effects.varies |= steps || scales && ranks;
+                effects.varies |= steps || scales && ranks || rule.balances();
             }
         }
         effects.most = most.min(MAX_FACTOR) as i64 + i64::from(most > 1.);
@@ -88,9 +89,25 @@ impl Effects {
         };
         self.holding.clear();
         self.holding.extend(self.rules.iter().copied().filter(holds));
-        let known = self.profiles.iter().position(|profile| profile.iter().eq(&self.holding));
-        classes.len()
-            * known.unwrap_or_else(|| self.add_profile(rules, self.holding.clone(), classes))
+        let known = self.profiles.iter().position(|profile| profile.0.iter().eq(&self.holding));
+        let profile =
+            known.unwrap_or_else(|| self.add_profile(rules, self.holding.clone(), classes));
+        let (shared, own) = (self.profiles[profile].1, self.table.len());
+        // A balanced rank has factors of its own in each step.
+        for rule in
+            self.holding.iter().map(|&index| &rules.rules[index]).filter(|rule| rule.balances())
+        {
+            if self.table.len() == own {
+                self.table.extend_from_within(shared..shared + classes.len());
+            }
+            let factor = rule.balance.factor(rank, phase);
+            for (effect, class) in self.table[own..].iter_mut().zip(classes) {
+                if class.kind == WorkKind::Compute && rule.selection.has_region(class.region) {
+                    effect.work = fixed(effect.work as f64 / ONE as f64 * factor);
+                }
+            }
+        }
+        if self.table.len() == own { shared } else { own }
     }
 
     #[inline(always)]
@@ -101,8 +118,9 @@ impl Effects {
     fn add_profile(&mut self, rules: &Rules, holding: Vec<usize>, classes: &[Class]) -> usize {
         let sources = self.rules.iter().take_while(|&&index| index < rules.patterns.len());
         let everywhere = sources.fold(u32::MAX, |bits, index| bits & !(1 << index));
+        let first = self.table.len();
         self.table.extend(classes.iter().map(|class| effect(rules, &holding, *class, everywhere)));
-        self.profiles.push(holding);
+        self.profiles.push((holding, first));
         self.profiles.len() - 1
     }
 }
@@ -131,6 +149,9 @@ fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Eff
             _ => {}
         }
     }
-    let fixed = |factor: f64| (factor.min(MAX_FACTOR) * ONE as f64) as i64;
     Effect { work: fixed(work), edge: edge.map(fixed), noise }
+}
+
+fn fixed(factor: f64) -> i64 {
+    (factor.min(MAX_FACTOR) * ONE as f64) as i64
 }

@@ -5,6 +5,7 @@
 //! here has a socket, a file or a clock. Their [`Tally`]s join into a run's [`Outline`], and a
 //! [`Replayer`] brings back any window in detail.
 
+mod balance;
 mod detail;
 mod digest;
 mod effects;
@@ -21,7 +22,10 @@ mod span;
 mod tolerance;
 mod totals;
 mod vector;
+mod what_if;
+mod work;
 
+pub use balance::MAX_BALANCED;
 pub use detail::{DETAIL_BYTES_PER_EVENT, ShardDetail, WindowDetail};
 pub use digest::Digest;
 pub use engine::{
@@ -41,6 +45,7 @@ pub use scenario::{
 pub use tolerance::LatencySearch;
 pub use totals::{RankTotals, RegionTotals, Totals, TotalsPlan};
 pub use vector::InstructionSet;
+pub use work::{Piece, ReadTiles};
 
 /// Goes up whenever the same trace and scenario would give another timeline.
 pub const MODEL_VERSION: u32 = 2;

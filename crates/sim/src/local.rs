@@ -21,6 +21,7 @@ pub fn run_task(
     start: Option<&Checkpoint>,
     source: &dyn Source,
 ) -> Result<(Output, Kept), SimError> {
+    model.measure(&|read| source.read(read))?;
     let task = Arc::new(task);
     let mut members: Vec<(Box<dyn Partition>, Poll)> = (0..task.partitions())
         .map(|index| Ok((partition(model, &task, index, start)?, Poll::Worked)))

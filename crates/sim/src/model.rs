@@ -10,6 +10,7 @@ use ripplecast_tile::{Evidence, GraphPlan, Network, Parameter, Part, RegionId, S
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::RARITY;
+use crate::balance::Balance;
 use crate::digest::{draw, mix};
 use crate::noise::{self, Pattern, Sharing};
 use crate::rerun::Probe;
@@ -27,9 +28,25 @@ pub(crate) struct Rule {
     pub change: Change,
     /// Whether the selected regions have compute blocks. If not, a delay goes into a gap.
     pub has_compute: bool,
+    pub balance: Arc<Balance>,
 }
 
 impl Rule {
+    pub fn balances(&self) -> bool {
+        self.change == Change::Balance
+    }
+
+    /// The least and the most that it scales any time by.
+    pub fn factors(&self) -> [f64; 2] {
+        match self.change {
+            Change::SlowCompute { factor } | Change::SlowComm { factor, .. } => {
+                [factor.min(1.), factor.max(1.)]
+            }
+            Change::Balance => [*self.balance.bounds().start(), *self.balance.bounds().end()],
+            _ => [1.; 2],
+        }
+    }
+
     pub fn reaches(&self, plan: &GraphPlan, window: WindowId) -> bool {
         let mut held = plan.windows[window.index()].phases.iter();
         held.any(|phases| self.selection.has_any_phase(*phases.start(), *phases.end()))
@@ -59,8 +76,10 @@ impl Rules {
     /// Whether a tile has a change to a single event, which its program cannot show.
     pub fn changes_an_event(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
         self.in_shard(shard).any(|(_, rule)| {
-            matches!(rule.change, Change::Delay { .. } | Change::Shorten { .. })
-                && rule.reaches(plan, window)
+            matches!(
+                rule.change,
+                Change::Delay { .. } | Change::Shorten { .. } | Change::Trim { .. }
+            ) && rule.reaches(plan, window)
         })
     }
 
@@ -160,7 +179,15 @@ impl Model {
             if let Change::Jitter { pattern, .. } = change {
                 patterns.push(pattern.clone());
             }
-            rules.push(Rule { selection, change: change.clone(), has_compute });
+            if *change == Change::Balance {
+                Balance::check(&plan, &selection)?;
+            }
+            rules.push(Rule {
+                selection,
+                change: change.clone(),
+                has_compute,
+                balance: Arc::default(),
+            });
         }
         let mut notes: Vec<String> = patterns.iter().map(noise_note).collect();
         notes.dedup();

@@ -11,7 +11,7 @@ use ripplecast_trace::Op;
 
 use crate::effects::{Effects, HALF, ONE, scale};
 use crate::model::{Rule, Rules};
-use crate::scenario::changes::Change;
+use crate::scenario::changes::{Change, Trimmed};
 use crate::{Costs, Model};
 
 /// The cost of an edge that model costs leave out.
@@ -130,11 +130,12 @@ impl Pricing {
                     rule.selection.has_rank(ranks[track])
                         && rule.selection.has_any_phase(span.phase, span.phase)
                 });
-                for (entry, gap, ns) in
-                    selected.filter_map(|rule| place.one_off(rule, model, span.phase))
-                {
-                    let length_ns = if gap { &mut gap_ns[entry] } else { &mut residual_ns[entry] };
-                    *length_ns = (*length_ns + ns).max(0);
+                for rule in selected {
+                    if let Some((entry, gap, ns)) = place.one_off(rule, model, span.phase) {
+                        let own_ns = if gap { &mut gap_ns[entry] } else { &mut residual_ns[entry] };
+                        *own_ns = (*own_ns + ns).max(0);
+                    }
+                    place.trim(rule, gap_ns, residual_ns);
                 }
             }
         }
@@ -177,6 +178,28 @@ struct Place<'a> {
 }
 
 impl Place<'_> {
+    fn trim(&self, rule: &Rule, gap_ns: &mut [i64], residual_ns: &mut [i64]) {
+        let Change::Trim { of, over_ns, to_ns } = rule.change else { return };
+        for entry in self.own.clone() {
+            let action = self.tile.action_of(entry);
+            let takes_body = matches!(
+                (of, action.op),
+                (Trimmed::Compute, Op::Compute)
+                    | (Trimmed::Tracer, Op::Flush)
+                    | (Trimmed::OffCpu, Op::OffCpu(_))
+            );
+            let parts = [
+                (&mut gap_ns[entry], of == Trimmed::Compute),
+                (&mut residual_ns[entry], takes_body),
+            ];
+            for (ns, is_taken) in parts {
+                if is_taken && *ns > over_ns && rule.selection.has_region(action.region) {
+                    *ns = to_ns;
+                }
+            }
+        }
+    }
+
     /// The entry here, if any, to which a rule adds time: whether to its gap, and how much.
     fn one_off(&self, rule: &Rule, model: &Model, phase: Phase) -> Option<(usize, bool, i64)> {
         let (tile, track) = (self.tile, &self.tile.tracks[self.track]);

@@ -32,7 +32,7 @@ pub struct Replayer {
     scenario: Scenario,
     model: Arc<Model>,
     outline: Arc<Outline>,
-    source: Arc<dyn Source>,
+    pub(crate) source: Arc<dyn Source>,
 }
 
 impl Replayer {
@@ -63,7 +63,13 @@ impl Replayer {
         &self.outline
     }
 
+    pub(crate) fn measure(&self, model: &Model) -> Result<(), SimError> {
+        model.measure(&|read| self.source.read(read))
+    }
+
+    /// It can then be priced under the run's model.
     pub fn tile(&self, window: WindowId, shard: ShardId) -> Result<Tile, SimError> {
+        self.measure(&self.model)?;
         let tile = self
             .source
             .read(&Read { window, shards: shard.0..shard.0 + 1, part: Part::Detail })?
@@ -122,7 +128,7 @@ impl Replayer {
 }
 
 /// With as many partitions as pay, up to one for each thread.
-fn task(model: &Model, windows: Range<u32>, threads: usize) -> Task {
+pub(crate) fn task(model: &Model, windows: Range<u32>, threads: usize) -> Task {
     let events = windows.clone().map(|window| model.plan().windows[window as usize].events);
     let partitions = (events.max().unwrap_or(0) / PARTITION_EVENTS).clamp(1, threads.max(1) as u64);
     Task { in_flight: 1, ..Task::new(model, windows, partitions as u32) }

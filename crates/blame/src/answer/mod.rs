@@ -2,11 +2,13 @@
 //!
 //! Times count from the start of the run. A `step` that is null means start-up or shut-down.
 
+mod diagnosis;
 mod interval;
 mod views;
 mod waits;
 mod why;
 
+pub use diagnosis::{Diagnosis, DiagnosisQuery, Finding, FindingKind};
 pub use interval::Interval;
 pub use views::{
     Bar, BarKind, GroupSteps, HeatMap, HeatMapQuery, HeatRow, RankTimeline, StepTime, Steps,

@@ -108,7 +108,7 @@ impl Run {
 }
 
 /// Up to `count` of some items, evenly spread.
-fn spread<T: Copy>(items: &[T], count: usize) -> impl Iterator<Item = T> {
+pub(crate) fn spread<T: Copy>(items: &[T], count: usize) -> impl Iterator<Item = T> {
     let count = count.min(items.len());
     (0..count).map(move |part| items[(2 * part + 1) * items.len() / (2 * count)])
 }

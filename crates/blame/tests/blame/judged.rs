@@ -43,24 +43,28 @@ fn score(seed: u64) -> Outcome {
     outcome
 }
 
-#[test]
-fn no_wrong_rank_is_named_and_no_loss_is_called_healthy() {
-    let seeds = std::env::var("RIPPLECAST_JUDGED").unwrap_or(ONCE_MISSED.into());
+/// Takes seeds such as `0..99,512` side by side.
+pub fn for_each_seed(seeds: &str, take: impl Fn(u64) + Sync) {
     let range = |text: &str| {
         let (first, last) = text.split_once("..").unwrap_or((text, text));
         first.parse::<u64>().unwrap()..=last.parse().unwrap()
     };
     // Threads of rayon's would take up another seed while they wait for a cached window.
     let seeds = parking_lot::Mutex::new(seeds.split(',').flat_map(range));
-    let counts = parking_lot::Mutex::new(BTreeMap::<Outcome, u32>::new());
     std::thread::scope(|scope| {
         for _ in 0..rayon::current_num_threads().min(8) {
-            scope.spawn(|| {
-                for outcome in std::iter::from_fn(|| seeds.lock().next()).map(score) {
-                    *counts.lock().entry(outcome).or_default() += 1;
-                }
-            });
+            scope.spawn(|| std::iter::from_fn(|| seeds.lock().next()).for_each(&take));
         }
+    });
+}
+
+#[test]
+fn no_wrong_rank_is_named_and_no_loss_is_called_healthy() {
+    let seeds = std::env::var("RIPPLECAST_JUDGED").unwrap_or(ONCE_MISSED.into());
+    let counts = parking_lot::Mutex::new(BTreeMap::<Outcome, u32>::new());
+    for_each_seed(&seeds, |seed| {
+        let outcome = score(seed);
+        *counts.lock().entry(outcome).or_default() += 1;
     });
     let counts = counts.into_inner();
     println!("{counts:?}");

@@ -2,6 +2,7 @@
 
 mod carriers;
 mod decoys;
+mod diagnosed;
 mod frequent;
 mod job;
 mod judged;

@@ -5,6 +5,7 @@ mod catalogue;
 mod cluster;
 mod compare;
 mod demo;
+mod diagnose;
 mod export;
 mod rebuild;
 mod record;
@@ -28,6 +29,7 @@ use crate::output::{self, Output};
 #[command(after_help = "Examples:
   ripplecast demo
   ripplecast import scorep-run/ --name ocean --step-region forward_step_
+  ripplecast diagnose ocean
   ripplecast why ocean --step 8112
   ripplecast run ocean --jitter node=417,share=2%
 
@@ -54,7 +56,8 @@ pub enum Command {
     RecordAgent,
     Generate(upload::Generate),
     Restep(restep::Restep),
-    Run(run::Run),
+    Run(Box<run::Run>),
+    Diagnose(diagnose::Diagnose),
     Steps(steps::Steps),
     Stalls(why::Stalls),
     Why(why::Why),
@@ -92,6 +95,7 @@ impl Command {
             Self::Generate(command) => command.execute(output),
             Self::Restep(command) => command.execute(output),
             Self::Run(command) => command.execute(output),
+            Self::Diagnose(command) => command.execute(output),
             Self::Steps(command) => command.execute(output),
             Self::Stalls(command) => command.execute(output),
             Self::Why(command) => command.execute(output),

@@ -14,7 +14,7 @@ const MAX_FILE_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Args)]
 #[command(
-    next_help_heading = "Scenario (flags repeat and combine; the first four select by rank, node, step and region)"
+    next_help_heading = "Scenario (flags repeat and combine; most select by rank, node, step and region)"
 )]
 pub struct ScenarioFlags {
     /// OS detours take a share of the time: node=417,share=2%[,detour=1ms]
@@ -35,6 +35,12 @@ pub struct ScenarioFlags {
     /// Take time out of one event: rank=7,event=1234,by=300ms[,part=gap]
     #[arg(long, value_name = "SETTINGS")]
     shorten: Vec<String>,
+    /// Cut selected compute blocks that are too long: rank=0,region=write,over=10ms,to=2ms[,of=tracer]
+    #[arg(long, value_name = "SETTINGS")]
+    trim: Vec<String>,
+    /// In each step, the selected ranks' compute takes the mean of theirs: region=physics
+    #[arg(long, value_name = "SETTINGS")]
+    balance: Vec<String>,
     /// Change the network between nodes: latency=+1us,bandwidth=50%
     #[arg(long, value_name = "SETTINGS")]
     network: Vec<String>,
@@ -66,12 +72,14 @@ impl ScenarioFlags {
                 .with_context(|| path.display().to_string())?;
             scenario.inline_files(|file| read_text(&path.with_file_name("").join(file)))?;
         }
-        let flags: [(&str, &[String]); 11] = [
+        let flags: [(&str, &[String]); 13] = [
             ("jitter", &self.jitter),
             ("slow-comm", &self.slow_comm),
             ("slow-compute", &self.slow_compute),
             ("delay", &self.delay),
             ("shorten", &self.shorten),
+            ("trim", &self.trim),
+            ("balance", &self.balance),
             ("network", &self.network),
             ("loggp", &self.loggp),
             ("costs", self.costs.as_slice()),

@@ -76,7 +76,7 @@ impl Import {
             })?;
             Ok(())
         })?;
-        show(&session, &trace, output)
+        show_diagnosed(&session, &trace, output)
     }
 }
 
@@ -222,4 +222,14 @@ pub fn show(session: &Session, trace: &TraceInfo, output: Output) -> anyhow::Res
             text.line("The embedded server keeps one copy of it, in RIPPLECAST_HOME.");
         }
     })
+}
+
+/// The same, and for people also what made it slow.
+pub fn show_diagnosed(session: &Session, trace: &TraceInfo, output: Output) -> anyhow::Result<()> {
+    show(session, trace, output)?;
+    if output.json || trace.run.is_none() {
+        return Ok(());
+    }
+    crate::output::print(b"\n")?;
+    super::diagnose::top_lines(session, &trace.trace).print()
 }

@@ -8,7 +8,7 @@ const PATTERNS: [&str; 5] = ["ocean", "solver", "split", "coupled", "hotspot"];
 const SCENARIOS: [&str; 4] = [
     "--jitter node=1,share=2% --seed 5",
     "--slow-comm region=halo,by=20%",
-    "--slow-compute rank=17,by=50%",
+    "--slow-compute rank=17,by=50% --balance rank=8..",
     "--delay rank=7,step=2,for=300ms",
 ];
 
@@ -38,6 +38,12 @@ fn a_real_ocean_model_s_stall_is_found_on_eight_servers() {
     assert_eq!(why["chain"].as_array().unwrap().last().unwrap()["rank"], 7);
     assert_eq!(site.json("stalls m")["stalls"][0]["origin"]["rank"], 7);
     assert_eq!(site.json("why m --step 5")["origin"], Value::Null);
+
+    let top = &site.json("diagnose m")["findings"][0];
+    assert_eq!((top["kind"].as_str(), int(&top["ranks"][0])), (Some("stall"), 7));
+    let mend = format!("run m {} {}", top["scenario"][0], top["scenario"][1]).replace('"', "");
+    let change = &site.json(&mend)["against_recording"]["total"]["change_ns"];
+    assert_eq!(-int(change), int(&top["gain_ns"]));
 
     let without = site.json("run m --remove-stall step=8");
     let saved_ns = -int(&without["against_recording"]["total"]["change_ns"]);

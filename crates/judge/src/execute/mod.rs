@@ -75,10 +75,15 @@ impl Execution {
 
 /// # Panics
 /// If the program deadlocks, which no generated one does.
-pub fn execute(program: &Program, machine: &Machine, fault: Option<&Fault>) -> Execution {
-    let mut network = Network::new(program, machine, fault);
+pub fn execute<'a>(
+    program: &Program,
+    machine: &Machine,
+    faults: impl IntoIterator<Item = &'a Fault>,
+) -> Execution {
+    let faults = &Vec::from_iter(faults.into_iter().cloned());
+    let mut network = Network::new(program, machine, faults);
     let mut processes: Vec<_> =
-        (0..program.ranks()).map(|rank| Process::new(rank, program, machine, fault)).collect();
+        (0..program.ranks()).map(|rank| Process::new(rank, program, machine, faults)).collect();
     let mut ready: BinaryHeap<_> = (0..program.ranks()).map(|rank| Reverse((0, rank))).collect();
     while let Some(Reverse((_, rank))) = ready.pop() {
         if processes[rank as usize].begin_call(&mut network) {

@@ -52,7 +52,7 @@ struct Queues {
 pub(super) struct Network<'a> {
     program: &'a Program,
     machine: &'a Machine,
-    fault: Option<&'a Fault>,
+    faults: &'a [Fault],
     pub sides: Vec<Side>,
     queues: Vec<Queues>,
     /// By communicator and rank, how many collectives it has entered.
@@ -64,11 +64,11 @@ pub(super) struct Network<'a> {
 }
 
 impl<'a> Network<'a> {
-    pub fn new(program: &'a Program, machine: &'a Machine, fault: Option<&'a Fault>) -> Self {
+    pub fn new(program: &'a Program, machine: &'a Machine, faults: &'a [Fault]) -> Self {
         Self {
             program,
             machine,
-            fault,
+            faults,
             sides: Vec::new(),
             queues: (0..program.ranks()).map(|_| Queues::default()).collect(),
             turns: HashMap::new(),
@@ -88,7 +88,7 @@ impl<'a> Network<'a> {
     }
 
     fn link(&self, from: Caller, to: u32) -> Link {
-        self.machine.link([from.rank, to], from.step, self.fault)
+        self.machine.link([from.rank, to], from.step, self.faults)
     }
 
     fn is_eager(&self, message: Message) -> bool {

@@ -19,7 +19,7 @@ pub(super) struct Process<'a> {
     rank: u32,
     program: &'a Program,
     machine: &'a Machine,
-    fault: Option<&'a Fault>,
+    faults: &'a [Fault],
     next: usize,
     now_ns: i64,
     step: Option<u32>,
@@ -40,18 +40,13 @@ pub(super) struct Process<'a> {
 }
 
 impl<'a> Process<'a> {
-    pub fn new(
-        rank: u32,
-        program: &'a Program,
-        machine: &'a Machine,
-        fault: Option<&'a Fault>,
-    ) -> Self {
+    pub fn new(rank: u32, program: &'a Program, machine: &'a Machine, faults: &'a [Fault]) -> Self {
         let draws = Rng::with_seed(machine.seed << 24 ^ u64::from(rank));
         Self {
             rank,
             program,
             machine,
-            fault,
+            faults,
             next: 0,
             now_ns: 0,
             step: None,
@@ -296,9 +291,13 @@ impl<'a> Process<'a> {
             (length_ns as f64 * (1.0 + self.program.scatter * self.call_draws.f64())) as i64;
         let visits = self.visits.entry(region).or_default();
         let block = (region, std::mem::replace(visits, *visits + 1));
-        let extra_ns = self.fault.map_or(0, |fault| fault.extra_ns(self.rank, block, length_ns));
+        let extra_ns = self
+            .faults
+            .iter()
+            .map(|fault| fault.extra_ns(self.rank, block, length_ns))
+            .sum::<i64>();
         let end_ns = self.now_ns + length_ns + extra_ns;
-        if extra_ns > 0 && matches!(self.fault, Some(Fault::Stall { .. })) {
+        if extra_ns > 0 && matches!(self.faults, [Fault::Stall { .. }]) {
             self.stalls.push(end_ns - extra_ns..end_ns);
         }
         self.push(Row { op: "compute", region, ..Row::default() }, end_ns);

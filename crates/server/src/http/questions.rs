@@ -8,8 +8,8 @@ use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use ripplecast_api::queries::{
-    ExportFormat, ExportQuery, HeatMap, HeatMapQuery, Reply, Stalls, StallsQuery, Steps,
-    StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
+    Diagnosis, DiagnosisQuery, ExportFormat, ExportQuery, HeatMap, HeatMapQuery, Reply, Stalls,
+    StallsQuery, Steps, StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
 };
 use ripplecast_api::{
     ApiError, Change, CompareQuery, Compared, Comparison, RunId, StepChange, StepTimes,
@@ -23,6 +23,7 @@ use crate::{Server, query, upgrade};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
+        .routes(routes!(diagnose))
         .routes(routes!(steps))
         .routes(routes!(stalls))
         .routes(routes!(why))
@@ -62,6 +63,13 @@ macro_rules! question {
     };
 }
 
+question!(
+    "What made the run slow, and what mending each would gain.",
+    diagnose,
+    "/v1/runs/{run}/diagnose",
+    DiagnosisQuery,
+    Diagnosis
+);
 question!("How long each step took.", steps, "/v1/runs/{run}/steps", StepsQuery, Steps);
 question!(
     "Unusual steps and waits, worst first.",

@@ -43,6 +43,7 @@ const SUMMARY_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Question {
+    Diagnosis,
     Steps(StepsQuery),
     Stalls(StallsQuery),
     /// By step group, step and rank.
@@ -60,6 +61,8 @@ pub(super) enum Work {
     Sample,
     /// Re-simulates a few windows, and these events besides.
     Detail { events: u64 },
+    /// Reads the programs of so many events, and simulates them a few times without their detail.
+    Sweep { events: u64 },
     /// Lasts as long as its client takes to read, and holds this much beside its windows.
     Stream { bytes: u64 },
 }
@@ -172,6 +175,8 @@ impl Opened {
             // One window as it was, beside the same window without a stall.
             Work::Detail { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),
             Work::Detail { .. } => (wide, 2 * window_bytes, half),
+            Work::Sweep { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),
+            Work::Sweep { .. } => (wide, 2 * window_bytes, all),
             Work::Stream { bytes } => (exports, window_bytes + window_bytes.max(bytes), half),
         };
         let room_bytes = memory::room_bytes(self.server.config.memory_bytes);

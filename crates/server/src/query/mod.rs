@@ -12,8 +12,8 @@ mod queue;
 use std::sync::Arc;
 
 use ripplecast_api::queries::{
-    HeatMap, HeatMapQuery, Interval, Reply, Stalls, StallsQuery, Steps, StepsQuery, Timelines,
-    TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
+    Diagnosis, DiagnosisQuery, HeatMap, HeatMapQuery, Interval, Reply, Stalls, StallsQuery, Steps,
+    StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
 };
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_sim::LatencySearch;
@@ -37,6 +37,12 @@ pub async fn steps(server: &Arc<Server>, run: RunId, query: StepsQuery) -> Answe
     let phases = summary.phases(query.steps).map_err(opened.failure())?;
     let work = Work::Detail { events: summary.events_in(summary.windows_of(&phases)) };
     opened.ask(Question::Steps(query), work, move |_, run| run?.steps_of(query.steps, ranks)).await
+}
+
+pub async fn diagnose(server: &Arc<Server>, run: RunId, _: DiagnosisQuery) -> Answered<Diagnosis> {
+    let opened = Opened::new(server, run).await?;
+    let work = Work::Sweep { events: opened.summary.plan.events() };
+    opened.ask(Question::Diagnosis, work, |_, run| run?.diagnose()).await
 }
 
 pub async fn stalls(server: &Arc<Server>, run: RunId, query: StallsQuery) -> Answered<Stalls> {

@@ -294,7 +294,9 @@ async fn prepare(
         let run = catalogue.run(assignment.run)?;
         let (graph, spec) = (build::graph(server, run.trace).await?, Spec::of(run)?);
         let plan = graph.plan.clone();
-        Ok::<_, ApiError>((graph, server.compute(move || spec.passes(&plan)).await?))
+        let passes = server.compute(move || spec.passes(&plan)).await?;
+        super::measure(server, &graph, &passes).await?;
+        Ok::<_, ApiError>((graph, passes))
     });
     let (graph, passes) = passes.await?;
     let (model, task) =

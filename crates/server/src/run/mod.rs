@@ -40,6 +40,28 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.lead(JobKind::Run, attempt::lead);
 }
 
+/// Reads what the passes' `--balance` clauses need to know of the whole trace.
+async fn measure(
+    server: &Arc<crate::Server>,
+    graph: &Arc<crate::build::Graph>,
+    passes: &[Arc<ripplecast_sim::Model>],
+) -> Result<(), ApiError> {
+    if passes.iter().all(|model| model.is_measured()) {
+        return Ok(());
+    }
+    let (server, graph, passes) = (server.clone(), graph.clone(), passes.to_vec());
+    let runtime = tokio::runtime::Handle::current();
+    let measured = tokio::task::spawn_blocking(move || {
+        // Reads block, so they stay off the threads that other work needs.
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(server.config.threads.min(graph.plan.shards.len()));
+        let read = |read: &_| runtime.block_on(graph.fetch(&server, read)).map_err(source_failure);
+        let all = || passes.iter().try_for_each(|model| model.measure(&read));
+        pool.build().map_err(ApiError::unavailable)?.install(all).map_err(failure)
+    });
+    measured.await.map_err(ApiError::internal)?
+}
+
 /// Why tiles or totals could not be had, as the engine passes it on.
 pub fn source_failure(error: ApiError) -> SimError {
     if error.is_transient() {

@@ -12,6 +12,8 @@ const DEFAULT_DETOUR_NS: i64 = 1_000_000;
 const LEAST_DETOUR_NS: i64 = 1_000;
 /// A rank's sources of noise are the bits of one word.
 const MAX_JITTERS: usize = 32;
+/// Each keeps a table of ranks by steps.
+pub(super) const MAX_BALANCES: usize = 8;
 /// Slow-downs that overlap multiply, up to this.
 pub(crate) const MAX_FACTOR: f64 = 1e4;
 const MAX_ADDED_NS: f64 = 1e18;
@@ -24,6 +26,15 @@ pub(crate) enum CommKind {
     Collective,
 }
 
+/// Which events `--trim` cuts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trimmed {
+    /// Blocks and gaps.
+    Compute,
+    Tracer,
+    OffCpu,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Change {
     Jitter { pattern: Pattern, sharing: Sharing },
@@ -31,6 +42,8 @@ pub(crate) enum Change {
     SlowCompute { factor: f64 },
     Delay { ns: i64 },
     Shorten { event: u64, gap: bool, ns: i64 },
+    Trim { of: Trimmed, over_ns: i64, to_ns: i64 },
+    Balance,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -86,7 +99,7 @@ impl Changes {
             ));
         }
         type Kind<'a> = (&'a str, &'a [Clause], fn(&mut Reader<'_>) -> Read<Change>);
-        let kinds: [Kind<'_>; 5] = [
+        let kinds: [Kind<'_>; 7] = [
             ("jitter", &scenario.jitter, jitter),
             ("slow-comm", &scenario.slow_comm, slow_comm),
             ("slow-compute", &scenario.slow_compute, |r| {
@@ -96,6 +109,8 @@ impl Changes {
                 Ok(Change::Delay { ns: r.need("for", "300ms", duration_ns)? })
             }),
             ("shorten", &scenario.shorten, shorten),
+            ("trim", &scenario.trim, trim),
+            ("balance", &scenario.balance, |_| Ok(Change::Balance)),
         ];
         let mut rules = Vec::new();
         for (flag, clauses, change) in kinds {
@@ -133,7 +148,10 @@ impl Changes {
                     slowest = (slowest * factor.max(1.)).min(MAX_FACTOR);
                 }
                 Change::Delay { ns } => delays_ns += ns as f64 * steps as f64,
-                Change::Jitter { .. } | Change::Shorten { .. } => {}
+                Change::Jitter { .. }
+                | Change::Shorten { .. }
+                | Change::Trim { .. }
+                | Change::Balance => {}
             }
         }
         if recorded_ns as f64 * (slowest - 1.) + delays_ns > MAX_ADDED_NS {
@@ -163,6 +181,17 @@ fn shorten(reader: &mut Reader<'_>) -> Read<Change> {
         gap: reader.choice("part", &[("event", false), ("gap", true)])?.unwrap_or(false),
         ns: reader.need("by", "300ms", duration_ns)?,
     })
+}
+
+fn trim(reader: &mut Reader<'_>) -> Read<Change> {
+    let kinds =
+        [("compute", Trimmed::Compute), ("tracer", Trimmed::Tracer), ("off-cpu", Trimmed::OffCpu)];
+    let of = reader.choice("of", &kinds)?.unwrap_or(Trimmed::Compute);
+    let to_ns = reader.need("to", "2ms", duration_ns)?;
+    match reader.maybe("over", duration_ns)?.unwrap_or(to_ns) {
+        over_ns if over_ns < to_ns => refuse("over must be at least as long as to"),
+        over_ns => Ok(Change::Trim { of, over_ns, to_ns }),
+    }
 }
 
 fn jitter(reader: &mut Reader<'_>) -> Read<Change> {

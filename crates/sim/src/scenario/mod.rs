@@ -77,6 +77,10 @@ pub struct Scenario {
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
     pub shorten: Vec<Clause>,
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
+    pub trim: Vec<Clause>,
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
+    pub balance: Vec<Clause>,
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
     pub network: Vec<Clause>,
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
     pub loggp: Vec<Clause>,
@@ -103,18 +107,51 @@ pub struct Variant {
 
 impl Scenario {
     /// The flags that take clauses.
-    pub const CLAUSE_FLAGS: [&str; 7] =
-        ["jitter", "slow-comm", "slow-compute", "delay", "shorten", "network", "loggp"];
+    pub const CLAUSE_FLAGS: [&str; 9] = [
+        "jitter",
+        "slow-comm",
+        "slow-compute",
+        "delay",
+        "shorten",
+        "trim",
+        "balance",
+        "network",
+        "loggp",
+    ];
 
     fn clause_lists(&self) -> impl Iterator<Item = (&'static str, &Vec<Clause>)> {
-        let Self { jitter, slow_comm, slow_compute, delay, shorten, network, loggp, .. } = self;
-        let lists = [jitter, slow_comm, slow_compute, delay, shorten, network, loggp];
+        let Self {
+            jitter,
+            slow_comm,
+            slow_compute,
+            delay,
+            shorten,
+            trim,
+            balance,
+            network,
+            loggp,
+            ..
+        } = self;
+        let lists =
+            [jitter, slow_comm, slow_compute, delay, shorten, trim, balance, network, loggp];
         Self::CLAUSE_FLAGS.into_iter().zip(lists)
     }
 
     fn clauses_mut(&mut self, flag: &str) -> Result<&mut Vec<Clause>, ScenarioError> {
-        let Self { jitter, slow_comm, slow_compute, delay, shorten, network, loggp, .. } = self;
-        let lists = [jitter, slow_comm, slow_compute, delay, shorten, network, loggp];
+        let Self {
+            jitter,
+            slow_comm,
+            slow_compute,
+            delay,
+            shorten,
+            trim,
+            balance,
+            network,
+            loggp,
+            ..
+        } = self;
+        let lists =
+            [jitter, slow_comm, slow_compute, delay, shorten, trim, balance, network, loggp];
         let wanted = flag.replace('_', "-");
         match Self::CLAUSE_FLAGS.into_iter().zip(lists).find(|(name, _)| *name == wanted) {
             Some((_, list)) => Ok(list),
@@ -154,6 +191,31 @@ impl Scenario {
         let part = if gap { "gap" } else { "event" };
         let text = format!("rank={rank},event={event},part={part},by={by}ns");
         self.shorten.push(text.parse().expect("the clause is well formed"));
+    }
+
+    /// With another's clauses after its own.
+    #[must_use]
+    pub fn and(&self, other: &Self) -> Self {
+        let mut both = self.clone();
+        for (flag, clauses) in other.clause_lists() {
+            both.clauses_mut(flag).expect("it is a flag").extend_from_slice(clauses);
+        }
+        both
+    }
+
+    /// The command-line arguments that make it, but for the text of measured detours.
+    pub fn words(&self) -> Vec<String> {
+        let clauses = self
+            .clause_lists()
+            .flat_map(|(flag, list)| list.iter().map(move |clause| (flag, clause.to_string())));
+        let others = [
+            (self.costs == Some(Costs::Model)).then(|| ("costs", "model".to_owned())),
+            self.seed.map(|seed| ("seed", seed.to_string())),
+            self.seeds.map(|seeds| ("seeds", seeds.to_string())),
+            self.sweep.as_ref().map(|s| ("sweep", format!("{}={}", s.setting, s.values.join(",")))),
+        ];
+        let flags = clauses.chain(others.into_iter().flatten());
+        flags.flat_map(|(flag, text)| [format!("--{flag}"), text]).collect()
     }
 
     pub fn from_toml(text: &str) -> Result<Self, ScenarioError> {
@@ -211,6 +273,12 @@ impl Scenario {
                 values.iter().map(variant).collect::<Result<_, _>>()?
             }
         };
+        if count * self.balance.len() > changes::MAX_BALANCES {
+            return refuse(format!(
+                "a run takes {} --balance clauses, counting each seed and sweep value",
+                changes::MAX_BALANCES
+            ));
+        }
         if seeds > 1 && values[0].scenario.jitter.is_empty() {
             return refuse("without noise every seed gives the same run; add --jitter");
         }
@@ -241,16 +309,7 @@ impl Scenario {
 /// The flags that would make it, or "as recorded".
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let clauses = self
-            .clause_lists()
-            .flat_map(|(flag, list)| list.iter().map(move |clause| format!("--{flag} {clause}")));
-        let others = [
-            (self.costs == Some(Costs::Model)).then(|| "--costs model".to_owned()),
-            self.seed.map(|seed| format!("--seed {seed}")),
-            self.seeds.map(|seeds| format!("--seeds {seeds}")),
-            self.sweep.as_ref().map(|s| format!("--sweep {}={}", s.setting, s.values.join(","))),
-        ];
-        let flags: Vec<String> = clauses.chain(others.into_iter().flatten()).collect();
-        f.write_str(&if flags.is_empty() { "as recorded".to_owned() } else { flags.join(" ") })
+        let words = self.words();
+        f.write_str(&if words.is_empty() { "as recorded".to_owned() } else { words.join(" ") })
     }
 }

@@ -15,6 +15,8 @@ pub(crate) struct Selector {
     nodes: Option<String>,
     steps: Option<Vec<RangeInclusive<u32>>>,
     region: Option<String>,
+    /// A whole path, without the regions inside it.
+    only: Option<String>,
 }
 
 /// A selector applied to a trace. `None` selects all.
@@ -34,6 +36,7 @@ impl Selector {
             nodes: reader.maybe("node", |text| Ok(text.to_owned()))?,
             steps: reader.maybe("step", units::ranges)?,
             region: reader.maybe("region", |text| Ok(text.trim_matches('/').to_owned()))?,
+            only: reader.maybe("only", |text| Ok(text.to_owned()))?,
         })
     }
 
@@ -57,11 +60,16 @@ impl Selector {
         let holding = |ranks: &Vec<bool>| {
             plan.shards.iter().map(|shard| shard.ranks.iter().any(|r| ranks[r.index()])).collect()
         };
+        let regions = match (&self.region, &self.only) {
+            (Some(_), Some(_)) => return refuse("give region or only, not both"),
+            (Some(name), None) => Some(select_regions(name, plan)?),
+            (None, path) => path.as_ref().map(|path| select_path(path, plan)).transpose()?,
+        };
         Ok(Selection {
             shards: ranks.as_ref().map(holding),
             ranks,
             phases: self.steps.as_ref().map(phases).transpose()?,
-            regions: self.region.as_ref().map(|name| select_regions(name, plan)).transpose()?,
+            regions,
         })
     }
 }
@@ -146,6 +154,17 @@ fn select_phases(
         [first, .., last] | [first @ last] => {
             refuse(format!("the trace has no step {}; it has {first}..{last}", steps.start()))
         }
+    }
+}
+
+fn select_path(path: &str, plan: &GraphPlan) -> Result<Vec<bool>, ScenarioError> {
+    let paths = || plan.regions.iter().map(|region| region.path.trim());
+    match Vec::from_iter(paths().map(|own| own == path)) {
+        regions if regions.contains(&true) => Ok(regions),
+        _ => refuse(format!(
+            "no region has the whole path {path:?}; the nearest are {}",
+            near_names(path, paths())
+        )),
     }
 }
 

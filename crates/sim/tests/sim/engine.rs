@@ -91,6 +91,7 @@ fn random_programs_match_the_oracle() {
     let cases = [
         none(),
         Case { jitter: vec!["share=5%,detour=100us"], slow_compute: Some((1, 13)), ..none() },
+        Case { balance_from: Some(1), trim: Some((3_000_000, 2_000_000)), ..none() },
         Case { shorten: Some((2, 5, 20_000)), more_latency_ns: 3_000, ..none() },
         Case { model_costs: true, jitter: vec!["rank=0,share=9%"], ..none() },
     ];

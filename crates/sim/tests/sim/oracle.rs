@@ -29,6 +29,10 @@ pub struct Case {
     pub slow_in: Option<u32>,
     /// A rank, an event and nanoseconds.
     pub shorten: Option<(u32, u64, i64)>,
+    /// Compute blocks and gaps over the first length take the second.
+    pub trim: Option<(i64, i64)>,
+    /// From this rank on, ranks share their compute evenly in each step.
+    pub balance_from: Option<u32>,
     pub more_latency_ns: i64,
     pub model_costs: bool,
 }
@@ -62,6 +66,8 @@ impl Case {
                 shorten: Some((3, 2, 5_000)),
                 ..none()
             },
+            Self { balance_from: Some(1), ..none() },
+            Self { trim: Some((400_000, 250_000)), slow_compute: Some((1, 7)), ..none() },
             Self { model_costs: true, ..none() },
             Self {
                 model_costs: true,
@@ -89,6 +95,8 @@ impl Case {
         flags.extend(
             self.delay.map(|(r, s, ns)| ("delay", format!("rank={r},step={s},for={ns}ns"))),
         );
+        flags.extend(self.trim.map(|(over, to)| ("trim", format!("over={over}ns,to={to}ns"))));
+        flags.extend(self.balance_from.map(|rank| ("balance", format!("rank={rank}.."))));
         if self.more_latency_ns > 0 {
             flags.push(("network", format!("latency=+{}ns", self.more_latency_ns)));
         }
@@ -111,7 +119,11 @@ const HALF: i128 = 1 << 31;
 /// Slow-downs are factors with 32 bits after the point. What is left of a nanosecond goes on to the
 /// next event, until a wait.
 fn slower(ns: i64, percent: i64, left: &mut i128) -> i64 {
-    let factor = ((1. + percent as f64 / 100.) * 4294967296.) as i128;
+    scaled(ns, 1. + percent as f64 / 100., left)
+}
+
+fn scaled(ns: i64, factor: f64, left: &mut i128) -> i64 {
+    let factor = (factor.min(1e4) * 4294967296.) as i128;
     let exact = i128::from(ns) * factor + *left;
     *left = exact % (1 << 32);
     (exact >> 32) as i64
@@ -157,6 +169,8 @@ struct Oracle<'a> {
     bookings: HashMap<u32, Vec<(i64, i64)>>,
     /// The start of each of those sends that has begun.
     begun: HashMap<(usize, u32), i64>,
+    /// What takes each balanced rank's compute in a step to the mean.
+    balanced: HashMap<(RankId, Phase), f64>,
     replayed: Replayed,
 }
 
@@ -168,6 +182,33 @@ pub struct Replayed {
     pub digest: Digest,
     pub phase_ends: Vec<i64>,
     pub timeline: Timeline,
+}
+
+fn balanced(graph: &MemoryGraph, case: &Case) -> HashMap<(RankId, Phase), f64> {
+    let (plan, mut steps) = (&*graph.plan, HashMap::<Phase, HashMap<RankId, i64>>::new());
+    let Some(from) = case.balance_from else { return HashMap::new() };
+    for window in (0..plan.windows.len() as u32).map(WindowId) {
+        let read = Read { window, shards: 0..plan.shards.len() as u32, part: Part::Detail };
+        for (shard, bytes) in plan.shards.iter().zip(graph.read(&read).unwrap()) {
+            let tile = Tile::decode(&bytes).unwrap();
+            for (&rank, (spans, range)) in shard.ranks.iter().zip(tile.track_spans()) {
+                let phases = spans.iter().flat_map(|span| vec![span.phase; span.entries as usize]);
+                for (index, phase) in range.zip(phases) {
+                    let is_block = tile.action_of(index).op == Op::Compute;
+                    let ns =
+                        tile.gap.get_ns(index) + tile.residual.get_ns(index) * i64::from(is_block);
+                    if ns > 0 && rank.0 >= from && plan.step_of(phase).is_some() {
+                        *steps.entry(phase).or_default().entry(rank).or_default() += ns;
+                    }
+                }
+            }
+        }
+    }
+    let factors = steps.iter().flat_map(|(&phase, ranks)| {
+        let mean = ranks.values().sum::<i64>() as f64 / ranks.len() as f64;
+        ranks.iter().map(move |(&rank, &ns)| ((rank, phase), mean / ns as f64))
+    });
+    factors.collect()
 }
 
 pub fn replay(graph: &MemoryGraph, case: &Case) -> Replayed {
@@ -186,8 +227,19 @@ pub fn replay(graph: &MemoryGraph, case: &Case) -> Replayed {
     let (tiles, values, delayed, sends, bookings, begun) = Default::default();
     let (phase_ends, timeline) = (vec![0; plan.phases()], vec![Vec::new(); plan.rank_start.len()]);
     let replayed = Replayed { phase_ends, timeline, ..Replayed::default() };
-    let mut oracle =
-        Oracle { case, plan, network, tiles, values, delayed, sends, bookings, begun, replayed };
+    let mut oracle = Oracle {
+        case,
+        plan,
+        network,
+        tiles,
+        values,
+        delayed,
+        sends,
+        bookings,
+        begun,
+        balanced: balanced(graph, case),
+        replayed,
+    };
     let at = |start: i64| Rank { clock: start, left: HALF, ..Rank::default() };
     let mut ranks: Vec<Rank> = plan.rank_start.iter().map(|start| at(start.0)).collect();
     for segment in model.segments() {
@@ -348,9 +400,15 @@ impl Oracle<'_> {
         self.case.slow_comm.filter(|(region, _)| self.is_in(action, region)).map_or(0, |(_, by)| by)
     }
 
-    fn compute(&self, id: RankId, phase: Phase) -> i64 {
+    /// The length of a compute block or gap.
+    fn compute(&self, (id, phase): (RankId, Phase), recorded: i64, left: &mut i128) -> i64 {
         let now = self.case.slow_in.is_none_or(|step| self.plan.step_of(phase) == Some(Step(step)));
-        self.case.slow_compute.filter(|&(rank, _)| now && rank == id.0).map_or(0, |(_, by)| by)
+        let slow = self.case.slow_compute.filter(|&(rank, _)| now && rank == id.0);
+        let ns = match self.balanced.get(&(id, phase)) {
+            Some(&factor) => scaled(recorded, factor, left),
+            None => slower(recorded, slow.map_or(0, |(_, by)| by), left),
+        };
+        self.case.trim.filter(|&(over, _)| ns > over).map_or(ns, |(_, to)| to)
     }
 
     fn edge_ns(&self, link: &Link, anchored_ns: i64) -> Option<i64> {
@@ -379,11 +437,8 @@ impl Oracle<'_> {
         let (shard, before) = (rank.shard, rank.clock);
         let quiet = usize::from(self.case.jitter_in.is_some_and(|at| !self.is_in(&action, at)));
         if !std::mem::replace(&mut rank.started, true) {
-            let gap = slower(
-                self.tiles[shard].gap.get_ns(index),
-                self.compute(id, phase),
-                &mut rank.left,
-            );
+            let gap =
+                self.compute((id, phase), self.tiles[shard].gap.get_ns(index), &mut rank.left);
             if gap > 0 {
                 rank.clock = rank.work(rank.clock, gap, quiet);
             }
@@ -413,7 +468,7 @@ impl Oracle<'_> {
         let mut residual = taking_in
             + match action.op {
                 _ if action.events == 0 => 0,
-                Op::Compute => slower(recorded, self.compute(id, phase), &mut rank.left),
+                Op::Compute => self.compute((id, phase), recorded, &mut rank.left),
                 Op::Flush | Op::OffCpu(_) => recorded,
                 op if self.case.model_costs && !keeps => {
                     let leads = matches!(op, Op::Collective(_)) && action.edges == 0;

@@ -20,7 +20,7 @@ use ripplecast_trace::StepChoice;
 
 use self::launch::quoted;
 use super::restep::StepFlags;
-use super::upload::{show, upload};
+use super::upload::{show_diagnosed, upload};
 use crate::output::{self, Output, note};
 use crate::session::Session;
 use crate::{embedded, files};
@@ -120,7 +120,7 @@ impl Record {
                 note(format!("The job ended ({status}), and its recording is kept: {later}"));
             })?;
             remove_spool();
-            show(&session, &trace, output)?;
+            show_diagnosed(&session, &trace, output)?;
         }
         if !status.success() {
             note(format!("The job itself failed ({status})."));

@@ -19,7 +19,6 @@ use crate::engine::kernel::{Execute, ready_ns};
 use crate::engine::slots::InletSlots;
 use crate::engine::tape::Cursor;
 use crate::engine::tile_run::{Setting, TileRun};
-use crate::scenario::changes::Change;
 
 const NONE: u32 = u32::MAX;
 
@@ -141,10 +140,7 @@ fn rows_of(
 
 /// All of a shard's speed-ups together, and a little more against rounding.
 fn least_factor(Setting { rules, shard, .. }: Setting<'_>) -> i64 {
-    let factors = rules.in_shard(shard).map(|(_, rule)| match rule.change {
-        Change::SlowCompute { factor } | Change::SlowComm { factor, .. } => factor.min(1.),
-        _ => 1.,
-    });
+    let factors = rules.in_shard(shard).map(|(_, rule)| rule.factors()[0]);
     ((factors.product::<f64>() * ONE as f64) as i64 - 1).max(0)
 }
 

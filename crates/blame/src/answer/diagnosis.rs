@@ -1,0 +1,79 @@
+//! `diagnose`: what made a whole run slow, and what mending each would gain.
+
+use ripplecast_trace::{Nanos, NodeId, RankId, Step};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::OffCpuCause;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DiagnosisQuery {}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FindingKind {
+    /// Work of some ranks ran long once.
+    Stall,
+    /// The same work of the same ranks ran long again and again.
+    Recurring,
+    /// Ranks computed longer than their peers, throughout or for a stretch of steps.
+    Slow,
+    /// A region's work is spread unevenly over the ranks.
+    Imbalance,
+    /// Calls and transfers, apart from waiting for late ranks.
+    Communication,
+    /// The tracer writing out its buffers.
+    Tracer,
+}
+
+impl FindingKind {
+    /// Whether a healthy job has none.
+    pub fn is_fault(self) -> bool {
+        matches!(self, Self::Stall | Self::Recurring | Self::Slow)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Finding {
+    pub kind: FindingKind,
+    /// The finding in words, without its gain.
+    pub text: String,
+    /// Ascending. Empty if it is about all ranks.
+    pub ranks: Vec<RankId>,
+    /// The nodes of those ranks, ascending.
+    pub nodes: Vec<NodeId>,
+    /// The innermost region, and all the regions around it. Null unless the time lies in one.
+    pub region: Option<String>,
+    pub region_path: Option<String>,
+    /// Null unless the trace shows that the ranks were not running.
+    pub cause: Option<OffCpuCause>,
+    /// The step group that its steps belong to.
+    pub group: u32,
+    pub first_step: Option<Step>,
+    pub last_step: Option<Step>,
+    /// In steps. Null unless it is regular.
+    pub period: Option<u32>,
+    /// What mending this alone gives back to the whole run, by simulation.
+    pub gain_ns: Nanos,
+    /// The arguments that make `ripplecast run TRACE` mend it.
+    pub scenario: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Diagnosis {
+    /// The verdict in a sentence or two.
+    pub answer: String,
+    pub total_ns: Nanos,
+    /// Largest gain first.
+    pub findings: Vec<Finding>,
+    /// What mending all stalls, recurring stalls and slow ranks together gives back, and the
+    /// arguments for that.
+    pub gain_ns: Nanos,
+    pub scenario: Vec<String>,
+    /// The hosts of the nodes on which most ranks are slow, for Slurm's `--exclude`.
+    pub exclude: Vec<String>,
+    /// Sentences on what was left out.
+    pub notes: Vec<String>,
+}

@@ -1,0 +1,138 @@
+//! `diagnose` on random programs with up to three faults, and on jobs whose faults are plain.
+//!
+//! `RIPPLECAST_DIAGNOSED=0..599` scores those seeds, and prints the counts and every miss.
+
+use std::collections::BTreeMap;
+
+use ripplecast_blame::answer::{Diagnosis, FindingKind};
+use ripplecast_judge::{Mark, Mixed};
+
+use crate::job::Job;
+use crate::judged::for_each_seed;
+use crate::support::{Built, MS, assert_near, real};
+
+/// A diagnosis, all of whose gains are what its scenarios give back.
+fn diagnosis(built: &Built) -> Diagnosis {
+    let (diagnosis, recorded) = (built.run.diagnose().unwrap(), built.total_ns());
+    let each = diagnosis.findings.iter().map(|own| (&own.scenario, own.gain_ns));
+    for (words, gain) in each.chain([(&diagnosis.scenario, diagnosis.gain_ns)]) {
+        let flags = Vec::from_iter(words.chunks(2).map(|pair| (&pair[0][2..], &*pair[1])));
+        assert_eq!(recorded - built.under(&flags).total_ns(), gain.0, "{words:?}");
+    }
+    diagnosis
+}
+
+#[test]
+fn costly_faults_are_found_and_priced_and_none_is_invented() {
+    let seeds = std::env::var("RIPPLECAST_DIAGNOSED").unwrap_or("0..11".into());
+    let counts = parking_lot::Mutex::new(BTreeMap::<_, u32>::new());
+    let failures = parking_lot::Mutex::new(0);
+    for_each_seed(&seeds, |seed| {
+        let job = Mixed::draw(seed);
+        let found = diagnosis(&Built::new(&job.execution.table.import().unwrap()));
+        for own in job.score(&serde_json::to_value(&found).unwrap()) {
+            *counts.lock().entry((own.class, own.mark)).or_default() += 1;
+            // A slower network's price, and so that of what it hides, is often off by over a tenth.
+            let has_network = job.faults.iter().any(|fault| fault.culprits().is_empty());
+            let worst = if has_network { Mark::Mispriced } else { Mark::Clean };
+            *failures.lock() += u32::from(own.mark > worst && own.class != "farm");
+            if own.mark > Mark::Clean {
+                let lines =
+                    found.findings.iter().map(|own| format!("\n    {} {}", own.gain_ns, own.text));
+                let (lines, total) = (String::from_iter(lines), found.total_ns);
+                println!(
+                    "seed {seed} {} {:?}: {}\n  of {total} ns in {job}{lines}",
+                    own.class, own.mark, own.about
+                );
+            }
+        }
+    });
+    let counts = counts.into_inner();
+    println!("{counts:?}");
+    assert_eq!(failures.into_inner(), 0);
+}
+
+/// A finding's kind, ranks, first step and period.
+type Line = (FindingKind, Vec<u32>, Option<u32>, Option<u32>);
+
+fn outline(diagnosis: &Diagnosis) -> Vec<Line> {
+    let each = diagnosis.findings.iter().map(|own| {
+        let ranks = own.ranks.iter().map(|rank| rank.0).collect();
+        (own.kind, ranks, own.first_step.map(|step| step.0), own.period)
+    });
+    each.collect()
+}
+
+fn job(steps: u32, extra_ns: impl Fn(u32, u32) -> i64) -> ripplecast_trace::MemoryTrace {
+    Job::run(12, steps, |job| {
+        let extras = Vec::from_iter((0..12).map(|rank| (rank, job.step, extra_ns(rank, job.step))));
+        job.work("physics", &extras);
+        job.shift();
+        job.allreduce();
+    })
+}
+
+#[test]
+fn three_faults_are_told_apart_under_any_windows_and_across_epochs() {
+    let trace = job(1_100, |rank, step| match rank {
+        3 | 8 if step >= 200 => 2 * MS,
+        0 if step % 10 == 3 => 74 * MS,
+        5 if step == 100 => 300 * MS,
+        _ => 0,
+    });
+    for built in [Built::new(&trace), Built::windowed(&trace, Some(500))] {
+        let found = diagnosis(&built);
+        let expected = [
+            (FindingKind::Recurring, vec![0], Some(3), Some(10)),
+            (FindingKind::Slow, vec![3, 8], Some(200), None),
+            (FindingKind::Stall, vec![5], Some(100), None),
+        ];
+        assert_eq!(outline(&found), expected);
+        // In 90 of their 900 steps, the slow ranks are hidden behind the writer.
+        assert_near(found.gain_ns.0, (110 * 74 + 810 * 2 + 300) * MS, MS);
+    }
+}
+
+#[test]
+fn a_stall_behind_a_longer_one_in_the_same_step_is_one_finding_with_it() {
+    let trace = job(20, |rank, step| match (rank, step) {
+        (1, 9) => 90 * MS,
+        (3, 9) => 80 * MS,
+        _ => 0,
+    });
+    let found = diagnosis(&Built::new(&trace));
+    assert_eq!(outline(&found), [(FindingKind::Stall, vec![1, 3], Some(9), None)]);
+    assert_near(found.gain_ns.0, 90 * MS, MS);
+}
+
+#[test]
+fn heavy_work_that_moves_between_ranks_is_imbalance_and_no_fault() {
+    let found =
+        diagnosis(&Built::new(&job(48, |rank, step| 6 * MS * i64::from(step % 12 == rank))));
+    assert_eq!(outline(&found), [(FindingKind::Imbalance, vec![], None, None)]);
+    assert_near(found.findings[0].gain_ns.0, 48 * (6 * MS - MS / 2), MS);
+}
+
+#[test]
+fn so_is_heavy_work_that_stays_for_some_steps_each_time() {
+    let found = diagnosis(&Built::new(&job(40, |rank, step| 6 * MS * i64::from(step / 8 == rank))));
+    assert_eq!(outline(&found), [(FindingKind::Imbalance, vec![], None, None)]);
+}
+
+#[test]
+fn a_what_if_run_is_diagnosed_with_its_changes() {
+    let built = Built::new(&job(20, |_, _| 0)).under(&[("delay", "rank=4,step=6,for=50ms")]);
+    let found = diagnosis(&built);
+    assert_eq!(outline(&found), [(FindingKind::Stall, vec![4], Some(6), None)]);
+    assert_near(found.gain_ns.0, 50 * MS, MS);
+}
+
+#[test]
+fn real_traces_show_their_stall_and_their_tracer() {
+    let Some(stalled) = real("mitgcm-12-stall", Some("forward_step_")) else { return };
+    let found = diagnosis(&stalled);
+    assert_eq!(outline(&found)[0], (FindingKind::Stall, vec![7], Some(8), None));
+    assert_near(found.findings[0].gain_ns.0, 300 * MS, 5 * MS);
+    let found = diagnosis(&real("lammps-melt-4-flush", None).unwrap());
+    assert!(found.findings.iter().any(|own| own.kind == FindingKind::Tracer), "{found:?}");
+}

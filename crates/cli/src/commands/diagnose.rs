@@ -1,0 +1,92 @@
+//! `diagnose`: what made a whole run slow.
+
+use clap::Args;
+use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, Reply};
+
+use crate::output::units::time;
+use crate::output::{Output, Table, Text};
+use crate::session::Session;
+
+/// How many findings end the report on a new trace.
+const TOP_FINDINGS: usize = 3;
+/// Longer flags are left to `--json`.
+const MOST_FLAG_BYTES: usize = 240;
+
+/// List what made a run slow, and what mending each would gain
+///
+/// It finds stalls, recurring stalls, slow ranks and nodes, load imbalance, and the time that
+/// communication and the tracer take. Each gain comes from simulating the job without it.
+#[derive(Debug, Args)]
+#[command(after_help = "Examples:
+  ripplecast diagnose ocean
+  sbatch --exclude=\"$(ripplecast diagnose ocean --json | jq -r '.exclude | join(\",\")')\" job.sh")]
+pub struct Diagnose {
+    /// A run's id, or a trace's name for its as-recorded run
+    run: String,
+}
+
+impl Diagnose {
+    pub fn execute(self, output: Output) -> anyhow::Result<()> {
+        output.show(&ask(&Session::open()?, &self.run)?, |text, reply| {
+            let Diagnosis { findings, notes, .. } = &reply.body;
+            list(text, &reply.body, findings.len());
+            if !findings.is_empty() {
+                text.line(format!(
+                    "To predict each, add its flags to `ripplecast run {}`:",
+                    reply.trace
+                ));
+            }
+            for (number, finding) in (1..).zip(findings) {
+                let words: Vec<_> = finding.scenario.iter().map(|word| quoted(word)).collect();
+                text.line(match words.join(" ") {
+                    flags if flags.len() <= MOST_FLAG_BYTES => format!("  {number}  {flags}"),
+                    _ => format!("  {number}  They are long: see `scenario` in --json"),
+                });
+            }
+            notes.iter().for_each(|note| text.paragraph(note));
+            text.source(reply.run, &reply.trace, reply.partial.as_deref());
+        })
+    }
+}
+
+fn ask(session: &Session, run: &str) -> anyhow::Result<Reply<Diagnosis>> {
+    session.ask(run, "diagnose", &DiagnosisQuery {})
+}
+
+/// The top lines on a trace that has just come in. It is stored whether or not they can be had.
+pub fn top_lines(session: &Session, trace: &str) -> Text {
+    let mut text = Text::default();
+    match ask(session, trace) {
+        Ok(reply) => list(&mut text, &reply.body, TOP_FINDINGS),
+        Err(error) => text.line(format!("It could not be diagnosed: {error}")),
+    }
+    text
+}
+
+fn list(text: &mut Text, diagnosis: &Diagnosis, most: usize) {
+    text.line(&diagnosis.answer);
+    let mut table = Table::new(&[">", ">gain", ">share", "finding"]);
+    for (number, finding) in (1..).zip(diagnosis.findings.iter().take(most)) {
+        let share = 100. * finding.gain_ns.0 as f64 / diagnosis.total_ns.0 as f64;
+        table.row(&[&number, &time(finding.gain_ns), &format!("{share:.1}%"), &finding.text]);
+    }
+    if !diagnosis.findings.is_empty() {
+        text.table(&table);
+    }
+    if !diagnosis.exclude.is_empty() {
+        text.line(format!(
+            "To avoid the slow nodes in Slurm: --exclude={}",
+            quoted(&diagnosis.exclude.join(","))
+        ));
+        text.gap();
+    }
+}
+
+/// As a shell needs it. Names come from the trace, and people paste these lines.
+fn quoted(word: &str) -> String {
+    match word.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_=,.%/+:".contains(letter))
+    {
+        true => word.to_owned(),
+        false => format!("'{}'", word.replace('\'', r"'\''")),
+    }
+}
