@@ -60,7 +60,9 @@ fn fixed_cuts<'a>(survey: &Survey, mark_calls: u64, meetings: &[&'a Meeting]) ->
         |ns| survey.marks.partition_point(|&mark_ns| mark_ns < ns) as u64 * mark_calls;
     let is_usable = |meeting: &&Meeting| {
         meeting.balance == 0
-            && meeting.calls_before <= calls_until(meeting.first_entry_ns) + apart.min(1 << 22)
+            // Both ends by marks: over many ranks, their count strays from the true one by windows.
+            && calls_until(meeting.last_entry_ns)
+                <= calls_until(meeting.first_entry_ns) + apart.min(1 << 22)
             && (apart..calls.saturating_sub(apart / 4)).contains(&meeting.calls_before)
     };
     let mut fixed: Vec<_> = meetings.iter().copied().filter(is_usable).collect();
@@ -143,4 +145,40 @@ pub(crate) fn warm_up_windows(samples: &[Sample], boundaries: &[Boundary]) -> u3
     crossed.sort_unstable();
     let usual = crossed.get(crossed.len() * 999 / 1000).copied().unwrap_or(0);
     (usual + 1).clamp(2, MAX_WARM_UP_WINDOWS) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_trace::Collective;
+
+    use super::*;
+    use crate::survey::RankSurvey;
+
+    #[test]
+    fn a_cut_is_fixed_unless_ranks_enter_it_early_however_far_the_marks_stray() {
+        // 64 marks between fixed cuts, one a nanosecond, but 200 of them late.
+        let survey = Survey {
+            ranks: vec![RankSurvey { calls: 1 << 20, ..RankSurvey::default() }],
+            marks: (200..1224).collect(),
+            ..Survey::default()
+        };
+        let meeting = |number: u32, early_ns: i64| {
+            let ns = i64::from(number) * 64;
+            Meeting {
+                number,
+                kind: Collective::Barrier,
+                bytes: 0,
+                first_entry_ns: ns - early_ns,
+                last_entry_ns: ns,
+                first_exit_ns: ns,
+                last_exit_ns: ns,
+                binds: true,
+                balance: 0,
+                calls_before: u64::from(number) * fixed_calls(1, 1 << 20),
+            }
+        };
+        let meetings = [&meeting(5, 2), &meeting(6, 60), &meeting(8, 70), &meeting(9, 2)];
+        let fixed = fixed_cuts(&survey, 64, &meetings);
+        assert_eq!(Vec::from_iter(fixed.iter().map(|it| it.number)), [5, 6, 9]);
+    }
 }

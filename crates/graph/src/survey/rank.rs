@@ -11,7 +11,6 @@ use crate::census::{Channel, Counts};
 use crate::clock;
 use crate::read::{Batch, Counter, Keys, Kind, Reader, Role, Route, SPARSE};
 use crate::steps::{PaceMeter, Seeker};
-use crate::table::mix;
 
 /// Only a rank's busiest peers guide the shards.
 const MAX_PEERS: usize = 32;
@@ -83,7 +82,9 @@ pub(super) struct Surveyor<'a> {
 
 impl<'a> Surveyor<'a> {
     pub fn new(spec: &'a SurveySpec, rank: u32, shared: &'a mut Shared) -> Self {
-        let next_mark = mix(rank.into(), 0) % spec.mark_calls;
+        // Multiples of the golden ratio spread evenly, so that ranks in step leave marks steadily.
+        let turn = u128::from(rank.wrapping_mul(0x9e37_79b9));
+        let next_mark = ((turn * u128::from(spec.mark_calls)) >> 32) as u64;
         let (found, meter, end_ns, open_requests, samples) = Default::default();
         let rank = RankSurvey { rank, ..RankSurvey::default() };
         let seeker = spec.seek_steps.as_ref().map(Seeker::new);
