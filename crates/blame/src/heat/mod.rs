@@ -66,7 +66,7 @@ fn totals_around(
     let overlaps =
         |(_, own): &(usize, Range<u32>)| own.start < windows.end && windows.start < own.end;
     let stretches = stored.stretches().into_iter().enumerate().filter(overlaps);
-    stored.totals(&Vec::from_iter(stretches.map(|(index, _)| index)), take)
+    stored.totals(&Vec::from_iter(stretches.map(|(index, _)| index)), true, take)
 }
 
 impl Summary {

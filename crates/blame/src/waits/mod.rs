@@ -23,8 +23,14 @@ pub(crate) const DETAIL_COST: u64 = 16;
 pub trait Stored {
     /// In order, covering every window.
     fn stretches(&self) -> Vec<Range<u32>>;
-    /// Hands over the totals of these stretches, in any order.
-    fn totals(&self, stretches: &[usize], take: &(dyn Fn(Totals) + Sync)) -> Result<()>;
+    /// Hands over the totals of these stretches, in any order, and some of them added up. Without
+    /// `with_heat`, their heat may be left out.
+    fn totals(
+        &self,
+        stretches: &[usize],
+        with_heat: bool,
+        take: &(dyn Fn(Totals) + Sync),
+    ) -> Result<()>;
 }
 
 /// The whole of a run that was simulated in one piece.
@@ -33,7 +39,7 @@ impl Stored for (&Summary, &Totals) {
         std::iter::once(0..self.0.plan.windows.len() as u32).collect()
     }
 
-    fn totals(&self, stretches: &[usize], take: &(dyn Fn(Totals) + Sync)) -> Result<()> {
+    fn totals(&self, stretches: &[usize], _: bool, take: &(dyn Fn(Totals) + Sync)) -> Result<()> {
         stretches.iter().for_each(|_| take(self.1.clone()));
         Ok(())
     }
@@ -106,7 +112,7 @@ impl Summary {
         if !reruns.is_empty() {
             run.ok_or(BlameError::NeedsDetail)?.rerun(&reruns, add)?;
         }
-        loads.iter().try_for_each(|stretches| stored.totals(stretches, &add))?;
+        loads.iter().try_for_each(|stretches| stored.totals(stretches, false, &add))?;
         let sums = sums.into_inner();
         let (steps, span_ns) =
             (&self.group().steps[self.step_indices(query.steps)?], self.span_ns(&phases));

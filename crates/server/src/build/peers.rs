@@ -30,6 +30,14 @@ pub(super) fn draw(id: ServerId, purpose: u64) -> u64 {
     FxBuildHasher.hash_one(FxBuildHasher.hash_one((id, purpose)).swap_bytes())
 }
 
+/// The workers that are worth calling, in line for `purpose`.
+pub(crate) fn usable_workers(server: &Server, purpose: u64) -> Vec<ServerId> {
+    let mut line: Vec<_> = server.control.catalogue().workers().map(|member| member.id).collect();
+    line.retain(|&id| is_usable(server, id));
+    line.sort_unstable_by_key(|&id| draw(id, purpose));
+    line
+}
+
 /// `wanted` if it is usable and has not been `tried`, and otherwise the next in line for `purpose`.
 pub(super) fn stand_in(
     server: &Server,
@@ -38,12 +46,8 @@ pub(super) fn stand_in(
     tried: &[ServerId],
 ) -> Option<ServerId> {
     let fit = |id: &ServerId| !tried.contains(id) && is_usable(server, *id);
-    wanted.filter(fit).or_else(|| {
-        let mut line: Vec<_> =
-            server.control.catalogue().workers().map(|member| member.id).collect();
-        line.sort_unstable_by_key(|&id| draw(id, purpose));
-        line.into_iter().chain([server.id]).find(fit)
-    })
+    let next = || usable_workers(server, purpose).into_iter().chain([server.id]).find(fit);
+    wanted.filter(fit).or_else(next)
 }
 
 /// Calls a server, and gives up as soon as it is known to be down or to have restarted.

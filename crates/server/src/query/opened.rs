@@ -78,9 +78,10 @@ impl Stored for Opened {
     fn totals(
         &self,
         stretches: &[usize],
+        with_heat: bool,
         take: &(dyn Fn(Totals) + Sync),
     ) -> Result<(), BlameError> {
-        self.run.totals(&self.server, stretches, take).map_err(|error| {
+        self.run.totals(&self.server, stretches, with_heat, take).map_err(|error| {
             match self.replayer.as_ref().err() == Some(&error) {
                 true => BlameError::NeedsDetail,
                 false => run::source_failure(error).into(),

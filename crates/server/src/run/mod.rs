@@ -19,6 +19,7 @@ mod results;
 mod resume;
 mod spec;
 mod speeds;
+mod sums;
 mod totals;
 
 use std::sync::Arc;
@@ -37,6 +38,7 @@ use crate::Server;
 pub(crate) fn register(server: &Arc<Server>) {
     member::register(server);
     published::register(server);
+    sums::register(server);
     server.lead(JobKind::Run, attempt::lead);
 }
 

@@ -11,12 +11,11 @@ use ripplecast_store::BlobRef;
 use tokio::runtime::Handle;
 
 use super::record::{self, Sums};
-use super::{PublishedRun, failure};
+use super::{PublishedRun, failure, sums};
 use crate::Server;
-use crate::upgrade::v1;
 
-/// How many stored totals are fetched and decoded at once.
-const LOADS_AHEAD: usize = 16;
+/// How many sums and differences are fetched and decoded at once.
+const LOADS_AHEAD: usize = 20;
 
 impl PublishedRun {
     /// Hands over the parts for `stretches`, which are ascending indices. It blocks, and may
@@ -25,16 +24,15 @@ impl PublishedRun {
         self: &Arc<Self>,
         server: &Arc<Server>,
         stretches: &[usize],
+        with_heat: bool,
         take: &(dyn Fn(Totals) + Sync),
     ) -> Result<(), ApiError> {
-        let stored = |blob: BlobRef| {
-            async move { record::load_any::<v1::Totals, _>(server, &blob).await }.boxed()
-        };
+        let mut stored = Vec::<BlobRef>::new();
         let mut loads = Vec::<BoxFuture<'_, Result<Totals, ApiError>>>::new();
         let (mut relative, mut replayed) = (Vec::<Range<u32>>::new(), Vec::new());
         for stretch in stretches.iter().map(|&at| &self.stretches[at]) {
             match stretch.totals {
-                Sums::Own(blob) => loads.push(stored(blob)),
+                Sums::Own(blob) => stored.push(blob),
                 Sums::Relative(difference) => {
                     loads.extend(difference.map(|blob| self.difference(server, blob).boxed()));
                     match relative.last_mut().filter(|last| last.end == stretch.windows.start) {
@@ -46,9 +44,11 @@ impl PublishedRun {
         }
         for windows in relative {
             let plan = TotalsPlan::new(windows, self.recorded.iter().map(|own| own.0.clone()));
-            loads.extend(plan.stored.into_iter().map(|at| stored(self.recorded[at].1)));
+            stored.extend(plan.stored.into_iter().map(|at| self.recorded[at].1));
             replayed.extend(plan.replayed.into_iter().map(Rerun::whole));
         }
+        let shares = sums::shares(server, &stored, with_heat).into_iter();
+        loads.extend(shares.map(|(share, adder)| share.by(server, adder).boxed()));
         let (runtime, mut loaded) =
             (Handle::current(), stream::iter(loads).buffer_unordered(LOADS_AHEAD));
         while let Some(totals) = runtime.block_on(loaded.next()) {
