@@ -104,7 +104,8 @@ fn a_damaged_checkpoint_is_refused_or_taken() {
     let ((graph, model), mut rng) = (recording(Pattern::Split), Rng::with_seed(3));
     let end = run_task(&model, Task::new(&model, 0..1, 1), None, &graph).unwrap().0.end;
     let (good, mut outcomes) = (postcard::to_stdvec(&end.unwrap()).unwrap(), [0; 2]);
-    for _ in 0..1000 {
+    // About 2 in 100 decode and are then refused.
+    for _ in 0..3000 {
         if let Ok(start) = postcard::from_bytes::<Checkpoint>(&damaged(&good, &mut rng)) {
             let run = run_task(&model, Task::new(&model, 1..2, 1), Some(&start), &graph);
             outcomes[usize::from(run.is_ok())] += 1;
