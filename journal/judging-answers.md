@@ -36,9 +36,15 @@ Each round ran on the code of its moment. Rounds 1 and 2 share seeds, and the ot
 | 10, 30000 on | 4,000 | 1 | 31 | 23 | Farms, to which a change of the step finder had given steps. It was taken back |
 | 300000 on, through the binary | 2,000 | 1 | 0 | 15 | 301207: pauses between polls counted as a rank's delay |
 | 302000 on, through the binary | about 920 | 1 | 0 | 5 | 302426: a worker with one task more than the first peer. The block was stopped there |
-| 304000 on | 2,000 | 1 | 3 | 11 | 304305, 305055, 305811, 305984, which are not mended |
+| 304000 on | 2,000 | 1 | 3 | 11 | 304305, 305055, 305811, 305984, since mended |
+| 22000 on, the same rules | about 500 | 0 | 0 | 3 | Stopped for want of cores |
+| 0 on, after the first rules for thin evidence | about 1,900 | 2 | 2 | 7 | 517, 765, 1224, 1357. The rules before missed all four too |
+| 2000 on | about 900 | 0 | 1 | 4 | 2786 |
+| 2600..3999 | 1,400 | 0 | 1 | 8 | 2786, which is not mended |
+| 400000 on, in process | 2,000 | 0 | 0 | 12 | |
+| 400000..401199, through the binary, the same rules | 1,200 | 0 | 0 | 7 | It ran at 75 a minute under load, so the whole block was scored in process |
 
-The three fresh blocks gave 6 misses in about 4,900, so the rate is near 1 in 800 and no block came out clean. The misses
+The three fresh blocks from 300000 on gave 6 misses in about 4,900, so the rate is near 1 in 800 and no block came out clean. The misses
 no longer share a few roots: each is a rule's edge, or a wrong step group. Rounds 7 to 10 and the last ran in process, without predictions. Nothing in blame shows whether a change to the
 step finder breaks answers, and round 10 found that only by its size: the test suite's seeds had passed.
 
@@ -63,6 +69,25 @@ came before a rank that was three times as slow, which is mended. In 300034 anot
 Only a real MPI showed one fault: under MPICH the root of a small broadcast ran 13 turns ahead of a stalled
 member and was then held by full buffers. The executor's buffers have no limit.
 
+## Thin evidence
+
+"Cannot tell" stood at 0.6% and may reach 5%, so the last misses were met by doubting more, and not by moving
+thresholds. It stayed at 0.6%.
+
+| Rule | Seeds |
+|---|---|
+| Calls on the path are compared with the quickest step's. The median fails when the network is slow for most of a run, and so did the step an eighth from the bottom | 30720, 305811 |
+| Before `stalls` says none, it asks `why` about two long steps | 1357, 29429, 305984 |
+| An overrun that costs a tenth of a step is not healthy if the steps are a guess, or the quickest lacks it | 765 |
+| Slow transfers name their rivals: overruns on the path, slow ranks behind a poll, and recent steps under estimated clocks | 1224, 25778, 304305 |
+| Coincidence with another group's compute names no origin, nor does work at another group's period | 29493, 31518 |
+| In found steps, a rank that does less than its peers goes by its pace | 32556, 305055 |
+| A pause between polls is no work of its rank | 517 |
+
+The clause on the quickest step was meant for 2786, and did not mend it. Probably its clean steps count as catching
+up with the first step's fill. The search for the slowest call took in compute, whose whole length passed
+for unexplained. Scored again, the injections from 310000 gave 100 right, and those from 300000 missed only 300005.
+
 ## Clocks
 
 With offsets between nodes, 12 of 300 traces came out over 2% too long, one by 24 times. Only barriers,
@@ -84,6 +109,7 @@ Trying one clock a node first took the traces that were over 30 us off from 26 o
   and also hid the held broadcast by connecting all pairs early, so only programs with fences have it.
 - Without plain marks it asked about the step that covered the last rank's *longest* stay in a region. Where found
   steps begin elsewhere than the program's, that is a step that lost nothing. It now takes the stay that *grew* most.
+  That dropped a chance to catch a wrong rank, so the longest is asked about as well, and only a wrong rank counts there.
 - Under a real MPI it asked about the wait that the executor had seen, though a real MPI buffers otherwise. The
   interpreter now times its own calls, and the longest is asked about.
 - NWChem's input ended before a late fault began, so it has one more iteration.
