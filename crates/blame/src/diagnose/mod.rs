@@ -44,6 +44,7 @@ impl Run {
         let (total, sweeps) = (self.summary.outline.total(), Sweep::all(self)?);
         let slow_calls = overheads::slow_calls(&self.summary, &sweeps[0]);
         let (mut suspects, mut notes) = (self.faults(&sweeps, slow_calls.as_ref())?, Vec::new());
+        let own_work = Vec::from_iter(suspects.extract_if(.., |own| !own.kind.is_fault()));
         if suspects.len() > MOST_FAULTS {
             let more = counted((suspects.len() - MOST_FAULTS) as u64, "smaller stall");
             notes.push(format!(
@@ -58,6 +59,10 @@ impl Run {
         found.retain(|own| own.gain_ns >= self.least_ns(own.suspect.kind));
         let (faults, mend) = (found.len(), together(&found));
         let gain_ns = Nanos(pricer.gain_ns(&mend)?);
+        for suspect in own_work.into_iter().take(1) {
+            let own = pricer.price(suspect)?;
+            found.extend((own.gain_ns >= self.least_ns(own.suspect.kind)).then_some(own));
+        }
         let mut others = overheads::imbalances(self, &sweeps, &found, &mut notes);
         // Calls that were slow for a stretch stand in for all calls, of which they are a part.
         let slow_calls = slow_calls.map(|own| pricer.price(own)).transpose()?;

@@ -14,6 +14,8 @@ use crate::{Result, Run, Summary};
 /// much more as leaves so many clauses.
 const SAME_PACE: f64 = 0.004;
 const MOST_CLAUSES: usize = 24;
+/// In ranks.
+const LARGE_NODE: usize = 8;
 
 pub(super) fn suspects(run: &Run, stretches: &[SlowStretch]) -> Result<Vec<Suspect>> {
     let summary = &*run.summary;
@@ -30,6 +32,7 @@ pub(super) fn suspects(run: &Run, stretches: &[SlowStretch]) -> Result<Vec<Suspe
             None => sets.push(vec![own]),
         }
     }
+    sets.iter_mut().for_each(|set| add_rest_of_nodes(summary, set));
     let (ranks, mut found) = (summary.plan.group_ranks(summary.group_index).count(), Vec::new());
     for own in sets.iter().map(|set| suspect(summary, set)) {
         // So many may have another job. The survey tells ranks apart by their calls.
@@ -41,6 +44,24 @@ pub(super) fn suspects(run: &Run, stretches: &[SlowStretch]) -> Result<Vec<Suspe
         }
     }
     Ok(found)
+}
+
+/// On a large node whose ranks are mostly slow, the others are too, but have less to do.
+fn add_rest_of_nodes(summary: &Summary, set: &mut Vec<SlowStretch>) {
+    let plan = &summary.plan;
+    let mut nodes = BTreeMap::<u32, (Vec<SlowStretch>, Vec<RankId>)>::new();
+    for own in set.iter() {
+        nodes.entry(plan.rank_node[own.rank.index()]).or_default().0.push(own.clone());
+    }
+    for rank in plan.group_ranks(summary.group_index) {
+        nodes.entry(plan.rank_node[rank.index()]).and_modify(|(_, all)| all.push(rank));
+    }
+    for (slow, all) in
+        nodes.values().filter(|(slow, all)| all.len() >= LARGE_NODE && 2 * slow.len() > all.len())
+    {
+        let rest = all.iter().filter(|&&rank| slow.iter().all(|own| own.rank != rank));
+        set.extend(rest.map(|&rank| SlowStretch { rank, ..slow[slow.len() / 2].clone() }));
+    }
 }
 
 /// Makes one of a rank's stretches that only the end of an epoch divides.
@@ -75,6 +96,10 @@ fn suspect(summary: &Summary, set: &[SlowStretch]) -> Suspect {
     };
     let steps = middle(|own| own.steps.start)..middle(|own| own.steps.end);
     suspect.steps = steps.clone().collect();
+    // Work that the peers lack in every step is the program's own, and no sign of a sick node.
+    if steps.len() == all_steps && set.iter().all(|own| own.peers_ns == 0.) {
+        suspect.kind = FindingKind::Imbalance;
+    }
     suspect.excess_ns = worst.excess_ns as i64;
     let (mut width, mut slack) = (SAME_PACE, 0);
     let clauses = loop {
