@@ -7,6 +7,7 @@ mod embedded;
 mod end_to_end;
 mod faults;
 mod http;
+mod installed;
 mod judged;
 mod local_cluster;
 mod questions;

@@ -6,24 +6,15 @@ mod recorded;
 mod safety;
 mod time;
 
-use std::path::Path;
 use std::process::Command;
 
 use self::recorded::{Recorded, record};
+use crate::installed::installed;
 use crate::support::{Site, succeeded};
 
 const MPIS: [&str; 2] = ["openmpi", "mpich"];
 const PROGRAMS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/record/programs");
 const RECORDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../recorder");
-
-pub fn installed(path: &str) -> bool {
-    let there = Path::new(path).exists();
-    if !there {
-        assert!(std::env::var("CI").as_deref() != Ok("true"), "{path} is missing");
-        eprintln!("skipped: {path} is not installed");
-    }
-    there
-}
 
 /// Builds one of `programs/` in the site's folder, unless the MPI is missing.
 fn build(site: &Site, mpi: &str, name: &str) -> bool {
