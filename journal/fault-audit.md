@@ -322,3 +322,58 @@ and its longest run took 31 s. The random fault test passed in 57 s on two CPUs 
 `eight.csv`, the launcher that drops the environment and the other tests of capacity have no earlier version in
 the history, so only their present form was read. They assert what their names say. The test of a crash during a
 local run does not check that the kill came before the run ended.
+
+## After the new scheduler
+
+Once more apart from the code under test, at a load average of 40 to 200. The harness, its checker and its
+limits were left as they were. Every seed was new, and each ran once, with full disks.
+
+| Code | Seed | Clusters | Faults | Runs (hit by a fault) | Answers | Violations |
+|---|---|---|---|---|---|---|
+| `da6c20b` | 710061 | 3 | 208 | 458 (216) | 1,440 | 0 |
+| The same, `watch` over TLS with kills and pauses | 716001 | 1 | 26 | 524 | 1,161 | 0 |
+| `5b2fea8` without `diagnose` | 735100 | 2 | 125 | 635 (335) | 1,593 | 0 |
+| `5b2fea8` | 736200 | 4 | 453 | 1,805 (793) | 4,827 | 0 |
+| The same | 742300 | 4 | 271 | 1,885 (678) | 4,895 | 0 |
+
+Scripts, which are not in the suite, tried what the harness leaves out. Most of their clusters had TLS. The first
+five rows last ran on `5b2fea8`, and the others within the hour before it.
+
+| Promise | Tried | Result |
+|---|---|---|
+| A home of 0.1.0 opens whole | 24 kills during its upgrade | The digests and answers of an upgrade without faults |
+| So does a cluster | Five servers killed with 25 runs unfinished, 8 kills of all, changed addresses and 5 more faults | The same, with open traces and tokens. Finding 1 |
+| The queue is bounded and durable | 1,250 submits of six users, through 5 faults | 213 refusals, with 200 of 200 or 1,000 of 1,000. The list held exactly the other 1,037 |
+| A stale server answers nothing stale | Twelve calls waited at a paused server through a revocation, a deletion and a seal. Ten rounds, in half of which it woke alone | Only 401, 404, 409 and 503 |
+| A server that is off is not lost | Eight stopped in a build, and back on shuffled addresses, three of them 20 s late | Reads gave the bytes or 503, and the run its digest |
+| A difference goes on from saved work, without cuts too | 450 million events of `split`, 24 faults, up to 7 attempts | All 16 runs had the dense run's digest and answers |
+| Totals that other servers add up are right | `waits` and heat maps of 178 million events, with a server paused or killed | All 18 equal. The slowest `waits` took 1.7 s |
+| Work keeps to `--memory` | 65,536 and 16,384 ranks on three servers of 384 MiB | The first was refused with figures, and built later with 1 GiB. The second peaked at 289 MiB |
+
+### Findings
+
+1. **A submit that was repeated across an upgrade got 409,** as if its key had been used for another scenario. A
+   run's identity includes the model's version. A repeat is now also known by its request.
+2. `--json` can differ from the HTTP reply in a fraction's last digit, since the client parses and prints it. Not fixed.
+
+These come from reading, and none is fixed:
+
+- **The memory ledger has no cycle of waits, but it is not fair.** Runs pass a build that waits for room, and that
+  build holds the line against large questions. Questions can pass a run likewise. Two tries with 65,536 ranks, 1 GB
+  and four clients making runs starved nothing.
+- A server that adds up totals for another gets 5 s unless it is marked down, whatever is known of its link. So
+  a cut or a slow link can cost `waits` more than the 2 s aimed at.
+
+The refusal of late changes, the look-up of a connection's user, the token checks and the scheduler's backups showed
+no fault. A window is accepted from one task only, and the client backs up only reads and keyed submits.
+
+### Changed tests
+
+No fault test lost a limit, a seed or an assertion.
+
+| Change | Verdict |
+|---|---|
+| The relay can be slow | A cut still holds back bytes and the end of a connection |
+| A local run's reads are compared with those of `--costs model` | The same quantity, every whole tile, which `ordered` no longer reads |
+| The oracle takes from the fit whether messages have a handshake | Right, since no flag sets that. A seed with such a fit now always runs |
+| 3,000 damaged checkpoints, after 1,000 gave 17 refusals against a floor of 20 | The same cases and 2,000 more. The floor is a smaller share now, but it only keeps the test from being empty |
