@@ -346,7 +346,7 @@ five rows last ran on `5b2fea8`, and the others within the hour before it.
 | The queue is bounded and durable | 1,250 submits of six users, through 5 faults | 213 refusals, with 200 of 200 or 1,000 of 1,000. The list held exactly the other 1,037 |
 | A stale server answers nothing stale | Twelve calls waited at a paused server through a revocation, a deletion and a seal. Ten rounds, in half of which it woke alone | Only 401, 404, 409 and 503 |
 | A server that is off is not lost | Eight stopped in a build, and back on shuffled addresses, three of them 20 s late | Reads gave the bytes or 503, and the run its digest |
-| A difference goes on from saved work, without cuts too | 450 million events of `split`, 24 faults, up to 7 attempts | All 16 runs had the dense run's digest and answers |
+| A difference goes on from saved work, without cuts too | 450 million events of `split`, 24 faults, up to 7 attempts | All 15 runs had the dense run's digest and answers |
 | Totals that other servers add up are right | `waits` and heat maps of 178 million events, with a server paused or killed | All 18 equal. The slowest `waits` took 1.7 s |
 | Work keeps to `--memory` | 65,536 and 16,384 ranks on three servers of 384 MiB | The first was refused with figures, and built later with 1 GiB. The second peaked at 289 MiB |
 
