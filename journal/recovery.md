@@ -50,8 +50,20 @@ repair that they set off, but not the overload that followed. That needed real m
 ## On separate machines
 
 300 servers with one core each, TLS, and the whole hour: 65,536 ranks, 8,400 steps and 80 GB of chunks.
-[scale.md](../docs/scale.md#faults-on-300-machines) has the table. The fault that had caused the collapse
-cost a run about 4 s, and marked only the leader down. The old code was not run again there.
+Servers ran commit `d0438ec`, with the release's engine, at `opt-level` 2 without LTO. Without faults a run
+took 15 to 17 s. Each row was tried once, and all 18 runs gave the same digest.
+[scale.md](../docs/scale.md#faults-on-300-machines) has today's figures.
+
+| Fault | Servers marked down | The run that it hit | Three copies again |
+|---|---|---|---|
+| A machine destroyed | That one, after 3 s | 23 s | Within 15 s |
+| 45 s later, the Raft leader loses power | That one | 16 s, and the next 20 s | Within 22 s |
+| 140 machines cut off for 90 s; the leader loses power as the cut heals | Those, after 33 s, until 8 s after the healing | Published 19 s after the healing | Within 35 s of it. Nothing was copied or rebuilt during the cut |
+| The tiles of 140 machines deleted; the leader loses power while they are rebuilt | The leader | 320 s, and the next over 90 s | Within 30 s |
+| All lose power, and 140 start 15 s late | All were up within 26 s | Two runs, both published within 214 s | Within 55 s |
+
+The fault that had caused the collapse cost a run about 4 s, and marked only the leader down. The old
+code was not run again there.
 
 To load recovery itself, the tiles of 140 machines were deleted. About 1,570 blocks were rebuilt in five
 minutes, the leader lost power in the middle, and no other server was marked down.
