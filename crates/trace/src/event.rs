@@ -97,7 +97,8 @@ pub enum PartKind {
     /// Sees the next message from `peer` with `tag`, and leaves it to be received.
     Probe,
     /// Takes part in a collective on `comm`. `peer` is the root, if there is one, and `bytes` this
-    /// rank's share. For a scan, `tag` is the rank in `comm`; equal tags go by world rank.
+    /// rank's share. For a scan, `tag` is the rank in `comm`; equal tags go by world rank. No
+    /// bytes mean an unknown size, unless the part [is empty](Part::is_empty).
     Collective(Collective),
     /// Completes `request`.
     Complete,
@@ -132,6 +133,14 @@ impl PartKind {
         matches!(self, Self::Complete | Self::Matched | Self::Cancelled | Self::Freed)
     }
 
+    /// Whether it is a part in a collective that is there to move data.
+    pub fn has_share(self) -> bool {
+        match self {
+            Self::Collective(kind) => !matches!(kind, Collective::Barrier | Collective::Sync),
+            _ => self == Self::SparseAlltoall,
+        }
+    }
+
     pub fn sends(self) -> bool {
         matches!(self, Self::Send | Self::SyncSend | Self::BufferedSend)
     }
@@ -161,6 +170,21 @@ impl Part {
     /// The completion of `request`.
     pub const fn complete(request: u64) -> Self {
         Self { request: Some(request), ..Self::new(PartKind::Complete) }
+    }
+
+    /// The tag of a collective's part whose share is known to be nothing.
+    pub const EMPTY_TAG: i32 = i32::MIN;
+
+    /// The same part with a size that its source is sure of, even if it is 0.
+    pub fn with_size(self, bytes: u64) -> Self {
+        let tag = if bytes == 0 && self.kind.has_share() { Self::EMPTY_TAG } else { self.tag };
+        Self { bytes, tag, ..self }
+    }
+
+    /// Whether its share of a collective is known to be nothing. In a gather, allgather or
+    /// all-to-all, nobody waits for such a member. In any other, it waits for nobody.
+    pub fn is_empty(&self) -> bool {
+        self.tag == Self::EMPTY_TAG && self.bytes == 0 && self.kind.has_share()
     }
 }
 

@@ -1,5 +1,7 @@
 //! Chunks give back what was written, and bad bytes give an error.
 
+mod mpi;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
