@@ -65,7 +65,7 @@ impl Trace {
 impl Catalogue {
     /// Applies a change, and then starts whatever jobs can start.
     pub fn apply(&mut self, change: &Change) -> Result<Outcome, ApiError> {
-        self.upgraded = true;
+        self.rules = super::Rules::V3;
         self.apply_by_present_rules(change)
     }
 
@@ -197,7 +197,12 @@ impl Catalogue {
         let run = self.run(id)?;
         by.may_remove(&run.owner, &id.to_string())?;
         let trace = self.trace(run.trace)?;
-        if trace.recorded_run == Some(id) {
+        let is_compared = |other: &Arc<Run>| {
+            other.trace == run.trace && other.id != id && trace.graph_of(other).1 == Some(id)
+        };
+        if trace.recorded_run == Some(id)
+            || self.rules >= super::Rules::V3 && self.runs.values().any(is_compared)
+        {
             let cause = format!("{id} is the recording that other runs are compared with");
             return Err(ApiError::conflict(cause)
                 .cure(format!("delete the trace {:?} instead", trace.name)));
@@ -309,7 +314,7 @@ impl Catalogue {
                 && (run.state == RunState::Published || own_and_going)
         };
         if let Some(run) = self.runs.values().find(reusable) {
-            if let Some(key) = key.filter(|_| self.upgraded) {
+            if let Some(key) = key.filter(|_| self.upgraded()) {
                 let keys = Arc::make_mut(&mut self.reusing_keys);
                 keys.push_back((key, run.id));
                 keys.drain(..keys.len().saturating_sub(MAX_SPENT_KEYS));

@@ -53,7 +53,7 @@ impl Catalogue {
         ending: Result<Finished, ApiError>,
         unix_ms: u64,
     ) {
-        if self.upgraded {
+        if self.upgraded() {
             self.trace_mut(id).build_attempts = attempt;
         }
         match ending {

@@ -115,7 +115,7 @@ impl Catalogue {
             _ => return None,
         };
         // A snapshot of release 0.1.0 has none, so replaying its changes must note none either.
-        self.upgraded.then(|| event.slot())
+        self.upgraded().then(|| event.slot())
     }
 
     pub(super) fn note(&mut self, slot: u16) {

@@ -26,7 +26,7 @@ impl Catalogue {
         }
         let draining = earlier.is_some_and(|member| member.draining);
         self.retired.remove(&id);
-        if self.upgraded {
+        if self.upgraded() {
             self.displace(&profile, unix_ms);
         } else {
             self.members.retain(|_, member| member.address != profile.address);
@@ -94,7 +94,7 @@ impl Catalogue {
             let staying = self.members.values().filter(|it| !it.draining && Some(it.id) != without);
             staying.map(|member| &member.machine).collect::<BTreeSet<_>>().len()
         };
-        let is_leaving = draining && self.upgraded && self.is_alive(server);
+        let is_leaving = draining && self.upgraded() && self.is_alive(server);
         if is_leaving && machines(None) == 2 && machines(Some(server)) == 1 {
             let cause = "that would leave one machine, which can save no uploads and no runs";
             return Err(ApiError::conflict(cause).cure("add a server on another machine first"));
@@ -125,7 +125,7 @@ impl Catalogue {
     }
 
     pub(super) fn forget(&mut self, server: ServerId) {
-        let may_go = |member: &Arc<Member>| member.covered || !member.alive && !self.upgraded;
+        let may_go = |member: &Arc<Member>| member.covered || !member.alive && !self.upgraded();
         if self.members.get(&server).is_some_and(may_go) {
             self.members.remove(&server);
             self.members_changed();
@@ -155,7 +155,7 @@ impl Catalogue {
 
     fn members_changed(&mut self) {
         self.members_version = self.version;
-        if self.upgraded {
+        if self.upgraded() {
             self.members.retain(|_, it| !(it.covered && (it.replaced || it.draining)));
         } else if self.members.values().any(|member| !member.alive) {
             let place = |member: &Member| (member.machine.clone(), member.home.clone());

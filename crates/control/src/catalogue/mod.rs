@@ -242,11 +242,24 @@ pub struct Catalogue {
     reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
     /// The version at which each kind of event last happened that a late change could undo.
     happened: Arc<BTreeMap<u16, u64>>,
-    /// False while changes of release 0.1.0 are replayed, which must keep the effect that they had.
-    upgraded: bool,
+    /// Those of the latest change. One that is replayed must keep the effect that it had.
+    rules: Rules,
+}
+
+/// The releases whose changes to the catalogue had different effects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Rules {
+    #[default]
+    V1,
+    V2,
+    V3,
 }
 
 impl Catalogue {
+    fn upgraded(&self) -> bool {
+        self.rules >= Rules::V2
+    }
+
     /// The members that take new work and data, in the order of their ids.
     pub fn workers(&self) -> impl Iterator<Item = &Arc<Member>> + Clone {
         self.members.values().filter(|member| member.alive && !member.draining)

@@ -12,7 +12,7 @@ use ripplecast_common::{ApiError, RunState};
 use ripplecast_trace::ServerId;
 
 use super::apply::check_room;
-use super::{Catalogue, Job, JobId, Member, Needs};
+use super::{Catalogue, Job, JobId, Member, Needs, Rules};
 
 pub const MAX_QUEUED_RUNS: u64 = 1000;
 pub const MAX_QUEUED_RUNS_PER_USER: u64 = 200;
@@ -126,10 +126,14 @@ impl Catalogue {
         let (mut starting, mut waiting) = (Vec::new(), Vec::new());
         let mut last_blocked: [Option<(JobId, u32)>; 2] = [None; 2];
         for job in queued {
-            let build = Some(JobId::Build(job.trace));
-            let build = build.filter(|build| job.id != *build && self.jobs.contains_key(build));
+            // A run is compared with the as-recorded one, and may simulate only what differs from it.
+            let first = match self.rules {
+                Rules::V1 | Rules::V2 => Some(JobId::Build(job.trace)),
+                Rules::V3 => self.pending_job(&self.traces[&job.trace]),
+            };
+            let first = first.filter(|first| job.id != *first && self.jobs.contains_key(first));
             let rival = held.iter().find(|it| it.crashes.is_suspect() && job.crashes.is_suspect());
-            if let Some(ahead) = build.or(rival.map(|rival| rival.id)) {
+            if let Some(ahead) = first.or(rival.map(|rival| rival.id)) {
                 waiting.push(Waiting {
                     job: job.clone(),
                     position: 1,

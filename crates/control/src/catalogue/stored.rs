@@ -9,10 +9,10 @@ use ripplecast_common::ApiError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Catalogue, Change, Outcome, v1};
+use super::{Catalogue, Change, Outcome, Rules, v1};
 use crate::records;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// Version 1 begins with the number of changes applied, which in a snapshot is never zero.
 const SNAPSHOT_MARK: u8 = 0;
 
@@ -32,6 +32,10 @@ impl Catalogue {
     pub(crate) fn replay(&mut self, encoded: &[u8]) -> io::Result<Result<Outcome, ApiError>> {
         match postcard::take_from_bytes(encoded).map_err(io::Error::other)? {
             (change, []) => Ok(self.apply_by_present_rules(&change)),
+            (change, [2]) => {
+                self.rules = self.rules.max(Rules::V2);
+                Ok(self.apply_by_present_rules(&change))
+            }
             (change, [VERSION]) => Ok(self.apply(&change)),
             (_, [version, ..]) => Err(too_new(*version)),
         }
@@ -44,9 +48,43 @@ impl Catalogue {
 
     pub(crate) fn from_snapshot<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Self, T)> {
         match bytes {
-            [SNAPSHOT_MARK, VERSION, rest @ ..] => records::decode(rest),
+            [SNAPSHOT_MARK, 2..=VERSION, rest @ ..] => records::decode(rest),
             [SNAPSHOT_MARK, version, ..] => Err(too_new(*version)),
             _ => records::decode::<(v1::Catalogue, T)>(bytes).map(|(old, it)| (old.into(), it)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_common::{RunId, RunState, TraceId};
+
+    use super::*;
+    use crate::{Caller, Command, Fence, Finished, JobId, Needs, Profile, Submission};
+
+    #[test]
+    fn a_run_that_overtook_the_as_recorded_one_in_an_older_log_stays_published() {
+        let (by, trace, needs) = (Caller::admin(), TraceId(1), Needs::default());
+        let end = |job, then| Command::End {
+            fence: Fence { job, attempt: 1 },
+            ending: Ok(Finished { result: "result".into(), then }),
+        };
+        let submission = Submission { fresh: true, ..Submission::default() };
+        let commands = [
+            Command::Join { profile: Profile::default(), free_disk_bytes: 0 },
+            Command::CreateTrace { by: by.clone(), name: "t".into(), header: Default::default() },
+            Command::SealTrace { by: by.clone(), trace, seal: "s".into(), stored_bytes: 1, needs },
+            end(JobId::Build(trace), Some(submission.clone())),
+            Command::Submit { by, trace, submission },
+            end(JobId::Run(RunId(2)), None),
+        ];
+        for (version, state) in [(2, RunState::Published), (VERSION, RunState::Queued)] {
+            let mut catalogue = Catalogue::default();
+            for command in commands.clone() {
+                let change = Change { unix_ms: 0, command };
+                catalogue.replay(&records::encode(&(change, version))).unwrap().ok();
+            }
+            assert_eq!(catalogue.runs[&RunId(2)].state, state);
         }
     }
 }

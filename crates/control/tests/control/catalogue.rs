@@ -347,3 +347,37 @@ fn a_late_change_to_a_server_undoes_nothing() {
     assert_eq!(apply(&mut catalogue, as_of(sent, &join)), Err(ApiError::overtaken()));
     assert!(!catalogue.members.contains_key(&server));
 }
+
+/// Builds the trace again, and gives its new as-recorded run, which has yet to end.
+fn rebuild(catalogue: &mut Catalogue) -> RunId {
+    let build_attempts = catalogue.traces[&TRACE].build_attempts;
+    apply(catalogue, Command::Rebuild { trace: TRACE, build_attempts, needs: LARGE }).unwrap();
+    let fence = catalogue.jobs[&JobId::Build(TRACE)].fence();
+    let ending = Ok(Finished { result: "graph".into(), then: Some(fresh(LARGE)) });
+    apply(catalogue, Command::End { fence, ending }).unwrap();
+    catalogue.traces[&TRACE].recorded_run.unwrap()
+}
+
+#[test]
+fn a_run_starts_after_the_as_recorded_one_which_then_stays_as_long_as_it_does() {
+    let mut catalogue = catalogue();
+    let older = [(); 2].map(|()| submit(&mut catalogue, "ana", fresh(LARGE)).unwrap());
+    let recorded = rebuild(&mut catalogue);
+    let run = submit(&mut catalogue, "bo", fresh(Needs::default())).unwrap();
+    assert_eq!(catalogue.runs[&recorded].state, RunState::Running);
+    let reasons = Vec::from_iter(catalogue.queue().iter().map(|waiting| waiting.reason));
+    assert_eq!(reasons, [Reason::Behind(JobId::Run(recorded)); 3]);
+
+    finish(&mut catalogue, JobId::Run(recorded));
+    assert!(
+        [older[0], older[1], run].iter().all(|id| catalogue.runs[id].state == RunState::Running)
+    );
+    let fence = catalogue.jobs[&JobId::Run(run)].fence();
+    let ending = Ok(Finished { result: "result".into(), then: None });
+    apply(&mut catalogue, Command::End { fence, ending }).unwrap();
+    rebuild(&mut catalogue);
+    let mut delete = |run| apply(&mut catalogue, Command::DeleteRun { by: Caller::admin(), run });
+    assert_eq!(delete(recorded).unwrap_err().kind, ErrorKind::Conflict);
+    delete(run).unwrap();
+    delete(recorded).unwrap();
+}

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use ripplecast_api::ApiError;
-use ripplecast_control::{Attempt, Finished, JobId};
+use ripplecast_api::{ApiError, RunState};
+use ripplecast_control::{Attempt, Finished, JobId, Run};
 use ripplecast_sim::Keeps;
 use ripplecast_store::Owner;
 
@@ -16,6 +16,16 @@ use super::record::Stretch;
 use super::results::Results;
 use super::{Spec, resume};
 use crate::{Server, build};
+
+/// The queue starts no run before the as-recorded one has ended, but that may have failed.
+fn check_published(recorded: &Run) -> Result<(), ApiError> {
+    if recorded.state == RunState::Published {
+        return Ok(());
+    }
+    let cause = recorded.error.as_ref().map_or("it has not ended", |error| &error.cause);
+    let cause = format!("there is no as-recorded run to compare with: {cause}");
+    Err(ApiError::conflict(cause).cure("import the trace again"))
+}
 
 pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finished, ApiError> {
     if server.control.catalogue().machines_up() < 2 {
@@ -29,6 +39,9 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let passes = spec.passes(&graph.plan)?;
     // Later runs build on the as-recorded one, so its results last as long as the trace.
     let recorded = catalogue.trace(run.trace)?.recorded_run;
+    if let Some(base) = recorded.filter(|&base| base != run.id) {
+        check_published(catalogue.run(base)?)?;
+    }
     let owner =
         if recorded == Some(run.id) { Owner::Trace(run.trace.0) } else { Owner::Run(run.id.0) };
     let is_recorded = recorded == Some(run.id);
