@@ -1,0 +1,106 @@
+"""Holds the answers about a planted fault against its ranks, steps and cost.
+
+A recording has faults of its own, so each figure is what the planted one added to it.
+"""
+
+from __future__ import annotations
+
+from planting.faults import LEAST_COST, Planted
+from planting.product import Home, Json, Recording
+
+CHECKS = ["named", "priced", "shown by why", "in lost_ns", "explained"]
+WITHIN = 0.25
+# Findings that gain a smaller share of the cost are the recording's own noise, stirred.
+NAMED = 0.1
+ASKED_STEPS = 5
+
+
+def ms(ns: float) -> str:
+    return f"{ns / 1e6:.1f} ms"
+
+
+def is_like(one: Json, other: Json) -> bool:
+    """Whether two traces' findings may be the same one."""
+    firsts, lasts = ([one[key], other[key]] for key in ("first_step", "last_step"))
+    meet = firsts[0] == firsts[1] if None in firsts + lasts else max(firsts) <= min(lasts)
+    return meet and all(one[key] == other[key] for key in ("kind", "ranks", "region_path"))
+
+
+def is_about(fault: Planted, finding: Json) -> bool:
+    """Whether it names the fault's ranks and no other, or the network, at the fault's time."""
+    first, last = finding["first_step"], finding["last_step"]
+    has_steps = first is not None and last is not None and not finding["group"]
+    if has_steps and (last < fault.steps[0] or fault.steps[-1] < first):
+        return False
+    if fault.ranks:
+        return bool(finding["ranks"]) and set(finding["ranks"]) <= fault.ranks
+    # All that calls take is always listed, and grows with any slower network.
+    is_throughout = fault.kind == "slower network throughout"
+    return finding["kind"] == "communication" and (has_steps or is_throughout)
+
+
+def score_findings(clean: Recording, fault: Planted, diagnosis: Json) -> dict[str, str]:
+    before = list(clean.diagnosis["findings"])
+    found = [own for own in diagnosis["findings"] if is_about(fault, own)]
+    gains = [own["gain_ns"] for own in found]
+    # Each finding of the recording is taken off the like one whose gain is nearest.
+    for old in list(before):
+        alike = [place for place, own in enumerate(found) if is_like(own, old)]
+        if alike:
+            nearest = min(alike, key=lambda place: abs(gains[place] - old["gain_ns"]))
+            gains[nearest] = max(0, gains[nearest] - old["gain_ns"])
+            before.remove(old)
+    # The finding may have taken in what the same ranks lost anyway.
+    own_ns = sum(
+        own["gain_ns"] for own in before if fault.ranks & set(own["ranks"]) or is_about(fault, own)
+    )
+    least_ns, most_ns = (1 - WITHIN) * fault.cost_ns, (1 + WITHIN) * fault.cost_ns + own_ns
+    # Gains need not add up, so one finding may hold it all, or several a part each.
+    is_priced = any(least_ns <= ns <= most_ns for ns in (sum(gains), max(gains, default=0)))
+    said = f"its findings gain {ms(sum(gains))}"
+    return {
+        "named": "" if sum(gains) >= NAMED * fault.cost_ns else said,
+        "priced": "" if is_priced else said,
+    }
+
+
+def hit_steps(home: Home, clean: Recording, fault: Planted) -> list[tuple[int, int]]:
+    """Some of the fault's steps that it lengthened by 2%, and by half of their mean loss."""
+    step_ns = home.step_lengths("planted")
+    losses = sorted((step_ns[step] - clean.step_ns[step], step) for step in fault.steps)
+    mean_ns = sum(loss_ns for loss_ns, _ in losses) / len(losses)
+    hit = [own for own in losses if own[0] > max(LEAST_COST * step_ns[own[1]], mean_ns / 2)]
+    places = {(len(hit) - 1) * part // (ASKED_STEPS - 1) for part in range(ASKED_STEPS)}
+    return [hit[place] for place in sorted(places) if hit]
+
+
+def score_steps(home: Home, clean: Recording, fault: Planted) -> str:
+    return "; ".join(
+        f"step {step} is healthy, and grew by {ms(loss_ns)} from {ms(clean.step_ns[step])}"
+        for loss_ns, step in hit_steps(home, clean, fault)
+        if home.ask("why", "planted", "--step", step)["verdict"] == "healthy"
+    )
+
+
+def score_books(before: Json, fault: Planted, after: Json) -> dict[str, str]:
+    if "lost_ns" not in before:
+        return {}
+    lost_ns, unexplained_ns = (after[key] - before[key] for key in ("lost_ns", "unexplained_ns"))
+    is_lost = abs(lost_ns - fault.cost_ns) <= WITHIN * fault.cost_ns
+    is_balanced = after["unexplained_ns"] == max(0, after["lost_ns"] - after["gain_ns"])
+    is_explained = is_balanced and unexplained_ns < WITHIN * fault.cost_ns
+    left = f"unexplained_ns grew by {ms(unexplained_ns)} from {ms(before['unexplained_ns'])}"
+    return {
+        "in lost_ns": "" if is_lost else f"it grew by {ms(lost_ns)} from {ms(before['lost_ns'])}",
+        "explained": "" if is_explained else f"{left}, with gain_ns {ms(after['gain_ns'])}",
+    }
+
+
+def score(home: Home, clean: Recording, fault: Planted, diagnosis: Json) -> dict[str, str]:
+    """For each check that applies, what is wrong, or nothing."""
+    checks = score_findings(clean, fault, diagnosis)
+    # A network that is always as slow is the job's ordinary communication, which is not lost time.
+    if fault.kind != "slower network throughout":
+        checks["shown by why"] = score_steps(home, clean, fault)
+        checks |= score_books(clean.diagnosis, fault, diagnosis)
+    return checks
