@@ -48,4 +48,4 @@ pub use vector::InstructionSet;
 pub use work::{Piece, ReadTiles};
 
 /// Goes up whenever the same trace and scenario would give another timeline.
-pub const MODEL_VERSION: u32 = 2;
+pub const MODEL_VERSION: u32 = 3;

@@ -18,7 +18,7 @@ use crate::Owner;
 use crate::disk::{Disk, DiskFile, Space};
 
 const EXTENSION: &str = "cache";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const HEAD_BYTES: usize = 8;
 const INDEX_ENTRY_BYTES: usize = 28;
 const FILE_BYTES: u64 = 1 << 30;

@@ -1,17 +1,21 @@
-//! Opens a home and a cluster's folders that release 0.1.0 wrote, and left in mid-run.
+//! Opens a home and a cluster's folders that each release wrote, and left in mid-run.
+//!
+//! `data/write.py` makes them.
 
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::support::{Site, eventually};
+use crate::support::{Site, eventually, int};
+
+const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
 
 /// A site with both stored copies, and what the release said about the one called `name`.
-fn stored(name: &str) -> (Site, Value) {
+fn stored(release: &str, name: &str) -> (Site, Value) {
     let site = Site::embedded();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/0.1.0/stored.tar.xz");
-    let tar = Command::new("tar").args(["-xJf", archive, "-C"]).arg(site.path("")).status();
+    let archive = format!("{}/tests/data/{release}/stored.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let tar = Command::new("tar").args(["-xJf", &archive, "-C"]).arg(site.path("")).status();
     assert!(tar.unwrap().success());
     let said = std::fs::read(site.path(&format!("{name}.json"))).unwrap();
     (site, serde_json::from_slice(&said).unwrap())
@@ -42,6 +46,15 @@ fn assert_old_runs_are_kept(site: &Site, said: &Value) {
     let waits: Value =
         waits["ranks"].as_array().unwrap().iter().map(|it| it["waiting_ns"].clone()).collect();
     assert_eq!(waits, said["waits"]);
+    for (run, ranks) in said["ranks"].as_object().into_iter().flatten() {
+        // It left out some windows, whose totals the release found by simulating them.
+        if run == "run-9" {
+            assert!(site.error("waits run-9").contains("`ripplecast run sea --delay"));
+            continue;
+        }
+        let now = &site.json(&format!("waits {run}"))["ranks"];
+        assert!(keeps(now, ranks), "{run}: {now}\n{ranks}");
+    }
     assert_eq!(site.json("stalls run-1")["stalls"][0]["step"], 8);
     assert_eq!(site.json("compare run-3")["base"], "run-1");
 }
@@ -61,43 +74,78 @@ fn assert_whole(site: &Site, said: &Value) {
     assert_eq!(unfinished["against_recording"]["base"], why["run"]);
 
     assert_old_runs_are_kept(site, said);
-    assert!(site.error("why run-3 --step 8").contains("earlier release"));
+    let no_detail = site.error("why run-3 --step 8");
+    let again = "`ripplecast run sea --jitter node=1,share=2% --seeds 3`";
+    assert!(no_detail.contains("earlier release") && no_detail.contains(again), "{no_detail}");
     assert_eq!(site.json("access revoke ana")["tokens"], 1);
     site.json("delete run-3");
 }
 
 #[test]
 fn a_released_home_opens_whole_and_rebuilds_only_what_is_asked_for() {
-    let (site, said) = stored("home");
-    assert_old_runs_are_kept(&site, &said);
-    assert_whole(&site, &said);
-    assert!(keeps(&site.json("traces cg"), &said["traces"][1]));
-    assert_ne!(site.json("wait cg")["run"], said["traces"][1]["run"]);
+    for release in RELEASES {
+        let (site, said) = stored(release, "home");
+        // The first has an unfinished run, so its rebuild begins at once.
+        for trace in &said["traces"].as_array().unwrap()[1..] {
+            let now = site.json(&format!("traces {}", text(&trace["trace"])));
+            assert!(keeps(&now, trace), "{now}\n{trace}");
+        }
+        assert_old_runs_are_kept(&site, &said);
+        assert_whole(&site, &said);
+        assert!(keeps(&site.json("traces cg"), &said["traces"][1]));
+        assert_ne!(site.json("wait cg")["run"], said["traces"][1]["run"]);
+    }
+}
+
+#[test]
+fn every_released_scenario_runs_again_and_chosen_steps_are_kept() {
+    let (site, said) = stored("0.2.0", "home");
+    for run in said["runs"].as_array().unwrap() {
+        let refusal = site.error(&format!("export {} --format csv --output -", text(&run["run"])));
+        let (_, again) = refusal.split_once("`ripplecast ").unwrap_or_else(|| panic!("{refusal}"));
+        let again = site.json(again.split('`').next().unwrap());
+        assert_eq!((&again["trace"], &again["scenario"]), (&run["trace"], &run["scenario"]));
+        assert_ne!(again["run"], run["run"]);
+    }
+    let halves = site.json("traces halves");
+    assert_eq!([&halves["steps"], &halves["first_step"]].map(int), [6, 100]);
 }
 
 #[test]
 fn kills_during_an_upgrade_lose_nothing() {
-    let (site, said) = stored("home");
-    for life_ms in (0..30).map(|round| 10 * round) {
-        let mut command = site.command("why sea --step 8");
-        let mut child = command.stdout(Stdio::null()).spawn().unwrap();
-        std::thread::sleep(Duration::from_millis(life_ms));
-        child.kill().unwrap();
-        child.wait().unwrap();
+    for release in RELEASES {
+        let (site, said) = stored(release, "home");
+        for life_ms in (0..30).map(|round| 10 * round) {
+            let mut command = site.command("why sea --step 8");
+            let mut child = command.stdout(Stdio::null()).spawn().unwrap();
+            std::thread::sleep(Duration::from_millis(life_ms));
+            child.kill().unwrap();
+            child.wait().unwrap();
+        }
+        assert_whole(&site, &said);
     }
-    assert_whole(&site, &said);
 }
 
 #[test]
 fn a_released_cluster_rebuilds_every_trace_by_itself() {
-    let (mut site, said) = stored("cluster");
-    site.up(3);
-    eventually("cg has a new as-recorded run", || {
-        let run = &site.json("traces cg")["run"];
-        !run.is_null() && *run != said["traces"][1]["run"]
-    });
-    let mut as_ana = site.command("traces");
-    as_ana.env("RIPPLECAST_TOKEN", said["token"].as_str().unwrap());
-    assert!(as_ana.output().unwrap().status.success());
-    assert_whole(&site, &said);
+    for release in RELEASES {
+        let (mut site, said) = stored(release, "cluster");
+        site.up(3);
+        eventually("cg has a new as-recorded run", || {
+            let run = &site.json("traces cg")["run"];
+            !run.is_null() && *run != said["traces"][1]["run"]
+        });
+        let mut as_ana = site.command("traces");
+        as_ana.env("RIPPLECAST_TOKEN", text(&said["token"]));
+        assert!(as_ana.output().unwrap().status.success());
+        if let Some(submit) = said.get("submit") {
+            let repeated: Value = site.client().post("/v1/runs", submit).unwrap();
+            assert_eq!(repeated["run"], said["unfinished"]);
+        }
+        assert_whole(&site, &said);
+    }
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap()
 }

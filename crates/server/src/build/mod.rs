@@ -35,11 +35,11 @@ pub use self::placement::{Cell, Placement, Row};
 pub(crate) use self::room::reserved_bytes;
 use self::slices::{Basis, Sliced};
 pub(crate) use self::tiles::forget_tiles;
-use crate::upgrade::{self, v1};
-use crate::{Server, memory};
+use crate::upgrade::layouts::{Released, v1, v2};
+use crate::{Server, memory, upgrade};
 
 /// Goes up in any release whose graphs differ from the last one's, which are then built again.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const REMEMBERED: usize = 16;
 
 /// A built trace.
@@ -62,6 +62,23 @@ struct Published {
     graph: BlobRef,
 }
 
+impl Released for Published {
+    type V1 = v1::Published;
+    type V2 = v2::Published;
+}
+
+impl From<v1::Published> for Published {
+    fn from(old: v1::Published) -> Self {
+        Self { summary: old.summary.into(), graph: old.graph }
+    }
+}
+
+impl From<v2::Published> for Published {
+    fn from(old: v2::Published) -> Self {
+        Self { summary: old.summary.into(), graph: old.graph }
+    }
+}
+
 pub(crate) fn register(server: &Arc<Server>) {
     server.handle(ranks::survey);
     server.handle(slices::make);
@@ -79,8 +96,7 @@ pub(crate) fn register(server: &Arc<Server>) {
 pub fn summary(trace: &Trace) -> Option<TraceSummary> {
     let latest = trace.former.last().filter(|_| trace.graph.is_empty());
     let graph = latest.map_or(&trace.graph, |former| &former.graph);
-    let summary = decode::<Published>(graph).ok().map(|published| published.summary);
-    summary.or_else(|| Some(v1::decode::<v1::Published>(graph)?.summary.into()))
+    Published::from_earlier(graph).or_else(|| decode(graph).ok()).map(|it| it.summary)
 }
 
 /// Whether the trace has a graph of an earlier version.
@@ -108,13 +124,15 @@ pub(crate) async fn former_graph(
     trace: TraceId,
     published: &[u8],
 ) -> Result<Arc<Graph>, ApiError> {
-    let Some(v1::Published { summary, graph }) = v1::decode(published) else {
+    let Some(Published { summary, graph }) = Published::from_earlier(published) else {
         return load(server, decode::<Published>(published)?.graph).await;
     };
-    let plan = Arc::new(v1::load::<v1::Graph>(server, &graph).await?.plan.into());
+    let bytes = server.store.get(&graph).await?;
+    let plan = server.compute(move || GraphPlan::from_earlier(&bytes).map(Arc::new)).await;
+    let plan = plan.ok_or_else(|| ApiError::internal("an earlier release's graph is damaged"))?;
     let sliced = Sliced { basis: Basis { trace, recipe: graph }, slicers: Arc::default() };
     let (placement, seams, hashes) = Default::default();
-    Ok(Arc::new(Graph { trace, plan, summary: summary.into(), placement, sliced, seams, hashes }))
+    Ok(Arc::new(Graph { trace, plan, summary, placement, sliced, seams, hashes }))
 }
 
 /// Asks the cluster only if the local catalogue does not show the trace as `fresh`.

@@ -22,7 +22,6 @@ use super::record::{self, Manifest, Publication, Stretch, TaskId};
 use super::{Spec, failure, source_failure};
 use crate::Server;
 use crate::build::{self, Graph};
-use crate::upgrade::v1;
 
 const RUNS_KEPT_OPEN: usize = 16;
 /// A checkpoint that is slow to come is not worth waiting for: an earlier one will do.
@@ -75,7 +74,7 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
         }
     };
     let (graph, Manifest { outline, stretches, variant_steps, recorded }) =
-        tokio::try_join!(graph, record::load_any::<v1::Manifest, _>(server, &manifest))?;
+        tokio::try_join!(graph, record::load_any(server, &manifest))?;
     let (scenario, outline) = (Spec::of(run)?.scenario, Arc::new(outline));
     let run = Arc::new(PublishedRun {
         id,
@@ -98,7 +97,7 @@ impl PublishedRun {
     /// Each variant's step durations. Empty for a run with one variant.
     pub async fn variant_steps(&self, server: &Server) -> Result<Vec<Vec<Nanos>>, ApiError> {
         let Some(blob) = &self.variant_steps else { return Ok(Vec::new()) };
-        record::load_any::<Vec<Vec<Nanos>>, _>(server, blob).await
+        record::load_any(server, blob).await
     }
 
     /// Must be called on the server's runtime. The replayer's own calls block, so must not be.
@@ -108,8 +107,10 @@ impl PublishedRun {
                 "{} is from an earlier release or graph, and keeps only its summaries",
                 self.id
             );
+            let trace = server.control.catalogue().trace(self.graph.trace)?.name.clone();
+            let again = [vec![trace], self.scenario.words()].concat().join(" ");
             return Err(ApiError::conflict(cause)
-                .cure("ask the trace by its name, or run the scenario again"));
+                .cure(format!("`ripplecast run {again}` makes a new run, which gives detail")));
         }
         let source = Arc::new(ClusterSource {
             server: server.clone(),

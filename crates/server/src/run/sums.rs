@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use super::record;
 use crate::Server;
 use crate::build::usable_workers;
-use crate::upgrade::v1;
 
 /// How many totals a server fetches and decodes at once.
 const LOADS_AHEAD: usize = 4;
@@ -84,9 +83,7 @@ impl AddUp {
     }
 
     async fn here(&self, server: &Server) -> Result<Totals, ApiError> {
-        let load = |blob: BlobRef| async move {
-            record::load_any::<v1::Totals, Totals>(server, &blob).await
-        };
+        let load = |blob: BlobRef| async move { record::load_any::<Totals>(server, &blob).await };
         let add = |sum: Option<Totals>, mut part: Totals| async move {
             if !self.with_heat {
                 part.heat.clear();

@@ -66,7 +66,7 @@ impl PublishedRun {
     }
 
     async fn difference(&self, server: &Server, blob: BlobRef) -> Result<Totals, ApiError> {
-        let (totals, shifts): (Totals, Vec<Shift>) = record::load(server, &blob).await?;
+        let (totals, shifts): (Totals, Vec<Shift>) = record::load_any(server, &blob).await?;
         let plan = self.graph.plan.clone();
         Ok(server.compute(move || Totals::sum([Shift::totals(&shifts, &plan), totals])).await)
     }

@@ -4,7 +4,7 @@
 //! A cluster works through its traces one at a time. Whatever needs a trace starts on it at once,
 //! and that is all that an embedded server does, since it lives no longer than a command.
 
-pub(crate) mod v1;
+pub(crate) mod layouts;
 
 use std::sync::Arc;
 use std::time::Duration;

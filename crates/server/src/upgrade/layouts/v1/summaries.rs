@@ -55,14 +55,14 @@ pub(crate) struct RunSummary {
 }
 
 #[derive(Deserialize)]
-struct StepTimes {
+pub(crate) struct StepTimes {
     mean_ns: Nanos,
     median_ns: Nanos,
     p99_ns: Nanos,
 }
 
 #[derive(Deserialize)]
-struct VariantSummary {
+pub(crate) struct VariantSummary {
     seed: u64,
     value: Option<String>,
     digest: String,

@@ -10,11 +10,11 @@ use super::all;
 #[derive(Deserialize)]
 pub(crate) struct Graph {
     _trace: TraceId,
-    pub plan: GraphPlan,
+    plan: GraphPlan,
 }
 
 #[derive(Deserialize)]
-pub(crate) struct GraphPlan {
+struct GraphPlan {
     origin: Nanos,
     rank_start: Vec<Nanos>,
     rank_node: Vec<u32>,
@@ -26,19 +26,19 @@ pub(crate) struct GraphPlan {
 }
 
 #[derive(Deserialize)]
-struct NodeInfo {
+pub(crate) struct NodeInfo {
     id: NodeId,
     host: String,
 }
 
 #[derive(Deserialize)]
-struct RegionInfo {
+pub(crate) struct RegionInfo {
     path: String,
     has_compute: bool,
 }
 
 #[derive(Deserialize)]
-struct Shard {
+pub(crate) struct Shard {
     ranks: Vec<RankId>,
     events: u64,
 }
@@ -50,6 +50,12 @@ struct Window {
     first_phase: Phase,
     last_phase: Phase,
     events: u64,
+}
+
+impl From<Graph> for tile::GraphPlan {
+    fn from(old: Graph) -> Self {
+        old.plan.into()
+    }
 }
 
 convert!(tile::NodeInfo, |old| id, host;);

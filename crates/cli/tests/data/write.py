@@ -1,5 +1,6 @@
-"""Writes the stored copies that the upgrade tests open: `write.py RELEASED_BINARY OUTPUT_DIR`.
+"""Writes the stored copies that the upgrade tests open: `write.py BINARY RELEASE`.
 
+They go in the folder named after the release, such as 0.2.0.
 Each copy is left as a crash leaves it, with a run under way. Beside it goes what the release said.
 """
 
@@ -15,7 +16,8 @@ import time
 from pathlib import Path
 from typing import Any
 
-BINARY, OUTPUT = Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve()
+BINARY, RELEASE = Path(sys.argv[1]).resolve(), sys.argv[2]
+OUTPUT = Path(__file__).resolve().parent / RELEASE
 SEA = "ocean --name sea --ranks 8 --ranks-per-node 4 --steps 12 --stall rank=7,step=8,for=300ms"
 SCENARIOS = [
     "--jitter node=1,share=2% --seeds 3",
@@ -24,6 +26,20 @@ SCENARIOS = [
     "--slow-comm by=20% --protocol ordered --partitions 2",
     "--remove-stall step=8",
     "--delay rank=3,step=4,for=50ms",
+]
+
+
+# What came with 0.2.0. The delay in `wide` is stored as a difference from the recording.
+LATER = [
+    "generate ocean --name wide --ranks 64 --ranks-per-node 4 --steps 3",
+    "generate coupled --name pair --ranks 16 --steps 4",
+    "restep sea --name halves --step-count 6 --first-step 100",
+    "run wide --delay rank=5,step=1,for=50ms",
+    "run pair --jitter node=0,detour=50us,period=1ms --seed 3",
+    "run halves --balance region=momentum",
+    "run sea --trim rank=7,over=100ms,to=2ms --slow-comm only=halo,by=20%",
+    "run sea --shorten rank=7,event=3,by=1us --network latency=+1us,bandwidth=50%",
+    "run sea --costs model --loggp L=2500ns,o=1500ns,g=1000ns,G=6ns,S=65535",
 ]
 
 
@@ -46,11 +62,16 @@ def fill(snapshot: bool) -> dict[str, Any]:
         call(f"run sea {scenario}")
     call(f"delete {call('run cg --slow-compute by=5%')['run']}")
     call("delete gone")
+    for line in LATER if RELEASE != "0.1.0" else []:
+        call(line)
     runs = call("runs")["runs"]
     steps = {run["run"]: call(f"steps {run['run']}")["steps"] for run in runs}
     waits = [rank["waiting_ns"] for rank in call("waits run-3")["ranks"]]
     traces = call("traces")["traces"]
-    return {"traces": traces, "runs": runs, "steps": steps, "waits": waits, "token": token}
+    said = {"traces": traces, "runs": runs, "steps": steps, "waits": waits, "token": token}
+    if RELEASE != "0.1.0":
+        said["ranks"] = {run["run"]: call(f"waits {run['run']}")["ranks"] for run in runs}
+    return said
 
 
 def crash(name: str, said: dict[str, Any], pids: list[int], url: str, token: str) -> None:
@@ -58,7 +79,9 @@ def crash(name: str, said: dict[str, Any], pids: list[int], url: str, token: str
         "trace": "sea",
         "scenario": said["runs"][1]["scenario"] | {"seeds": 64},
         "partitions": 4,
+        "key": "nightly",
     }
+    said["submit"] = body
     said["unfinished"] = json.loads(
         subprocess.check_output(
             [
@@ -99,7 +122,8 @@ crash(
     up["token"],
 )
 
-left_out = [f"--exclude={it}" for it in ["access", "*.log", "*.pid", "server.json"]]
+left_out = [f"--exclude={it}" for it in ["access", "*.log", "*.pid", "server.json", "reserve*"]]
+OUTPUT.mkdir(exist_ok=True)
 subprocess.check_call(
     ["tar", "-cJf", OUTPUT / "stored.tar.xz", "--numeric-owner", *left_out, *os.listdir()]
 )

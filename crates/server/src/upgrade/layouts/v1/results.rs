@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_sim::{self as sim, WaitKind};
+use ripplecast_sim as sim;
 use ripplecast_store::{BlobRef, Owner};
 use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::{Nanos, RankId, ServerId};
@@ -40,7 +40,7 @@ struct WindowOutline {
 }
 
 #[derive(Deserialize)]
-struct PhaseOutline {
+pub(crate) struct PhaseOutline {
     end: Nanos,
     waits: Waits,
     longest: LongestWait,
@@ -56,6 +56,16 @@ struct LongestWait {
 
 #[derive(Deserialize)]
 struct Waits([Nanos; 6]);
+
+#[derive(Deserialize)]
+pub(crate) enum WaitKind {
+    LateSender,
+    LateReceiver,
+    AllToAll,
+    Collective,
+    Scan,
+    Progress,
+}
 
 #[derive(Deserialize)]
 pub(crate) struct Totals {
@@ -77,12 +87,25 @@ struct RegionTotals {
     caused: Nanos,
 }
 
+impl From<WaitKind> for sim::WaitKind {
+    fn from(old: WaitKind) -> Self {
+        match old {
+            WaitKind::LateSender => Self::LateSender,
+            WaitKind::LateReceiver => Self::LateReceiver,
+            WaitKind::AllToAll => Self::AllToAll,
+            WaitKind::Collective => Self::Collective,
+            WaitKind::Scan => Self::Scan,
+            WaitKind::Progress => Self::Progress,
+        }
+    }
+}
+
 impl From<Waits> for sim::Waits {
     fn from(old: Waits) -> Self {
         use WaitKind::*;
         let mut waits = Self::default();
         let kinds = [LateSender, LateReceiver, AllToAll, Collective, Scan, Progress];
-        kinds.into_iter().zip(old.0).for_each(|(kind, ns)| waits[kind] = ns);
+        kinds.into_iter().zip(old.0).for_each(|(kind, ns)| waits[sim::WaitKind::from(kind)] += ns);
         waits
     }
 }

@@ -1,5 +1,7 @@
 //! What a run stores. Each stored value starts with its format version.
 
+mod earlier;
+
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -14,9 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use super::spec::MAX_PARTITIONS;
 use crate::Server;
-use crate::upgrade::v1;
+use crate::upgrade::layouts::Released;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const CHECKPOINT_KIND: u32 = u32::from_be_bytes(*b"ckpt");
 
 /// One try at one stretch. It is unique within a run, over all attempts.
@@ -108,6 +110,9 @@ pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
     match bytes.split_first() {
         Some((&VERSION, rest)) => postcard::from_bytes(rest)
             .map_err(|error| ApiError::internal(format!("a run's record is damaged: {error}"))),
+        Some((..VERSION, _)) => {
+            Err(ApiError::internal("a record of an earlier release cannot be read"))
+        }
         _ => Err(ApiError::conflict("a later release of Ripplecast wrote this run")
             .cure("upgrade this server")),
     }
@@ -123,48 +128,20 @@ pub(super) async fn load<T: DeserializeOwned + Send + 'static>(
 
 /// What the catalogue holds for a run that this release or an earlier one published.
 pub(super) fn publication(run: &Run) -> Result<Publication, ApiError> {
-    match v1::decode(&run.result) {
-        Some(v1::Publication { model_version, summary, manifest }) => {
-            Ok(Publication { model_version, summary: summary.into(), manifest })
-        }
-        None => decode(&run.result),
-    }
+    decode_any(&run.result)
 }
 
-/// Loads a value that an earlier release may have written, as an `Old`.
-pub(super) async fn load_any<Old, T>(server: &Server, blob: &BlobRef) -> Result<T, ApiError>
-where
-    Old: DeserializeOwned + Into<T>,
-    T: DeserializeOwned + Send + 'static,
-{
+fn decode_any<T: Released + DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
+    T::from_earlier(bytes).map_or_else(|| decode(bytes), Ok)
+}
+
+/// Loads a value that this release or an earlier one wrote.
+pub(super) async fn load_any<T: Released + DeserializeOwned + Send + 'static>(
+    server: &Server,
+    blob: &BlobRef,
+) -> Result<T, ApiError> {
     let bytes = server.store.get(blob).await?;
-    server
-        .compute(move || {
-            v1::decode::<Old>(&bytes).map_or_else(|| decode(&bytes), |old| Ok(old.into()))
-        })
-        .await
-}
-
-impl From<v1::Manifest> for Manifest {
-    fn from(old: v1::Manifest) -> Self {
-        let stretches = old.stretches.into_iter().map(|old| Stretch {
-            windows: old.windows,
-            pass: 0,
-            tallies: old.tallies,
-            totals: old.totals.map_or(Sums::Relative(None), Sums::Own),
-            baseline: None,
-            end: None,
-            servers: Vec::new(),
-            task: TaskId { attempt: 0, number: 0 },
-            owner: old.tallies.owner,
-        });
-        Self {
-            outline: old.outline.into(),
-            stretches: stretches.collect(),
-            variant_steps: old.variant_steps,
-            recorded: Vec::new(),
-        }
-    }
+    server.compute(move || decode_any(&bytes)).await
 }
 
 /// A run's summary, once it is published.
