@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::communicators::{Comm, Communicators};
 use crate::rank::{Call, Hello, RawPart};
-use crate::requests::{Purpose, Requests};
+use crate::requests::{Purpose, Requests, UNKNOWN_SENDERS};
 use crate::sites::Site;
 use crate::timeline::Timeline;
 use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, mode, part, verb};
@@ -17,6 +17,8 @@ use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, mode, part, verb};
 pub struct Calls {
     pub communicators: Communicators,
     rank: RankId,
+    /// MPICH and its relatives leave the status of an `MPI_Isendrecv` as an earlier request had it.
+    has_sendrecv_status: bool,
     requests: Requests,
     persistent: FxHashMap<u64, (Vec<Part>, Purpose)>,
     /// By message. Another thread may be given a handle before the receive that freed it is read.
@@ -77,6 +79,7 @@ impl Calls {
         Self {
             communicators: Communicators::new(hello),
             rank: hello.rank,
+            has_sendrecv_status: hello.mpi.starts_with("Open MPI"),
             requests: Requests::default(),
             persistent: FxHashMap::default(),
             probed: FxHashMap::default(),
@@ -169,7 +172,7 @@ impl Calls {
                     self.requests.end(timeline, raw);
                     self.persistent.remove(&raw.handle);
                 }
-                part::CANCEL => self.requests.cancel(raw.handle),
+                part::CANCEL => self.requests.cancel(raw),
                 part::REPLACED => {
                     let old = self.persistent.remove(&raw.bytes);
                     self.persistent.extend(old.map(|old| (raw.handle, old)));
@@ -268,8 +271,11 @@ impl Calls {
                     if wildcard {
                         (peer, tag) = (Some(RankId::NONE), 0);
                     }
-                    // MPICH leaves the status of an `MPI_Isendrecv` unset.
-                    purpose.learns = (wildcard || call.verb == verb::RECV).then(|| comm.clone());
+                    if call.verb == verb::RECV || wildcard && self.has_sendrecv_status {
+                        purpose.learns = Some(comm.clone());
+                    } else if wildcard {
+                        timeline.writer.count(UNKNOWN_SENDERS, 1);
+                    }
                 }
                 PartKind::Recv
             }

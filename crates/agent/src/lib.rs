@@ -7,17 +7,18 @@
 //! Every chunk goes to the spool before it goes to a cluster, so an outage costs disk and never
 //! memory, and whatever was not acknowledged can be imported later.
 
-#[cfg(target_os = "linux")]
-mod affinity;
 mod calls;
 mod clock;
 mod communicators;
+mod cores;
 mod linkage;
 mod lost;
 mod process;
 mod rank;
 mod requests;
+pub mod signals;
 mod sites;
+mod source;
 pub mod spool;
 mod threads;
 mod timeline;

@@ -4,24 +4,23 @@
 //! outlives a rank that is killed, and saves every call that the rank had finished.
 #![allow(unsafe_code, reason = "shared memory, and leaving the job's process group")]
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::fd::FromRawFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, Instant};
 
 use ripplecast_trace::{Nanos, TraceHeader};
 
 use crate::clock::Clock;
+use crate::cores::{self, Cores};
 use crate::rank::{Error, Hello, Rank, records};
+use crate::source::Source;
 use crate::spool::RankFile;
 use crate::upload::Upload;
-use crate::variable;
-use crate::wire::{RING_WORDS, Ring};
+use crate::wire::Ring;
+use crate::{signals, variable};
 
-/// A stop that is shorter than this may be taken for a sleep.
-const LOOK_EVERY: Duration = Duration::from_millis(20);
 const UPLOAD_EVERY: Duration = Duration::from_millis(250);
 /// An unfinished chunk is saved after an eighth of the job's age, within these limits.
 const SAVE_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
@@ -46,7 +45,8 @@ pub fn run() -> ! {
         warn("record-agent is started by the recorder's library; use `ripplecast record`");
         std::process::exit(2);
     };
-    if let Err(error) = serve(&mut Source { ring, socket, words: Vec::new(), open: true }) {
+    let source = Source::new(ring, socket).map_err(Error::from);
+    if let Err(error) = source.and_then(|mut source| serve(&mut source)) {
         warn(&format!("a rank is not recorded: {error}"));
     }
     std::process::exit(0)
@@ -63,9 +63,7 @@ fn detach() -> io::Result<(&'static Ring, UnixStream)> {
             return Err(ErrorKind::InvalidInput.into());
         }
         // A launcher signals the whole job, and the agent's work is to finish after its rank.
-        for signal in
-            [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGUSR1, libc::SIGUSR2, libc::SIGXFSZ]
-        {
+        for signal in signals::from_outside() {
             libc::signal(signal, libc::SIG_IGN);
         }
         // The launcher's sockets, which it expects to close with the rank.
@@ -75,14 +73,7 @@ fn detach() -> io::Result<(&'static Ring, UnixStream)> {
         for descriptor in inherited.into_iter().filter(|&descriptor| descriptor > 2) {
             libc::close(descriptor);
         }
-        #[cfg(target_os = "linux")]
-        if let Some(launcher) = crate::affinity::launcher() {
-            let mut cores = [0u64; 128];
-            let (bytes, cores) = (size_of_val(&cores), cores.as_mut_ptr().cast());
-            if libc::sched_getaffinity(launcher as i32, bytes, cores) == 0 {
-                libc::sched_setaffinity(0, bytes, cores);
-            }
-        }
+        cores::widen_to_allocation();
         match libc::fork() {
             -1 => return Err(io::Error::last_os_error()),
             0 => libc::setsid(),
@@ -94,45 +85,14 @@ fn detach() -> io::Result<(&'static Ring, UnixStream)> {
     }
 }
 
-struct Source {
-    ring: &'static Ring,
-    socket: UnixStream,
-    /// Taken from the ring, and not yet used. It may end within a record.
-    words: Vec<u64>,
-    /// False once no more words can come.
-    open: bool,
-}
-
-impl Source {
-    /// Waits until the rank calls or a moment has passed, and takes what it has written.
-    fn receive(&mut self) {
-        let quiet = [ErrorKind::WouldBlock, ErrorKind::TimedOut, ErrorKind::Interrupted];
-        self.open = match self.socket.read(&mut [0; 256]) {
-            Ok(count) => count > 0,
-            Err(error) => quiet.contains(&error.kind()),
-        };
-        self.open &= self.ring.abandoned.load(Acquire) == 0;
-        let (read, written) = (self.ring.read.load(Relaxed), self.ring.written.load(Acquire));
-        let (first, count) = (read as usize % RING_WORDS, written.wrapping_sub(read) as usize);
-        let to_end = count.min(RING_WORDS - first);
-        for range in [first..first + to_end, 0..(count - to_end).min(first)] {
-            let words = &self.ring.words[range];
-            // SAFETY: the library leaves these words alone until `read` has passed them.
-            let words = unsafe { std::slice::from_raw_parts(words.as_ptr().cast(), words.len()) };
-            self.words.extend_from_slice(words);
-        }
-        self.ring.read.store(written, Release);
-    }
-}
-
 fn serve(source: &mut Source) -> Result<(), Error> {
-    source.socket.set_read_timeout(Some(LOOK_EVERY))?;
     let spool = PathBuf::from(std::env::var_os(variable::SPOOL).unwrap_or_default());
     let host = std::fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned();
     // While MPI starts, so that even a short job has compared its clocks.
     let mut clock = Clock::start(&spool, &host);
     let hello = loop {
-        source.receive();
+        source.wait(false);
+        source.take();
         match records(&source.words).next() {
             Some(record) => break Hello::parse(&record)?,
             None if !source.open => return Ok(()),
@@ -144,23 +104,30 @@ fn serve(source: &mut Source) -> Result<(), Error> {
     let file = RankFile::create(&spool, hello.rank, &header)?;
     let upload = Upload::start(&file, hello.rank);
     let mut rank = Rank::new(&hello, &host, &file);
+    let mut cores = Cores::new();
     let [began, mut saved, mut uploaded] = [Instant::now(); 3];
     let mut next_thread_count = UPLOAD_EVERY / 2;
     loop {
         // A rank that has just written was running.
-        if source.words.is_empty() {
+        if source.is_silent {
             rank.watch.look(now());
         }
-        let mut used = 0;
-        for record in records(&source.words) {
-            used += 1 + record.words.len();
-            rank.take(&record)?;
+        loop {
+            let mut used = 0;
+            for record in records(&source.words) {
+                used += 1 + record.words.len();
+                rank.take(&record)?;
+            }
+            source.words.drain(..used);
+            if !source.take() {
+                break;
+            }
         }
-        source.words.drain(..used);
         if rank.ended || !source.open {
             break;
         }
-        if saved.elapsed() > (began.elapsed() / 8).clamp(SAVE_EVERY[0], SAVE_EVERY[1]) {
+        let save_every = (began.elapsed() / 8).clamp(SAVE_EVERY[0], SAVE_EVERY[1]);
+        if source.is_drained() && saved.elapsed() > save_every {
             clock.report(&mut rank.timeline.writer, false);
             rank.timeline.save(now() - UNSETTLED)?;
             saved = Instant::now();
@@ -173,7 +140,9 @@ fn serve(source: &mut Source) -> Result<(), Error> {
             upload.iter().for_each(Upload::wake);
             uploaded = Instant::now();
         }
-        source.receive();
+        if let Some(core) = source.wait(cores.review()) {
+            cores.borrow(core);
+        }
     }
     clock.report(&mut rank.timeline.writer, true);
     rank.count_untraced_threads();

@@ -15,6 +15,8 @@ use crate::watch::Watch;
 use crate::wire::{Usage, VERSION, mark, record, verb};
 
 const MAX_DEFERRED: usize = 4096;
+const UNSEEN_WORK: &str = "not modelled: threads that do a rank's work and never call MPI";
+const TRACER_TIME: &str = "microseconds for which ranks waited for the recorder's agents";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -127,6 +129,8 @@ impl Hello {
 
 pub struct Rank<'a> {
     pub timeline: Timeline<'a>,
+    start: Nanos,
+    process: u32,
     calls: Calls,
     sites: Sites,
     threads: Threads,
@@ -144,6 +148,8 @@ impl<'a> Rank<'a> {
         let timeline = Timeline::new(hello.rank, host, hello.start, sink);
         Self {
             timeline,
+            start: hello.start,
+            process: hello.process,
             calls: Calls::new(hello),
             sites: Sites::default(),
             threads: Threads::new(hello.main_thread),
@@ -155,17 +161,29 @@ impl<'a> Rank<'a> {
     }
 
     /// Counts the threads that computed and never called MPI. Only their rank's wait for them shows.
+    /// That is enough for workers beside a thread that computes too. It is not if the program itself
+    /// runs on such a thread, or if the threads that call MPI sleep for much of the time.
     pub fn count_untraced_threads(&mut self) {
-        let untraced = self.watch.busy.iter().filter(|&&thread| !self.threads.has_called(thread));
-        match untraced.count() as u64 {
-            0 => {}
-            count => self.timeline.writer.count("threads that were not traced", count),
+        let Self { watch, threads, timeline, .. } = self;
+        watch.look_at_threads();
+        let untraced = || watch.busy.iter().filter(|&&thread| !threads.has_called(thread));
+        let callers_remain = threads.others().all(|thread| watch.alive.contains(&thread));
+        let count = untraced().count().max((watch.ended_busy && callers_remain).into());
+        let only_serves = untraced().any(|&thread| thread == self.process)
+            || threads.asleep_ns > (timeline.now() - self.start).0 as u64 / 4;
+        match (count as u64, only_serves) {
+            (0, _) => {}
+            (count, true) => timeline.writer.count(UNSEEN_WORK, count),
+            (count, false) => timeline.writer.count("threads that were not traced", count),
         }
     }
 
     fn call(&mut self, thread: u32, site: u32, call: Call) -> Result<(), Error> {
         let (role, idle) = (self.threads.call(thread, &call), call.is_empty_poll());
         let writer = &mut self.timeline.writer;
+        if call.verb == verb::FLUSH {
+            writer.count(TRACER_TIME, (call.end - call.start).0.max(0) as u64 / 1000);
+        }
         match role {
             Role::Leading => {}
             Role::Reclaiming => self.timeline.rewind(call.start),

@@ -15,6 +15,8 @@ use crate::rank::RawPart;
 use crate::timeline::Timeline;
 use crate::wire::part;
 
+pub const UNKNOWN_SENDERS: &str = "not modelled: wildcard receives whose sender MPI did not report";
+
 /// What a request's end needs to know besides its parts.
 #[derive(Clone, Default)]
 pub struct Purpose {
@@ -35,7 +37,8 @@ struct Open {
     wildcard: bool,
     /// Whether the next in the queue belongs to the same request.
     more: bool,
-    cancelling: bool,
+    /// If it is being cancelled: the status that it had at that time.
+    cancelling: Option<RawPart>,
 }
 
 #[derive(Default)]
@@ -50,8 +53,9 @@ pub struct Requests {
 }
 
 impl Requests {
-    pub fn cancel(&mut self, handle: u64) {
-        self.open.get_mut(&handle).into_iter().flatten().for_each(|open| open.cancelling = true);
+    pub fn cancel(&mut self, raw: RawPart) {
+        let queue = self.open.get_mut(&raw.handle).into_iter().flatten();
+        queue.for_each(|open| open.cancelling = Some(raw));
     }
 
     /// Opens a request for the parts from `first` on. Only the last can be a receive that learns.
@@ -71,7 +75,7 @@ impl Requests {
             made,
             wildcard,
             more: true,
-            cancelling: false,
+            cancelling: None,
         };
         for posted in first..end {
             let fresh = overlapped.then(|| timeline.fresh_request());
@@ -111,11 +115,17 @@ impl Requests {
             let Some(number) = open.number else { return open.purpose.unmodelled };
             self.numbers.free(number);
             let end = Part::complete(number);
+            // A wildcard that was cancelled too late and then freed has only that status.
+            let late = open.cancelling.filter(|it| open.wildcard && it.peer >= 0);
+            let raw = late.filter(|_| raw.kind == part::FREE).unwrap_or(raw);
             let (tag, bytes) = (raw.tag, raw.bytes);
             // A send's status is not filled in, so its flag counts only after `MPI_Cancel`.
-            if open.cancelling && raw.kind != part::DONE {
+            if open.cancelling.is_some() && raw.kind == part::DONE_CANCELLED {
                 timeline.part(Part { kind: PartKind::Cancelled, ..end });
             } else if raw.kind == part::FREE {
+                if open.wildcard && open.purpose.learns.is_some() {
+                    timeline.writer.count(UNKNOWN_SENDERS, 1);
+                }
                 timeline.part(Part { kind: PartKind::Freed, ..end });
             } else {
                 let learns = open.purpose.learns;

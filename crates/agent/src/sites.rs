@@ -7,7 +7,7 @@ use std::path::Path;
 
 use object::read::elf::ElfFile64;
 use object::{Endianness, Object, ObjectSymbol, ReadCache};
-use ripplecast_trace::{Function, RankWriter, RegionKey, Unmodelled};
+use ripplecast_trace::{Function, MpiCall, RankWriter, RegionKey, Unmodelled};
 use rustc_hash::FxHashMap;
 
 pub struct Site {
@@ -46,24 +46,9 @@ impl Sites {
             function.unwrap_or_else(|| format!("{file_name}+{address:#x}"))
         };
         let (region, before) = (writer.region(&name), writer.region(&format!("before {name}")));
-        let (function, family) = (Function::named(call), family(call));
+        let function = Function::named(call);
+        let family = MpiCall::named(call).unwrap_or(MpiCall::UNKNOWN).family();
         self.sites.push_mut(Site { call: call.to_owned(), function, family, region, before })
-    }
-}
-
-fn family(call: &str) -> Unmodelled {
-    let call = call.to_ascii_lowercase();
-    let has = |word| call.contains(word);
-    match () {
-        _ if has("_file_") => Unmodelled::FileIo,
-        _ if has("neighbor") => Unmodelled::Neighbourhood,
-        _ if ["_win_", "put", "_get", "_rget", "accumulate", "fetch", "swap"]
-            .into_iter()
-            .any(has) =>
-        {
-            Unmodelled::OneSided
-        }
-        _ => Unmodelled::Other,
     }
 }
 

@@ -40,6 +40,8 @@ pub struct Threads {
     pub main: u32,
     /// The last leading thread to make a call that was not an empty poll.
     pub leader: u32,
+    /// How long leaders have slept.
+    pub asleep_ns: u64,
     /// The calls of that kind so far, and the number of the main thread's last.
     calls: u64,
     main_call: u64,
@@ -58,6 +60,7 @@ impl Threads {
         Self {
             main,
             leader: main,
+            asleep_ns: 0,
             calls: 0,
             main_call: 0,
             landmarks,
@@ -71,7 +74,16 @@ impl Threads {
         thread == self.main || self.others.contains_key(&thread)
     }
 
+    /// The threads besides the main one that have made calls.
+    pub fn others(&self) -> impl Iterator<Item = u32> {
+        self.others.keys().copied()
+    }
+
     pub fn note_usage(&mut self, id: u32, usage: Usage) {
+        if id == self.leader && usage.sleeps > 0 {
+            let asleep_ns = usage.off_cpu_ns().saturating_sub(usage.queued_ns);
+            self.asleep_ns = self.asleep_ns.saturating_add(asleep_ns);
+        }
         if let Some(thread) = self.others.get_mut(&id) {
             thread.naps |= usage.sleeps > 0 && usage.cpu_ns < usage.wall_ns / 4;
         }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use ripplecast_trace::{Nanos, OffCpu};
 
@@ -34,6 +34,9 @@ pub struct Watch {
     pub spells: VecDeque<Spell>,
     /// The threads that have been seen to compute.
     pub busy: BTreeSet<u32>,
+    /// The threads at the last look, and whether those that had ended by then had computed.
+    pub alive: BTreeSet<u32>,
+    pub ended_busy: bool,
 }
 
 /// The fields of a stat file from the state on. The name before them may hold anything.
@@ -84,16 +87,25 @@ impl Watch {
     }
 
     pub fn look_at_threads(&mut self) {
+        // The process's count holds that of its ended threads. The kernel's split between user
+        // and system time is a sample, so the two counts agree only roughly.
+        let Some(mut ended_ticks) = user_ticks(&self.threads.with_file_name("stat")) else {
+            return;
+        };
+        self.alive.clear();
         for entry in fs::read_dir(&self.threads).into_iter().flatten().flatten() {
             let thread = entry.file_name().to_str().and_then(|name| name.parse().ok());
-            let Some(thread) = thread.filter(|thread| !self.busy.contains(thread)) else {
+            let Some((thread, ticks)) = thread.zip(user_ticks(&entry.path().join("stat"))) else {
                 continue;
             };
-            let stat = fs::read(entry.path().join("stat")).unwrap_or_default();
-            let user_ticks = after_name(&stat).split(' ').nth(11).and_then(|n| n.parse().ok());
-            if user_ticks >= Some(BUSY_TICKS) {
-                self.busy.insert(thread);
-            }
+            ended_ticks = ended_ticks.saturating_sub(ticks + 1 + ticks / 8);
+            self.alive.insert(thread);
+            self.busy.extend((ticks >= BUSY_TICKS).then_some(thread));
         }
+        self.ended_busy |= !self.alive.is_empty() && ended_ticks >= BUSY_TICKS;
     }
+}
+
+fn user_ticks(stat: &Path) -> Option<u64> {
+    after_name(&fs::read(stat).ok()?).split(' ').nth(11)?.parse().ok()
 }

@@ -20,6 +20,7 @@ use clap::Parser;
 use ripplecast_api::ApiError;
 
 use crate::commands::Arguments;
+use crate::commands::record::JobFailed;
 use crate::output::{Output, PipeClosed};
 
 #[global_allocator]
@@ -28,7 +29,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn main() -> ExitCode {
     let Arguments { json, command } = Arguments::parse();
     let output = Output { json };
-    match command.execute(output) {
+    let outcome = command.execute(output);
+    let job = outcome.as_ref().err().and_then(|error| error.downcast_ref::<JobFailed>().copied());
+    let code = match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<PipeClosed>() => ExitCode::SUCCESS,
         Err(error) => {
@@ -42,5 +45,6 @@ fn main() -> ExitCode {
             }
             ExitCode::FAILURE
         }
-    }
+    };
+    job.map_or(code, |job| job.exit())
 }

@@ -62,7 +62,8 @@ pub unsafe fn create(call: &mut Call, origin: Origin, position: usize) {
     }
 }
 
-pub unsafe fn free(call: &mut Call) {
+/// `MPI_Comm_disconnect` `waits` for the other members, and `MPI_Comm_free` does not.
+pub unsafe fn free(call: &mut Call, waits: bool) {
     unsafe {
         // Before the call, after which another thread may be given the same handle.
         let comm = call.handle_at(0, 0);
@@ -71,11 +72,12 @@ pub unsafe fn free(call: &mut Call) {
         }
         call.run();
     }
-    call.emit(verb::LOCAL, mode::BLOCKING, 0);
+    call.emit(if waits { verb::UNMODELLED } else { verb::LOCAL }, mode::BLOCKING, 0);
 }
 
 #[derive(Clone, Copy)]
 pub enum Object {
+    Comm,
     Window,
     /// Its handle is a pointer in every MPI.
     File,
@@ -104,11 +106,11 @@ pub unsafe fn open(call: &mut Call, object: Object, comm: usize, new: usize) {
     call.emit(verb::COLLECTIVE, mode::BLOCKING, 0);
 }
 
-/// A file is the first argument, and a fence's window the second.
-pub unsafe fn sync(call: &mut Call, object: Object, request: usize) {
+/// `handle` and `request` are positions.
+pub unsafe fn sync(call: &mut Call, object: Object, handle: usize, request: usize) {
     let handle = match object {
-        Object::Window => call.handle(1),
-        Object::File => call.arguments[0] as Handle,
+        Object::Comm | Object::Window => call.handle(handle),
+        Object::File => call.arguments[handle] as Handle,
     };
     unsafe {
         if call.run() {

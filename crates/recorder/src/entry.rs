@@ -11,11 +11,12 @@ use std::mem::{ManuallyDrop, transmute};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::clock::Clock;
+use crate::handover::{self, Side};
 use crate::mpi::{Handle, Mpi};
 use crate::table::Family;
 use crate::usage::Meter;
 use crate::wire::{mode, record, verb};
-use crate::{collectives, communicators, linker, point, session, sys};
+use crate::{collectives, communicators, linker, point, session, stubs, sys};
 
 type Word = usize;
 /// As long as the longest argument list, Fortran's `MPI_Rget_accumulate`.
@@ -64,6 +65,7 @@ impl Entry {
     #[cold]
     fn resolve(&self) -> usize {
         let real = CStr::from_bytes_with_nul(self.symbol.as_bytes()).map_or(0, linker::function);
+        let real = stubs::replaced_by(real).unwrap_or(real);
         if real == 0 {
             sys::warn(&format!("the program called {}, which its MPI does not have", self.name));
         }
@@ -234,10 +236,13 @@ impl Call<'_> {
                 Family::Collective(layout) => collectives::collective(self, layout),
                 Family::Neighbours(layout) => collectives::neighbours(self, layout),
                 Family::NewComm(origin, new) => communicators::create(self, origin, new),
-                Family::FreeComm => communicators::free(self),
+                Family::FreeComm { waits } => communicators::free(self, waits),
                 Family::Open { object, comm, new } => communicators::open(self, object, comm, new),
-                Family::Sync { object, request } => communicators::sync(self, object, request),
+                Family::Sync { object, handle, request } => {
+                    communicators::sync(self, object, handle, request)
+                }
                 Family::Close(object) => communicators::close(self, object),
+                Family::Cancel => point::cancel(self),
                 Family::Begin => communicators::split(self, true),
                 Family::End => communicators::split(self, false),
                 Family::Detach => {
@@ -264,7 +269,11 @@ impl Call<'_> {
     /// Makes the call. If it fails, its arguments may be anything, and must not be looked at.
     #[inline]
     pub unsafe fn run(&mut self) -> bool {
-        self.scratch.record[2] = self.scratch.start_ns();
+        let mut start_ns = self.scratch.start_ns();
+        if handover::is_due(start_ns) {
+            start_ns = self.hand_over(Side::Before, start_ns);
+        }
+        self.scratch.record[2] = start_ns;
         self.code = unsafe { self.entry.call(&self.arguments) };
         let end_ns = self.scratch.clock.now_ns();
         self.scratch.record[3] = end_ns;
@@ -272,6 +281,23 @@ impl Call<'_> {
             self.scratch.read_meter(end_ns);
         }
         self.code == 0
+    }
+
+    /// Lets the agent work on this core, if it needs to and the moment suits. Returns the time after.
+    #[cold]
+    fn hand_over(&mut self, side: Side, now_ns: u64) -> u64 {
+        let Scratch { clock, meter, thread, .. } = self.scratch;
+        let suits = handover::suits(self.entry.family, side, now_ns);
+        let Some(wait) = suits.then(|| session::offer_core(*thread, now_ns)).flatten() else {
+            return now_ns;
+        };
+        wait();
+        // This sleep is the tracer's, and not one of the program's.
+        meter.change(clock.now_ns());
+        let (how, end_ns) = (u64::from(*thread) << 32 | u64::from(verb::FLUSH), clock.now_ns());
+        let mut words = [session::header(record::CALL, 4, 0), how, now_ns, end_ns, 0];
+        session::call(self.entry, self.caller, &mut words, false);
+        end_ns
     }
 
     #[inline]
@@ -347,5 +373,9 @@ impl Call<'_> {
         words[4] = handle;
         let idle = words.len() == 5 && matches!(verb, verb::TEST | verb::PROBE);
         session::call(self.entry, self.caller, words, idle);
+        if handover::is_due(words[3]) {
+            let now_ns = self.scratch.clock.now_ns();
+            self.hand_over(Side::After, now_ns);
+        }
     }
 }

@@ -9,6 +9,7 @@ mod clock;
 mod collectives;
 mod communicators;
 mod entry;
+mod handover;
 mod link;
 mod linker;
 mod mpi;

@@ -10,27 +10,27 @@ use std::process::Command;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, Instant};
 
-use crate::sys;
-use crate::wire::{RING_WORDS, Ring};
+use crate::wire::{HANDOVER_WORDS, RING_WORDS, Ring};
+use crate::{handover, sys};
 
 /// How long a full ring may hold the rank up.
 const ROOM_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a finished rank waits for its agent, whom the launcher might otherwise kill.
 const END_PATIENCE: Duration = Duration::from_secs(15);
-/// About 1,000 calls. On a full host the agent takes its time from some rank, and a larger batch
-/// would show there as a stall.
-const WAKE_WORDS: u64 = RING_WORDS as u64 / 64;
-/// Waking it costs microseconds, so a rank that does little but call MPI saves batches up.
-const WAKE_PAUSE: Duration = Duration::from_millis(2);
+/// How long an agent may keep its rank's core. One that is slower is waiting for a disk.
+const HANDOVER_PATIENCE: Duration = Duration::from_millis(20);
+/// The agent comes by itself every few milliseconds. Only a rank that outruns that wakes it.
+const WAKE_WORDS: u64 = RING_WORDS as u64 / 4;
+/// How often the agent's progress is looked at.
+const PIECE_WORDS: u64 = RING_WORDS as u64 / 16;
 
 pub struct Link {
     ring: &'static Ring,
     /// A byte on it wakes the agent, and each side sees the other's death as its closing.
     socket: UnixStream,
     written: u64,
-    /// `written` may grow to this before the agent is woken and its progress looked at.
+    /// `written` may grow to this before the agent's progress is looked at.
     limit: u64,
-    woken: Instant,
     /// Whether a write has had to wait since this was last cleared.
     pub waited: bool,
 }
@@ -78,7 +78,7 @@ impl Link {
         while matches!(child.try_wait(), Ok(None)) && began.elapsed() < ROOM_PATIENCE {
             std::thread::sleep(Duration::from_micros(200));
         }
-        Ok(Self { ring, socket, written: 0, limit: WAKE_WORDS, woken: began, waited: false })
+        Ok(Self { ring, socket, written: 0, limit: PIECE_WORDS, waited: false })
     }
 
     /// Appends `words`, or returns false if the agent takes no more.
@@ -107,21 +107,26 @@ impl Link {
         ring.written.store(self.written, Release);
     }
 
+    fn unread(&self) -> u64 {
+        self.written.saturating_sub(self.ring.read.load(Acquire))
+    }
+
     #[cold]
     fn write_slowly(&mut self, words: &[u64]) -> bool {
-        for piece in words.chunks(WAKE_WORDS as usize) {
+        for piece in words.chunks(PIECE_WORDS as usize) {
             let began = Instant::now();
-            self.limit = self.written + WAKE_WORDS;
-            let has_room =
-                |link: &Self| link.limit <= link.ring.read.load(Acquire) + RING_WORDS as u64;
-            while began - self.woken >= WAKE_PAUSE || !has_room(self) {
-                self.woken = began;
+            self.limit = self.written + PIECE_WORDS;
+            if self.unread() >= WAKE_WORDS {
+                match self.ring.has_core.load(Relaxed) {
+                    0 if self.unread() >= 2 * WAKE_WORDS => handover::hasten(),
+                    0 => {}
+                    _ => _ = self.wake(),
+                }
+            }
+            while self.unread() + PIECE_WORDS > RING_WORDS as u64 {
                 if !self.wake() || began.elapsed() > ROOM_PATIENCE {
                     self.ring.abandoned.store(1, Release);
                     return false;
-                }
-                if has_room(self) {
-                    break;
                 }
                 self.waited = true;
                 std::thread::sleep(Duration::from_micros(200));
@@ -129,6 +134,21 @@ impl Link {
             self.copy(piece);
         }
         true
+    }
+
+    /// If the agent has work and no core for it, offers it this thread's. The result waits for
+    /// the core to come back, and is to be called with no lock held.
+    pub fn offer_core(&self) -> Option<impl FnOnce() + use<>> {
+        let ring = self.ring;
+        let last = ring.handovers.load(Relaxed);
+        let is_ready = ring.has_core.load(Relaxed) == 0 && ring.served.load(Acquire) == last;
+        if !is_ready || self.unread() < HANDOVER_WORDS {
+            return None;
+        }
+        // SAFETY: it takes no arguments.
+        ring.core.store(unsafe { sys::sched_getcpu() } as u32, Relaxed);
+        ring.handovers.store(last.wrapping_add(1), Release);
+        self.wake().then_some(move || sys::futex_wait(&ring.served, last, HANDOVER_PATIENCE))
     }
 
     /// Returns whether the agent is still there.

@@ -1,7 +1,7 @@
 //! The loaded files: finding MPI's symbols in them, and putting ours in their place.
 //!
 //! Programs ask the linker whether MPI has a newer function, and call it if so. So the library
-//! exports only what every MPI has, and [`redirect`]s the rest once it has seen that they exist.
+//! exports only what every MPI has, and [`redirect`]s MPI's own symbols for the rest.
 
 use std::collections::HashMap;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
@@ -51,6 +51,7 @@ type Visit = unsafe extern "C" fn(&Object, usize, *mut c_void) -> c_int;
 unsafe extern "C" {
     fn dlsym(handle: isize, name: *const c_char) -> usize;
     fn dlopen(path: *const c_char, flags: c_int) -> isize;
+    fn dlerror() -> usize;
     fn dlclose(handle: isize) -> c_int;
     fn dl_iterate_phdr(visit: Visit, data: *mut c_void) -> c_int;
     fn mprotect(page: usize, bytes: usize, protection: c_int) -> c_int;
@@ -76,6 +77,12 @@ const DT_GNU_HASH: usize = 0x6fff_fef5;
 /// MPI's definition of a function, or 0.
 pub fn function(name: &CStr) -> usize {
     find(RTLD_NEXT, name)
+}
+
+/// The same, but only among the libraries that the program was linked with, which is quick.
+pub fn linked_function(name: &CStr) -> usize {
+    // SAFETY: the name ends in NUL. A failure's message is not left for the program to find.
+    unsafe { (dlsym(RTLD_NEXT, name.as_ptr()), dlerror()).0 }
 }
 
 /// The address of one of MPI's variables, or 0. The program's own copy of it counts first.

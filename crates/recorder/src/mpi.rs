@@ -100,6 +100,7 @@ pub struct Mpi {
     type_size: Query,
     elements: Query,
     cancelled: Query,
+    request_status: Query,
     pub comm_rank: Query,
     pub comm_size: Query,
     pub comm_is_inter: Query,
@@ -149,6 +150,7 @@ impl Mpi {
             type_size: Query::named(c"PMPI_Type_size_x")?,
             elements: Query::named(c"PMPI_Get_elements_x")?,
             cancelled: Query::named(c"PMPI_Test_cancelled")?,
+            request_status: Query::named(c"PMPI_Request_get_status")?,
             comm_rank: Query::named(c"PMPI_Comm_rank")?,
             comm_size: Query::named(c"PMPI_Comm_size")?,
             comm_is_inter: Query::named(c"PMPI_Comm_test_inter")?,
@@ -207,6 +209,15 @@ impl Mpi {
                 let [source, tag, ..] = status;
                 Status { source, tag, bytes: bytes.max(0) as u64, cancelled: cancelled != 0 }
             },
+        }
+    }
+
+    /// How a request has ended, if it has. It stays allocated.
+    pub unsafe fn outcome(&self, request: Handle) -> Option<Status> {
+        let (mut ended, mut status) = (0i32, [0u64; 4]);
+        unsafe {
+            self.request_status.call([request as usize, out(&mut ended), out(&mut status)]);
+            (ended != 0).then(|| self.status_at(out(&mut status), 0))
         }
     }
 

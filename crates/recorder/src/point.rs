@@ -183,3 +183,21 @@ pub unsafe fn request(call: &mut Call, kind: u8, many: bool) {
     }
     call.emit(if kind == part::START { verb::START } else { verb::LOCAL }, mode::BLOCKING, 0);
 }
+
+/// A program may free the request and never learn whether the cancel came in time, so this asks.
+pub unsafe fn cancel(call: &mut Call) {
+    unsafe {
+        let request = call.handle_at(0, 0);
+        if call.run() {
+            match call.mpi.outcome(request) {
+                Some(status) if status.cancelled => {
+                    call.part(part::CANCEL, request, ANY, ANY, 0);
+                    call.part(part::DONE_CANCELLED, request, ANY, ANY, 0);
+                }
+                Some(it) => call.part(part::CANCEL, request, it.source, it.tag, it.bytes),
+                None => call.part(part::CANCEL, request, ANY, ANY, 0),
+            }
+        }
+    }
+    call.emit(verb::LOCAL, mode::BLOCKING, 0);
+}

@@ -13,7 +13,7 @@ use crate::entry::{Arguments, Entry};
 use crate::link::Link;
 use crate::mpi::Mpi;
 use crate::wire::{VERSION, mark, record, verb};
-use crate::{linker, stubs, sys};
+use crate::{handover, linker, stubs, sys};
 
 /// Polls that find nothing are one event while they follow each other this closely.
 const POLL_GAP_NS: u64 = 500;
@@ -25,6 +25,8 @@ static SESSION: Mutex<Option<Session>> = Mutex::new(None);
 struct Session {
     link: Link,
     rank: i32,
+    /// The thread that started MPI.
+    main_thread: u32,
     /// Numbers by (caller, entry).
     sites: HashMap<(usize, usize), u32, BuildHasherDefault<AddressHasher>>,
     /// A run of polls that may yet grow.
@@ -153,6 +155,15 @@ pub fn call(entry: &'static Entry, caller: usize, words: &mut [u64], idle: bool)
     }
 }
 
+/// As [`Link::offer_core`]. A rank's line of time follows its main thread, and a run of polls is one
+/// wait, which a pause would cut in two.
+pub fn offer_core(thread: u32, now_ns: u64) -> Option<impl FnOnce() + use<>> {
+    let guard = lock();
+    let session = guard.as_ref().filter(|it| it.main_thread == thread && it.polls.is_none())?;
+    handover::postpone(now_ns);
+    session.link.offer_core()
+}
+
 pub fn write(kind: u8, aux: u32, numbers: &[u64]) {
     with(|session| session.write(&compose(kind, aux, numbers, &[])));
 }
@@ -180,12 +191,13 @@ unsafe fn begin(link: Link) -> Result<(), String> {
     let mpi = MPI.get_or_init(|| mpi);
     let (rank, ranks) =
         unsafe { (mpi.comm_rank.number(mpi.world), mpi.comm_size.number(mpi.world)) };
-    if !stubs::intercept_newer() {
-        return Err("the system does not let it intercept the functions of MPI 4".to_owned());
+    if !stubs::intercept(linker::function(stubs::IN_EVERY_MPI)) {
+        return Err("the system does not let it intercept MPI's functions".to_owned());
     }
-    *lock() = Some(Session { link, rank, sites: HashMap::default(), polls: None });
+    let main_thread = sys::thread_id();
+    *lock() = Some(Session { link, rank, main_thread, sites: HashMap::default(), polls: None });
     RECORDING.store(true, Relaxed);
-    let (process, thread) = (std::process::id().into(), sys::thread_id().into());
+    let (process, thread) = (std::process::id().into(), main_thread.into());
     let numbers = [rank as u64, ranks as u64, sys::now_ns(), mpi.world, mpi.own, process, thread];
     let hello = compose(record::HELLO, VERSION as u32, &numbers, mpi.name.as_bytes());
     with(|session| session.write(&hello) && session.link.wake());

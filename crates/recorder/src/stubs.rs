@@ -1,11 +1,16 @@
 //! The code that stands in for each of MPI's functions, and how a program comes to call it.
 //!
 //! Of the C names, only those of MPI 3.1 are exported: a program takes any other that it can
-//! resolve as a sign that its MPI has it.
+//! resolve as a sign that its MPI has it. Every function also has a hidden stub, to which MPI's own
+//! symbol is pointed. That serves the newer functions, and callers that look in MPI before they look
+//! here: a library loaded with `RTLD_DEEPBIND`, or `dlsym` on MPI's handle.
 
 use std::collections::HashMap;
+use std::ffi::CStr;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::entry::Entry;
 use crate::{linker, table};
 
 /// An entry and its stub, which is `exported` under its symbol or stays `hidden`.
@@ -49,7 +54,7 @@ macro_rules! functions {
         let _ = entry!(exported C $row "PMPI_" $name "");
         let _ = entry!(exported Fortran $row "mpi_" $fortran "_");
         let _ = entry!(exported Fortran $row "mpi_" $fortran "_f08_");
-        &[]
+        &[entry!(hidden C $row "MPI_" $name ""), entry!(hidden C $row "PMPI_" $name "")]
     }};
     // Open MPI 4 has persistent collectives as extensions.
     (@mpi4 $name:ident $fortran:ident $row:tt) => {{
@@ -72,16 +77,42 @@ macro_rules! functions {
 
 pub(crate) use {entry, functions};
 
-/// Stands in for those of the hidden functions that this MPI has. Returns whether it could.
-pub fn intercept_newer() -> bool {
-    let hidden = table::MPI_3.iter().chain(table::MPI_4).copied().flatten();
-    let hidden: HashMap<_, _> = hidden.map(|entry| (entry.symbol.as_bytes(), entry)).collect();
-    // SAFETY: a stub passes its arguments on to the function that it replaces.
-    unsafe {
-        linker::redirect(linker::function(c"PMPI_Get_library_version"), |symbol, real| {
-            let entry = hidden.get(symbol.to_bytes_with_nul())?;
-            entry.real.store(real, Relaxed);
-            Some(entry.stub as usize)
-        })
-    }
+pub const IN_EVERY_MPI: &CStr = c"PMPI_Get_library_version";
+
+fn hidden() -> impl Iterator<Item = &'static Entry> {
+    table::MPI_3.iter().chain(table::MPI_4).copied().flatten().copied()
 }
+
+/// Stands in for the functions of the MPI that holds `address`, once. Returns whether it could.
+pub fn intercept(address: usize) -> bool {
+    static DONE: OnceLock<bool> = OnceLock::new();
+    *DONE.get_or_init(|| {
+        let hidden: HashMap<_, _> = hidden().map(|it| (it.symbol.as_bytes(), it)).collect();
+        // SAFETY: a stub passes its arguments on to the function that it replaces.
+        unsafe {
+            linker::redirect(address, |symbol, real| {
+                let entry = hidden.get(symbol.to_bytes_with_nul())?;
+                entry.real.store(real, Relaxed);
+                Some(entry.stub as usize)
+            })
+        }
+    })
+}
+
+/// MPI's own function, if `address` is that of the hidden stub which stands in for it.
+pub fn replaced_by(address: usize) -> Option<usize> {
+    hidden().find(|entry| entry.stub as usize == address).map(|entry| entry.real.load(Relaxed))
+}
+
+/// Runs before the program, which may keep an address of MPI's or reach `MPI_Init` past the exports.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = {
+    extern "C" fn at_load() {
+        match linker::linked_function(IN_EVERY_MPI) {
+            0 => {}
+            address => _ = intercept(address),
+        }
+    }
+    at_load
+};

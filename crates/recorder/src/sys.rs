@@ -2,6 +2,8 @@
 
 use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::io::Write;
+use std::sync::atomic::AtomicU32;
+use std::time::Duration;
 
 #[repr(C)]
 pub struct PollFd {
@@ -18,6 +20,7 @@ unsafe extern "C" {
     pub fn getrlimit(resource: c_int, limits: &mut [u64; 2]) -> c_int;
     pub fn getrusage(who: c_int, usage: &mut [u64; 18]) -> c_int;
     pub fn send(fd: c_int, bytes: *const c_void, len: usize, flags: c_int) -> isize;
+    pub fn sched_getcpu() -> c_int;
     pub fn poll(fds: &mut PollFd, count: u64, timeout_ms: c_int) -> c_int;
 }
 
@@ -45,6 +48,15 @@ pub fn thread_id() -> u32 {
     const GETTID: i64 = 186;
     // SAFETY: it takes no arguments and cannot fail.
     unsafe { syscall(GETTID) as u32 }
+}
+
+/// Sleeps while `word` holds `value`, until another process wakes it or `limit` has passed.
+pub fn futex_wait(word: &AtomicU32, value: u32, limit: Duration) {
+    const FUTEX: i64 = 202;
+    const WAIT: i64 = 0;
+    let limit = [limit.as_secs() as i64, limit.subsec_nanos().into()];
+    // SAFETY: it reads the word and a timespec.
+    unsafe { syscall(FUTEX, word.as_ptr(), WAIT, i64::from(value), limit.as_ptr()) };
 }
 
 /// Unlike `eprintln!`, this does not panic when the job has closed its standard error.

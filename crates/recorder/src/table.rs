@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicUsize;
 
 use crate::collectives::Block::{self, Each, EachTyped, Empty, Same};
 use crate::collectives::{Layout, NeighbourLayout};
-use crate::communicators::Object::{self, File, Window};
+use crate::communicators::Object::{self, Comm, File, Window};
 use crate::communicators::Origin;
 use crate::entry::{Binding, Entry, enter};
 use crate::point::Which;
@@ -36,10 +36,13 @@ pub enum Family {
         kind: u8,
         many: bool,
     },
+    Cancel,
     Collective(&'static Layout),
     Neighbours(&'static NeighbourLayout),
     NewComm(Origin, usize),
-    FreeComm,
+    FreeComm {
+        waits: bool,
+    },
     Open {
         object: Object,
         comm: usize,
@@ -47,6 +50,7 @@ pub enum Family {
     },
     Sync {
         object: Object,
+        handle: usize,
         request: usize,
     },
     Close(Object),
@@ -97,7 +101,7 @@ const fn open(object: Object, comm: usize, new: usize) -> Family {
 }
 
 const fn sync(object: Object, request: usize) -> Family {
-    Family::Sync { object, request }
+    Family::Sync { object, handle: 0, request }
 }
 
 pub static MPI_3: &[&[&Entry]] = functions! {
@@ -143,7 +147,7 @@ pub static MPI_3: &[&[&Entry]] = functions! {
     Start start BLOCKING => Request { kind: part::START, many: false };
     Startall startall BLOCKING => Request { kind: part::START, many: true };
     Request_free request_free BLOCKING => Request { kind: part::FREE, many: false };
-    Cancel cancel BLOCKING => Request { kind: part::CANCEL, many: false };
+    Cancel cancel BLOCKING => Cancel;
 
     Barrier barrier BLOCKING => Collective(&BARRIER);
     Ibarrier ibarrier IMMEDIATE => Collective(&BARRIER);
@@ -204,8 +208,9 @@ pub static MPI_3: &[&[&Entry]] = functions! {
     Intercomm_merge intercomm_merge BLOCKING => NewComm(Origin::Parent, 2);
     Comm_create_group comm_create_group BLOCKING => NewComm(Origin::Members, 3);
     Intercomm_create intercomm_create BLOCKING => NewComm(Origin::Members, 5);
-    Comm_free comm_free BLOCKING => FreeComm;
-    Comm_disconnect comm_disconnect BLOCKING => FreeComm;
+    Comm_set_info comm_set_info BLOCKING => sync(Comm, 0);
+    Comm_free comm_free BLOCKING => FreeComm { waits: false };
+    Comm_disconnect comm_disconnect BLOCKING => FreeComm { waits: true };
 
     Buffer_detach buffer_detach BLOCKING large => Detach;
 
@@ -213,7 +218,8 @@ pub static MPI_3: &[&[&Entry]] = functions! {
     Win_allocate win_allocate BLOCKING large => open(Window, 3, 5);
     Win_allocate_shared win_allocate_shared BLOCKING large => open(Window, 3, 5);
     Win_create_dynamic win_create_dynamic BLOCKING => open(Window, 1, 2);
-    Win_fence win_fence BLOCKING => sync(Window, 0);
+    Win_fence win_fence BLOCKING => Sync { object: Window, handle: 1, request: 0 };
+    Win_set_info win_set_info BLOCKING => sync(Window, 0);
     Win_free win_free BLOCKING => Close(Window);
     File_open file_open BLOCKING => open(File, 0, 4);
     File_close file_close BLOCKING => Close(File);
@@ -259,6 +265,9 @@ pub static MPI_3: &[&[&Entry]] = functions! {
     File_iwrite_at file_iwrite_at IMMEDIATE large => Unmodelled(5);
     File_write_shared file_write_shared BLOCKING large => Unmodelled(0);
     File_iwrite_shared file_iwrite_shared IMMEDIATE large => Unmodelled(4);
+    File_delete file_delete BLOCKING => Unmodelled(0);
+    File_get_size file_get_size BLOCKING => Unmodelled(0);
+    File_get_position_shared file_get_position_shared BLOCKING => Unmodelled(0);
     Put put BLOCKING large => Unmodelled(0);
     Rput rput IMMEDIATE large => Unmodelled(8);
     Get get BLOCKING large => Unmodelled(0);
@@ -282,11 +291,16 @@ pub static MPI_3: &[&[&Entry]] = functions! {
     Win_flush_all win_flush_all BLOCKING => Unmodelled(0);
     Win_flush_local win_flush_local BLOCKING => Unmodelled(0);
     Win_flush_local_all win_flush_local_all BLOCKING => Unmodelled(0);
+    Win_sync win_sync BLOCKING => Unmodelled(0);
+    Grequest_start grequest_start IMMEDIATE => Unmodelled(4);
     Comm_spawn comm_spawn BLOCKING => Unmodelled(0);
     Comm_spawn_multiple comm_spawn_multiple BLOCKING => Unmodelled(0);
     Comm_accept comm_accept BLOCKING => Unmodelled(0);
     Comm_connect comm_connect BLOCKING => Unmodelled(0);
     Comm_join comm_join BLOCKING => Unmodelled(0);
+    Publish_name publish_name BLOCKING => Unmodelled(0);
+    Unpublish_name unpublish_name BLOCKING => Unmodelled(0);
+    Lookup_name lookup_name BLOCKING => Unmodelled(0);
 };
 
 pub static MPI_4: &[&[&Entry]] = functions! {
@@ -332,4 +346,28 @@ pub static MPI_4: &[&[&Entry]] = functions! {
     Buffer_iflush buffer_iflush IMMEDIATE => Unmodelled(0);
     Psend_init psend_init PERSISTENT => Unmodelled(7);
     Precv_init precv_init PERSISTENT => Unmodelled(7);
+    Pready pready BLOCKING => Unmodelled(0);
+    Pready_list pready_list BLOCKING => Unmodelled(0);
+    Pready_range pready_range BLOCKING => Unmodelled(0);
+    Parrived parrived BLOCKING => Unmodelled(0);
+
+    // Extensions: fault tolerance, and MPICH's streams.
+    Comm_agree comm_agree BLOCKING => Unmodelled(0);
+    Comm_iagree comm_iagree IMMEDIATE => Unmodelled(2);
+    Comm_shrink comm_shrink BLOCKING => Unmodelled(0);
+    Comm_ishrink comm_ishrink IMMEDIATE => Unmodelled(2);
+    Stream_comm_create stream_comm_create BLOCKING => NewComm(Origin::Copy, 2);
+    Stream_comm_create_multiplex stream_comm_create_multiplex BLOCKING => Unmodelled(0);
+    Stream_send stream_send BLOCKING => Unmodelled(0);
+    Stream_isend stream_isend IMMEDIATE => Unmodelled(8);
+    Stream_recv stream_recv BLOCKING => Unmodelled(0);
+    Stream_irecv stream_irecv IMMEDIATE => Unmodelled(8);
+    Send_enqueue send_enqueue BLOCKING => Unmodelled(0);
+    Isend_enqueue isend_enqueue BLOCKING => Unmodelled(0);
+    Recv_enqueue recv_enqueue BLOCKING => Unmodelled(0);
+    Irecv_enqueue irecv_enqueue BLOCKING => Unmodelled(0);
+    Allreduce_enqueue allreduce_enqueue BLOCKING => Unmodelled(0);
+    Wait_enqueue wait_enqueue BLOCKING => Unmodelled(0);
+    Waitall_enqueue waitall_enqueue BLOCKING => Unmodelled(0);
+    Threadcomm_init threadcomm_init BLOCKING => Unmodelled(0);
 };

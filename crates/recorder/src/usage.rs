@@ -25,6 +25,15 @@ impl Meter {
     /// Tells the agent what has changed, unless the thread has simply been running.
     #[cold]
     pub fn read(&mut self, thread: u32, now_ns: u64) {
+        if let Some(change) = self.change(now_ns)
+            && change.off_cpu_ns() + change.faulting_ns() >= LEAST_LOST_NS
+        {
+            session::write(record::USAGE, thread, &[&[now_ns][..], &change.words()].concat());
+        }
+    }
+
+    /// Takes a reading, and returns what has changed since the last.
+    pub fn change(&mut self, now_ns: u64) -> Option<Usage> {
         const RUSAGE_THREAD: i32 = 1;
         if self.last.is_none() {
             self.schedstat = open_schedstat();
@@ -53,12 +62,8 @@ impl Meter {
             blocks: read + written,
         };
         self.due_ns = now_ns + READ_EVERY_NS;
-        let Some(last) = self.last.replace(now) else { return };
-        let (now, last) = (now.words(), last.words());
-        let change = Usage::from(std::array::from_fn(|at| now[at].saturating_sub(last[at])));
-        if change.off_cpu_ns() + change.faulting_ns() >= LEAST_LOST_NS {
-            session::write(record::USAGE, thread, &[&[now_ns][..], &change.words()].concat());
-        }
+        let (now, last) = (now.words(), self.last.replace(now)?.words());
+        Some(Usage::from(std::array::from_fn(|at| now[at].saturating_sub(last[at]))))
     }
 }
 

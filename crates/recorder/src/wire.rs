@@ -2,11 +2,13 @@
 //!
 //! Both sides compile this file. Handles and ranks are as MPI gave them; the agent resolves them.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
-pub const VERSION: u64 = 2;
+pub const VERSION: u64 = 3;
 /// 4 MiB, or about 65,000 calls.
 pub const RING_WORDS: usize = 1 << 19;
+/// About 500 calls. An agent gets through fewer than this too quickly for a rank to notice.
+pub const HANDOVER_WORDS: u64 = 1 << 12;
 
 /// The memory that one rank and its agent share.
 #[repr(C)]
@@ -15,10 +17,17 @@ pub struct Ring {
     pub written: AtomicU64,
     /// Not 0 once the library has given up waiting for room.
     pub abandoned: AtomicU64,
-    _rest_of_line: [u64; 14],
+    /// How often the rank has handed its core to the agent, and which core that last was.
+    pub handovers: AtomicU32,
+    pub core: AtomicU32,
+    _rest_of_line: [u64; 13],
     /// Words ever read. The agent alone stores it.
     pub read: AtomicU64,
-    _rest_of_page: [u64; 495],
+    /// The last handover that the agent has finished with. The rank sleeps on it as a futex.
+    pub served: AtomicU32,
+    /// Not 0 while the agent has an idle core, and so needs no handover.
+    pub has_core: AtomicU32,
+    _rest_of_page: [u64; 494],
     pub words: [AtomicU64; RING_WORDS],
 }
 
@@ -128,7 +137,7 @@ pub mod verb {
     /// Communicates in a way that traces do not describe.
     pub const UNMODELLED: u8 = 9;
     pub const FAILED: u8 = 10;
-    /// The library waited for room in the ring.
+    /// The library waited for its agent: for room in the ring, or to get its core back.
     pub const FLUSH: u8 = 11;
     /// Waits until the buffered sends before it have left.
     pub const DETACH: u8 = 12;
@@ -170,6 +179,7 @@ pub mod part {
     pub const DONE_CANCELLED: u8 = 17;
     pub const START: u8 = 18;
     pub const FREE: u8 = 19;
+    /// It carries the status if the request had matched already, and otherwise `ANY`.
     pub const CANCEL: u8 = 20;
     /// The persistent request whose handle is in the place of the bytes now has this one.
     pub const REPLACED: u8 = 21;

@@ -8,7 +8,7 @@ mod demo;
 mod diagnose;
 mod export;
 mod rebuild;
-mod record;
+pub mod record;
 mod restep;
 mod run;
 mod scenario;

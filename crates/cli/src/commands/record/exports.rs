@@ -5,13 +5,12 @@
 use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
 
+use super::options::Syntax;
+
 /// Open MPI's list of variables to pass on. It refuses `-x` beside it.
 const OPEN_MPI_LIST: &str = "OMPI_MCA_mca_base_env_list";
 /// Defaults for `srun --export`. `sbatch --export` sets the first.
 const SLURM_LISTS: [&str; 2] = ["SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"];
-/// Commands that run the rest of their line.
-const PREFIXES: [&str; 9] =
-    ["env", "nice", "nohup", "numactl", "salloc", "stdbuf", "taskset", "time", "timeout"];
 
 /// The file that `word` would run as a command.
 pub fn program(word: &OsStr) -> Option<PathBuf> {
@@ -49,25 +48,30 @@ fn slurm_list(list: &str, names: &[&str]) -> String {
     }
 }
 
-/// The command, with `names` passed on by its launcher. Unless that is the first word or follows
-/// one of [`PREFIXES`], the name of a launcher may be any program's argument, and is left alone.
+/// The command, with `names` passed on by its launcher. Unless that is the first word, or is run by
+/// a command such as `time`, the name of a launcher may be any program's argument, and is left alone.
 pub fn command(words: &[OsString], names: &[&str]) -> Vec<OsString> {
-    let is_prefix = |word: &OsStr| PREFIXES.iter().any(|prefix| Path::new(word).ends_with(prefix));
-    for (at, word) in words.iter().enumerate() {
+    let mut at = 0;
+    while let Some(word) = words.get(at) {
         let (name, arguments) = (Path::new(word).file_name().unwrap_or_default(), &words[at + 1..]);
-        let name = name.to_string_lossy();
-        let arguments = if program(word).is_some_and(|path| is_open_mpi(&path)) {
+        let (name, file) = (name.to_string_lossy(), program(word));
+        let arguments = if file.as_deref().is_some_and(is_open_mpi) {
             let listed = arguments.iter().any(|word| word == "mca_base_env_list");
             match listed || std::env::var_os(OPEN_MPI_LIST).is_some() {
                 true => arguments.to_vec(),
                 false => with_exports(arguments, names),
             }
-        } else if ["srun", "mpirun", "mpiexec"].iter().any(|known| name.starts_with(known)) {
-            with_wider_lists(arguments, names, |word| program(word).is_some())
-        } else if program(word).is_some() && !is_prefix(word) {
-            break;
-        } else {
+        } else if let Some(syntax) = Syntax::of_launcher(&name) {
+            with_wider_lists(arguments, names, syntax)
+        } else if let Some(syntax) = Syntax::of_prefix(&name) {
+            at += 1 + syntax.options(arguments).map(<[_]>::len).sum::<usize>();
             continue;
+        } else if file.is_none() {
+            // An operand of the command before, such as a time limit or `NAME=value`.
+            at += 1;
+            continue;
+        } else {
+            break;
         };
         return [&words[..=at], &arguments].concat();
     }
@@ -86,32 +90,37 @@ fn with_exports(arguments: &[OsString], names: &[&str]) -> Vec<OsString> {
 }
 
 /// Slurm and MPICH pass everything on, unless an option before the program says otherwise.
-fn with_wider_lists(
-    arguments: &[OsString],
-    names: &[&str],
-    is_program: impl Fn(&OsStr) -> bool,
-) -> Vec<OsString> {
-    let (mut all, mut in_options) = (Vec::<OsString>::new(), true);
-    for argument in arguments {
-        let previous = all.last().and_then(|word| word.to_str()).unwrap_or_default().to_owned();
-        let word = argument.to_str().filter(|_| in_options).unwrap_or_default();
-        match (&*previous, word) {
-            _ if word.is_empty() => all.push(argument.clone()),
-            ("--export", list) => all.push(slurm_list(list, names).into()),
-            ("-genvlist" | "-envlist", list) => {
-                all.push(format!("{list},{}", names.join(",")).into())
+fn with_wider_lists(arguments: &[OsString], names: &[&str], syntax: Syntax) -> Vec<OsString> {
+    // Slurm takes any start of an option's name that no other shares.
+    let is_export = |name: &str| name.starts_with("--exp") && "--export".starts_with(name);
+    let widen = |option: &[OsString]| -> Option<Vec<String>> {
+        let words: Vec<_> = option.iter().map(|word| word.to_str()).collect::<Option<_>>()?;
+        Some(match words[..] {
+            [name, list] if is_export(name) => vec![name.into(), slurm_list(list, names)],
+            [name, list] if matches!(name.trim_start_matches('-'), "genvlist" | "envlist") => {
+                vec![name.into(), format!("{list},{}", names.join(","))]
             }
-            (_, "-genvnone" | "-envnone") => {
-                all.extend([word.replace("none", "list").into(), names.join(",").into()]);
+            [name] if matches!(name.trim_start_matches('-'), "genvnone" | "envnone") => {
+                vec![name.replace("none", "list"), names.join(",")]
             }
-            _ => all.push(match word.strip_prefix("--export=") {
-                Some(list) => format!("--export={}", slurm_list(list, names)).into(),
-                None => argument.clone(),
-            }),
+            [word] => {
+                let (name, list) = word.split_once('=').filter(|(name, _)| is_export(name))?;
+                vec![format!("{name}={}", slurm_list(list, names))]
+            }
+            _ => return None,
+        })
+    };
+    let mut all = Vec::new();
+    for one_program in arguments.split_inclusive(|word| word == ":") {
+        let mut used = 0;
+        for option in syntax.options(one_program) {
+            used += option.len();
+            match widen(option) {
+                Some(words) => all.extend(words.into_iter().map(OsString::from)),
+                None => all.extend_from_slice(option),
+            }
         }
-        // A job may well be named after its program.
-        let names_job = matches!(&*previous, "-J" | "--job-name");
-        in_options = argument == ":" || in_options && (names_job || !is_program(argument));
+        all.extend_from_slice(&one_program[used..]);
     }
     all
 }
@@ -140,13 +149,33 @@ mod tests {
     #[test]
     fn a_launchers_list_grows_and_the_programs_arguments_stay() {
         for (given, expected) in [
-            ("--export=NONE ocean --export=csv", "--export=A,B ocean --export=csv"),
-            ("-J ocean --export X=1,Y ocean", "-J ocean --export X=1,Y,A,B ocean"),
-            ("--export=ALL,X=1 ocean", "--export=ALL,X=1 ocean"),
-            ("-genvnone ocean : -envlist X ocean", "-genvlist A,B ocean : -envlist X,A,B ocean"),
+            ("srun --export=NONE ocean --export=csv", "srun --export=A,B ocean --export=csv"),
+            ("srun -J ocean --export X=1,Y ocean", "srun -J ocean --export X=1,Y,A,B ocean"),
+            ("srun --export=ALL,X=1 ocean", "srun --export=ALL,X=1 ocean"),
+            (
+                "mpiexec.hydra -genvnone ocean : -envlist X ocean",
+                "mpiexec.hydra -genvlist A,B ocean : -envlist X,A,B ocean",
+            ),
         ] {
-            let widened = with_wider_lists(&words(given), &["A", "B"], |word| word == "ocean");
-            assert_eq!(widened, words(expected));
+            assert_eq!(command(&words(given), &["A", "B"]), words(expected));
         }
+    }
+
+    #[test]
+    fn an_options_value_is_never_the_program_and_the_word_after_a_flag_is() {
+        // `test` is a program on every system, and `absent` on none.
+        for start in [
+            "srun -p test",
+            "srun -ptest -lA test --qos test --part test",
+            "srun --exclusive -K -u --comment --export=NONE --flag-of-a-later-release",
+            "srun -n 1 test : -p test",
+            "salloc -p test --no-shell srun",
+            "time -o test env -u test X=1 timeout -s INT 5 srun",
+        ] {
+            let line = |list| words(&format!("{start} --exp={list} -l absent --export=NONE"));
+            assert_eq!(command(&line("NONE"), &["A"]), line("A"));
+        }
+        let line = |last| words(&format!("mpiexec.hydra -genv X test -wdir test {last} absent"));
+        assert_eq!(command(&line("-genvnone"), &["A"]), line("-genvlist A"));
     }
 }

@@ -1,18 +1,16 @@
 //! Starts a job so that every rank, on any host, loads the recorder.
 
 use std::ffi::{OsStr, OsString};
-use std::io::{IsTerminal, Write};
+use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::{Command, ExitStatus};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 
 use anyhow::{Context, ensure};
-use parking_lot::Mutex;
 use ripplecast_agent::{LIBRARY, variable};
-use rustix::process::{Pid, Signal, kill_process};
-use tokio::signal::unix::{SignalKind, signal};
 
+use super::signals::Job;
 use super::{exports, reach};
 
 pub const LIBRARY_FILE: &str = "libripplecast_recorder.so";
@@ -87,35 +85,10 @@ pub fn command(words: &[OsString], variables: &Variables) -> Command {
 
 /// Runs the job to its end. A signal meanwhile is the job's, so that what it leaves can be saved.
 pub fn run(mut command: Command, spool: &Path) -> anyhow::Result<ExitStatus> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let listen = |kind| runtime.block_on(async { signal(kind) });
-    let mut interrupt = listen(SignalKind::interrupt())?;
-    let mut terminate = listen(SignalKind::terminate())?;
     let program = command.get_program().to_owned();
-    let mut child =
-        command.spawn().with_context(|| format!("{} cannot be started", program.display()))?;
-    let job = Arc::new(Mutex::new(Some(Pid::from_child(&child))));
-    let running = job.clone();
-    std::thread::spawn(move || {
-        loop {
-            let received = runtime.block_on(async {
-                tokio::select! {
-                    _ = interrupt.recv() => Signal::INT,
-                    _ = terminate.recv() => Signal::TERM,
-                }
-            });
-            match *running.lock() {
-                None => std::process::exit(128 + received.as_raw()),
-                // A terminal has interrupted the job too, and launchers take a second as "abort".
-                Some(_) if received == Signal::INT && std::io::stderr().is_terminal() => {}
-                Some(job) => drop(kill_process(job, received)),
-            }
-        }
-    });
-    let ((waiting, ended), (id, spool)) = (mpsc::channel(), (child.id(), spool.to_owned()));
+    let job = Job::start(&mut command)
+        .with_context(|| format!("{} cannot be started", program.display()))?;
+    let ((_waiting, ended), (id, spool)) = (mpsc::channel(), (job.id(), spool.to_owned()));
     std::thread::spawn(move || reach::watch(id, &spool, &ended));
-    let status = child.wait();
-    drop(waiting);
-    job.lock().take();
-    Ok(status?)
+    Ok(job.wait()?)
 }

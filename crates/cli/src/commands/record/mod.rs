@@ -4,11 +4,13 @@
 
 mod exports;
 mod launch;
+mod options;
 mod reach;
+mod signals;
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
@@ -19,6 +21,7 @@ use ripplecast_api::{Client, ClientConfig, ErrorKind, TraceInfo, TraceList, chec
 use ripplecast_trace::StepChoice;
 
 use self::launch::quoted;
+pub use self::signals::JobFailed;
 use super::restep::StepFlags;
 use super::upload::{show_diagnosed, upload};
 use crate::output::{self, Output, note};
@@ -71,15 +74,7 @@ impl Record {
         }
         let spool = self.new_spool()?;
         let mut variables = launch::prepare(&spool, live.then_some(name))?;
-        let chosen = match self.steps.clone() {
-            StepFlags { step_region: Some(region), .. } => {
-                Some((variable::STEP_REGION, "region", region))
-            }
-            StepFlags { step_count, .. } => {
-                step_count.map(|count| (variable::STEP_COUNT, "count", count.to_string()))
-            }
-        };
-        variables.extend(chosen.iter().map(|(name, _, value)| (*name, value.into())));
+        variables.extend(self.chosen_steps().map(|(name, _, value)| (name, value.into())));
         if self.env {
             return output::print(launch::script(&variables).as_bytes());
         }
@@ -88,20 +83,52 @@ impl Record {
             command.stdout(std::io::stderr());
         }
         note(format!("Recording {name} through {}", spool.display()));
-        let remove_spool = || drop(self.spool.is_none().then(|| std::fs::remove_dir_all(&spool)));
-        let status = launch::run(command, &spool).inspect_err(|_| remove_spool())?;
-        if !Spool::is_at(&spool) {
-            remove_spool();
-            ensure!(status.success(), "the job failed ({status}) before any rank was recorded");
+        let status = launch::run(command, &spool).inspect_err(|_| self.remove_spool(&spool))?;
+        match self.conclude(&spool, status, output) {
+            concluded if status.success() => concluded,
+            Err(error) => Err(error.context(JobFailed(status))),
+            Ok(()) => {
+                note(format!("The job itself failed ({status})."));
+                JobFailed(status).exit()
+            }
+        }
+    }
+
+    /// The variable, the flag's last word and the value that say what a step is.
+    fn chosen_steps(&self) -> Option<(&'static str, &'static str, String)> {
+        match self.steps.clone() {
+            StepFlags { step_region: Some(region), .. } => {
+                Some((variable::STEP_REGION, "region", region))
+            }
+            StepFlags { step_count, .. } => {
+                step_count.map(|count| (variable::STEP_COUNT, "count", count.to_string()))
+            }
+        }
+    }
+
+    fn remove_spool(&self, spool: &Path) {
+        if self.spool.is_none() {
+            let _ = std::fs::remove_dir_all(spool);
+        }
+    }
+
+    /// Makes a trace of what the job has left, or says how to.
+    fn conclude(&self, spool: &Path, status: ExitStatus, output: Output) -> anyhow::Result<()> {
+        let name = &self.name;
+        if !Spool::is_at(spool) {
+            self.remove_spool(spool);
+            ensure!(status.success(), "no rank had been recorded by then");
             bail!(
                 "no rank was recorded. The program must call MPI_Init from a shared Open MPI or \
-                 MPICH library, on hosts that share {}",
+                 MPICH library, on hosts that share {}. If it loads MPI while it runs, with \
+                 RTLD_DEEPBIND or to look MPI_Init up there, add that library to LD_PRELOAD",
                 spool.display()
             );
         }
         let partial = if status.success() { "" } else { " --partial" };
-        let steps =
-            chosen.map(|(_, flag, value)| format!(" --step-{flag} {}", quoted(value.as_ref())));
+        let steps = self
+            .chosen_steps()
+            .map(|(_, flag, value)| format!(" --step-{flag} {}", quoted(value.as_ref())));
         let steps = steps.unwrap_or_default();
         let later =
             format!("ripplecast import {} --name {name}{steps}{partial}", quoted(spool.as_ref()));
@@ -112,19 +139,15 @@ impl Record {
             let options = SendOptions { partial: self.partial, ..SendOptions::default() };
             let imported = Session::open().and_then(|session| {
                 Ok((
-                    import_spool(&session.client, &spool, name, options, self.steps.choice())?,
+                    import_spool(&session.client, spool, name, options, self.steps.choice())?,
                     session,
                 ))
             });
             let (trace, session) = imported.inspect_err(|_| {
                 note(format!("The job ended ({status}), and its recording is kept: {later}"));
             })?;
-            remove_spool();
+            self.remove_spool(spool);
             show_diagnosed(&session, &trace, output)?;
-        }
-        if !status.success() {
-            note(format!("The job itself failed ({status})."));
-            std::process::exit(status.code().unwrap_or(1));
         }
         Ok(())
     }

@@ -76,7 +76,10 @@ fn a_killed_job_is_refused_until_it_is_imported_as_partial() {
             continue;
         }
         let record = format!("record --name t --spool s -- {} ./steps 12 die", launcher(mpi, 2));
-        assert!(site.error(&record).contains("--name t --partial"));
+        let ended = site.command(&record).output().unwrap();
+        // The launchers' own statuses for a rank that was killed.
+        assert_eq!(ended.status.code(), Some(if mpi == "mpich" { 9 } else { 137 }));
+        assert!(String::from_utf8_lossy(&ended.stderr).contains("--name t --partial"));
         assert!(site.error("import s --name t").contains("did not reach MPI_Finalize"));
         assert!(site.json("import s --name t --partial")["partial"].is_string());
         assert_eq!(steps(&site), [1, 2, 3, 4, 5, 6, 7]);
@@ -146,13 +149,15 @@ fn a_command_without_mpi_is_named_as_the_cause() {
 }
 
 #[test]
-fn a_spool_of_the_first_release_opens_whole() {
-    let site = Site::embedded();
-    // `steps 12 stall` on two ranks.
-    let spool = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/record/released-spool");
-    let trace = site.json(&format!("import {spool} --name t"));
-    assert_whole(&trace, 12);
-    assert_eq!(int(&trace["events"]), 126);
-    let origin = &site.json("why t --step 8")["origin"];
-    assert_eq!((int(&origin["rank"]), origin["region"].as_str()), (1, Some("before pass_on")));
+fn a_spool_of_each_release_opens_whole() {
+    for release in ["0.1.0", "0.2.0"] {
+        let site = Site::embedded();
+        // `steps 12 stall` on two ranks.
+        let spools = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/record/spools");
+        let trace = site.json(&format!("import {spools}/{release} --name t"));
+        assert_whole(&trace, 12);
+        assert_eq!(int(&trace["events"]), 126);
+        let origin = &site.json("why t --step 8")["origin"];
+        assert_eq!((int(&origin["rank"]), origin["region"].as_str()), (1, Some("before pass_on")));
+    }
 }

@@ -1,11 +1,15 @@
 //! Real MPI jobs under the recorder. Each test says so and passes if its MPI is not installed.
 
 mod calls;
+mod complete;
 mod jobs;
 mod recorded;
 mod safety;
+mod signals;
 mod time;
 
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use self::recorded::{Recorded, record};
@@ -29,6 +33,11 @@ fn compile(site: &Site, compiler: &str, arguments: &[&str]) -> bool {
         succeeded(compiler, command.output().unwrap());
         true
     }
+}
+
+fn script(site: &Site, name: &str, text: &str) {
+    fs::write(site.path(name), format!("#!/bin/sh\n{text}\n")).unwrap();
+    fs::set_permissions(site.path(name), fs::Permissions::from_mode(0o755)).unwrap();
 }
 
 /// The start of a command line. It works as root, on few cores, and without a fast network.

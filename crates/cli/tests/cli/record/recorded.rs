@@ -12,6 +12,8 @@ use crate::support::{Site, int};
 pub struct Recorded {
     pub calls: Vec<(String, Op, Vec<Part>)>,
     pub absences: Vec<(Op, Part)>,
+    /// How often it waited for its agent, which depends on the host's load.
+    pub flushes: usize,
     pub counters: BTreeMap<String, u64>,
 }
 
@@ -30,6 +32,8 @@ impl Recorded {
             for event in body.events() {
                 if let Op::Compute | Op::OffCpu(_) | Op::Resume = event.op {
                     recorded.absences.extend(event.parts.iter().map(|&part| (event.op, part)));
+                } else if event.op == Op::Flush {
+                    recorded.flushes += 1;
                 } else {
                     let region = paths[&event.region].clone();
                     recorded.calls.push((region, event.op, event.parts.to_vec()));

@@ -1,15 +1,9 @@
 //! The recorder does not change what a job does or where it runs, and says early if it cannot record.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
 
-use super::{MPIS, PROGRAMS, Recorded, build, compile, installed, launcher, record};
+use super::{MPIS, PROGRAMS, Recorded, build, compile, installed, launcher, record, script};
 use crate::support::{Site, int};
-
-fn script(site: &Site, name: &str, text: &str) {
-    fs::write(site.path(name), format!("#!/bin/sh\n{text}\n")).unwrap();
-    fs::set_permissions(site.path(name), fs::Permissions::from_mode(0o755)).unwrap();
-}
 
 fn stderr(site: &Site, line: &str) -> String {
     String::from_utf8(site.command(line).output().unwrap().stderr).unwrap()
@@ -48,7 +42,7 @@ fn the_standard_binary_interface_is_recorded_and_an_unknown_one_is_left_alone() 
 }
 
 #[test]
-fn an_agent_gets_its_launchers_cores_and_no_more() {
+fn an_agent_keeps_to_its_launchers_cores() {
     let allowed = rustix::thread::sched_getaffinity(None).unwrap();
     let cores: Vec<_> =
         (0..rustix::thread::CpuSet::MAX_CPU).filter(|&it| allowed.is_set(it)).collect();
@@ -74,7 +68,13 @@ fn an_agent_gets_its_launchers_cores_and_no_more() {
             site.text(&format!("record --name t --offline --spool {spool} -- {job}"));
             let masks = fs::read_to_string(site.path("cores")).unwrap();
             let (agent, launcher) = masks.trim().split_once('\n').unwrap();
-            assert_eq!(agent, launcher, "{mpi} on {given}");
+            // Which of them it takes depends on which are idle.
+            let mask = |line: &str| -> Vec<u32> {
+                let words = line.split_once('\t').unwrap().1.split(',');
+                words.map(|word| u32::from_str_radix(word, 16).unwrap()).collect()
+            };
+            let mut words = mask(agent).into_iter().zip(mask(launcher));
+            assert!(words.all(|(own, allowed)| own & !allowed == 0), "{mpi}: {masks}");
         }
     }
 }

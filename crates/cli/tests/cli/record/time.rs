@@ -71,6 +71,20 @@ fn a_thread_that_only_computes_is_counted() {
     let site = Site::embedded();
     if build(&site, "openmpi", "absent") {
         record(&site, "t", &format!("{} ./absent untraced", launcher("openmpi", 1)));
-        assert_eq!(Recorded::new(&site, "t", 0).counters["threads that were not traced"], 1);
+        let counter = "not modelled: threads that do a rank's work and never call MPI";
+        assert_eq!(Recorded::new(&site, "t", 0).counters[counter], 1);
+    }
+}
+
+#[test]
+fn an_agent_without_a_core_of_its_own_works_in_the_tracers_time() {
+    let site = Site::embedded();
+    if build(&site, "mpich", "steps") {
+        let core = rustix::thread::sched_getcpu();
+        record(&site, "t", &format!("taskset -c {core} mpirun.mpich -n 2 ./steps 9 flood"));
+        let rank = Recorded::new(&site, "t", 1);
+        // The flood would fill the ring three times.
+        assert!(rank.flushes >= 3, "{}", rank.flushes);
+        assert!(rank.counters["microseconds for which ranks waited for the recorder's agents"] > 0);
     }
 }

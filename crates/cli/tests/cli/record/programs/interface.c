@@ -27,7 +27,7 @@ int MPI_Recv(void *in, int count, long type, int source, int tag, long comm, Sta
 UNUSED(Comm_test_inter) UNUSED(Comm_group) UNUSED(Comm_remote_group) UNUSED(Group_size)
 UNUSED(Group_translate_ranks) UNUSED(Group_free) UNUSED(Topo_test) UNUSED(Cartdim_get)
 UNUSED(Cart_shift) UNUSED(Graph_neighbors_count) UNUSED(Graph_neighbors)
-UNUSED(Dist_graph_neighbors_count) UNUSED(Dist_graph_neighbors)
+UNUSED(Dist_graph_neighbors_count) UNUSED(Dist_graph_neighbors) UNUSED(Request_get_status)
 #else
 int MPI_Init(void *, void *), MPI_Finalize(void), MPI_Send(void *, int, long, int, int, long);
 int MPI_Recv(void *, int, long, int, int, long, Status *);

@@ -1,0 +1,103 @@
+//! The agent's end of the ring, and when it may take from it.
+//!
+//! With an idle core it takes all that there is. Without, it leaves any real work until the rank
+//! hands its core over, so that the trace shows whose time that was.
+#![allow(unsafe_code, reason = "shared memory")]
+
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::net::UnixStream;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::{Duration, Instant};
+
+use crate::wire::{HANDOVER_WORDS, RING_WORDS, Ring};
+
+/// A stop that is shorter than this may be taken for a sleep.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// How long work waits for a rank that hands nothing over: one that polls, or calls on other threads.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// What is taken at once, so that it is still in the cache when it is used.
+const PIECE_WORDS: u64 = 1 << 12;
+
+pub struct Source {
+    ring: &'static Ring,
+    socket: UnixStream,
+    /// Taken from the ring, and not yet used. It may end within a record.
+    pub words: Vec<u64>,
+    /// False once no more words can come.
+    pub open: bool,
+    /// Whether the rank wrote nothing during the last wait.
+    pub is_silent: bool,
+    /// What the ring's counts were after the last wait.
+    written: u64,
+    handovers: u32,
+    /// Words may be taken up to here.
+    limit: u64,
+    emptied: Instant,
+}
+
+impl Source {
+    pub fn new(ring: &'static Ring, socket: UnixStream) -> io::Result<Self> {
+        socket.set_read_timeout(Some(LOOK_EVERY))?;
+        let (words, emptied) = (Vec::new(), Instant::now());
+        let (open, is_silent) = (true, false);
+        Ok(Self {
+            ring,
+            socket,
+            words,
+            open,
+            is_silent,
+            written: 0,
+            handovers: 0,
+            limit: 0,
+            emptied,
+        })
+    }
+
+    /// Gives the rank its core back, and waits until it calls or a moment has passed. Returns the
+    /// rank's core if it has handed that over.
+    pub fn wait(&mut self, has_core: bool) -> Option<usize> {
+        let ring = self.ring;
+        ring.has_core.store(has_core.into(), Relaxed);
+        if ring.served.swap(self.handovers, Release) != self.handovers {
+            #[cfg(target_os = "linux")]
+            let _ =
+                rustix::thread::futex::wake(&ring.served, rustix::thread::futex::Flags::empty(), 1);
+        }
+        let quiet = [ErrorKind::WouldBlock, ErrorKind::TimedOut, ErrorKind::Interrupted];
+        let read = self.socket.read(&mut [0; 256]);
+        let called = matches!(read, Ok(1..));
+        self.open = called || read.is_err_and(|error| quiet.contains(&error.kind()));
+        self.open &= ring.abandoned.load(Acquire) == 0;
+        let served = std::mem::replace(&mut self.handovers, ring.handovers.load(Acquire));
+        let written = ring.written.load(Acquire);
+        self.is_silent = std::mem::replace(&mut self.written, written) == written;
+        let is_slight = written.wrapping_sub(self.limit) < HANDOVER_WORDS;
+        let lent = (served != self.handovers).then(|| ring.core.load(Relaxed) as usize);
+        let is_free = has_core || is_slight || called || lent.is_some() || !self.open;
+        if is_free || self.emptied.elapsed() > PATIENCE {
+            (self.limit, self.emptied) = (written, Instant::now());
+        }
+        lent
+    }
+
+    /// Adds the next piece to `words`. Returns false if there is none for now.
+    pub fn take(&mut self) -> bool {
+        let read = self.ring.read.load(Relaxed);
+        let unread = self.limit.wrapping_sub(read);
+        if unread == 0 || unread > RING_WORDS as u64 {
+            return false;
+        }
+        let first = read as usize % RING_WORDS;
+        let count = (unread.min(PIECE_WORDS) as usize).min(RING_WORDS - first);
+        let words = self.ring.words[first..first + count].as_ptr();
+        // SAFETY: the library leaves these words alone until `read` has passed them.
+        self.words.extend_from_slice(unsafe { std::slice::from_raw_parts(words.cast(), count) });
+        self.ring.read.store(read.wrapping_add(count as u64), Release);
+        true
+    }
+
+    /// Whether everything that the rank had written at the last wait has been taken.
+    pub fn is_drained(&self) -> bool {
+        self.limit == self.written
+    }
+}
