@@ -1,6 +1,7 @@
 //! The changes to a scenario that take lost time out of a run.
 //!
-//! A gain is measured with exactly the changes that `--remove-stall` then makes.
+//! A gain is measured with exactly the changes that `--remove-stall` then makes. They go by
+//! recorded times; [`Scenario::then`] puts them on top of a prediction.
 
 use ripplecast_sim::{Clause, Scenario, Shorten};
 use ripplecast_trace::{Nanos, RankId, Step};
@@ -20,13 +21,13 @@ impl Removal {
                 scenario.add_shorten(Shorten { rank, event, gap, by });
             }
             Self::Compute { rank, step, region, millionths } => {
-                let by = format!("-{}%", f64::from(*millionths) / 1e4);
+                let by = format!("{}%", f64::from(*millionths) / 1e4);
                 let settings =
                     [("rank", rank.0.to_string()), ("step", step.0.to_string()), ("by", by)];
                 let settings =
                     settings.into_iter().chain(region.clone().map(|path| ("region", path)));
                 let clause = Clause(settings.map(|(key, value)| (key.to_owned(), value)).collect());
-                scenario.slow_compute.push(clause);
+                scenario.shorten.push(clause);
             }
         }
     }

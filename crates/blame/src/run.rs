@@ -226,9 +226,9 @@ impl Run {
         if removed.is_empty() {
             return self.walk(window);
         }
-        let mut scenario = self.replayer.scenario().clone();
-        removed.iter().for_each(|removal| removal.add_to(&mut scenario));
-        Ok(self.walk(window)?.under(&scenario)?)
+        let mut mends = ripplecast_sim::Scenario::default();
+        removed.iter().for_each(|removal| removal.add_to(&mut mends));
+        Ok(self.walk(window)?.under(&self.replayer.scenario().then(&mends))?)
     }
 
     /// The run as it was, just before `window`.

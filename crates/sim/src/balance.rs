@@ -1,19 +1,22 @@
-//! What `--balance` must know before anything is simulated: each rank's recorded compute in each step.
+//! What `--balance` must know before anything is simulated: each rank's compute in each step.
 //!
+//! That is what earlier mends leave of it, so the ranks' sum is the same before and after.
 //! These are sums over whole steps, so they do not depend on windows, shards or partitions.
 
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
 use rayon::prelude::*;
-use ripplecast_tile::{GraphPlan, Phase, ShardId, WindowId, WorkKind};
+use ripplecast_tile::{GraphPlan, Lengths, Part, Phase, ShardId, Tile, WindowId, WorkKind};
 use ripplecast_trace::RankId;
 
+use crate::effects::{ONE, fixed};
 use crate::model::Rule;
+use crate::scenario::changes::{Change, Times};
 use crate::scenario::select::Selection;
-use crate::scenario::{ScenarioError, refuse};
-use crate::work::{self, ReadTiles};
-use crate::{Model, SimError};
+use crate::scenario::{ScenarioError, edits, limits, refuse};
+use crate::work::{self, Piece, ReadTiles};
+use crate::{Model, Read, SimError};
 
 /// The most ranks times steps that one clause balances.
 pub const MAX_BALANCED: usize = 1 << 25;
@@ -25,11 +28,13 @@ pub(crate) struct Balance(OnceLock<Loads>);
 #[derive(Debug)]
 struct Loads {
     /// By rank: its first selected phase, and its compute in each from that on.
-    own_ns: Vec<(usize, Vec<i64>)>,
+    own_ns: Vec<(usize, Vec<f64>)>,
     /// By phase, over the ranks that have any.
     mean_ns: Vec<f64>,
     /// Of all factors.
     bounds: RangeInclusive<f64>,
+    /// Of all ranks and phases.
+    total_ns: f64,
 }
 
 /// For each step group, the phases from its first selected step to its last.
@@ -68,8 +73,13 @@ impl Balance {
     pub fn factor(&self, rank: RankId, phase: Phase) -> f64 {
         let loads = self.loads();
         let (first, own_ns) = &loads.own_ns[rank.index()];
-        let own_ns = own_ns.get(phase.index().wrapping_sub(*first)).filter(|&&ns| ns > 0);
-        own_ns.map_or(1., |&ns| loads.mean_ns[phase.index()] / ns as f64)
+        let own_ns = own_ns.get(phase.index().wrapping_sub(*first)).filter(|&&ns| ns > 0.);
+        own_ns.map_or(1., |&ns| loads.mean_ns[phase.index()] / ns)
+    }
+
+    /// `None` unless it has been measured.
+    pub fn most_factor(&self) -> Option<f64> {
+        Some(*self.0.get()?.bounds.end())
     }
 
     pub fn bounds(&self) -> &RangeInclusive<f64> {
@@ -77,53 +87,108 @@ impl Balance {
     }
 }
 
+/// Hands over the compute in one tile, as those of the rules that edit events leave it.
+fn edited(
+    (plan, read): (&GraphPlan, ReadTiles<'_>),
+    (shard, window): (ShardId, WindowId),
+    edits: &[&Rule],
+    take: &mut impl FnMut(Piece),
+) -> Result<(), SimError> {
+    let read = read(&Read { window, shards: shard.0..shard.0 + 1, part: Part::Detail })?.pop();
+    let tile = Tile::decode(&read.ok_or(SimError::Inconsistent("no such tile"))?)?;
+    let mut lengths = Lengths::of(&tile);
+    edits::apply(
+        edits.iter().copied(),
+        (plan, shard, &tile),
+        &mut lengths,
+        &mut edits::Owed::new(),
+    );
+    work::in_tile(&tile, (&lengths.gap_ns, &lengths.residual_ns), false, take);
+    Ok(())
+}
+
 impl Loads {
-    fn read(plan: &GraphPlan, rule: &Rule, read: ReadTiles<'_>) -> Result<Self, SimError> {
+    /// The loads that the rule at `index` meets. Earlier balances must have been measured.
+    fn read(
+        plan: &GraphPlan,
+        (rules, index): (&[Rule], usize),
+        read: ReadTiles<'_>,
+    ) -> Result<Self, SimError> {
+        let rule = &rules[index];
         let (selection, spans) = (&rule.selection, spans(plan, &rule.selection));
-        let windows = Vec::from_iter(
-            (0..plan.windows.len() as u32).filter(|&at| rule.reaches(plan, WindowId(at))),
-        );
+        let windows = (0..plan.windows.len() as u32).map(WindowId);
+        let windows = Vec::from_iter(windows.filter(|&at| rule.reaches(plan, at)));
         let of_shard = |shard: ShardId| {
+            let ranks = &plan.shards[shard.index()].ranks;
             let empty = |&rank: &RankId| {
                 let span = &spans[usize::from(plan.rank_group[rank.index()])];
-                (span.start, vec![0; if selection.has_rank(rank) { span.len() } else { 0 }])
+                (span.start, vec![0i128; if selection.has_rank(rank) { span.len() } else { 0 }])
             };
-            let mut tracks = Vec::from_iter(plan.shards[shard.index()].ranks.iter().map(empty));
-            let windows = windows.iter().copied().filter(|_| selection.has_shard(shard));
-            work::recorded(read, (shard, windows), false, |piece| {
-                if piece.class.kind == WorkKind::Compute && selection.has_region(piece.class.region)
+            let mut tracks = Vec::from_iter(ranks.iter().map(empty));
+            let earlier = rules[..index].iter().filter(|own| own.selection.has_shard(shard));
+            let edits = earlier.clone().filter(|own| own.edits() && own.times == Times::Recorded);
+            let edits = Vec::from_iter(edits);
+            let scalings = Vec::from_iter(earlier.filter(|own| match own.change {
+                Change::Balance => true,
+                Change::SlowCompute { .. } => rule.times == Times::Predicted,
+                _ => false,
+            }));
+            let mut take = |Piece { track, phase, class, ns }| {
+                let (rank, (first, own)) = (ranks[track], &mut tracks[track]);
+                let holds = |Rule { selection, .. }: &Rule| {
+                    selection.has_region(class.region)
+                        && selection.has_rank(rank)
+                        && selection.has_any_phase(phase, phase)
+                };
+                if class.kind == WorkKind::Compute
+                    && holds(rule)
+                    && let Some(own) = own.get_mut(phase.index().wrapping_sub(*first))
                 {
-                    let (first, own_ns) = &mut tracks[piece.track];
-                    if let Some(ns) = own_ns.get_mut(piece.phase.index().wrapping_sub(*first)) {
-                        *ns += piece.ns;
-                    }
+                    let factors = scalings.iter().filter(|other| holds(other)).map(|other| {
+                        limits::slow_down(other)
+                            .unwrap_or_else(|| other.balance.factor(rank, phase))
+                    });
+                    // Products are exact, so their sum does not depend on how work is divided.
+                    let factor =
+                        if scalings.is_empty() { ONE.into() } else { fixed(factors.product()) };
+                    *own += i128::from(ns) * factor;
                 }
-            })?;
-            Ok(tracks)
+            };
+            let windows = windows.iter().copied().filter(|_| selection.has_shard(shard));
+            let (changed, plain): (Vec<_>, Vec<_>) =
+                windows.partition(|&at| edits.iter().any(|own| own.reaches(plan, at)));
+            work::recorded(read, (shard, plain.iter().map(|at| at.0)), false, &mut take)?;
+            for window in changed {
+                edited((plan, read), (shard, window), &edits, &mut take)?;
+            }
+            let in_ns = |own: &i128| *own as f64 / ONE as f64;
+            let in_ns = |(first, own): (usize, Vec<i128>)| (first, own.iter().map(in_ns).collect());
+            Ok(Vec::<(usize, Vec<f64>)>::from_iter(tracks.into_iter().map(in_ns)))
         };
         let shards = (0..plan.shards.len() as u32).into_par_iter().map(ShardId).map(of_shard);
         let mut own_ns = vec![(0, Vec::new()); plan.ranks() as usize];
-        let mut sums = vec![(0i128, 0u32, i64::MAX, 0); plan.phases()];
+        let mut sums = vec![(0i128, 0u32, f64::MAX, 0.); plan.phases()];
         for (shard, tracks) in plan.shards.iter().zip(shards.collect::<Result<Vec<_>, SimError>>()?)
         {
             for (rank, (first, own)) in shard.ranks.iter().zip(tracks) {
                 for ((sum, count, least, most), &ns) in
-                    sums[first..].iter_mut().zip(&own).filter(|(_, ns)| **ns > 0)
+                    sums[first..].iter_mut().zip(&own).filter(|(_, ns)| **ns > 0.)
                 {
                     (*sum, *count, *least, *most) =
-                        (*sum + i128::from(ns), *count + 1, ns.min(*least), ns.max(*most));
+                        (*sum + fixed(ns), *count + 1, ns.min(*least), ns.max(*most));
                 }
                 own_ns[rank.index()] = (first, own);
             }
         }
         let mean_ns = Vec::from_iter(
-            sums.iter().map(|&(sum, count, ..)| sum as f64 / f64::from(count.max(1))),
+            sums.iter().map(|&(sum, count, ..)| sum as f64 / ONE as f64 / f64::from(count.max(1))),
         );
         let working = sums.iter().zip(&mean_ns).filter(|(sums, _)| sums.1 > 0);
         let bounds = working.fold(1f64..=1., |bounds, (&(.., least, most), mean_ns)| {
-            bounds.start().min(mean_ns / most as f64)..=bounds.end().max(mean_ns / least as f64)
+            bounds.start().min(mean_ns / most)..=bounds.end().max(mean_ns / least)
         });
-        Ok(Self { own_ns, mean_ns, bounds })
+        let total_ns = sums.iter().map(|&(sum, ..)| sum).sum::<i128>() as f64 / ONE as f64;
+        Ok(Self { own_ns, mean_ns, bounds, total_ns })
     }
 }
 
@@ -131,18 +196,24 @@ impl Model {
     /// Reads what its `--balance` clauses need, once, on rayon's current pool. That must come before
     /// any partition is made.
     pub fn measure(&self, read: ReadTiles<'_>) -> Result<(), SimError> {
-        for rule in self.unmeasured() {
-            _ = rule.balance.0.set(Loads::read(self.plan(), rule, read)?);
+        for variant in &self.variants {
+            let mut moved_ns = 0.;
+            for (index, rule) in variant.rules.iter().enumerate().filter(|own| own.1.balances()) {
+                if let Some(loads) = rule.balance.0.get() {
+                    moved_ns += loads.total_ns;
+                    continue;
+                }
+                let loads = Loads::read(self.plan(), (&variant.rules, index), read)?;
+                moved_ns += loads.total_ns;
+                limits::check_work(self.plan(), variant, moved_ns)?;
+                _ = rule.balance.0.set(loads);
+            }
         }
         Ok(())
     }
 
     pub fn is_measured(&self) -> bool {
-        self.unmeasured().next().is_none()
-    }
-
-    fn unmeasured(&self) -> impl Iterator<Item = &Rule> {
-        let rules = self.variants.iter().flat_map(|variant| &variant.rules);
-        rules.filter(|rule| rule.balances() && rule.balance.0.get().is_none())
+        let mut rules = self.variants.iter().flat_map(|variant| &variant.rules);
+        rules.all(|rule| !rule.balances() || rule.balance.0.get().is_some())
     }
 }

@@ -7,28 +7,43 @@ use ripplecast_tile::{Phase, ShardId, WorkKind};
 use ripplecast_trace::RankId;
 
 use crate::model::{Rule, Rules};
-use crate::scenario::changes::{Change, CommKind, MAX_FACTOR};
-use crate::vector::{Single, Vector};
+use crate::scenario::changes::{Change, CommKind};
 
 /// Factors have 32 bits after the point.
 pub(crate) const ONE: i64 = 1 << 32;
 /// The fraction of a nanosecond with which a leg begins, so that it rounds to the nearest.
 pub(crate) const HALF: i64 = ONE / 2;
 
+/// The kernel's factors have 64 bits in all.
+pub(crate) const MAX_KERNEL_FACTOR: f64 = (1 << 30) as f64;
+
 /// `ns` times a factor, plus the fraction that the work before it left over: whole nanoseconds, and
 /// the new fraction. So a leg scales alike however it is divided.
-pub(crate) fn scale(ns: i64, factor: i64, fraction: i64) -> (i64, i64) {
-    let (Single(ns), Single(left)) = Single(ns).mul_fixed(factor, Single(fraction as i32));
-    (ns, (left as u32).into())
+/// It gives what the kernel does, for a factor of any size. A result that does not fit is the most
+/// that does, which the limits then refuse.
+pub(crate) fn scale(ns: i64, factor: impl Into<i128>, fraction: i64) -> (i64, i64) {
+    let exact = i128::from(ns).saturating_mul(factor.into()).saturating_add(fraction.into());
+    ((exact >> 32).try_into().unwrap_or(i64::MAX), (exact as u32).into())
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Effect {
+    /// Of no use past [`MAX_KERNEL_FACTOR`].
     pub work: i64,
+    /// The same as a number.
+    factor: f64,
     /// The factors of point-to-point edges, and of those of collectives.
     pub edge: [i64; 2],
     /// A bit for each source of noise that applies.
     pub noise: u32,
+}
+
+impl Effect {
+    /// The factor of work, however large.
+    #[inline]
+    pub fn any_work(&self) -> i128 {
+        if self.factor > MAX_KERNEL_FACTOR { fixed(self.factor) } else { self.work.into() }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -50,10 +65,9 @@ pub(crate) struct Effects {
 
 impl Effects {
     pub fn new(rules: &Rules, shard: ShardId, classes: &[Class]) -> Self {
-        let (mut effects, mut most) = (Self::default(), 1.);
+        let (mut effects, most) = (Self::default(), rules.most_factor(shard));
         for (index, rule @ Rule { selection, change, .. }) in rules.in_shard(shard) {
             let [ranks, steps, regions] = selection.limits();
-            most *= rule.factors()[1];
             let scales = matches!(
                 change,
                 Change::SlowComm { .. } | Change::SlowCompute { .. } | Change::Balance
@@ -65,7 +79,7 @@ impl Effects {
                 effects.varies |= steps || scales && ranks || rule.balances();
             }
         }
-        effects.most = most.min(MAX_FACTOR) as i64 + i64::from(most > 1.);
+        effects.most = most.min(MAX_KERNEL_FACTOR) as i64 + i64::from(most > 1.);
         if !effects.varies {
             effects.add_profile(rules, effects.rules.clone(), classes);
         }
@@ -103,7 +117,8 @@ impl Effects {
             let factor = rule.balance.factor(rank, phase);
             for (effect, class) in self.table[own..].iter_mut().zip(classes) {
                 if class.kind == WorkKind::Compute && rule.selection.has_region(class.region) {
-                    effect.work = fixed(effect.work as f64 / ONE as f64 * factor);
+                    effect.factor *= factor;
+                    effect.work = narrow(effect.factor);
                 }
             }
         }
@@ -140,7 +155,7 @@ fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Eff
                     WorkKind::PointToPoint => slows[0],
                     WorkKind::Collective => slows[1],
                     WorkKind::OtherCall => kind.is_none(),
-                    WorkKind::Compute | WorkKind::Fixed => false,
+                    WorkKind::Compute | WorkKind::Fixed | WorkKind::LocalCall => false,
                 };
                 for (own, slows) in edge.iter_mut().zip(slows).chain([(&mut work, slows_work)]) {
                     *own *= if slows { factor } else { 1. };
@@ -149,9 +164,13 @@ fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Eff
             _ => {}
         }
     }
-    Effect { work: fixed(work), edge: edge.map(fixed), noise }
+    Effect { work: narrow(work), factor: work, edge: edge.map(narrow), noise }
 }
 
-fn fixed(factor: f64) -> i64 {
-    (factor.min(MAX_FACTOR) * ONE as f64) as i64
+fn narrow(factor: f64) -> i64 {
+    (factor * ONE as f64) as i64
+}
+
+pub(crate) fn fixed(factor: f64) -> i128 {
+    (factor * ONE as f64) as i128
 }

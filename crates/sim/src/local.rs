@@ -147,8 +147,7 @@ impl MemoryGraph {
             let task = Task { protocol, ..Task::new(&model, windows, partitions) };
             let (output, kept) = run_task(&model, task, None, self)?;
             for tally in &output.tallies {
-                let outline = Outline::join(&model, tally);
-                outlines.push(outline.ok_or(SimError::Inconsistent("a window is missing"))?);
+                outlines.push(Outline::join(&model, tally)?);
             }
             first.get_or_insert((output, kept));
         }

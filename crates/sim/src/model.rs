@@ -12,9 +12,11 @@ use ripplecast_trace::{Nanos, RankId};
 use crate::RARITY;
 use crate::balance::Balance;
 use crate::digest::{draw, mix};
+use crate::effects::MAX_KERNEL_FACTOR;
 use crate::noise::{self, Pattern, Sharing};
 use crate::rerun::Probe;
-use crate::scenario::changes::{Change, Changes};
+use crate::scenario::changes::{Change, Changes, Times};
+use crate::scenario::limits;
 use crate::scenario::select::Selection;
 use crate::scenario::{Costs, Scenario, ScenarioError};
 use crate::vector::{InstructionSet, Lanes, Narrow, Single};
@@ -26,6 +28,7 @@ pub const MAX_VARIANTS: usize = 8;
 pub(crate) struct Rule {
     pub selection: Selection,
     pub change: Change,
+    pub times: Times,
     /// Whether the selected regions have compute blocks. If not, a delay goes into a gap.
     pub has_compute: bool,
     pub balance: Arc<Balance>,
@@ -34,6 +37,12 @@ pub(crate) struct Rule {
 impl Rule {
     pub fn balances(&self) -> bool {
         self.change == Change::Balance
+    }
+
+    /// Whether it changes single events.
+    pub fn edits(&self) -> bool {
+        use Change::*;
+        matches!(self.change, Delay { .. } | Shorten { .. } | ShortenCompute { .. } | Trim { .. })
     }
 
     /// The least and the most that it scales any time by.
@@ -73,13 +82,19 @@ impl Rules {
         self.rules.iter().enumerate().filter(move |(_, rule)| rule.selection.has_shard(shard))
     }
 
-    /// Whether a tile has a change to a single event, which its program cannot show.
+    /// No time in a shard is scaled by more.
+    pub fn most_factor(&self, shard: ShardId) -> f64 {
+        let rules = self.in_shard(shard).map(|(_, rule)| rule);
+        let balanced = rules.clone().filter_map(|rule| rule.balance.most_factor());
+        limits::slowest(rules) * balanced.product::<f64>()
+    }
+
+    /// Whether a tile has a change that its program cannot show: one to a single event, or a factor
+    /// that is too large for the kernel.
     pub fn changes_an_event(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
         self.in_shard(shard).any(|(_, rule)| {
-            matches!(
-                rule.change,
-                Change::Delay { .. } | Change::Shorten { .. } | Change::Trim { .. }
-            ) && rule.reaches(plan, window)
+            (rule.edits() || rule.balances() && self.most_factor(shard) > MAX_KERNEL_FACTOR)
+                && rule.reaches(plan, window)
         })
     }
 
@@ -164,14 +179,10 @@ impl Model {
 
     fn of_variant(plan: Arc<GraphPlan>, scenario: &Scenario) -> Result<Self, ScenarioError> {
         let changes = Changes::read(scenario)?;
-        let recorded_ns = plan.windows.last().map_or(0, |window| window.end.0);
-        changes.check_length(
-            recorded_ns,
-            plan.groups.iter().map(|group| group.steps.len()).max().unwrap_or(0),
-        )?;
+        let network_note = changes.check_network(plan.network)?;
         let mut rules = Vec::new();
         let mut patterns = Vec::new();
-        for (selector, change) in &changes.rules {
+        for (selector, change, times) in &changes.rules {
             let selection = selector.select(&plan)?;
             let has_compute = (0..)
                 .zip(&plan.regions)
@@ -185,6 +196,7 @@ impl Model {
             rules.push(Rule {
                 selection,
                 change: change.clone(),
+                times: *times,
                 has_compute,
                 balance: Arc::default(),
             });
@@ -194,6 +206,7 @@ impl Model {
         if changes.changes_off_node_path() && plan.nodes.len() == 1 {
             notes.push("The trace ran on one node, so --network changes nothing.".to_owned());
         }
+        notes.extend(network_note.into_iter().chain(limits::length_note(&plan)));
         notes.extend(fit_notes(&plan, &changes));
         let changes_any = !rules.is_empty() || changes.network(plan.network) != plan.network;
         if (changes_any || changes.costs == Costs::Model) && !plan.unmodelled.is_empty() {
@@ -209,6 +222,8 @@ impl Model {
             Costs::Model => (starts.clone(), straddled(&plan)),
         };
         let variants = vec![Rules { rules, patterns, network, seed: changes.seed }];
+        limits::check_overlaps(&plan, &variants[0])?;
+        limits::check_work(&plan, &variants[0], 0.)?;
         let instructions = InstructionSet::default();
         Ok(Self {
             plan,

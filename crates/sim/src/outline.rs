@@ -11,7 +11,8 @@ use ripplecast_tile::{Phase, StepGroup, WaitKind, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Model};
+use crate::scenario::limits;
+use crate::{Digest, Model, SimError};
 
 /// Waiting by kind: the time from a call's start until its cause started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,20 +153,22 @@ pub struct Outline {
 }
 
 impl Outline {
-    /// `None` unless the tally has every window.
-    pub fn join(model: &Model, tally: &Tally) -> Option<Self> {
+    /// The tally must have every window. A run that is too long for its sums is refused.
+    pub fn join(model: &Model, tally: &Tally) -> Result<Self, SimError> {
+        const MISFIT: SimError = SimError::Inconsistent("a run ended with a window missing");
         let mut outline = Self::default();
         outline.phases.resize(model.plan().phases(), PhaseOutline::default());
         for segment in model.segments() {
             let base = outline.window_start(WindowId(segment.start));
             for window in segment.map(WindowId) {
-                let own = tally.windows.get(&window)?;
+                let own = tally.windows.get(&window).ok_or(MISFIT)?;
+                limits::check_end(model.plan(), base.0.saturating_add(own.end.0))?;
                 let end = (base + own.end).max(outline.window_start(window));
                 outline.windows.push(WindowOutline { end, ..*own });
                 let phases = tally.phases.range((window, Phase(0))..=(window, Phase(u32::MAX)));
                 for ((_, phase), part) in phases {
                     let part = PhaseOutline { end: base + part.end, ..*part };
-                    outline.phases.get_mut(phase.index())?.merge(&part);
+                    outline.phases.get_mut(phase.index()).ok_or(MISFIT)?.merge(&part);
                 }
             }
         }
@@ -175,7 +178,7 @@ impl Outline {
                     outline.phases[phase].end.max(outline.phases[phase - 1].end);
             }
         }
-        Some(outline)
+        Ok(outline)
     }
 
     /// The end of the window before. A segment starts at that of its first.

@@ -3,15 +3,14 @@
 //! Runs need this only where a program cannot show a change. It needs no simulation, so a rank's
 //! history costs one tile a window.
 
-use std::ops::Range;
-
 use ripplecast_tile::program::Class;
-use ripplecast_tile::{Action, Lengths, Link, LinkKind, Network, Phase, ShardId, Tile, WorkKind};
+use ripplecast_tile::{Action, Lengths, Link, LinkKind, Network, ShardId, Tile, WorkKind};
 use ripplecast_trace::Op;
 
 use crate::effects::{Effects, HALF, ONE, scale};
-use crate::model::{Rule, Rules};
-use crate::scenario::changes::{Change, Trimmed};
+use crate::model::Rules;
+use crate::scenario::changes::{Change, Times};
+use crate::scenario::edits;
 use crate::{Costs, Model};
 
 /// The cost of an edge that model costs leave out.
@@ -51,6 +50,8 @@ pub(crate) struct Pricing {
     pub noise: Vec<u32>,
     /// Under model costs, for each entry that sends to other nodes, how long that takes the NIC.
     pub nic_ns: Vec<i64>,
+    /// The most that model costs make of one call, apart from its edges.
+    pub dearest_call_ns: f64,
 }
 
 impl Pricing {
@@ -69,7 +70,13 @@ impl Pricing {
         let classes: Vec<_> = tile.actions.iter().flat_map(classes_of).collect();
         let mut effects = Effects::new(rules, shard, &classes);
         let noise = Vec::with_capacity(tile.entries());
-        let mut all = Self { lengths: Lengths::of(tile), noise, nic_ns: Vec::new() };
+        let mut all = Self { lengths: Lengths::of(tile), noise, ..Self::default() };
+        let mut owed = edits::Owed::new();
+        let mut edit = |times: Times, lengths: &mut Lengths| {
+            let own = rules.rules.iter().filter(|rule| rule.times == times);
+            edits::apply(own, (model.plan(), shard, tile), lengths, &mut owed);
+        };
+        edit(Times::Recorded, &mut all.lengths);
         let Lengths { gap_ns, residual_ns, cost_ns } = &mut all.lengths;
         let (network, by_model) = (&rules.network, model.costs() == Costs::Model);
         let prices: Vec<_> = tile.links.iter().map(|link| link_price(model, rules, link)).collect();
@@ -84,7 +91,6 @@ impl Pricing {
         };
         let modelled: Vec<_> = tile.actions.iter().map(modelled).collect();
         let (ranks, mut edge) = (&model.plan().shards[shard.index()].ranks, 0);
-        let one_offs: Vec<_> = rules.in_shard(shard).map(|(_, rule)| rule).collect();
         for (track, ((spans, entries), fraction)) in tile.track_spans().zip(fractions).enumerate() {
             let mut own = entries.start..entries.start;
             for span in spans {
@@ -94,22 +100,24 @@ impl Pricing {
                     let action = tile.action_of(entry);
                     let [gap, body] =
                         [0, 1].map(|part| effects.of(profile, 2 * tile.action[entry] + part));
-                    let scaled = |ns, factor, fraction: &mut i64| {
-                        if factor == ONE {
+                    let scaled = |ns, factor: i128, fraction: &mut i64| {
+                        if factor == ONE.into() {
                             return ns;
                         }
                         let (ns, left) = scale(ns, factor, *fraction);
                         *fraction = left;
                         ns
                     };
-                    gap_ns[entry] = scaled(gap_ns[entry], gap.work, fraction);
+                    gap_ns[entry] = scaled(gap_ns[entry], gap.any_work(), fraction);
                     let mut taking_in_ns = 0;
                     for _ in 0..action.edges {
                         let number = tile.edge_link[edge] as usize;
                         let link = &tile.links[number];
                         cost_ns[edge] = prices[number].map_or(LEFT_OUT, |ns| {
                             let ns = if by_model { ns } else { (cost_ns[edge] + ns).max(0) };
-                            scaled(ns, body.edge[usize::from(link.is_collective())], &mut { HALF })
+                            scaled(ns, body.edge[usize::from(link.is_collective())].into(), &mut {
+                                HALF
+                            })
                         });
                         if by_model && link.kind == LinkKind::Message {
                             taking_in_ns += network.path(link.off_node).overhead_ns;
@@ -118,27 +126,19 @@ impl Pricing {
                     }
                     let (own_ns, nic_ns) = modelled[tile.action[entry] as usize];
                     residual_ns[entry] =
-                        scaled(own_ns.unwrap_or(residual_ns[entry]), body.work, fraction);
-                    residual_ns[entry] += taking_in_ns;
+                        scaled(own_ns.unwrap_or(residual_ns[entry]), body.any_work(), fraction);
+                    residual_ns[entry] = residual_ns[entry].saturating_add(taking_in_ns);
                     all.noise.push(body.noise);
-                    if let Some(ns) = nic_ns {
-                        all.nic_ns.push(scaled(ns, body.edge[0], &mut { HALF }));
+                    let nic_ns = nic_ns.map(|ns| scaled(ns, body.edge[0].into(), &mut { HALF }));
+                    all.nic_ns.extend(nic_ns);
+                    if own_ns.is_some() {
+                        let call_ns = residual_ns[entry] as f64 + nic_ns.unwrap_or(0) as f64;
+                        all.dearest_call_ns = all.dearest_call_ns.max(call_ns);
                     }
-                }
-                let place = Place { tile, track, first: entries.start, own: own.clone() };
-                let selected = one_offs.iter().filter(|rule| {
-                    rule.selection.has_rank(ranks[track])
-                        && rule.selection.has_any_phase(span.phase, span.phase)
-                });
-                for rule in selected {
-                    if let Some((entry, gap, ns)) = place.one_off(rule, model, span.phase) {
-                        let own_ns = if gap { &mut gap_ns[entry] } else { &mut residual_ns[entry] };
-                        *own_ns = (*own_ns + ns).max(0);
-                    }
-                    place.trim(rule, gap_ns, residual_ns);
                 }
             }
         }
+        edit(Times::Predicted, &mut all.lengths);
         all
     }
 }
@@ -166,75 +166,4 @@ fn overhead_ns(network: &Network, action: &Action) -> Option<i64> {
         i64::from(on_node) * network.on_node.overhead_ns
             + i64::from(action.off_node_sends + u32::from(leads)) * network.off_node.overhead_ns
     })
-}
-
-/// One span of one track.
-struct Place<'a> {
-    tile: &'a Tile,
-    track: usize,
-    /// The track's first entry.
-    first: usize,
-    own: Range<usize>,
-}
-
-impl Place<'_> {
-    fn trim(&self, rule: &Rule, gap_ns: &mut [i64], residual_ns: &mut [i64]) {
-        let Change::Trim { of, over_ns, to_ns } = rule.change else { return };
-        for entry in self.own.clone() {
-            let action = self.tile.action_of(entry);
-            let takes_body = matches!(
-                (of, action.op),
-                (Trimmed::Compute, Op::Compute)
-                    | (Trimmed::Tracer, Op::Flush)
-                    | (Trimmed::OffCpu, Op::OffCpu(_))
-            );
-            let parts = [
-                (&mut gap_ns[entry], of == Trimmed::Compute),
-                (&mut residual_ns[entry], takes_body),
-            ];
-            for (ns, is_taken) in parts {
-                if is_taken && *ns > over_ns && rule.selection.has_region(action.region) {
-                    *ns = to_ns;
-                }
-            }
-        }
-    }
-
-    /// The entry here, if any, to which a rule adds time: whether to its gap, and how much.
-    fn one_off(&self, rule: &Rule, model: &Model, phase: Phase) -> Option<(usize, bool, i64)> {
-        let (tile, track) = (self.tile, &self.tile.tracks[self.track]);
-        match rule.change {
-            Change::Delay { ns } => {
-                model.plan().step_of(phase)?;
-                let wanted = |region, compute| {
-                    rule.selection.has_region(region) && (compute || !rule.has_compute)
-                };
-                let seen = &tile.seen[track.seen as usize];
-                if self.own.start == self.first && seen.iter().any(|s| wanted(s.region, s.compute))
-                {
-                    return None;
-                }
-                let entry = self.own.clone().find(|&entry| {
-                    let action = tile.action_of(entry);
-                    wanted(action.region, action.op == Op::Compute)
-                })?;
-                // A block that a window divides is delayed once, in its opening piece.
-                (!tile.action_of(entry).resumes).then_some((entry, !rule.has_compute, ns))
-            }
-            Change::Shorten { event, gap, ns } => {
-                let mut next = track.first_event;
-                let entry = (self.first..self.own.end).find(|&entry| {
-                    let (action, first) = (tile.action_of(entry), next);
-                    next += u64::from(action.events);
-                    if gap {
-                        first == event && !action.resumes
-                    } else {
-                        (first..next).contains(&event)
-                    }
-                })?;
-                self.own.contains(&entry).then_some((entry, gap, -ns))
-            }
-            _ => None,
-        }
-    }
 }

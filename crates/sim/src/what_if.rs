@@ -26,7 +26,7 @@ impl Replayer {
         let plan = self.plan();
         let model =
             |scenario: &Scenario| Model::new(plan.clone(), scenario).map_err(SimError::from);
-        let (alone, model) = (model(changes)?, Arc::new(model(&self.scenario().and(changes))?));
+        let (alone, model) = (model(changes)?, Arc::new(model(&self.scenario().then(changes))?));
         self.measure(&model)?;
         let events = |windows: &Range<u32>| -> u64 {
             windows.clone().map(|window| plan.windows[window as usize].events).sum()

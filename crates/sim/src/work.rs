@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ripplecast_tile::packed::{PADDING, Pack};
 use ripplecast_tile::program::{Class, Code, LANES, lanes_of};
-use ripplecast_tile::{Decoder, Part, Phase, Program, ShardId, WindowId, WorkKind};
+use ripplecast_tile::{Action, Decoder, Part, Phase, Program, ShardId, Tile, WindowId, WorkKind};
 
 use crate::{Priced, Read, Replayer, SimError};
 
@@ -97,6 +97,25 @@ fn in_program(
     }
 }
 
+/// Hands over a tile's work, given the length of each entry's gap and of the rest of it.
+pub(crate) fn in_tile(
+    tile: &Tile,
+    (gap_ns, body_ns): (&[i64], &[i64]),
+    with_calls: bool,
+    take: &mut impl FnMut(Piece),
+) {
+    for (track, (spans, entries)) in tile.track_spans().enumerate() {
+        let phases = spans.iter().flat_map(|span| (0..span.entries).map(|_| span.phase));
+        for (entry, phase) in entries.zip(phases) {
+            let Action { op, region, .. } = *tile.action_of(entry);
+            let parts = [(WorkKind::Compute, gap_ns[entry]), (WorkKind::of(op), body_ns[entry])];
+            for (kind, ns) in parts.into_iter().filter(|(kind, _)| with_calls || !is_call(*kind)) {
+                take(Piece { track, phase, class: Class { region, kind }, ns });
+            }
+        }
+    }
+}
+
 impl Replayer {
     /// Hands over the run's work, before noise, in some windows of one shard. That of calls comes
     /// only `with_calls`.
@@ -115,23 +134,7 @@ impl Replayer {
         for window in windows.map(WindowId) {
             let tile = self.tile(window, shard)?;
             let priced = Priced::new(model, shard, &tile);
-            for (track, (spans, entries)) in tile.track_spans().enumerate() {
-                let phases = spans.iter().flat_map(|span| (0..span.entries).map(|_| span.phase));
-                for (entry, phase) in entries.zip(phases) {
-                    let action = tile.action_of(entry);
-                    let gap = (WorkKind::Compute, priced.gap_ns[entry]);
-                    for (kind, ns) in [gap, (WorkKind::of(action.op), priced.body_ns[entry])] {
-                        if with_calls || !is_call(kind) {
-                            take(Piece {
-                                track,
-                                phase,
-                                class: Class { region: action.region, kind },
-                                ns,
-                            });
-                        }
-                    }
-                }
-            }
+            in_tile(&tile, (&priced.gap_ns, &priced.body_ns), with_calls, &mut take);
         }
         Ok(())
     }

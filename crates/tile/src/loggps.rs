@@ -98,6 +98,11 @@ impl Network {
         nearest_ns(self.anchored_fs(recorded, link) - recorded.anchored_fs(recorded, link))
     }
 
+    /// Whether an edge would cost more than any may, so that its price is not the true one.
+    pub fn is_past_limit(&self, recorded: &Self, link: &Link) -> bool {
+        self.anchored_fs(recorded, link).max(self.cost_fs(self, link)) >= MAX_COST_FS
+    }
+
     pub fn rounds_ns(&self, rounds: [Rounds; 2]) -> i64 {
         nearest_ns(self.rounds_fs(rounds))
     }

@@ -146,10 +146,12 @@ pub enum WorkKind {
     Compute,
     PointToPoint,
     Collective,
-    /// Any other MPI call.
+    /// Any other MPI call that may move data.
     OtherCall,
     /// Time that is not the program's: the tracer's, or time off the processor.
     Fixed,
+    /// An MPI call that is no communication, such as `MPI_Init`, `MPI_Finalize` or `MPI_Pack`.
+    LocalCall,
 }
 
 impl WorkKind {
@@ -157,7 +159,8 @@ impl WorkKind {
         match op {
             Op::Compute => Self::Compute,
             Op::Flush | Op::OffCpu(_) => Self::Fixed,
-            Op::Other | Op::Unmodelled(_) | Op::Resume => Self::OtherCall,
+            Op::Other => Self::LocalCall,
+            Op::Unmodelled(_) | Op::Resume => Self::OtherCall,
             Op::Collective(_) | Op::Icollective(_) | Op::Named(_) => Self::Collective,
             _ => Self::PointToPoint,
         }

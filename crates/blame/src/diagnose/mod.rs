@@ -152,7 +152,7 @@ impl Run {
     /// Those of the run's own scenario, with a mend.
     fn arguments(&self, mend: &Scenario) -> Vec<String> {
         let own = self.replayer.scenario();
-        Scenario { seed: own.seed.filter(|_| !own.jitter.is_empty()), ..own.and(mend) }.words()
+        Scenario { seed: own.seed.filter(|_| !own.jitter.is_empty()), ..own.then(mend) }.words()
     }
 
     fn finding(&self, Priced { suspect, gain_ns }: Priced) -> Finding {

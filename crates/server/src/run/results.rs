@@ -83,8 +83,7 @@ impl Results {
         (passes, recorded): (Vec<Arc<Model>>, &[Stretch]),
     ) -> Result<Bytes, ApiError> {
         let join = |(&(pass, _), tally): (&(u32, usize), &Tally)| {
-            Outline::join(&passes[pass as usize], tally)
-                .ok_or_else(|| ApiError::internal("a run ended with a window missing"))
+            Outline::join(&passes[pass as usize], tally).map_err(super::failure)
         };
         let mut outlines = self.tallies.iter().map(join).collect::<Result<Vec<_>, _>>()?;
         let mut summary = self.summary(spec, &passes[0], &outlines)?;

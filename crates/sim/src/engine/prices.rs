@@ -1,16 +1,17 @@
 //! What a variant makes of the times in one tile's program.
 
 use ripplecast_tile::program::{Class, Instruction, LANES, Mask, lanes_of};
-use ripplecast_tile::{Phase, TileError, Wiring, WorkKind};
+use ripplecast_tile::{Phase, Wiring, WorkKind};
 
 use super::memory::Bundle;
 use super::slots::Origins;
 use super::tile_run::Setting;
-use crate::Costs;
 use crate::effects::{Effect, Effects, HALF, ONE};
 use crate::model::Rules;
 use crate::priced::{LEFT_OUT, link_price};
+use crate::scenario::refuse;
 use crate::vector::{Narrow, Vector, Word};
+use crate::{Costs, SimError};
 
 #[derive(Debug)]
 pub(super) struct Prices {
@@ -33,14 +34,19 @@ impl Prices {
         wiring: &Wiring,
         mut link_ns: Vec<i64>,
         is_priced: bool,
-    ) -> Result<Self, TileError> {
+    ) -> Result<Self, SimError> {
         let Setting { model, rules, shard, .. } = setting;
         let (changed, recorded) = (&rules.network, &model.plan().network);
         if is_priced || changed != recorded {
             for (link, ns) in wiring.links.decode()?.iter().zip(&mut link_ns) {
+                if changed != recorded && changed.is_past_limit(recorded, link) {
+                    refuse(
+                        "one transfer would take over the limit of 19 hours; use a faster network",
+                    )?;
+                }
                 *ns = match link_price(model, rules, link) {
                     Some(_) if is_priced => *ns,
-                    Some(more_ns) => ns.wrapping_add(more_ns),
+                    Some(more_ns) => ns.saturating_add(more_ns),
                     None => LEFT_OUT,
                 };
             }

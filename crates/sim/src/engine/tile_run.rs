@@ -20,6 +20,7 @@ use crate::effects::HALF;
 use crate::model::Rules;
 use crate::noise::{Detours, Pattern, quiet_ns};
 use crate::priced::Pricing;
+use crate::scenario::limits;
 use crate::span::{EDGE_NS, FIRST_NS, LATEST_NS, WORK_NS};
 use crate::vector::{Lanes, Vector, Vectorised, unpack};
 
@@ -73,6 +74,8 @@ impl Events {
         let mut fractions = state.fractions.clone();
         fractions.resize(state.clocks.len(), HALF);
         let pricing = Pricing::new(model, rules, shard, &detail.tile, &mut fractions);
+        let events = model.plan().windows[setting.window.index()].events;
+        limits::check_window(0, events, pricing.dearest_call_ns)?;
         Ok(Self { detail, pricing, fractions })
     }
 }
@@ -143,6 +146,10 @@ impl TileRun {
         let dearest_ns =
             prices.link_ns.iter().fold(recorded_ns, |most, ns| most.max(ns.saturating_abs()));
         let (first_ns, last_ns) = state.bounds_ns();
+        if !model.has_only_rules() {
+            let edge_ns = dearest_ns as f64 * limits::slowest(rules.rules.iter());
+            limits::check_window(last_ns, plan.windows[window.index()].events, edge_ns)?;
+        }
         let length_ns = (plan.windows[window.index()].end - plan.window_start(window)).0;
         let is_narrow = last_ns.saturating_sub(first_ns).max(length_ns) <= LATEST_NS - FIRST_NS
             && prices.most_ns(preamble.longest_ns) < WORK_NS

@@ -4,21 +4,20 @@ use ripplecast_tile::{LogGps, Network};
 
 use super::clause::{Reader, missing};
 use super::select::Selector;
-use super::units::{self, duration_ns, percent, whole};
+use super::units::{self, duration_ns, length_ns, percent, whole};
 use super::{Clause, Costs, Scenario, ScenarioError, detours, refuse};
 use crate::noise::{Pattern, Sharing};
 
 const DEFAULT_DETOUR_NS: i64 = 1_000_000;
 const LEAST_DETOUR_NS: i64 = 1_000;
+const LEAST_SHARE: f64 = 0.999e-6;
 /// A rank's sources of noise are the bits of one word.
 const MAX_JITTERS: usize = 32;
 /// Each keeps a table of ranks by steps.
 pub(super) const MAX_BALANCES: usize = 8;
-/// Slow-downs that overlap multiply, up to this.
-pub(crate) const MAX_FACTOR: f64 = 1e4;
-const MAX_ADDED_NS: f64 = 1e18;
 /// A second for each kilobyte.
-const MAX_PER_BYTE_FS: f64 = 1e12;
+const MAX_PER_BYTE_FS: i64 = 1_000_000_000_000;
+const MAX_LATENCY_NS: i64 = 86_400_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CommKind {
@@ -35,6 +34,15 @@ pub(crate) enum Trimmed {
     OffCpu,
 }
 
+/// The lengths that a `--shorten`, `--trim` or `--balance` goes by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Times {
+    /// It mends the trace, and the other changes apply to what is left.
+    Recorded,
+    /// It mends what the other changes have made of the trace, before noise.
+    Predicted,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Change {
     Jitter { pattern: Pattern, sharing: Sharing },
@@ -42,6 +50,7 @@ pub(crate) enum Change {
     SlowCompute { factor: f64 },
     Delay { ns: i64 },
     Shorten { event: u64, gap: bool, ns: i64 },
+    ShortenCompute { share: f64 },
     Trim { of: Trimmed, over_ns: i64, to_ns: i64 },
     Balance,
 }
@@ -60,11 +69,11 @@ enum PathChange {
 
 impl PathChange {
     fn apply(self, path: &mut LogGps) {
-        let per_byte = |fs: f64| libm::round(fs.min(MAX_PER_BYTE_FS)) as i64;
+        let per_byte = |fs: f64| libm::round(fs) as i64;
         match self {
             Self::AddLatency(ns) => path.latency_ns = (path.latency_ns + ns).max(0),
             Self::ScaleLatency(by) => {
-                path.latency_ns = libm::round((path.latency_ns as f64 * by).min(3600e9)) as i64;
+                path.latency_ns = libm::round(path.latency_ns as f64 * by) as i64;
             }
             Self::ScaleBandwidth(by) => path.per_byte_fs = per_byte(path.per_byte_fs as f64 / by),
             Self::Latency(ns) => path.latency_ns = ns,
@@ -78,7 +87,7 @@ impl PathChange {
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Changes {
-    pub rules: Vec<(Selector, Change)>,
+    pub rules: Vec<(Selector, Change, Times)>,
     pub costs: Costs,
     pub seed: u64,
     both_paths: Vec<PathChange>,
@@ -106,7 +115,7 @@ impl Changes {
                 Ok(Change::SlowCompute { factor: factor(r)? })
             }),
             ("delay", &scenario.delay, |r| {
-                Ok(Change::Delay { ns: r.need("for", "300ms", duration_ns)? })
+                Ok(Change::Delay { ns: r.need("for", "300ms", length_ns)? })
             }),
             ("shorten", &scenario.shorten, shorten),
             ("trim", &scenario.trim, trim),
@@ -115,7 +124,9 @@ impl Changes {
         let mut rules = Vec::new();
         for (flag, clauses, change) in kinds {
             for clause in clauses {
-                rules.push(Reader::read(flag, clause, |r| Ok((Selector::read(r)?, change(r)?)))?);
+                let rule =
+                    |r: &mut Reader<'_>| Ok((Selector::read(r)?, change(r)?, times(flag, r)?));
+                rules.push(Reader::read(flag, clause, rule)?);
             }
         }
         let paths = |flag, clauses: &[Clause], read: fn(&mut Reader<'_>) -> Read<Vec<_>>| {
@@ -139,25 +150,27 @@ impl Changes {
         network
     }
 
-    /// Refuses slow-downs and delays that could take a job of this length past what a clock holds.
-    pub fn check_length(&self, recorded_ns: i64, steps: usize) -> Read<()> {
-        let (mut slowest, mut delays_ns) = (1., 0.);
-        for (_, change) in &self.rules {
-            match *change {
-                Change::SlowComm { factor, .. } | Change::SlowCompute { factor } => {
-                    slowest = (slowest * factor.max(1.)).min(MAX_FACTOR);
-                }
-                Change::Delay { ns } => delays_ns += ns as f64 * steps as f64,
-                Change::Jitter { .. }
-                | Change::Shorten { .. }
-                | Change::Trim { .. }
-                | Change::Balance => {}
+    /// Refuses a network past the limits, and says where one could not be given all that was asked.
+    pub fn check_network(&self, fitted: Network) -> Read<Option<String>> {
+        let (mut path, mut note) = (fitted.off_node, None);
+        for change in self.both_paths.iter().chain(&self.off_node) {
+            if let PathChange::AddLatency(ns) = *change
+                && path.latency_ns + ns < 0
+            {
+                note = Some(format!(
+                    "The latency between nodes is only {} ns, so --network takes off no more.",
+                    path.latency_ns
+                ));
+            }
+            change.apply(&mut path);
+            if path.latency_ns > MAX_LATENCY_NS.max(fitted.off_node.latency_ns) {
+                return refuse("the latency would be over the limit of a day");
+            }
+            if path.per_byte_fs > MAX_PER_BYTE_FS.max(fitted.off_node.per_byte_fs) {
+                return refuse("the bandwidth would be under the limit of 1 kB/s");
             }
         }
-        if recorded_ns as f64 * (slowest - 1.) + delays_ns > MAX_ADDED_NS {
-            return refuse("it could add over 30 years to the job; use smaller changes");
-        }
-        Ok(())
+        Ok(note)
     }
 
     pub fn changes_off_node_path(&self) -> bool {
@@ -174,12 +187,24 @@ fn slow_comm(reader: &mut Reader<'_>) -> Read<Change> {
     Ok(Change::SlowComm { kind: reader.choice("kind", &kinds)?, factor: factor(reader)? })
 }
 
+fn times(flag: &str, reader: &mut Reader<'_>) -> Read<Times> {
+    if !Scenario::MENDS.contains(&flag) {
+        return Ok(Times::Predicted);
+    }
+    let times = [("recorded", Times::Recorded), ("predicted", Times::Predicted)];
+    Ok(reader.choice("times", &times)?.unwrap_or(Times::Recorded))
+}
+
 fn shorten(reader: &mut Reader<'_>) -> Read<Change> {
+    let share = |text: &str| text.ends_with('%').then(|| percent(text, 0.0..=100.)).transpose();
+    if let Some(share) = reader.need("by", "300ms", share)? {
+        return Ok(Change::ShortenCompute { share });
+    }
     reader.need("rank", "7", whole::<u32>)?;
     Ok(Change::Shorten {
         event: reader.need("event", "1234", whole)?,
         gap: reader.choice("part", &[("event", false), ("gap", true)])?.unwrap_or(false),
-        ns: reader.need("by", "300ms", duration_ns)?,
+        ns: reader.need("by", "300ms", length_ns)?,
     })
 }
 
@@ -187,8 +212,8 @@ fn trim(reader: &mut Reader<'_>) -> Read<Change> {
     let kinds =
         [("compute", Trimmed::Compute), ("tracer", Trimmed::Tracer), ("off-cpu", Trimmed::OffCpu)];
     let of = reader.choice("of", &kinds)?.unwrap_or(Trimmed::Compute);
-    let to_ns = reader.need("to", "2ms", duration_ns)?;
-    match reader.maybe("over", duration_ns)?.unwrap_or(to_ns) {
+    let to_ns = reader.need("to", "2ms", length_ns)?;
+    match reader.maybe("over", length_ns)?.unwrap_or(to_ns) {
         over_ns if over_ns < to_ns => refuse("over must be at least as long as to"),
         over_ns => Ok(Change::Trim { of, over_ns, to_ns }),
     }
@@ -196,6 +221,9 @@ fn trim(reader: &mut Reader<'_>) -> Read<Change> {
 
 fn jitter(reader: &mut Reader<'_>) -> Read<Change> {
     let share = reader.maybe("share", |text| percent(text, 0.0..=90.))?;
+    if share.is_some_and(|share| share > 0. && share < LEAST_SHARE) {
+        return refuse("a share is 0% or at least 0.0001%");
+    }
     let detour_ns = reader.maybe("detour", duration_ns)?;
     let period_ns = reader.maybe("period", duration_ns)?;
     let measured = reader.maybe("detours", detours::read)?;
@@ -236,7 +264,7 @@ fn jitter(reader: &mut Reader<'_>) -> Read<Change> {
         (_, Some(_), Some(None)) => return refuse("random detours have no period"),
         (_, Some(period_ns), _) => Pattern::cycle(vec![(0, detour_ns)], period_ns)?,
         (None, None, _) => return Err(missing("share", "2%")),
-        (Some(share), None, Some(Some(_))) if share > 1e-6 => {
+        (Some(share), None, Some(Some(_))) if share > 0. => {
             Pattern::cycle(vec![(0, detour_ns)], libm::round(detour_ns as f64 / share) as i64)?
         }
         (Some(share), None, _) => Pattern::random(share, detour_ns),

@@ -132,7 +132,7 @@ impl<'a> Reader<'a> {
         key: &'static str,
         parse: impl FnOnce(&'a str) -> Result<T, ScenarioError>,
     ) -> Result<Option<T>, ScenarioError> {
-        self.known.push(key);
+        self.known.extend((!self.known.contains(&key)).then_some(key));
         self.clause.0.get(key).map(|text| parse(text)).transpose()
     }
 

@@ -6,6 +6,8 @@
 pub(crate) mod changes;
 mod clause;
 mod detours;
+pub(crate) mod edits;
+pub(crate) mod limits;
 pub(crate) mod select;
 mod units;
 
@@ -119,6 +121,9 @@ impl Scenario {
         "loggp",
     ];
 
+    /// Those of them that mend the trace before the others apply, unless they say `times=predicted`.
+    const MENDS: [&str; 3] = ["shorten", "trim", "balance"];
+
     fn clause_lists(&self) -> impl Iterator<Item = (&'static str, &Vec<Clause>)> {
         let Self {
             jitter,
@@ -201,6 +206,20 @@ impl Scenario {
             both.clauses_mut(flag).expect("it is a flag").extend_from_slice(clauses);
         }
         both
+    }
+
+    /// With mends that were worked out from its own prediction, and so go by the predicted times.
+    #[must_use]
+    pub fn then(&self, mends: &Self) -> Self {
+        let mut mends = mends.clone();
+        let changes_lengths = self.costs == Some(Costs::Model)
+            || self.clause_lists().any(|(flag, list)| flag != "jitter" && !list.is_empty());
+        for flag in Self::MENDS.into_iter().filter(|_| changes_lengths) {
+            for clause in mends.clauses_mut(flag).expect("it is a flag") {
+                clause.0.insert("times".to_owned(), "predicted".to_owned());
+            }
+        }
+        self.and(&mends)
     }
 
     /// The command-line arguments that make it, but for the text of measured detours.

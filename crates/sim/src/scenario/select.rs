@@ -79,6 +79,11 @@ impl Selection {
         self.ranks.as_ref().is_none_or(|ranks| ranks[rank.index()])
     }
 
+    pub fn shares_ranks(&self, other: &Self) -> bool {
+        let both = self.ranks.as_ref().zip(other.ranks.as_ref());
+        both.is_none_or(|(own, other)| own.iter().zip(other).any(|(own, other)| own & other))
+    }
+
     pub fn has_shard(&self, shard: ShardId) -> bool {
         self.shards.as_ref().is_none_or(|shards| shards[shard.index()])
     }

@@ -4,6 +4,8 @@
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
+use ripplecast_trace::MAX_TIME;
+
 use super::{ScenarioError, refuse};
 
 const HOUR_NS: f64 = 3600e9;
@@ -25,6 +27,11 @@ fn scaled(text: &str, units: &[(&str, f64)], example: &str) -> Result<f64, Scena
 
 /// In nanoseconds, not rounded, since the time for one byte is a fraction of one.
 pub(super) fn exact_ns(text: &str) -> Result<f64, ScenarioError> {
+    let ns = any_ns(text)?;
+    if ns.abs() > HOUR_NS { refuse(format!("{text} is over the limit of an hour")) } else { Ok(ns) }
+}
+
+fn any_ns(text: &str) -> Result<f64, ScenarioError> {
     let units = [
         ("ps", 1e-3),
         ("ns", 1.),
@@ -34,9 +41,23 @@ pub(super) fn exact_ns(text: &str) -> Result<f64, ScenarioError> {
         ("ms", 1e6),
         ("s", 1e9),
         ("min", 60e9),
+        ("h", HOUR_NS),
     ];
-    let ns = scaled(text, &units, "300ms")?;
-    if ns.abs() > HOUR_NS { refuse(format!("{text} is over the limit of an hour")) } else { Ok(ns) }
+    scaled(text, &units, "300ms")
+}
+
+/// The length of a piece of work, which may be as long as any that a trace holds.
+pub(super) fn length_ns(text: &str) -> Result<i64, ScenarioError> {
+    // Past a hundred days, a float no longer holds every nanosecond.
+    let ns = match text.strip_suffix("ns").and_then(|whole| whole.parse().ok()) {
+        Some(ns) => ns,
+        None => libm::round(any_ns(text)?) as i64,
+    };
+    match ns {
+        ..0 => refuse(format!("{text} is negative")),
+        _ if ns > MAX_TIME.0 => refuse(format!("{text} is over the limit of 146 years")),
+        _ => Ok(ns),
+    }
 }
 
 pub(super) fn signed_ns(text: &str) -> Result<i64, ScenarioError> {

@@ -1,5 +1,6 @@
 //! The engine against a plain sequential replay, and scenarios as users write them.
 
+mod composition;
 mod damage;
 mod difference;
 mod engine;

@@ -107,6 +107,17 @@ impl Case {
         flags
     }
 
+    fn trimmed(&self, ns: i64) -> i64 {
+        self.trim.filter(|&(over, _)| ns > over).map_or(ns, |(_, to)| to)
+    }
+
+    /// What is taken out of an entry that follows so many events of its rank.
+    fn shortened(&self, id: RankId, events: u64, action: &Action) -> i64 {
+        let own = events..events + u64::from(action.events);
+        let here = self.shorten.filter(|(rank, event, _)| *rank == id.0 && own.contains(event));
+        here.map_or(0, |(.., ns)| ns)
+    }
+
     pub fn scenario(&self) -> Scenario {
         let mut scenario = Scenario::default();
         self.flags().iter().for_each(|(flag, text)| scenario.add_flag(flag, text).unwrap());
@@ -123,7 +134,7 @@ fn slower(ns: i64, percent: i64, left: &mut i128) -> i64 {
 }
 
 fn scaled(ns: i64, factor: f64, left: &mut i128) -> i64 {
-    let factor = (factor.min(1e4) * 4294967296.) as i128;
+    let factor = (factor * 4294967296.) as i128;
     let exact = i128::from(ns) * factor + *left;
     *left = exact % (1 << 32);
     (exact >> 32) as i64
@@ -187,6 +198,7 @@ pub struct Replayed {
 fn balanced(graph: &MemoryGraph, case: &Case) -> HashMap<(RankId, Phase), f64> {
     let (plan, mut steps) = (&*graph.plan, HashMap::<Phase, HashMap<RankId, i64>>::new());
     let Some(from) = case.balance_from else { return HashMap::new() };
+    let mut events = vec![0; plan.rank_start.len()];
     for window in (0..plan.windows.len() as u32).map(WindowId) {
         let read = Read { window, shards: 0..plan.shards.len() as u32, part: Part::Detail };
         for (shard, bytes) in plan.shards.iter().zip(graph.read(&read).unwrap()) {
@@ -194,9 +206,11 @@ fn balanced(graph: &MemoryGraph, case: &Case) -> HashMap<(RankId, Phase), f64> {
             for (&rank, (spans, range)) in shard.ranks.iter().zip(tile.track_spans()) {
                 let phases = spans.iter().flat_map(|span| vec![span.phase; span.entries as usize]);
                 for (index, phase) in range.zip(phases) {
-                    let is_block = tile.action_of(index).op == Op::Compute;
-                    let ns =
-                        tile.gap.get_ns(index) + tile.residual.get_ns(index) * i64::from(is_block);
+                    let (action, events) = (tile.action_of(index), &mut events[rank.index()]);
+                    let body = tile.residual.get_ns(index) - case.shortened(rank, *events, action);
+                    let block = if action.op == Op::Compute { body.max(0) } else { 0 };
+                    let ns = case.trimmed(tile.gap.get_ns(index)) + case.trimmed(block);
+                    *events += u64::from(action.events);
                     if ns > 0 && rank.0 >= from && plan.step_of(phase).is_some() {
                         *steps.entry(phase).or_default().entry(rank).or_default() += ns;
                     }
@@ -401,14 +415,14 @@ impl Oracle<'_> {
     }
 
     /// The length of a compute block or gap.
-    fn compute(&self, (id, phase): (RankId, Phase), recorded: i64, left: &mut i128) -> i64 {
+    fn compute(&self, (id, phase): (RankId, Phase), ns: i64, left: &mut i128) -> i64 {
         let now = self.case.slow_in.is_none_or(|step| self.plan.step_of(phase) == Some(Step(step)));
         let slow = self.case.slow_compute.filter(|&(rank, _)| now && rank == id.0);
-        let ns = match self.balanced.get(&(id, phase)) {
-            Some(&factor) => scaled(recorded, factor, left),
-            None => slower(recorded, slow.map_or(0, |(_, by)| by), left),
-        };
-        self.case.trim.filter(|&(over, _)| ns > over).map_or(ns, |(_, to)| to)
+        let trimmed = self.case.trimmed(ns);
+        match self.balanced.get(&(id, phase)) {
+            Some(&factor) => scaled(trimmed, factor, left),
+            None => slower(trimmed, slow.map_or(0, |(_, by)| by), left),
+        }
     }
 
     fn edge_ns(&self, link: &Link, anchored_ns: i64) -> Option<i64> {
@@ -462,14 +476,16 @@ impl Oracle<'_> {
             }
             rank.left = HALF;
         }
-        let recorded = self.tiles[shard].residual.get_ns(index);
-        let keeps = matches!(action.op, Op::Other | Op::Named(_) | Op::Unmodelled(_) | Op::Resume);
+        let left = self.tiles[shard].residual.get_ns(index)
+            - self.case.shortened(id, rank.events, &action);
+        let (recorded, owed) = (left.max(0), -left.min(0));
+        let keeps = matches!(action.op, Op::Named(_) | Op::Unmodelled(_) | Op::Resume);
         let taking_in = if self.case.model_costs { received * MODEL.overhead_ns } else { 0 };
         let mut residual = taking_in
             + match action.op {
                 _ if action.events == 0 => 0,
                 Op::Compute => self.compute((id, phase), recorded, &mut rank.left),
-                Op::Flush | Op::OffCpu(_) => recorded,
+                Op::Flush | Op::OffCpu(_) | Op::Other => recorded,
                 op if self.case.model_costs && !keeps => {
                     let leads = matches!(op, Op::Collective(_)) && action.edges == 0;
                     let sends = i64::from(action.sends) + i64::from(leads);
@@ -479,12 +495,7 @@ impl Oracle<'_> {
             };
         if let Some((_, step, ns)) = self.case.delay.filter(|&(rank, ..)| rank == id.0) {
             let here = action.op == Op::Compute && self.plan.step_of(phase) == Some(Step(step));
-            residual += if here && self.delayed.insert(id) { ns } else { 0 };
-        }
-        if let Some((_, event, ns)) = self.case.shorten.filter(|&(rank, ..)| rank == id.0)
-            && (rank.events..rank.events + u64::from(action.events)).contains(&event)
-        {
-            residual = (residual - ns).max(0);
+            residual += if here && self.delayed.insert(id) { (ns - owed).max(0) } else { 0 };
         }
         if residual > 0 || action.edges > 0 {
             rank.clock = rank.work(ready, residual, quiet);

@@ -56,7 +56,7 @@ fn a_slow_down_that_would_overflow_the_clock_is_refused() {
     plan.windows.last_mut().unwrap().end.0 = 40_000_000_000_000_000;
     let model = |flags| Model::new(plan.clone().into(), &scenario(flags));
     assert!(model("--slow-compute by=100%").is_ok());
-    assert!(model("--slow-compute by=100000%").unwrap_err().to_string().contains("30 years"));
+    assert!(model("--slow-compute by=100000%").unwrap_err().to_string().contains("70 years"));
 }
 
 #[test]

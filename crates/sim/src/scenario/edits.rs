@@ -1,0 +1,130 @@
+//! The changes to single events: `--shorten`, `--trim` and `--delay`.
+//!
+//! An edit of recorded times comes before all scaling, so a mended trace answers any what-if as one
+//! that never had the fault. An edit of predicted times comes after it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ripplecast_tile::{GraphPlan, Lengths, Phase, ShardId, Tile};
+use ripplecast_trace::Op;
+
+use super::changes::{Change, Trimmed};
+use crate::model::Rule;
+
+/// What each `--shorten` found no time for, by entry and by whether it is in the gap. That comes
+/// off a `--delay` in the same place, so that the two cancel.
+pub(crate) type Owed = BTreeMap<(usize, bool), i64>;
+
+/// Applies those of the rules that edit events, in their order, to the lengths of a tile's entries.
+pub(crate) fn apply<'a>(
+    rules: impl Iterator<Item = &'a Rule>,
+    (plan, shard, tile): (&GraphPlan, ShardId, &Tile),
+    lengths: &mut Lengths,
+    owed: &mut Owed,
+) {
+    let ranks = &plan.shards[shard.index()].ranks;
+    for rule in rules.filter(|rule| rule.edits() && rule.selection.has_shard(shard)) {
+        let tracks = tile.track_spans().enumerate();
+        for (track, (spans, entries)) in tracks.filter(|own| rule.selection.has_rank(ranks[own.0]))
+        {
+            let mut own = entries.start..entries.start;
+            for span in spans {
+                own = own.end..own.end + span.entries as usize;
+                if rule.selection.has_any_phase(span.phase, span.phase) {
+                    let place = Place { tile, track, first: entries.start, own: own.clone() };
+                    place.edit(rule, (plan, span.phase), lengths, owed);
+                }
+            }
+        }
+    }
+}
+
+/// One span of one track.
+struct Place<'a> {
+    tile: &'a Tile,
+    track: usize,
+    /// The track's first entry.
+    first: usize,
+    own: Range<usize>,
+}
+
+impl Place<'_> {
+    fn edit(
+        &self,
+        rule: &Rule,
+        (plan, phase): (&GraphPlan, Phase),
+        lengths: &mut Lengths,
+        owed: &mut Owed,
+    ) {
+        let (entry, gap, more_ns) = match rule.change {
+            Change::Delay { ns } if plan.step_of(phase).is_some() => {
+                (self.delayed(rule), !rule.has_compute, ns)
+            }
+            Change::Shorten { event, gap, ns } => (self.entry_of(event, gap), gap, -ns),
+            Change::ShortenCompute { share } => {
+                let less = |ns| ns - libm::round(ns as f64 * share).min(ns as f64) as i64;
+                return self.change_each(rule, Trimmed::Compute, lengths, |ns| less(ns).max(0));
+            }
+            Change::Trim { of, over_ns, to_ns } => {
+                let trimmed = |ns| if ns > over_ns { to_ns } else { ns };
+                return self.change_each(rule, of, lengths, trimmed);
+            }
+            _ => return,
+        };
+        if let Some(entry) = entry {
+            let ns = &mut if gap { &mut lengths.gap_ns } else { &mut lengths.residual_ns }[entry];
+            let owed_ns = owed.entry((entry, gap)).or_default();
+            let paid_ns = more_ns.clamp(0, *owed_ns);
+            let left_ns = *ns + more_ns - paid_ns;
+            (*ns, *owed_ns) = (left_ns.max(0), (*owed_ns - paid_ns).saturating_sub(left_ns.min(0)));
+        }
+    }
+
+    /// Changes every piece of one kind in the rule's regions.
+    fn change_each(&self, rule: &Rule, of: Trimmed, all: &mut Lengths, to: impl Fn(i64) -> i64) {
+        for entry in self.own.clone() {
+            let action = self.tile.action_of(entry);
+            if !rule.selection.has_region(action.region) {
+                continue;
+            }
+            if of == Trimmed::Compute {
+                all.gap_ns[entry] = to(all.gap_ns[entry]);
+            }
+            if let (Trimmed::Compute, Op::Compute)
+            | (Trimmed::Tracer, Op::Flush)
+            | (Trimmed::OffCpu, Op::OffCpu(_)) = (of, action.op)
+            {
+                all.residual_ns[entry] = to(all.residual_ns[entry]);
+            }
+        }
+    }
+
+    /// The first entry of the step that the rule selects, if it is here.
+    fn delayed(&self, rule: &Rule) -> Option<usize> {
+        let (tile, track) = (self.tile, &self.tile.tracks[self.track]);
+        let wanted =
+            |region, compute| rule.selection.has_region(region) && (compute || !rule.has_compute);
+        let seen = &tile.seen[track.seen as usize];
+        if self.own.start == self.first && seen.iter().any(|own| wanted(own.region, own.compute)) {
+            return None;
+        }
+        let entry = self.own.clone().find(|&entry| {
+            let action = tile.action_of(entry);
+            wanted(action.region, action.op == Op::Compute)
+        })?;
+        // A block that a window divides is delayed once, in its opening piece.
+        (!tile.action_of(entry).resumes).then_some(entry)
+    }
+
+    /// The entry that has an event's body or the gap before it, if it is here.
+    fn entry_of(&self, event: u64, gap: bool) -> Option<usize> {
+        let mut next = self.tile.tracks[self.track].first_event;
+        let entry = (self.first..self.own.end).find(|&entry| {
+            let (action, first) = (self.tile.action_of(entry), next);
+            next += u64::from(action.events);
+            if gap { first == event && !action.resumes } else { (first..next).contains(&event) }
+        })?;
+        self.own.contains(&entry).then_some(entry)
+    }
+}
