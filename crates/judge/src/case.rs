@@ -10,10 +10,10 @@ use fastrand::Rng;
 use crate::fault::WORK;
 use crate::generate::pick;
 use crate::score::{Ask, Trouble};
-use crate::{Execution, Fault, Machine, Program, Scale, Shape, Truth, execute, generate};
+use crate::{Execution, Fault, Machine, Program, Scale, Shape, Size, Truth, execute, generate};
 
-/// A hit step loses at least this much, and a quarter of a usual step.
-const LEAST_LOSS_NS: i64 = 1_000_000;
+/// A wait that is asked about has grown by at least this much.
+const LEAST_WAIT_NS: i64 = 1_000_000;
 /// Pauses from this length on can themselves make a step late.
 const LONG_PAUSE_NS: i64 = 100_000;
 /// The regions whose compute block a rank visits once a step.
@@ -32,7 +32,7 @@ pub struct Case {
 
 impl Case {
     pub fn simulated(seed: u64) -> Self {
-        Self::draw(seed, Self::scale(seed), false)
+        Self::draw(seed, Self::scale(seed), Size::of(seed))
     }
 
     pub(crate) fn undisturbed(seed: u64) -> Self {
@@ -51,7 +51,7 @@ impl Case {
 
     /// For a busy machine: always a fault, on a rank, and far larger than the machine's own.
     pub fn real(seed: u64) -> Self {
-        Self::draw(seed, Scale::REAL, true)
+        Self::draw(seed, Scale::REAL, Size::Huge)
     }
 
     fn control(seed: u64, scale: Scale) -> Self {
@@ -62,67 +62,69 @@ impl Case {
         Self { program, machine, fault: None, undisturbed, disturbed, hit }
     }
 
-    fn draw(seed: u64, scale: Scale, real: bool) -> Self {
+    fn draw(seed: u64, scale: Scale, size: Size) -> Self {
         let mut case = Self::control(seed, scale);
         let rng = &mut Rng::with_seed(seed ^ 0x6661_756c);
-        if !real && rng.u32(..10) == 0 {
+        if size != Size::Huge && rng.u32(..10) == 0 {
             return case;
         }
         // Not every kind can cost every program time, but a single stall can.
         loop {
-            let mut fault = Some(case.draw_fault(rng, real));
+            let mut fault = Some(case.draw_fault(rng, size));
             while let Some(planted) = fault {
                 case.disturbed = execute(&case.program, &case.machine, Some(&planted));
-                if let Some(hit) = case.clear_loss(&planted, real) {
+                if let Some(hit) = case.clear_loss(&planted, size) {
                     return Self { fault: Some(planted), hit, ..case };
                 }
-                fault = larger(planted, real);
+                fault = larger(planted, size);
             }
         }
     }
 
     /// It may cost nothing. A slower network is up to 128 times the least, which seldom does.
     pub(crate) fn draw_any_fault(&self, rng: &mut Rng) -> Fault {
-        let fault = self.draw_fault(rng, false);
+        let fault = self.draw_fault(rng, Size::Large);
         let doublings = if fault.culprits().is_empty() { rng.u32(..8) } else { 0 };
-        (0..doublings).fold(fault, |own, _| larger(own.clone(), false).unwrap_or(own))
+        (0..doublings).fold(fault, |own, _| larger(own.clone(), Size::Large).unwrap_or(own))
     }
 
-    fn draw_fault(&self, rng: &mut Rng, real: bool) -> Fault {
+    fn draw_fault(&self, rng: &mut Rng, size: Size) -> Fault {
         let group = &self.program.groups[rng.u32(..self.program.groups.len() as u32) as usize];
         let (rank, steps) = (pick(rng, &group.ranks), group.steps);
         let length = (steps * rng.u32(15..=40) / 100).max(3);
         let first = rng.u32(2..=steps - length);
-        let visits: Vec<u32> = match (rng.u32(..if real { 8 } else { 9 }), self.program.shape) {
-            (0 | 1, _) => {
-                let count = pick(rng, &[1, 1, 2, 3]).min(group.ranks.len().div_ceil(6));
-                let mut ranks: Vec<_> = (0..count).map(|_| pick(rng, &group.ranks)).collect();
-                ranks.sort_unstable();
-                ranks.dedup();
-                let percent = if real { 200 } else { pick(rng, &[10, 15, 25, 50, 100]) };
-                return Fault::Slow { ranks, percent };
-            }
-            (2..=4, _) | (_, Shape::Farm) => vec![rng.u32(..steps - 1)],
-            _ if steps < 12 => vec![rng.u32(..steps - 1)],
-            (5, _) => {
-                let period = rng.u32(3..=steps / 4);
-                (rng.u32(..period)..steps).step_by(period as usize).collect()
-            }
-            (6, _) => {
-                (0..steps).filter(|&step| step == first || rng.u32(..steps) < length).collect()
-            }
-            (7, _) => (first..first + length).collect(),
-            _ => {
-                let (extra_latency_ns, bandwidth_percent) =
-                    pick(rng, &[(5000, 100), (0, 50), (5000, 50)]);
-                let steps = Some(first..first + length);
-                return Fault::Network { extra_latency_ns, bandwidth_percent, steps };
-            }
-        };
-        let usual_ns = (self.undisturbed.total_ns() / i64::from(steps)) as f64;
-        let most: f64 = if visits.len() == 1 { 40.0 } else { 8.0 };
-        let extra_ns = (usual_ns * 0.3 * most.powf(rng.f64())) as i64;
-        let extra_ns = if real { 300_000_000 } else { extra_ns };
+        let visits: Vec<u32> =
+            match (rng.u32(..if size == Size::Huge { 8 } else { 9 }), self.program.shape) {
+                (0 | 1, _) => {
+                    let count = pick(rng, &[1, 1, 2, 3]).min(group.ranks.len().div_ceil(6));
+                    let mut ranks: Vec<_> = (0..count).map(|_| pick(rng, &group.ranks)).collect();
+                    ranks.sort_unstable();
+                    ranks.dedup();
+                    return Fault::Slow {
+                        ranks,
+                        percent: size.slow_percent(rng, self.program.scatter),
+                    };
+                }
+                (2..=4, _) | (8, Shape::Farm) => vec![rng.u32(..steps - 1)],
+                (_, Shape::Farm) if size != Size::Small => vec![rng.u32(..steps - 1)],
+                _ if steps < 12 => vec![rng.u32(..steps - 1)],
+                (5, _) => {
+                    let period = rng.u32(3..=steps / 4);
+                    (rng.u32(..period)..steps).step_by(period as usize).collect()
+                }
+                (6, _) => {
+                    (0..steps).filter(|&step| step == first || rng.u32(..steps) < length).collect()
+                }
+                (7, _) => (first..first + length).collect(),
+                _ => {
+                    let (extra_latency_ns, bandwidth_percent) =
+                        pick(rng, &[(5000, 100), (0, 50), (5000, 50)]);
+                    let steps = Some(first..first + length);
+                    return Fault::Network { extra_latency_ns, bandwidth_percent, steps };
+                }
+            };
+        let usual_ns = self.undisturbed.total_ns() / i64::from(steps);
+        let extra_ns = size.stall_ns(rng, usual_ns, visits.len(), self.program.scatter);
         let blocks = ONCE_A_STEP.into_iter().filter(|block| self.program.computes_in(rank, block));
         let region = pick(rng, &blocks.collect::<Vec<_>>());
         // Now and then the rank's whole node stalls, if that is a small part of its group.
@@ -133,12 +135,12 @@ impl Case {
     }
 
     /// The steps that the fault clearly lengthened, if its cost dwarfs the program's own unevenness.
-    fn clear_loss(&self, fault: &Fault, real: bool) -> Option<Vec<usize>> {
+    fn clear_loss(&self, fault: &Fault, size: Size) -> Option<Vec<usize>> {
         let (before_ns, after_ns) = (self.undisturbed.total_ns(), self.disturbed.total_ns());
         let (loss_ns, slow) = (after_ns - before_ns, matches!(fault, Fault::Slow { .. }));
-        let least_ns = if real { 200_000_000 } else { LEAST_LOSS_NS };
+        let least = size.least();
         let for_whole_run = slow || self.program.shape == Shape::Farm;
-        if loss_ns < least_ns || for_whole_run && loss_ns < before_ns / if real { 2 } else { 20 } {
+        if loss_ns < least.ns || for_whole_run && loss_ns < before_ns / least.run_parts {
             return None;
         }
         if self.program.shape == Shape::Farm {
@@ -152,13 +154,27 @@ impl Case {
             let usual_ns = sorted[(sorted.len() - 1) / 2];
             // The first step is left out: it is long wherever a pipeline fills.
             let uneven = before[1..].iter().map(|length_ns| (length_ns - usual_ns).max(0));
-            if !slow && loss_ns < 2 * uneven.clone().sum::<i64>() {
+            let is_small = size == Size::Small;
+            let run_bar_ns = if is_small {
+                usual_ns / least.step_parts
+            } else {
+                2 * uneven.clone().sum::<i64>()
+            };
+            if !slow && loss_ns < run_bar_ns {
                 return None;
             }
-            let bar_ns = least_ns.max(usual_ns / 4).max(3 * uneven.max()?);
+            // More iterations on all ranks look nothing like a block that ran long on a few.
+            let is_unlike = is_small
+                && self.program.shape == Shape::Solver
+                && !self.oversleeps()
+                && !fault.culprits().is_empty();
+            let own_ns = if is_unlike { 0 } else { uneven.max()? };
+            let bar_ns = least.ns.max(usual_ns / least.step_parts).max(3 * own_ns);
             let is_hit = |(number, step): &(usize, Range<i64>)| match length(step) - before[*number]
             {
-                loss_ns if slow => loss_ns >= usual_ns / 20 && before[*number] <= usual_ns,
+                loss_ns if slow => {
+                    loss_ns >= usual_ns / least.slow_step_parts && before[*number] <= usual_ns
+                }
                 loss_ns => loss_ns >= bar_ns && length(step) >= usual_ns + bar_ns,
             };
             let after = self.disturbed.steps(&group.ranks).into_iter().enumerate();
@@ -172,6 +188,15 @@ impl Case {
         let hit: Vec<_> =
             hits[0].iter().filter(|(_, step)| everywhere(step)).map(|hit| hit.0).collect();
         (!hit.is_empty()).then_some(hit)
+    }
+
+    /// The least share of its length that a hit step lost. None in a control, and in a farm.
+    pub fn least_step_loss(&self) -> Option<f64> {
+        self.fault.as_ref()?;
+        let [before, after] = [&self.undisturbed, &self.disturbed]
+            .map(|run| run.steps(&self.program.groups[0].ranks));
+        let loss = |&step: &usize| length(&after[step]) as f64 / length(&before[step]) as f64 - 1.0;
+        self.hit.iter().map(loss).min_by(f64::total_cmp)
     }
 
     pub(crate) fn oversleeps(&self) -> bool {
@@ -237,7 +262,7 @@ impl Case {
         };
         let grown = |&rank: &u32| {
             let (after_ns, step) = longest(&self.disturbed, rank)?;
-            let is_clear = after_ns >= LEAST_LOSS_NS + 3 * longest(&self.undisturbed, rank)?.0;
+            let is_clear = after_ns >= LEAST_WAIT_NS + 3 * longest(&self.undisturbed, rank)?.0;
             is_clear.then_some((after_ns, (step, rank)))
         };
         let ranks = self.program.groups.iter().flat_map(|group| &group.ranks);
@@ -258,9 +283,11 @@ impl fmt::Display for Case {
         let Program { shape, features, .. } = &self.program;
         write!(f, "{shape:?} on {} ranks [{}], ", self.program.ranks(), features.join(" "))?;
         match &self.fault {
-            Some(fault) => write!(f, "{fault}"),
-            None => write!(f, "no fault"),
+            Some(fault) => write!(f, "{fault}")?,
+            None => write!(f, "no fault")?,
         }
+        self.least_step_loss()
+            .map_or(Ok(()), |loss| write!(f, ", which costs a step {:.1}% or more", 100.0 * loss))
     }
 }
 
@@ -269,12 +296,12 @@ fn length(step: &Range<i64>) -> i64 {
 }
 
 /// The same fault at twice the size, if that is still plausible.
-fn larger(fault: Fault, real: bool) -> Option<Fault> {
+fn larger(fault: Fault, size: Size) -> Option<Fault> {
     match fault {
         Fault::Stall { ranks, region, visits, extra_ns } => (extra_ns
             < 4_000_000_000 / visits.len() as i64)
             .then(|| Fault::Stall { ranks, region, visits, extra_ns: 2 * extra_ns }),
-        Fault::Slow { ranks, percent } => (percent < if real { 400 } else { 200 })
+        Fault::Slow { ranks, percent } => (percent < if size == Size::Huge { 400 } else { 200 })
             .then(|| Fault::Slow { ranks, percent: 2 * percent }),
         Fault::Network { extra_latency_ns, bandwidth_percent, steps } => (extra_latency_ns
             < 2_000_000
@@ -288,5 +315,20 @@ fn larger(fault: Fault, real: bool) -> Option<Fault> {
                     steps,
                 }
             }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_faults_go_down_to_a_fiftieth_of_a_step_and_reach_farms() {
+        let seeds = (Size::FIRST_SMALL_SEED..).filter(|&seed| Size::of(seed) == Size::Small);
+        let quick = seeds.filter(|&seed| Case::scale(seed).ranks == Scale::SIMULATED.ranks);
+        let cases: Vec<_> = quick.take(40).map(Case::simulated).collect();
+        let least = cases.iter().filter_map(Case::least_step_loss).fold(1.0, f64::min);
+        assert!((0.019..0.025).contains(&least), "{least}");
+        assert!(cases.iter().any(|case| case.program.shape == Shape::Farm && case.fault.is_some()));
     }
 }

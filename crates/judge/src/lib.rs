@@ -13,6 +13,7 @@
 //! ```
 
 mod case;
+mod counts;
 mod disguise;
 mod execute;
 mod fault;
@@ -23,10 +24,12 @@ mod product;
 mod program;
 mod real;
 mod score;
+mod size;
 mod table;
 pub mod trial;
 
 pub use case::Case;
+pub use counts::Counts;
 pub use disguise::Disguise;
 pub use execute::{Execution, execute};
 pub use fault::Fault;
@@ -37,4 +40,5 @@ pub use product::Product;
 pub use program::Program;
 pub use real::{Interpreter, Mpi};
 pub use score::{Answers, Outcome, Report, Truth, examine};
+pub use size::Size;
 pub use table::Table;

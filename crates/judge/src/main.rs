@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use rayon::prelude::*;
 use ripplecast_judge::trial::{self, Trial};
-use ripplecast_judge::{Case, Disguise, Interpreter, Mpi, Outcome, Product, examine};
+use ripplecast_judge::{Case, Counts, Disguise, Interpreter, Mpi, Product, examine};
 
 #[derive(Parser)]
 #[command(about)]
@@ -61,8 +61,10 @@ fn main() -> Result<ExitCode> {
             return Ok(ExitCode::SUCCESS);
         }
     };
-    print_counts(&trials);
-    Ok(u8::from(trials.iter().any(|trial| trial.outcome > Outcome::CannotTell)).into())
+    let counts = Counts::from_iter(trials.iter().map(|trial| trial.outcome));
+    println!("\n{counts}");
+    print_details(&trials);
+    Ok(u8::from(!counts.meet_the_aim()).into())
 }
 
 fn print_flaws(trial: &Trial) {
@@ -89,16 +91,7 @@ fn show(seed: u64, folder: PathBuf) -> Result<()> {
     Ok(())
 }
 
-fn print_counts(trials: &[Trial]) {
-    let count = |outcome| trials.iter().filter(|trial| trial.outcome == outcome).count();
-    println!(
-        "\n{} programs: {} right, {} wrong rank, {} false healthy, {} cannot tell",
-        trials.len(),
-        count(Outcome::Right),
-        count(Outcome::WrongRank),
-        count(Outcome::FalseHealthy),
-        count(Outcome::CannotTell),
-    );
+fn print_details(trials: &[Trial]) {
     for disguise in Disguise::ALL {
         let tried = trials.iter().filter_map(|trial| trial.disguise.filter(|it| it.0 == disguise));
         let (changed, all) = (tried.clone().filter(|it| it.1).count(), tried.count());

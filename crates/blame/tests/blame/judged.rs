@@ -1,16 +1,15 @@
 //! Random programs under the judge's rules, without a cluster.
 //!
-//! `RIPPLECAST_JUDGED=0..1999,5217` scores those seeds instead of the ones that were once missed.
-
-use std::collections::BTreeMap;
+//! `RIPPLECAST_JUDGED=0..1999,5217` scores those seeds instead of the usual block.
 
 use anyhow::Result;
-use ripplecast_judge::{Answers, Case, Outcome, Table, examine, trial};
+use ripplecast_judge::{Answers, Case, Counts, Outcome, Size, Table, examine, trial};
 use ripplecast_trace::{RankId, Step};
 use serde_json::{Value, to_value};
 
 use crate::support::{Built, assert_near};
 
+const BLOCK: &str = "0..39";
 const ONCE_MISSED: &str = "517,765,1224,4077,5217,5493,10203,13828,14871,14885,15152,25778,29493,30720,\
      31518,32556,100406,101478,101903,302426,304305,305055,305811,305984";
 
@@ -58,17 +57,31 @@ pub fn for_each_seed(seeds: &str, take: impl Fn(u64) + Sync) {
     });
 }
 
-#[test]
-fn no_wrong_rank_is_named_and_no_loss_is_called_healthy() {
-    let seeds = std::env::var("RIPPLECAST_JUDGED").unwrap_or(ONCE_MISSED.into());
-    let counts = parking_lot::Mutex::new(BTreeMap::<Outcome, u32>::new());
-    for_each_seed(&seeds, |seed| {
+fn outcomes(seeds: &str) -> Vec<(Size, Outcome)> {
+    let outcomes = parking_lot::Mutex::new(Vec::new());
+    for_each_seed(seeds, |seed| {
         let outcome = score(seed);
-        *counts.lock().entry(outcome).or_default() += 1;
+        outcomes.lock().push((Size::of(seed), outcome));
     });
-    let counts = counts.into_inner();
-    println!("{counts:?}");
-    assert!(counts.keys().all(|&outcome| outcome <= Outcome::CannotTell));
+    outcomes.into_inner()
+}
+
+/// These were picked for being hard, so their share of "cannot tell" means little.
+#[test]
+fn seeds_that_were_once_missed_name_no_wrong_rank_and_call_no_loss_healthy() {
+    assert!(outcomes(ONCE_MISSED).iter().all(|&(_, outcome)| outcome <= Outcome::CannotTell));
+}
+
+/// Large and small faults are counted apart, so that the one cannot make up for the other.
+#[test]
+fn a_block_of_seeds_has_no_wrong_answer_and_few_undecided() {
+    let outcomes = outcomes(&std::env::var("RIPPLECAST_JUDGED").unwrap_or(BLOCK.into()));
+    let counts = [Size::Large, Size::Small].map(|size| {
+        let own = Counts::from_iter(outcomes.iter().filter(|it| it.0 == size).map(|it| it.1));
+        println!("{size:?} faults, {own}");
+        own
+    });
+    assert!(counts.iter().all(Counts::meet_the_aim));
 }
 
 #[test]
