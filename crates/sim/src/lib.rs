@@ -19,6 +19,7 @@ mod replay;
 mod rerun;
 mod scenario;
 mod span;
+pub mod stop;
 mod tolerance;
 mod totals;
 mod vector;

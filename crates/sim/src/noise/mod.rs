@@ -4,15 +4,23 @@
 //! where some ranks are in them, so no checkpoint holds it. Draws use integers, and floats that are
 //! only added and multiplied, which gives the same bits on every processor.
 
+mod cycle;
+mod leap;
+#[cfg(test)]
+mod tests;
+
 use std::hint::cold_path;
 use std::ops::Range;
 use std::sync::Arc;
 
 use ripplecast_tile::program::{Mask, lanes_of};
 
+use self::cycle::Cycle;
+use self::leap::{Lane, OWN_BITS, Reel};
 use crate::digest::{draw, mix};
-use crate::scenario::{ScenarioError, refuse};
+use crate::scenario::ScenarioError;
 use crate::span::{EDGE_NS, LATEST_NS, WORK_NS, latest_ns};
+use crate::stop;
 use crate::vector::{Lanes, Narrow, Single, Vector, Word};
 
 /// Later than any time, with room to add to it.
@@ -23,6 +31,12 @@ const SEGMENT_DETOURS: i64 = 50;
 const CELL_DETOURS: i64 = 64;
 /// From one draw's counter to the next.
 const STRIDE: i64 = 0x9e37_79b1;
+const CELL_STRIDE: i64 = 0x85eb_ca6b;
+/// A leap takes one rank at a time, so it pays only for more cells or repeating detours than this.
+const LEAP_CELLS: i64 = 8;
+const LEAP_DETOURS: u32 = 32;
+/// How many turns several sources take between looks at whether to stop.
+const STOP_TURNS: u32 = 64;
 
 const EXPONENTIAL_UNIT: f32 = std::f32::consts::LN_2 / (1 << 23) as f32;
 
@@ -52,47 +66,23 @@ pub(crate) enum Sharing {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Pattern {
     /// Starts are a Poisson process, and detours that overlap merge. It has no memory, so each
-    /// cell of `1 << cell_bits` nanoseconds is drawn by itself.
-    Random { detour_ns: i64, mean_gap_ns: i64, cell_bits: u32 },
+    /// cell of `1 << cell_bits` nanoseconds is drawn by itself. Only fine noise has a reel.
+    Random { detour_ns: i64, mean_gap_ns: i64, cell_bits: u32, reel: Option<Arc<Reel>> },
     /// Detours that repeat, from an offset that the key picks.
     Cycle(Arc<Cycle>),
-}
-
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Cycle {
-    /// For each detour: when in the period it ends, its length, and from its start to the next one's.
-    ends_ns: Vec<i64>,
-    pub lengths_ns: Vec<i64>,
-    strides_ns: Vec<i64>,
-    pub period_ns: i64,
-    is_narrow: bool,
 }
 
 impl Pattern {
     pub fn random(share: f64, detour_ns: i64) -> Self {
         let mean_gap_ns = (detour_ns as f64 / libm::log(1. / (1. - share))).min(1e16) as i64;
         let cell_bits = (mean_gap_ns * CELL_DETOURS).min(WORK_NS).ilog2();
-        Self::Random { detour_ns, mean_gap_ns, cell_bits }
+        let is_fine = mean_gap_ns * CELL_DETOURS <= WORK_NS;
+        let reel = is_fine.then(|| Reel::shared((detour_ns, mean_gap_ns, cell_bits)));
+        Self::Random { detour_ns, mean_gap_ns, cell_bits, reel }
     }
 
     pub fn cycle(detours: Vec<(i64, i64)>, period_ns: i64) -> Result<Self, ScenarioError> {
-        let end_ns = detours.last().map_or(0, |(at, ns)| at + ns);
-        if end_ns > period_ns || !(1_000..1 << 56).contains(&period_ns) {
-            return refuse("the period must hold the detours, and be at least 1us");
-        }
-        if detours.iter().map(|(_, ns)| ns).sum::<i64>() * 10 > period_ns * 9 {
-            return refuse("the detours take over 90% of the time");
-        }
-        let next_ns = detours.iter().skip(1).map(|&(at, _)| at).chain([detours[0].0 + period_ns]);
-        let strides_ns = Vec::from_iter(next_ns.zip(&detours).map(|(next, (at, _))| next - at));
-        Ok(Self::Cycle(Arc::new(Cycle {
-            is_narrow: detours.iter().all(|&(_, ns)| ns < EDGE_NS)
-                && strides_ns.iter().all(|&ns| ns < WORK_NS),
-            ends_ns: detours.iter().map(|(at, ns)| at + ns).collect(),
-            lengths_ns: detours.iter().map(|&(_, ns)| ns).collect(),
-            strides_ns,
-            period_ns,
-        })))
+        Ok(Self::Cycle(Arc::new(Cycle::new(&detours, period_ns)?)))
     }
 
     /// Whether lanes of 32 bits can follow it.
@@ -183,6 +173,7 @@ struct Cursor<'a, V: Vector> {
 struct Cells {
     unit_ns: f32,
     bits: u32,
+    has_reel: bool,
     /// A cell that starts before any time in the lanes, and how far before their zero that is.
     first: i64,
     before_ns: i64,
@@ -195,6 +186,7 @@ impl Cells {
         Self {
             unit_ns: mean_gap_ns as f32 * EXPONENTIAL_UNIT,
             bits,
+            has_reel: false,
             first,
             before_ns: zero_ns - (first << bits),
         }
@@ -234,8 +226,9 @@ impl<V: Vector> Cursor<'_, V> {
     fn take(&mut self, pattern: &Pattern, work: &mut [V; 2], until_ns: V, mask: Mask) {
         let until_ns = V::splat(V::Word::MIN).with(until_ns, mask);
         match pattern {
-            &Pattern::Random { detour_ns, mean_gap_ns, cell_bits } => {
+            &Pattern::Random { detour_ns, mean_gap_ns, cell_bits, ref reel } => {
                 let cells = Cells::new(mean_gap_ns, cell_bits, self.zero_ns);
+                let cells = Cells { has_reel: reel.is_some(), ..cells };
                 let size_ns = V::splat(1 << cell_bits);
                 let mut end_ns = cells.start_ns(self.start_ns - V::splat(1)) + size_ns;
                 if self.start_ns.is_ever_less((work[0] - size_ns).min(until_ns)) {
@@ -250,13 +243,26 @@ impl<V: Vector> Cursor<'_, V> {
                     if !self.start_ns.is_ever_less(work[1].min(until_ns)) {
                         break;
                     }
-                    end_ns =
-                        self.enter_cell(cells, self.start_ns.less(work[1].min(until_ns), mask));
+                    let due = self.start_ns.less(work[1].min(until_ns), mask);
+                    let far_ns = V::splat((LEAP_CELLS << cell_bits).min(WORK_NS));
+                    if let far @ 1.. = self.start_ns.less(work[1].min(until_ns) - far_ns, due) {
+                        cold_path();
+                        self.leap_cells((cells, reel.as_deref()), work, until_ns, far);
+                    }
+                    end_ns = self.enter_cell(cells, due);
                 }
             }
             Pattern::Cycle(cycle) => {
-                self.seek(cycle, work[0], mask);
+                let far_ns = cycle.strides_ns[0].saturating_mul(64).min(LATEST_NS);
+                self.seek(cycle, work[0], self.start_ns.less(work[0] - V::splat(far_ns), mask));
+                let mut steps = 0u32;
                 while let due @ 1.. = self.start_ns.less(work[1].min(until_ns), mask) {
+                    steps = steps.wrapping_add(1);
+                    if steps.is_multiple_of(LEAP_DETOURS) {
+                        cold_path();
+                        self.leap_detours(cycle, work, until_ns, due);
+                        continue;
+                    }
                     let detour = [self.start_ns, self.of_detour(&cycle.lengths_ns, mask)];
                     interrupt(work, detour, work[1].min(until_ns));
                     self.next_of(cycle, due);
@@ -273,13 +279,69 @@ impl<V: Vector> Cursor<'_, V> {
         let entering = self.start_ns.equal(cells.start_ns(self.start_ns), mask);
         if entering != 0 {
             let cell = ((self.start_ns + V::splat(cells.before_ns)) >> cells.bits).to_narrow();
-            let cell = (cell + V::Narrow::splat(cells.first)) * V::Narrow::splat(0x85eb_ca6b);
-            let counter = mix(V::Narrow::load(self.key, mask) + cell);
+            let (cell, key) =
+                (cell + V::Narrow::splat(cells.first), V::Narrow::load(self.key, mask));
+            let mut counter = mix(key + cell * V::Narrow::splat(CELL_STRIDE));
+            if cells.has_reel {
+                let own = (cell >> OWN_BITS).equal(V::Narrow::splat(0), entering);
+                counter = leap::counter(leap::place(key, cell)).with(counter, own);
+            }
             let first_ns = self.start_ns + cells.gap_ns::<V>(counter).min(size_ns);
             self.place = self.place.with(counter, entering);
             self.start_ns = self.start_ns.with(first_ns, entering);
         }
         cells.start_ns(self.start_ns - V::splat(1)) + size_ns
+    }
+
+    /// Has `leap` move each of some lanes, in which a detour is due.
+    #[inline(always)]
+    fn leap(
+        &mut self,
+        (work, until_ns, mask): (&mut [V; 2], V, Mask),
+        mut leap: impl FnMut(usize, &mut Lane),
+    ) {
+        stop::check();
+        let (mut all, until_ns) =
+            ([self.start_ns.lanes(), work[0].lanes(), work[1].lanes()], until_ns.lanes());
+        for at in lanes_of(mask) {
+            let [start_ns, now_ns, end_ns] = [all[0].get(at), all[1].get(at), all[2].get(at)];
+            let mut lane = Lane { start_ns, now_ns, end_ns, until_ns: until_ns.get(at) };
+            leap(at, &mut lane);
+            for (lanes, ns) in all.iter_mut().zip([lane.start_ns, lane.now_ns, lane.end_ns]) {
+                lanes.0[at] = V::Word::cut(ns);
+            }
+        }
+        self.start_ns = self.start_ns.with(V::load(&all[0], mask), mask);
+        work[0] = work[0].with(V::load(&all[1], mask), mask);
+        work[1] = work[1].with(V::load(&all[2], mask), mask);
+    }
+
+    /// For lanes that stand at a cell's start. They do so afterwards too, with work left.
+    #[inline(always)]
+    fn leap_cells(
+        &mut self,
+        (cells, reel): (Cells, Option<&Reel>),
+        work: &mut [V; 2],
+        until_ns: V,
+        mask: Mask,
+    ) {
+        let Some(reel) = reel else { return stop::check() };
+        let (key, zero_ns) = (self.key, self.zero_ns);
+        let mask = self.start_ns.equal(cells.start_ns(self.start_ns), mask);
+        self.leap((work, until_ns, mask), |at, lane| {
+            reel.leap(lane, key.get(at) as i32, ((zero_ns + lane.start_ns) >> cells.bits) as u32)
+        });
+    }
+
+    #[inline(always)]
+    fn leap_detours(&mut self, cycle: &Cycle, work: &mut [V; 2], until_ns: V, mask: Mask) {
+        self.seek(cycle, work[0], self.start_ns.less(work[0], mask));
+        let (due, mut places) =
+            (self.start_ns.less(work[1].min(until_ns), mask), self.place.lanes());
+        self.leap((work, until_ns, due), |at, lane| {
+            places.0[at] = cycle.leap(lane, places.0[at] as usize) as i32
+        });
+        self.place = self.place.with(V::Narrow::load(&places, due), due);
     }
 
     /// Within one cell, which ends at `end_ns`.
@@ -302,11 +364,10 @@ impl<V: Vector> Cursor<'_, V> {
         }
     }
 
-    /// Skips, in lanes that are far behind, to the first detour that ends after `now_ns`.
+    /// Skips, in some lanes that are behind, to the first detour that ends after `now_ns`.
     #[inline(always)]
     fn seek(&mut self, cycle: &Cycle, now_ns: V, mask: Mask) {
-        let far_ns = V::splat(cycle.strides_ns[0].saturating_mul(64).min(LATEST_NS));
-        for lane in lanes_of(self.start_ns.less(now_ns - far_ns, mask)) {
+        for lane in lanes_of(mask) {
             let (now_ns, period_ns) = ((self.zero_ns + now_ns.get(lane)).max(0), cycle.period_ns);
             let offset_ns = (draw(self.key.get(lane), 0) as u64 % period_ns as u64) as i64;
             let into_ns = (now_ns + offset_ns) % period_ns;
@@ -378,9 +439,13 @@ fn finish_in_turns<V: Vector>(
 ) -> V {
     let (count, mut source) = (sources.len(), 0);
     // Each source in turn takes its detours that no other's comes before, until none has any.
-    let mut idle_turns = 0;
+    let (mut idle_turns, mut turns) = (0, 0u32);
     while idle_turns < count {
-        idle_turns += 1;
+        (idle_turns, turns) = (idle_turns + 1, turns.wrapping_add(1));
+        if turns.is_multiple_of(STOP_TURNS) {
+            cold_path();
+            stop::check();
+        }
         if active >> source & 1 == 1 {
             let mut until_ns = V::splat(latest_ns::<V::Word>());
             for (other, detours) in sources.iter().enumerate() {
@@ -416,60 +481,4 @@ pub(crate) fn each_detour(pattern: &Pattern, key: Lanes<i32>) -> impl Iterator<I
         (start_ns, place) = (cursor.start_ns, cursor.place);
         Some(detour)
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn end_ns(pattern: &Pattern, detours: &mut Detours, now_ns: i64, work_ns: i64) -> i64 {
-        let sources = (std::slice::from_ref(pattern), std::slice::from_mut(detours), 0);
-        finish(sources, 1, [Single(now_ns), Single(now_ns + work_ns)], 1).0
-    }
-
-    #[test]
-    fn draws_are_exponential() {
-        let mut draws: Vec<f32> =
-            (0..1_000_000).map(|at| exponential((at * STRIDE) as u32) * EXPONENTIAL_UNIT).collect();
-        let pairs = draws.windows(2).map(|pair| f64::from((pair[0] - 1.) * (pair[1] - 1.)));
-        assert!(pairs.sum::<f64>().abs() < 4e3, "neighbours are correlated");
-        draws.sort_unstable_by(f32::total_cmp);
-        for share in [0.001f64, 0.1, 0.5, 0.9, 0.999] {
-            let seen = f64::from(draws[(share * 1e6) as usize]);
-            let error = (share * (1. - share) / 1e6).sqrt();
-            assert!((1. - (-seen).exp() - share).abs() < 4. * error, "{share}: {seen}");
-        }
-    }
-
-    #[test]
-    fn detours_take_their_share_of_the_time() {
-        let periodic = Pattern::cycle(vec![(0, 1_000)], 50_000).unwrap();
-        let cases = [
-            (Pattern::random(0.02, 1_000), 0.02),
-            (Pattern::random(0.5, 1_000), 0.5),
-            (periodic, 0.02),
-        ];
-        for (pattern, share) in cases {
-            let work_ns = 10_000_000_000;
-            let took_ns = end_ns(&pattern, &mut Detours::new(Lanes::splat(7), 1), 0, work_ns);
-            let seen = 1. - work_ns as f64 / took_ns as f64;
-            assert!((seen / share - 1.).abs() < 0.01, "{pattern:?} took {seen}");
-        }
-    }
-
-    #[test]
-    fn a_fresh_cursor_sees_the_detours_that_an_old_one_does() {
-        let measured = Pattern::cycle(vec![(0, 700), (2_000, 50), (9_000, 1_000)], 10_000).unwrap();
-        let new = || Detours::new(Lanes::splat(3), 1);
-        let drawn = |key, turn| draw(key, turn) & i64::MAX;
-        for pattern in [Pattern::random(0.3, 1_000), measured] {
-            let (mut detours, mut now_ns) = (new(), 0);
-            for turn in 0..20_000 {
-                let work_ns = drawn(1, turn) % 3_000;
-                let fresh = end_ns(&pattern, &mut new(), now_ns, work_ns);
-                assert_eq!(end_ns(&pattern, &mut detours, now_ns, work_ns), fresh);
-                now_ns = fresh + (drawn(2, turn) % 5).pow(9);
-            }
-        }
-    }
 }

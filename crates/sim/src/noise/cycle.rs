@@ -1,0 +1,75 @@
+//! Detours that repeat, and the closed form that takes any number of them out of some work.
+
+use super::leap::Lane;
+use crate::scenario::{ScenarioError, refuse};
+use crate::span::{EDGE_NS, WORK_NS};
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Cycle {
+    /// For each detour: when in the period it ends, its length, and from its start to the next one's.
+    pub(super) ends_ns: Vec<i64>,
+    pub lengths_ns: Vec<i64>,
+    pub(super) strides_ns: Vec<i64>,
+    /// When in the period each starts, and how much of the time until then is free.
+    starts_ns: Vec<i64>,
+    frees_ns: Vec<i64>,
+    pub period_ns: i64,
+    pub(super) busy_ns: i64,
+    pub(super) is_narrow: bool,
+}
+
+impl Cycle {
+    pub(super) fn new(detours: &[(i64, i64)], period_ns: i64) -> Result<Self, ScenarioError> {
+        let end_ns = detours.last().map_or(0, |(at, ns)| at + ns);
+        if end_ns > period_ns || !(1_000..1 << 56).contains(&period_ns) {
+            return refuse("the period must hold the detours, and be at least 1us");
+        }
+        let (mut frees_ns, mut busy_ns) = (Vec::new(), 0);
+        for (at, ns) in detours {
+            frees_ns.push(at - busy_ns);
+            busy_ns += ns;
+        }
+        if busy_ns * 10 > period_ns * 9 {
+            return refuse("the detours take over 90% of the time");
+        }
+        let next_ns = detours.iter().skip(1).map(|&(at, _)| at).chain([detours[0].0 + period_ns]);
+        let strides_ns = Vec::from_iter(next_ns.zip(detours).map(|(next, (at, _))| next - at));
+        Ok(Self {
+            is_narrow: detours.iter().all(|&(_, ns)| ns < EDGE_NS)
+                && strides_ns.iter().all(|&ns| ns < WORK_NS),
+            ends_ns: detours.iter().map(|(at, ns)| at + ns).collect(),
+            lengths_ns: detours.iter().map(|&(_, ns)| ns).collect(),
+            starts_ns: detours.iter().map(|&(at, _)| at).collect(),
+            strides_ns,
+            frees_ns,
+            period_ns,
+            busy_ns,
+        })
+    }
+
+    /// Takes all the detours that are due but the last, from the one at `place` on. Gives the last's place.
+    pub(super) fn leap(&self, lane: &mut Lane, place: usize) -> usize {
+        if lane.now_ns > lane.start_ns {
+            return place;
+        }
+        // The last detour, as laps and a place, that is less than `ns` further along `marks`.
+        let last_within = |marks: &[i64], lap_ns: i64, ns: i64| {
+            let reach_ns = marks[place] - marks[0] + ns.min(super::NEVER_NS) - 1;
+            let into_ns = marks[0] + reach_ns % lap_ns;
+            (reach_ns / lap_ns, marks.partition_point(|&mark| mark <= into_ns) - 1)
+        };
+        let lap_free_ns = self.period_ns - self.busy_ns;
+        let by_work = last_within(&self.frees_ns, lap_free_ns, lane.end_ns - lane.start_ns);
+        let by_time = last_within(
+            &self.starts_ns,
+            self.period_ns,
+            lane.until_ns.saturating_sub(lane.start_ns),
+        );
+        let (laps, last) = by_work.min(by_time);
+        let passed_ns = laps * self.period_ns + self.starts_ns[last] - self.starts_ns[place];
+        let free_ns = laps * lap_free_ns + self.frees_ns[last] - self.frees_ns[place];
+        lane.start_ns += passed_ns;
+        lane.end_ns += passed_ns - free_ns;
+        last
+    }
+}
