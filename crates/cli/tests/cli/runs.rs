@@ -7,7 +7,7 @@ use ripplecast_sim::MemoryGraph;
 use ripplecast_synth::{Pattern, Spec};
 use rustix::process::Signal;
 
-use crate::support::{Site, int};
+use crate::support::{Site, eventually, int};
 
 #[test]
 fn a_cluster_gives_the_oracles_digest() {
@@ -89,4 +89,54 @@ fn a_list_gives_each_runs_mean_over_its_seeds_and_the_ends_of_a_sweep() {
     let (list, first) = (site.text("runs"), percent(&seeds["against_recording"]["mean_step"]));
     assert!(list.contains(&spread(&seeds, 0)) && !list.contains(&first), "{list}");
     assert!(list.contains(&format!("{} to {}", spread(&sweep, 1), spread(&sweep, 0))), "{list}");
+}
+
+/// How many of the cluster's threads have a name that starts so.
+fn threads(site: &Site, name: &str) -> usize {
+    let servers = site.cluster.as_ref().unwrap()["servers"].as_array().unwrap().iter();
+    let tasks =
+        servers.flat_map(|it| std::fs::read_dir(format!("/proc/{}/task", it["pid"])).unwrap());
+    let names =
+        tasks.filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("comm")).ok());
+    names.filter(|own| own.starts_with(name)).count()
+}
+
+#[test]
+fn a_cancelled_run_gives_its_threads_back_from_the_middle_of_one_piece_of_work() {
+    let site = Site::cluster(2);
+    site.json("generate ocean --name t --ranks 512 --steps 8");
+    // Two fine sources cut into each other, so each of these hours takes billions of steps.
+    let long = "--delay rank=0..15,for=60min --jitter rank=0..15,share=40%,detour=1us \
+                --jitter rank=0..15,share=40%,period=3us";
+    for how in ["", "--partitions 4", "--partitions 2 --protocol ordered", "--costs model"] {
+        let run = site.json(&format!("run t {long} {how} --detach"));
+        eventually("the run has threads", || threads(&site, "partition") > 0);
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        assert_eq!(
+            site.json(&format!("cancel {}", run["run"].as_str().unwrap()))["state"],
+            "cancelled"
+        );
+        eventually("its threads have ended", || threads(&site, "partition") == 0);
+    }
+    assert_eq!(site.json("run t --jitter share=2%")["state"], "published");
+}
+
+#[test]
+fn a_run_submitted_before_the_as_recorded_one_has_ended_is_a_difference_with_all_its_figures() {
+    let site = Site::cluster(2);
+    let (client, mut made) = (site.client(), serde_json::Value::Null);
+    let request = serde_json::json!({
+        "trace": "t", "scenario": { "delay": "rank=7,step=31,for=300ms" }
+    });
+    std::thread::scope(|scope| {
+        let import = scope.spawn(|| site.json("generate ocean --name t --ranks 1024 --steps 60"));
+        while made.is_null() {
+            let is_late = import.is_finished();
+            let reply = client.post("/v1/runs", &request);
+            made = if is_late { reply.unwrap() } else { reply.unwrap_or_default() };
+        }
+    });
+    let run = site.json(&format!("wait {}", made["run"].as_str().unwrap()));
+    assert!(!run["against_recording"].is_null(), "{run}");
+    assert!(int(&run["simulated_events"]) * 7 < int(&run["events"]), "{run}");
 }

@@ -25,6 +25,7 @@ use super::opened::Opened;
 use super::queue::{Queue, RETRY_AFTER_MS, Ticket};
 use crate::Server;
 use crate::memory::{self, User};
+use crate::run::stopping;
 
 const MIB: u64 = 1 << 20;
 /// Work that re-simulates more events than this is wide.
@@ -209,9 +210,8 @@ impl Opened {
         let abandoned = Arc::<AtomicBool>::default();
         let leaving = Leaving(abandoned.clone());
         let task = tokio::task::spawn_blocking(move || {
-            let pool = rayon::ThreadPoolBuilder::new().num_threads(ticket.threads);
-            let pool =
-                pool.thread_name(|_| "query".into()).build().map_err(ApiError::unavailable)?;
+            let has_left = abandoned.clone();
+            let has_left = move || has_left.load(Ordering::Relaxed);
             let run = self.replayer.as_ref().ok().map(|replayer| {
                 Run::new(
                     self.summary.clone(),
@@ -221,7 +221,7 @@ impl Opened {
                 )
                 .until(abandoned)
             });
-            let result = pool.install(|| {
+            let result = stopping::on_own_threads(("query", ticket.threads), has_left, || {
                 let _runtime = self.runtime.enter();
                 work(&self, run.as_ref().ok_or(BlameError::NeedsDetail))
             });

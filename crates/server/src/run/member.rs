@@ -16,7 +16,7 @@ use ripplecast_control::{Fence, JobId};
 use ripplecast_net::{NetError, Outlet, Payload};
 use ripplecast_schedule::Health;
 use ripplecast_sim::{Baseline, Checkpoint, Frame, Keeps, MODEL_VERSION, Model, Output};
-use ripplecast_sim::{Tally, Task};
+use ripplecast_sim::{Tally, Task, stop};
 use ripplecast_store::BlobRef;
 use ripplecast_trace::ServerId;
 use tokio::sync::{OnceCell, Semaphore, oneshot};
@@ -27,6 +27,7 @@ use super::messages::{Address, Assignment, Blame, Failure, GiveUp, Message, Repo
 use super::partition::{Driver, Mail};
 use super::planner::share_bytes;
 use super::record::{self, Stretch, Sums, TaskId};
+use super::stopping::given_up;
 use crate::Server;
 use crate::build::{self, Graph};
 use crate::memory::{self, User};
@@ -277,7 +278,7 @@ async fn simulate(
         }
     };
     let outcome = mailboxes.over.run_until_cancelled(work).await;
-    outcome.unwrap_or_else(|| Err(ApiError::unavailable("the task was given up").into()))
+    outcome.unwrap_or_else(|| Err(given_up().into()))
 }
 
 async fn prepare(
@@ -356,16 +357,15 @@ async fn run_partitions(
         let (common, inbox) = (common.clone(), mailboxes.inbox(index).1);
         let (attempts, runtime) = (server.state::<Attempts>(), tokio::runtime::Handle::current());
         let recorded = recorded.take();
+        let over = mailboxes.over.clone();
         let drive = move || {
+            stop::watch(move || over.is_cancelled());
             let (shared, post, start) = &*common;
             let turns = attempts.turns[usize::from(shared.assignment.is_small)]
                 .get_or_init(|| Semaphore::new(shared.server.config.threads.max(1)));
-            sender
-                .send(
-                    Driver { shared, post, index, inbox, runtime, turns }
-                        .run(start.as_ref(), recorded),
-                )
-                .ok();
+            let driver = Driver { shared, post, index, inbox, runtime, turns };
+            let outcome = stop::catch(|| driver.run(start.as_ref(), recorded));
+            sender.send(outcome.unwrap_or_else(|| Err(given_up().into()))).ok();
         };
         let thread = std::thread::Builder::new().name(format!("partition-{index}")).spawn(drive);
         thread.map_err(|error| ApiError::unavailable(format!("cannot start a thread: {error}")))?;

@@ -19,6 +19,7 @@ mod results;
 mod resume;
 mod spec;
 mod speeds;
+pub(crate) mod stopping;
 mod sums;
 mod totals;
 
@@ -53,13 +54,15 @@ async fn measure(
     }
     let (server, graph, passes) = (server.clone(), graph.clone(), passes.to_vec());
     let runtime = tokio::runtime::Handle::current();
+    let over = tokio_util::sync::CancellationToken::new();
+    let _until_dropped = over.clone().drop_guard();
     let measured = tokio::task::spawn_blocking(move || {
         // Reads block, so they stay off the threads that other work needs.
-        let pool = rayon::ThreadPoolBuilder::new()
-            .num_threads(server.config.threads.min(graph.plan.shards.len()));
-        let read = |read: &_| runtime.block_on(graph.fetch(&server, read)).map_err(source_failure);
-        let all = || passes.iter().try_for_each(|model| model.measure(&read));
-        pool.build().map_err(ApiError::unavailable)?.install(all).map_err(failure)
+        let threads = server.config.threads.min(graph.plan.shards.len());
+        let read =
+            |read: &_| stopping::wait(&runtime, graph.fetch(&server, read)).map_err(source_failure);
+        let all = || passes.iter().try_for_each(|model| model.measure(&read)).map_err(failure);
+        stopping::on_own_threads(("balance", threads), move || over.is_cancelled(), all)
     });
     measured.await.map_err(ApiError::internal)?
 }

@@ -25,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::manners::Manners;
 use super::member::{Post, Shared};
 use super::messages::Failure;
-use super::{failure, record};
+use super::{failure, record, stopping};
 
 /// A thread lets others have its turn this often, so that runs share the cores.
 const TURN: Duration = Duration::from_millis(50);
@@ -132,8 +132,10 @@ impl Driver<'_> {
     }
 
     fn take_turn(&self) -> SemaphorePermit<'_> {
-        let turn =
-            self.turns.try_acquire().or_else(|_| self.runtime.block_on(self.turns.acquire()));
+        let turn = self
+            .turns
+            .try_acquire()
+            .or_else(|_| stopping::wait(&self.runtime, self.turns.acquire()));
         turn.expect("the turns are never closed")
     }
 
@@ -173,7 +175,7 @@ impl Driver<'_> {
         if task.windows.contains(&next.0) && assignment.recorded.is_empty() {
             ahead.entry(next).or_insert_with(|| ask(task.reads(model, next, self.index)));
         }
-        self.runtime.block_on(tiles).map_err(ApiError::unavailable)?
+        stopping::wait(&self.runtime, tiles).map_err(ApiError::unavailable)?
     }
 }
 
@@ -181,7 +183,7 @@ fn take(partition: &mut dyn Partition, mail: Mail) -> Result<(), Failure> {
     match mail {
         Mail::Frame(frame) => Ok(partition.handle_frame(frame).map_err(failure)?),
         Mail::Encoded(bytes) => take(partition, Mail::Frame(record::decode(&bytes)?)),
-        Mail::Stop => Err(ApiError::unavailable("the task was given up").into()),
+        Mail::Stop => Err(stopping::given_up().into()),
     }
 }
 

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
 use super::record::{self, Manifest, Publication, Stretch, TaskId};
-use super::{Spec, failure, source_failure};
+use super::{Spec, failure, source_failure, stopping};
 use crate::Server;
 use crate::build::{self, Graph};
 
@@ -191,11 +191,12 @@ impl ClusterSource {
 
 impl Source for ClusterSource {
     fn read(&self, read: &Read) -> Result<Vec<Bytes>, SimError> {
-        self.runtime.block_on(self.run.graph.fetch(&self.server, read)).map_err(source_failure)
+        stopping::wait(&self.runtime, self.run.graph.fetch(&self.server, read))
+            .map_err(source_failure)
     }
 
     fn checkpoint(&self, window: WindowId) -> Option<Checkpoint> {
-        let mut parts = self.runtime.block_on(self.checkpoint_parts(window))?.into_iter();
+        let mut parts = stopping::wait(&self.runtime, self.checkpoint_parts(window))?.into_iter();
         let mut whole: Checkpoint = record::decode(&parts.next()?).ok()?;
         for bytes in parts {
             whole.merge(record::decode(&bytes).ok()?);

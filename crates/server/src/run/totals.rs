@@ -11,7 +11,7 @@ use ripplecast_store::BlobRef;
 use tokio::runtime::Handle;
 
 use super::record::{self, Sums};
-use super::{PublishedRun, failure, sums};
+use super::{PublishedRun, failure, stopping, sums};
 use crate::Server;
 
 /// How many sums and differences are fetched and decoded at once.
@@ -51,11 +51,11 @@ impl PublishedRun {
         loads.extend(shares.map(|(share, adder)| share.by(server, adder).boxed()));
         let (runtime, mut loaded) =
             (Handle::current(), stream::iter(loads).buffer_unordered(LOADS_AHEAD));
-        while let Some(totals) = runtime.block_on(loaded.next()) {
+        while let Some(totals) = stopping::wait(&runtime, loaded.next()) {
             take(totals?);
         }
         if !replayed.is_empty() {
-            let recorded = runtime.block_on(self.as_recorded(server))?;
+            let recorded = stopping::wait(&runtime, self.as_recorded(server))?;
             let take = |totals| {
                 take(totals);
                 Ok::<_, SimError>(())

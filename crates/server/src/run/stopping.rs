@@ -1,0 +1,45 @@
+//! Threads that serve one task, and end their work when it is no longer wanted.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use ripplecast_api::ApiError;
+use ripplecast_sim::stop;
+use tokio::runtime::Handle;
+
+/// How often a thread that waits looks at whether it should stop.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+pub(crate) fn given_up() -> ApiError {
+    ApiError::unavailable("the task was given up")
+}
+
+/// Runs `work` on a pool of its own, until `is_asked` to stop. It blocks.
+pub(crate) fn on_own_threads<T: Send>(
+    (name, threads): (&'static str, usize),
+    is_asked: impl Fn() -> bool + Clone + Send + Sync + 'static,
+    work: impl FnOnce() -> Result<T, ApiError> + Send,
+) -> Result<T, ApiError> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| name.into());
+    let pool = pool.start_handler(move |_| stop::watch(is_asked.clone())).build();
+    let pool = pool.map_err(ApiError::unavailable)?;
+    stop::catch(|| pool.install(work)).unwrap_or_else(|| Err(given_up()))
+}
+
+/// Blocks on `future`, and drops it if this thread is asked to stop.
+pub(crate) fn wait<T>(runtime: &Handle, future: impl Future<Output = T>) -> T {
+    stop::check();
+    let look = async {
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            stop::check();
+        }
+    };
+    runtime.block_on(async {
+        tokio::select! {
+            biased;
+            outcome = future => outcome,
+            never = look => match never as Infallible {},
+        }
+    })
+}
