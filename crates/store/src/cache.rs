@@ -90,7 +90,7 @@ impl Cache {
         Ok(Self { disk, shelves: shelves.into(), next_file: next_file.into(), clock: 1.into() })
     }
 
-    /// Stores `value`, evicting other owners' entries if the disk is short of space.
+    /// Stores `value` if the disk has room. It evicts nothing, so owners cannot push each other out.
     ///
     /// A key is meant for one value: after a restart, any value that it had may be the one found.
     pub fn put(&self, owner: Owner, key: CacheKey, value: &[u8]) -> io::Result<()> {
@@ -102,7 +102,8 @@ impl Cache {
         let Some((key, _)) = values.first() else { return Ok(()) };
         let bytes: usize = values.iter().map(|(_, value)| value.len()).sum();
         let bytes = u32::try_from(bytes).map_err(|_| io::ErrorKind::FileTooLarge)?;
-        if !self.make_room(bytes.into(), Some(owner))? {
+        let space = self.disk.space()?;
+        if space.free_bytes < reserve_bytes(space) + u64::from(bytes) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let label = (owner, key.kind);
@@ -211,26 +212,16 @@ impl Cache {
         }
     }
 
-    /// Evicts the shelves that were used longest ago until `bytes` fit, and says whether they do.
-    pub(crate) fn make_room(&self, bytes: u64, keep: Option<Owner>) -> io::Result<bool> {
+    /// Evicts the shelves that were used longest ago until `bytes` are free, if that can free so many.
+    pub fn make_room(&self, bytes: u64) -> io::Result<()> {
         loop {
-            let space = self.disk.space()?;
-            if space.free_bytes >= reserve_bytes(space) + bytes {
-                return Ok(true);
-            }
-            let shelves = self.shelves.read();
-            let others = shelves.iter().filter(|(label, _)| Some(label.0) != keep);
-            // On a disk that others have filled, what was evicted in vain could not be made again.
-            let evictable: u64 =
-                others.clone().map(|(it, shelf)| self.size_bytes(*it, shelf)).sum();
-            let helps = space.free_bytes + evictable >= reserve_bytes(space) / 2;
-            let Some((&(owner, kind), _)) =
-                others.min_by_key(|(_, shelf)| shelf.last_use.load(Relaxed)).filter(|_| helps)
-            else {
-                return Ok(false);
-            };
+            let (free_bytes, shelves) = (self.disk.space()?.free_bytes, self.shelves.read());
+            let evictable: u64 = shelves.iter().map(|(it, own)| self.size_bytes(*it, own)).sum();
+            let helps = (free_bytes + 1..=free_bytes + evictable).contains(&bytes);
+            let oldest = shelves.iter().min_by_key(|(_, shelf)| shelf.last_use.load(Relaxed));
+            let Some((&(owner, kind), _)) = oldest.filter(|_| helps) else { return Ok(()) };
             drop(shelves);
-            tracing::info!(%owner, kind, "evicting cached data, since the disk is nearly full");
+            tracing::info!(%owner, kind, "evicting cached data, to make room for a repair");
             self.free_kind(owner, kind);
         }
     }

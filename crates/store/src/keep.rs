@@ -46,7 +46,7 @@ impl Store {
                 return Err(StoreError::Unavailable("data was damaged between two servers".into()));
             }
             let new = store.0.packs.lacking(owner, records.iter().map(Record::entry).collect());
-            Ok((store.find_room(&new, Purpose::Write)?, records))
+            Ok((store.find_room(owner, &new, Purpose::Write)?, records))
         };
         let (_room, records) = self.offload(check).await?;
         // Taking nothing new lets a draining server come to hold nothing.
@@ -56,9 +56,13 @@ impl Store {
         self.0.packs.write(owner, records, ballot).await
     }
 
-    /// Promises space for records, evicting cached data if that is needed. It blocks.
+    /// Promises space for records. It blocks.
+    ///
+    /// Only the repair of what is there to stay evicts cached data. Anything new might be refused
+    /// later, and would have evicted it in vain.
     pub(crate) fn find_room(
         &self,
+        owner: Owner,
         entries: &[Entry],
         purpose: Purpose,
     ) -> Result<Room, StoreError> {
@@ -78,9 +82,9 @@ impl Store {
         if entries.is_empty() {
             return Ok(room);
         }
-        if space.free_bytes < needed_bytes + others_bytes {
-            let margin_bytes = reserve_bytes.saturating_sub(cache_reserve_bytes);
-            self.0.cache.make_room(margin_bytes + request_bytes + others_bytes, None)?;
+        let may_evict = matches!(purpose, Purpose::Repair) && !self.is_importing(owner);
+        if may_evict && space.free_bytes < needed_bytes + others_bytes {
+            self.0.cache.make_room(needed_bytes + others_bytes)?;
             space = self.0.disk.space()?;
         }
         if space.free_bytes < needed_bytes {

@@ -73,7 +73,8 @@ impl Store {
     async fn copy(&self, from: ServerId, group: Group, all: Vec<Entry>) -> Result<(), StoreError> {
         // A full disk is offered the same records again and again, and should not fetch them.
         let (store, wanted) = (self.clone(), all.clone());
-        self.offload(move || store.find_room(&wanted, Purpose::Repair).map(drop)).await?;
+        self.offload(move || store.find_room(group.owner, &wanted, Purpose::Repair).map(drop))
+            .await?;
         let ids: Vec<_> = all.iter().map(|entry| entry.id).collect();
         let size_bytes = all.iter().map(|entry| entry.bytes as usize).sum();
         let found =

@@ -64,6 +64,7 @@ pub(crate) struct Shared {
     pub cache: Cache,
     pub layout: watch::Sender<Arc<Layout>>,
     pub is_deleted: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
+    is_importing: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     /// Bytes of uploads from clients.
     pub uploads: Arc<Semaphore>,
     /// Bytes of copies from other servers.
@@ -98,6 +99,7 @@ impl Store {
             cache: Cache::open(cache_disk)?,
             layout: watch::Sender::default(),
             is_deleted: OnceLock::new(),
+            is_importing: OnceLock::new(),
             uploads: budget(),
             arrivals: budget(),
             gates: Mutex::default(),
@@ -145,6 +147,15 @@ impl Store {
     /// Says, once, how to tell that an owner is gone for good. Its data is then freed.
     pub fn free_when(&self, is_deleted: impl Fn(Owner) -> bool + Send + Sync + 'static) {
         self.0.is_deleted.get_or_init(|| Box::new(is_deleted));
+    }
+
+    /// Says which owners may yet be refused, so that copies of their data evict nothing.
+    pub fn importing_when(&self, is_importing: impl Fn(Owner) -> bool + Send + Sync + 'static) {
+        self.0.is_importing.get_or_init(|| Box::new(is_importing));
+    }
+
+    pub(crate) fn is_importing(&self, owner: Owner) -> bool {
+        self.0.is_importing.get().is_some_and(|is_importing| is_importing(owner))
     }
 
     pub fn is_live(&self, server: ServerId) -> bool {

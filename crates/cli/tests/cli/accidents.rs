@@ -174,6 +174,31 @@ fn a_cluster_whose_disks_are_all_full_restarts_answers_and_deletes() {
 }
 
 #[test]
+fn a_refused_import_evicts_nothing_and_lost_tiles_are_answered_from_memory() {
+    let script = r#"mkdir c c/server-0 c/server-1 c/server-2
+        for disk in c/*; do mount -t tmpfs -o size=64m tmpfs $disk; done
+        fill() { cat /dev/zero >>$1/fill || true; truncate -s -$2 $1/fill; }
+        trap 'ripplecast cluster down --dir c' EXIT
+        eval "$(ripplecast cluster up --dir c)"
+        for t in a b; do
+            ripplecast generate ocean --name $t --ranks 256 --steps 12 --stall rank=7,step=8,for=300ms
+            ripplecast export $t --steps 3 --ranks 0..7 --output $t.csv
+        done
+        tiles=$(find c -name 'trace-*.cache'); test -n "$tiles"
+        # Just over the 5% that chunks must leave.
+        fill c/server-0 3400K; fill c/server-1 3400K
+        refused disk generate ocean --name large --ranks 1024 --steps 40
+        ls $tiles
+
+        rm $tiles; for disk in c/server-?; do fill $disk 2M; done
+        for t in a b a b; do
+            ripplecast why $t --step 8 | grep -i 'rank 7'
+            ripplecast export $t --steps 3 --ranks 0..7 --output - | cmp - $t.csv
+        done"#;
+    in_namespace(&Site::embedded(), script);
+}
+
+#[test]
 fn a_command_that_has_lost_the_home_lets_the_next_one_in() {
     let site = Site::embedded();
     let mut first = site.command("ui").stdout(Stdio::null()).spawn().unwrap();

@@ -12,6 +12,7 @@ mod ranks;
 mod rebuild;
 mod room;
 mod slices;
+mod spill;
 mod stretches;
 mod tiles;
 
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 use ripplecast_api::{ApiError, ErrorKind, TraceId, TraceSummary};
 use ripplecast_control::{JobKind, Trace};
 use ripplecast_graph::{BuildError, Seam};
-use ripplecast_store::BlobRef;
+use ripplecast_store::{BlobRef, Owner};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::ChunkHash;
 use serde::de::DeserializeOwned;
@@ -80,6 +81,15 @@ impl From<v2::Published> for Published {
 }
 
 pub(crate) fn register(server: &Arc<Server>) {
+    let control = server.control.clone();
+    server.store.importing_when(move |owner| {
+        let Owner::Trace(id) = owner else { return false };
+        let catalogue = control.catalogue();
+        catalogue
+            .traces
+            .get(&TraceId(id))
+            .is_none_or(|it| it.graph.is_empty() && it.former.is_empty())
+    });
     server.handle(ranks::survey);
     server.handle(slices::make);
     server.handle(|server, _, request| slices::serve(server, request));
@@ -199,7 +209,7 @@ where
     T: Serialize + Send + Sync + 'static,
 {
     let (bytes, value) = blocking(move || (encode(&value), value)).await;
-    let blob = server.store.put(ripplecast_store::Owner::Trace(trace.0), bytes).await?;
+    let blob = server.store.put(Owner::Trace(trace.0), bytes).await?;
     remembered(server, blob).set(value).ok();
     Ok(blob)
 }

@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use super::peers::{self, TASK_PATIENCE};
 use super::slices::Turns;
 use super::tiles::{self, KeepTiles, Shelf};
-use super::{Graph, build_error, stretches};
+use super::{Graph, build_error, spill, stretches};
 use crate::Server;
 
 const BLOCK_WINDOWS: u32 = 4;
@@ -95,6 +95,10 @@ pub(super) async fn serve(
     {
         return Ok(tiles);
     }
+    let spilled = |shard| spill::get(&server, (shelf.basis.owner(), shelf.key(shard))).map(Payload);
+    if let Some(tiles) = spilled(last_shard).and_then(|_| shards.clone().map(spilled).collect()) {
+        return Ok(tiles);
+    }
 
     let budget = server.state::<Budget>();
     let budget = budget.0.get_or_init(|| Semaphore::new(server.config.threads.div_ceil(2).max(1)));
@@ -119,10 +123,9 @@ pub(super) async fn serve(
                     _ = tiles::deliver(&sender, basis, &graph.placement, made).await
                 });
             }
-            tiles::keep(server.clone(), KeepTiles::new(shelf, 0, tiles))
+            keep_anywhere(&server, shelf, tiles)
         });
-        // With a full disk the answer is still right, and only the next one is slow.
-        async { kept?.await.or(Ok(())) }
+        async { kept?.await }
     };
     loop {
         stretches::drive(&server, &graph.sliced, graph.plan.network, spec.clone(), &keep).await?;
@@ -134,6 +137,23 @@ pub(super) async fn serve(
         }
         spec = spec.with_longer_warm_up(&StretchReport::default());
     }
+}
+
+/// If neither disk nor memory can hold a block, each of a question's reads would build it again.
+async fn keep_anywhere(
+    server: &Arc<Server>,
+    shelf: Shelf,
+    tiles: Vec<Bytes>,
+) -> Result<(), BuildError> {
+    let kept = tiles::keep(server.clone(), KeepTiles::new(shelf, 0, tiles.clone())).await;
+    let bytes: u64 = tiles.iter().map(|tile| tile.len() as u64).sum();
+    if kept.is_ok() || bytes * u64::from(BLOCK_WINDOWS) > spill::share_bytes(server) {
+        return kept;
+    }
+    for (shard, tile) in (0..).zip(tiles) {
+        spill::put(server, (shelf.basis.owner(), shelf.key(shard)), tile);
+    }
+    Ok(())
 }
 
 /// The tiles if they are the graph's, or none if they came of a wrong guess at the window's start.

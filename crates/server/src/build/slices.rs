@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::peers::{self, TASK_PATIENCE};
-use super::{blocking, build_error, load, progress, ranks, unwritable};
+use super::{blocking, build_error, load, progress, ranks, spill, unwritable};
 use crate::Server;
 
 /// The cache's kind for the first bin.
@@ -134,7 +134,8 @@ pub(super) async fn make(
     let recipe = basis.recipe(&server).await?;
     // An earlier attempt's slices will do, but it kept no partners.
     let enough = |group| Some(recipe.blocks() - 1).filter(|_| !recipe.has_partners(group));
-    let all = stream::iter(groups).map(|group| ensure(server.clone(), basis, enough(group), group));
+    let all = stream::iter(groups)
+        .map(|group| ensure(server.clone(), basis, (enough(group), group), Keep::OnDisk));
     let all = all.buffer_unordered(ranks::groups_at_once(&server));
     let all = all.inspect_ok(|_| progress::advance(&server, leader, fence));
     let all = all.try_fold(Partners::default(), |mut all, partners| async move {
@@ -156,17 +157,23 @@ pub(super) async fn serve(
     for _ in 0..3 {
         let (holder, keys) = (server.clone(), keys.clone());
         let found = blocking(move || {
-            keys.iter()
-                .map(|&key| holder.store.cache().get(basis.owner(), key).map(Payload))
-                .collect()
+            let get = |&key| {
+                let stored = holder.store.cache().get(basis.owner(), key);
+                stored.or_else(|| spill::get(&holder, (basis.owner(), key))).map(Payload)
+            };
+            keys.iter().map(get).collect()
         });
         if let Some(slices) = found.await {
             return Ok(slices);
         }
-        let tasks = groups.iter().map(|&group| ensure(server.clone(), basis, Some(block), group));
+        let tasks = groups
+            .iter()
+            .map(|&group| ensure(server.clone(), basis, (Some(block), group), Keep::Anywhere));
         try_join_all(tasks).await?;
     }
-    Err(BuildError::Unavailable(format!("server {} keeps losing its slices", server.id)))
+    // Only a disk that damages them, or a lack of room, loses slices as fast as they are made.
+    let cause = format!("server {} keeps losing its part of the graph", server.id);
+    Err(BuildError::Full(format!("{cause}; check its disk, and free some disk space")))
 }
 
 pub(super) async fn forget(
@@ -198,26 +205,44 @@ impl Turns {
     }
 }
 
+/// A build needs the disk for its tiles anyway. Whoever has lost some can make do with memory.
+#[derive(Clone, Copy, PartialEq)]
+enum Keep {
+    OnDisk,
+    Anywhere,
+}
+
 /// Slices a group, unless it is `enough` that some block is here, and it is.
 async fn ensure(
     server: Arc<Server>,
     basis: Basis,
-    enough: Option<u32>,
-    group: u32,
+    (enough, group): (Option<u32>, u32),
+    place: Keep,
 ) -> Result<Partners, BuildError> {
     let _turn = Turns::take(&server, basis.key(SLICE_KIND, 0, group)).await;
     let (holder, recipe) = (server.clone(), basis.recipe(&server).await?);
     let key = enough.map(|block| basis.block_key(&recipe, block, group));
-    if key.is_some_and(|key| server.store.cache().contains(basis.owner(), key)) {
+    let is_spilled =
+        |key| place == Keep::Anywhere && spill::get(&server, (basis.owner(), key)).is_some();
+    if key.is_some_and(|key| server.store.cache().contains(basis.owner(), key) || is_spilled(key)) {
         return Ok(Partners::default());
     }
     let (sealed, keyed_by) = (ranks::open(&server, basis.trace).await?, recipe.clone());
+    // Any one server may come to slice every group.
+    let mut spare_bytes = match place {
+        Keep::OnDisk => 0,
+        Keep::Anywhere => spill::share_bytes(&server) / u64::from(recipe.groups().count()),
+    };
     let keep = move |block, bytes: &[u8]| {
         let (cache, key) = (holder.store.cache(), basis.block_key(&keyed_by, block, group));
         if cache.contains(basis.owner(), key) {
             return Ok(());
         }
-        cache.put(basis.owner(), key, bytes).map_err(|error| unwritable(&holder, &error))
+        let Err(error) = cache.put(basis.owner(), key, bytes) else { return Ok(()) };
+        let left_bytes = spare_bytes.checked_sub(bytes.len().max(1) as u64);
+        spare_bytes = left_bytes.ok_or_else(|| unwritable(&holder, &error))?;
+        spill::put(&holder, (basis.owner(), key), Bytes::copy_from_slice(bytes));
+        Ok(())
     };
     let own = recipe.groups().ranks(group);
     ranks::read(&server, &sealed, own, move |chunks| {

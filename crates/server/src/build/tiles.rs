@@ -193,10 +193,6 @@ impl Graph {
         };
         match parts {
             Ok(parts) => Ok(parts.into_iter().flatten().map(|tile| tile.0).collect()),
-            // Making tiles again takes disk space, and whoever needs them can wait for it.
-            Err(BuildError::Full(cause)) if !server.config.embedded => {
-                Err(ApiError::unavailable(cause))
-            }
             // A deletion shows in many ways on the servers that were asked.
             Err(error @ BuildError::Failed(_)) => {
                 server.control.read().await?.trace(self.trace)?;

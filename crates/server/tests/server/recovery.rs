@@ -74,12 +74,7 @@ async fn lost_tiles_come_back_whole_after_disks_that_took_no_writes() {
     let graph = build::graph(&servers[0], TraceId(1)).await.unwrap();
     let read =
         Read { window: WindowId(0), shards: 0..expected.tiles[0].len() as u32, part: Part::Detail };
-    match graph.fetch(&servers[0], &read).await {
-        Ok(tiles) => assert!(tiles == expected.tiles[0]),
-        Err(error) => {
-            assert!(error.is_transient() && error.cause.contains("disk space"), "{error}")
-        }
-    }
+    assert!(graph.fetch(&servers[0], &read).await.unwrap() == expected.tiles[0]);
     caches.iter().for_each(|cache| std::fs::create_dir(cache).unwrap());
     assert_serves(&servers[0], &expected).await;
     stop(&servers).await;

@@ -47,12 +47,16 @@ fn entries_outlast_a_restart_and_damage_only_loses_them() {
 }
 
 #[test]
-fn a_full_disk_evicts_the_owner_that_was_used_longest_ago() {
+fn a_full_cache_refuses_and_room_is_made_only_on_request_from_what_was_used_longest_ago() {
     let disk = SimDisk::new(0);
     disk.set_capacity(3500);
     let cache = open(&disk);
     (1..=3).for_each(|id| cache.put(Owner::Trace(id), key(0), &[0; 1000]).unwrap());
     cache.get(OWNER, key(0)).unwrap();
+    cache.put(Owner::Trace(4), key(0), &[0; 1000]).unwrap_err();
+    cache.make_room(3501).unwrap();
+    assert_eq!(cache.owners(), [1, 2, 3].map(Owner::Trace));
+    cache.make_room(1200).unwrap();
     cache.put(Owner::Trace(4), key(0), &[0; 1000]).unwrap();
     assert_eq!(cache.owners(), [1, 3, 4].map(Owner::Trace));
     cache.put(OWNER, key(1), &[0; 3000]).unwrap_err();
