@@ -1,6 +1,6 @@
 """Measures the recorder's overhead, and the accuracy of predictions, on real MPI programs.
 
-    measure.py RIPPLECAST calls|overhead|ocean|lammps|tcp|bandwidth [ROUNDS [FIRST_CORE]]
+    measure.py RIPPLECAST calls|solver|overhead|ocean|lammps|tcp|bandwidth [ROUNDS [FIRST_CORE]]
 
 Needs Open MPI, gfortran and LAMMPS; `calls` also needs MPICH, and the last two root. The runs
 that are compared alternate, so that the machine's changes of speed hit all alike. Prints
@@ -63,9 +63,19 @@ def loop_ms(text: str) -> float:
     return 1e3 * number(r"Loop time of +([\d.]+)", text)
 
 
+def call_ns(text: str) -> float:
+    return number(r"([\d.]+) ns", text)
+
+
 def spread(values: list[float], digits: int = 2) -> str:
     low, middle, high = quantiles(values, n=4)
     return f"{middle:.{digits}f} ({low:.{digits}f} to {high:.{digits}f})"
+
+
+def compare(name: str, plain: list[float], traced: list[float]) -> None:
+    added = [100 * (after / before - 1) for before, after in zip(plain, traced, strict=True)]
+    cells = [name, spread(plain, 0), spread(traced, 0), f"{spread(added, 1)} %"]
+    print(f"| {' | '.join(cells)} |", flush=True)
 
 
 def lammps(cells: int, steps: int) -> list[str]:
@@ -92,19 +102,27 @@ def overhead(what: str, rounds: int) -> None:
     for mpi, launcher in launchers if what == "calls" else []:
         run([f"mpicc.{mpi}", "-O2", "-w", str(HERE / "calls.c"), "-o", "calls"])
         pairs = [both([*launcher, "-n", "1", *pinned, "./calls"]) for _ in range(rounds)]
-        plain, traced = ([number(r"([\d.]+) ns", pair[i]) for pair in pairs] for i in (0, 1))
+        plain, traced = ([call_ns(pair[i]) for pair in pairs] for i in (0, 1))
         added = [after - before for before, after in zip(plain, traced, strict=True)]
         print(
             f"| Calls, {mpi}, ns | {spread(plain, 0)} | {spread(traced, 0)} | {spread(added, 0)} |"
         )
+    for spare in [1, 0] if what == "solver" else []:
+        run(["mpicc.openmpi", "-O2", str(HERE / "solver.c"), "-o", "solver"])
+        job = [*OPEN_MPI, "--mca", "mpi_yield_when_idle", "0", "-n", "4", *pinned, "./solver"]
+        os.sched_setaffinity(0, range(FIRST_CORE, FIRST_CORE + 4 + spare))
+        # The amount of work that gives a million calls a second.
+        bare, busy = (call_ns(run([*job, "50000", work])) for work in ("0", "3000"))
+        work = max(0, round(3000 * (1000 - bare) / (busy - bare)))
+        pairs = [both([*job, "200000", str(work)]) for _ in range(rounds)]
+        plain, traced = ([call_ns(pair[i]) for pair in pairs] for i in (0, 1))
+        compare(f"Solver, 4 ranks on {4 + spare} cores, ns a call", plain, traced)
     for cells, steps in [(10, 500), (20, 100)] if what == "overhead" else []:
         pairs = [
             both([*OPEN_MPI, "-n", "4", *pinned, *lammps(cells, steps)]) for _ in range(rounds)
         ]
         plain, traced = ([loop_ms(pair[i]) for pair in pairs] for i in (0, 1))
-        added = [100 * (after / before - 1) for before, after in zip(plain, traced, strict=True)]
-        cells_text = f"{spread(plain, 0)} | {spread(traced, 0)} | {spread(added, 1)} %"
-        print(f"| LAMMPS, {4 * cells**3:,} atoms, ms | {cells_text} |", flush=True)
+        compare(f"LAMMPS, {4 * cells**3:,} atoms, ms", plain, traced)
 
 
 def record(program: Program, name: str, inject: str) -> float:
@@ -191,7 +209,7 @@ def bandwidth(name: str, program: Program, rounds: int) -> None:
 def main() -> None:
     what, rounds = sys.argv[2], int(sys.argv[3]) if len(sys.argv) > 3 else 15
     local = [*OPEN_MPI, "-n", "4"]
-    if what in ("calls", "overhead"):
+    if what in ("calls", "solver", "overhead"):
         overhead(what, rounds)
     elif what == "lammps":
         accuracy(Program(local, lammps(12, 200), 200, 800), rounds)

@@ -70,6 +70,7 @@ impl Communicators {
     }
 
     /// None for one that was made out of sight, or that reaches into another job.
+    #[inline]
     pub fn get(&self, handle: u64) -> Option<&Rc<Comm>> {
         self.live.get(&handle)
     }

@@ -74,6 +74,9 @@ fn detach() -> io::Result<(&'static Ring, UnixStream)> {
             libc::close(descriptor);
         }
         cores::widen_to_allocation();
+        // The allocator asks for huge pages, and clearing one takes milliseconds.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
         match libc::fork() {
             -1 => return Err(io::Error::last_os_error()),
             0 => libc::setsid(),

@@ -38,7 +38,7 @@ struct Open {
     /// Whether the next in the queue belongs to the same request.
     more: bool,
     /// If it is being cancelled: the status that it had at that time.
-    cancelling: Option<RawPart>,
+    cancelling: Option<Box<RawPart>>,
 }
 
 #[derive(Default)]
@@ -55,7 +55,7 @@ pub struct Requests {
 impl Requests {
     pub fn cancel(&mut self, raw: RawPart) {
         let queue = self.open.get_mut(&raw.handle).into_iter().flatten();
-        queue.for_each(|open| open.cancelling = Some(raw));
+        queue.for_each(|open| open.cancelling = Some(Box::new(raw)));
     }
 
     /// Opens a request for the parts from `first` on. Only the last can be a receive that learns.
@@ -116,7 +116,8 @@ impl Requests {
             self.numbers.free(number);
             let end = Part::complete(number);
             // A wildcard that was cancelled too late and then freed has only that status.
-            let late = open.cancelling.filter(|it| open.wildcard && it.peer >= 0);
+            let late =
+                open.cancelling.as_deref().copied().filter(|it| open.wildcard && it.peer >= 0);
             let raw = late.filter(|_| raw.kind == part::FREE).unwrap_or(raw);
             let (tag, bytes) = (raw.tag, raw.bytes);
             // A send's status is not filled in, so its flag counts only after `MPI_Cancel`.
@@ -133,7 +134,7 @@ impl Requests {
                 match (matched, matched.and_then(|_| timeline.held_post(open.posted, number))) {
                     (Some((peer, _)), Some(part)) => {
                         (part.peer, part.tag, part.bytes) = (peer, tag, bytes);
-                        timeline.part(end);
+                        timeline.part(Part::complete(number));
                     }
                     (Some((peer, comm)), None) if open.wildcard => {
                         timeline.part(Part {
@@ -145,7 +146,7 @@ impl Requests {
                             ..end
                         });
                     }
-                    _ => timeline.part(end),
+                    _ => timeline.part(Part::complete(number)),
                 }
             }
             if !open.more {

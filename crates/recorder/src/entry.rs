@@ -8,6 +8,7 @@
 use std::cell::{Cell, UnsafeCell};
 use std::ffi::{CStr, c_int};
 use std::mem::{ManuallyDrop, transmute};
+use std::ops::Index;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::clock::Clock;
@@ -20,7 +21,6 @@ use crate::{collectives, communicators, linker, point, session, stubs, sys};
 
 type Word = usize;
 /// As long as the longest argument list, Fortran's `MPI_Rget_accumulate`.
-pub type Arguments = [Word; 14];
 #[rustfmt::skip]
 type Function = unsafe extern "C-unwind" fn(
     Word, Word, Word, Word, Word, Word, Word, Word, Word, Word, Word, Word, Word, Word,
@@ -48,14 +48,16 @@ pub struct Entry {
 }
 
 impl Entry {
-    #[inline]
+    #[inline(always)]
     pub unsafe fn call(&self, arguments: &Arguments) -> c_int {
         const MPI_ERR_OTHER: c_int = 15;
         let mut real = self.real.load(Relaxed);
         if real == 0 {
             real = self.resolve();
         }
-        let [a, b, c, d, e, f, g, h, i, j, k, l, m, n] = *arguments;
+        // Word by word, as they were stored: a wider load would wait for those stores to finish.
+        let word = |position| unsafe { arguments.place(position).read_volatile() };
+        let [a, b, c, d, e, f, g, h, i, j, k, l, m, n] = std::array::from_fn(word);
         match unsafe { transmute::<usize, Option<Function>>(real) } {
             Some(real) => unsafe { real(a, b, c, d, e, f, g, h, i, j, k, l, m, n) },
             None => MPI_ERR_OTHER,
@@ -74,13 +76,34 @@ impl Entry {
     }
 }
 
-/// The stack as [`enter`] leaves it. Words past a function's own arguments are its caller's.
-#[repr(C)]
-struct Frame {
-    registers: [Word; 6],
-    padding: Word,
-    caller: Word,
-    stacked: [Word; 8],
+/// A call's arguments, where [`enter`] leaves them on the stack: six from registers, a word of
+/// padding, the return address, and the rest. Words past a function's own arguments are its caller's,
+/// and are only passed on. Nothing is copied, since every store queues behind MPI's slow ones.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
+pub struct Arguments(*mut Word);
+
+impl Arguments {
+    #[inline(always)]
+    fn place(self, position: usize) -> *mut Word {
+        self.0.wrapping_add(if position < 6 { position } else { position + 2 })
+    }
+
+    #[inline(always)]
+    fn caller(self) -> Word {
+        // SAFETY: the frame outlasts the call.
+        unsafe { self.0.add(7).read() }
+    }
+}
+
+impl Index<usize> for Arguments {
+    type Output = Word;
+
+    #[inline(always)]
+    fn index(&self, position: usize) -> &Word {
+        // SAFETY: the frame outlasts the call, and more of the stack lies above it.
+        unsafe { &*self.place(position) }
+    }
 }
 
 /// Every stub jumps here, with its [`Entry`] in r11.
@@ -168,16 +191,11 @@ impl<T: Copy> Drop for Restore<'_, T> {
     }
 }
 
-unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, frame: *const Frame) -> c_int {
+unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, arguments: Arguments) -> c_int {
     // SAFETY: a `Thread` has no destructor, so it lasts as long as this thread. `inside` keeps a
     // second borrow of its scratch away. The arguments are the caller's, and valid if MPI's are.
     unsafe {
-        // Word by word, as they were stored: a wider load would wait for those stores to finish.
-        let arguments = std::array::from_fn(|index| match index {
-            ..6 => (&raw const (*frame).registers[index]).read_volatile(),
-            _ => (&raw const (*frame).stacked[index - 6]).read_volatile(),
-        });
-        let caller = (*frame).caller;
+        let caller = arguments.caller();
         let thread = &*THREAD.with(std::ptr::from_ref);
         if thread.inside.get() {
             return entry.call(&arguments);
@@ -222,7 +240,7 @@ pub struct Call<'a> {
 }
 
 impl Call<'_> {
-    #[inline]
+    #[inline(always)]
     unsafe fn record(&mut self) {
         unsafe {
             match self.entry.family {
@@ -267,7 +285,7 @@ impl Call<'_> {
     }
 
     /// Makes the call. If it fails, its arguments may be anything, and must not be looked at.
-    #[inline]
+    #[inline(always)]
     pub unsafe fn run(&mut self) -> bool {
         let mut start_ns = self.scratch.start_ns();
         if handover::is_due(start_ns) {
@@ -341,7 +359,8 @@ impl Call<'_> {
             if statuses.len() < count.max(1) {
                 statuses.resize(count.max(1), [0; 4]);
             }
-            self.arguments[position] = statuses.as_mut_ptr() as Word;
+            // SAFETY: a function's arguments are its own to change, also those on the stack.
+            unsafe { self.arguments.place(position).write(statuses.as_mut_ptr() as Word) };
         }
     }
 
@@ -353,7 +372,7 @@ impl Call<'_> {
 
     /// Emits the call, with the request that it made if it is not a blocking one. That argument is
     /// at `position`, or after an info there.
-    #[inline]
+    #[inline(always)]
     pub unsafe fn emit_with_request(&mut self, verb: u8, position: usize) {
         let mode = self.entry.mode;
         let info = mode == mode::PERSISTENT && !matches!(verb, verb::SEND | verb::RECV);
@@ -364,7 +383,7 @@ impl Call<'_> {
         self.emit(verb, mode, request);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn emit(&mut self, verb: u8, mode: u8, handle: Handle) {
         let (verb, mode) = if self.code == 0 { (verb, mode) } else { (verb::FAILED, 0) };
         let words = &mut self.scratch.record;

@@ -12,6 +12,7 @@ mod entry;
 mod handover;
 mod link;
 mod linker;
+mod lock;
 mod mpi;
 mod point;
 mod session;

@@ -82,7 +82,7 @@ impl Link {
     }
 
     /// Appends `words`, or returns false if the agent takes no more.
-    #[inline]
+    #[inline(always)]
     pub fn write(&mut self, words: &[u64]) -> bool {
         if self.written + words.len() as u64 > self.limit {
             return self.write_slowly(words);

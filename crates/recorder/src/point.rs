@@ -19,7 +19,7 @@ pub enum Which {
 
 impl Call<'_> {
     /// The tag is the argument after the peer.
-    #[inline]
+    #[inline(always)]
     unsafe fn posted(&mut self, kind: u8, count: usize, peer: usize, comm: usize) {
         let (peer, tag) = (self.int(peer), self.int(peer + 1));
         if peer != self.mpi.proc_null {

@@ -6,11 +6,12 @@ use std::collections::HashMap;
 use std::ffi::{CStr, c_int};
 use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Once, OnceLock};
 
 use crate::clock::{self, Moment};
 use crate::entry::{Arguments, Entry};
 use crate::link::Link;
+use crate::lock::BiasedLock;
 use crate::mpi::Mpi;
 use crate::wire::{VERSION, mark, record, verb};
 use crate::{handover, linker, stubs, sys};
@@ -20,7 +21,7 @@ const POLL_GAP_NS: u64 = 500;
 
 static MPI: OnceLock<Mpi> = OnceLock::new();
 static RECORDING: AtomicBool = AtomicBool::new(false);
-static SESSION: Mutex<Option<Session>> = Mutex::new(None);
+static SESSION: BiasedLock<Option<Session>> = BiasedLock::new(None);
 
 struct Session {
     link: Link,
@@ -69,18 +70,14 @@ pub fn recording() -> Option<&'static Mpi> {
     MPI.get().filter(|_| RECORDING.load(Relaxed))
 }
 
-#[inline]
-fn lock() -> MutexGuard<'static, Option<Session>> {
-    SESSION.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 /// Runs `write`, and ends the recording if that fails.
 #[inline]
 fn with(write: impl FnOnce(&mut Session) -> bool) {
-    let mut guard = lock();
-    if guard.as_mut().is_some_and(|session| !write(session)) {
-        give_up(&mut guard);
-    }
+    SESSION.with(|session| {
+        if session.as_mut().is_some_and(|session| !write(session)) {
+            give_up(session);
+        }
+    });
 }
 
 #[cold]
@@ -92,7 +89,7 @@ fn give_up(session: &mut Option<Session>) {
 }
 
 impl Session {
-    #[inline]
+    #[inline(always)]
     fn write(&mut self, words: &[u64]) -> bool {
         self.polls.take().is_none_or(|polls| self.link.write(&polls)) && self.link.write(words)
     }
@@ -137,31 +134,38 @@ impl Session {
 #[inline]
 pub fn call(entry: &'static Entry, caller: usize, words: &mut [u64], idle: bool) {
     let key = (caller, std::ptr::from_ref(entry) as usize);
-    loop {
-        let mut known = true;
-        with(|session| match session.sites.get(&key) {
-            Some(&site) => session.call(site, words, idle),
-            None => {
-                known = false;
-                true
-            }
-        });
-        if known {
-            return;
+    let mut known = true;
+    with(|session| match session.sites.get(&key) {
+        Some(&site) => session.call(site, words, idle),
+        None => {
+            known = false;
+            true
         }
-        // Outside our lock, because this takes the linker's.
-        let place = linker::place(caller);
-        with(|session| session.sites.contains_key(&key) || session.new_site(entry, key, place));
+    });
+    if !known {
+        first_call(entry, key, words, idle);
     }
+}
+
+#[cold]
+fn first_call(entry: &Entry, key: (usize, usize), words: &mut [u64], idle: bool) {
+    // Outside our lock, because this takes the linker's.
+    let place = linker::place(key.0);
+    with(|session| {
+        (session.sites.contains_key(&key) || session.new_site(entry, key, place))
+            && session.call(session.sites[&key], words, idle)
+    });
 }
 
 /// As [`Link::offer_core`]. A rank's line of time follows its main thread, and a run of polls is one
 /// wait, which a pause would cut in two.
 pub fn offer_core(thread: u32, now_ns: u64) -> Option<impl FnOnce() + use<>> {
-    let guard = lock();
-    let session = guard.as_ref().filter(|it| it.main_thread == thread && it.polls.is_none())?;
-    handover::postpone(now_ns);
-    session.link.offer_core()
+    SESSION.with(|session| {
+        let session =
+            session.as_ref().filter(|it| it.main_thread == thread && it.polls.is_none())?;
+        handover::postpone(now_ns);
+        session.link.offer_core()
+    })
 }
 
 pub fn write(kind: u8, aux: u32, numbers: &[u64]) {
@@ -169,6 +173,8 @@ pub fn write(kind: u8, aux: u32, numbers: &[u64]) {
 }
 
 pub unsafe fn init(entry: &Entry, arguments: &Arguments) -> c_int {
+    static FIRST: Once = Once::new();
+    FIRST.call_once(|| SESSION.bias());
     let began = Moment::exact();
     // Before MPI has pinned any memory, and so that it evens out the ranks' start as usual.
     let link = match std::env::var_os("RIPPLECAST_SPOOL") {
@@ -195,7 +201,8 @@ unsafe fn begin(link: Link) -> Result<(), String> {
         return Err("the system does not let it intercept MPI's functions".to_owned());
     }
     let main_thread = sys::thread_id();
-    *lock() = Some(Session { link, rank, main_thread, sites: HashMap::default(), polls: None });
+    let session = Session { link, rank, main_thread, sites: HashMap::default(), polls: None };
+    SESSION.with(|slot| *slot = Some(session));
     RECORDING.store(true, Relaxed);
     let (process, thread) = (std::process::id().into(), main_thread.into());
     let numbers = [rank as u64, ranks as u64, sys::now_ns(), mpi.world, mpi.own, process, thread];
@@ -207,7 +214,7 @@ unsafe fn begin(link: Link) -> Result<(), String> {
 pub unsafe fn finalize(entry: &Entry, arguments: &Arguments, now_ns: u64) -> c_int {
     write(record::END, 0, &[now_ns]);
     RECORDING.store(false, Relaxed);
-    let session = lock().take().filter(|session| session.link.wake());
+    let session = SESSION.with(Option::take).filter(|session| session.link.wake());
     let code = unsafe { entry.call(arguments) };
     if let Some(session) = session {
         session.link.wait_for_agent();

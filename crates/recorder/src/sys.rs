@@ -50,6 +50,35 @@ pub fn thread_id() -> u32 {
     unsafe { syscall(GETTID) as u32 }
 }
 
+/// A number that no other living thread has, and never 0.
+#[inline]
+pub fn thread_pointer() -> usize {
+    let pointer;
+    // SAFETY: by the ABI, a thread's control block begins with its own address.
+    unsafe {
+        std::arch::asm!("mov {}, fs:[0]", out(reg) pointer, options(nostack, readonly, pure))
+    };
+    pointer
+}
+
+fn membarrier(command: i64) -> bool {
+    const MEMBARRIER: i64 = 324;
+    // SAFETY: it touches no memory.
+    unsafe { syscall(MEMBARRIER, command, 0i64, 0i64) == 0 }
+}
+
+/// Returns whether [`fence_threads`] will work. It is quickest while the process has one thread.
+pub fn prepare_to_fence_threads() -> bool {
+    const REGISTER_PRIVATE_EXPEDITED: i64 = 1 << 4;
+    membarrier(REGISTER_PRIVATE_EXPEDITED)
+}
+
+/// Acts as a full fence on every thread of the process.
+pub fn fence_threads() {
+    const PRIVATE_EXPEDITED: i64 = 1 << 3;
+    membarrier(PRIVATE_EXPEDITED);
+}
+
 /// Sleeps while `word` holds `value`, until another process wakes it or `limit` has passed.
 pub fn futex_wait(word: &AtomicU32, value: u32, limit: Duration) {
     const FUTEX: i64 = 202;

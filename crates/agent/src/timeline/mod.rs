@@ -117,6 +117,7 @@ impl<'a> Timeline<'a> {
         self.held_part(number)
     }
 
+    #[inline]
     pub fn call(
         &mut self,
         op: Op,
@@ -250,6 +251,7 @@ impl<'a> Timeline<'a> {
         self.release_old()
     }
 
+    #[inline(always)]
     fn compute(&mut self, end: Nanos, region: RegionKey) {
         if end > self.now {
             self.hold(Op::Compute, region, end, self.held_parts_end());
@@ -257,6 +259,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// `region` counts only outside the program's own regions.
+    #[inline(always)]
     fn hold(&mut self, op: Op, region: RegionKey, end: Nanos, parts_end: u64) {
         let region = self.open.last().copied().unwrap_or(region);
         let (start, end) = (self.now, end.max(self.now));
@@ -314,6 +317,7 @@ impl<'a> Timeline<'a> {
         }
     }
 
+    #[inline]
     fn release_old(&mut self) -> Result<(), WriteError> {
         match self.held.len() < 4 * self.hold_events {
             true => Ok(()),
@@ -323,15 +327,19 @@ impl<'a> Timeline<'a> {
 
     fn release(&mut self, count: usize) -> Result<(), WriteError> {
         let mut used = 0;
-        for Held { op, region, step, start, end, parts_end, lost } in self.held.drain(..count) {
+        for &Held { op, region, step, start, end, parts_end, ref lost } in &self.held[..count] {
             while let Some((_, region, parts)) = self.early.pop_front_if(|early| early.0 < end) {
                 let event = Event { op: Op::Start, region, parts: &parts, step, start, end: start };
                 self.writer.push(event, self.sink)?;
             }
             let parts = &self.parts[used..(parts_end - self.first_part) as usize];
             used += parts.len();
-            let event = Event { op, region, parts, step, start, end };
             let polls = matches!(op, Op::Test | Op::Probe);
+            if lost.is_none() && !polls && self.run_of_polls.is_none() {
+                self.writer.push(Event { op, region, parts, step, start, end }, self.sink)?;
+                continue;
+            }
+            let event = Event { op, region, parts, step, start, end };
             let mut freeze = lost.as_ref().and_then(|lost| lost.freeze());
             // A run of polls becomes one call in the graph, so its last poll speaks for all of it.
             if let Some(longest) = self.run_of_polls.take().filter(|_| polls || op == Op::Compute) {
@@ -355,6 +363,7 @@ impl<'a> Timeline<'a> {
                 self.writer.off_cpu(&event, reason, lost, self.sink)?;
             }
         }
+        self.held.drain(..count);
         self.parts.drain(..used);
         self.first_part += used as u64;
         Ok(())
