@@ -31,8 +31,11 @@ pub(crate) struct Channel {
     pub from: u32,
     pub to: u32,
     pub tag: i32,
+    pub comm: u64,
     pub sends: u32,
     pub receives: u32,
+    /// How many of the receives were freed.
+    pub freed: u32,
     pub probed: bool,
     /// When the last send, and the last receive, was posted. Known once channels are listed.
     pub last_post_ns: [Option<i64>; 2],
@@ -115,8 +118,8 @@ impl Counts {
         let channel = self.channels.entry(key).or_default();
         let (sends, receives) = (channel.sends + side.sends, channel.receives + side.receives);
         let last_post_ns = [0, 1].map(|end| channel.last_post_ns[end].max(side.last_post_ns[end]));
-        let probed = channel.probed | side.probed;
-        *channel = Channel { sends, receives, probed, last_post_ns, ..side };
+        let (probed, freed) = (channel.probed | side.probed, channel.freed + side.freed);
+        *channel = Channel { sends, receives, freed, probed, last_post_ns, ..side };
     }
 }
 

@@ -10,7 +10,7 @@ use crate::census::Census;
 use crate::clock::{self, Clock, Evidence};
 use crate::fit::{self, Sampling};
 use crate::health::{Findings, Tally};
-use crate::read::Reading;
+use crate::read::{Fates, Reading};
 use crate::survey::{RankSurvey, sample_below};
 use crate::{
     BuildError, Partners, Recipe, Report, Seam, StretchReport, StretchSpec, Survey, SurveySpec,
@@ -209,6 +209,12 @@ async fn settle_reading(
     spec.seek_steps = None;
     let is_stale = spec.reading.rule.is_some() || !spec.reading.clocks.iter().all(Clock::is_exact);
     survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
+    spec.reading.fates = Fates::of(&survey);
+    if let Fates { settled: settled @ 1.., guessed, .. } = spec.reading.fates {
+        findings.receives_inferred(settled, guessed);
+        survey = look(workers, &spec).await?;
+        survey = list_uneven_channels(workers, &spec, survey, false).await?;
+    }
 
     let clocks_agree = survey.balance == 0 || !has_wrong_clocks(&survey);
     if let Some(defect) = defects::find(&survey, input, spec.reading.rule.is_some(), clocks_agree)?

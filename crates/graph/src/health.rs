@@ -16,6 +16,23 @@ use crate::{BuildError, Survey, defects};
 const HARMLESS_SHIFT_NS: i64 = 100_000;
 const HARMLESS_PERCENT: u128 = 5;
 
+/// Waiting that the graph cannot link, or that it may link too weakly.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Waits {
+    count: u64,
+    total_ns: u128,
+}
+
+impl Waits {
+    pub fn add(&mut self, length_ns: i64) {
+        self.merge(Self { count: 1, total_ns: length_ns.max(0) as u128 });
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        *self = Self { count: self.count + other.count, total_ns: self.total_ns + other.total_ns };
+    }
+}
+
 /// What building windows counts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Tally {
@@ -23,6 +40,10 @@ pub(crate) struct Tally {
     pub largest_shift_ns: i64,
     pub dropped: u64,
     pub held: u64,
+    /// Of those, the calls in a collective that brought them no data.
+    pub held_for_nothing: Waits,
+    /// Long waits that completed no request.
+    pub blind_waits: Waits,
     pub unexplained: u64,
     pub unexplained_ns: BTreeMap<(RegionId, Op), u128>,
 }
@@ -33,6 +54,8 @@ impl Tally {
         self.largest_shift_ns = self.largest_shift_ns.max(other.largest_shift_ns);
         self.dropped += other.dropped;
         self.held += other.held;
+        self.held_for_nothing.merge(other.held_for_nothing);
+        self.blind_waits.merge(other.blind_waits);
         self.unexplained += other.unexplained;
         for (&place, ns) in &other.unexplained_ns {
             *self.unexplained_ns.entry(place).or_default() += ns;
@@ -91,13 +114,31 @@ pub(crate) struct Findings {
     report: Report,
     pub steps_from: Option<String>,
     pub partial: Option<String>,
+    vain_probing: Waits,
 }
 
 impl Findings {
+    /// They can change a run's length by no more than their sum, so a hundredth of it is harmless.
+    fn add_waits(&mut self, name: &str, waits: Waits, run_ns: u128, (noun, rest): (&str, &str)) {
+        let (counted, total) = (words::counted(waits.count, noun), duration(waits.total_ns));
+        let text = format!("{counted}, {total} in all, {rest}");
+        self.add(name, waits.count, waits.total_ns * 100 >= run_ns, text);
+    }
+
     fn add(&mut self, name: &str, count: u64, affects_answers: bool, text: String) {
         if count > 0 {
             self.report.findings.push(Finding { name: name.into(), count, text, affects_answers });
         }
+    }
+
+    /// So many receives were `settled`, and for `guessed` of them there was a choice.
+    pub fn receives_inferred(&mut self, settled: u64, guessed: u64) {
+        let text = format!(
+            "What became of {} was told from the sends{}.",
+            words::counted(settled, "freed, cancelled or wildcard receive"),
+            if guessed > 0 { ", though they do not show which of them took a message" } else { "" }
+        );
+        self.add("receives_inferred", settled, guessed > 0, text);
     }
 
     /// Gives the number of halves that have partners, for each channel where some have none.
@@ -114,7 +155,9 @@ impl Findings {
             uneven.filter(|(_, c)| c.sends != c.receives).map(|(_, c)| (c.from, c.to, c.tag)).min();
         let (from, to, tag) = first.unwrap_or_default();
         let example = format!("such as from rank {from} to rank {to} with tag {tag}");
-        if sends + receives > 0 && sends == survey.sends && self.partial.is_none() {
+        let has_wildcards = survey.ranks.iter().any(|rank| rank.nameless.count > 0);
+        if sends + receives > 0 && sends == survey.sends && self.partial.is_none() && !has_wildcards
+        {
             let defects = survey.counters.iter().filter_map(|(name, &count)| {
                 Some(format!(
                     ", and the trace has {} {}",
@@ -204,6 +247,7 @@ impl Findings {
         let text =
             format!("{} merged into waits.", words::counted(survey.polling_loops, "polling loop"));
         self.add("polling_loops", survey.polling_loops, false, text);
+        self.vain_probing = survey.vain_probing;
     }
 
     pub fn report(mut self, plan: &GraphPlan, tally: &Tally) -> Report {
@@ -225,8 +269,15 @@ impl Findings {
             words::counted(tally.held, "call")
         );
         self.add("calls_held", tally.held, false, text);
-        let total_ns =
-            plan.windows.last().map_or(0, |last| last.end.0) as u128 * u128::from(plan.ranks());
+        let run_ns = plan.windows.last().map_or(0, |last| last.end.0) as u128;
+        let rest = "waited in a collective that brought no data. Each follows only the member that \
+                    it was seen to wait for, though the library may hold it for any.";
+        self.add_waits("held_for_no_data", tally.held_for_nothing, run_ns, ("call", rest));
+        let rest = "completed no request that the trace has. That counts as a fixed cost.";
+        self.add_waits("unlinked_waits", tally.blind_waits, run_ns, ("wait", rest));
+        let rest = "ended in no message that the trace shows. That counts as a fixed cost.";
+        self.add_waits("unlinked_probing", self.vain_probing, run_ns, ("probing loop", rest));
+        let total_ns = run_ns * u128::from(plan.ranks());
         let unexplained_ns = tally.unexplained_ns.values().sum::<u128>();
         let permille = unexplained_ns * 1000 / total_ns.max(1);
         let places = tally.unexplained_places(plan, unexplained_ns);

@@ -33,6 +33,9 @@ pub enum Quirk {
     MakesComm,
     /// The same, but its members are not those of the communicator that it is given.
     JoinsGroups,
+    /// Starts a send and a receive.
+    Exchange,
+    RecvInit,
     /// Makes a persistent send whose starts have this op.
     SendInit(Op),
     /// Makes a request that tracers do not follow, such as a persistent collective's.
@@ -51,7 +54,7 @@ const LOCAL: &str = "abi_* abort add_error_* address aint_* alloc_mem attr_* buf
     finalized free_mem get_address get_count get_elements* get_hw_resource_info \
     get_library_version get_processor_name get_version graph_get graph_map graph_neighbors* \
     graphdims_get grequest_complete group_* info_* initialized is_thread_main keyval_* op_* \
-    open_port pack pack_* pcontrol query_thread recv_init reduce_local register_datarep \
+    open_port pack pack_* pcontrol query_thread reduce_local register_datarep \
     remove_error_* session_attach_buffer session_finalize session_get_nth_pset \
     session_get_num_psets session_get_pset_info session_init sizeof status_* t_* test_cancelled \
     topo_test type_* unpack unpack_external win_attach win_detach win_get_group win_shared_query \
@@ -72,7 +75,9 @@ const TABLE: &[(Op, Quirk, &str)] = &[
     (Op::Recv, Quirk::MatchedRecv, "mrecv"),
     (Op::Irecv, Quirk::MatchedRecv, "imrecv"),
     (Op::Sendrecv, Quirk::None, "sendrecv sendrecv_replace"),
-    (Op::Start, Quirk::None, "start startall isendrecv isendrecv_replace"),
+    (Op::Start, Quirk::None, "start startall"),
+    (Op::Start, Quirk::Exchange, "isendrecv isendrecv_replace"),
+    (Op::Other, Quirk::RecvInit, "recv_init"),
     (Op::Other, Quirk::SendInit(Op::Send), "send_init rsend_init"),
     (Op::Other, Quirk::SendInit(Op::Ssend), "ssend_init"),
     (Op::Other, Quirk::SendInit(Op::Bsend), "bsend_init"),

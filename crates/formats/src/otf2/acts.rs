@@ -2,13 +2,15 @@
 //!
 //! Requests still have the tracer's numbers here. A record that cannot be translated is counted.
 
-use ripplecast_trace::{Collective, CommId, Op, Part, PartKind, RankId, Unmodelled};
+use ripplecast_trace::{
+    Collective, CommId, MpiCall, Op, Part, PartKind, Quirk, RankId, Unmodelled,
+};
 use rustc_hash::FxHashMap;
 
 use super::Archive;
 use super::definitions::{Handle, Members};
 use super::records::{CollectiveRecord, Message, Mpi, Records};
-use crate::calls::{self, Function, Quirk};
+use crate::calls;
 use crate::import::Counters;
 
 const UNKNOWN_PEER: &str = "defect: records with an undefined communicator or peer";
@@ -71,7 +73,8 @@ pub(super) struct Translator<'a> {
     handles: FxHashMap<(bool, u64), Part>,
     /// Score-P counts a collective's bytes once per member that gets them.
     bytes_per_member: bool,
-    /// Whether `MPI_Comm_create_group` names the new communicator, as from Score-P 8.4 on.
+    /// Whether `MPI_Comm_create_group` and `MPI_Intercomm_create` name a communicator whose members
+    /// all call them, as from Score-P 8.4 on.
     names_subgroups: bool,
     persistent_send: Option<Op>,
 }
@@ -91,7 +94,7 @@ impl<'a> Translator<'a> {
     pub fn act(
         &mut self,
         record: Mpi,
-        function: Function,
+        function: MpiCall,
         records: &Records<'_>,
         counters: &mut Counters,
     ) -> Option<Act> {
@@ -138,7 +141,7 @@ impl<'a> Translator<'a> {
             {
                 None
             }
-            Mpi::Collective(..) if function.quirk == Quirk::CreateGroup && !names_subgroups => {
+            Mpi::Collective(..) if function.quirk == Quirk::JoinsGroups && !names_subgroups => {
                 counters.add("not modelled: communicators made by a subgroup");
                 None
             }
@@ -245,10 +248,11 @@ impl<'a> Translator<'a> {
 
     fn collective(
         &mut self,
-        CollectiveRecord { op, comm, root, sent_bytes, received_bytes }: CollectiveRecord,
+        record: CollectiveRecord,
         records: &Records<'_>,
         counters: &mut Counters,
     ) -> Option<Part> {
+        let CollectiveRecord { op, comm, root, sent_bytes, received_bytes, is_sized } = record;
         let mut count = |name| {
             counters.add(name);
             None
@@ -306,7 +310,8 @@ impl<'a> Translator<'a> {
         };
         // The record gives totals and no peers, but so little cannot have come from everybody.
         let varies = matches!(op, 9 | 10) && !view.inter;
-        if varies && self.bytes_per_member && received_bytes < WORD_BYTES * others {
+        let fewest_bytes = if self.bytes_per_member { WORD_BYTES * others } else { 1 };
+        if varies && is_sized && received_bytes < fewest_bytes {
             part.kind = PartKind::SparseAlltoall;
             if received_bytes > 0 {
                 counters.add("not modelled: sparse all-to-alls, whose peers OTF2 does not give");
@@ -316,6 +321,28 @@ impl<'a> Translator<'a> {
                 "not modelled: the peers of all-to-alls of varying sizes, taken to be every member",
             );
         }
-        Some(part)
+        let is_empty = is_sized && self.has_no_share(record, counters);
+        Some(if is_empty { part.with_size(0) } else { part })
+    }
+
+    /// Where counts vary, one of a record's two sizes is the whole collective's.
+    fn has_no_share(&self, record: CollectiveRecord, counters: &mut Counters) -> bool {
+        const GATHERV: u8 = 3;
+        const SCATTERV: u8 = 5;
+        const ALLGATHERV: u8 = 7;
+        const ALLTOALLV: u8 = 9;
+        const ALLTOALLW: u8 = 10;
+        const REDUCE_SCATTER: u8 = 13;
+        match (record.op, record.sent_bytes, record.received_bytes) {
+            (_, 0, 0) | (GATHERV, 0, _) | (SCATTERV | REDUCE_SCATTER, _, 0) => true,
+            (ALLGATHERV | ALLTOALLV | ALLTOALLW, 0, _) if self.bytes_per_member => true,
+            // Other tracers give no size for what is sent in place.
+            (ALLGATHERV, 0, _) => {
+                counters
+                    .add("not modelled: shares of no size in an allgather, taken to be in place");
+                false
+            }
+            _ => false,
+        }
     }
 }

@@ -4,14 +4,13 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use ripplecast_trace::{CommId, MAX_RANKS, Op};
+use ripplecast_trace::{CommId, MAX_RANKS, MpiCall, Op};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::anchor::Anchor;
 use super::clock::Timer;
 use super::file::{ChunkedFile, Damage, Fields};
 use crate::ImportError;
-use crate::calls::{Function, Quirk};
 use crate::import::refuse;
 
 const PARADIGM_MPI: u8 = 4;
@@ -59,7 +58,7 @@ pub(super) struct Location {
 pub(super) struct Region {
     pub name: String,
     /// `None` for a region of the program's own.
-    pub function: Option<Function>,
+    pub function: Option<MpiCall>,
     pub is_step: bool,
 }
 
@@ -302,15 +301,7 @@ impl Raw {
         let marked = self.regions.iter().any(|region| region.paradigm == PARADIGM_MPI);
         let region = |raw: &RawRegion| {
             let names = raw.names.map(|id| self.string(id));
-            let prefixed = names[0].get(..4).is_some_and(|p| p.eq_ignore_ascii_case("mpi_"));
-            let function = match Function::named(names[0]) {
-                named if raw.paradigm == PARADIGM_MPI => named.or(Some(Function::OTHER)),
-                named if prefixed && !marked => named,
-                _ if names[0] == "TRACE BUFFER FLUSH" => {
-                    Some(Function { op: Op::Flush, quirk: Quirk::None })
-                }
-                _ => None,
-            };
+            let function = function(names[0], marked.then_some(raw.paradigm == PARADIGM_MPI));
             // A slash would split the name in two within a path.
             let name = clip(names[0]).replace('/', "|");
             let name = if name.is_empty() { format!("region {}", raw.id) } else { name };
@@ -339,6 +330,21 @@ impl Raw {
             Some((comm.id, Communicator { id, members }))
         };
         self.comms.iter().filter_map(communicator).collect()
+    }
+}
+
+/// The MPI function that a region stands for. An archive that marks regions says if it `is_mpi`.
+fn function(name: &str, is_mpi: Option<bool>) -> Option<MpiCall> {
+    let lower = name.to_ascii_lowercase();
+    match (MpiCall::word(name), is_mpi) {
+        _ if name == "TRACE BUFFER FLUSH" => Some(MpiCall::plain(Op::Flush)),
+        (_, Some(false)) | (None, None) => None,
+        // TAU gives the place in the source of the program's own functions only.
+        (Some(word), _) if name.contains("[{") => MpiCall::of_word(&word),
+        (Some(_), _) => MpiCall::named(name),
+        // TAU marks any name with these letters, and Score-P 1 all from MPI_Init to MPI_Finalize.
+        _ if lower.contains("mpi") || name == "PARALLEL" => None,
+        _ => MpiCall::named(&format!("mpi_{lower}")).or(Some(MpiCall::UNKNOWN)),
     }
 }
 

@@ -28,6 +28,8 @@ pub(super) struct CollectiveRecord {
     pub root: u32,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// Whether the tracer knew both.
+    pub is_sized: bool,
 }
 
 /// A record of communication. An `Option<u64>` is its request, if it is not blocking.
@@ -251,16 +253,19 @@ fn decode(
 
 #[inline(always)]
 fn message(f: &mut Fields<'_>) -> Result<Message, Damage> {
-    Ok(Message { peer: f.id()?, comm: f.id()?, tag: f.id()? as i32, bytes: size(f)? })
+    Ok(Message { peer: f.id()?, comm: f.id()?, tag: f.id()? as i32, bytes: size(f)?.unwrap_or(0) })
 }
 
 fn collective(f: &mut Fields<'_>) -> Result<CollectiveRecord, Damage> {
     let (op, comm, root) = (f.byte()?, f.id()?, f.id()?);
-    Ok(CollectiveRecord { op, comm, root, sent_bytes: size(f)?, received_bytes: size(f)? })
+    let sizes = [size(f)?, size(f)?];
+    let [sent_bytes, received_bytes] = sizes.map(|bytes| bytes.unwrap_or(0));
+    let is_sized = !sizes.contains(&None);
+    Ok(CollectiveRecord { op, comm, root, sent_bytes, received_bytes, is_sized })
 }
 
 /// A number of bytes. Tracers write "undefined", or a negative count, when they do not know it.
 #[inline(always)]
-fn size(f: &mut Fields<'_>) -> Result<u64, Damage> {
-    Ok(Some(f.number()?).filter(|&bytes| bytes < 1 << 48).unwrap_or(0))
+fn size(f: &mut Fields<'_>) -> Result<Option<u64>, Damage> {
+    Ok(Some(f.number()?).filter(|&bytes| bytes < 1 << 48))
 }

@@ -7,21 +7,24 @@
 use std::collections::VecDeque;
 
 use ripplecast_trace::{
-    ChunkSink, Event, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey, RequestNumbers,
-    Step,
+    ChunkSink, Event, MpiCall, Nanos, Op, Part, PartKind, Quirk, RankId, RankWriter, RegionKey,
+    RequestNumbers, Step,
 };
 use rustc_hash::FxHashMap;
 
 use super::acts::Act;
 use super::thread::Call;
 use crate::ImportError;
-use crate::calls::{Function, Quirk};
 use crate::import::Counters;
 
 const MAX_HELD_EVENTS: usize = 1 << 19;
 const MAX_HELD_PARTS: usize = 1 << 19;
 /// Requests that are freed leave no record, so they would pile up.
 const MAX_OPEN_REQUESTS: usize = 1 << 18;
+/// Common libraries send up to this much without waiting for the receive.
+const EAGER_BYTES: u64 = 4096;
+const UNAWAITED: &str =
+    "not modelled: large or synchronous sends with no record of their completion";
 const NEVER_COMPLETED: &str = "defect: receives or collectives with no record of their completion";
 
 /// All of an event but what it does.
@@ -47,7 +50,7 @@ enum Slot {
 }
 
 struct Held {
-    function: Function,
+    function: MpiCall,
     span: Span,
     slots: u32,
 }
@@ -57,6 +60,8 @@ struct Open {
     number: u64,
     /// For a posted request, where its start is among all slots, and whether it is a collective.
     posted: Option<(u64, bool)>,
+    /// Whether it is a send whose completion may depend on its receive.
+    waits: bool,
 }
 
 pub(super) struct Stream<'a> {
@@ -75,6 +80,11 @@ pub(super) struct Stream<'a> {
     probing: Option<u64>,
     /// The request that the previous call opened, if that was one send.
     last_send: Option<u64>,
+    /// Calls of `MPI_Request_free` whose request is not known.
+    frees: u64,
+    /// The receives that those are taken to have freed, and the latest event.
+    freed: Vec<u64>,
+    last: Option<Span>,
     parts: Vec<Part>,
     events: u64,
 }
@@ -95,6 +105,9 @@ impl<'a> Stream<'a> {
             numbers,
             probing,
             last_send,
+            frees: 0,
+            freed: Vec::new(),
+            last: None,
             parts,
             events,
         }
@@ -107,7 +120,7 @@ impl<'a> Stream<'a> {
             self.parts.clear();
             return self.write(op, span);
         }
-        self.held.push_back(Held { function: Function { op, quirk: Quirk::None }, span, slots: 0 });
+        self.held.push_back(Held { function: MpiCall::plain(op), span, slots: 0 });
         if self.held.len() > MAX_HELD_EVENTS { self.release(false) } else { Ok(()) }
     }
 
@@ -129,6 +142,13 @@ impl<'a> Stream<'a> {
             (Quirk::RequestFree, []) if last_send.is_some() => {
                 self.act(Act::Part(Part { request: last_send, ..Part::new(PartKind::Freed) }));
             }
+            (Quirk::RequestFree, []) => self.frees += 1,
+            // TAU records it as if it blocked.
+            (_, [Act::Part(part @ Part { request: None, .. })])
+                if matches!(call.function.op, Op::Isend | Op::Issend) && waits(part) =>
+            {
+                self.counters.add(UNAWAITED)
+            }
             (_, [Act::Part(part)]) if matches!(call.function.op, Op::Isend | Op::Ibsend) => {
                 self.last_send = part.request
             }
@@ -149,6 +169,13 @@ impl<'a> Stream<'a> {
         self.settle_probe(None);
         self.abandon_all();
         self.release(true)?;
+        if let Some(last) = self.last {
+            let free = |&number| Part { kind: PartKind::Freed, ..Part::complete(number) };
+            for numbers in std::mem::take(&mut self.freed).chunks(1024) {
+                self.parts = numbers.iter().map(free).collect();
+                self.write(Op::Other, Span { start: last.end, ..last })?;
+            }
+        }
         self.counters.write(&mut self.writer);
         self.writer.finish(self.sink)?;
         Ok(self.events)
@@ -177,14 +204,15 @@ impl<'a> Stream<'a> {
             Act::Part(part @ Part { request: None, .. }) => Slot::Known(part),
             Act::Part(part @ Part { request: Some(request), .. }) => match part.kind {
                 kind if kind.sends() => {
-                    Slot::Known(Part { request: Some(self.start(request, None, None)), ..part })
+                    let number = self.start(request, None, None, waits(&part));
+                    Slot::Known(Part { request: Some(number), ..part })
                 }
                 kind => self.end(request, kind),
             },
             Act::Post { request, collective } => {
                 let at = self.written + self.slots.len() as u64;
                 Slot::Posted {
-                    number: self.start(request, Some((at, collective)), None),
+                    number: self.start(request, Some((at, collective)), None, false),
                     collective,
                 }
             }
@@ -203,7 +231,7 @@ impl<'a> Stream<'a> {
                 let (at, number) =
                     (self.written + self.slots.len() as u64, self.messages.remove(&handle));
                 Slot::Posted {
-                    number: self.start(request, Some((at, false)), number),
+                    number: self.start(request, Some((at, false)), number, false),
                     collective: false,
                 }
             }
@@ -212,12 +240,18 @@ impl<'a> Stream<'a> {
         self.slots.push_back(slot);
     }
 
-    fn start(&mut self, request: u64, posted: Option<(u64, bool)>, number: Option<u64>) -> u64 {
+    fn start(
+        &mut self,
+        request: u64,
+        posted: Option<(u64, bool)>,
+        number: Option<u64>,
+        waits: bool,
+    ) -> u64 {
         if self.open.len() == MAX_OPEN_REQUESTS {
             self.abandon_all();
         }
         let number = number.unwrap_or_else(|| self.numbers.take());
-        if let Some(earlier) = self.open.insert(request, Open { number, posted }) {
+        if let Some(earlier) = self.open.insert(request, Open { number, posted, waits }) {
             self.abandon(earlier);
         }
         number
@@ -226,7 +260,7 @@ impl<'a> Stream<'a> {
     /// Ends a request that carries no message back.
     fn end(&mut self, request: u64, kind: PartKind) -> Slot {
         // Sends to MPI_PROC_NULL, and calls made with recording off, opened nothing.
-        let Some(Open { number, posted }) = self.open.remove(&request) else {
+        let Some(Open { number, posted, .. }) = self.open.remove(&request) else {
             self.counters.add("completions of requests that no recorded call started");
             return Slot::Dropped;
         };
@@ -242,7 +276,7 @@ impl<'a> Stream<'a> {
     }
 
     fn resolve(&mut self, request: u64, part: Option<Part>) -> Slot {
-        let Some(Open { number, posted: Some(posted) }) = self.open.remove(&request) else {
+        let Some(Open { number, posted: Some(posted), .. }) = self.open.remove(&request) else {
             // With no start in the trace, all of it happens here.
             self.counters.add("completions of requests that no recorded call started");
             let received = part.filter(receives);
@@ -271,12 +305,18 @@ impl<'a> Stream<'a> {
     }
 
     /// Forgets a request whose end will not come. If its start stands, its number stays taken.
-    fn abandon(&mut self, Open { number, posted }: Open) {
-        let Some((at, _)) = posted else {
-            return self.counters.add("sends that no recorded call completed");
+    fn abandon(&mut self, Open { number, posted, waits }: Open) {
+        let Some((at, collective)) = posted else {
+            let counter = if waits { UNAWAITED } else { "sends that no recorded call completed" };
+            return self.counters.add(counter);
         };
         self.counters.add(NEVER_COMPLETED);
-        if self.fill(at, Slot::Dropped) {
+        if !collective && self.frees > 0 && self.freed.len() < MAX_OPEN_REQUESTS {
+            // It took a message, as after a cancel that came too late. The graph looks for which.
+            self.frees -= 1;
+            self.freed.push(number);
+            self.fill(at, Slot::Known(wildcard(number)));
+        } else if self.fill(at, Slot::Dropped) {
             self.numbers.free(number);
         }
     }
@@ -325,11 +365,15 @@ impl<'a> Stream<'a> {
     #[inline(always)]
     fn write(&mut self, op: Op, span: Span) -> Result<(), ImportError> {
         let Span { region, step, start, end } = span;
-        self.events += 1;
+        (self.events, self.last) = (self.events + 1, Some(span));
         Ok(self
             .writer
             .push(Event { op, region, parts: &self.parts, step, start, end }, self.sink)?)
     }
+}
+
+fn waits(send: &Part) -> bool {
+    send.kind == PartKind::SyncSend || send.kind == PartKind::Send && send.bytes > EAGER_BYTES
 }
 
 fn receives(part: &Part) -> bool {
@@ -343,7 +387,7 @@ fn wildcard(number: u64) -> Part {
 
 /// A call's op. Its parts decide, since its function's name may be unknown or missing.
 #[inline(always)]
-fn op_of(function: Function, parts: &[Part]) -> Op {
+fn op_of(function: MpiCall, parts: &[Part]) -> Op {
     use PartKind::*;
     let ends = |part: &Part| part.kind.ends_request();
     match (function.op, parts) {

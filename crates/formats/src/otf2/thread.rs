@@ -2,7 +2,7 @@
 //!
 //! Items come in the order of their times, which never go back.
 
-use ripplecast_trace::{Nanos, Op, RankId, Unmodelled};
+use ripplecast_trace::{MpiCall, Nanos, Op, Quirk, RankId, Unmodelled};
 
 use super::Archive;
 use super::acts::{Act, Translator};
@@ -10,13 +10,15 @@ use super::definitions::{Location, Region};
 use super::file::Damage;
 use super::records::{Mpi, Record, Records};
 use crate::ImportError;
-use crate::calls::{self, Function, Quirk};
+use crate::calls;
 use crate::import::Counters;
 
 pub(super) const UNBALANCED: &str = "regions not entered and left in order";
 /// More than any call has, and few enough to fit in a chunk.
 const MAX_ACTS: usize = 1 << 16;
 const MAX_NESTED_CALLS: usize = 16;
+/// A call with `MPI_PROC_NULL` takes far less.
+const NULL_CALL_NS: i64 = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Item {
@@ -31,7 +33,7 @@ pub(super) enum Item {
 /// An MPI call, or a buffer flush outside one.
 #[derive(Debug)]
 pub(super) struct Call {
-    pub function: Function,
+    pub function: MpiCall,
     pub is_step: bool,
     pub start: Nanos,
     pub end: Nanos,
@@ -40,6 +42,8 @@ pub(super) struct Call {
     pub flush: Option<Flush>,
     /// Whether the call has any record of communication.
     recorded: bool,
+    /// Whether any says more than that a collective begins, which is all that EZTrace has for some.
+    described: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,18 +77,23 @@ pub(super) struct Thread<'a> {
     off: bool,
     /// Whether it has made a request of which the tracer records neither start nor end.
     has_blind_requests: bool,
+    has_persistent_messages: bool,
+    /// Whether the previous call tested a request, left it open, and has no record of the outcome.
+    has_peeked: bool,
+    /// Whether only calls with `MPI_PROC_NULL` lack the records of their messages.
+    records_all_messages: bool,
 }
 
 impl<'a> Thread<'a> {
     pub fn open(archive: &'a Archive, rank: RankId, at: Location) -> Result<Self, ImportError> {
         let (start, end, acts) = Default::default();
-        let (function, flush, recorded) = (Function::OTHER, None, false);
+        let (function, flush, recorded, described) = (MpiCall::LOCAL, None, false, false);
         Ok(Self {
             regions: &archive.definitions.regions,
             translator: Translator::new(archive, rank),
             records: Records::open(archive, at.id)?,
             location: at,
-            call: Call { function, is_step: false, start, end, acts, flush, recorded },
+            call: Call { function, is_step: false, start, end, acts, flush, recorded, described },
             first: None,
             now: Nanos(i64::MIN),
             damage: None,
@@ -95,13 +104,16 @@ impl<'a> Thread<'a> {
             resume: false,
             off: false,
             has_blind_requests: false,
+            has_persistent_messages: false,
+            has_peeked: false,
+            records_all_messages: archive.anchor.creator.starts_with("Score-P"),
         })
     }
 
     /// The next item, which ends at `now`.
     pub fn next(&mut self, counters: &mut Counters) -> Item {
         if std::mem::take(&mut self.resume) {
-            self.begin(Function::OTHER, false);
+            self.begin(MpiCall::LOCAL, false);
         }
         loop {
             let record = if self.again.is_some() { self.again.take() } else { self.read(counters) };
@@ -154,7 +166,9 @@ impl<'a> Thread<'a> {
                     // The outer call so far is an event of its own.
                     if in_call && (self.call.start < self.now || !self.call.acts.is_empty()) {
                         (self.again, self.resume) = (Some(record), true);
-                        self.call.function = Function::OTHER;
+                        if !matches!(self.call.function.op, Op::Unmodelled(_)) {
+                            self.call.function = MpiCall::LOCAL;
+                        }
                         return Some(self.finish(counters));
                     }
                     self.open.push(index);
@@ -183,7 +197,7 @@ impl<'a> Thread<'a> {
                 self.call.flush = Some(Flush { start, stop, before_call: false });
             }
             Record::Flush { stop } => {
-                self.begin(Function { op: Op::Flush, quirk: Quirk::None }, false);
+                self.begin(MpiCall::plain(Op::Flush), false);
                 self.call.end = stop.max(self.now);
                 return Some(Item::Call);
             }
@@ -210,7 +224,7 @@ impl<'a> Thread<'a> {
     #[inline(always)]
     fn communicate(&mut self, mpi: Mpi, in_call: bool, counters: &mut Counters) -> Option<Item> {
         if !in_call && !self.bare {
-            self.begin(Function::OTHER, false);
+            self.begin(MpiCall::LOCAL, false);
         }
         let call = &mut self.call;
         if let Some(flush) = call.flush.as_mut().filter(|_| !call.recorded) {
@@ -218,6 +232,7 @@ impl<'a> Thread<'a> {
             flush.before_call = matches!(mpi, Mpi::Send(..) | Mpi::CollectiveBegin);
         }
         call.recorded = true;
+        call.described |= !matches!(mpi, Mpi::CollectiveBegin);
         match self.translator.act(mpi, call.function, &self.records, counters) {
             Some(_) if call.acts.len() == MAX_ACTS => {
                 counters.add("defect: records past the limit of 65,536 in one call");
@@ -229,10 +244,10 @@ impl<'a> Thread<'a> {
     }
 
     #[inline(always)]
-    fn begin(&mut self, function: Function, is_step: bool) {
+    fn begin(&mut self, function: MpiCall, is_step: bool) {
         let call = &mut self.call;
         (call.function, call.is_step, call.start) = (function, is_step, self.now);
-        (call.flush, call.recorded, self.bare) = (None, false, false);
+        (call.flush, call.recorded, call.described, self.bare) = (None, false, false, false);
         call.acts.clear();
     }
 
@@ -240,40 +255,66 @@ impl<'a> Thread<'a> {
     fn finish(&mut self, counters: &mut Counters) -> Item {
         let call = &mut self.call;
         call.end = self.now;
-        let Function { op, quirk } = &mut call.function;
-        if !call.acts.is_empty()
-            && !matches!(op, Op::Unmodelled(Unmodelled::OneSided | Unmodelled::FileIo))
+        let MpiCall { op, quirk } = call.function;
+        if std::mem::replace(&mut self.has_peeked, quirk == Quirk::Peek && !call.described)
+            && quirk != Quirk::Peek
         {
-            return Item::Call;
+            counters.add("not modelled: polls of a request whose outcome has no record");
         }
-        const BLIND: Op = Op::Unmodelled(Unmodelled::Other);
-        let counter = match (*op, *quirk) {
-            (_, Quirk::SendInit(mode)) => {
-                self.translator.note_send_init(mode, counters);
-                None
-            }
-            (_, Quirk::BlindInit) => {
-                Some("not modelled: persistent collectives and partitioned messages")
-            }
-            (Op::Collective(_) | Op::Icollective(_), _) if !call.recorded => {
-                Some("not modelled: collectives that the tracer wrote no record of")
-            }
-            (_, Quirk::MatchedRecv) if !call.recorded => {
-                Some("defect: matched receives with no record, as before Score-P 9")
-            }
-            _ => None,
-        };
-        if let Some(counter) = counter {
-            counters.add(counter);
-            self.has_blind_requests |=
-                *quirk == Quirk::BlindInit || matches!(op, Op::Icollective(_) | Op::Irecv);
-            *op = BLIND;
-        } else if *op == Op::Wait && self.has_blind_requests && !call.recorded {
-            *op = BLIND;
-        } else {
-            *op = calls::without_members(*op);
-            calls::counter(*op).into_iter().for_each(|counter| counters.add(counter));
+        if call.acts.is_empty()
+            || matches!(op, Op::Unmodelled(Unmodelled::OneSided | Unmodelled::FileIo))
+        {
+            self.call.function.op = self.unlinked(counters);
         }
         Item::Call
+    }
+
+    /// The op of a call that no record ties to another rank. It is counted unless it is local.
+    fn unlinked(&mut self, counters: &mut Counters) -> Op {
+        const BLIND: Op = Op::Unmodelled(Unmodelled::Other);
+        let Call { function: MpiCall { op, quirk }, start, end, flush, described, .. } = self.call;
+        let may_be_null = self.records_all_messages
+            && quirk != Quirk::Exchange
+            && (op != Op::Start || self.has_persistent_messages)
+            && (flush.is_some() || end.0.saturating_sub(start.0) < NULL_CALL_NS);
+        let counter = match (op, quirk) {
+            (_, Quirk::SendInit(_) | Quirk::RecvInit) => {
+                if let Quirk::SendInit(mode) = quirk {
+                    self.translator.note_send_init(mode, counters);
+                }
+                self.has_persistent_messages = true;
+                return op;
+            }
+            (_, Quirk::BlindInit) => {
+                "not modelled: persistent collectives and partitioned messages"
+            }
+            // Its communicator is the rank's own, or its record has been counted.
+            (Op::Named(_) | BLIND, _) if described => return Op::Other,
+            (Op::Named(_) | Op::Unmodelled(_), _) => {
+                let op = calls::without_members(op);
+                calls::counter(op).into_iter().for_each(|counter| counters.add(counter));
+                return op;
+            }
+            _ if described => return op,
+            (Op::Collective(_) | Op::Icollective(_), _) => {
+                "not modelled: collectives that the tracer wrote no record of"
+            }
+            (_, Quirk::MatchedRecv) => {
+                "defect: matched receives with no record, as before Score-P 9"
+            }
+            (Op::Wait, _) if self.has_blind_requests => return BLIND,
+            // Some tracers record a non-blocking receive only where it completes.
+            (Op::Send | Op::Ssend | Op::Bsend | Op::Isend | Op::Issend | Op::Ibsend, _)
+            | (Op::Recv | Op::Sendrecv | Op::Start, _)
+                if !may_be_null =>
+            {
+                "not modelled: sends and receives that the tracer wrote no record of"
+            }
+            _ => return op,
+        };
+        counters.add(counter);
+        self.has_blind_requests |= quirk == Quirk::BlindInit
+            || matches!(op, Op::Icollective(_) | Op::Irecv | Op::Isend | Op::Issend | Op::Start);
+        BLIND
     }
 }

@@ -106,14 +106,16 @@ pub(crate) struct Envelope {
 
 impl Envelope {
     fn of(part: &Part) -> Self {
+        let tag = if part.is_empty() { 0 } else { part.tag };
         let has_tag = match part.kind {
             PartKind::Complete | PartKind::Cancelled | PartKind::Freed => return Self::default(),
-            PartKind::Collective(collective) => collective == Collective::Scan && part.tag != 0,
+            PartKind::Collective(collective) => collective == Collective::Scan && tag != 0,
             _ => true,
         };
         let peer = (part.peer != RankId::NONE).then_some(part.peer.0);
-        let (comm, bytes) = (Some(part.comm.0), Some(part.bytes));
-        Self { peer, tag: has_tag.then_some(part.tag), comm, bytes }
+        let is_sized = part.bytes > 0 || part.is_empty() || !part.kind.has_share();
+        let (comm, bytes) = (Some(part.comm.0), is_sized.then_some(part.bytes));
+        Self { peer, tag: has_tag.then_some(tag), comm, bytes }
     }
 }
 

@@ -6,10 +6,12 @@
 
 pub(crate) mod cells;
 mod header;
+mod mentions;
 mod number;
 mod probes;
 mod rank;
 mod row;
+mod sizes;
 mod spill;
 mod unit;
 

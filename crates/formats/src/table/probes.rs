@@ -20,6 +20,11 @@ pub(super) struct Probes {
 }
 
 impl Probes {
+    /// Whether a row's request is an `MPI_Imrecv` that has not ended.
+    pub fn is_open(&self, request: u64) -> bool {
+        self.renamed.contains_key(&request)
+    }
+
     pub fn number(&mut self, parts: &mut Vec<Part>) {
         let mut completes = None;
         for part in parts.iter_mut() {

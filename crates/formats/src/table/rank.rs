@@ -11,8 +11,10 @@ use ripplecast_trace::{Event, Nanos, Part, PartKind, RankId, RankWriter, RegionK
 use rustc_hash::{FxHashMap, FxHasher};
 
 use super::cells::Column;
+use super::mentions::Mentions;
 use super::probes::Probes;
 use super::row::Row;
+use super::sizes::Sizes;
 use super::spill::BINS;
 use super::{Fault, Table};
 use crate::import::{Job, MISSING_RANKS, RANKS_CUT_OFF, TRY_PARTIAL, ranks_have, refuse};
@@ -35,7 +37,9 @@ struct Checker {
     after_steps: Option<u64>,
     /// The line that opened each request, and whether its peer is still to be given.
     open: FxHashMap<u64, (u64, bool)>,
+    mentions: Mentions,
     probes: Probes,
+    sizes: Sizes,
     unopened: u64,
     highest_peer: u32,
     /// Visits to the step region, and whether the previous row was in it.
@@ -79,7 +83,10 @@ impl Checker {
             }
             None => self.check_step(row)?,
         }
+        let is_open = |request| self.open.contains_key(&request) || self.probes.is_open(request);
+        parts.retain_mut(|part| self.mentions.settle(part, is_open));
         self.probes.number(parts);
+        parts.iter().for_each(|part| self.sizes.note(rank, part));
         let region = &context.names[row.region as usize];
         (row.op, region, row.step, start_ns, row.length_ns, &parts).hash(&mut self.content);
         let mut fault = None;
@@ -154,7 +161,7 @@ impl Context<'_> {
         &self,
         bin: usize,
         wanted: impl Fn(RankId) -> bool,
-        mut visit: impl FnMut(&Row, &[Part], &Checker) -> Result<(), ImportError>,
+        mut visit: impl FnMut(&Row, &mut [Part], &Checker) -> Result<(), ImportError>,
     ) -> Result<FxHashMap<RankId, Checker>, ImportError> {
         let mut checkers: FxHashMap<RankId, Checker> = FxHashMap::default();
         self.table.spill.each(bin, |row, parts| {
@@ -166,9 +173,9 @@ impl Context<'_> {
             checked.map_err(|cause| Fault { line: row.line, cause }.of(self.table.path))?;
             visit(row, parts, checker)
         })?;
-        checkers
-            .values_mut()
-            .for_each(|checker| (checker.open, checker.probes) = Default::default());
+        checkers.values_mut().for_each(|checker| {
+            (checker.open, checker.probes, checker.mentions) = Default::default()
+        });
         Ok(checkers)
     }
 
@@ -247,6 +254,7 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
         (*rank, context.names[whole.node as usize].as_str(), whole.content.finish())
     };
     job.begin(ranks, "event table", wholes.iter().map(of_rank).collect::<Vec<_>>())?;
+    let sizes = wholes.values().fold(Sizes::default(), |all, whole| all.with(whole.sizes));
     let part = job.options.part.ranks(ranks);
     let write = |bin: usize| -> Result<u64, ImportError> {
         let own = (bin as u32..ranks).step_by(BINS).map(RankId);
@@ -276,6 +284,7 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
                 let (start, end) =
                     (Nanos(row.start_ns), Nanos(row.start_ns + row.length_ns as i64));
                 events += 1;
+                parts.iter_mut().for_each(|part| sizes.settle(part));
                 let step = step(row, so_far, whole);
                 Ok(writer.push(Event { op: row.op, region, parts, step, start, end }, job.sink)?)
             },

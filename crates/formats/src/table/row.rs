@@ -4,7 +4,7 @@ use csv::ByteRecord;
 use parking_lot::Mutex;
 use ripplecast_trace::words::{near_names, shorten};
 use ripplecast_trace::{
-    Collective, CommId, MAX_RANKS, Op, Part, PartKind, RankId, RegionKey, Step,
+    Collective, CommId, MAX_RANKS, MpiCall, Op, Part, PartKind, Quirk, RankId, RegionKey, Step,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::Fault;
 use super::cells::{self, COLUMNS, Column, NO_MESSAGE};
 use super::header::{self, Header};
+use super::mentions::Mention;
 use super::number::{self, Style};
 use super::spill::Bins;
 use super::unit::{BRIEF_NS, Lengths};
-use crate::calls::{self, Function, Quirk};
+use crate::calls;
 use crate::import::{MAX_TIME_NS, TRY_PARTIAL};
 
 const MAX_NAME_BYTES: usize = 4096;
@@ -134,7 +135,7 @@ struct Parser<'a> {
     /// What each spelling met in this block stands for.
     nodes: FxHashMap<Vec<u8>, u32>,
     regions: FxHashMap<Vec<u8>, u32>,
-    ops: FxHashMap<Vec<u8>, (Function, u32)>,
+    ops: FxHashMap<Vec<u8>, (MpiCall, u32)>,
     parts: Vec<Part>,
 }
 
@@ -202,12 +203,16 @@ impl Parser<'_> {
         }
         // -1 is how a column of integers says "none".
         let step = self.number(Column::Step, -1, i32::MAX.into())?.unwrap_or(-1);
-        let (Function { mut op, quirk }, mut counter) = self.op()?;
+        let (MpiCall { mut op, quirk }, mut counter) = self.op()?;
         // A fence or a file has members of its own, so an empty `comm` does not mean the world.
         let names_members =
             !number::is_missing(self.cell(Column::Comm)) && cells::implied(op).is_some();
-        match op {
-            Op::Named(_) if names_members || self.items().any(is_spelt) => counter = 0,
+        match (op, quirk) {
+            (Op::Named(_), _) if names_members || self.items().any(is_spelt) => counter = 0,
+            (Op::Start, _) if self.items().any(is_spelt) => counter = 0,
+            (_, Quirk::MakesComm) if !number::is_missing(self.cell(Column::Comm)) => {
+                (op, counter) = (Op::Collective(Collective::Sync), 0);
+            }
             _ => op = calls::without_members(op),
         }
         self.read_parts(op, quirk)?;
@@ -247,26 +252,34 @@ impl Parser<'_> {
         Ok(index)
     }
 
-    fn op(&mut self) -> Result<(Function, u32), String> {
+    fn op(&mut self) -> Result<(MpiCall, u32), String> {
         let cell = self.cell(Column::Op);
         if let Some(&known) = self.ops.get(cell) {
             return Ok(known);
         }
         let name = String::from_utf8_lossy(cell);
-        let is_mpi = name.to_ascii_lowercase().starts_with("mpi_");
+        let word = MpiCall::word(&name);
+        let (is_mpi, lower) = (word.is_some(), name.to_ascii_lowercase());
+        let bare = word.unwrap_or_else(|| lower.trim_end_matches('_').to_owned());
         // Without the prefix, a word such as `initial` is more likely a mistake than a function.
-        let is_plain = ["other", "init", "finalize"].iter().any(|w| name.eq_ignore_ascii_case(w));
-        let is_meant = |Function { op, .. }: &Function| {
-            let is_guess = matches!(op, Op::Other | Op::Unmodelled(_));
-            !is_guess || is_mpi || is_plain || name.eq_ignore_ascii_case(op.word())
+        let is_meant = |call: &MpiCall| *call != MpiCall::LOCAL || bare == "finalize";
+        let own_word = Op::all().find(|op| op.word() == bare).map(MpiCall::plain);
+        let function = match is_mpi {
+            true => MpiCall::of_word(&bare).or(own_word).or(Some(MpiCall::UNKNOWN)),
+            false => MpiCall::of_word(bare.trim_end_matches("_c")).filter(is_meant).or(own_word),
         };
-        let function = Function::named(&name).filter(is_meant);
-        let Some(function) = function else {
-            let bare = if is_mpi { &name[4..] } else { &name };
-            let near = near_names(bare, Op::all().map(Op::word));
+        let Some(mut function) = function else {
+            let near = near_names(&name, Op::all().map(Op::word));
             return Err(wrong(Column::Op, cell, &format!("is not known; the nearest are {near}")));
         };
-        let counter = calls::counter(calls::without_members(function.op));
+        // Its row does not say whether the request was complete.
+        if function.quirk == Quirk::Peek {
+            function.op = MpiCall::UNKNOWN.op;
+        }
+        let counter = calls::counter(match function.op {
+            Op::Start if bare != "start" || is_mpi => MpiCall::UNKNOWN.op,
+            op => calls::without_members(op),
+        });
         let known = (function, self.names.index(counter.unwrap_or(""))?);
         self.ops.insert(cell.to_vec(), known);
         Ok(known)
@@ -307,7 +320,14 @@ impl Parser<'_> {
                 parts.push(self.spelt_part(item)?);
             } else if matches!(op, Op::Wait | Op::Test) {
                 parts.extend(self.request(item)?.map(Part::complete));
+            } else if let Some(mention) = Mention::by(op, quirk) {
+                let request = self.request(item).ok().flatten();
+                parts.extend(request.map(|request| mention.part(request)));
             }
+        }
+        // The peers that it sends to show that it has a share, whatever its own size says.
+        if parts.iter().any(|part| part.kind == PartKind::To) {
+            parts.iter_mut().filter(|part| part.is_empty()).for_each(|part| part.tag = 0);
         }
         if op == Op::Sendrecv && !self.items().any(is_spelt) {
             return Err("`sendrecv` needs its receive in `request`, as in \
@@ -360,7 +380,9 @@ impl Parser<'_> {
             let tag = self.number_in(tag, Column::Tag, i32::MIN.into(), i32::MAX.into())?;
             part.tag = tag.unwrap_or(0) as i32;
         }
-        part.bytes = self.number_in(bytes, Column::Bytes, 0, MAX_BYTES)?.unwrap_or(0) as u64;
+        if let Some(bytes) = self.number_in(bytes, Column::Bytes, 0, MAX_BYTES)? {
+            part = part.with_size(bytes as u64);
+        }
         part.comm = match self.number_in(comm, Column::Comm, i64::MIN.into(), u64::MAX.into()) {
             Ok(number) => CommId(number.unwrap_or(0) as u64),
             Err(cause) if !comm[0].is_ascii_alphabetic() => return Err(cause),

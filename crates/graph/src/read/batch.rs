@@ -17,6 +17,8 @@ pub(crate) struct Half {
     pub detached: bool,
     /// A matched probe whose message is received later. It takes that receive's place.
     pub(super) claimed: bool,
+    /// A receive that the rank let go of, perhaps after trying to cancel it.
+    pub(super) freed: bool,
 }
 
 /// All of a call but its times and its step.

@@ -6,6 +6,7 @@
 
 mod batch;
 mod buffered;
+mod loose;
 mod polling;
 mod repeats;
 mod requests;
@@ -18,12 +19,14 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::{Batch, Call, Half, Kind};
+pub(crate) use self::loose::{Fates, Nameless};
 use self::polling::Polling;
 use self::repeats::Repeats;
 use self::requests::{Deed, Lookahead, Requests, Verb};
 pub use self::source::Chunks;
 pub(crate) use self::source::{Reading, Source};
 use crate::BuildError;
+use crate::health::Waits;
 use crate::table::{mix, mix_first, mix_second};
 
 /// A batch is a whole chunk, unless it reaches this many halves.
@@ -65,6 +68,20 @@ impl Role {
     #[inline]
     pub fn is_of_collective(self) -> bool {
         matches!(self, Self::Collective(_) | Self::From | Self::To)
+    }
+
+    /// Whether a member's share of such a collective is what it gives, and not what it gets.
+    #[inline]
+    pub fn collects_shares(self) -> bool {
+        use Collective::{Allgather, Alltoall, Gather};
+        matches!(self, Self::Collective(Gather | Allgather | Alltoall))
+    }
+
+    /// Whether a half with this tag and size has a share of nothing.
+    #[inline]
+    pub fn is_empty(self, tag: i32, bytes: u64) -> bool {
+        let Self::Collective(kind) = self else { return false };
+        Part { tag, bytes, ..Part::new(PartKind::Collective(kind)) }.is_empty()
     }
 
     /// What the channels of such halves have in common, whatever their ranks.
@@ -150,6 +167,9 @@ const VOID: Route = Route {
     takes_turn: false,
 };
 
+/// The route of a receive with no peer, until its batch is numbered. Route 0 is for other void ones.
+const NAMELESS: u32 = 1;
+
 /// How many halves the rank has posted on one side of one channel.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Counter {
@@ -161,6 +181,8 @@ pub(crate) struct Counter {
     pub posted: u32,
     /// Whether a probe saw a message that has not been received since.
     pub probed: bool,
+    /// How many receives were freed, whether or not they count as posted.
+    pub freed: u32,
     limit: u32,
 }
 
@@ -193,6 +215,9 @@ pub(crate) struct Reader<'a> {
     forms: Vec<Form>,
     deeds: Vec<Deed>,
     has_polls: bool,
+    /// Whether any request has been freed, or any receive has had no peer.
+    has_loose_receives: bool,
+    pub nameless: Nameless,
     pub batch: Batch,
 }
 
@@ -215,6 +240,8 @@ impl<'a> Reader<'a> {
             forms,
             deeds,
             has_polls,
+            has_loose_receives: false,
+            nameless: Nameless::default(),
             batch,
         }
     }
@@ -274,6 +301,9 @@ impl<'a> Reader<'a> {
             self.batch.step.extend_from_slice(&self.body.step[events]);
         }
         self.settle_open_requests()?;
+        if self.has_loose_receives {
+            self.settle_loose_receives()?;
+        }
         self.number_halves();
         if self.has_polls || self.polling.is_holding() {
             self.polling.merge(&mut self.batch);
@@ -296,7 +326,7 @@ impl<'a> Reader<'a> {
             return Ok(false);
         }
         self.batch.routes.clear();
-        self.batch.routes.push(VOID);
+        self.batch.routes.extend([VOID; NAMELESS as usize + 1]);
         self.batch.kinds.clear();
         self.forms.clear();
         self.deeds.clear();
@@ -342,6 +372,7 @@ impl<'a> Reader<'a> {
                     if kind == PartKind::BufferedSend {
                         self.requests.buffered.find_detaches(&self.source)?;
                     }
+                    self.has_loose_receives |= kind == PartKind::Freed;
                     sparse = (kind == PartKind::SparseAlltoall).then_some(part.comm);
                     let route = self.route(part)?;
                     self.deeds.extend(Deed::of(part, route));
@@ -354,6 +385,10 @@ impl<'a> Reader<'a> {
     /// Between the polls of the loops that have been read.
     pub fn long_pauses(&self) -> u64 {
         self.polling.long_pauses
+    }
+
+    pub fn vain_probing(&self) -> Waits {
+        self.polling.vain_probing
     }
 
     fn read_calls(&mut self) {
@@ -409,7 +444,8 @@ impl<'a> Reader<'a> {
         for ((request, open), ending) in open.into_iter().zip(endings).rev() {
             let route = ending.as_ref().map_or(Ok(0), |(_, part)| self.route(part))?;
             let verb = ending.as_ref().and_then(|(_, part)| Verb::of(part));
-            open.settle(&mut self.batch, verb.unwrap_or(Verb::Free), route);
+            self.has_loose_receives |= verb == Some(Verb::Free);
+            open.settle(&mut self.batch, verb.unwrap_or(Verb::Forget), route);
             let is_covered = ending.is_some_and(|(event, _)| {
                 let message = open.message(&self.batch).filter(|_| event >= soonest);
                 let is_waited_for = matches!(verb, Some(Verb::Complete | Verb::Match));
@@ -421,7 +457,7 @@ impl<'a> Reader<'a> {
                 )
             });
             if is_covered {
-                open.settle(&mut self.batch, Verb::Free, 0);
+                open.settle(&mut self.batch, Verb::Forget, 0);
             }
             if ending.is_none() || is_covered {
                 self.requests.take(request);
@@ -478,6 +514,10 @@ impl<'a> Reader<'a> {
         let role = match part.kind {
             PartKind::Collective(kind) => Role::Collective(kind),
             PartKind::SparseAlltoall => Role::Collective(Collective::Alltoall),
+            PartKind::Recv if part.peer == RankId::NONE => {
+                self.has_loose_receives = true;
+                return Ok(NAMELESS);
+            }
             _ if part.peer == RankId::NONE => return Ok(0),
             PartKind::Send => Role::Send,
             PartKind::BufferedSend => Role::BufferedSend,
@@ -516,6 +556,7 @@ impl<'a> Reader<'a> {
                 channel,
                 posted: 0,
                 probed: false,
+                freed: 0,
                 limit,
             });
             self.counters.len() as u32 - 1

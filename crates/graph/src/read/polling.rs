@@ -1,6 +1,7 @@
 //! Merges a polling loop into one call, so that its waiting depends on what it waited for.
 //!
-//! A loop is a run of tests or probes of which only the last succeeds. A trace cannot tell a sleep
+//! A loop is a run of tests or probes of which only the last succeeds. Many tracers do not record
+//! that a probe did, so a blocking receive ends a run of probes as well. A trace cannot tell a sleep
 //! from work, so a pause between two polls counts as waiting only if the run makes a habit of such
 //! pauses, or if the loop has already lasted long beside it. Any other pause is work: it stays
 //! compute, and the loop begins after it.
@@ -9,6 +10,7 @@ use ripplecast_trace::{Op, RegionKey};
 use rustc_hash::FxHashMap;
 
 use super::{Batch, Call, Kind};
+use crate::health::Waits;
 
 /// Time between two polls that is only the loop's own bookkeeping.
 const TIGHT_NS: i64 = 10_000;
@@ -52,6 +54,8 @@ pub(super) struct Polling {
     leads_to: FxHashMap<RegionKey, RegionKey>,
     /// In all loops so far.
     pub long_pauses: u64,
+    /// Long loops of probes that end in no success.
+    pub vain_probing: Waits,
 }
 
 impl Polling {
@@ -83,6 +87,19 @@ impl Polling {
         self.held.drain(..).for_each(|call| batch.push(&call));
     }
 
+    /// Lets go of polls that led to nothing.
+    fn give_up(&mut self, out: &mut Vec<Call>) {
+        let last = self.held[self.last_poll()];
+        if last.kind.op == Op::Probe {
+            let first = self.held[self.loop_start()];
+            let has_several = first.start_ns < last.start_ns || last.kind.events > 1;
+            if has_several && last.end_ns - first.start_ns >= LONG_NS {
+                self.vain_probing.add(last.end_ns - first.start_ns);
+            }
+        }
+        self.flush(out);
+    }
+
     fn flush(&mut self, out: &mut Vec<Call>) {
         out.append(&mut self.held);
         self.pauses.clear();
@@ -104,7 +121,10 @@ impl Polling {
             if goes_on && pauses {
                 return self.held.push(call);
             }
-            if goes_on && polls(call.kind.op) {
+            let receives = call.kind.op == Op::Recv
+                && !is_empty
+                && self.held[self.last_poll()].kind.op == Op::Probe;
+            if goes_on && (polls(call.kind.op) || receives) {
                 self.end_pause(&call);
                 self.held.push(call);
                 if !is_empty || self.held.len() >= MAX_HELD_CALLS {
@@ -115,7 +135,7 @@ impl Polling {
                 }
                 return;
             }
-            self.flush(out);
+            self.give_up(out);
         }
         if polls(call.kind.op) && is_empty { &mut self.held } else { out }.push(call);
     }
@@ -140,8 +160,11 @@ impl Polling {
         self.pauses.push(Pause { until, length_ns, computes, strays });
     }
 
-    /// Leaves one held call: the loop that ends with the latest poll.
-    fn merge_loop(&mut self, out: &mut Vec<Call>) {
+    /// The index among the held calls at which the loop begins that ends with the latest poll.
+    fn loop_start(&self) -> usize {
+        if self.pauses.is_empty() {
+            return 0;
+        }
         let class = |pause: &Pause| (pause.length_ns.max(2) as u64).ilog2() as usize;
         let mut at_least = [0; 64];
         for pause in self.pauses.iter().filter(|pause| pause.length_ns > 0) {
@@ -160,6 +183,12 @@ impl Polling {
                 || !pause.strays && (pause.length_ns / GROWTH <= lasted_ns || is_habit(pause));
             (first, last) = (if waits { first } else { pause.until }, pause.until);
         }
+        first
+    }
+
+    /// Leaves one held call: the loop that ends with the latest poll.
+    fn merge_loop(&mut self, out: &mut Vec<Call>) {
+        let first = self.loop_start();
         self.long_pauses +=
             self.pauses.drain(..).filter(|it| it.length_ns >= LONG_NS).count() as u64;
         out.extend(self.held.drain(..first));

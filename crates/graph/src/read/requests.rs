@@ -43,6 +43,8 @@ pub(super) enum Verb {
     Match,
     Cancel,
     Free,
+    /// No call is to wait for the request.
+    Forget,
 }
 
 impl Verb {
@@ -121,6 +123,7 @@ impl Open {
             Verb::Match => halves[0].route = matched_route,
             _ => halves.iter_mut().for_each(|half| {
                 half.detached = true;
+                half.freed = ending == Verb::Free && self.receives && self.halves == 1;
                 half.route = if ending == Verb::Cancel { 0 } else { half.route };
             }),
         }
@@ -145,7 +148,7 @@ impl Requests {
     pub fn apply(&mut self, deed: &Deed, event: u64, batch: &mut Batch) -> bool {
         let Deed { request, route, verb, halves, receives } = *deed;
         let ordinal = batch.first_ordinal + batch.halves.len() as u32;
-        let half = Half { route, number: 0, detached: false, claimed: false };
+        let half = Half { route, number: 0, detached: false, claimed: false, freed: false };
         // Nearly all deeds are one of these three.
         match (verb, self.direct.get_mut(request as usize)) {
             (Verb::Open, Some(free @ None)) if halves == 1 => {
@@ -182,7 +185,7 @@ impl Requests {
             return waits && open.receives;
         }
         let ordinal = batch.first_ordinal + batch.halves.len() as u32;
-        let half = |route| Half { route, number: 0, detached: false, claimed: false };
+        let half = |route| Half { route, number: 0, detached: false, claimed: false, freed: false };
         batch.halves.extend((route..route + halves).map(half));
         let (earlier, closes) = match verb {
             Verb::Block => (None, true),

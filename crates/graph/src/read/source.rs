@@ -7,6 +7,7 @@ use ripplecast_trace::{ChunkBody, Nanos, RankId, Step};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::Fates;
 use crate::BuildError;
 use crate::clock::Clock;
 use crate::steps::{Labeller, Rule};
@@ -33,6 +34,7 @@ pub(crate) struct Reading {
     pub last_step: Option<Step>,
     /// For channels whose sides differ in length, how many of their halves have partners.
     pub limits: FxHashMap<u64, u32>,
+    pub fates: Fates,
 }
 
 #[derive(Clone)]

@@ -18,7 +18,8 @@ pub(crate) use self::partners::Watcher;
 use self::rank::{Shared, Surveyor};
 use crate::census::{Census, Counts};
 use crate::fit::Sampling;
-use crate::read::{Reader, Reading, Role, Source};
+use crate::health::Waits;
+use crate::read::{Nameless, Reader, Reading, Role, Source};
 use crate::steps::{Clues, Pace, StepLists};
 use crate::{BuildError, Chunks};
 
@@ -56,6 +57,7 @@ pub(crate) struct RankSurvey {
     pub fewest_step_calls: Option<u64>,
     /// Whether its writer said that it is cut off.
     pub cut_off: bool,
+    pub nameless: Nameless,
     /// Ranks that it sends to, and how often.
     pub peers: Vec<(u32, u32)>,
     /// Its communicators, and its collectives on each.
@@ -115,6 +117,7 @@ pub struct Survey {
     pub(crate) sends: u64,
     pub(crate) polling_loops: u64,
     pub(crate) long_pauses: u64,
+    pub(crate) vain_probing: Waits,
     /// The sum of the channels of all sends, less those of all receives. Zero if all match.
     pub(crate) balance: u64,
     pub(crate) counts: Counts,
@@ -180,6 +183,7 @@ impl Survey {
         self.sends += other.sends;
         self.polling_loops += other.polling_loops;
         self.long_pauses += other.long_pauses;
+        self.vain_probing.merge(other.vain_probing);
         self.balance = self.balance.wrapping_add(other.balance);
         self.counts.merge(other.counts);
         self.marks.extend(other.marks);

@@ -221,8 +221,8 @@ impl<'a> Surveyor<'a> {
             Role::Collective(kind)
                 if synchronises(kind) && is_lone_collective(&call.kind, route) =>
             {
-                // Other members may list a sparse all-to-all, so it is listed as one that is left early.
-                let is_sparse = route.peer == SPARSE;
+                // Other members may list one that is sparse or empty here, so it is listed as left early.
+                let is_sparse = route.peer == SPARSE || route.role.is_empty(route.tag, route.bytes);
                 let open = open.wrapping_mul(OPEN_REQUEST_WEIGHT);
                 self.found.meetings.entry(route.comm).or_default().push(Meeting {
                     number: half.number,
@@ -251,10 +251,10 @@ impl<'a> Surveyor<'a> {
         self.rank.most_closes = self.ends.most_closes;
         let (rank, mut peers) = (self.rank.rank, FxHashMap::<u32, u32>::default());
         let mut unreceived_probes = 0;
-        for route @ &Counter { posted, probed, .. } in &reader.counters {
+        for route @ &Counter { tag, comm, posted, probed, freed, .. } in &reader.counters {
             let last_post_ns =
                 [true, false].map(|sends| self.last_posts_ns.get(&(route.channel, sends)).copied());
-            let side = Channel { tag: route.tag, probed, last_post_ns, ..Channel::default() };
+            let side = Channel { tag, comm, freed, probed, last_post_ns, ..Channel::default() };
             let side = match route.role {
                 Role::Collective(_) => {
                     self.rank.comms.extend((posted > 0).then_some((route.comm, posted)));
@@ -272,6 +272,7 @@ impl<'a> Surveyor<'a> {
         }
         self.found.balance = self.found.balance.wrapping_add(unreceived_probes);
         self.found.long_pauses = reader.long_pauses();
+        (self.found.vain_probing, self.rank.nameless) = (reader.vain_probing(), reader.nameless);
         self.rank.end_ns = self.end_ns;
         self.rank.peers = peers.into_iter().collect();
         self.rank.peers.sort_unstable_by_key(|&(peer, messages)| (Reverse(messages), peer));

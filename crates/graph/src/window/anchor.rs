@@ -5,7 +5,7 @@
 use ripplecast_tile::{
     Arrival, Durations, Link, LinkKind, Recorded, RegionId, Seen, Shard, Span, Tile,
 };
-use ripplecast_trace::{Nanos, Op, RankId};
+use ripplecast_trace::{Collective, Nanos, Op, RankId};
 
 use super::Matched;
 use super::actions::{Actions, Linked};
@@ -13,7 +13,7 @@ use super::collectives::Entry;
 use super::emit::{Layout, Slot};
 use super::matched::Live;
 use super::ties::{Bans, Firmness, Tie};
-use super::track::{Call, Half, NONE, Track};
+use super::track::{BLIND_WAIT_NS, Call, Half, NONE, Standing, Track};
 use super::wait::{Edges, Source, Wait, is_far_over};
 use crate::health::Tally;
 use crate::read::Role;
@@ -255,7 +255,14 @@ impl Anchor<'_, '_> {
         let first_edge = self.drafter.edges.len();
         let (residual_ns, unlinked) = match self.close_plainly(call, first_close) {
             Some(residual_ns) => (residual_ns, false),
-            None if !call.may_wait() => (call.end_ns - call.start_ns, true),
+            None if !call.may_wait() => {
+                let length_ns = call.end_ns - call.start_ns;
+                let running_ns = length_ns - self.track.off_cpu_ns(index);
+                if call.op == Op::Wait && running_ns > BLIND_WAIT_NS {
+                    self.drafter.draft.tally.blind_waits.add(running_ns);
+                }
+                (length_ns, true)
+            }
             None => {
                 self.drafter.edges.truncate(first_edge);
                 self.wait(index, call, first_close)
@@ -308,6 +315,13 @@ impl Anchor<'_, '_> {
         if let Some((suspect, source)) = wait.suspect()
             && suspect.explains_ns >= off_cpu_ns / 2
         {
+            let is_empty = |half: &Half| {
+                half.standing == Standing::Empty
+                    && half.role != Role::Collective(Collective::Gather)
+            };
+            if wait.closed().any(is_empty) {
+                self.drafter.draft.tally.held_for_nothing.add(suspect.explains_ns);
+            }
             wait.edge(self, source, suspect.entry, suspect.link, Firmness::Guessed);
             self.drafter.draft.tally.held += 1;
         }

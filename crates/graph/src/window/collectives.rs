@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 
 use rayon::prelude::*;
 use ripplecast_tile::{Group, Shard};
-use ripplecast_trace::prefetch;
+use ripplecast_trace::{Collective, prefetch};
 use rustc_hash::FxHashMap;
 
 use super::track::{Half, Track};
@@ -24,6 +24,14 @@ pub(super) struct Member {
 impl Member {
     pub fn half(self, tracks: &[Track]) -> &Half {
         &tracks[self.rank as usize].halves[self.half as usize]
+    }
+
+    /// The end of the call that closes it, if that is in this window and waits for other members.
+    pub fn exit_ns(self, tracks: &[Track]) -> Option<i64> {
+        let (track, half) = (&tracks[self.rank as usize], self.half(tracks));
+        let is_leaf = half.role == Role::Collective(Collective::Gather) && half.peer != self.rank;
+        let waits = half.closed_by > 0 && track.has_closed(half) && half.peer != SPARSE && !is_leaf;
+        waits.then(|| track.calls[half.closed_by as usize - 1].end_ns)
     }
 }
 
@@ -45,13 +53,19 @@ pub(super) struct Instance {
     /// Whether any that depends on all members closes it in this window.
     pub closing: bool,
     pub first_start_ns: i64,
+    /// Where members' shares are collected, the least of [`Member::exit_ns`].
+    pub first_exit_ns: i64,
     pub last: Entry,
+    /// The same of the members that others wait for.
+    pub last_giver: Option<Entry>,
     /// For each shard with members, their range in [`Collectives::members`].
     pub parts: Vec<(u32, Range<usize>)>,
     /// When members entered MPI for it, in order. Only needed for calls that took too long.
     pub entries: OnceLock<Vec<(Entry, u32, Source)>>,
     /// For a scan, by rank: the last entry of the members before.
     prefixes: OnceLock<FxHashMap<u32, Entry>>,
+    /// The members that others wait for, in order of entry. Only needed if one leaves early.
+    givers: OnceLock<Vec<Member>>,
 }
 
 impl Instance {
@@ -127,6 +141,17 @@ impl Collectives {
         })
     }
 
+    /// The members that give data and enter before `time_ns`, in order of entry.
+    pub fn givers<'a>(&self, of: &'a Instance, time_ns: i64, tracks: &[Track]) -> &'a [Member] {
+        let givers = of.givers.get_or_init(|| {
+            let gives = |member: &Member| !member.half(tracks).gives_nothing();
+            let mut givers: Vec<_> = self.members(of).filter(gives).collect();
+            givers.sort_unstable_by_key(|member| (member.half(tracks).start_ns, member.rank));
+            givers
+        });
+        &givers[..givers.partition_point(|member| member.half(tracks).start_ns < time_ns)]
+    }
+
     /// A scan's members in the order of their places.
     pub fn in_order(&self, scan: &Instance, tracks: &[Track]) -> Vec<Member> {
         let mut members: Vec<_> = self.members(scan).collect();
@@ -164,7 +189,9 @@ impl Instance {
         self.closed += part.closed;
         self.closing |= part.closing;
         self.first_start_ns = self.first_start_ns.min(part.first_start_ns);
+        self.first_exit_ns = self.first_exit_ns.min(part.first_exit_ns);
         self.last = self.last.max(part.last);
+        self.last_giver = self.last_giver.max(part.last_giver);
         self.parts.extend(part.parts);
     }
 }
@@ -203,7 +230,10 @@ pub(super) fn in_shard(recipe: &Recipe, tracks: &[Track], id: u32, shard: &Shard
                     closed,
                     closing,
                     first_start_ns: half.start_ns,
+                    first_exit_ns: i64::MAX,
                     last: entry,
+                    last_giver: None,
+                    givers: OnceLock::new(),
                     parts: shares,
                     entries,
                     prefixes,
@@ -216,6 +246,11 @@ pub(super) fn in_shard(recipe: &Recipe, tracks: &[Track], id: u32, shard: &Shard
             part.closing |= half.closed_by > 0 && track.has_closed(half) && half.peer != SPARSE;
             part.first_start_ns = part.first_start_ns.min(half.start_ns);
             part.last = part.last.max(entry);
+            part.last_giver = part.last_giver.max((!half.gives_nothing()).then_some(entry));
+            if half.role.collects_shares() {
+                part.first_exit_ns =
+                    part.first_exit_ns.min(member.exit_ns(tracks).unwrap_or(i64::MAX));
+            }
             members.push((number as u32, member));
         }
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use ripplecast_tile::{Phase, Shard};
 
-use super::track::{Call, Half, Mixer, Track};
+use super::track::{Call, Half, Mixer, Standing, Track};
 use crate::read::Role;
 use crate::slice::Head;
 
@@ -73,7 +73,14 @@ impl Cut {
         let ordinal = head.first_ordinal.saturating_sub(1);
         track.calls.reserve_exact(head.calls as usize + 1);
         track.calls.push(Call { start_ns, end_ns, phase: head.phase, ..call });
-        let half = Half { bytes, peer, call: ordinal, comm, joined: true, ..Half::bare(role) };
+        let half = Half {
+            bytes,
+            peer,
+            call: ordinal,
+            comm,
+            standing: Standing::Joined,
+            ..Half::bare(role)
+        };
         track.halves.push(Half { start_ns: self.last_entry_ns, ..half });
         track.closes.push(ordinal);
         (track.carried, track.first_ordinal) = (1, head.first_ordinal);

@@ -3,7 +3,7 @@
 use ripplecast_tile::RegionId;
 use ripplecast_trace::{Collective, Op};
 
-use super::track::{Call, Half, NONE, Track};
+use super::track::{Call, Half, NONE, Standing, Track};
 use crate::read::{Line, Role, key};
 use crate::slice::{Decoded, Head, Kind, Label, OpenHalf, Side};
 use crate::{BuildError, Recipe};
@@ -57,6 +57,7 @@ struct Stencil {
     closed_by: u32,
     comm: u32,
     role: Role,
+    standing: Standing,
 }
 
 impl Stencil {
@@ -78,18 +79,23 @@ impl Stencil {
             closed_by: if detached { 0 } else { NONE },
             comm: found as u32,
             role,
+            standing: if role.is_empty(tag, side.bytes) {
+                Standing::Empty
+            } else {
+                Standing::Plain
+            },
         })
     }
 
     /// `nodes` are by rank.
     #[inline(always)]
     fn half(&self, (rank, node): (u32, u32), number: u32, nodes: &[u32]) -> Half {
-        let Self { bytes, closed_by, comm, role, .. } = *self;
+        let Self { bytes, closed_by, comm, role, standing, .. } = *self;
         let ends = self.ends.map(|end| end.wrapping_add(rank * self.ends_step));
         let peer = self.peer.wrapping_add(rank * self.peer_step);
         let off_node = nodes.get(peer as usize).is_some_and(|&other| other != node);
         let key = key(self.line.channel(ends), number);
-        Half { key, bytes, peer, closed_by, comm, off_node, ..Half::bare(role) }
+        Half { key, bytes, peer, closed_by, comm, off_node, standing, ..Half::bare(role) }
     }
 }
 
@@ -110,7 +116,7 @@ impl Half {
             origin: RegionId(0),
             role,
             tight: false,
-            joined: false,
+            standing: Standing::Plain,
             off_node: false,
         }
     }

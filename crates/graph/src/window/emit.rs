@@ -3,7 +3,8 @@
 //! While calls are anchored, any shard may name any shard's [`Slot`]. Afterwards each shard learns
 //! which of its own were named, and those named from afar become outlets and inlets.
 
-use std::ops::RangeInclusive;
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
 
 use rayon::prelude::*;
 use ripplecast_tile::{Action, Arrival, Inlet, Outlet, Phase, Recorded, Shard, ShardId};
@@ -17,7 +18,7 @@ use super::track::Track;
 use super::wait::Source;
 use super::{Carry, Matched};
 use crate::health::Tally;
-use crate::read::{collective_channel, key};
+use crate::read::{Role, collective_channel, key};
 use crate::survey::synchronises;
 use crate::windows::Boundary;
 
@@ -40,7 +41,7 @@ struct Place {
 }
 
 enum Join {
-    /// The members of a collective's part, by the indices of both.
+    /// The [`givers`] of a collective's part, by the indices of both.
     Part(usize, usize),
     Slots(Vec<Slot>),
 }
@@ -55,6 +56,8 @@ pub(super) struct Layout {
     last_entries: Vec<Option<Slot>>,
     /// By scan and rank: the last entry of the members before.
     prefixes: FxHashMap<(usize, u32), Slot>,
+    /// By collective and count: the last entry of the first so many members that give data.
+    entered: FxHashMap<(usize, u32), Slot>,
 }
 
 impl Layout {
@@ -77,15 +80,18 @@ impl Layout {
         let mut places: Vec<_> = window.tracks.iter().zip(places).map(place).collect();
         places.iter_mut().for_each(|place| place.first_entry += carried[place.shard as usize]);
         let joins = (0..shards).map(|_| Vec::new()).collect();
-        let mut layout =
-            Self { places, carried, joins, last_entries: vec![], prefixes: FxHashMap::default() };
+        let (last_entries, prefixes, entered) = Default::default();
+        let mut layout = Self { places, carried, joins, last_entries, prefixes, entered };
         for (number, instance) in window.collectives.all.iter().enumerate() {
             let (kind, wanted) = (instance.group.kind, instance.closing || cut == Some(number));
             let gathers =
                 synchronises(kind) || matches!(kind, Collective::Reduce | Collective::Gather);
-            let last = (wanted && gathers && instance.is_whole())
+            let last = (wanted && gathers && instance.is_whole() && instance.last_giver.is_some())
                 .then(|| layout.star(window, number, instance));
             layout.last_entries.push(last);
+            if instance.closing && Role::Collective(kind).collects_shares() {
+                layout.early_joins(window, number, instance);
+            }
             if wanted && kind == Collective::Scan {
                 layout.chain(window, number, instance);
             }
@@ -100,12 +106,49 @@ impl Layout {
     }
 
     fn star(&mut self, window: &Matched, number: usize, instance: &Instance) -> Slot {
-        let of_part = |(index, part)| match window.collectives.part(part) {
-            &[only] => self.member(window, only),
-            _ => self.add_join(part.0, Join::Part(number, index)),
+        let of_part = |(index, part)| {
+            let mut givers = givers(window, part);
+            Some(match (givers.next()?, givers.next()) {
+                (only, None) => self.member(window, only),
+                _ => self.add_join(part.0, Join::Part(number, index)),
+            })
         };
-        let parts: Vec<_> = instance.parts.iter().enumerate().map(of_part).collect();
-        if parts.len() == 1 { parts[0] } else { self.add_join(parts[0].shard, Join::Slots(parts)) }
+        let parts: Vec<_> = instance.parts.iter().enumerate().filter_map(of_part).collect();
+        self.latest(parts)
+    }
+
+    fn latest(&mut self, slots: Vec<Slot>) -> Slot {
+        if slots.len() == 1 { slots[0] } else { self.add_join(slots[0].shard, Join::Slots(slots)) }
+    }
+
+    /// Adds what the members wait for that leave before all have entered. Each giver is in one join.
+    fn early_joins(&mut self, window: &Matched, number: usize, instance: &Instance) {
+        let Matched { tracks, collectives, .. } = *window;
+        let last_ns = match (instance.is_whole(), instance.last_giver) {
+            (_, None) => return,
+            (true, Some(last)) => last.start_ns,
+            (false, _) => i64::MAX,
+        };
+        if instance.first_exit_ns > last_ns {
+            return;
+        }
+        let early = |member: Member| {
+            let end_ns = member.exit_ns(tracks).filter(|&end_ns| end_ns <= last_ns)?;
+            Some(collectives.givers(instance, end_ns, tracks).len()).filter(|&count| count > 0)
+        };
+        let counts: BTreeSet<_> = collectives.members(instance).filter_map(early).collect();
+        let (mut first, mut before) = (0, None);
+        for count in counts {
+            let next = &collectives.givers(instance, i64::MAX, tracks)[first..count];
+            let mut slots: Vec<_> =
+                next.iter().map(|&member| self.member(window, member)).collect();
+            slots.sort_unstable();
+            let by_shard = slots.chunk_by(|a, b| a.shard == b.shard);
+            let joins = by_shard.map(|same| self.latest(same.to_vec())).chain(before).collect();
+            let slot = self.latest(joins);
+            self.entered.insert((number, count as u32), slot);
+            (first, before) = (count, Some(slot));
+        }
     }
 
     fn chain(&mut self, window: &Matched, number: usize, instance: &Instance) {
@@ -155,6 +198,7 @@ impl Layout {
             Source::Half(rank, index) => self.half(rank, &window.tracks[rank as usize], index),
             Source::Call(rank, index) => self.call(rank, index),
             Source::Last(collective) => self.last_entries[collective].expect("it is being closed"),
+            Source::Entered(collective, count) => self.entered[&(collective, count)],
             Source::Prefix(scan, rank) => self.prefixes[&(scan, rank)],
             Source::Suspect(rank) => {
                 let Place { shard, first_carried, .. } = self.places[rank as usize];
@@ -172,11 +216,19 @@ impl Layout {
             Join::Slots(slots) => slots.clone(),
             &Join::Part(collective, part) => {
                 let part = &window.collectives.all[collective].parts[part];
-                let members = window.collectives.part(part).iter();
-                members.map(|&member| self.member(window, member)).collect()
+                givers(window, part).map(|member| self.member(window, member)).collect()
             }
         }
     }
+}
+
+/// The members of a collective's part that others wait for.
+fn givers<'a>(
+    window: &Matched<'a>,
+    part: &(u32, Range<usize>),
+) -> impl Iterator<Item = Member> + use<'a> {
+    let (members, tracks) = (window.collectives.part(part).iter().copied(), window.tracks);
+    members.filter(|member| !member.half(tracks).gives_nothing())
 }
 
 /// A shard's draft with every slot that it names, as its own id, or with [`IMPORT`] set as an index

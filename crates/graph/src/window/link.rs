@@ -85,7 +85,7 @@ pub(super) fn link_group<E>(
                 }
                 table[at] = index;
             }
-            if matches!(role, Role::Collective(_)) && !half.joined {
+            if matches!(role, Role::Collective(_)) && !half.is_joined() {
                 table.push(index);
             }
         }

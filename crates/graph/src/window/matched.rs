@@ -8,7 +8,7 @@ use ripplecast_trace::Collective;
 use super::Trust;
 use super::collectives::Collectives;
 use super::held::Suspect;
-use super::track::{Half, Track};
+use super::track::{Half, Standing, Track};
 use super::wait::Source;
 use crate::Recipe;
 use crate::read::{Role, SPARSE};
@@ -62,7 +62,7 @@ impl Matched<'_> {
                     .partner()
                     .map_or(Need::Missing, |partner| Need::Half(half.peer, partner));
             }
-            Role::Collective(_) if half.joined => return Need::Time(half.start_ns),
+            Role::Collective(_) if half.is_joined() => return Need::Time(half.start_ns),
             Role::Collective(kind) => kind,
         };
         let Some(index) = half.partner().filter(|_| binds(kind, half.bytes)) else {
@@ -174,6 +174,7 @@ impl Matched<'_> {
             let opens_here = index >= track.carried && half.call == track.done && call.closes == 1;
             let waits = synchronises(kind)
                 && half.peer != SPARSE
+                && half.standing != Standing::Empty
                 && (binds(kind, half.bytes) || call.end_ns >= last_entry_ns);
             half.partner().filter(|_| {
                 opens_here && waits && half.closed_by == track.done + 1 && !track.has_backlog()

@@ -315,7 +315,9 @@ impl Frontier {
         let stays_open = |track: &Track| match (boundary, track.calls.last()) {
             (Some(Boundary { meeting: Some(_), .. }), Some(_)) => true,
             // The window after a cut always has the cut's closing pieces.
-            _ if track.calls.len() == 1 && track.halves.first().is_some_and(|h| h.joined) => false,
+            _ if track.calls.len() == 1 && track.halves.first().is_some_and(|h| h.is_joined()) => {
+                false
+            }
             (Some(boundary), Some(last)) => last.end_ns > boundary.time_ns && is_mpi(last.op),
             _ => false,
         };

@@ -23,7 +23,7 @@ const IS_TIGHT: u32 = 1 << 30;
 /// After so many items the processor sees for itself what comes next.
 const PREFETCHED: usize = 96;
 /// A wait that completes nothing and takes longer than this had a request that the trace lacks.
-const BLIND_WAIT_NS: i64 = 100_000;
+pub(super) const BLIND_WAIT_NS: i64 = 100_000;
 
 #[derive(Clone, Copy, Debug, Hash)]
 pub(super) struct Call {
@@ -64,6 +64,16 @@ impl Call {
     }
 }
 
+/// How a half takes part in its collective.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    Plain,
+    /// Carried over a cut, so that its start is the collective's last entry.
+    Joined,
+    /// Its share is known to be nothing.
+    Empty,
+}
+
 /// It fills one line of the cache.
 #[derive(Debug)]
 #[repr(align(64))]
@@ -88,13 +98,29 @@ pub(super) struct Half {
     pub origin: RegionId,
     pub role: Role,
     pub tight: bool,
-    /// Carried over a cut, so that its start is the collective's last entry.
-    pub joined: bool,
+    pub standing: Standing,
     /// Whether its peer is a rank on another node.
     pub off_node: bool,
 }
 
 impl Half {
+    #[inline]
+    pub fn is_joined(&self) -> bool {
+        self.standing == Standing::Joined
+    }
+
+    /// Whether it is in a collective that brings it nothing, so that it waits for nobody.
+    #[inline]
+    pub fn gets_nothing(&self) -> bool {
+        self.standing == Standing::Empty && !self.role.collects_shares()
+    }
+
+    /// Whether it is in a collective that takes nothing from it, so that nobody waits for it.
+    #[inline]
+    pub fn gives_nothing(&self) -> bool {
+        self.standing == Standing::Empty && self.role.collects_shares()
+    }
+
     #[inline]
     pub fn entry(&self) -> Entry {
         Entry { start_ns: self.start_ns, tight: self.tight }
@@ -166,7 +192,7 @@ pub(super) struct Track {
     pub is_in_order: bool,
     /// Whether any call has time off the CPU.
     pub has_off_cpu: bool,
-    /// Whether its first half is `joined`.
+    /// Whether its first half is [`Standing::Joined`].
     pub follows_cut: bool,
     /// Of all its calls.
     events: u64,
@@ -232,7 +258,7 @@ impl Track {
             }
         }
         (self.is_in_order, self.events, self.has_off_cpu) = (is_in_order, events, off_cpu_us > 0);
-        self.follows_cut = self.halves.first().is_some_and(|half| half.joined);
+        self.follows_cut = self.halves.first().is_some_and(Half::is_joined);
     }
 
     /// Starts to bring all of it into the cache, or the beginning of a long one.

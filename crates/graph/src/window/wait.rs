@@ -32,8 +32,10 @@ pub(super) enum Source {
     /// The start of a rank's half, or of its call, by index.
     Half(u32, usize),
     Call(u32, usize),
-    /// The last entry into a collective.
+    /// The last entry into a collective, of the members that others wait for.
     Last(usize),
+    /// The same of the first so many of them.
+    Entered(usize, u32),
     /// The last entry into a scan of the members before a rank.
     Prefix(usize, u32),
     /// The suspect that a rank carried into this window.
@@ -236,6 +238,22 @@ impl<'a> Wait<'a> {
         }
     }
 
+    /// The last entry of the members that bring the call data. It may leave before those that bring
+    /// none have come, which a window cannot tell from others, so only earlier entries count.
+    fn shares(&mut self, number: usize) -> Option<(Source, Entry)> {
+        let Matched { tracks, collectives, .. } = *self.window;
+        let (instance, end_ns) = (&collectives.all[number], self.call.end_ns);
+        if instance.is_whole() {
+            let (all, last) = (Source::Last(number), instance.last_giver?);
+            if last.start_ns < end_ns || self.admits(all, instance.last.start_ns, Firmness::Usual) {
+                return Some((all, last));
+            }
+        }
+        self.refused = true;
+        let givers = collectives.givers(instance, end_ns, tracks);
+        Some((Source::Entered(number, givers.len() as u32), givers.last()?.half(tracks).entry()))
+    }
+
     fn close_collective(&mut self, edges: &mut impl Edges, index: usize, kind: Collective) {
         let Matched { recipe, tracks, collectives, .. } = *self.window;
         let half = &self.track.halves[index];
@@ -253,6 +271,7 @@ impl<'a> Wait<'a> {
         };
         let (instance, is_root) = (&collectives.all[number], half.peer == self.rank);
         let cause = match kind {
+            _ if half.gets_nothing() => return,
             Collective::Scan => match collectives.prefix(instance, self.rank, tracks) {
                 Some(entry) => Some((Source::Prefix(number, self.rank), entry)),
                 None => return,
@@ -264,6 +283,12 @@ impl<'a> Wait<'a> {
                 (Source::Half(root.rank, root.half as usize), root.half(tracks).entry())
             }),
             _ if half.peer == SPARSE => return,
+            _ if half.role.collects_shares() && (synchronises(kind) || is_root) => {
+                match self.shares(number) {
+                    None => return,
+                    cause => cause,
+                }
+            }
             _ if synchronises(kind) || is_root => {
                 instance.is_whole().then_some((Source::Last(number), instance.last))
             }

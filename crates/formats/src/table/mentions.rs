@@ -1,0 +1,77 @@
+//! Requests that a row names by number without starting a message or completing it: those of
+//! `MPI_Cancel`, `MPI_Request_free` and calls that are not modelled.
+//!
+//! A mention travels from the parser as a part that no cell can spell, and never reaches a chunk.
+
+use ripplecast_trace::{Op, Part, PartKind, Quirk, RankId};
+use rustc_hash::FxHashSet;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Mention {
+    /// The call starts a request whose partners the table does not name.
+    Blind,
+    Cancel,
+    Free,
+}
+
+impl Mention {
+    /// What a plain number in the `request` cell of such a call means.
+    pub fn by(op: Op, quirk: Quirk) -> Option<Self> {
+        match (op, quirk) {
+            (_, Quirk::Cancel) => Some(Self::Cancel),
+            (_, Quirk::RequestFree) => Some(Self::Free),
+            (_, Quirk::Peek) => None,
+            (Op::Unmodelled(_), _) | (_, Quirk::Exchange) => Some(Self::Blind),
+            _ => None,
+        }
+    }
+
+    pub fn part(self, request: u64) -> Part {
+        Part { kind: PartKind::Probe, tag: self as i32, ..Part::complete(request) }
+    }
+
+    fn of(part: &Part) -> Option<Self> {
+        let is_mention = part.kind == PartKind::Probe && part.peer == RankId::NONE;
+        is_mention.then(|| [Self::Blind, Self::Cancel, Self::Free][part.tag as usize])
+    }
+}
+
+/// One rank's requests that have been mentioned and not ended.
+#[derive(Default)]
+pub(super) struct Mentions {
+    blind: FxHashSet<u64>,
+    cancelled: FxHashSet<u64>,
+}
+
+impl Mentions {
+    /// Whether to keep a part, which it may change. `is_open` is about the table's other requests.
+    pub fn settle(&mut self, part: &mut Part, is_open: impl Fn(u64) -> bool) -> bool {
+        let Some(request) = part.request else { return true };
+        let freed = Part { kind: PartKind::Freed, ..Part::complete(request) };
+        match Mention::of(part) {
+            Some(Mention::Blind) => _ = self.blind.insert(request),
+            Some(Mention::Cancel) => self.cancelled.extend(is_open(request).then_some(request)),
+            Some(Mention::Free) => {
+                self.blind.remove(&request);
+                self.cancelled.remove(&request);
+                *part = freed;
+                return is_open(request);
+            }
+            None if self.blind.is_empty() && self.cancelled.is_empty() => return true,
+            // The table does not say if the cancel came in time. The graph sees that from the sends.
+            None if self.cancelled.remove(&request) && part.kind == PartKind::Complete => {
+                *part = freed;
+                return true;
+            }
+            // A persistent request is waited for many times.
+            None if part.kind.ends_request() => {
+                return is_open(request) || !self.blind.contains(&request);
+            }
+            None => {
+                self.blind.remove(&request);
+                return true;
+            }
+        }
+        false
+    }
+}
