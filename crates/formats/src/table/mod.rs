@@ -5,6 +5,7 @@
 //! and the whole table is checked before any of it is sent.
 
 pub(crate) mod cells;
+mod excerpt;
 mod header;
 mod mentions;
 mod number;

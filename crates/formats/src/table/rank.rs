@@ -11,6 +11,7 @@ use ripplecast_trace::{Event, Nanos, Part, PartKind, RankId, RankWriter, RegionK
 use rustc_hash::{FxHashMap, FxHasher};
 
 use super::cells::Column;
+use super::excerpt::{self, Ends, Filter, LEFT_OUT, Scan};
 use super::mentions::Mentions;
 use super::probes::Probes;
 use super::row::Row;
@@ -31,8 +32,12 @@ struct Checker {
     node: u32,
     /// The line and end of the previous row.
     last: Option<(u64, i64)>,
+    /// Whether any row comes before its first step.
+    has_set_up: bool,
     /// The first and the latest step.
     steps: Option<(Step, Step)>,
+    /// Its rows in the latest step, and the fewest in any earlier one.
+    step_rows: (u64, Option<u64>),
     /// The first line without a step that came after one with.
     after_steps: Option<u64>,
     /// The line that opened each request, and whether its peer is still to be given.
@@ -101,7 +106,7 @@ impl Checker {
 
     fn check_step(&mut self, &Row { line, rank, step, .. }: &Row) -> Result<(), String> {
         match (self.steps, self.after_steps) {
-            (None, _) if step == Step::NONE => {}
+            (None, _) if step == Step::NONE => self.has_set_up = true,
             (Some(_), _) if step == Step::NONE => _ = self.after_steps.get_or_insert(line),
             (_, Some(blank)) => {
                 return Err(format!(
@@ -112,7 +117,14 @@ impl Checker {
             (Some((_, last)), _) if step < last => {
                 return Err(format!("rank {rank} goes back from step {last} to step {step}"));
             }
-            (steps, _) => self.steps = Some((steps.map_or(step, |(first, _)| first), step)),
+            (steps, _) => {
+                let (rows, fewest) = &mut self.step_rows;
+                if steps.is_some_and(|(_, last)| last < step) {
+                    *fewest = Some(std::mem::take(rows).min(fewest.unwrap_or(u64::MAX)));
+                }
+                *rows += 1;
+                self.steps = Some((steps.map_or(step, |(first, _)| first), step));
+            }
         }
         Ok(())
     }
@@ -161,7 +173,7 @@ impl Context<'_> {
         &self,
         bin: usize,
         wanted: impl Fn(RankId) -> bool,
-        mut visit: impl FnMut(&Row, &mut [Part], &Checker) -> Result<(), ImportError>,
+        mut visit: impl FnMut(&Row, &mut Vec<Part>, &Checker) -> Result<(), ImportError>,
     ) -> Result<FxHashMap<RankId, Checker>, ImportError> {
         let mut checkers: FxHashMap<RankId, Checker> = FxHashMap::default();
         self.table.spill.each(bin, |row, parts| {
@@ -177,6 +189,42 @@ impl Context<'_> {
             (checker.open, checker.probes, checker.mentions) = Default::default()
         });
         Ok(checkers)
+    }
+
+    /// For a partial table, what to leave out of each rank because its other side is not there.
+    fn line_up(
+        &self,
+        wholes: &BTreeMap<RankId, Checker>,
+    ) -> Result<FxHashMap<RankId, Filter>, ImportError> {
+        let steps = || wholes.values().filter_map(|whole| whole.steps);
+        let (first, last) = (steps().map(|own| own.0).min(), steps().map(|own| own.1).max());
+        // A rank that has rows after its last step went on to the end of its run.
+        let is_whole = |whole: &Checker| {
+            let (rows, fewest) = whole.step_rows;
+            whole.after_steps.is_none()
+                && whole.steps.map(|own| own.1) == last
+                && Some(rows) >= fewest
+        };
+        let ends = Ends {
+            starts_late: first > Some(Step(1)) && !wholes.values().any(|whole| whole.has_set_up),
+            last_step_is_whole: last.is_some()
+                && !self.table.cut_off
+                && wholes.values().all(is_whole),
+        };
+        let scan = |bin| {
+            let mut scans = BTreeMap::<RankId, Scan>::new();
+            let add = |row: &Row, parts: &mut Vec<Part>, _: &Checker| {
+                let (scan, end_ns) =
+                    (scans.entry(row.rank).or_default(), row.start_ns + row.length_ns as i64);
+                parts.iter().for_each(|part| scan.add(part, (row.start_ns, end_ns), wholes.len()));
+                Ok(())
+            };
+            self.check_bin(bin, |_| true, add)?;
+            scans.iter_mut().for_each(|(rank, scan)| scan.unopened = wholes[rank].unopened);
+            Ok(scans)
+        };
+        let scans: Result<Vec<_>, ImportError> = (0..BINS).into_par_iter().map(scan).collect();
+        Ok(excerpt::plan(scans?.into_iter().flatten().collect(), ends))
     }
 
     fn writer(&self, rank: RankId, whole: Option<&Checker>) -> RankWriter {
@@ -255,12 +303,14 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
     };
     job.begin(ranks, "event table", wholes.iter().map(of_rank).collect::<Vec<_>>())?;
     let sizes = wholes.values().fold(Sizes::default(), |all, whole| all.with(whole.sizes));
+    let filters = if options.partial { context.line_up(&wholes)? } else { FxHashMap::default() };
     let part = job.options.part.ranks(ranks);
     let write = |bin: usize| -> Result<u64, ImportError> {
         let own = (bin as u32..ranks).step_by(BINS).map(RankId);
         let open = |rank: RankId| {
             let whole = wholes.get(&rank);
-            (context.writer(rank, whole), whole, FxHashMap::<u32, RegionKey>::default())
+            let regions = FxHashMap::<u32, RegionKey>::default();
+            (context.writer(rank, whole), whole, regions, filters.get(&rank).cloned())
         };
         let mut writers: Vec<_> = own.map(|r| part.contains(&r.0).then(|| open(r))).collect();
         let mut events = 0;
@@ -271,7 +321,8 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
             bin,
             |rank| part.contains(&rank.0),
             |row, parts, so_far| {
-                let Some((writer, Some(whole), regions)) = &mut writers[row.rank.index() / BINS]
+                let Some((writer, Some(whole), regions, filter)) =
+                    &mut writers[row.rank.index() / BINS]
                 else {
                     unreachable!("a rank of this part that has a row has a writer");
                 };
@@ -283,6 +334,9 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
                 }
                 let (start, end) =
                     (Nanos(row.start_ns), Nanos(row.start_ns + row.length_ns as i64));
+                if let Some(left_out @ 1..) = filter.as_mut().map(|filter| filter.apply(parts)) {
+                    writer.count(LEFT_OUT, left_out);
+                }
                 events += 1;
                 parts.iter_mut().for_each(|part| sizes.settle(part));
                 let step = step(row, so_far, whole);

@@ -30,7 +30,7 @@ pub fn assert_same_in_any_windows(trace: &MemoryTrace, sizes: &[u64], label: &st
     whole
 }
 
-fn seeds() -> u64 {
+pub fn seeds() -> u64 {
     std::env::var("RIPPLECAST_TEST_SEEDS").map_or(24, |seeds| seeds.parse().unwrap())
 }
 

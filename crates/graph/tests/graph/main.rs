@@ -10,4 +10,5 @@ mod random;
 mod real;
 mod replay;
 mod steps;
+mod tables;
 mod waits;

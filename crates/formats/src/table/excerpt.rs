@@ -1,0 +1,314 @@
+//! Lines up a table that holds only some steps of a run, as `export --steps` writes it.
+//!
+//! Messages and collectives match by their order, so one whose other side came before the first row
+//! would put all that follow it out of step. Those are found from the times of each rank's first
+//! rows, and left out. So are those whose other side comes after a last step that is whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ripplecast_trace::{Collective, CommId, Part, PartKind, RankId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+pub(super) const LEFT_OUT: &str =
+    "defect: messages and collectives whose other side is not in the table";
+/// How many parts of all ranks together have their times kept, and of one rank at least.
+const TIMED_PARTS: (usize, usize) = (1 << 22, 64);
+
+/// One rank's side of a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Side {
+    /// With the peer and the tag.
+    Sends(RankId, i32, CommId),
+    Receives(RankId, i32, CommId),
+    Collectives(CommId),
+}
+
+#[derive(Clone, Copy)]
+struct Timed {
+    start_ns: i64,
+    /// When it was complete, if that shows that the other side had started.
+    end_ns: Option<i64>,
+}
+
+#[derive(Default)]
+struct Posts {
+    first: Vec<Timed>,
+    count: usize,
+    /// One more than the place of the last that was complete.
+    completed: usize,
+}
+
+/// The side on which a part takes a place. A receive whose peer comes later takes it then.
+fn side(part: &Part, has_request: impl Fn(u64) -> bool) -> Option<Side> {
+    let Part { kind, peer, tag, comm, request, .. } = *part;
+    match kind {
+        PartKind::Collective(_) | PartKind::SparseAlltoall => Some(Side::Collectives(comm)),
+        _ if peer == RankId::NONE => None,
+        PartKind::MatchedRecv if request.is_some_and(has_request) => None,
+        PartKind::Recv | PartKind::Matched | PartKind::MatchedProbe | PartKind::MatchedRecv => {
+            Some(Side::Receives(peer, tag, comm))
+        }
+        _ => kind.sends().then_some(Side::Sends(peer, tag, comm)),
+    }
+}
+
+/// Whether it cannot be complete before its other side, or all its members, have started.
+fn binds(part: &Part) -> bool {
+    match part.kind {
+        PartKind::Collective(Collective::Allreduce | Collective::Allgather) => part.bytes > 0,
+        PartKind::Collective(kind) => kind == Collective::Barrier,
+        kind => !matches!(kind, PartKind::Send | PartKind::BufferedSend | PartKind::SparseAlltoall),
+    }
+}
+
+/// What one rank's rows show.
+#[derive(Default)]
+pub(super) struct Scan {
+    sides: FxHashMap<Side, Posts>,
+    /// Its side, its place there, its number among the rank's parts, and whether it binds.
+    open: FxHashMap<u64, (Side, usize, u64, bool)>,
+    /// The numbers of the parts that were cancelled.
+    cancelled: FxHashSet<u64>,
+    parts: u64,
+    timed: usize,
+    /// Whether it has more sides than are kept.
+    overflows: bool,
+    /// Its waits for requests that no row starts.
+    pub unopened: u64,
+}
+
+impl Scan {
+    pub fn add(&mut self, part: &Part, (start_ns, end_ns): (i64, i64), ranks: usize) {
+        let budget = (TIMED_PARTS.0 / ranks).max(TIMED_PARTS.1);
+        self.parts += 1;
+        let mut ended = part.request.filter(|_| part.kind.ends_request());
+        let mut post = ended.and_then(|request| self.open.remove(&request));
+        if let Some(side) = side(part, |request| self.open.contains_key(&request)) {
+            if self.sides.len() >= budget && !self.sides.contains_key(&side) {
+                return self.overflows = true;
+            }
+            let posts = self.sides.entry(side).or_default();
+            if posts.first.len() == posts.count && self.timed < budget {
+                posts.first.push(Timed { start_ns, end_ns: None });
+                self.timed += 1;
+            }
+            post = Some((side, posts.count, self.parts, binds(part)));
+            posts.count += 1;
+            ended = part.request.filter(|_| ended.is_none());
+            if let Some((request, post)) = ended.zip(post) {
+                self.open.insert(request, post);
+                if part.kind != PartKind::MatchedProbe {
+                    return;
+                }
+            }
+        }
+        let Some((side, place, number, binds)) = post else { return };
+        let posts = self.sides.get_mut(&side).expect("it was posted");
+        match part.kind {
+            PartKind::Cancelled if self.cancelled.len() < budget => {
+                self.cancelled.insert(number);
+                posts.count -= 1;
+                posts.completed -= usize::from(posts.completed > place);
+                (place < posts.first.len()).then(|| posts.first.remove(place));
+                let later = self.open.values_mut().filter(|it| it.0 == side && it.1 > place);
+                later.for_each(|it| it.1 -= 1);
+            }
+            PartKind::Cancelled => self.overflows = true,
+            PartKind::Freed => {}
+            _ => {
+                posts.completed = posts.completed.max(place + 1);
+                if let Some(timed) = posts.first.get_mut(place).filter(|_| binds) {
+                    timed.end_ns.get_or_insert(end_ns);
+                }
+            }
+        }
+    }
+}
+
+/// Whether each of `early` can be the other side of the one of `late` in its place.
+fn is_causal(early: &[Timed], late: &[Timed]) -> bool {
+    early
+        .iter()
+        .zip(late)
+        .all(|(early, late)| late.end_ns.is_none_or(|end_ns| early.start_ns <= end_ns))
+}
+
+/// The fewest of the first of `late` that must have had their other side before the table.
+fn orphans(early: &[Timed], late: &[Timed]) -> isize {
+    let lacking = (0..).zip(late).filter_map(|(place, late): (isize, &Timed)| {
+        let end_ns = late.end_ns?;
+        let started = early.partition_point(|early| early.start_ns <= end_ns);
+        // Past the last of `early`, the other side may as well come after the table.
+        (started < early.len()).then_some(place + 1 - started as isize)
+    });
+    lacking.max().unwrap_or(0).max(0)
+}
+
+/// How many sends had their receive before the table, or below 0, the reverse.
+fn offset(sends: &Posts, receives: &Posts, unopened: u64) -> isize {
+    let likely = sends.count.saturating_sub(receives.completed).min(unopened as usize) as isize;
+    let most = likely.max(orphans(&receives.first, &sends.first)).min(sends.first.len() as isize);
+    let causal = (0..=most)
+        .rev()
+        .find(|&skipped| is_causal(&sends.first[skipped as usize..], &receives.first));
+    causal.unwrap_or_else(|| -orphans(&sends.first, &receives.first))
+}
+
+/// For each member of a communicator, how many of its first collectives the others lack.
+fn lead(members: &[&Posts]) -> Vec<usize> {
+    let binding = |posts: &Posts, from: usize| {
+        (from..posts.first.len()).find(|&place| posts.first[place].end_ns.is_some())
+    };
+    let Some(mut places) =
+        members.iter().map(|posts| binding(posts, 0)).collect::<Option<Vec<_>>>()
+    else {
+        return vec![0; members.len()];
+    };
+    loop {
+        let entries =
+            members.iter().zip(&places).map(|(posts, &place)| posts.first[place].start_ns);
+        let (last_ns, mut has_moved) = (entries.max(), false);
+        for (posts, place) in members.iter().zip(&mut places) {
+            while posts.first[*place].end_ns < last_ns {
+                let Some(next) = binding(posts, *place + 1) else {
+                    return members.iter().map(|posts| posts.count).collect();
+                };
+                (*place, has_moved) = (next, true);
+            }
+        }
+        if !has_moved {
+            let common = places.iter().copied().min().unwrap_or(0);
+            return places.iter().map(|place| place - common).collect();
+        }
+    }
+}
+
+/// Whether some of these pairs of ranks lead round in a circle.
+fn has_circle(mut pairs: BTreeSet<(RankId, RankId)>) -> bool {
+    loop {
+        let (count, targets) = (pairs.len(), BTreeSet::from_iter(pairs.iter().map(|pair| pair.1)));
+        pairs.retain(|pair| targets.contains(&pair.0));
+        if pairs.len() == count {
+            return count > 0;
+        }
+    }
+}
+
+/// What the whole table shows about where it was cut from its run.
+pub(super) struct Ends {
+    /// Whether it has lost earlier steps for sure.
+    pub starts_late: bool,
+    pub last_step_is_whole: bool,
+}
+
+/// For each rank that has parts to leave out, which.
+pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankId, Filter> {
+    let none = Posts::default();
+    let posts = |rank, side| {
+        let scan: &Scan = scans.get(&rank)?;
+        scan.sides.get(&side).or((!scan.overflows).then_some(&none))
+    };
+    let (mut channels, mut comms) = (BTreeSet::new(), BTreeMap::<CommId, Vec<_>>::new());
+    for (&rank, scan) in &scans {
+        for (&side, posts) in &scan.sides {
+            match side {
+                Side::Sends(to, tag, comm) => _ = channels.insert((rank, to, tag, comm)),
+                Side::Receives(from, tag, comm) => _ = channels.insert((from, rank, tag, comm)),
+                Side::Collectives(comm) => comms.entry(comm).or_default().push((rank, posts)),
+            }
+        }
+    }
+    // Each line has its sides, with how many of their first parts are left out.
+    let mut lines = Vec::new();
+    let (mut early, mut lacks_causes) = (BTreeSet::new(), false);
+    for (from, to, tag, comm) in channels {
+        let sides = [(from, Side::Sends(to, tag, comm)), (to, Side::Receives(from, tag, comm))];
+        let [Some(sends), Some(receives)] = sides.map(|(rank, side)| posts(rank, side)) else {
+            continue;
+        };
+        let offset = offset(sends, receives, scans[&to].unopened);
+        early.extend((offset < 0).then_some((from, to)));
+        lacks_causes |= receives.completed > sends.count;
+        let own = sides.into_iter().zip([sends, receives]).zip([offset, -offset]);
+        lines.push(Vec::from_iter(
+            own.map(|((side, posts), skip)| (side, posts, skip.max(0) as usize)),
+        ));
+    }
+    for (comm, members) in comms {
+        let leads = lead(&Vec::from_iter(members.iter().map(|member| member.1)));
+        lacks_causes |= members.iter().any(|member| member.1.count != members[0].1.count);
+        let own = members.into_iter().zip(leads);
+        lines.push(
+            own.map(|((rank, posts), lead)| ((rank, Side::Collectives(comm)), posts, lead))
+                .collect(),
+        );
+    }
+    // Otherwise a call that ends too early has a wrong clock, which cannot go round in a circle.
+    let starts_late =
+        ends.starts_late || scans.values().any(|scan| scan.unopened > 0) || has_circle(early);
+    let ends_early = ends.last_step_is_whole && (starts_late || !lacks_causes);
+
+    let mut filters = FxHashMap::<RankId, Filter>::default();
+    for line in lines {
+        let skipped = |skip: usize| if starts_late { skip } else { 0 };
+        let left = line.iter().map(|&(_, posts, skip)| posts.count.saturating_sub(skipped(skip)));
+        let common = left.min().filter(|_| ends_early);
+        for ((rank, side), posts, skip) in line {
+            let kept = skipped(skip)..common.map_or(posts.count, |common| skipped(skip) + common);
+            if kept != (0..posts.count) {
+                filters.entry(rank).or_default().sides.insert(side, (0, kept));
+            }
+        }
+    }
+    for (rank, scan) in scans {
+        filters.entry(rank).and_modify(|filter| filter.cancelled = scan.cancelled);
+    }
+    filters
+}
+
+/// Takes the parts that [`plan`] leaves out from one rank's rows.
+#[derive(Clone, Default)]
+pub(super) struct Filter {
+    /// How many parts each side has had so far, and the places of those to keep.
+    sides: FxHashMap<Side, (usize, std::ops::Range<usize>)>,
+    cancelled: FxHashSet<u64>,
+    /// Whether each open request is kept.
+    open: FxHashMap<u64, bool>,
+    parts: u64,
+}
+
+impl Filter {
+    /// Gives how many messages and collectives it took from a row's parts.
+    pub fn apply(&mut self, parts: &mut Vec<Part>) -> u64 {
+        let mut left_out = 0;
+        parts.retain_mut(|part| {
+            self.parts += 1;
+            let side = side(part, |request| self.open.contains_key(&request));
+            let is_probe = part.kind == PartKind::Probe;
+            let own = side.or(is_probe.then_some(Side::Receives(part.peer, part.tag, part.comm)));
+            let counted = own.filter(|_| !self.cancelled.contains(&self.parts));
+            let is_kept =
+                counted.and_then(|side| self.sides.get_mut(&side)).is_none_or(|(place, kept)| {
+                    *place += usize::from(!is_probe);
+                    kept.contains(&(*place - usize::from(!is_probe)))
+                });
+            left_out += u64::from(!is_kept && !is_probe);
+            match (part.request, side) {
+                (Some(number), _) if part.kind == PartKind::Matched && !is_kept => {
+                    *part = Part { kind: PartKind::Cancelled, ..Part::complete(number) };
+                    true
+                }
+                (Some(number), _) if part.kind.ends_request() => {
+                    self.open.remove(&number).unwrap_or(true)
+                }
+                (Some(number), Some(_)) => {
+                    self.open.insert(number, is_kept);
+                    is_kept
+                }
+                (Some(number), None) => self.open.get(&number).copied().unwrap_or(true),
+                (None, _) => is_kept,
+            }
+        });
+        left_out
+    }
+}
