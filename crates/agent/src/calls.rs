@@ -188,7 +188,9 @@ impl Calls {
                 }
                 part::PROBED_RECV => posted = posted.max(self.receive_probed(timeline, raw, call)),
                 _ => {
-                    raw.kind = if too_wide { part::ALLTOALL } else { raw.kind };
+                    if too_wide {
+                        (raw.kind, raw.bytes) = (part::ALLTOALL, raw.bytes.max(1));
+                    }
                     modelled &= self.post(timeline, raw, call, first, &mut purpose).is_some();
                 }
             }
@@ -318,6 +320,6 @@ impl Calls {
             _ => Sync,
         };
         let tag = if kind == Scan { comm.members.place as i32 } else { 0 };
-        Some(Part { peer, tag, ..part(PartKind::Collective(kind)) })
+        Some(Part { peer, tag, ..part(PartKind::Collective(kind)) }.with_size(raw.bytes))
     }
 }

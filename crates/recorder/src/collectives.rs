@@ -80,7 +80,7 @@ unsafe fn uneven_alltoall(call: &mut Call, received: Block, sent: Block, comm: H
             sparse |= bytes == 0 && peer != own;
         }
         let kind = if sparse { part::SPARSE_ALLTOALL } else { part::ALLTOALL };
-        call.part(kind, comm, ANY, 0, total / ranks as u64);
+        call.part(kind, comm, ANY, 0, total.div_ceil(ranks as u64));
         if !sparse {
             return;
         }

@@ -55,7 +55,7 @@ pub unsafe fn create(call: &mut Call, origin: Origin, position: usize) {
             }
             let among = if origin == Origin::Members { new } else { parent };
             if among != mpi.no_comm {
-                call.part(part::ALLREDUCE, among, ANY, 0, 0);
+                call.part(part::SYNC, among, ANY, 0, 0);
             }
         }
         call.emit_with_request(verb::COLLECTIVE, position + 1);

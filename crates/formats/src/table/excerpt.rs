@@ -198,6 +198,8 @@ fn has_circle(mut pairs: BTreeSet<(RankId, RankId)>) -> bool {
 pub(super) struct Ends {
     /// Whether it has lost earlier steps for sure.
     pub starts_late: bool,
+    /// Whether it has one step and nothing before it, so that no earlier end can be chosen.
+    pub is_one_step: bool,
     pub last_step_is_whole: bool,
 }
 
@@ -246,7 +248,7 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
     // Otherwise a call that ends too early has a wrong clock, which cannot go round in a circle.
     let starts_late =
         ends.starts_late || scans.values().any(|scan| scan.unopened > 0) || has_circle(early);
-    let ends_early = ends.last_step_is_whole && (starts_late || !lacks_causes);
+    let ends_early = ends.last_step_is_whole && (starts_late || ends.is_one_step || !lacks_causes);
 
     let mut filters = FxHashMap::<RankId, Filter>::default();
     for line in lines {

@@ -205,8 +205,10 @@ impl Context<'_> {
                 && whole.steps.map(|own| own.1) == last
                 && Some(rows) >= fewest
         };
+        let has_set_up = wholes.values().any(|whole| whole.has_set_up);
         let ends = Ends {
-            starts_late: first > Some(Step(1)) && !wholes.values().any(|whole| whole.has_set_up),
+            starts_late: first > Some(Step(1)) && !has_set_up,
+            is_one_step: first == last && !has_set_up,
             last_step_is_whole: last.is_some()
                 && !self.table.cut_off
                 && wholes.values().all(is_whole),

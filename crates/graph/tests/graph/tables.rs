@@ -172,7 +172,8 @@ fn any_steps_of_a_random_program_make_a_trace_on_the_same_clock() {
     for seed in 0..crate::layout::seeds() {
         let csv = execute(&generate(seed, scale.clone()), &Machine::draw(seed), None).table.csv();
         let all = csv.lines().filter_map(|line| line.split(',').nth(2)?.parse::<u32>().ok());
-        let (low, high) = (all.clone().min().unwrap(), all.max().unwrap());
+        // Some programs do not mark their steps.
+        let (Some(low), Some(high)) = (all.clone().min(), all.max()) else { continue };
         for steps in (low..=high).flat_map(|first| (first..=high).map(move |last| first..=last)) {
             let graph = build_in_memory(&read(&excerpt(&csv, steps.clone()), true));
             let graph = graph.unwrap_or_else(|error| panic!("seed {seed}, {steps:?}: {error}"));
