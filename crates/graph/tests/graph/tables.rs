@@ -67,7 +67,8 @@ fn collective(name: &str, root: &str, sizes: [&str; 3], entries_us: [i64; 3]) ->
 #[test]
 fn a_collective_makes_nobody_wait_for_data_that_it_does_not_move() {
     // The ranks that rank 1, and rank 2, hold up. All enter together.
-    let cases: [(&str, &str, [&str; 3], [&[usize]; 2]); 14] = [
+    type Held = [&'static [usize]; 2];
+    let cases: [(&str, &str, [&str; 3], Held); 14] = [
         ("gatherv", "0", ["8", "8", "0"], [&[0], &[]]),
         ("gatherv", "0", ["0", "0", "8"], [&[], &[0]]),
         ("scatterv", "1", ["8", "8", "0"], [&[0], &[]]),
