@@ -27,7 +27,7 @@ pub enum Quirk {
     RequestFree,
     /// Tests a request and leaves it open.
     Peek,
-    /// `MPI_Init`, which ranks leave together though none computes before it.
+    /// Starts or ends MPI. That is no communication, whatever a tracer records in it.
     Init,
     /// Makes a communicator, and is collective over the one that it is given.
     MakesComm,
@@ -50,7 +50,7 @@ const LOCAL: &str = "abi_* abort add_error_* address aint_* alloc_mem attr_* buf
     comm_compare comm_free comm_get_parent comm_group comm_rank comm_remote_group \
     comm_remote_size comm_size comm_test_inter dims_create dist_graph_neighbors* errhandler_* \
     error_class error_string f_sync_reg file_get_amode file_get_atomicity file_get_byte_offset \
-    file_get_group file_get_position file_get_type_extent file_get_view file_seek finalize \
+    file_get_group file_get_position file_get_type_extent file_get_view file_seek \
     finalized free_mem get_address get_count get_elements* get_hw_resource_info \
     get_library_version get_processor_name get_version graph_get graph_map graph_neighbors* \
     graphdims_get grequest_complete group_* info_* initialized is_thread_main keyval_* op_* \
@@ -63,7 +63,7 @@ const LOCAL: &str = "abi_* abort add_error_* address aint_* alloc_mem attr_* buf
 
 /// The others, but for those in [`Function`] and the collectives.
 const TABLE: &[(Op, Quirk, &str)] = &[
-    (Op::Other, Quirk::Init, "init init_thread"),
+    (Op::Other, Quirk::Init, "init init_thread finalize"),
     (Op::Send, Quirk::None, "send rsend"),
     (Op::Ssend, Quirk::None, "ssend"),
     (Op::Bsend, Quirk::None, "bsend"),

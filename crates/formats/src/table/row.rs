@@ -262,7 +262,7 @@ impl Parser<'_> {
         let (is_mpi, lower) = (word.is_some(), name.to_ascii_lowercase());
         let bare = word.unwrap_or_else(|| lower.trim_end_matches('_').to_owned());
         // Without the prefix, a word such as `initial` is more likely a mistake than a function.
-        let is_meant = |call: &MpiCall| *call != MpiCall::LOCAL || bare == "finalize";
+        let is_meant = |call: &MpiCall| *call != MpiCall::LOCAL;
         let own_word = Op::all().find(|op| op.word() == bare).map(MpiCall::plain);
         let function = match is_mpi {
             true => MpiCall::of_word(&bare).or(own_word).or(Some(MpiCall::UNKNOWN)),

@@ -54,7 +54,7 @@ fn every_family_of_calls_is_recorded_as_it_happened() {
             ),
             (
                 "groups",
-                "Allreduce -1 0 0, Sync -1 0 0, Sync -1 0 8, Scatter 1 0 8, Gather 1 0 8, \
+                "Sync -1 0 0, Sync -1 0 0, Sync -1 0 8, Scatter 1 0 8, Gather 1 0 8, \
                  Gather 0 0 8, Sync -1 0 0",
             ),
             ("one_sided", &["Sync -1 0 0"; 4].join(", ")),
@@ -64,7 +64,7 @@ fn every_family_of_calls_is_recorded_as_it_happened() {
             assert_eq!(rank.listing(region), expected, "{mpi} {region}");
         }
         // The first communicator has the world's ranks in reverse.
-        let reversed = "Allreduce -1 0 0, Send 0 0 4, Recv 2 0 4, Bcast 3 0 4";
+        let reversed = "Sync -1 0 0, Send 0 0 4, Recv 2 0 4, Bcast 3 0 4";
         assert!(rank.listing("communicators").starts_with(reversed));
         assert!(rank.listing("newer").ends_with("Allreduce -1 0 8, Allreduce -1 0 8"));
         for (region, expected) in [
@@ -101,7 +101,7 @@ fn each_fortran_binding_is_recorded_once_and_names_its_caller() {
             assert_eq!(record(&site, "t", &format!("{} ./a.out 2 8", launcher(mpi, 2))), 320);
             let rank = Recorded::new(&site, "t", 1);
             rank.assert_every_request_ends_once();
-            assert_eq!(rank.listing("make_grid"), "Allreduce -1 0 0");
+            assert_eq!(rank.listing("make_grid"), "Sync -1 0 0");
             assert_eq!(rank.parts("solver/global_sum").count(), 2 * 25);
             assert!(rank.listing("dynamics/halo").starts_with("Recv 0 2 64, Recv 0 1 64"));
         }
