@@ -152,6 +152,9 @@ fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Eff
                 let slows = |own| kind.is_none_or(|kind| kind == own);
                 let slows = [CommKind::PointToPoint, CommKind::Collective].map(slows);
                 let slows_work = match class.kind {
+                    _ if kind == Some(CommKind::Residual) => {
+                        !matches!(class.kind, WorkKind::Compute | WorkKind::Fixed)
+                    }
                     WorkKind::PointToPoint => slows[0],
                     WorkKind::Collective => slows[1],
                     WorkKind::OtherCall => kind.is_none(),

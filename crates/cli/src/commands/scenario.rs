@@ -20,7 +20,7 @@ pub struct ScenarioFlags {
     /// OS detours take a share of the time: node=417,share=2%[,detour=1ms]
     #[arg(long, value_name = "SETTINGS")]
     jitter: Vec<String>,
-    /// Calls and transfers take longer: region=halo,by=20%[,kind=p2p|collective]
+    /// Calls and transfers take longer: region=halo,by=20%[,kind=p2p|collective|residual]
     #[arg(long, value_name = "SETTINGS")]
     slow_comm: Vec<String>,
     /// Compute takes longer, or with a negative share less: rank=17,by=50%

@@ -23,6 +23,8 @@ const MAX_LATENCY_NS: i64 = 86_400_000_000_000;
 pub(crate) enum CommKind {
     PointToPoint,
     Collective,
+    /// The calls' own time, without the transfers that they wait for.
+    Residual,
 }
 
 /// Which events `--trim` cuts.
@@ -30,6 +32,8 @@ pub(crate) enum CommKind {
 pub(crate) enum Trimmed {
     /// Blocks and gaps.
     Compute,
+    /// The residuals of calls.
+    Calls,
     Tracer,
     OffCpu,
 }
@@ -183,7 +187,11 @@ fn factor(reader: &mut Reader<'_>) -> Read<f64> {
 }
 
 fn slow_comm(reader: &mut Reader<'_>) -> Read<Change> {
-    let kinds = [("p2p", CommKind::PointToPoint), ("collective", CommKind::Collective)];
+    let kinds = [
+        ("p2p", CommKind::PointToPoint),
+        ("collective", CommKind::Collective),
+        ("residual", CommKind::Residual),
+    ];
     Ok(Change::SlowComm { kind: reader.choice("kind", &kinds)?, factor: factor(reader)? })
 }
 
@@ -209,8 +217,12 @@ fn shorten(reader: &mut Reader<'_>) -> Read<Change> {
 }
 
 fn trim(reader: &mut Reader<'_>) -> Read<Change> {
-    let kinds =
-        [("compute", Trimmed::Compute), ("tracer", Trimmed::Tracer), ("off-cpu", Trimmed::OffCpu)];
+    let kinds = [
+        ("compute", Trimmed::Compute),
+        ("calls", Trimmed::Calls),
+        ("tracer", Trimmed::Tracer),
+        ("off-cpu", Trimmed::OffCpu),
+    ];
     let of = reader.choice("of", &kinds)?.unwrap_or(Trimmed::Compute);
     let to_ns = reader.need("to", "2ms", length_ns)?;
     match reader.maybe("over", length_ns)?.unwrap_or(to_ns) {

@@ -91,10 +91,13 @@ impl Place<'_> {
             if of == Trimmed::Compute {
                 all.gap_ns[entry] = to(all.gap_ns[entry]);
             }
-            if let (Trimmed::Compute, Op::Compute)
-            | (Trimmed::Tracer, Op::Flush)
-            | (Trimmed::OffCpu, Op::OffCpu(_)) = (of, action.op)
-            {
+            let own = match action.op {
+                Op::Compute => Trimmed::Compute,
+                Op::Flush => Trimmed::Tracer,
+                Op::OffCpu(_) => Trimmed::OffCpu,
+                _ => Trimmed::Calls,
+            };
+            if of == own {
                 all.residual_ns[entry] = to(all.residual_ns[entry]);
             }
         }

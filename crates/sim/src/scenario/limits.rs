@@ -51,7 +51,8 @@ pub(crate) fn check_overlaps(plan: &GraphPlan, rules: &Rules) -> Checked {
         set.iter().map(|&at| libm::log(slow[at].1.max(least))).sum::<f64>()
             > libm::log(MAX_FACTOR) + 1e-9
     };
-    let kinds = [None, Some(CommKind::PointToPoint), Some(CommKind::Collective)];
+    let kinds =
+        [None, Some(CommKind::PointToPoint), Some(CommKind::Collective), Some(CommKind::Residual)];
     type Axis<'a> = (usize, &'a dyn Fn(&Rule, u32) -> bool);
     let axes: [Axis<'_>; 4] = [
         (kinds.len(), &|rule, at| match (&rule.change, kinds[at as usize]) {

@@ -25,6 +25,7 @@ pub(crate) struct Selection {
     ranks: Option<Vec<bool>>,
     /// Those that hold any of the ranks.
     shards: Option<Vec<bool>>,
+    /// Ascending, and apart.
     phases: Option<Vec<RangeInclusive<Phase>>>,
     regions: Option<Vec<bool>>,
 }
@@ -55,7 +56,7 @@ impl Selector {
         }
         let phases = |ranges: &Vec<_>| {
             let each = ranges.iter().map(|steps| select_phases(steps, plan));
-            each.collect::<Result<Vec<_>, _>>().map(|each| each.concat())
+            each.collect::<Result<Vec<_>, _>>().map(|each| disjoint(each.concat()))
         };
         let holding = |ranks: &Vec<bool>| {
             plan.shards.iter().map(|shard| shard.ranks.iter().any(|r| ranks[r.index()])).collect()
@@ -94,14 +95,31 @@ impl Selection {
     }
 
     pub fn has_any_phase(&self, first: Phase, last: Phase) -> bool {
-        let overlaps =
-            |range: &RangeInclusive<Phase>| *range.start() <= last && first <= *range.end();
-        self.phases.as_ref().is_none_or(|ranges| ranges.iter().any(overlaps))
+        self.phases.as_ref().is_none_or(|ranges| overlaps(ranges, &(first..=last)))
     }
 
     pub fn has_region(&self, region: RegionId) -> bool {
         self.regions.as_ref().is_none_or(|regions| regions.get(region.index()) == Some(&true))
     }
+}
+
+/// The same phases in ranges that are ascending and apart.
+pub(crate) fn disjoint(mut ranges: Vec<RangeInclusive<Phase>>) -> Vec<RangeInclusive<Phase>> {
+    ranges.sort_by_key(|own| *own.start());
+    ranges.dedup_by(|next, own| {
+        let meets = next.start() <= own.end();
+        if meets {
+            *own = *own.start()..=*own.end().max(next.end());
+        }
+        meets
+    });
+    ranges
+}
+
+/// Whether any of some [`disjoint`] ranges has one of `phases`.
+pub(crate) fn overlaps(ranges: &[RangeInclusive<Phase>], phases: &RangeInclusive<Phase>) -> bool {
+    let next = ranges.partition_point(|own| own.end() < phases.start());
+    ranges.get(next).is_some_and(|own| own.start() <= phases.end())
 }
 
 fn select_ranks(

@@ -163,3 +163,13 @@ fn no_clause_makes_it_panic() {
     }
     assert!(accepted > 100, "{accepted}");
 }
+
+#[test]
+fn the_residuals_of_calls_go_alike_by_trimming_and_by_scaling_and_transfers_stay() {
+    let graph = graph(&generated(Pattern::Ocean));
+    let total =
+        |flags| graph.run(&scenario(flags), 2, Protocol::Ahead).unwrap().outlines[0].total();
+    let without = total("--trim of=calls,to=0");
+    assert_eq!(total("--slow-comm kind=residual,by=-100%"), without);
+    assert!(total("--slow-comm by=-100%") < without && without < total(""));
+}
