@@ -2,7 +2,8 @@
 """Times this build against another binary, alternately, on the speed targets of runs.
 
 Times are medians, from submit to answer. Each scenario must give one digest on any partitions, and
-about the same step time in both binaries, whose noise is drawn differently. The table comes last.
+about the same step time in both binaries, whose noise is drawn differently. Model costs are held to
+the recording instead, since another release's model is no truth. The table comes last.
 """
 
 from __future__ import annotations
@@ -37,6 +38,7 @@ from shapes import table
 HALOS = "--slow-comm region=halo,by=20%"
 SLOW_RANK = "--slow-compute rank=7,by=10%"
 NODE_0 = "--jitter node=0,share=2%"
+MODEL = "--costs model"
 PERIODIC = "--jitter period=50ms,detour=1ms"
 # How far the binaries' mean steps may differ: by one node's few draws, by many, and with no noise.
 DIFFERENCES = {"--jitter node": 0.3, "--jitter": 0.05, "": 0.001}
@@ -159,6 +161,9 @@ class Targets:
         dense = sites[0].call(f"run {scenario} --partitions 2").reply
         check(dense["digest"] == runs[0].reply["digest"], f"{scenario}: digests differ")
         steps = [run.reply["step_times"]["mean_ns"] for run in runs]
+        if MODEL in scenario:
+            anchored = sites[0].call(f"run {scenario.replace(MODEL, '')}").reply
+            steps = [steps[0], anchored["step_times"]["mean_ns"]]
         limit = next(share for flag, share in DIFFERENCES.items() if flag in scenario)
         if max(steps) > min(steps) * (1 + limit):
             self.failures.append(f"FAILED {scenario}: mean steps of {steps} ns")
@@ -170,6 +175,15 @@ class Targets:
         note = f"{rate:.0f} M/s; {' '.join(run.scatter for run in runs)}"
         self._add(name, [run.seconds for run in runs], note=note)
         return runs[0]
+
+    def _model(self, sites: list[Cluster], name: str, trace: str) -> None:
+        """Also checks the model without noise, which could hide its error."""
+        self._rate(sites, name, f"{trace} {JITTER} {MODEL}")
+        mean_step = sites[0].call(f"run {trace} {MODEL}").reply["against_recording"]["mean_step"]
+        error = mean_step["change_percent"]
+        print(f"{name}: the mean step is {error:+.2f}% off the recording", flush=True)
+        if abs(error) > 100 * DIFFERENCES["--jitter"]:
+            self.failures.append(f"FAILED {name}: {error:+.2f}% off the recording")
 
     def _local(self, sites: list[Cluster], trace: Trace, dense: Timed) -> None:
         for name, scenario in ("node", self.node), ("rank", SLOW_RANK):
@@ -250,14 +264,14 @@ class Targets:
             self._build(f"{name} build", self.made)
             self._rate(sites, name, f"t {JITTER}")
             self._rate(sites, f"{name} ordered", f"t {JITTER}", "--protocol ordered")
-            self._rate(sites, f"{name} model", f"t {JITTER} --costs model")
+            self._model(sites, f"{name} model", "t")
 
     def protocols(self) -> None:
         """One core: going by timestamp."""
         trace = self._trace("ocean", 0.02)
         with self._one_core(trace.command()) as sites:
             self._rate(sites, "ordered", f"{trace.name} {JITTER}", "--protocol ordered")
-            self._rate(sites, "model costs", f"{trace.name} {JITTER} --costs model")
+            self._model(sites, "model costs", trace.name)
 
     def build(self) -> None:
         """One core: a build, without the cost of sharing cores and caches among threads."""

@@ -23,8 +23,8 @@ pub use ripplecast_common::{
 };
 pub use ripplecast_sim::Scenario;
 pub use runs::{
-    Effort, Protocol, RunInfo, RunList, RunRequest, RunSummary, StallAt, StepTimes, VariantSummary,
-    Wait,
+    Effort, PredictionRange, Protocol, RunInfo, RunList, RunRequest, RunSummary, StallAt,
+    StepTimes, VariantSummary, Wait,
 };
 pub use tokens::{Revoked, Token, TokenRequest};
 pub use traces::{Deleted, Finding, Health, RestepRequest, TraceInfo, TraceList, TraceSummary};

@@ -83,6 +83,9 @@ pub struct RunSummary {
     /// From the first event's start to the last event's end.
     pub total_ns: Nanos,
     pub step_times: StepTimes,
+    /// Under `network` with anchored costs, the predictions that the trace allows.
+    #[serde(default)]
+    pub range: Option<PredictionRange>,
     pub events: u64,
     pub partitions: u32,
     pub servers: u32,
@@ -144,6 +147,34 @@ pub struct VariantSummary {
     pub digest: String,
     pub total_ns: Nanos,
     pub step_times: StepTimes,
+    #[serde(default)]
+    pub range: Option<PredictionRange>,
+}
+
+/// The least and the greatest of each figure, over the costs that explain the trace.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PredictionRange {
+    pub mean_step_ns: [Nanos; 2],
+    pub median_step_ns: [Nanos; 2],
+    pub p99_step_ns: [Nanos; 2],
+    pub total_ns: [Nanos; 2],
+}
+
+impl PredictionRange {
+    /// The narrowest that holds these step times and totals.
+    pub fn of(all: [(StepTimes, Nanos); 3]) -> Self {
+        let ends = |figure: fn((StepTimes, Nanos)) -> Nanos| {
+            let mut figures = all.map(figure);
+            figures.sort_unstable();
+            [figures[0], figures[2]]
+        };
+        Self {
+            mean_step_ns: ends(|it| it.0.mean_ns),
+            median_step_ns: ends(|it| it.0.median_ns),
+            p99_step_ns: ends(|it| it.0.p99_ns),
+            total_ns: ends(|it| it.1),
+        }
+    }
 }
 
 /// A run. The summary's fields are present once it is published.

@@ -2,8 +2,11 @@
 
 use std::fmt::Display;
 
-use ripplecast_api::{Change, Comparison, RunInfo, RunState, Spread, TraceInfo, TraceState};
+use ripplecast_api::{
+    Change, Comparison, RunInfo, RunState, Spread, TraceInfo, TraceState, VariantSummary,
+};
 use ripplecast_tile::Evidence;
+use ripplecast_trace::Nanos;
 
 use crate::output::units::{self, count, counted, signed_percent, signed_time, time};
 use crate::output::{Table, Text, sentence};
@@ -131,6 +134,9 @@ pub fn run(text: &mut Text, run: &RunInfo) {
             sweep(text, against, setting, values);
         }
     }
+    if let Some(against) = &run.against_recording {
+        ranges(text, against, &summary.variants);
+    }
     if summary.variants.len() > 1 {
         text.line(format!(
             "Questions to {} are answered from the first of these timelines.",
@@ -202,6 +208,26 @@ fn sweep(text: &mut Text, recorded: &Comparison, setting: &str, values: &[Spread
         ]);
     }
     text.table(&table);
+}
+
+/// The predictions that the trace allows, for the first seed of each sweep value.
+fn ranges(text: &mut Text, recorded: &Comparison, variants: &[VariantSummary]) {
+    for variant in variants.iter().filter(|variant| variant.seed == variants[0].seed) {
+        let Some(range) = variant.range else { continue };
+        let (figure, base_ns, ends_ns) = match recorded.mean_step.base_ns {
+            Nanos::ZERO => ("total", recorded.total.base_ns, range.total_ns),
+            base_ns => ("mean step", base_ns, range.mean_step_ns),
+        };
+        let [low, high] = ends_ns.map(|ns| Change::new(base_ns, ns));
+        let lead = variant.value.as_ref().map_or("The".into(), |value| format!("At {value}, the"));
+        text.line(format!(
+            "{lead} costs that this trace allows give a {figure} of {} to {}, a change of {} to {}.",
+            time(low.other_ns),
+            time(high.other_ns),
+            signed_time(low.change_ns),
+            signed_time(high.change_ns),
+        ));
+    }
 }
 
 fn figures(comparison: &Comparison) -> [(&'static str, Change); 4] {

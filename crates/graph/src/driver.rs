@@ -131,8 +131,8 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
         survey.partners = partners;
         survey.partners.sort_unstable();
         let Recipe { plan, communicators, .. } = &*sliced_by;
-        let (network, evidence) = fit::network(&survey, &plan.rank_node, communicators);
-        GraphPlan { network, evidence, ..plan.clone() }
+        let (network, evidence, rivals) = fit::network(&survey, &plan.rank_node, communicators);
+        GraphPlan { network, evidence, rivals, ..plan.clone() }
     };
     let mut plan = workers.compute(priced).await;
     let reports = run_stretches(workers, (&recipe, &plan.network), stretches).await?;

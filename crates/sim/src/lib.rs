@@ -6,6 +6,7 @@
 //! [`Replayer`] brings back any window in detail.
 
 mod balance;
+mod calibration;
 mod detail;
 mod digest;
 mod effects;
@@ -27,6 +28,7 @@ mod what_if;
 mod work;
 
 pub use balance::MAX_BALANCED;
+pub use calibration::Calibration;
 pub use detail::{DETAIL_BYTES_PER_EVENT, ShardDetail, WindowDetail};
 pub use digest::Digest;
 pub use engine::{

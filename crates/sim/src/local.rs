@@ -8,8 +8,8 @@ use rayon::prelude::*;
 use ripplecast_tile::{GraphPlan, WindowId};
 
 use crate::{
-    Checkpoint, Frame, Model, Outline, Output, Partition, Poll, Protocol, Read, Replayer, Scenario,
-    SimError, Source, Task, Totals, Traffic, partition,
+    Calibration, Checkpoint, Frame, Model, Outline, Output, Partition, Poll, Protocol, Read,
+    Replayer, Scenario, SimError, Source, Task, Totals, Traffic, partition,
 };
 
 type Kept = BTreeMap<WindowId, Checkpoint>;
@@ -122,6 +122,8 @@ pub struct MemoryGraph {
 pub struct LocalRun {
     /// One for each variant.
     pub outlines: Vec<Outline>,
+    /// The first variant at the ends of its range, if it has one.
+    pub range: Option<[Outline; 2]>,
     pub totals: Totals,
     pub traffic: Traffic,
     pub replayer: Replayer,
@@ -141,7 +143,13 @@ impl MemoryGraph {
     ) -> Result<LocalRun, SimError> {
         let mut outlines = Vec::new();
         let mut first = None;
-        for model in Model::passes(&self.plan, scenario, protocol.variants())? {
+        let plan = match Calibration::matters(&self.plan, scenario) {
+            true => Calibration::of(&self.plan, self)?.applied_to(&self.plan),
+            false => self.plan.clone(),
+        };
+        let has_range = Model::has_range(&plan, scenario);
+        let passes = if has_range { Model::ranged_passes } else { Model::passes };
+        for model in passes(&plan, scenario, protocol.variants())? {
             let model = Arc::new(model);
             let windows = 0..self.plan.windows.len() as u32;
             let task = Task { protocol, ..Task::new(&model, windows, partitions) };
@@ -154,8 +162,11 @@ impl MemoryGraph {
         let (Output { totals, traffic, .. }, kept) = first.expect("a scenario has a variant");
         let source = Arc::new(Self { checkpoints: Arc::new(kept), ..self.clone() });
         let outline = Arc::new(outlines[0].clone());
-        let replayer = Replayer::new(self.plan.clone(), scenario, outline, source)?;
-        Ok(LocalRun { outlines, totals, traffic, replayer })
+        let replayer = Replayer::new(plan, scenario, outline, source)?;
+        let count = scenario.variants()?.len();
+        let range = has_range.then(|| [1, 2].map(|end| outlines[end * count].clone()));
+        outlines.truncate(count);
+        Ok(LocalRun { outlines, range, totals, traffic, replayer })
     }
 }
 

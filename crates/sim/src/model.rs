@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ripplecast_tile::program::{LANES, Mask};
-use ripplecast_tile::{Evidence, GraphPlan, Network, Parameter, Part, RegionId, ShardId, WindowId};
+use ripplecast_tile::{
+    End, Evidence, GraphPlan, Network, Parameter, Part, RegionId, Rival, ShardId, WindowId,
+};
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::RARITY;
@@ -18,7 +20,7 @@ use crate::rerun::Probe;
 use crate::scenario::changes::{Change, Changes, Times};
 use crate::scenario::limits;
 use crate::scenario::select::Selection;
-use crate::scenario::{Costs, Scenario, ScenarioError};
+use crate::scenario::{Costs, Scenario, ScenarioError, Variant};
 use crate::vector::{InstructionSet, Lanes, Narrow, Single};
 
 /// The most variants that share one pass over the graph.
@@ -69,13 +71,20 @@ pub(crate) struct Rules {
     pub rules: Vec<Rule>,
     pub patterns: Vec<Pattern>,
     pub network: Network,
+    /// If it is an end of a variant's range: which, and the networks that may have been recorded.
+    pub end: Option<(End, Vec<Rival>)>,
     seed: u64,
 }
 
 impl Rules {
     /// Those of the recording.
     pub fn none(plan: &GraphPlan) -> Self {
-        Self { rules: Vec::new(), patterns: Vec::new(), network: plan.network, seed: 0 }
+        Self { rules: Vec::new(), patterns: Vec::new(), network: plan.network, end: None, seed: 0 }
+    }
+
+    /// Whether anchored edges get other costs than they have in the graph.
+    pub fn changes_network(&self, plan: &GraphPlan) -> bool {
+        self.network != plan.network || self.end.is_some()
     }
 
     pub fn in_shard(&self, shard: ShardId) -> impl Iterator<Item = (usize, &Rule)> + Clone {
@@ -150,7 +159,7 @@ pub struct Model {
 impl Model {
     /// The model of a scenario's first variant, whose timeline is the run's.
     pub fn new(plan: Arc<GraphPlan>, scenario: &Scenario) -> Result<Self, ScenarioError> {
-        Self::of_variant(plan, &scenario.variants()?[0].scenario)
+        Self::of_variant(plan, &scenario.variants()?[0].scenario, None)
     }
 
     /// Models for all of a scenario's variants, in order, with at most `variants` in each.
@@ -159,9 +168,35 @@ impl Model {
         scenario: &Scenario,
         variants: usize,
     ) -> Result<Vec<Self>, ScenarioError> {
-        let mut passes: Vec<Self> = Vec::new();
-        for variant in scenario.variants()? {
-            let model = Self::of_variant(plan.clone(), &variant.scenario)?;
+        Self::passes_at(plan, scenario, variants, &[None])
+    }
+
+    /// Whether a scenario's prediction rests on the costs that were fitted between nodes.
+    pub fn has_range(plan: &GraphPlan, scenario: &Scenario) -> bool {
+        let changes_network = |all: Vec<Variant>| !all[0].scenario.network.is_empty();
+        plan.nodes.len() > 1
+            && scenario.costs != Some(Costs::Model)
+            && scenario.variants().is_ok_and(changes_network)
+    }
+
+    /// The same passes, and then all the variants again at the low end of their range, and at the high.
+    pub fn ranged_passes(
+        plan: &Arc<GraphPlan>,
+        scenario: &Scenario,
+        variants: usize,
+    ) -> Result<Vec<Self>, ScenarioError> {
+        Self::passes_at(plan, scenario, variants, &[None, Some(End::Low), Some(End::High)])
+    }
+
+    fn passes_at(
+        plan: &Arc<GraphPlan>,
+        scenario: &Scenario,
+        variants: usize,
+        ends: &[Option<End>],
+    ) -> Result<Vec<Self>, ScenarioError> {
+        let (mut passes, all) = (Vec::<Self>::new(), scenario.variants()?);
+        for (&end, variant) in ends.iter().flat_map(|end| all.iter().map(move |own| (end, own))) {
+            let model = Self::of_variant(plan.clone(), &variant.scenario, end)?;
             match passes.last_mut() {
                 // Under model costs a window takes too much memory to have many variants open.
                 Some(last)
@@ -177,7 +212,11 @@ impl Model {
         Ok(passes)
     }
 
-    fn of_variant(plan: Arc<GraphPlan>, scenario: &Scenario) -> Result<Self, ScenarioError> {
+    fn of_variant(
+        plan: Arc<GraphPlan>,
+        scenario: &Scenario,
+        end: Option<End>,
+    ) -> Result<Self, ScenarioError> {
         let changes = Changes::read(scenario)?;
         let network_note = changes.check_network(plan.network)?;
         let mut rules = Vec::new();
@@ -221,7 +260,9 @@ impl Model {
             Costs::Anchored => (segment_starts(&plan, &[], costs), Vec::new()),
             Costs::Model => (starts.clone(), straddled(&plan)),
         };
-        let variants = vec![Rules { rules, patterns, network, seed: changes.seed }];
+        let rival = |&recorded| Rival { recorded, changed: changes.network(recorded) };
+        let end = end.map(|end| (end, plan.rivals.iter().map(rival).collect()));
+        let variants = vec![Rules { rules, patterns, network, end, seed: changes.seed }];
         limits::check_overlaps(&plan, &variants[0])?;
         limits::check_work(&plan, &variants[0], 0.)?;
         let instructions = InstructionSet::default();
@@ -298,7 +339,7 @@ impl Model {
     /// Whether it changes only ranks that rules select, and not every message or call.
     pub(crate) fn has_only_rules(&self) -> bool {
         self.costs == Costs::Anchored
-            && self.variants.iter().all(|variant| variant.network == self.plan.network)
+            && self.variants.iter().all(|variant| !variant.changes_network(&self.plan))
     }
 
     /// Whether a run as recorded has shards enough to be worth a baseline.

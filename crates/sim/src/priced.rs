@@ -4,7 +4,7 @@
 //! history costs one tile a window.
 
 use ripplecast_tile::program::Class;
-use ripplecast_tile::{Action, Lengths, Link, LinkKind, Network, ShardId, Tile, WorkKind};
+use ripplecast_tile::{Action, Lengths, Link, LinkKind, Network, Rival, ShardId, Tile, WorkKind};
 use ripplecast_trace::Op;
 
 use crate::effects::{Effects, HALF, ONE, scale};
@@ -109,12 +109,15 @@ impl Pricing {
                         ns
                     };
                     gap_ns[entry] = scaled(gap_ns[entry], gap.any_work(), fraction);
-                    let mut taking_in_ns = 0;
+                    let (own_ns, nic_ns) = modelled[tile.action[entry] as usize];
+                    // A call's own time passes while it waits, but is replayed after its edges.
+                    let (mut taking_in_ns, overlap_ns) = (0, own_ns.unwrap_or(0));
                     for _ in 0..action.edges {
                         let number = tile.edge_link[edge] as usize;
                         let link = &tile.links[number];
                         cost_ns[edge] = prices[number].map_or(LEFT_OUT, |ns| {
-                            let ns = if by_model { ns } else { (cost_ns[edge] + ns).max(0) };
+                            let ns =
+                                (ns + if by_model { -overlap_ns } else { cost_ns[edge] }).max(0);
                             scaled(ns, body.edge[usize::from(link.is_collective())].into(), &mut {
                                 HALF
                             })
@@ -124,7 +127,6 @@ impl Pricing {
                         }
                         (edge, *fraction) = (edge + 1, HALF);
                     }
-                    let (own_ns, nic_ns) = modelled[tile.action[entry] as usize];
                     residual_ns[entry] =
                         scaled(own_ns.unwrap_or(residual_ns[entry]), body.any_work(), fraction);
                     residual_ns[entry] = residual_ns[entry].saturating_add(taking_in_ns);
@@ -148,8 +150,13 @@ impl Pricing {
 pub(crate) fn link_price(model: &Model, rules: &Rules, link: &Link) -> Option<i64> {
     let recorded = &model.plan().network;
     match model.costs() {
-        Costs::Anchored if rules.network == *recorded => Some(0),
-        Costs::Anchored => Some(rules.network.change_ns(recorded, link)),
+        Costs::Anchored if !rules.changes_network(model.plan()) => Some(0),
+        Costs::Anchored => Some(match &rules.end {
+            None => rules.network.change_ns(recorded, link),
+            Some((end, rivals)) => {
+                end.change_ns(&Rival { recorded: *recorded, changed: rules.network }, rivals, link)
+            }
+        }),
         Costs::Model => rules.network.demands(recorded, link).then(|| rules.network.cost_ns(link)),
     }
 }

@@ -148,10 +148,12 @@ impl Evidence {
             Some(crowding) if worst.off_node => format!(
                 "Messages seem to compete: a call with several large ones usually takes {} more for \
                  each byte of them all. --network assumes that this time follows the bandwidth, \
-                 and --costs model leaves it out.",
+                 and --costs model spreads it over all messages.",
                 crowding.value_in_words()
             ),
-            _ => "--network and --costs model leave that time out; --slow-comm scales it.".into(),
+            _ => "--network leaves that time out, but for the high end of its range; --slow-comm \
+                  scales it."
+                .into(),
         };
         Some(format!(
             "One bandwidth does not describe the transfers {}: the fit of {} a byte follows the \

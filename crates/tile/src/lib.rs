@@ -19,6 +19,7 @@ mod loggps;
 pub mod packed;
 mod plan;
 pub mod program;
+mod range;
 mod schedule;
 mod shapes;
 mod slots;
@@ -39,6 +40,7 @@ pub use plan::{
     GraphPlan, NodeInfo, Phase, RegionId, RegionInfo, Shard, ShardId, StepGroup, Window, WindowId,
 };
 pub use program::Program;
+pub use range::{End, Rival};
 pub use slots::Filled;
 pub use template::{TileTemplate, TileTimes, WindowTemplate, encode_window};
 pub use tile::{

@@ -155,6 +155,8 @@ pub struct GraphPlan {
     pub network: Network,
     /// What each of them rests on, for the paths that the job has.
     pub evidence: Vec<Evidence>,
+    /// Other costs that explain the trace as well. They give a prediction its range.
+    pub rivals: Vec<Network>,
     /// What the trace has that is not modelled, in words.
     pub unmodelled: Vec<String>,
     /// Whether the steps were found from the calls, and are not the program's own marks.

@@ -29,6 +29,36 @@ fn seeds_and_sweeps_agree_with_single_runs() {
 }
 
 #[test]
+fn a_change_of_network_has_a_range_for_each_sweep_value() {
+    let site = sea();
+    let sweep = site.json("run sea --sweep network.latency=+10us,+50us");
+    let single = site.json("run sea --network latency=+50us");
+    assert_eq!(sweep["variants"].as_array().unwrap().len(), 2);
+    assert_eq!(sweep["variants"][1]["range"], single["range"]);
+    let [low, high] = [0, 1].map(|end| int(&single["range"]["total_ns"][end]));
+    let change_ns = int(&single["against_recording"]["total"]["change_ns"]);
+    assert!((low..=high).contains(&int(&single["total_ns"])) && high - low < change_ns / 2);
+    assert!(site.text("run sea --network latency=+50us").contains("this trace allows give"));
+    assert!(site.json("run sea --slow-comm by=20%")["range"].is_null());
+}
+
+#[test]
+fn a_model_run_states_the_error_of_its_steps_and_answers_with_its_own_costs() {
+    let site = sea();
+    let run = site.json("run sea --costs model --jitter share=5%");
+    let error = run["against_recording"]["mean_step"]["change_percent"].as_f64().unwrap();
+    let stated = format!("mean step differs from the recording by {error:+.2}%");
+    assert!(run["notes"].to_string().contains(&stated), "{run}");
+
+    // Its steps are mostly communication, so its costs are far from the graph's.
+    site.json("generate solver --name cg --ranks 64 --steps 4 --seed 2");
+    let run = site.json("run cg --costs model");
+    assert!(run["against_recording"]["mean_step"]["change_percent"].as_f64().unwrap().abs() < 0.5);
+    // Detail that is simulated again is checked against the run's digests.
+    site.json(&format!("why {} --step 2 --rank 3", run["run"].as_str().unwrap()));
+}
+
+#[test]
 fn selectors_that_match_nothing_together_are_pointed_out() {
     let site = sea();
     for (flags, is_idle) in [

@@ -16,7 +16,7 @@ use crate::recipe::Communicator;
 use crate::survey::{Sample, synchronises};
 
 /// An algorithm explains a time if it is within this share of it.
-const TOLERANCE: f64 = 0.2;
+pub(super) const TOLERANCE: f64 = 0.2;
 
 /// The collectives of one kind, group and size that span nodes.
 pub(super) struct Class {
@@ -87,21 +87,70 @@ impl Class {
         (network.rounds_ns(rounds) + network.off_node.overhead_ns) as f64
     }
 
-    /// What these say about L and G between nodes, under an algorithm. In the others, the length
-    /// depends on who came last.
+    /// What these say about L and G between nodes, under an algorithm.
     pub fn points(&self, network: &Network, algorithm: Algorithm) -> impl Iterator<Item = Point> {
+        self.usual(network, algorithm).into_iter().flat_map(|(usual, other_ns)| {
+            let point = move |ns: &f64| Point { flight_ns: (ns - other_ns).max(0.), ..usual };
+            self.lengths_ns.iter().map(point)
+        })
+    }
+
+    /// The same for their usual length, and the time in it that is neither L nor G. `None` for a
+    /// kind whose length depends on who came last.
+    pub fn usual(&self, network: &Network, algorithm: Algorithm) -> Option<(Point, f64)> {
         let rounds = network.rounds(algorithm, self.group, self.bytes);
         let mut bare = *network;
         (bare.off_node.latency_ns, bare.off_node.per_byte_fs) = (0, 0);
         let (other_ns, crossings) = (bare.rounds_ns(rounds) as f64, rounds[1].count.into());
         let bytes = u64::try_from(rounds[1].bytes + 1).unwrap_or(u64::MAX);
-        let is_even = synchronises(self.group.kind) || self.group.kind == Collective::Scan;
-        (self.lengths_ns.iter().filter(move |_| is_even)).map(move |ns| Point {
-            crossings,
-            bytes,
-            flight_ns: (ns - other_ns).max(0.),
-        })
+        let point = Point { crossings, bytes, flight_ns: (self.usual_ns - other_ns).max(0.) };
+        (synchronises(self.group.kind) || self.group.kind == Collective::Scan)
+            .then_some((point, other_ns))
     }
+}
+
+/// How far an algorithm is from each sampled collective of a kind.
+fn errors(network: &Network, classes: &[Class], kind: Collective, by: Algorithm) -> Vec<f64> {
+    let of = |class: &Class| {
+        let error = relative_error(class.model_ns(network, by), class.usual_ns);
+        std::iter::repeat_n(error, class.lengths_ns.len())
+    };
+    classes.iter().filter(|class| class.group.kind == kind).flat_map(of).collect()
+}
+
+/// The algorithms that explain a kind, the best first.
+fn fitting(network: &Network, classes: &[Class], kind: Collective) -> Vec<Algorithm> {
+    let rated = |&algorithm: &Algorithm| {
+        let errors = errors(network, classes, kind, algorithm);
+        let mean = errors.iter().sum::<f64>() / errors.len() as f64;
+        (mean <= TOLERANCE).then_some((mean, algorithm))
+    };
+    let mut all: Vec<_> = Algorithm::candidates(kind).iter().filter_map(rated).collect();
+    all.sort_by(|a, b| a.0.total_cmp(&b.0));
+    all.into_iter().map(|(_, algorithm)| algorithm).collect()
+}
+
+/// The algorithms that a kind may have, given those that explain it.
+fn possible(kind: Collective, fitting: &[Algorithm]) -> Vec<Algorithm> {
+    let all = if fitting.is_empty() { Algorithm::candidates(kind) } else { fitting };
+    // A chain is the library's choice for large data, and then a latency is little of its time.
+    let is_likely = |it: &&Algorithm| **it != Algorithm::Chain || fitting.first() == Some(it);
+    all.iter().filter(is_likely).copied().collect()
+}
+
+/// Copies of a network, in which each kind of collective has each of its possible algorithms.
+pub(super) fn alternatives(network: &Network, classes: &[Class], groups: &[Group]) -> Vec<Network> {
+    let kinds: BTreeSet<_> = groups.iter().map(|group| group.kind).collect();
+    let of_kind = |kind| (kind, possible(kind, &fitting(network, classes, kind)));
+    let kinds: Vec<_> = kinds.into_iter().map(of_kind).collect();
+    let nth = |at: usize| {
+        let mut network = *network;
+        kinds
+            .iter()
+            .for_each(|(kind, all)| network.algorithms[*kind as usize] = all[at % all.len()]);
+        network
+    };
+    (0..kinds.iter().map(|(_, all)| all.len()).max().unwrap_or(1)).map(nth).collect()
 }
 
 /// Sets the algorithm of each kind of collective that spans nodes, and gives the evidence.
@@ -118,24 +167,7 @@ pub(super) fn choose(
     groups.sort_unstable_by_key(|group| (group.members, group.nodes));
     largest.extend(groups.into_iter().map(|group| (group.kind, group)));
     let of_kind = |kind| classes.iter().filter(move |class| class.group.kind == kind);
-    let errors = |kind, algorithm| -> Vec<f64> {
-        let of = |class: &Class| {
-            let error = relative_error(class.model_ns(network, algorithm), class.usual_ns);
-            std::iter::repeat_n(error, class.lengths_ns.len())
-        };
-        of_kind(kind).flat_map(of).collect()
-    };
-    // For each kind, the algorithms that explain it, the best first.
-    let fitting = |kind| {
-        let rated = |&algorithm: &Algorithm| {
-            let errors = errors(kind, algorithm);
-            let mean = errors.iter().sum::<f64>() / errors.len() as f64;
-            (mean <= TOLERANCE && assumed.is_none()).then_some((mean, algorithm))
-        };
-        let mut all: Vec<_> = Algorithm::candidates(kind).iter().filter_map(rated).collect();
-        all.sort_by(|a, b| a.0.total_cmp(&b.0));
-        all.into_iter().map(|(_, algorithm)| algorithm).collect::<Vec<_>>()
-    };
+    let fitting = |kind| if assumed.is_none() { fitting(network, classes, kind) } else { vec![] };
     let found: Vec<_> = largest.values().map(|&group| (group, fitting(group.kind))).collect();
     // A library that heeds nodes in one collective, or ignores them, is taken to do so in all.
     let only = |own, other| found.iter().any(|(_, it)| it.contains(&own) && !it.contains(&other));
@@ -148,15 +180,12 @@ pub(super) fn choose(
         algorithms[kind as usize] = algorithm;
         let class = of_kind(kind).max_by_key(|class| class.group.members);
         let bytes = class.map_or(0, |class| class.bytes);
-        let count = |&algorithm| u64::from(network.rounds(algorithm, *group, bytes)[1].count);
-        let possible = if fitting.is_empty() { Algorithm::candidates(kind) } else { fitting };
-        // A chain is the library's choice for large data, and then a latency is little of its time.
-        let likely = possible.iter().filter(|&&it| it != Algorithm::Chain || it == algorithm);
-        let counts: BTreeSet<_> = likely.map(count).collect();
+        let count = |algorithm| u64::from(network.rounds(algorithm, *group, bytes)[1].count);
+        let counts: BTreeSet<_> = possible(kind, fitting).into_iter().map(count).collect();
         let doubt = counts.first().zip(counts.last()).map(|(&least, &most)| [least, most]);
         let doubt = doubt.filter(|[least, most]| 9 * most > 10 * least);
-        let (value, fitted, collective) = (count(&algorithm), doubt.is_none(), Some(kind));
-        let checked = checked(true, Parameter::Rounds, errors(kind, algorithm));
+        let (value, fitted, collective) = (count(algorithm), doubt.is_none(), Some(kind));
+        let checked = checked(true, Parameter::Rounds, errors(network, classes, kind, algorithm));
         Evidence { value, fitted, collective, doubt, ..checked }
     });
     let evidence = evidence.collect();

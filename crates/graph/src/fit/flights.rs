@@ -6,6 +6,7 @@
 use ripplecast_tile::{LinkKind, LogGps};
 
 use super::line::{Line, Point};
+use super::rivals::Floor;
 use super::sample::Message;
 use super::{beats, misfit, quantile};
 use crate::read::Role;
@@ -63,6 +64,7 @@ pub(super) struct Fit {
     pub lines: [Line; 2],
     /// Whether the trace shows that a rendezvous has none.
     pub skips_handshake: bool,
+    protocol: Protocol,
     error: f64,
 }
 
@@ -179,6 +181,26 @@ impl Waits {
         self.all.iter().filter(|wait| wait.crowd_bytes > 0).filter_map(excess).collect()
     }
 
+    /// For each cause between nodes, the longest that its flight can have been.
+    pub fn ceilings(&self, fit: &Fit) -> impl Iterator<Item = Point> {
+        self.all.iter().flat_map(|wait| self.between_nodes(wait, fit))
+    }
+
+    /// The calls that waited for a cause between nodes, each after that cause's flight.
+    pub fn floors(&self, fit: &Fit) -> impl Iterator<Item = (Point, Floor)> {
+        self.all.iter().filter_map(|wait| {
+            let (cause, _) = wait.last(&fit.lines, fit.protocol);
+            let last = cause.point(fit.protocol, self.own_ns);
+            (cause.path == 1 && self.shows(wait, cause))
+                .then(|| (last, self.between_nodes(wait, fit).collect()))
+        })
+    }
+
+    fn between_nodes(&self, wait: &Wait, fit: &Fit) -> impl Iterator<Item = Point> {
+        let causes = wait.causes.iter().filter(|cause| cause.path == 1);
+        causes.map(|cause| cause.point(fit.protocol, self.own_ns))
+    }
+
     fn fit_under(&self, protocol: Protocol) -> Fit {
         let defaults = self.paths.map(|path| Line::of(&path));
         let starts = [[0, 1].map(|path| self.all_bytes(path, defaults[path])), defaults];
@@ -187,7 +209,8 @@ impl Waits {
                 let points = self.points_under(&lines, protocol);
                 lines = [0, 1].map(|path| lines[path].refit(&points[path], defaults[path]));
             }
-            Fit { lines, skips_handshake: false, error: self.mean_error(&lines, protocol) }
+            let error = self.mean_error(&lines, protocol);
+            Fit { lines, skips_handshake: false, protocol, error }
         });
         if from_defaults.error < from_bytes.error { from_defaults } else { from_bytes }
     }

@@ -22,6 +22,13 @@ pub(super) struct Point {
     pub flight_ns: f64,
 }
 
+impl Point {
+    /// Equal for points that cross the wire as often, and are within half an octave in size.
+    pub fn class(&self) -> (u32, i64) {
+        (u128::from(self.bytes.max(1)).pow(2).ilog2(), self.crossings)
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Line {
     pub overhead_ns: f64,
@@ -106,9 +113,8 @@ impl Line {
     fn classes(&self, points: &[Point]) -> Vec<Class> {
         let mut classes = BTreeMap::<_, Vec<(f64, Point)>>::new();
         for point in points {
-            let half_octave = u128::from(point.bytes.max(1)).pow(2).ilog2();
             let excess_ns = point.flight_ns - self.cost_ns(point);
-            classes.entry((half_octave, point.crossings)).or_default().push((excess_ns, *point));
+            classes.entry(point.class()).or_default().push((excess_ns, *point));
         }
         let class = |mut members: Vec<(f64, Point)>| {
             members.sort_by(|a, b| a.0.total_cmp(&b.0));

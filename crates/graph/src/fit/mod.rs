@@ -6,6 +6,7 @@
 mod collectives;
 mod flights;
 mod line;
+mod rivals;
 mod sample;
 mod sends;
 
@@ -37,12 +38,15 @@ const ENOUGH: usize = 8;
 /// Flights of smaller messages are too noisy to show a handshake.
 const LOWEST_LIMIT: u64 = 1024;
 
-/// The costs, and the evidence for each path that the job has.
+/// The least and the greatest value that a trace allows, if that matters.
+type Doubt = Option<[u64; 2]>;
+
+/// The costs, the evidence for each path that the job has, and the other costs that it allows.
 pub(crate) fn network(
     survey: &Survey,
     rank_node: &[u32],
     comms: &[Communicator],
-) -> (Network, Vec<Evidence>) {
+) -> (Network, Vec<Evidence>, Vec<Network>) {
     let mut calls = sample::calls(&survey.fit_samples, &survey.partners, rank_node);
     calls.extend(sample::exchanges(&survey.samples, rank_node));
     let mut paths = [ON_NODE, OFF_NODE];
@@ -56,8 +60,8 @@ pub(crate) fn network(
         lowest_limits[usize::from(off_node)] = largest_eager;
         [overhead, limit]
     });
-    let (waits, Fit { mut lines, skips_handshake, .. }, doubts) =
-        best_fit(&calls, paths, lowest_limits);
+    let (fits, doubts) = best_fits(&calls, paths, lowest_limits);
+    let (ref waits, Fit { mut lines, skips_handshake, .. }) = fits[0];
     let priced = |lines: [Line; 2]| {
         let [on_node, off_node] = [0, 1]
             .map(|path| lines[path].applied_to(LogGps { skips_handshake, ..waits.paths[path] }));
@@ -104,16 +108,22 @@ pub(crate) fn network(
         &groups,
         (!knows_latency).then_some(habit),
     ));
-    (network, evidence)
+    let limit = |fit: &&(Waits, Fit)| fit.0.paths[1].eager_bytes;
+    let ends = [fits.first(), fits.iter().min_by_key(limit), fits.iter().max_by_key(limit)];
+    let mut ends: Vec<_> = ends.into_iter().flatten().filter(|_| nodes > 1).collect();
+    ends.sort_by_key(limit);
+    ends.dedup_by_key(|fit| limit(fit));
+    let rivals = rivals::networks(&network, &ends, (&classes, &groups), of_sends[1][0].fitted);
+    (network, evidence, rivals)
 }
 
 /// Tries the eager limits in `paths`, and each lower power of two that would make more messages large.
-/// Also gives, for each path, the least and greatest of those that are as good as the best.
-fn best_fit(
+/// Gives the best fit and then those as good, and for each path the least and greatest of their limits.
+fn best_fits(
     calls: &[Vec<Message>],
     paths: [LogGps; 2],
     lowest_limits: [u64; 2],
-) -> (Waits, Fit, [Option<[u64; 2]>; 2]) {
+) -> (Vec<(Waits, Fit)>, [Doubt; 2]) {
     let fit = |paths| {
         let waits = Waits::of(calls, paths);
         let fit = waits.fit();
@@ -135,17 +145,18 @@ fn best_fit(
     let mut all: Vec<_> = [fit(paths)].into_iter().chain(lowered).collect();
     let best = (0..all.len())
         .fold(0, |best, next| if all[next].1.beats(&all[best].1) { next } else { best });
+    let best = all.swap_remove(best);
+    all.retain(|rival| !best.1.beats(&rival.1));
+    all.insert(0, best);
     let doubts = [0, 1].map(|path| {
-        let rivals = all.iter().filter(|rival| !all[best].1.beats(&rival.1));
-        let limits = rivals.map(|rival| rival.0.paths[path].eager_bytes);
+        let limits = all.iter().map(|rival| rival.0.paths[path].eager_bytes);
         let (least, most) = (limits.clone().min()?, limits.max()?);
         let is_between = |it: &Message| {
             usize::from(it.off_node) == path && least < it.own.bytes && it.own.bytes <= most
         };
         calls.iter().flatten().any(is_between).then_some([least, most])
     });
-    let (waits, fit) = all.swap_remove(best);
-    (waits, fit, doubts)
+    (all, doubts)
 }
 
 /// Where messages leave L or G between nodes open, collectives may tell it. Gives the line, all its

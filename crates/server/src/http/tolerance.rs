@@ -76,7 +76,7 @@ async fn try_latency(
 ) -> Result<LatencyPoint, ApiError> {
     let scenario = LatencySearch::scenario(latency_ns);
     let request = RunRequest { trace: trace.name.clone(), scenario, ..RunRequest::default() };
-    let id = run::submit(server, caller.clone(), trace, request).await?;
+    let id = run::submit_for(server, caller.clone(), trace, request, run::Gives::Figures).await?;
     ended(server, id).await?;
     let run = describe::run(server, &server.control.catalogue(), id).await?;
     let Some(recorded) = run.against_recording else {

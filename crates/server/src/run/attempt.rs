@@ -44,6 +44,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     }
     let owner =
         if recorded == Some(run.id) { Owner::Trace(run.trace.0) } else { Owner::Run(run.id.0) };
+    let base = recorded.and_then(|id| super::record::summary(catalogue.runs.get(&id)?));
     let is_recorded = recorded == Some(run.id);
     let recorded = resume::recorded(&server, recorded, &spec, &passes).await;
     let mut done = resume::saved(&server, &attempt).await?;
@@ -100,6 +101,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         error = resume::keep_saving(&leader, done.len()) => return Err(error),
     }
     let results = leader.shared.into_inner().results;
-    let result = results.publish(&server, owner, &spec, (passes, &recorded)).await?;
+    let result =
+        results.publish(&server, owner, (&spec, base.as_ref()), (passes, &recorded)).await?;
     Ok(Finished { result, then: None })
 }

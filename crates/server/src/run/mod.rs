@@ -6,6 +6,7 @@
 //! result. Only the leader's fenced commit publishes anything.
 
 mod attempt;
+mod calibration;
 mod leader;
 mod manners;
 mod member;
@@ -32,7 +33,7 @@ use ripplecast_sim::SimError;
 pub use published::{PublishedRun, open};
 pub(crate) use record::is_outdated;
 pub use record::{Stretch, summary};
-pub use spec::{Spec, as_recorded, submit};
+pub use spec::{Gives, Spec, as_recorded, submit, submit_for};
 
 use crate::Server;
 

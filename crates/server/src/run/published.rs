@@ -13,7 +13,7 @@ use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Link;
 use ripplecast_sim::{Checkpoint, Outline, Read, Replayer, Scenario, SimError, Source, Task};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{GraphPlan, WindowId};
 use ripplecast_trace::{Nanos, ServerId};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -37,6 +37,8 @@ pub struct PublishedRun {
     pub stretches: Vec<Stretch>,
     /// Whether its model or its graph has been replaced, so that it gives no detail.
     pub is_former: bool,
+    /// The graph's plan, with the run's own costs.
+    plan: Arc<GraphPlan>,
     variant_steps: Option<BlobRef>,
     pub(super) recorded: Vec<(Range<u32>, BlobRef)>,
 }
@@ -75,7 +77,8 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
     };
     let (graph, Manifest { outline, stretches, variant_steps, recorded }) =
         tokio::try_join!(graph, record::load_any(server, &manifest))?;
-    let (scenario, outline) = (Spec::of(run)?.scenario, Arc::new(outline));
+    let spec = Spec::of(run)?;
+    let (plan, scenario, outline) = (spec.plan(&graph.plan), spec.scenario, Arc::new(outline));
     let run = Arc::new(PublishedRun {
         id,
         graph,
@@ -84,6 +87,7 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
         outline,
         stretches,
         is_former,
+        plan,
         variant_steps,
         recorded,
     });
@@ -115,11 +119,11 @@ impl PublishedRun {
         let source = Arc::new(ClusterSource {
             server: server.clone(),
             run: self.clone(),
-            model: ripplecast_sim::Model::new(self.graph.plan.clone(), &self.scenario)
+            model: ripplecast_sim::Model::new(self.plan.clone(), &self.scenario)
                 .map_err(failure)?,
             runtime: Handle::current(),
         });
-        Replayer::new(self.graph.plan.clone(), &self.scenario, self.outline.clone(), source)
+        Replayer::new(self.plan.clone(), &self.scenario, self.outline.clone(), source)
             .map_err(failure)
     }
 }

@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ripplecast_api::{ApiError, Effort, RunSummary, StepTimes, VariantSummary};
-use ripplecast_sim::{Costs, MODEL_VERSION, Model, Outline, Tally, Traffic};
+use ripplecast_api::{ApiError, Effort, PredictionRange, RunSummary, StepTimes, VariantSummary};
+use ripplecast_sim::{Costs, MODEL_VERSION, Model, Outline, Tally, Traffic, Variant};
 use ripplecast_store::Owner;
 use ripplecast_trace::{Nanos, ServerId};
 
@@ -79,7 +79,7 @@ impl Results {
         mut self,
         server: &Server,
         owner: Owner,
-        spec: &Spec,
+        (spec, base): (&Spec, Option<&RunSummary>),
         (passes, recorded): (Vec<Arc<Model>>, &[Stretch]),
     ) -> Result<Bytes, ApiError> {
         let join = |(&(pass, _), tally): (&(u32, usize), &Tally)| {
@@ -87,6 +87,8 @@ impl Results {
         };
         let mut outlines = self.tallies.iter().map(join).collect::<Result<Vec<_>, _>>()?;
         let mut summary = self.summary(spec, &passes[0], &outlines)?;
+        summary.notes.extend(model_note(&passes[0], &summary, base));
+        outlines.truncate(summary.variants.len());
         self.stretches.sort_by_key(|stretch| stretch.windows.start);
         let variant_steps = match outlines.len() {
             1 => None,
@@ -117,17 +119,26 @@ impl Results {
         model: &Model,
         outlines: &[Outline],
     ) -> Result<RunSummary, ApiError> {
-        let variants = spec.scenario.variants().map_err(failure)?.into_iter().zip(outlines);
-        let variants: Vec<VariantSummary> = variants
-            .map(|(variant, outline)| VariantSummary {
+        let variants = spec.scenario.variants().map_err(failure)?;
+        let figures = |at: usize| {
+            let steps = outlines[at].step_durations(model.plan().main_group());
+            (StepTimes::of(steps), outlines[at].total())
+        };
+        let count = variants.len();
+        let summary = |(at, variant): (usize, Variant)| {
+            let (step_times, total_ns) = figures(at);
+            let range = || PredictionRange::of([at, at + count, at + 2 * count].map(figures));
+            VariantSummary {
                 seed: variant.scenario.seed.unwrap_or(0),
                 value: variant.value,
-                digest: outline.digest().to_string(),
-                total_ns: outline.total(),
-                step_times: StepTimes::of(outline.step_durations(model.plan().main_group())),
-            })
-            .collect();
-        let VariantSummary { digest, total_ns, step_times, .. } = variants[0].clone();
+                digest: outlines[at].digest().to_string(),
+                total_ns,
+                step_times,
+                range: spec.has_range.then(range),
+            }
+        };
+        let variants: Vec<_> = variants.into_iter().enumerate().map(summary).collect();
+        let VariantSummary { digest, total_ns, step_times, range, .. } = variants[0].clone();
         let mut notes = model.notes().to_vec();
         if model.plan().stepping_groups().len() > 1 {
             let main = model.plan().group_in_words(0);
@@ -136,9 +147,6 @@ impl Results {
                  {main}, and `compare --group N` gives another's."
             ));
         }
-        if model.costs() == Costs::Model {
-            notes.push(model_note(model, total_ns));
-        }
         let widest = self.stretches.iter().map(|stretch| stretch.servers.len() as u32).max();
         let slowest =
             self.efforts.iter().max_by_key(|(_, effort)| effort.work_ns + effort.reading_ns);
@@ -146,6 +154,7 @@ impl Results {
             digest,
             total_ns,
             step_times,
+            range,
             events: model.plan().events(),
             partitions: spec.partitions.or(widest).unwrap_or(1),
             servers: self.efforts.len() as u32,
@@ -161,19 +170,32 @@ impl Results {
     }
 }
 
-/// The parameters that model costs used, and how far they take the run from the recording.
-fn model_note(model: &Model, total: Nanos) -> String {
-    let recorded_ns = model.plan().windows.last().map_or(0, |window| window.end.0).max(1);
+/// The parameters that model costs used, and how far they take the steps from the `recorded` ones.
+/// The total would mislead, since start-up is often most of it.
+fn model_note(model: &Model, run: &RunSummary, recorded: Option<&RunSummary>) -> Option<String> {
+    let recorded = recorded.filter(|_| model.costs() == Costs::Model)?;
+    let percent = |of: fn(&RunSummary) -> Nanos| {
+        (of(run) - of(recorded)).0 as f64 * 100. / of(recorded).0.max(1) as f64
+    };
+    let difference = match model.plan().main_group().steps.is_empty() {
+        true => format!(
+            "The job has no steps, and its total differs from the recording by {:+.2}%",
+            percent(|it| it.total_ns)
+        ),
+        false => format!(
+            "The mean step differs from the recording by {:+.2}%, and the median by {:+.2}%",
+            percent(|it| it.step_times.mean_ns),
+            percent(|it| it.step_times.median_ns)
+        ),
+    };
     let path = *model.network().path(model.plan().nodes.len() > 1);
-    format!(
+    Some(format!(
         "Model costs ignore the recorded length of every call, and use L={}ns, o={}ns, g={}ns, \
-         G={}ns, S={}. The total differs from the recording by {:+.2}%; with no other change, that \
-         is the model's error.",
+         G={}ns, S={}. {difference}; with no other change, that is the model's error.",
         path.latency_ns,
         path.overhead_ns,
         path.gap_ns,
         path.per_byte_fs as f64 / 1e6,
         path.eager_bytes,
-        (total.0 - recorded_ns) as f64 * 100. / recorded_ns as f64,
-    )
+    ))
 }

@@ -37,7 +37,7 @@ impl Prices {
     ) -> Result<Self, SimError> {
         let Setting { model, rules, shard, .. } = setting;
         let (changed, recorded) = (&rules.network, &model.plan().network);
-        if is_priced || changed != recorded {
+        if is_priced || rules.changes_network(model.plan()) {
             for (link, ns) in wiring.links.decode()?.iter().zip(&mut link_ns) {
                 if changed != recorded && changed.is_past_limit(recorded, link) {
                     refuse(

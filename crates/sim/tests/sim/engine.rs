@@ -213,8 +213,9 @@ fn the_timing_of_frames_changes_nothing() {
         let tied = "--costs model --loggp L=0,o=0,g=10ns,G=0 --slow-compute by=-100%";
         for flags in ["--jitter share=2%", "--costs model --jitter share=2%", free, tied] {
             let scenario = scenario(flags);
-            let expected = graph.run(&scenario, 1, Protocol::Ahead).unwrap().outlines.remove(0);
-            let model = Arc::new(Model::new(graph.plan.clone(), &scenario).unwrap());
+            let mut run = graph.run(&scenario, 1, Protocol::Ahead).unwrap();
+            let (expected, replayer) = (run.outlines.remove(0), run.replayer);
+            let model = Arc::new(Model::new(replayer.plan().clone(), &scenario).unwrap());
             for (seed, protocol) in [(1, Protocol::Ordered), (2, Protocol::Ahead)] {
                 let outline = run_shuffled(&graph, &model, protocol, seed);
                 assert!(outline == expected, "{pattern} {flags} {protocol:?}");

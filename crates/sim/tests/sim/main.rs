@@ -6,5 +6,6 @@ mod difference;
 mod engine;
 mod model_costs;
 mod oracle;
+mod range;
 mod scenarios;
 mod support;

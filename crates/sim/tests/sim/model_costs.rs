@@ -1,10 +1,12 @@
 //! `--costs model` on programs small enough to work out by hand.
 
 use ripplecast_sim::{MemoryGraph, Model, Protocol};
-use ripplecast_trace::{ChunkSink, RankId, RankWriter, RegionKey, Step, TraceHeader};
+use ripplecast_trace::{ChunkSink, RankId, RankWriter, RegionKey, Step, TraceBuilder, TraceHeader};
 use ripplecast_trace::{Collective, CommId, Event, MemoryTrace, Nanos, Op, Part, PartKind};
 
 use crate::support::{graph, scenario};
+
+const MS: i64 = 1_000_000;
 
 type Call = (Op, Part);
 
@@ -159,4 +161,65 @@ fn an_answer_names_the_defaults_that_it_rests_on() {
     assert!(with_latency.contains("overhead o = 500 ns") && !with_latency.contains("latency L"));
     assert_eq!(notes("--costs model --loggp L=1us,o=1us,G=1ns,S=100"), "");
     assert_eq!(notes("--slow-comm by=20%"), "");
+}
+
+/// A call's own o passes while it waits, and so is paid once.
+#[test]
+fn a_blocking_send_pays_its_overhead_once() {
+    let costs = scenario("--costs model --loggp L=10ns,o=1000ns,g=0,G=0.1ns,S=65535");
+    let total_ns = |trace: TraceBuilder| {
+        graph(&trace.finish()).run(&costs, 1, Protocol::Ahead).unwrap().outlines[0].total().0
+    };
+    // The compute after the send makes the sender end last.
+    let mut large = TraceBuilder::new(2);
+    large.rank(0).compute(MS).bytes(1_000_001).send(1, 2 * MS).compute(MS);
+    large.rank(1).bytes(1_000_001).irecv(0, 0, 100).wait(&[0], 2 * MS);
+    assert_eq!(total_ns(large), 2 * MS + 1000 + 2 * 10 + 100_000);
+
+    let mut swap = TraceBuilder::new(2);
+    for rank in 0..2 {
+        let own = swap.rank(rank).bytes(1);
+        let parts = [PartKind::Send, PartKind::Recv].map(|kind| own.part(kind, 1 - rank, None));
+        own.call(Op::Sendrecv, &parts, MS);
+    }
+    assert_eq!(total_ns(swap), 1000 + 10 + 1000);
+}
+
+/// Two nodes of 16 ranks swap messages. `flight_ns` gives their time in each step.
+fn swaps(bytes: u64, flight_ns: impl Fn(u32) -> i64) -> MemoryGraph {
+    let mut trace = TraceBuilder::new(32).ranks_per_node(16);
+    for (step, rank) in (0..24).flat_map(|step| (0..32).map(move |rank| (step, rank))) {
+        let own = trace.rank(rank).step(step).compute(MS).bytes(bytes);
+        let (now_ns, peer) = (own.now_ns(), rank ^ 16);
+        own.irecv(peer, 0, now_ns + 250).isend(peer, 1, now_ns + 500);
+        let done_ns = now_ns + 5000 + flight_ns(step);
+        own.wait(&[0, 1], done_ns).bytes(8).allreduce(done_ns + 5000);
+    }
+    graph(&trace.finish())
+}
+
+fn assert_total(graph: &MemoryGraph, flags: &str, truth: &MemoryGraph) {
+    let run = graph.run(&scenario(&format!("--costs model {flags}")), 1, Protocol::Ahead).unwrap();
+    let (model_ns, true_ns) = (run.outlines[0].total().0, truth.plan.windows.last().unwrap().end.0);
+    assert!((model_ns - true_ns).abs() < true_ns / 100, "{flags}: {model_ns} for {true_ns}");
+}
+
+#[test]
+fn a_shared_nic_counts_once() {
+    for bytes in [30_000, 131_072, 2_000_000] {
+        let [shared, slower] = [10, 5].map(|speed| swaps(bytes, |_| 16 * bytes as i64 / speed));
+        assert_total(&shared, "", &shared);
+        assert_total(&shared, "--network bandwidth=10GB/s", &shared);
+        assert_total(&shared, "--network bandwidth=50%", &slower);
+    }
+}
+
+#[test]
+fn model_costs_keep_the_usual_scatter_of_flights_and_no_stall() {
+    let flight_ns = |step| [10_000, 10_000, 500_000, 700_000][step as usize % 4];
+    let scattered = swaps(1000, |step| 300_000 + flight_ns(step));
+    assert_total(&scattered, "", &scattered);
+
+    let stalled = swaps(131_072, |step| if step == 9 { 300 * MS } else { 200_000 });
+    assert_total(&stalled, "", &swaps(131_072, |_| 200_000));
 }

@@ -466,10 +466,14 @@ impl Oracle<'_> {
             return Some(());
         }
         let (mut ready, mut received) = (rank.clock, 0);
+        // The sends' overhead, which is added below, has passed by the time that a message arrives.
+        let sending =
+            i64::from(action.sends) * MODEL.overhead_ns * i64::from(self.case.model_costs);
         for edge in first_edge..first_edge + action.edges as usize {
             let tile = &self.tiles[shard];
             let (link, slot) = (*tile.link_of(edge), tile.edge_slot[edge]);
             if let Some(ns) = self.edge_ns(&link, tile.edge_cost.get_ns(edge)) {
+                let ns = (ns - sending).max(0);
                 ready = ready
                     .max(self.value(shard, slot)? + slower(ns, self.comm(&action), &mut { HALF }));
                 received += i64::from(link.kind == LinkKind::Message);

@@ -1,0 +1,250 @@
+//! Calibrates model costs by replaying some of a trace's steps until they take what was recorded.
+//!
+//! The graph's fit is the floor of single flights, with any queue at a NIC in them. A replay queues
+//! sends itself and keeps no residuals, so it needs other costs. They follow from the trace alone.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ripplecast_tile::{Evidence, GraphPlan, LogGps, Network, Parameter, Phase};
+use serde::{Deserialize, Serialize};
+
+use crate::replay::task;
+use crate::scenario::changes::Changes;
+use crate::{Costs, Model, Scenario, SimError, Source, run_task};
+
+/// About so many events are replayed in each try, from at most so many places in the trace.
+const SAMPLED_EVENTS: u64 = 1_000_000;
+const SAMPLED_SEGMENTS: usize = 16;
+/// A trace that needs more for one step keeps the graph's fit.
+const MOST_EVENTS: u64 = 32_000_000;
+/// Steps that are within this share of the recorded ones need nothing more.
+const CLOSE: f64 = 0.0025;
+const TRIES: usize = 5;
+/// No cost is scaled by more or less.
+const FACTORS: [f64; 2] = [1. / 1024., 64.];
+/// A step that is off by this many times its communication held a stall.
+const STALL: f64 = 4.;
+const MILLION: f64 = 1e6;
+
+/// What the graph's costs are multiplied by, in millionths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Calibration {
+    /// For G and g between nodes.
+    nic: u32,
+    /// For L, o and G on both paths.
+    all: u32,
+}
+
+impl Calibration {
+    const NONE: Self = Self { nic: MILLION as u32, all: MILLION as u32 };
+
+    /// Whether a scenario has model costs, and leaves any of them to the trace.
+    pub fn matters(plan: &GraphPlan, scenario: &Scenario) -> bool {
+        let other = Self { nic: 1, all: 1 }.network(plan.network);
+        let differs = |it: Changes| it.network(plan.network) != it.network(other);
+        let mut variants = scenario.variants().into_iter().flatten();
+        scenario.costs == Some(Costs::Model)
+            && variants.any(|variant| Changes::read(&variant.scenario).is_ok_and(differs))
+    }
+
+    /// Replays on rayon's current pool.
+    pub fn of(plan: &Arc<GraphPlan>, source: &dyn Source) -> Result<Self, SimError> {
+        let by_model = Scenario { costs: Some(Costs::Model), ..Scenario::default() };
+        let model = Model::new(plan.clone(), &by_model)?;
+        let sample = sample(&model);
+        let steps = |model| steps_ns(&Arc::new(model), &sample, source);
+        let replay = |own: Self| steps(Model::new(own.applied_to(plan), &by_model)?);
+        let recorded = steps(Model::new(plan.clone(), &Scenario::default())?)?;
+        let mut best = Try { calibration: Self::NONE, steps_ns: steps(model)? };
+        let search = |from, knob| Search { recorded: &recorded, replay: &replay, knob }.from(from);
+        // The model counts a queue twice if the flights that G was fitted to were in it.
+        if plan.nodes.len() > 1 && sum(&best.steps_ns) > sum(&recorded) {
+            best = search(best, Knob::Nic)?;
+        }
+        Ok(search(best, Knob::All)?.calibration)
+    }
+
+    /// The plan that a scenario with model costs is to be applied to.
+    pub fn applied_to(self, plan: &GraphPlan) -> Arc<GraphPlan> {
+        let network = self.network(plan.network);
+        let valued = |&one: &Evidence| match one.parameter {
+            Parameter::Rounds => one,
+            parameter => Evidence { value: parameter.of(network.path(one.off_node)), ..one },
+        };
+        // The run's error says how well the costs describe the transfers.
+        let evidence = plan.evidence.iter().filter(|one| !one.is_poor()).map(valued).collect();
+        Arc::new(GraphPlan { network, evidence, ..plan.clone() })
+    }
+
+    fn network(self, fitted: Network) -> Network {
+        let times =
+            |value: i64, by: u32| libm::round(value as f64 * f64::from(by) / MILLION) as i64;
+        let path = |path: LogGps, nic| LogGps {
+            latency_ns: times(path.latency_ns, self.all),
+            overhead_ns: times(path.overhead_ns, self.all),
+            gap_ns: times(path.gap_ns, self.all.min(nic)),
+            per_byte_fs: times(times(path.per_byte_fs, self.all), nic),
+            ..path
+        };
+        let on_node = path(fitted.on_node, Self::NONE.nic);
+        Network { on_node, off_node: path(fitted.off_node, self.nic), ..fitted }
+    }
+}
+
+fn sum(values: &[f64]) -> f64 {
+    values.iter().sum()
+}
+
+/// Whether a phase is one that the costs are fitted to: a step, if the job has any.
+fn counts(plan: &GraphPlan, phase: Phase) -> bool {
+    let group = plan.main_group();
+    group.steps.is_empty() || group.step_index(phase).is_some()
+}
+
+/// The first windows of some segments, spread over the job's steps.
+fn sample(model: &Model) -> Vec<Range<u32>> {
+    let plan = model.plan();
+    let events = |at: u32| plan.windows[at as usize].events;
+    let has_steps = |at: u32| {
+        let mut phases = plan.windows[at as usize].phases.iter();
+        phases.any(|own| (own.start().0..=own.end().0).any(|phase| counts(plan, Phase(phase))))
+    };
+    let segments: Vec<_> = model.segments().filter(|own| own.clone().any(has_steps)).collect();
+    let all: u64 = segments.iter().cloned().flatten().map(events).sum();
+    if all <= SAMPLED_EVENTS {
+        return segments;
+    }
+    let count = (SAMPLED_EVENTS * segments.len() as u64 / all).clamp(1, SAMPLED_SEGMENTS as u64);
+    let prefix = |place: u64| {
+        let own = &segments[((2 * place + 1) * segments.len() as u64 / (2 * count)) as usize];
+        let (mut end, mut taken, mut in_steps) = (own.start, 0, 0);
+        while end < own.end && in_steps < SAMPLED_EVENTS / count {
+            in_steps += events(end) * u64::from(has_steps(end));
+            (taken, end) = (taken + events(end), end + 1);
+        }
+        (taken <= MOST_EVENTS / count).then_some(own.start..end)
+    };
+    (0..count).filter_map(prefix).collect()
+}
+
+/// The length of each step, or part of one, in the sample.
+fn steps_ns(
+    model: &Arc<Model>,
+    sample: &[Range<u32>],
+    source: &dyn Source,
+) -> Result<Vec<f64>, SimError> {
+    let (plan, mut lengths) = (model.plan(), Vec::new());
+    for windows in sample {
+        let task = task(model, windows.clone(), rayon::current_num_threads());
+        let tally = run_task(model, task, None, source)?.0.tallies.swap_remove(0);
+        // Anchored costs have more segments, each with its own clock.
+        let (mut ends, mut base_ns, mut latest_ns) = (BTreeMap::<Phase, i64>::new(), 0, 0);
+        for (&window, outline) in &tally.windows {
+            base_ns = if model.segment_of(window).start == window.0 { latest_ns } else { base_ns };
+            latest_ns = latest_ns.max(base_ns + outline.end.0);
+            let phases = tally.phases.range((window, Phase(0))..=(window, Phase(u32::MAX)));
+            for (&(_, phase), part) in phases {
+                let end_ns = ends.entry(phase).or_default();
+                *end_ns = (base_ns + part.end.0).max(*end_ns);
+            }
+        }
+        let mut before_ns = 0;
+        for (&phase, &end_ns) in ends.range(plan.main_group().phases()) {
+            lengths.extend(counts(plan, phase).then_some((end_ns - before_ns).max(0) as f64));
+            before_ns = before_ns.max(end_ns);
+        }
+    }
+    Ok(lengths)
+}
+
+#[derive(Clone)]
+struct Try {
+    calibration: Calibration,
+    steps_ns: Vec<f64>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Knob {
+    Nic,
+    All,
+}
+
+/// The secant method on one factor. Every step's length is convex and piecewise linear in it.
+struct Search<'a> {
+    recorded: &'a [f64],
+    replay: &'a dyn Fn(Calibration) -> Result<Vec<f64>, SimError>,
+    knob: Knob,
+}
+
+impl Search<'_> {
+    fn factor(&self, Try { calibration, .. }: &Try) -> f64 {
+        f64::from(if self.knob == Knob::Nic { calibration.nic } else { calibration.all }) / MILLION
+    }
+
+    fn at(&self, from: &Try, factor: f64) -> Result<Try, SimError> {
+        let factor = (factor.clamp(FACTORS[0], FACTORS[1]) * MILLION) as u32;
+        let calibration = match self.knob {
+            Knob::Nic => Calibration { nic: factor, ..from.calibration },
+            Knob::All => Calibration { all: factor, ..from.calibration },
+        };
+        Ok(Try { calibration, steps_ns: (self.replay)(calibration)? })
+    }
+
+    fn from(&self, start: Try) -> Result<Try, SimError> {
+        let (real_ns, model_ns) = (sum(self.recorded), sum(&start.steps_ns));
+        if (model_ns - real_ns).abs() <= CLOSE * real_ns {
+            return Ok(start);
+        }
+        let mut before = start.clone();
+        let mut last = self.at(&start, if model_ns > real_ns { 0.5 } else { 2. })?;
+        for tried in 0..TRIES {
+            let Some((factor, share)) = self.secant(&before, &last) else {
+                return Ok(if tried == 0 { start } else { last });
+            };
+            // Queues cannot be all that is wrong, or no communication explains the difference.
+            let is_beyond = if self.knob == Knob::Nic { factor < -0.5 } else { factor > 1e3 };
+            if is_beyond && tried == 0 {
+                return Ok(start);
+            }
+            if share.abs() <= CLOSE {
+                break;
+            }
+            let most = if self.knob == Knob::Nic { 1. } else { FACTORS[1] };
+            let next = self.at(&last, factor.clamp(self.factor(&last).min(most) / 16., most))?;
+            before = std::mem::replace(&mut last, next);
+        }
+        Ok(last)
+    }
+
+    /// The factor at which the steps without a stall would add up to the recorded ones, and by what
+    /// share the last try's are off. `None` if the two tries do not tell.
+    fn secant(&self, before: &Try, last: &Try) -> Option<(f64, f64)> {
+        let (factor, moved) = (self.factor(last), self.factor(last) - self.factor(before));
+        (moved != 0.).then_some(())?;
+        // For each step, what a factor of 1 adds to it, what it lacks, and its recorded length.
+        let step = |at: usize| {
+            let (model_ns, real_ns) = (last.steps_ns[at], self.recorded[at]);
+            [(model_ns - before.steps_ns[at]) / moved, real_ns - model_ns, real_ns]
+        };
+        let steps: Vec<_> = (0..self.recorded.len()).map(step).collect();
+        let mut moves: Vec<_> =
+            steps.iter().filter(|it| it[0] > 0.).map(|it| (it[1] / it[0], it[0])).collect();
+        moves.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let all_ns: f64 = moves.iter().map(|it| it.1).sum();
+        let mut rest_ns = all_ns / 2.;
+        let &(usual, _) = moves.iter().find(|it| {
+            rest_ns -= it.1;
+            rest_ns <= 0.
+        })?;
+        let is_stall = |[slope_ns, lacks_ns, _]: &[f64; 3]| {
+            let communication_ns = slope_ns.max(all_ns / steps.len() as f64) * (factor + usual);
+            (lacks_ns - usual * slope_ns).abs() > STALL * communication_ns
+        };
+        let plain = steps.iter().filter(|step| factor + usual <= 0. || !is_stall(step));
+        let [slope_ns, lacks_ns, real_ns] =
+            plain.fold([0.; 3], |sums, step| [0, 1, 2].map(|at| sums[at] + step[at]));
+        (slope_ns > 0.).then(|| (factor + lacks_ns / slope_ns, lacks_ns / real_ns.max(1.)))
+    }
+}

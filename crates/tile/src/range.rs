@@ -1,0 +1,52 @@
+//! The least and the most that a change of network can add to an anchored edge, given its trace.
+//!
+//! A replay never ends sooner for a dearer edge, so a replay at either end bounds the prediction of
+//! every network that the trace allows.
+
+use crate::{Link, Network};
+
+/// Each end moves out by one part in so many, for what even the true costs leave in residuals.
+const MARGIN: i64 = 25;
+
+/// One end of the range of a prediction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    Low,
+    High,
+}
+
+/// A network that may have been the recorded one, and what a scenario makes of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rival {
+    pub recorded: Network,
+    pub changed: Network,
+}
+
+impl Rival {
+    /// What an edge that was anchored at the `fitted` costs gains.
+    fn change_ns(&self, fitted: &Network, link: &Link) -> i64 {
+        let is_crowded = self.recorded.off_node.crowding_fs > 0;
+        let link = &Link { queued_bytes: if is_crowded { link.queued_bytes } else { 0 }, ..*link };
+        let change_ns = self.changed.change_ns(&self.recorded, link);
+        // Two networks that explain a trace differ much only on a transfer that something hid. Its
+        // edge then has other slack than it was anchored with, which matters once it changes.
+        let (own_ns, fitted_ns) = (self.recorded.cost_ns(link), fitted.cost_ns(link));
+        let is_hidden = !link.is_collective() && (own_ns - fitted_ns).abs() > fitted_ns / 4;
+        let most_ns = if is_hidden { 2 * change_ns.abs() } else { 0 };
+        change_ns + (own_ns - fitted_ns).clamp(-most_ns, most_ns)
+    }
+}
+
+impl End {
+    /// What an edge gains at this end, if `fitted` is one more rival.
+    pub fn change_ns(self, fitted: &Rival, rivals: &[Rival], link: &Link) -> i64 {
+        let own_ns = fitted.change_ns(&fitted.recorded, link);
+        let all = rivals.iter().filter(|_| link.off_node);
+        let all = all.map(|rival| rival.change_ns(&fitted.recorded, link));
+        let (end_ns, way) = match self {
+            Self::Low => (all.fold(own_ns, i64::min), -1),
+            Self::High => (all.fold(own_ns, i64::max), 1),
+        };
+        end_ns + way * (end_ns.abs() / MARGIN)
+    }
+}
