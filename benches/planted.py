@@ -76,8 +76,10 @@ def try_seed(clean: Recording, seed: int, kinds: list[str], scratch: Path) -> Tr
         diagnosis: Json = {"findings": []}
         try:
             home.ask("export", fault.run, "--output", table)
-            home.ask("import", table, "--name", "planted")
+            moved_ns = home.ask("import", table, "--name", "planted")["total_ns"] - fault.total_ns
             table.unlink()
+            if abs(moved_ns) > fault.cost_ns / 100:
+                raise CommandFailed(f"export and import changed the run's length by {moved_ns} ns")
             diagnosis = home.ask("diagnose", "planted")
             trial.checks = score(home, clean, fault, diagnosis)
         except CommandFailed as error:
