@@ -2,8 +2,8 @@
 
 ## The problem
 
-Release 0.2.0 passed its judge with no wrong answer in 2,000 programs, and then missed faults in OpenFOAM and CP2K
-that cost a third of the run. The judge had two blind spots. Its programs scatter by 4% at most, with no preemption
+Release 0.2.0 passed its judge with no wrong answer in 2,000 programs, and then missed faults in real programs,
+one of which cost a third of the run. The judge had two blind spots. Its programs scatter by 4% at most, with no preemption
 and no step of several natural lengths. And it doubled each fault until it cost a quarter of a step and 1 ms.
 
 ## Choices
@@ -11,7 +11,7 @@ and no step of several natural lengths. And it doubled each fault until it cost 
 | Question | Options | Chosen, and why |
 |---|---|---|
 | Where a real fault's cost comes from | Two real runs, with and without; a scenario's prediction | The prediction. Two real runs differ by more than a fault of 2% costs. The price is that the engine both plants and prices, so this tests finding and not predicting |
-| How large | Fixed sizes, dropping those that cost little; grow to a drawn cost | Grow, by predictions alone. Slack differs so much that one rank needs 15% in LAMMPS and over 100% in FD4 for a like cost |
+| How large | Fixed sizes, dropping those that cost little; grow to a drawn cost | Grow, by predictions alone. Slack differs so much that a tenth of the run took a rank 18% slower in LAMMPS, and one 147% slower for half the steps in FD4 |
 | The recording's own faults | Ignore them; take them off | Take them off. Clean LAMMPS has a finding worth 2.9% on rank 1, which would "name" any small fault planted there |
 | A finding with an innocent rank beside the culprit | Named; not named | Not named, since its reader would drain a good node. In OpenFOAM, 0.2.0 says "ranks 1, 3 compute 4% to 62% longer" of a fault on rank 1 |
 | What a clean rank "measurably lost" | The product's own excess; sums of the exported rows | The rows, so that the check shares no expectation with what it checks. Only each rank's waiting comes from `waits` |
