@@ -27,3 +27,17 @@ upload tokens could hold it off.
 
 `ripplecast-faults direct late` sends five such calls to a paused server without a version, and to another as the
 Rust client would over a slow link. Before this change, two deleted traces came back and a newer one was deleted.
+
+## Calls with no version
+
+A plain `DELETE /v1/traces/t` that a proxy held up still took a newer trace.
+
+| Option | Outcome |
+|---|---|
+| Accept it if the name was never deleted | Unsafe. A script clears a name, gets "not found" from its retry, and imports; the first call then takes that trace |
+| Answer 307 to the URL with the id, which only a client that still waits follows | Rejected. `curl -f` exits 0 on it, having deleted nothing |
+| Refuse it, and give the URL with the id | Chosen, and likewise for `forget` |
+
+A refused revocation leaves a token alive, which is the worse failure. One with no version therefore counts
+as sent at version 0, and stands if it is the user's first. Revocations got slots of their own for that: a
+thousand servers' joins alone fill a fifth of the shared ones.

@@ -118,6 +118,19 @@ impl ApiError {
             .cure("send it again if it is still wanted")
     }
 
+    /// The cure for a cluster on one machine.
+    pub const SECOND_MACHINE: &str = "add a server on another machine, or unset RIPPLECAST_URL to \
+        keep one copy here; containers on one host are one machine unless `serve --machine` says otherwise";
+
+    /// The refusal of a server that cannot tell whether it has lost its disk and its cluster.
+    pub fn alone() -> Self {
+        Self::unavailable(
+            "this server cannot tell whether its cluster is new, or it has lost its disk and is cut \
+             off from an older one; answering needs servers on 2 machines",
+        )
+        .cure(format!("let it reach the others; if there are none, {}", Self::SECOND_MACHINE))
+    }
+
     /// Whether a disk is full, which deleting or waiting may cure.
     pub fn waits_for_room(&self) -> bool {
         self.kind == ErrorKind::Full && self.refusal.as_ref().is_none_or(|it| it.resource != MEMORY)

@@ -22,7 +22,7 @@ use crate::identity::{Contact, Identity};
 use crate::leader::{self, Ask, Suspect};
 use crate::raft::{self, Log, LogId, Raft};
 use crate::replica::Replica;
-use crate::{Catalogue, Command, Fence, Outcome, Profile, life};
+use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, life};
 
 /// How long a read or a proposal looks for a leader. It outlasts an election or two.
 const LEADER_PATIENCE: Duration = Duration::from_secs(8);
@@ -45,6 +45,8 @@ pub enum Founding {
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub profile: Profile,
+    /// None if the operator has named the machine.
+    pub kernel: Option<Kernel>,
     /// Addresses of servers of the cluster. With any, this server never founds one.
     pub join: Vec<String>,
     pub founding: Founding,

@@ -1,8 +1,8 @@
 //! How a server finds its cluster and the leader, and how a cluster reclaims a wiped server.
 //!
 //! A server with an empty disk never founds a cluster while another claims it. If it was cut off
-//! and has founded one, it gives that up when claimed: a cluster of one machine takes no uploads,
-//! so nothing is lost.
+//! and has founded one, it gives that up when claimed, and so does any server of its machine that
+//! has joined it. Such a cluster [answers no calls](crate::Catalogue::may_be_a_double), so nothing is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -77,8 +77,8 @@ pub(crate) fn register(node: &Arc<Node>) {
         } else if let Some(claimant) =
             greeting.cluster.filter(|_| greeting.place == node.contact.place)
         {
-            let unused = cluster == Some(node.contact.id)
-                && catalogue.members.len() == 1
+            let unused = catalogue.members.contains_key(&node.contact.id)
+                && catalogue.is_on_one_machine()
                 && catalogue.traces.values().all(|trace| trace.state == TraceState::Uploading);
             if cluster.is_none() || unused {
                 node.offer(claimant, greeting.from);
@@ -178,6 +178,10 @@ impl Node {
         };
         match (greeting.cluster, view.cluster) {
             (None, Some(theirs)) => self.offer(theirs, view.contact.clone()),
+            // The founder of this server's cluster has given it up.
+            (Some(ours), Some(theirs)) if ours != theirs && view.contact.id == ours => {
+                self.offer(theirs, view.contact.clone())
+            }
             (Some(ours), Some(theirs)) if ours == theirs && self.cluster() == Some(ours) => {
                 self.net.set_address(view.contact.id, &view.contact.address);
                 let strangers =

@@ -26,6 +26,7 @@ const VOTER_WAIT: Duration = Duration::from_secs(3);
 /// Asks for what came after a version, waiting a while for there to be something.
 #[derive(Serialize, Deserialize)]
 struct Follow {
+    cluster: Option<ServerId>,
     have: u64,
     wait_ms: u64,
 }
@@ -33,14 +34,16 @@ struct Follow {
 impl Request for Follow {
     const NAME: &'static str = "control.follow";
     const LANE: Lane = Lane::Control;
-    type Reply = (Delta, Option<Lead>);
+    /// None from a server that has left that cluster for another.
+    type Reply = Option<(Delta, Option<Lead>)>;
 }
 
 pub(crate) fn start(node: &Arc<Node>) {
-    node.handle(|node, Follow { have, wait_ms }| async move {
+    node.handle(|node, Follow { cluster, have, wait_ms }| async move {
         let news = until(node.replica.catalogue.subscribe(), |c| (c.version > have).then_some(()));
         timeout(Duration::from_millis(wait_ms), news).await.ok();
-        (node.replica.since(have), node.leader.borrow().clone())
+        let news = (node.replica.since(have), node.leader.borrow().clone());
+        (node.cluster() == cluster).then_some(news)
     });
     node.net.spawn(Lane::Control, node.log.clone().write_to(node.disk.clone()));
     node.net.spawn(Lane::Control, node.clone().ask_around());
@@ -148,7 +151,10 @@ async fn take_part(node: &Node) {
     let join = || async {
         let (profile, free_disk_bytes) =
             (node.settings.profile.clone(), free_disk_bytes(node).await);
-        let command = Box::new(Command::Join { profile, free_disk_bytes });
+        let command = Box::new(match node.settings.kernel {
+            Some(kernel) => Command::JoinOn { kernel, profile, free_disk_bytes },
+            None => Command::Join { profile, free_disk_bytes },
+        });
         let now = || Command::AsOf { version: node.replica.version(), command: command.clone() };
         while let Err(error) = node.ask_leader(Some(now())).await {
             let trouble = node.last_trouble.lock().as_ref().map(ToString::to_string);
@@ -194,10 +200,11 @@ async fn follow(node: &Node) {
         };
         let (source, members) = until(node.replica.catalogue.subscribe(), pick).await;
         // Longer in a large cluster, which keeps the idle load on each voter level.
-        let request = Follow { have: node.replica.version(), wait_ms: 500 + 2 * members };
+        let (cluster, have) = (node.cluster(), node.replica.version());
+        let request = Follow { cluster, have, wait_ms: 500 + 2 * members };
         let patience = Duration::from_millis(request.wait_ms + 1000);
         match node.net.call(source, &request, patience).await {
-            Ok((delta, lead)) => {
+            Ok(Some((delta, lead))) => {
                 node.replica.absorb(delta);
                 lead.into_iter().for_each(|lead| node.hear_of_leader(lead));
                 // A source with no news may be cut off from the leader.
@@ -208,7 +215,7 @@ async fn follow(node: &Node) {
                     sleep(Duration::from_micros(20 * members)).await;
                 }
             }
-            Err(_) => {
+            Ok(None) | Err(_) => {
                 turn += 1;
                 node.lost_touch.notify_one();
                 sleep(Duration::from_millis(20 + members / 4)).await;

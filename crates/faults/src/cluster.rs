@@ -90,7 +90,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    fn spawn(&mut self, index: usize, extra: &[String]) -> anyhow::Result<()> {
+    pub(crate) fn spawn(&mut self, index: usize, extra: &[String]) -> anyhow::Result<()> {
         let server = &mut self.servers[index];
         let mut command = Command::new(&self.binary);
         command.arg("serve").arg("--data").arg(&server.data).args(extra);

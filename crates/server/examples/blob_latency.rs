@@ -18,7 +18,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         let member = Config {
             join: servers.first().map(|first| first.address.clone()).into_iter().collect(),
             founding: Founding::Now,
-            machine: index.to_string(),
+            machine: Some(index.to_string()),
             ..Config::new(&data, "127.0.0.1:0")
         };
         servers

@@ -1,7 +1,7 @@
 //! Finds out who sent an HTTP request. What they may do is for [`Caller`] to say.
 //!
-//! No request gets a caller from a server that has not caught up. A change is checked against its
-//! token once more where it commits.
+//! No request gets a caller from a server that has not caught up, or that cannot tell whether it
+//! belongs to another cluster. A change is checked against its token once more where it commits.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Uri};
 use futures::future::{FutureExt, OptionFuture};
-use ripplecast_api::{ApiError, SERVERS_HEADER, TraceId};
-use ripplecast_control::TokenHash;
+use ripplecast_api::{ApiError, SERVERS_HEADER};
 pub use ripplecast_control::{Caller, Role};
+use ripplecast_control::{Founding, TokenHash};
 
 use crate::Server;
 use crate::http::{Failure, arrival};
@@ -63,29 +63,27 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
     if !server.control.is_ready() {
         return Err(ApiError::unavailable("this server has not caught up with its cluster yet"));
     }
-    if may_be_wiped(server, parts) {
-        let cause = "this server is alone in an empty cluster, and its client knows of several";
-        return Err(ApiError::unavailable(cause).cure("start the others, or let it reach them"));
-    }
     let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let bearer = header
         .and_then(|value| value.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     let is_own_user = parts.extensions.get::<OwnUser>().is_some();
-    let Some(hash) = bearer.map(|(_, token)| hash_token(token.trim())) else {
-        return match (is_own_user, is_open) {
-            (true, _) => Ok(Caller::admin()),
-            (_, true) => {
-                Err(Caller::unknown("only the server's own user may call without a token"))
-            }
-            _ => Err(Caller::unknown("no token was given")),
-        };
-    };
+    let hash = bearer.map(|(_, token)| hash_token(token.trim()));
+    if hash.is_none() && !is_own_user {
+        return Err(Caller::unknown(match is_open {
+            true => "only the server's own user may call without a token",
+            false => "no token was given",
+        }));
+    }
     // Hashes are compared, so the time taken says nothing about a token. With no secret, anyone
     // can work out the first token.
-    if hash == hash_token(&server.admin_token()) && (is_own_user || !is_open) {
-        return Ok(Caller::admin());
+    let is_first = |hash| hash == hash_token(&server.admin_token()) && (is_own_user || !is_open);
+    let hash = hash.filter(|&hash| !is_first(hash));
+    let knows_others = parts.headers.get(SERVERS_HEADER).is_some_and(|count| count != "1");
+    if server.may_be_wiped(knows_others) && (hash.is_some() || !asks_about_server(&parts.uri)) {
+        return Err(ApiError::alone());
     }
+    let Some(hash) = hash else { return Ok(Caller::admin()) };
     match server.control.catalogue().caller(hash) {
         Ok(caller) => Ok(caller),
         // It may have been made a moment ago, through another server.
@@ -93,14 +91,22 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
     }
 }
 
-/// A first server that lost its disk while it was cut off founds a cluster, as at its first start.
-/// Only a client that knows of other servers can tell. It may still ask for a stale status.
-fn may_be_wiped(server: &Server, parts: &Parts) -> bool {
-    let catalogue = server.control.catalogue();
-    catalogue.members.len() == 1
-        && catalogue.last_ids().0 == TraceId(0)
-        && parts.headers.get(SERVERS_HEADER).is_some_and(|count| count != "1")
-        && parts.uri.query() != Some("stale=true")
+impl Server {
+    /// Whether it may have founded its cluster only because it lost its disk while it was cut off.
+    /// Its operator's word that the cluster is new holds, unless a client `knows_others`.
+    pub(crate) fn may_be_wiped(&self, knows_others: bool) -> bool {
+        let is_known_new = match self.config.founding {
+            Founding::Alone => true,
+            Founding::Now => !knows_others,
+            Founding::UnlessClaimed | Founding::Never => false,
+        };
+        !is_known_new && self.control.catalogue().may_be_a_double()
+    }
+}
+
+/// Whether a call asks only what this server knows, which says nothing for the cluster.
+fn asks_about_server(uri: &Uri) -> bool {
+    matches!((uri.path(), uri.query()), ("/metrics", _) | ("/v1/cluster", Some("stale=true")))
 }
 
 /// False if a page from elsewhere has made a browser send this.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ripplecast_control::Founding;
+use ripplecast_control::{Founding, Kernel};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -17,8 +17,9 @@ pub struct Config {
     pub founding: Founding,
     /// Becomes the only voter. Safe only if the other voters are gone for good.
     pub take_over: bool,
-    /// Servers with the same name here are taken to fail together.
-    pub machine: String,
+    /// Servers with the same name here are taken to fail together. The default is the host name,
+    /// and one name for all containers on a host.
+    pub machine: Option<String>,
     /// For simulation. Sockets and the control plane have threads of their own.
     pub threads: usize,
     /// What admission may reserve on it.
@@ -42,7 +43,7 @@ impl Config {
             join: Vec::new(),
             founding: Founding::UnlessClaimed,
             take_over: false,
-            machine: host_name(),
+            machine: None,
             threads: std::thread::available_parallelism().map_or(1, usize::from),
             memory_bytes: machine_memory_bytes() / 4 * 3,
             access: None,
@@ -58,6 +59,16 @@ impl Config {
 
 pub(crate) fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// None where the system does not say.
+pub(crate) fn kernel() -> Option<Kernel> {
+    /// Linux gives its first namespace of host names this number.
+    const OWN_HOST_NAME: &str = "uts:[4026531838]";
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let boot_id = u128::from_str_radix(&boot_id.trim().replace('-', ""), 16).ok()?;
+    let namespace = std::fs::read_link("/proc/self/ns/uts").ok()?;
+    Some(Kernel { boot_id, in_container: namespace.as_os_str() != OWN_HOST_NAME })
 }
 
 /// The machine's memory, or less if a batch system or a container has set a limit.

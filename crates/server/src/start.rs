@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 use crate::access::Access;
 use crate::auth::OwnUser;
-use crate::config::host_name;
+use crate::config::{host_name, kernel};
 use crate::own_user::is_own_user;
 use crate::{Config, Folder, Server};
 
@@ -158,7 +158,7 @@ fn settings(config: &Config, address: &str) -> Settings {
         id: Default::default(),
         boot: crate::access::random(),
         address: address.to_owned(),
-        machine: config.machine.clone(),
+        machine: config.machine.clone().unwrap_or_else(host_name),
         home: format!("{}:{}", host_name(), home.display()),
         cores: config.threads.max(1) as u32,
         memory_bytes: config.memory_bytes,
@@ -168,6 +168,7 @@ fn settings(config: &Config, address: &str) -> Settings {
         |to: &String| to.rsplit("://").next().unwrap_or(to).trim_end_matches('/').to_owned();
     Settings {
         profile,
+        kernel: kernel().filter(|_| config.machine.is_none()),
         join: config.join.iter().map(plain).collect(),
         founding: config.founding,
         take_over: config.take_over,

@@ -25,8 +25,8 @@ use self::attempt::{Backup, Call, Failure, Transport};
 use crate::ApiError;
 
 const JSON: &str = "application/json";
-/// A refused connection is a firm answer, so a mistyped address is reported this soon.
-const NOBODY_LISTENS_PATIENCE: Duration = Duration::from_secs(3);
+/// A refused connection is a firm answer, and so is a server with no cluster. Either is reported this soon.
+const NO_CLUSTER_PATIENCE: Duration = Duration::from_secs(3);
 /// Finding that a machine is gone takes seconds, so for this long afterwards it is tried last.
 const SHUNNED_FOR: Duration = Duration::from_secs(10);
 
@@ -219,7 +219,7 @@ impl Client {
             let mut nobody_listens = answered == usize::MAX;
             let servers = self.servers();
             let first = if answered < servers.len() { answered } else { 0 };
-            let mut silences = Vec::new();
+            let (mut silences, mut all_are_alone) = (Vec::new(), true);
             let mut asked_pause = Duration::MAX;
             let mut order: Vec<usize> = (first..servers.len()).chain(0..first).collect();
             order.sort_by_cached_key(|&index| self.is_shunned(&servers[index]));
@@ -232,6 +232,8 @@ impl Client {
                 }
                 let index = if backup.has_won { second } else { first };
                 let server = &servers[index];
+                all_are_alone &=
+                    matches!(&outcome, Err(Failure::Error(error)) if *error == ApiError::alone());
                 match outcome {
                     Err(Failure::Silent { reason, nobody_there }) => {
                         nobody_listens &= nobody_there;
@@ -258,7 +260,8 @@ impl Client {
                 first_failure.get_or_insert_with(Instant::now);
             }
             self.ended.get().cloned().map_or(Ok(()), Err)?;
-            let limit = if nobody_listens { NOBODY_LISTENS_PATIENCE } else { Duration::MAX };
+            let no_cluster = nobody_listens || all_are_alone;
+            let limit = if no_cluster { NO_CLUSTER_PATIENCE } else { Duration::MAX };
             let waited = first_failure.map_or(Duration::ZERO, |since| since.elapsed());
             let left = self.patience.min(limit).saturating_sub(waited);
             if left.is_zero() {

@@ -34,7 +34,8 @@ pub struct Serve {
     /// Servers of the cluster to join. Without any, an empty server founds a cluster
     #[arg(long, value_name = "ADDR", value_delimiter = ',')]
     join: Vec<String>,
-    /// Servers with the same name are taken to fail together [default: the host name]
+    /// Servers with the same name are taken to fail together [default: the host name, and one name
+    /// for all containers on a host]
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
     /// The folder made by `ripplecast access setup`
@@ -49,7 +50,8 @@ pub struct Serve {
     /// Memory that jobs may reserve, such as 16GiB [default: three quarters of the machine's]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// Found a cluster at once, without first listening for one that this server belonged to
+    /// Say that this server never belonged to a cluster, so that it founds one at once and answers
+    /// while it is alone. For its first start only
     #[arg(long, conflicts_with = "join")]
     new_cluster: bool,
     /// Become the only voter. Safe only if the other voters are gone for good
@@ -83,7 +85,7 @@ impl Serve {
         }
         let host = Host::start(Config {
             join: self.join,
-            machine: self.machine.unwrap_or_else(|| defaults.machine.clone()),
+            machine: self.machine,
             access: self.access,
             advertise: self.advertise,
             threads: self.threads.map_or(defaults.threads, usize::from),

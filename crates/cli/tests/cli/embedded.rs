@@ -111,3 +111,10 @@ fn every_command_s_help_has_an_example() {
         assert!(site.text(&format!("{command} --help")).contains("Example"), "{command}");
     }
 }
+
+#[test]
+fn the_binary_names_the_release_that_the_changelog_begins_with() {
+    let changelog = include_str!("../../../../CHANGELOG.md");
+    let release = changelog.lines().find_map(|line| line.strip_prefix("## ")?.split(' ').next());
+    assert_eq!(Site::embedded().text("--version"), format!("ripplecast {}\n", release.unwrap()));
+}

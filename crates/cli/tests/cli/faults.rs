@@ -54,6 +54,11 @@ fn calls_that_arrive_late_undo_nothing() {
 }
 
 #[test]
+fn a_wiped_first_server_that_is_cut_off_answers_no_call() {
+    direct(Directed::Wiped);
+}
+
+#[test]
 fn a_revoked_token_does_nothing_on_a_server_that_is_cut_off() {
     direct(Directed::Revoked);
 }

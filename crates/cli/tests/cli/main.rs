@@ -2,6 +2,7 @@
 
 mod accidents;
 mod capacity;
+mod containers;
 mod difference;
 mod embedded;
 mod end_to_end;

@@ -9,7 +9,7 @@ use ripplecast_common::{ApiError, RunId, TraceId};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, Derivation, Fence, JobId, LastMemory, Needs, Profile, TokenHash};
+use super::{Caller, Derivation, Fence, JobId, Kernel, LastMemory, Needs, Profile, TokenHash};
 
 /// A run as it was asked for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,6 +173,12 @@ pub enum Command {
         version: u64,
         command: Box<Command>,
     },
+    /// A `Join` by a server whose machine is to follow from its kernel.
+    JoinOn {
+        kernel: Kernel,
+        profile: Profile,
+        free_disk_bytes: u64,
+    },
 }
 
 impl Command {
@@ -196,6 +202,7 @@ impl Command {
             Self::Save { .. }
             | Self::End { .. }
             | Self::Join { .. }
+            | Self::JoinOn { .. }
             | Self::SetAlive { .. }
             | Self::SetFreeDisk { .. }
             | Self::Retire { .. }

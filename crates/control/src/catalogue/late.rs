@@ -11,7 +11,7 @@ use ripplecast_common::{ApiError, RunId, TraceId};
 use ripplecast_trace::{ChunkHash, ServerId};
 use serde::Serialize;
 
-use super::{Catalogue, Command};
+use super::{Catalogue, Command, Rules};
 use crate::records;
 
 /// Events share this many slots, so that none is ever forgotten. Sharing one only costs a retry.
@@ -31,17 +31,20 @@ enum Event<'a> {
 }
 
 impl Event<'_> {
-    fn slot(&self) -> u16 {
+    fn slot(&self, rules: Rules) -> u16 {
         let [low, high, ..] = ChunkHash::of(&records::encode(self)).0;
-        u16::from_le_bytes([low, high]) % SLOTS
+        // A revocation with no version cannot be retried, so no other kind of event shares its slot.
+        let is_apart = matches!(self, Self::TokensRevoked(_)) && rules >= Rules::V3;
+        u16::from_le_bytes([low, high]) % SLOTS + SLOTS * u16::from(is_apart)
     }
 }
 
 impl Catalogue {
     /// Refuses a command that could undo something which happened after `version`.
     pub(super) fn check_timely(&self, command: &Command, version: u64) -> Result<(), ApiError> {
-        let is_later =
-            |event: &Event| self.happened.get(&event.slot()).is_some_and(|&at| at > version);
+        let is_later = |event: &Event| {
+            self.happened.get(&event.slot(self.rules)).is_some_and(|&at| at > version)
+        };
         if self.undone_by(command).iter().flatten().any(is_later) {
             return Err(ApiError::overtaken());
         }
@@ -71,7 +74,9 @@ impl Catalogue {
             Command::Drain { server, .. } | Command::DeclareLost { server, .. } => {
                 [Some(Event::ServerChanged(*server)), None]
             }
-            Command::Join { profile, .. } => [Some(Event::ServerDeclaredLost(profile.id)), None],
+            Command::Join { profile, .. } | Command::JoinOn { profile, .. } => {
+                [Some(Event::ServerDeclaredLost(profile.id)), None]
+            }
             // No catch-all, so that a new command must be put on one side. These name an id, an
             // attempt, a start or a version, or are checked against the state that they meet.
             Command::SealTrace { .. }
@@ -106,7 +111,9 @@ impl Catalogue {
             Command::ChooseSteps { trace, .. } => Event::StepsChosen(*trace),
             Command::CancelRun { run, .. } | Command::DeleteRun { run, .. } => removed(run)?,
             Command::RevokeTokens { user, .. } => Event::TokensRevoked(user),
-            Command::Join { profile, .. } => Event::ServerChanged(profile.id),
+            Command::Join { profile, .. } | Command::JoinOn { profile, .. } => {
+                Event::ServerChanged(profile.id)
+            }
             Command::SetAlive { server, .. } => Event::ServerChanged(*server),
             Command::DeclareLost { server, .. } => Event::ServerDeclaredLost(*server),
             Command::WithToken { command, .. } | Command::AsOf { command, .. } => {
@@ -115,7 +122,7 @@ impl Catalogue {
             _ => return None,
         };
         // A snapshot of release 0.1.0 has none, so replaying its changes must note none either.
-        self.upgraded().then(|| event.slot())
+        self.upgraded().then(|| event.slot(self.rules))
     }
 
     pub(super) fn note(&mut self, slot: u16) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ripplecast_common::ApiError;
 use ripplecast_trace::ServerId;
 
-use super::{Caller, Catalogue, Member, Profile};
+use super::{Caller, Catalogue, Kernel, Member, Profile};
 
 impl Catalogue {
     pub(super) fn member_mut(&mut self, id: ServerId) -> Result<&mut Member, ApiError> {
@@ -16,7 +16,13 @@ impl Catalogue {
         member.ok_or_else(|| ApiError::not_found(format!("server {id} is not a member")))
     }
 
-    pub(super) fn join(&mut self, profile: Profile, free_disk_bytes: u64, unix_ms: u64) {
+    pub(super) fn join(
+        &mut self,
+        profile: Profile,
+        kernel: Option<Kernel>,
+        free_disk_bytes: u64,
+        unix_ms: u64,
+    ) {
         let id = profile.id;
         let earlier = self.members.get(&id);
         if earlier.is_some_and(|m| m.profile == profile)
@@ -34,6 +40,8 @@ impl Catalogue {
         // The version never repeats, even for a server that was forgotten in between.
         let starts = self.version;
         let member = Member {
+            kernel,
+            machine: profile.machine.clone(),
             profile,
             starts,
             alive: true,
@@ -44,6 +52,7 @@ impl Catalogue {
             replaced: false,
         };
         self.members.insert(id, Arc::new(member));
+        self.name_machines();
         self.unseat(|leader| leader == id, "restarted");
         self.members_changed();
     }
@@ -53,7 +62,7 @@ impl Catalogue {
         let is_new = !self.members.contains_key(&by.id);
         for member in self.members.values_mut().filter(|member| member.id != by.id) {
             let same_address = member.address == by.address;
-            let same_folder = (&member.machine, &member.home) == (&by.machine, &by.home);
+            let same_folder = (&member.profile.machine, &member.home) == (&by.machine, &by.home);
             if same_address && member.alive {
                 let member = Arc::make_mut(member);
                 (member.alive, member.since_unix_ms) = (false, unix_ms);

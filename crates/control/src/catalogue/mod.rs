@@ -9,11 +9,13 @@ mod caller;
 mod command;
 mod crashes;
 mod late;
+mod machines;
 mod members;
 mod queue;
 mod steps;
 mod stored;
 mod v1;
+mod v2;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -27,6 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use caller::{Caller, Role, TokenHash};
 pub use command::{Change, Command, Finished, Outcome, Submission};
 pub use crashes::{Crashes, LastMemory};
+pub use machines::Kernel;
 pub use queue::{MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting};
 pub use steps::Derivation;
 
@@ -45,6 +48,7 @@ pub struct Profile {
     /// Random for each start of the process.
     pub boot: u64,
     pub address: String,
+    /// Its host name, unless it was given another. [`Member::machine`] decides what fails with it.
     pub machine: String,
     /// Its host and its data folder there.
     pub home: String,
@@ -68,6 +72,9 @@ pub struct Member {
     pub covered: bool,
     /// A new server has taken its folder or its address, so its disk is probably gone.
     pub replaced: bool,
+    pub kernel: Option<Kernel>,
+    /// Members with the same name here are taken to fail together.
+    pub machine: String,
 }
 
 impl std::ops::Deref for Member {

@@ -9,7 +9,7 @@ use ripplecast_common::ApiError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Catalogue, Change, Outcome, Rules, v1};
+use super::{Catalogue, Change, Outcome, Rules, v1, v2};
 use crate::records;
 
 const VERSION: u8 = 3;
@@ -48,7 +48,8 @@ impl Catalogue {
 
     pub(crate) fn from_snapshot<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Self, T)> {
         match bytes {
-            [SNAPSHOT_MARK, 2..=VERSION, rest @ ..] => records::decode(rest),
+            [SNAPSHOT_MARK, VERSION, rest @ ..] => records::decode(rest),
+            [SNAPSHOT_MARK, 2, rest @ ..] => records::decode(&v2::convert(rest)?),
             [SNAPSHOT_MARK, version, ..] => Err(too_new(*version)),
             _ => records::decode::<(v1::Catalogue, T)>(bytes).map(|(old, it)| (old.into(), it)),
         }

@@ -31,7 +31,7 @@ pub(super) struct Catalogue {
 }
 
 #[derive(Deserialize)]
-struct Member {
+pub(super) struct Member {
     profile: Profile,
     starts: u64,
     alive: bool,
@@ -109,6 +109,8 @@ impl From<Catalogue> for super::Catalogue {
 impl From<Member> for super::Member {
     fn from(old: Member) -> Self {
         Self {
+            kernel: None,
+            machine: old.profile.machine.clone(),
             profile: old.profile,
             starts: old.starts,
             alive: old.alive,

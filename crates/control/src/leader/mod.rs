@@ -57,7 +57,7 @@ async fn commit(
     id: u64,
     command: Command,
 ) -> Option<Result<Outcome, ApiError>> {
-    if let Command::Join { profile, .. } = &command {
+    if let Command::Join { profile, .. } | Command::JoinOn { profile, .. } = &command {
         node.net.set_address(profile.id, &profile.address);
     }
     let change = Change { unix_ms: node.unix_ms(), command }.encode().into();

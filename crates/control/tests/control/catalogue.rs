@@ -381,3 +381,20 @@ fn a_run_starts_after_the_as_recorded_one_which_then_stays_as_long_as_it_does() 
     delete(run).unwrap();
     delete(recorded).unwrap();
 }
+
+#[test]
+fn containers_take_the_name_of_their_kernel_and_cloned_machines_keep_their_own() {
+    let mut catalogue = Catalogue::default();
+    let mut join = |id, name: &str, boot_id: u128, in_container| {
+        let (id, boot, kernel) = (ServerId(id), boot_id as u64, Kernel { boot_id, in_container });
+        let profile = Profile { id, boot, machine: name.into(), ..Profile::default() };
+        let profile = Profile { address: name.into(), ..profile };
+        apply(&mut catalogue, Command::JoinOn { kernel, profile, free_disk_bytes: 0 }).unwrap();
+        catalogue.members.values().map(|it| it.machine.as_str()).collect::<Vec<_>>().join(" ")
+    };
+    join(1, "b", 7, true);
+    assert_eq!(join(2, "a", 7, true), "a a");
+    assert_eq!(join(2, "a", 8, true), "b a", "a container has moved to another host");
+    assert_eq!(join(3, "host", 7, false), "host a host");
+    assert_eq!(join(4, "twin", 7, false), "host a host twin");
+}

@@ -208,6 +208,7 @@ impl World {
             } else {
                 vec![address(0), address((index + 1) % size)]
             },
+            kernel: None,
             founding: Founding::UnlessClaimed,
             take_over,
             snapshot_every: self.snapshot_every,

@@ -17,7 +17,7 @@ use crate::cluster::Cluster;
 use crate::trial::LIMIT;
 
 /// A path, and a body to post. With none it is a `DELETE`.
-type Change = (&'static str, Option<Value>);
+type Change<'a> = (&'a str, Option<Value>);
 
 fn make(client: &Client, (path, body): &Change) -> Result<Value, ApiError> {
     body.as_ref().map_or_else(|| client.delete(path), |body| client.post(path, body))
@@ -54,7 +54,7 @@ fn send(cluster: &Cluster, index: usize, request: &[u8]) -> anyhow::Result<TcpSt
     Ok(socket)
 }
 
-fn holder_of_new_token(cluster: &Cluster, index: usize) -> anyhow::Result<Client> {
+pub(super) fn holder_of_new_token(cluster: &Cluster, index: usize) -> anyhow::Result<Client> {
     let request = json!({ "user": "ana", "admin": true });
     let made: Token = cluster.client_of(0).with_patience(LIMIT).post("/v1/tokens", &request)?;
     let url = cluster.servers[index].listen.to_string();
@@ -97,6 +97,10 @@ pub(super) fn late_calls(cluster: &Cluster) -> anyhow::Result<()> {
     for request in held {
         sockets.push(send(cluster, 1, &request)?);
     }
+    // A slow link holds up other clients' calls too, which name no version.
+    for change in &changes[2..4] {
+        sockets.push(send(cluster, 1, &plain_request(change))?);
+    }
     sockets.iter_mut().try_for_each(|socket| socket.read_exact(&mut [0]))?;
     let names: Vec<_> = client.traces()?.traces.into_iter().map(|it| it.trace).collect();
     ensure!(names == ["source", "reused"], "after the late calls, the traces are {names:?}");
@@ -104,10 +108,35 @@ pub(super) fn late_calls(cluster: &Cluster) -> anyhow::Result<()> {
     ensure!(ana.traces().is_ok(), "a late revocation took a newer token");
 
     // A client that means it now is not held up.
-    let mut reply = String::new();
-    send(cluster, 2, &plain_request(&changes[0]))?.read_to_string(&mut reply)?;
+    let reply = plain_reply(cluster, &changes[0])?;
     ensure!(reply.contains(" 200 "), "a deleted trace's name cannot be used again: {reply}");
-    Ok(make(&cluster.client_of(4).with_patience(LIMIT), &changes[1]).map(drop)?)
+    make(&cluster.client_of(4).with_patience(LIMIT), &changes[1])?;
+    plain_removals(cluster, &client)
+}
+
+fn plain_reply(cluster: &Cluster, change: &Change) -> anyhow::Result<String> {
+    let mut reply = String::new();
+    send(cluster, 2, &plain_request(change))?.read_to_string(&mut reply)?;
+    Ok(reply)
+}
+
+/// Those that name no version are refused with their cure, unless they can undo nothing.
+fn plain_removals(cluster: &Cluster, client: &Client) -> anyhow::Result<()> {
+    let with_id = format!("/v1/traces/reused?id={}", client.trace("reused")?.id);
+    let forget = format!("/v1/servers/{}/forget", client.status()?.servers[0].id);
+    client.post::<Token>("/v1/tokens", &json!({ "user": "bo" }))?;
+    for (change, expected) in [
+        (("/v1/traces/reused", None), with_id.as_str()),
+        ((&with_id, None), r#""deleted":"reused""#),
+        (("/v1/tokens/ana", None), "send the header Ripplecast-Version"),
+        ((&forget, Some(Value::Null)), "send the header Ripplecast-Version"),
+        (("/v1/tokens/bo", None), r#""tokens":1"#),
+        (("/v1/tokens/bo", None), r#""tokens":0"#),
+    ] {
+        let reply = plain_reply(cluster, &change)?;
+        ensure!(reply.contains(expected), "{} got {reply}", change.0);
+    }
+    Ok(())
 }
 
 pub(super) fn revoked(cluster: &Cluster) -> anyhow::Result<()> {

@@ -3,6 +3,7 @@
 //! Calls here go to one chosen server and are made once, so they reach a server while it is stale.
 
 mod late;
+mod wiped;
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -34,6 +35,8 @@ pub enum Directed {
     Late,
     /// A revoked token is used on a server that is cut off
     Revoked,
+    /// The first server loses its disk, and starts with no --join while it is cut off
+    Wiped,
 }
 
 impl Directed {
@@ -49,6 +52,7 @@ impl Directed {
             Self::Reallocated => reallocated(&mut cluster),
             Self::Late => late::late_calls(&cluster),
             Self::Revoked => late::revoked(&cluster),
+            Self::Wiped => wiped::first_server(&mut cluster),
         }
     }
 }

@@ -78,12 +78,11 @@ pub(crate) fn unreachable(catalogue: &Catalogue, health: &Health) -> Unreachable
 impl Server {
     /// Refuses new data if the cluster has no second machine for it, not even one that is down.
     pub(crate) fn check_has_peer(&self, catalogue: &Catalogue) -> Result<(), ApiError> {
-        let has_peer = catalogue.members.values().any(|it| it.machine != self.config.machine);
-        if has_peer || self.config.embedded {
+        if !catalogue.is_on_one_machine() || self.config.embedded {
             return Ok(());
         }
         Err(ApiError::conflict("saving data needs servers on 2 machines, and this cluster has 1")
-            .cure("add a server on another machine, or unset RIPPLECAST_URL to keep one copy here"))
+            .cure(ApiError::SECOND_MACHINE))
     }
 
     /// A reader for a sealed trace's chunks.

@@ -1,7 +1,8 @@
 //! Finds the version of the catalogue under which a change was asked for, so that a late one is refused.
 //!
 //! A client may name it, from an earlier reply. For any other, a call may have lain unread for as
-//! long as this server was paused, so it gets a version from before that.
+//! long as this server was paused, so it gets a version from before that. It may also have been
+//! held up on its way, so it is refused if it could destroy something newer.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -74,6 +75,21 @@ pub(crate) async fn version(server: &Server, headers: &HeaderMap) -> Result<u64,
     // The local copy may lack what this client has just done through another server.
     let latest = server.control.read().await?.version;
     Ok(if is_long_ago(arrived) { local } else { latest })
+}
+
+/// Whether a call says when it was sent. No server can see a delay on the way of any other.
+pub(super) fn is_dated(headers: &HeaderMap) -> bool {
+    headers.contains_key(VERSION_HEADER)
+}
+
+/// Refuses an undated call that could do `harm`, which cannot be undone, if it came late.
+pub(super) fn undated(harm: &str, other_cure: Option<String>) -> ApiError {
+    let cause =
+        format!("this call does not say when it was sent, so if it is late it could {harm}");
+    let other_cure = other_cure.map_or(String::new(), |cure| cure + ", or ");
+    ApiError::invalid(cause).cure(format!(
+        "{other_cure}send the header Ripplecast-Version with its value in this reply"
+    ))
 }
 
 /// Gives every reply the version that this server has reached.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::http::HeaderMap;
 use futures::FutureExt;
 use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Wait};
 use ripplecast_control::{Catalogue, Command, Member};
@@ -14,7 +15,7 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Answer, Routes, describe, hold};
+use super::{Answer, Routes, arrival, describe, hold};
 use crate::Server;
 use crate::auth::{Auth, LocalAuth};
 use crate::collect::{Unreachable, unreachable};
@@ -50,7 +51,7 @@ async fn alive() -> Json<bool> {
 )]
 async fn fit(State(server): State<Arc<Server>>) -> Json<bool> {
     let is_impaired = server.net.health(|health, now| health.is_impaired(now));
-    Json(!is_impaired && server.control.is_in_touch().await)
+    Json(!is_impaired && !server.may_be_wiped(false) && server.control.is_in_touch().await)
 }
 
 /// Succeeds once this server has joined its cluster and caught up.
@@ -110,6 +111,7 @@ async fn status(
     let machines = catalogue.machines_up();
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let problems = [
+        server.may_be_wiped(false).then(|| ApiError::alone().cause),
         (!confirmed)
             .then(|| format!("{NO_MAJORITY}, so nothing can change, and this report may be old")),
         (machines < 2 && !server.config.embedded)
@@ -185,6 +187,8 @@ async fn drain(
 }
 
 /// Takes a server that is down off the list, and declares lost whatever only it held.
+///
+/// It needs the header `Ripplecast-Version`, from an earlier reply.
 #[utoipa::path(
     post, path = "/v1/servers/{server}/forget", tag = "cluster",
     params(("server" = String, Path, description = "The server's id or address")),
@@ -194,10 +198,14 @@ async fn forget(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
     Path(name): Path<String>,
+    headers: HeaderMap,
 ) -> Answer<ServerInfo> {
     by.may_administer()?;
     let catalogue = server.control.read().await?;
     let info = server_info(&catalogue, find_member(&server, &catalogue, &name, false)?);
+    if !arrival::is_dated(&headers) {
+        return Err(arrival::undated("give up a server that has come back since", None).into());
+    }
     server.control.propose(Command::DeclareLost { by, server: info.id }).await?;
     Ok(Json(info))
 }

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::http::HeaderMap;
 use ripplecast_api::{ApiError, Revoked, Token, TokenRequest, check_trace_name};
 use ripplecast_control::{Caller, Command, Role};
 use utoipa_axum::routes;
 
-use super::{Answer, Routes};
+use super::{Answer, Routes, arrival};
 use crate::Server;
 use crate::access::random_text;
 use crate::auth::{Auth, hash_token};
@@ -51,6 +52,7 @@ async fn make(
 
 /// Revokes all of a user's tokens. Their traces and runs stay.
 ///
+/// Send the header `Ripplecast-Version`, from an earlier reply. Without it the call may be refused.
 /// For `admin` it then fails, since only a new secret ends the first token.
 #[utoipa::path(
     delete, path = "/v1/tokens/{user}", tag = "cluster",
@@ -61,11 +63,23 @@ async fn revoke(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
     Path(user): Path<String>,
+    headers: HeaderMap,
 ) -> Answer<Revoked> {
     by.may_administer()?;
     let catalogue = server.control.read().await?;
     let tokens = catalogue.tokens.values().filter(|grant| grant.user == user).count() as u64;
-    server.control.propose(Command::RevokeTokens { by, user: user.clone() }).await?;
+    // An undated call may be of any age, so it stands only as the user's first revocation.
+    let is_dated = arrival::is_dated(&headers);
+    let by = Caller { as_of: if is_dated { by.as_of } else { Some(0) }, ..by };
+    match server.control.propose(Command::RevokeTokens { by, user: user.clone() }).await {
+        Err(error) if !is_dated && error == ApiError::overtaken() => {
+            if tokens > 0 {
+                let harm = "take tokens that were made after another revocation";
+                return Err(arrival::undated(harm, None).into());
+            }
+        }
+        outcome => drop(outcome?),
+    }
     if user == Caller::admin().user {
         let cause = format!(
             "the first token cannot be revoked, since it follows from the cluster's secret, and it \

@@ -116,7 +116,7 @@ mod tests {
             let config = Config {
                 join: Vec::from_iter(servers.first().map(|first| first.address.clone())),
                 founding: Founding::Now,
-                machine: name.into(),
+                machine: Some(name.into()),
                 threads: 1,
                 ..Config::new(folder.path().join(name), "127.0.0.1:0")
             };

@@ -16,7 +16,7 @@ pub fn member(folder: &Path, index: usize, join: Option<&Server>) -> Config {
     Config {
         join: join.map(|server| server.address.clone()).into_iter().collect(),
         founding: Founding::Now,
-        machine: format!("machine-{index}"),
+        machine: Some(format!("machine-{index}")),
         threads: 2,
         ..Config::new(folder.join(index.to_string()), "127.0.0.1:0")
     }

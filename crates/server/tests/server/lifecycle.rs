@@ -1,6 +1,8 @@
 //! Starting, stopping and wiping servers.
 
-use ripplecast_api::{Client, ClientConfig, ErrorKind, RunRequest, TraceId};
+use std::time::Duration;
+
+use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind, RunRequest, TraceId};
 use ripplecast_control::{Caller, Command, Submission};
 use ripplecast_server::{Config, Founding, Server, run};
 use ripplecast_synth::{Pattern, Spec};
@@ -69,6 +71,43 @@ async fn a_wiped_founder_that_nobody_reaches_sends_clients_on_to_the_others() {
     assert_eq!(traces(format!("{},{}", wiped.url(), servers[1].url())), 1);
     assert_eq!(traces(wiped.url()), 0);
     for server in [&wiped, &servers[0], &servers[1]] {
+        server.stop().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_servers_of_a_wiped_machine_answer_nothing_until_their_cluster_calls() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut old = cluster(folder.path(), 3).await;
+    let machine = old[0].config.machine.clone();
+    old.push(start(Config { machine, ..member(folder.path(), 3, Some(&old[0])) }).await);
+    create(&old[2], "kept").await;
+    for server in &old {
+        server.stop().await;
+    }
+    let again = |index: usize| {
+        let (listen, founding) = (old[index].address.clone(), Founding::UnlessClaimed);
+        Config { listen, founding, ..old[index].config.clone() }
+    };
+    let traces = |server: &Server, patience| {
+        let client = Client::new(&ClientConfig::new(server.url(), None)).unwrap();
+        tokio::task::block_in_place(|| client.with_patience(patience).traces())
+    };
+    let mut servers = Vec::new();
+    for index in [0, 3] {
+        std::fs::remove_dir_all(&old[index].config.data).unwrap();
+        servers.push(start(again(index)).await);
+    }
+    for server in &servers {
+        assert_eq!(traces(server, Duration::ZERO).unwrap_err(), ApiError::alone());
+    }
+
+    servers.extend(futures::future::join_all([1, 2].map(|index| start(again(index)))).await);
+    for server in &servers {
+        server.control.until(|catalogue| catalogue.trace_named("kept").map(drop)).await;
+        assert_eq!(traces(server, Duration::from_secs(60)).unwrap().traces.len(), 1);
+    }
+    for server in &servers {
         server.stop().await;
     }
 }

@@ -1,0 +1,53 @@
+//! Which servers fail together.
+//!
+//! A container has a host name of its own, so its name says nothing about where it runs. It takes
+//! the name of another server on its kernel: one outside any container if there is one. A server
+//! outside a container always keeps its name, since virtual machines that were resumed from one
+//! snapshot share a boot id.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Catalogue;
+
+/// The running kernel under a server whose machine was not named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kernel {
+    pub boot_id: u128,
+    /// Whether the server's host name is not the kernel's own.
+    pub in_container: bool,
+}
+
+impl Catalogue {
+    pub(super) fn name_machines(&mut self) {
+        let mut names = BTreeMap::new();
+        for member in self.members.values() {
+            if let Some(kernel) = member.kernel {
+                let own = (kernel.in_container, member.profile.machine.clone());
+                let first = names.entry(kernel.boot_id).or_insert_with(|| own.clone());
+                *first = own.min(std::mem::take(first));
+            }
+        }
+        for member in self.members.values_mut() {
+            let shared = member.kernel.filter(|it| it.in_container).map(|it| &names[&it.boot_id].1);
+            if let Some(name) = shared.filter(|&name| *name != member.machine) {
+                Arc::make_mut(member).machine = name.clone();
+            }
+        }
+    }
+
+    /// Whether all members, up or down, are on one machine.
+    pub fn is_on_one_machine(&self) -> bool {
+        let mut machines = self.members.values().map(|member| &member.machine);
+        let first = machines.next();
+        machines.all(|machine| Some(machine) == first)
+    }
+
+    /// Whether this could be a cluster that a wiped machine founded while it was cut off from its
+    /// own. Nothing tells that from a first start, until a second machine joins.
+    pub fn may_be_a_double(&self) -> bool {
+        self.last_trace.0 == 0 && self.is_on_one_machine()
+    }
+}

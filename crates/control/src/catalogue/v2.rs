@@ -1,0 +1,28 @@
+//! The catalogue as release 0.2.0 wrote it into snapshots. Only its members have changed since.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use ripplecast_trace::ServerId;
+use serde::Deserialize;
+
+use super::v1;
+use crate::records;
+
+#[derive(Deserialize)]
+struct Member {
+    start: v1::Member,
+    covered: bool,
+    replaced: bool,
+}
+
+/// Gives the snapshot in the present layout.
+pub(super) fn convert(snapshot: &[u8]) -> io::Result<Vec<u8>> {
+    let ((version, members), rest): ((u64, BTreeMap<ServerId, Member>), _) =
+        postcard::take_from_bytes(snapshot).map_err(io::Error::other)?;
+    let convert = |(id, Member { start, covered, replaced })| {
+        (id, super::Member { covered, replaced, ..start.into() })
+    };
+    let members = BTreeMap::from_iter(members.into_iter().map(convert));
+    Ok([&records::encode(&(version, members)), rest].concat())
+}
