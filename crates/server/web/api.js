@@ -34,6 +34,13 @@ export function signIn(token) {
 /** @param {number} ms */
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
+/** Reads JSON. A seed past the precision of a number keeps its digits. @param {string} text */
+export function parse(text) {
+  /** @type {(key: string, value: unknown, context?: { source: string }) => unknown} */
+  const exact = (key, value, context) => (key === 'seed' && context && !Number.isSafeInteger(value) ? JSON.rawJSON(context.source) : value);
+  return JSON.parse(text, /"seed":\d{16}/.test(text) ? exact : undefined);
+}
+
 /** Every call is safe to repeat. @param {string} path @param {AbortSignal} signal @param {object} [body] @returns {Promise<any>} */
 async function call(path, signal, body) {
   const secret = sessionStorage.getItem('token') ?? localStorage.getItem('key');
@@ -41,7 +48,7 @@ async function call(path, signal, body) {
   const request = { signal, headers, ...(body && { method: 'POST', body: JSON.stringify(body) }) };
   for (let tries = 1; ; tries++) {
     const { status, reply } = await fetch(`v1/${path}`, request)
-      .then(async (response) => ({ status: response.status, reply: await response.json() }))
+      .then(async (response) => ({ status: response.status, reply: parse(await response.text()) }))
       .catch(() => {
         const cure = 'check that the server, or `ripplecast ui`, is still running';
         throw new Failure({ kind: 'unavailable', cause: 'the server does not answer', cure });

@@ -15,14 +15,21 @@ interface Trace {
 }
 
 type Clause = Record<string, string>;
-type ClauseKind = 'jitter' | 'slow_comm' | 'slow_compute' | 'delay' | 'shorten' | 'network' | 'loggp';
-type Scenario = Partial<Record<ClauseKind, Clause[]>> & {
-  costs?: string; seed?: number; seeds?: number; sweep?: { setting: string; values: string[] };
-};
+interface ClauseSetting { name: string; required: boolean; choices: string[] }
+interface ClauseKind { kind: string; title: string; example: Clause; settings: ClauseSetting[] }
+/** Any other field is a list of clauses of one kind. */
+interface Scenario {
+  [kind: string]: unknown;
+  costs?: string; seed?: Seed; seeds?: number; sweep?: { setting: string; values: string[] };
+}
+type Seed = number | { rawJSON: string };
+interface JSON { rawJSON(text: string): Seed }
 
 type Figure = 'mean_step' | 'median_step' | 'p99_step' | 'total';
 interface Change { base_ns: number; other_ns: number; change_ns: number; change_percent: number | null }
 interface Scatter { mean_ns: number; min_ns: number; max_ns: number; change_percent: number | null }
+/** The least and most that the costs which a trace allows would give. */
+type Allowed = Record<`${Figure}_ns`, [number, number]>;
 type Spread = Record<Figure, Scatter> & { value: string | null; seeds: number };
 
 interface Run {
@@ -32,6 +39,7 @@ interface Run {
   against_recording: (Record<Figure, Change> & { base: string }) | null; spread: Spread[];
   // The rest are present once it is published.
   digest?: string; total_ns?: number; events?: number; elapsed_ns?: number; notes?: string[];
+  variants?: { seed: Seed; value: string | null; range?: Allowed | null }[];
   step_times?: { mean_ns: number; median_ns: number; p99_ns: number };
 }
 

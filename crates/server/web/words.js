@@ -55,22 +55,23 @@ export const hostName = ({ node, host }) => (host === `${node}` ? '' : host);
 /** @param {string} name An identifier such as `late_sender`. */
 export const spaced = (name) => name.replaceAll('_', ' ');
 
-/** @type {ClauseKind[]} */
-export const CLAUSE_KINDS = ['jitter', 'slow_comm', 'slow_compute', 'delay', 'shorten', 'network', 'loggp'];
-
 /** Quoted so that a shell takes it as text. @param {string} text */
 export const quoted = (text) => (/^[\w%+=:,./@-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
+
+/** Every clause with its kind, whichever kinds the server has. @param {Scenario} scenario @returns {[string, Clause][]} */
+export const clausesOf = (scenario) =>
+  Object.entries(scenario).flatMap(([kind, list]) => (Array.isArray(list) ? list.map((clause) => /** @type {[string, Clause]} */ ([kind, clause])) : []));
 
 /** The flags that would make a scenario. Empty for the recording. @param {Scenario} scenario */
 export function flags(scenario) {
   const { costs, seed, seeds, sweep } = scenario;
   const setting = (/** @type {[string, string]} */ [key, value]) => (key === 'detours' ? 'file=DETOURS' : `${key}=${value}`);
   const pairs = [
-    ...CLAUSE_KINDS.flatMap((kind) => (scenario[kind] ?? []).map((clause) => [kind, Object.entries(clause).map(setting).join(',')])),
+    ...clausesOf(scenario).map(([kind, clause]) => [kind, Object.entries(clause).map(setting).join(',')]),
     ['costs', costs === 'model' ? costs : undefined],
-    ['seed', seed?.toString()],
+    ['seed', JSON.stringify(seed)],
     ['seeds', seeds?.toString()],
     ['sweep', sweep && `${sweep.setting}=${sweep.values.join(',')}`],
   ];
-  return pairs.flatMap(([flag = '', text]) => (text ? `--${flag.replace('_', '-')} ${quoted(text)}` : [])).join(' ');
+  return pairs.flatMap(([flag = '', text]) => (text === undefined ? [] : `--${flag.replaceAll('_', '-')} ${quoted(text)}`)).join(' ');
 }

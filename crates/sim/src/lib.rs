@@ -43,7 +43,8 @@ pub use replay::{Replayer, Source, Walk, Walked};
 pub use rerun::{OnWait, Probe, Rerun};
 pub use ripplecast_tile::{Arrival, WaitKind};
 pub use scenario::{
-    Clause, Costs, Scenario, ScenarioError, Shorten, Sweep, Variant, duration_ns, percent,
+    Clause, ClauseKind, Costs, Scenario, ScenarioError, Shorten, Sweep, Variant, duration_ns,
+    percent,
 };
 pub use tolerance::LatencySearch;
 pub use totals::{RankTotals, RegionTotals, Totals, TotalsPlan};

@@ -1,8 +1,10 @@
 // The web view in Chromium, as a user meets it. tests/cli/web.rs starts a cluster and runs this.
 
 import assert from 'node:assert/strict';
+import { execFile } from 'node:child_process';
 import { writeFileSync } from 'node:fs';
 import { after, afterEach, test } from 'node:test';
+import { promisify } from 'node:util';
 import { command, settled, startBrowser, startUi } from './browser.mjs';
 
 const MARKUP = '<img src=x onerror=alert(1)>';
@@ -134,7 +136,7 @@ test('a what-if names a wrong region, then lays its seeds over the recording', a
   await open('/runs/run-1/what-if');
   const values = (list) => page.locator(`#${list} option`).evaluateAll((all) => all.map((option) => option.value));
   assert.deepEqual([await values('node-names'), await values('region-names')], [['0', '1'], ['halo', 'pack', 'work']]);
-  await page.getByLabel('Node').fill('1');
+  await page.getByLabel('Node', { exact: true }).fill('1');
   await page.getByLabel('Region').fill('hallo');
   await press('Enter');
   assert.match(await text(page.getByRole('alert')), /no region "hallo".*"halo"/);
@@ -302,6 +304,50 @@ test('the form runs what it shows, marks what is wrong, and keeps what was typed
   await page.getByRole('button', { name: 'Try again' }).click();
   assert.match(await text(region('Result')), /over 4 seeds/);
   assert.match(await text(), /--delay for=7ms/);
+});
+
+test('every kind of change survives the label and the form', async () => {
+  const call = async (path, body) => (await fetch(`${process.env.RIPPLECAST_URL.split(',')[0]}/v1/${path}`, {
+    headers: { Authorization: `Bearer ${process.env.RIPPLECAST_TOKEN}`, 'Content-Type': 'application/json' }, ...(body && { method: 'POST', body }),
+  })).json();
+  writeFileSync('bare.csv', ['rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request', ...[0, 1, 2, 3].flatMap((step) => [0, 1].flatMap((rank) => {
+    const [start, work] = [step * 9e6, (rank + 1) * 3e6];
+    return [`${rank},${rank},${step},compute,,${start},${start + 1e6},,,,,`, `${rank},${rank},${step},compute,it's work,${start + 1e6},${start + work},,,,,`,
+      `${rank},${rank},${step},barrier,sync,${start + work},${start + 9e6},,,0,0,`];
+  }))].join('\n'));
+  await command('import bare.csv --name bare');
+  const { kinds } = await call('scenario-kinds');
+  assert.ok(['jitter', 'trim', 'balance', 'shorten', 'loggp'].every((name) => kinds.some(({ kind }) => kind === name)));
+  const scenarios = [
+    ...kinds.map(({ kind, example }) => JSON.stringify({ [kind]: [example], ...(kind === 'loggp' && { costs: 'model' }) })),
+    '{"shorten":[{"rank":"1","event":"1","by":"1ms","part":"event","times":"predicted"}]}',
+    '{"trim":[{"to":"10us","only":"","of":"compute"}],"slow_comm":[{"by":"20%","kind":"collective"}]}',
+    `{"slow_compute":[{"by":"50%","only":""},{"by":"-10%","region":"it's work","rank":"0,1"}]}`,
+    '{"jitter":[{"share":"9%","pattern":"periodic","shared":"node"}],"seed":18446744073709551001,"seeds":2,"sweep":{"setting":"jitter.detour","values":["1ms","2ms"]}}',
+  ];
+  for (const scenario of scenarios) {
+    const { run, state } = await call('runs?wait_ms=60000', `{"trace":"bare","scenario":${scenario}}`);
+    assert.equal(state, 'published', scenario);
+    await open(`/runs/${run}`);
+    // An identical scenario finds the same run, so nothing was lost on the way.
+    const label = await text(page.locator('h1 + code'));
+    const { stdout } = await promisify(execFile)('sh', ['-c', `"$RIPPLECAST" run bare --json ${label}`]);
+    assert.equal(JSON.parse(stdout).run, run, label);
+    await page.getByRole('link', { name: 'Change the scenario' }).click();
+    await page.getByRole('button', { name: 'Run', exact: true }).click();
+    await region('Result').waitFor();
+    assert.ok(page.url().endsWith(`/${run}`), scenario);
+  }
+});
+
+test('views of one timeline say which seed and sweep value it is', async () => {
+  const { run } = await command('run ring --jitter node=1 --sweep jitter.share=3%,6% --seed 5 --seeds 2');
+  for (const view of ['', '/why?step=12', '/waits']) {
+    await open(`/runs/${run}${view}`);
+    assert.match(await text(page.getByRole('note')), /jitter.share=3% with seed 5, the first of this run’s 4 timelines/);
+  }
+  await open('/runs/run-1/waits');
+  assert.equal(await page.getByRole('note').count(), 0);
 });
 
 test('what is wrong is named', async () => {

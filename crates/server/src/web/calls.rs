@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use ripplecast_api::ApiError;
 use ripplecast_api::queries::{Reply, StepsQuery, Waits, WaitsQuery};
+use ripplecast_sim::{ClauseKind, Scenario};
 use ripplecast_trace::NodeId;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -21,7 +22,8 @@ use crate::{Server, build, query, run};
 const TOP: usize = 12;
 
 pub(crate) fn routes() -> Routes {
-    Routes::new().routes(routes!(step_chart)).routes(routes!(top_waits)).routes(routes!(names))
+    let charts = Routes::new().routes(routes!(step_chart)).routes(routes!(top_waits));
+    charts.routes(routes!(names)).routes(routes!(scenario_kinds))
 }
 
 /// Step times in columns, with the spread of seeds.
@@ -144,6 +146,21 @@ async fn names(
     let body = Names { nodes, regions: paths.filter(|path| !path.is_empty()).collect() };
     let partial = build::summary(trace).and_then(|summary| summary.partial);
     Ok(Json(Reply { run: id, trace: trace.name.clone(), partial, body }))
+}
+
+#[derive(Serialize, ToSchema)]
+struct ScenarioKinds {
+    kinds: Vec<ClauseKind>,
+}
+
+/// The kinds of change that a scenario can hold, each with its settings.
+#[utoipa::path(
+    get, path = "/v1/scenario-kinds", tag = "runs",
+    responses((status = OK, description = "The kinds", body = ScenarioKinds))
+)]
+async fn scenario_kinds(Auth(caller): Auth) -> Answer<ScenarioKinds> {
+    caller.may_read()?;
+    Ok(Json(ScenarioKinds { kinds: Scenario::kinds() }))
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ import { counted, signedPercent, signedTime, time } from '../words.js';
 const FIGURES = [['mean_step', 'Mean step'], ['median_step', 'Median step'], ['p99_step', '99th percentile'], ['total', 'Whole run']];
 
 /** @param {Run} run */
-export function resultCard({ run, against_recording: against, spread, notes: sentences }) {
+export function resultCard({ run, against_recording: against, spread, variants, notes: sentences }) {
   if (!against) return null;
   const recorded = ['Recorded', ...FIGURES.map(([figure]) => time(against[figure].base_ns))];
   const predicted = spread.length
@@ -20,10 +20,14 @@ export function resultCard({ run, against_recording: against, spread, notes: sen
       ['Predicted', ...FIGURES.map(([figure]) => time(against[figure].other_ns))],
       ['Change', ...FIGURES.map(([figure]) => [signedTime(against[figure].change_ns), ' ', faint(signedPercent(against[figure].change_percent))])],
     ];
+  // Each value's first seed stands for it.
+  const ranges = (variants ?? []).filter(({ value }, at, all) => at === 0 || value !== all[at - 1].value).flatMap(({ value, range }) => (range
+    ? [[`Range that the trace allows${value === null ? '' : `, ${value}`}`, ...FIGURES.map(([figure]) => [...new Set(range[`${figure}_ns`].map(time))].join(' to '))]]
+    : []));
   return h('section', { class: 'card', 'aria-label': 'Result' },
     h('div', { class: 'row' }, h('p', { class: 'answer' }, headline(against, spread)),
       h('span', { class: 'row end' }, link(runAddress(run, 'what-if'), 'Change the scenario'), link(runAddress(against.base), 'The recording'))),
-    table(['', ...FIGURES.map(([, name]) => `>${name}`)], [recorded, ...predicted]),
+    table(['', ...FIGURES.map(([, name]) => `>${name}`)], [recorded, ...predicted, ...ranges]),
     notes(sentences));
 }
 

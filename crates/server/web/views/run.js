@@ -34,9 +34,20 @@ export async function runView(visit, name, tab = '') {
         h('span', { class: 'end' }, faint(size, ' · '), link(traceAddress(run.trace), warned ? 'Health warnings and runs' : 'Health and runs'))),
       run.state === 'published' && h('nav', { 'aria-label': 'Views of this run' }, tabs)),
     partialNotice(run.partial),
+    tab !== 'what-if' && shownVariant(run, tab),
     groups.length > 1 && tab !== 'what-if' && groupPicker(own, groups, tab),
     run.state === 'published' ? TABS[tab][1](own) : await unpublished(own),
   ];
+}
+
+/** Questions are answered from the first of a run's timelines. @param {Run} run @param {string} tab */
+function shownVariant({ scenario: { jitter, sweep }, variants = [] }, tab) {
+  if (variants.length < 2) return null;
+  const { seed, value } = variants[0];
+  const noisy = jitter || sweep?.setting.startsWith('jitter.');
+  const parts = [sweep && `${sweep.setting}=${value}`, noisy && `seed ${JSON.stringify(seed)}`].filter(Boolean);
+  return h('p', { class: 'faint', role: 'note' }, tab ? 'This view shows ' : 'The stalls and the heat map are those of ', h('strong', {}, parts.join(' with ')),
+    `, the first of this run’s ${counted(variants.length, 'timeline')}. To ask about another, run it by itself.`);
 }
 
 /** The visit with its group's steps, and all the groups. @param {RunVisit} visit @returns {Promise<[RunVisit, GroupSteps[]]>} */

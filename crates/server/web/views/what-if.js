@@ -2,31 +2,31 @@
 // It checks the form of each value, and the server checks what they mean.
 
 import { go, hereWith, rewrite, viewAddress } from '../address.js';
-import { ask, post } from '../api.js';
+import { ask, get, parse, post } from '../api.js';
 import { button, card, faint, fill, form, h } from '../dom.js';
 import { errorNotice, later } from '../loading.js';
-import { CLAUSE_KINDS, flags, hostName, quoted, span } from '../words.js';
+import { clausesOf, flags, hostName, quoted, span } from '../words.js';
 
 const SELECTORS = { node: 'Node', rank: 'Ranks', step: 'Steps', region: 'Region' };
 /** How long a submit waits, so that a quick run opens on its result. */
 const WAIT_MS = 700;
 
-/** @type {Record<ClauseKind, { title: string, fields: Clause, start?: Clause }>} */
-const KINDS = {
-  jitter: { title: 'OS jitter', fields: { share: 'Share of time', detour: 'Detour length', ...SELECTORS }, start: { share: '2%', detour: '1ms' } },
-  slow_comm: { title: 'Slower communication', fields: { by: 'Slower by', kind: 'Kind', ...SELECTORS }, start: { by: '20%' } },
-  slow_compute: { title: 'Slower compute', fields: { by: 'Slower by', ...SELECTORS }, start: { by: '10%' } },
-  delay: { title: 'A delay', fields: { for: 'Length', ...SELECTORS }, start: { for: '300ms', rank: '0' } },
-  network: { title: 'Another network', fields: { latency: 'Latency', bandwidth: 'Bandwidth' }, start: { latency: '+1us', bandwidth: '50%' } },
-  shorten: { title: 'Time taken out', fields: {} },
-  loggp: { title: 'LogGPS parameters', fields: {} },
+/** The form's words for settings, by kind where they differ. Any other goes by its own name. @type {Record<string, string>} */
+const LABELS = {
+  ...SELECTORS, only: 'Whole path', share: 'Share of time', detour: 'Detour length', period: 'Period', pattern: 'Pattern', shared: 'Shared by',
+  detours: 'Measured detours', by: 'Slower by', kind: 'Kind', for: 'Length', latency: 'Latency', bandwidth: 'Bandwidth',
+  'shorten.by': 'Shorter by', event: 'Event', part: 'Part', to: 'Cut to', over: 'If longer than', of: 'Of', times: 'Goes by times',
 };
+/** Stands for a setting that is given and empty, since an empty field leaves its setting out. */
+const EMPTY = '""';
 
-const TIME = { pattern: String.raw`\s*[+\-]?(0|[\d.]+(e[+\-]?\d+)?\s*([pnuµμm]?s|min))\s*`, title: 'A time with its unit, such as 300ms' };
+const TIME = { pattern: String.raw`\s*[+\-]?(0|[\d.]+(e[+\-]?\d+)?\s*([pnuµμm]?s|min|h))\s*`, title: 'A time with its unit, such as 300ms' };
 const PERCENT = { pattern: String.raw`\s*[+\-]?(0|[\d.]+(e[+\-]?\d+)?\s*%)\s*`, title: 'A percentage, such as 20%' };
 const NUMBERS = { pattern: String.raw`[\d.,\s]+`, title: 'Numbers and ranges, such as 3,8..12' };
 /** What the browser checks in each field, so that it marks the wrong one itself. @type {Record<string, Settings>} */
-const CHECKS = { for: { ...TIME, required: true }, by: { ...PERCENT, required: true }, share: PERCENT, detour: TIME, rank: NUMBERS, step: NUMBERS };
+const CHECKS = { for: TIME, by: PERCENT, 'shorten.by': {}, share: PERCENT, detour: TIME, period: TIME, to: TIME, over: TIME, rank: NUMBERS, step: NUMBERS };
+/** @template Entry @param {Record<string, Entry>} table @param {string} kind @param {string} name @returns {Entry | undefined} */
+const forSetting = (table, kind, name) => table[`${kind}.${name}`] ?? table[name];
 const SWEEPS = ['jitter.share=1%,2%,4%', 'jitter.detour=100us,1ms,10ms', 'slow-comm.by=10%,50%,100%', 'slow-compute.by=5%,10%,20%',
   'network.latency=+1us,+10us,+100us', 'network.bandwidth=50%,25%'];
 /** What a new form holds until it is edited, or another setting is swept. */
@@ -46,50 +46,77 @@ export async function submit(visit, request, retry) {
 
 /** @param {RunVisit} visit */
 export function whatIfView(visit) {
-  return card('What if the job had…', null, later(visit, 'Reading the nodes and regions', async () => scenarioForm(visit, await ask(visit, 'names'))));
+  return card('What if the job had…', null, later(visit, 'Reading the nodes and regions', async () => {
+    const [names, { kinds }] = await Promise.all([ask(visit, 'names'), get(visit, 'scenario-kinds')]);
+    return scenarioForm(visit, names, kinds);
+  }));
 }
+
+/** @param {string} id @param {string[]} values */
+const datalist = (id, values) => h('datalist', { id }, values.map((value) => h('option', { value })));
 
 /** @param {Names} names */
 function suggestions({ nodes, regions }) {
-  const parts = [...new Set(regions.flatMap((path) => path.split('/')))].sort();
   return [
     h('datalist', { id: 'node-names' }, nodes.map((named) => h('option', { value: named.node }, hostName(named) || span('rank', named.first_rank, named.last_rank)))),
-    h('datalist', { id: 'region-names' }, parts.map((value) => h('option', { value }))),
-    h('datalist', { id: 'sweeps' }, SWEEPS.map((value) => h('option', { value }))),
-    h('datalist', { id: 'kind-names' }, ['p2p', 'collective'].map((value) => h('option', { value }))),
+    datalist('region-names', [...new Set(regions.flatMap((path) => path.split('/')))].sort()),
+    datalist('only-names', [EMPTY, ...regions]),
+    datalist('sweeps', SWEEPS),
   ];
 }
 
-/** Settings that the form has no field for get one, so that none is lost. @param {ClauseKind} kind @param {Clause} clause @param {() => void} changed */
+/** @param {string} kind @param {ClauseSetting} setting @param {string | undefined} given */
+function field(kind, { name, required, choices }, given) {
+  const value = given === '' ? EMPTY : given;
+  if (name === 'detours') return h('textarea', { name }, value);
+  if (choices.length) return h('select', { name }, ['', ...choices].map((choice) => h('option', { value: choice, selected: choice === value }, choice || 'default')));
+  const path = ['region', 'only'].includes(name);
+  return h('input', { name, value, required, list: (path || name === 'node') && `${name}-names`, size: path ? 20 : 9,
+    placeholder: name in SELECTORS && !required && 'all', autocomplete: 'off', ...forSetting(CHECKS, kind, name) });
+}
+
+const selects = (/** @type {string} */ name) => name in SELECTORS || name === 'only';
+
+/** Every setting that the clause gives has a field, so that none is lost. @param {ClauseKind} kind @param {Clause} clause @param {() => void} changed */
 function clauseFields(kind, clause, changed) {
-  const { title, fields } = KINDS[kind];
-  const inputs = [...new Set([...Object.keys(fields), ...Object.keys(clause)])].map((name) => {
-    const selects = name in SELECTORS || name === 'kind';
-    const list = ['node', 'region', 'kind'].includes(name) && `${name}-names`;
-    const input = name === 'detours'
-      ? h('textarea', { name }, clause[name])
-      : h('input', { name, value: clause[name], list, size: name === 'region' ? 20 : 9, placeholder: selects && 'all', autocomplete: 'off', ...(name in fields && CHECKS[name]) });
-    return h('label', {}, fields[name] ?? name, input);
+  const unknown = Object.keys(clause).filter((name) => !kind.settings.some((setting) => setting.name === name));
+  const settings = kind.settings.toSorted((one, other) => Number(selects(one.name)) - Number(selects(other.name)));
+  const labels = [...settings, ...unknown.map((name) => ({ name, required: false, choices: [] }))].map((setting) => {
+    const { name, required } = setting;
+    const hidden = !(required || name in clause || name in kind.example || name in SELECTORS);
+    return h('label', { hidden }, forSetting(LABELS, kind.kind, name) ?? name, field(kind.kind, setting, clause[name]));
   });
-  const fieldset = h('fieldset', { name: kind }, h('legend', {}, title), inputs, button('Remove', () => {
+  const rare = labels.filter((label) => label.hidden);
+  const more = button('More settings', () => {
+    for (const label of rare) label.hidden = false;
+    rare[0].control?.focus();
+    more.remove();
+  });
+  const fieldset = h('fieldset', { name: kind.kind }, h('legend', {}, kind.title), labels, h('span', { class: 'row' }, rare.length > 0 && more, button('Remove', () => {
     fieldset.remove();
     changed();
-  }));
+  })));
   return fieldset;
+}
+
+/** @param {HTMLFieldSetElement} fieldset @returns {Clause} */
+function readClause({ elements }) {
+  const given = /** @type {HTMLInputElement[]} */ ([...elements]).filter(({ name, value }) => name && value.trim());
+  return Object.fromEntries(given.map(({ name, value }) => [name, value.trim() === EMPTY ? '' : value.trim()]));
 }
 
 /** The scenario that the address holds, if it holds one. @param {Visit} visit @returns {Scenario | null} */
 function typedScenario({ query }) {
   try {
-    const scenario = JSON.parse(query.get('scenario') ?? 'null');
+    const scenario = parse(query.get('scenario') ?? 'null');
     return scenario && typeof flags(scenario) === 'string' ? scenario : null;
   } catch {
     return null;
   }
 }
 
-/** @param {RunVisit} visit @param {Names} names */
-function scenarioForm(visit, names) {
+/** @param {RunVisit} visit @param {Names} names @param {ClauseKind[]} kinds */
+function scenarioForm(visit, names, kinds) {
   const [typed, { trace }] = [typedScenario(visit), visit.run];
   const own = typed ?? visit.run.scenario;
   const [clauses, command, trouble] = [h('div', { class: 'stack' }), h('code'), h('div', { hidden: true })];
@@ -102,11 +129,12 @@ function scenarioForm(visit, names) {
     /** @type {Scenario} */
     const scenario = { seed: own.seed, costs: costs.value || undefined };
     for (const fieldset of clauses.querySelectorAll('fieldset')) {
-      const given = [...fieldset.querySelectorAll('input'), ...fieldset.querySelectorAll('textarea')].filter((input) => input.value.trim());
-      (scenario[/** @type {ClauseKind} */ (fieldset.name)] ??= []).push(Object.fromEntries(given.map((input) => [input.name, input.value.trim()])));
+      /** @type {Clause[]} */ (scenario[fieldset.name] ??= []).push(readClause(fieldset));
     }
     const [setting, values] = sweep.value.split(/=(.*)/);
-    if (values) scenario.sweep = { setting: setting.trim(), values: values.split(',').map((value) => value.trim()) };
+    // A value that came over HTTP may hold commas.
+    if (sweep.value === sweep.defaultValue) scenario.sweep = own.sweep;
+    else if (values) scenario.sweep = { setting: setting.trim(), values: values.split(',').map((value) => value.trim()) };
     if (!seeds.disabled && seeds.valueAsNumber > 1) scenario.seeds = seeds.valueAsNumber;
     return scenario;
   };
@@ -126,14 +154,16 @@ function scenarioForm(visit, names) {
     if (swept && !swept.startsWith('jitter.')) clauses.querySelector(`.${SUGGESTED}`)?.remove();
     rewrite(hereWith({ scenario: JSON.stringify(show()) }));
   };
-  const add = (/** @type {ClauseKind} */ kind, /** @type {Clause} */ clause) => clauses.appendChild(clauseFields(kind, clause, changed));
-  const adders = CLAUSE_KINDS.map((kind) => {
-    const { title, start } = KINDS[kind];
-    return start && button(`+ ${title}`, () => {
-      add(kind, kind === 'delay' && visit.trace.steps ? { ...start, step: `${visit.trace.first_step}` } : start).querySelector('input')?.focus();
-      changed();
-    });
-  });
+  /** Without a clause, it adds the kind's example. @param {string} name @param {Clause} [clause] */
+  const add = (name, clause) => {
+    const kind = kinds.find((known) => known.kind === name) ?? { kind: name, title: name, example: {}, settings: [] };
+    return clauses.appendChild(clauseFields(kind, clause ?? kind.example, changed));
+  };
+  const adders = kinds.map(({ kind, title, example }) => button(`+ ${title}`, () => {
+    add(kind, kind === 'delay' && visit.trace.steps ? { ...example, step: `${visit.trace.first_step}` } : example).querySelector('input')?.focus();
+    if (kind === 'loggp') costs.value = 'model';
+    changed();
+  }));
   const send = async () => {
     run.disabled = true;
     const notice = await submit(visit, { scenario: read() }, send);
@@ -142,9 +172,9 @@ function scenarioForm(visit, names) {
     run.focus();
   };
 
-  for (const kind of CLAUSE_KINDS) own[kind]?.forEach((clause) => add(kind, clause));
+  for (const [kind, clause] of clausesOf(own)) add(kind, clause);
   if (!typed && !flags(own)) {
-    const suggested = Object.assign(add('jitter', KINDS.jitter.start ?? {}), { className: SUGGESTED });
+    const suggested = Object.assign(add('jitter'), { className: SUGGESTED });
     suggested.addEventListener('input', () => suggested.classList.remove(SUGGESTED));
   }
   show();

@@ -5,7 +5,7 @@ use ripplecast_tile::{LogGps, Network};
 use super::clause::{Reader, missing};
 use super::select::Selector;
 use super::units::{self, duration_ns, length_ns, percent, whole};
-use super::{Clause, Costs, Scenario, ScenarioError, detours, refuse};
+use super::{Costs, Scenario, ScenarioError, detours, refuse};
 use crate::noise::{Pattern, Sharing};
 
 const DEFAULT_DETOUR_NS: i64 = 1_000_000;
@@ -60,7 +60,7 @@ pub(crate) enum Change {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum PathChange {
+pub(super) enum PathChange {
     AddLatency(i64),
     ScaleLatency(f64),
     ScaleBandwidth(f64),
@@ -100,6 +100,64 @@ pub(crate) struct Changes {
 
 type Read<T> = Result<T, ScenarioError>;
 
+/// A kind of clause, and how it is read.
+pub(super) struct Kind {
+    pub flag: &'static str,
+    pub title: &'static str,
+    /// It suits any trace, and needs no more than any clause of its kind does.
+    pub example: &'static str,
+    parser: Parser,
+}
+
+enum Parser {
+    Rule(fn(&mut Reader<'_>) -> Read<Change>),
+    BothPaths(fn(&mut Reader<'_>) -> Read<Vec<PathChange>>),
+    OffNode(fn(&mut Reader<'_>) -> Read<Vec<PathChange>>),
+}
+
+pub(super) enum Meaning {
+    Rule(Selector, Change, Times),
+    BothPaths(Vec<PathChange>),
+    OffNode(Vec<PathChange>),
+}
+
+/// In the order of [`Scenario::CLAUSE_FLAGS`].
+pub(super) const KINDS: [Kind; Scenario::CLAUSE_FLAGS.len()] = {
+    use Parser::{BothPaths, OffNode, Rule};
+    [
+        Kind::new("jitter", "OS jitter", "share=2%,detour=1ms", Rule(jitter)),
+        Kind::new("slow-comm", "Slower communication", "by=20%", Rule(slow_comm)),
+        Kind::new("slow-compute", "Slower compute", "by=10%", Rule(slow_compute)),
+        Kind::new("delay", "A delay", "for=300ms,rank=0", Rule(delay)),
+        Kind::new("shorten", "Time taken out", "by=10%,rank=0", Rule(shorten)),
+        Kind::new("trim", "Long work cut", "to=2ms", Rule(trim)),
+        Kind::new("balance", "Balanced work", "", Rule(|_| Ok(Change::Balance))),
+        Kind::new("network", "Another network", "latency=+1us,bandwidth=50%", OffNode(network)),
+        Kind::new("loggp", "LogGPS parameters", "L=2500ns", BothPaths(loggp)),
+    ]
+};
+
+impl Kind {
+    const fn new(
+        flag: &'static str,
+        title: &'static str,
+        example: &'static str,
+        parser: Parser,
+    ) -> Self {
+        Self { flag, title, example, parser }
+    }
+
+    pub fn read(&self, reader: &mut Reader<'_>) -> Read<Meaning> {
+        Ok(match self.parser {
+            Parser::Rule(change) => {
+                Meaning::Rule(Selector::read(reader)?, change(reader)?, times(self.flag, reader)?)
+            }
+            Parser::BothPaths(changes) => Meaning::BothPaths(changes(reader)?),
+            Parser::OffNode(changes) => Meaning::OffNode(changes(reader)?),
+        })
+    }
+}
+
 impl Changes {
     pub fn read(scenario: &Scenario) -> Read<Self> {
         let costs = scenario.costs.unwrap_or_default();
@@ -111,39 +169,21 @@ impl Changes {
                 "the limit is {MAX_JITTERS} --jitter clauses; one can list many, as in node=1,5,9"
             ));
         }
-        type Kind<'a> = (&'a str, &'a [Clause], fn(&mut Reader<'_>) -> Read<Change>);
-        let kinds: [Kind<'_>; 7] = [
-            ("jitter", &scenario.jitter, jitter),
-            ("slow-comm", &scenario.slow_comm, slow_comm),
-            ("slow-compute", &scenario.slow_compute, |r| {
-                Ok(Change::SlowCompute { factor: factor(r)? })
-            }),
-            ("delay", &scenario.delay, |r| {
-                Ok(Change::Delay { ns: r.need("for", "300ms", length_ns)? })
-            }),
-            ("shorten", &scenario.shorten, shorten),
-            ("trim", &scenario.trim, trim),
-            ("balance", &scenario.balance, |_| Ok(Change::Balance)),
-        ];
-        let mut rules = Vec::new();
-        for (flag, clauses, change) in kinds {
+        let seed = if scenario.jitter.is_empty() { 0 } else { scenario.seed.unwrap_or(0) };
+        let (rules, both_paths, off_node) = Default::default();
+        let mut changes = Self { rules, costs, seed, both_paths, off_node };
+        for (kind, (flag, clauses)) in KINDS.iter().zip(scenario.clause_lists()) {
             for clause in clauses {
-                let rule =
-                    |r: &mut Reader<'_>| Ok((Selector::read(r)?, change(r)?, times(flag, r)?));
-                rules.push(Reader::read(flag, clause, rule)?);
+                match Reader::read(flag, clause, |reader| kind.read(reader))? {
+                    Meaning::Rule(selector, change, times) => {
+                        changes.rules.push((selector, change, times));
+                    }
+                    Meaning::BothPaths(own) => changes.both_paths.extend(own),
+                    Meaning::OffNode(own) => changes.off_node.extend(own),
+                }
             }
         }
-        let paths = |flag, clauses: &[Clause], read: fn(&mut Reader<'_>) -> Read<Vec<_>>| {
-            let lists = clauses.iter().map(|clause| Reader::read(flag, clause, read));
-            lists.collect::<Read<Vec<_>>>().map(|lists| lists.concat())
-        };
-        Ok(Self {
-            rules,
-            costs,
-            seed: if scenario.jitter.is_empty() { 0 } else { scenario.seed.unwrap_or(0) },
-            both_paths: paths("loggp", &scenario.loggp, loggp)?,
-            off_node: paths("network", &scenario.network, network)?,
-        })
+        Ok(changes)
     }
 
     /// The network that this variant supposes, given the one that was fitted.
@@ -184,6 +224,14 @@ impl Changes {
 
 fn factor(reader: &mut Reader<'_>) -> Read<f64> {
     Ok(1. + reader.need("by", "20%", |text| percent(text, -100.0..=100_000.))?)
+}
+
+fn slow_compute(reader: &mut Reader<'_>) -> Read<Change> {
+    Ok(Change::SlowCompute { factor: factor(reader)? })
+}
+
+fn delay(reader: &mut Reader<'_>) -> Read<Change> {
+    Ok(Change::Delay { ns: reader.need("for", "300ms", length_ns)? })
 }
 
 fn slow_comm(reader: &mut Reader<'_>) -> Read<Change> {

@@ -19,7 +19,7 @@ impl FromStr for Clause {
 
     fn from_str(text: &str) -> Result<Self, ScenarioError> {
         let mut settings: Vec<(&str, String)> = Vec::new();
-        for piece in text.split(',') {
+        for piece in text.split(',').filter(|_| !text.is_empty()) {
             let named = piece.split_once('=').map(|(key, value)| (key.trim(), value));
             match (
                 named.filter(|(key, _)| key.chars().all(char::is_alphabetic)),
@@ -105,10 +105,19 @@ pub(super) fn texts<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D
     Value::texts(Vec::deserialize(from)?)
 }
 
+/// A setting that a kind of clause reads.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub(super) struct Setting {
+    pub name: &'static str,
+    pub required: bool,
+    /// All its values, if it has only a few.
+    pub choices: Vec<&'static str>,
+}
+
 /// Reads a clause's settings one by one, and then refuses any that nobody asked for.
 pub(super) struct Reader<'a> {
     clause: &'a Clause,
-    known: Vec<&'static str>,
+    known: Vec<Setting>,
 }
 
 impl<'a> Reader<'a> {
@@ -119,12 +128,31 @@ impl<'a> Reader<'a> {
     ) -> Result<T, ScenarioError> {
         let mut reader = Self { clause, known: Vec::new() };
         let value = read(&mut reader).and_then(|value| {
-            match clause.0.keys().find(|key| !reader.known.contains(&key.as_str())) {
-                Some(key) => refuse(format!("it has no {key:?}; use {}", reader.known.join(", "))),
+            let known = Vec::from_iter(reader.known.iter().map(|setting| setting.name));
+            match clause.0.keys().find(|key| !known.contains(&key.as_str())) {
+                Some(key) => refuse(format!("it has no {key:?}; use {}", known.join(", "))),
                 None => Ok(value),
             }
         });
         value.map_err(|cause| ScenarioError(format!("--{flag} {clause}: {cause}")))
+    }
+
+    /// The settings that `read` asks a clause for, and that a server takes.
+    pub fn settings<T>(
+        clause: &'a Clause,
+        read: impl FnOnce(&mut Self) -> Result<T, ScenarioError>,
+    ) -> Result<Vec<Setting>, ScenarioError> {
+        let mut reader = Self { clause, known: Vec::new() };
+        read(&mut reader)?;
+        reader.known.retain(|setting| setting.name != "file");
+        Ok(reader.known)
+    }
+
+    fn asked(&mut self, name: &'static str) -> &mut Setting {
+        match self.known.iter().position(|setting| setting.name == name) {
+            Some(at) => &mut self.known[at],
+            None => self.known.push_mut(Setting { name, required: false, choices: Vec::new() }),
+        }
     }
 
     pub fn maybe<T>(
@@ -132,7 +160,7 @@ impl<'a> Reader<'a> {
         key: &'static str,
         parse: impl FnOnce(&'a str) -> Result<T, ScenarioError>,
     ) -> Result<Option<T>, ScenarioError> {
-        self.known.extend((!self.known.contains(&key)).then_some(key));
+        self.asked(key);
         self.clause.0.get(key).map(|text| parse(text)).transpose()
     }
 
@@ -142,20 +170,20 @@ impl<'a> Reader<'a> {
         example: &str,
         parse: impl FnOnce(&'a str) -> Result<T, ScenarioError>,
     ) -> Result<T, ScenarioError> {
+        self.asked(key).required = true;
         self.maybe(key, parse)?.ok_or_else(|| missing(key, example))
     }
 
     pub fn choice<T: Copy>(
         &mut self,
         key: &'static str,
-        choices: &[(&str, T)],
+        choices: &[(&'static str, T)],
     ) -> Result<Option<T>, ScenarioError> {
+        let names = Vec::from_iter(choices.iter().map(|(name, _)| *name));
+        self.asked(key).choices.clone_from(&names);
         self.maybe(key, |text| match choices.iter().find(|(name, _)| *name == text) {
             Some(&(_, value)) => Ok(value),
-            None => {
-                let names: Vec<&str> = choices.iter().map(|(name, _)| *name).collect();
-                refuse(format!("{key} is one of {}", names.join(", ")))
-            }
+            None => refuse(format!("{key} is one of {}", names.join(", "))),
         })
     }
 }

@@ -7,6 +7,7 @@ pub(crate) mod changes;
 mod clause;
 mod detours;
 pub(crate) mod edits;
+mod kinds;
 pub(crate) mod limits;
 pub(crate) mod select;
 mod units;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use clause::Clause;
+pub use kinds::ClauseKind;
 pub use units::{duration_ns, percent};
 
 /// The most seeds times sweep values in one run.

@@ -1,0 +1,47 @@
+//! The kinds of clause, described for forms. Their settings are found by reading an example with
+//! the parser itself, so the description cannot fall behind it.
+
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::Scenario;
+use super::changes::KINDS;
+use super::clause::{Clause, Reader, Setting};
+
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct ClauseKind {
+    /// Its field in a scenario.
+    kind: String,
+    title: &'static str,
+    /// A clause that suits any trace.
+    example: Clause,
+    settings: Vec<Setting>,
+}
+
+impl Scenario {
+    pub fn kinds() -> Vec<ClauseKind> {
+        let described = KINDS.iter().map(|kind| {
+            let example = kind.example.parse().expect("the example is well formed");
+            let settings = Reader::settings(&example, |reader| kind.read(reader));
+            let settings = settings.expect("the example is valid");
+            ClauseKind { kind: kind.flag.replace('-', "_"), title: kind.title, example, settings }
+        });
+        described.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_flag_is_described_with_the_settings_that_it_reads() {
+        let kinds = Scenario::kinds();
+        let flags: Vec<_> = kinds.iter().map(|own| own.kind.replace('_', "-")).collect();
+        assert_eq!(flags, Scenario::CLAUSE_FLAGS);
+        let trim = kinds.iter().find(|own| own.kind == "trim").unwrap();
+        let setting = |name| trim.settings.iter().find(|own| own.name == name).unwrap();
+        assert!(setting("to").required && !setting("only").required);
+        assert!(setting("of").choices.contains(&"tracer"));
+    }
+}
