@@ -81,6 +81,27 @@ async fn lost_tiles_come_back_whole_after_disks_that_took_no_writes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn lost_tiles_that_fit_neither_disk_nor_memory_are_refused_with_the_cause() {
+    let folder = tempfile::tempdir().unwrap();
+    let config =
+        |index, join| Config { memory_bytes: 40 << 20, ..member(folder.path(), index, join) };
+    let first = start(config(0, None)).await;
+    let servers = [first.clone(), start(config(1, Some(&first))).await];
+    upload(&first, &Spec::new(Pattern::Ocean, 32, 2000, 9).in_memory());
+    idle(&first).await;
+    let graph = build::graph(&first, TraceId(1)).await.unwrap();
+    for server in &servers {
+        server.store.cache().free(Owner::Trace(1));
+        std::fs::remove_dir_all(server.config.data.join("store/cache")).unwrap();
+    }
+    let read = Read { window: WindowId(0), shards: 0..1, part: Part::Detail };
+    let error = graph.fetch(&first, &read).await.map(drop).unwrap_err();
+    assert!(error.kind == ErrorKind::Full && !error.is_transient(), "{error}");
+    assert!(error.cause.contains("disk space"), "{error}");
+    stop(&servers).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_dies_after_slices_were_freed_costs_only_time() {
     let trace = Spec::new(Pattern::Ocean, 128, 1800, 9).in_memory();
     let expected = build_in_memory(&trace).unwrap();
