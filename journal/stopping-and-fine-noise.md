@@ -40,5 +40,18 @@ The reel has 2^17 cells of 32 to 64 detours, and a block 2^13. A reel of 2^15 wo
 distinct cells at a time, which by a normal estimate understates the slowest rank's excess by 4%; with 2^17 it is about 1%.
 A segment's first 64 cells, and all noise with gaps over 8 ms, are drawn as before.
 
+Milliseconds of work on one core, as medians of three alternating runs on a busy machine:
+
+| Noise | Before | With leaps |
+|---|---|---|
+| 2,048 ranks, 2% periodic, every 1 ms | 39.5 | 39.6 |
+| The same, 5% every 50 us | 264 | 49 |
+| The same, 2% random, of 10 us | 96 | 101 |
+| 16 ranks with delays of 200 ms, 50% random, of 1 us | 1,124 | 69 |
+| The same, 50% every 2 us | 339 | 1.7 |
+
+A first version leapt after 32 periodic detours, and made the first row 25% slower. I blamed spilled registers, and moving
+the leap out of line gave back little. A leap divides for each lane, so it now needs work of 128 detours.
+
 Two *fine* sources on the same work still cost a step for each detour of the coarser. Composing them, with the second on
 the first's free time, would have a closed form, but would stretch the second's period and break up coscheduled noise.

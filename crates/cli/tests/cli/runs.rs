@@ -122,6 +122,22 @@ fn a_cancelled_run_gives_its_threads_back_from_the_middle_of_one_piece_of_work()
 }
 
 #[test]
+fn noise_is_refused_where_its_sources_together_may_leave_a_rank_no_time() {
+    let site = Site::embedded();
+    site.json("generate ocean --name t --ranks 16 --steps 4");
+    let both = |[a, b]: [&str; 2]| {
+        format!("run t --jitter share=60%,period=1ms{a} --jitter share=60%,period=1ms{b}")
+    };
+    for selectors in [["", ""], [",rank=0..3", ",rank=3..7"], [",step=1", ",region=halo"]] {
+        assert!(site.error(&format!("{} --detach", both(selectors))).contains("over 99%"));
+    }
+    assert!(site.error(&format!("run t {}", "--jitter share=90% ".repeat(3))).contains("over 99%"));
+    for selectors in [[",rank=0..3", ",rank=4..7"], [",step=1", ",step=2"]] {
+        site.json(&both(selectors));
+    }
+}
+
+#[test]
 fn a_run_submitted_before_the_as_recorded_one_has_ended_is_a_difference_with_all_its_figures() {
     let site = Site::cluster(2);
     let (client, mut made) = (site.client(), serde_json::Value::Null);

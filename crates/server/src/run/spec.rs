@@ -54,8 +54,9 @@ impl Spec {
     pub(super) fn passes(&self, plan: &Arc<GraphPlan>) -> Result<Vec<Arc<Model>>, ApiError> {
         let variants = self.protocol().variants().min(pass_variants(plan));
         let passes = if self.has_range { Model::ranged_passes } else { Model::passes };
-        let passes = passes(&self.plan(plan), &self.scenario, variants);
-        Ok(passes.map_err(failure)?.into_iter().map(Arc::new).collect())
+        let passes = passes(&self.plan(plan), &self.scenario, variants).map_err(failure)?;
+        passes.iter().try_for_each(Model::check_noise).map_err(failure)?;
+        Ok(passes.into_iter().map(Arc::new).collect())
     }
 
     /// `variants` has those of each pass.

@@ -15,6 +15,8 @@ pub(crate) struct Cycle {
     frees_ns: Vec<i64>,
     pub period_ns: i64,
     pub(super) busy_ns: i64,
+    /// Work that goes on for longer than this is worth a leap.
+    pub(super) leap_ns: i64,
     pub(super) is_narrow: bool,
 }
 
@@ -40,6 +42,9 @@ impl Cycle {
             ends_ns: detours.iter().map(|(at, ns)| at + ns).collect(),
             lengths_ns: detours.iter().map(|&(_, ns)| ns).collect(),
             starts_ns: detours.iter().map(|&(at, _)| at).collect(),
+            leap_ns: (period_ns / detours.len() as i64)
+                .saturating_mul(super::LEAP_DETOURS)
+                .min(WORK_NS),
             strides_ns,
             frees_ns,
             period_ns,

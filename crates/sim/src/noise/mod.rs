@@ -6,6 +6,7 @@
 
 mod cycle;
 mod leap;
+mod mix;
 #[cfg(test)]
 mod tests;
 
@@ -34,7 +35,7 @@ const STRIDE: i64 = 0x9e37_79b1;
 const CELL_STRIDE: i64 = 0x85eb_ca6b;
 /// A leap takes one rank at a time, so it pays only for more cells or repeating detours than this.
 const LEAP_CELLS: i64 = 8;
-const LEAP_DETOURS: u32 = 32;
+const LEAP_DETOURS: i64 = 128;
 /// How many turns several sources take between looks at whether to stop.
 const STOP_TURNS: u32 = 64;
 
@@ -247,7 +248,13 @@ impl<V: Vector> Cursor<'_, V> {
                     let far_ns = V::splat((LEAP_CELLS << cell_bits).min(WORK_NS));
                     if let far @ 1.. = self.start_ns.less(work[1].min(until_ns) - far_ns, due) {
                         cold_path();
-                        self.leap_cells((cells, reel.as_deref()), work, until_ns, far);
+                        self.apart(
+                            work,
+                            #[inline(always)]
+                            move |own, work| {
+                                own.leap_cells((cells, reel.as_deref()), work, until_ns, far)
+                            },
+                        );
                     }
                     end_ns = self.enter_cell(cells, due);
                 }
@@ -255,17 +262,27 @@ impl<V: Vector> Cursor<'_, V> {
             Pattern::Cycle(cycle) => {
                 let far_ns = cycle.strides_ns[0].saturating_mul(64).min(LATEST_NS);
                 self.seek(cycle, work[0], self.start_ns.less(work[0] - V::splat(far_ns), mask));
-                let mut steps = 0u32;
-                while let due @ 1.. = self.start_ns.less(work[1].min(until_ns), mask) {
-                    steps = steps.wrapping_add(1);
-                    if steps.is_multiple_of(LEAP_DETOURS) {
+                let far_ns = V::splat(cycle.leap_ns);
+                let mut far = self.start_ns.less(work[1].min(until_ns) - far_ns, mask);
+                loop {
+                    if far != 0 {
                         cold_path();
-                        self.leap_detours(cycle, work, until_ns, due);
-                        continue;
+                        self.apart(
+                            work,
+                            #[inline(always)]
+                            move |own, work| own.leap_detours(cycle, work, until_ns, far),
+                        );
                     }
-                    let detour = [self.start_ns, self.of_detour(&cycle.lengths_ns, mask)];
-                    interrupt(work, detour, work[1].min(until_ns));
-                    self.next_of(cycle, due);
+                    // A burst of measured detours may be short, and yet take many steps.
+                    for _ in 0..LEAP_DETOURS {
+                        far = self.start_ns.less(work[1].min(until_ns), mask);
+                        if far == 0 {
+                            return;
+                        }
+                        let detour = [self.start_ns, self.of_detour(&cycle.lengths_ns, mask)];
+                        interrupt(work, detour, work[1].min(until_ns));
+                        self.next_of(cycle, far);
+                    }
                 }
             }
         }
@@ -291,6 +308,19 @@ impl<V: Vector> Cursor<'_, V> {
             self.start_ns = self.start_ns.with(first_ns, entering);
         }
         cells.start_ns(self.start_ns - V::splat(1)) + size_ns
+    }
+
+    /// Does something rare on copies, so that the cursor and the work stay in registers otherwise.
+    #[inline(always)]
+    fn apart(&mut self, work: &mut [V; 2], rare: impl FnOnce(&mut Self, &mut [V; 2])) {
+        let (mut own, mut own_work) = (Self { ..*self }, *work);
+        (self.start_ns, self.place, *work) = V::apart(
+            #[inline(always)]
+            move || {
+                rare(&mut own, &mut own_work);
+                (own.start_ns, own.place, own_work)
+            },
+        );
     }
 
     /// Has `leap` move each of some lanes, in which a detour is due.
@@ -335,7 +365,7 @@ impl<V: Vector> Cursor<'_, V> {
 
     #[inline(always)]
     fn leap_detours(&mut self, cycle: &Cycle, work: &mut [V; 2], until_ns: V, mask: Mask) {
-        self.seek(cycle, work[0], self.start_ns.less(work[0], mask));
+        self.seek(cycle, work[0], self.start_ns.less(work[0].min(until_ns), mask));
         let (due, mut places) =
             (self.start_ns.less(work[1].min(until_ns), mask), self.place.lanes());
         self.leap((work, until_ns, due), |at, lane| {

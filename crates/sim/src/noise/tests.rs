@@ -107,7 +107,7 @@ fn leaps_end_work_when_single_detours_do_however_it_is_cut() {
     }
 }
 
-/// The engine looks at whether to stop at least once in 64 cells or detours, which counts its steps.
+/// The engine looks at whether to stop at least once in 8 cells or 128 detours, which counts its steps.
 #[test]
 fn an_hour_of_fine_noise_takes_few_steps_and_its_share() {
     for (pattern, share) in fine_patterns().into_iter().zip([1. / 2.001, 0.083, 0.5, 0.9, 0.02]) {

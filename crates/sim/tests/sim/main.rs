@@ -5,6 +5,7 @@ mod damage;
 mod difference;
 mod engine;
 mod model_costs;
+mod noise;
 mod oracle;
 mod range;
 mod scenarios;
