@@ -41,8 +41,8 @@ class Cluster:
             command, env=self.env, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
         )
 
-    def call(self, line: str) -> Any:
-        return json.loads(self.start(line).communicate()[0])
+    def call(self, line: str) -> dict[str, Any]:
+        return dict(json.loads(self.start(line).communicate()[0]))
 
     def is_busy(self) -> bool:
         def used_s() -> float:
