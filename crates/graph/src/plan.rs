@@ -45,6 +45,7 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
         network: Network::default(),
         evidence: Vec::new(),
         rivals: Vec::new(),
+        keeps_node_stalls: false,
         unmodelled: unmodelled.chain(pauses).map(str::to_owned).collect(),
         steps_are_found: spec.reading.rule.is_some(),
         clocks_are_estimated: spec.reading.clocks.iter().any(|clock| !clock.estimated.is_zero()),

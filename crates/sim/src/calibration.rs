@@ -26,6 +26,8 @@ const TRIES: usize = 5;
 const FACTORS: [f64; 2] = [1. / 1024., 64.];
 /// A step that is off by this many times its communication held a stall.
 const STALL: f64 = 4.;
+/// Costs that must be so many times the quickest flights' may stand in for something else.
+const IMPLAUSIBLE: f64 = 8.;
 const MILLION: f64 = 1e6;
 
 /// What the graph's costs are multiplied by, in millionths.
@@ -35,15 +37,21 @@ pub struct Calibration {
     nic: u32,
     /// For L, o and G on both paths.
     all: u32,
+    /// Whether calls keep their stalls where no other node is involved.
+    keeps_node_stalls: bool,
 }
 
 impl Calibration {
-    const NONE: Self = Self { nic: MILLION as u32, all: MILLION as u32 };
+    const NONE: Self = Self { nic: MILLION as u32, all: MILLION as u32, keeps_node_stalls: false };
 
-    /// Whether a scenario has model costs, and leaves any of them to the trace.
+    /// Whether a scenario has model costs, and leaves L, o or G to the trace.
     pub fn matters(plan: &GraphPlan, scenario: &Scenario) -> bool {
-        let other = Self { nic: 1, all: 1 }.network(plan.network);
-        let differs = |it: Changes| it.network(plan.network) != it.network(other);
+        let other = Self { nic: 1, all: 1, ..Self::NONE }.network(plan.network);
+        let costs = |it: LogGps| (it.latency_ns, it.overhead_ns, it.per_byte_fs);
+        let differs = |it: Changes| {
+            let [a, b] = [plan.network, other].map(|base| it.network(base));
+            [a.on_node, a.off_node].map(costs) != [b.on_node, b.off_node].map(costs)
+        };
         let mut variants = scenario.variants().into_iter().flatten();
         scenario.costs == Some(Costs::Model)
             && variants.any(|variant| Changes::read(&variant.scenario).is_ok_and(differs))
@@ -63,7 +71,17 @@ impl Calibration {
         if plan.nodes.len() > 1 && sum(&best.steps_ns) > sum(&recorded) {
             best = search(best, Knob::Nic)?;
         }
-        Ok(search(best, Knob::All)?.calibration)
+        let scaled = search(best.clone(), Knob::All)?;
+        // No network explains ranks that usually lose their processor inside a call.
+        let lacks = |own: &Try| 1. - sum(&own.steps_ns) / sum(&recorded).max(1.);
+        if f64::from(scaled.calibration.all) > IMPLAUSIBLE * MILLION {
+            let calibration = Self { keeps_node_stalls: true, ..best.calibration };
+            let kept = Try { calibration, steps_ns: replay(calibration)? };
+            if lacks(&kept) < lacks(&best) / 2. {
+                return Ok(search(kept, Knob::All)?.calibration);
+            }
+        }
+        Ok(scaled.calibration)
     }
 
     /// The plan that a scenario with model costs is to be applied to.
@@ -75,7 +93,12 @@ impl Calibration {
         };
         // The run's error says how well the costs describe the transfers.
         let evidence = plan.evidence.iter().filter(|one| !one.is_poor()).map(valued).collect();
-        Arc::new(GraphPlan { network, evidence, ..plan.clone() })
+        Arc::new(GraphPlan {
+            network,
+            evidence,
+            keeps_node_stalls: self.keeps_node_stalls,
+            ..plan.clone()
+        })
     }
 
     fn network(self, fitted: Network) -> Network {
@@ -203,9 +226,8 @@ impl Search<'_> {
             let Some((factor, share)) = self.secant(&before, &last) else {
                 return Ok(if tried == 0 { start } else { last });
             };
-            // Queues cannot be all that is wrong, or no communication explains the difference.
-            let is_beyond = if self.knob == Knob::Nic { factor < -0.5 } else { factor > 1e3 };
-            if is_beyond && tried == 0 {
+            // Queues are then the least of what is wrong.
+            if self.knob == Knob::Nic && factor < -0.5 && tried == 0 {
                 return Ok(start);
             }
             if share.abs() <= CLOSE {

@@ -15,6 +15,7 @@ use crate::{Costs, Model};
 
 /// The cost of an edge that model costs leave out.
 pub(crate) const LEFT_OUT: i64 = -1;
+const LEAST_STALL_NS: i64 = 100_000;
 
 #[derive(Clone, Debug, Default)]
 pub struct Priced {
@@ -112,6 +113,13 @@ impl Pricing {
                     let (own_ns, nic_ns) = modelled[tile.action[entry] as usize];
                     // A call's own time passes while it waits, but is replayed after its edges.
                     let (mut taking_in_ns, overlap_ns) = (0, own_ns.unwrap_or(0));
+                    let edges = edge..edge + action.edges as usize;
+                    let is_kept = by_model
+                        && model.plan().keeps_node_stalls
+                        && action.off_node_sends == 0
+                        && !edges.clone().any(|edge| tile.link_of(edge).off_node)
+                        && is_stall(residual_ns[entry], &cost_ns[edges]);
+                    let own_ns = own_ns.map(|ns| ns + if is_kept { residual_ns[entry] } else { 0 });
                     for _ in 0..action.edges {
                         let number = tile.edge_link[edge] as usize;
                         let link = &tile.links[number];
@@ -143,6 +151,11 @@ impl Pricing {
         edit(Times::Predicted, &mut all.lengths);
         all
     }
+}
+
+/// Whether a call's residual is far more than a slow transfer of its messages could take.
+fn is_stall(residual_ns: i64, costs_ns: &[i64]) -> bool {
+    residual_ns > LEAST_STALL_NS + 8 * costs_ns.iter().max().unwrap_or(&0)
 }
 
 /// Under anchored costs, what a link's edges cost more than was recorded. Under model costs, what

@@ -157,6 +157,9 @@ pub struct GraphPlan {
     pub evidence: Vec<Evidence>,
     /// Other costs that explain the trace as well. They give a prediction its range.
     pub rivals: Vec<Network>,
+    /// Whether model costs keep the stalls of calls within a node. Only a calibration sets it.
+    #[serde(skip)]
+    pub keeps_node_stalls: bool,
     /// What the trace has that is not modelled, in words.
     pub unmodelled: Vec<String>,
     /// Whether the steps were found from the calls, and are not the program's own marks.

@@ -223,3 +223,20 @@ fn model_costs_keep_the_usual_scatter_of_flights_and_no_stall() {
     let stalled = swaps(131_072, |step| if step == 9 { 300 * MS } else { 200_000 });
     assert_total(&stalled, "", &swaps(131_072, |_| 200_000));
 }
+
+/// Two ranks share one processor, and in two steps of three lose it for 20 ms inside a call.
+#[test]
+fn stalls_that_are_usual_within_a_node_are_not_taken_for_a_slow_network() {
+    let mut trace = TraceBuilder::new(2).ranks_per_node(2);
+    for (step, rank) in (0..60).flat_map(|step| [(step, 0), (step, 1)]) {
+        let own = trace.rank(rank).step(step).compute(MS).bytes(8000);
+        let parts = [PartKind::Send, PartKind::Recv].map(|kind| own.part(kind, 1 - rank, None));
+        let lost_ns = if step % 3 == 0 { 0 } else { 20 * MS };
+        own.call(Op::Sendrecv, &parts, own.now_ns() + 9000 + lost_ns);
+    }
+    let graph = graph(&trace.finish());
+    assert_total(&graph, "", &graph);
+    let total_ns =
+        |flags| graph.run(&scenario(flags), 1, Protocol::Ahead).unwrap().outlines[0].total().0;
+    assert_eq!(total_ns("--costs model --loggp L=1us,o=1us,G=0"), 60 * (MS + 3000));
+}
