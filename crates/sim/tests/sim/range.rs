@@ -1,8 +1,9 @@
 //! The range of a `--network` prediction, against the judge's programs on the slower network.
 //!
-//! `RIPPLECAST_RANGED=0..999` scores those seeds, and prints each miss.
+//! `RIPPLECAST_RANGED=0..999` scores those seeds, and prints each miss. `RIPPLECAST_PLANTED=1` takes
+//! only the seeds in which the judge itself plants a slower network, and that network.
 
-use ripplecast_judge::{Fault, Machine, Scale, Shape, execute, generate};
+use ripplecast_judge::{Case, Fault, Machine, Program, Scale, Shape, execute, generate};
 use ripplecast_sim::Protocol;
 
 use crate::support::{graph, scenario};
@@ -17,12 +18,30 @@ struct Score {
     is_fixed: bool,
 }
 
+fn draw(seed: u64) -> Option<(Program, Machine, Fault)> {
+    let slower = |(extra_latency_ns, bandwidth_percent)| Fault::Network {
+        extra_latency_ns,
+        bandwidth_percent,
+        steps: None,
+    };
+    if std::env::var_os("RIPPLECAST_PLANTED").is_some() {
+        let Case { program, machine, fault, .. } = Case::simulated(seed);
+        let Fault::Network { extra_latency_ns, bandwidth_percent, .. } = fault? else {
+            return None;
+        };
+        return Some((program, machine, slower((extra_latency_ns, bandwidth_percent))));
+    }
+    let changes = [(5000, 100), (0, 50), (5000, 50), (40_000, 100), (0, 12), (40_000, 12)];
+    Some((
+        generate(seed, Scale::SIMULATED),
+        Machine::draw(seed),
+        slower(changes[seed as usize % 6]),
+    ))
+}
+
 fn score(seed: u64) -> Option<Score> {
-    let (program, machine) = (generate(seed, Scale::SIMULATED), Machine::draw(seed));
+    let (program, machine, fault) = draw(seed)?;
     let clean = execute(&program, &machine, None);
-    let (latency_ns, bandwidth_percent) =
-        [(5000, 100), (0, 50), (5000, 50), (40_000, 100), (0, 12), (40_000, 12)][seed as usize % 6];
-    let fault = Fault::Network { extra_latency_ns: latency_ns, bandwidth_percent, steps: None };
     let true_ns = execute(&program, &machine, Some(&fault)).total_ns() - clean.total_ns();
     // A farm deals its tasks anew, and a change of microseconds drowns in when each poll falls.
     (program.shape != Shape::Farm && true_ns > 50_000).then_some(())?;
