@@ -7,6 +7,9 @@ use crate::{Link, Network};
 
 /// Each end moves out by one part in so many, for what even the true costs leave in residuals.
 const MARGIN: i64 = 25;
+/// Where rivals differ by over one part in so many, the truth may be none of them. Each end then also
+/// moves out by that part of the distance between them.
+const DOUBT_MARGIN: i64 = 4;
 
 /// One end of the range of a prediction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,10 +46,17 @@ impl End {
         let own_ns = fitted.change_ns(&fitted.recorded, link);
         let all = rivals.iter().filter(|_| link.off_node);
         let all = all.map(|rival| rival.change_ns(&fitted.recorded, link));
-        let (end_ns, way) = match self {
-            Self::Low => (all.fold(own_ns, i64::min), -1),
-            Self::High => (all.fold(own_ns, i64::max), 1),
-        };
-        end_ns + way * (end_ns.abs() / MARGIN)
+        let (low_ns, high_ns) =
+            all.fold((own_ns, own_ns), |ends, ns| (ends.0.min(ns), ends.1.max(ns)));
+        let is_in_doubt = high_ns - low_ns > own_ns.abs() / DOUBT_MARGIN;
+        let doubt_ns = if is_in_doubt { (high_ns - low_ns) / DOUBT_MARGIN } else { 0 };
+        let margin_ns = |end_ns: i64| end_ns.abs() / MARGIN + doubt_ns;
+        // A margin never makes a slower network gain time, nor a faster one lose it.
+        match self {
+            Self::Low => (low_ns - margin_ns(low_ns)).max(if low_ns < 0 { i64::MIN } else { 0 }),
+            Self::High => {
+                (high_ns + margin_ns(high_ns)).min(if high_ns > 0 { i64::MAX } else { 0 })
+            }
+        }
     }
 }
