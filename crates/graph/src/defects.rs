@@ -1,9 +1,13 @@
 //! Decides whether a trace is whole, and if not, refuses it or says where to trim it.
+//!
+//! A message that was received was sent, so its sender's trace must have it. One that was sent may
+//! never have been read, so that alone only raises a doubt.
 
 use std::collections::BTreeMap;
 
 use ripplecast_trace::{RankId, Step, words};
 
+use crate::health::Findings;
 use crate::survey::RankSurvey;
 use crate::{BuildError, Input, Survey};
 
@@ -13,6 +17,13 @@ pub(crate) struct Defect {
     /// The last step that every rank finished, if anything must be left out.
     pub last_step: Option<Step>,
     pub label: String,
+}
+
+/// Which ends of messages a rank lacks.
+#[derive(Clone, Copy, Default)]
+struct Lacks {
+    sends: bool,
+    receives: bool,
 }
 
 pub(crate) fn refuse_empty(survey: &Survey) -> Result<(), BuildError> {
@@ -42,15 +53,15 @@ pub(crate) fn may_be_cut_off(survey: &Survey, input: &Input) -> bool {
         || collective_counts(survey).values().any(|(fewest, most)| fewest < most)
 }
 
-/// For each rank, whether its partners go on exchanging messages with it after its last event.
+/// For each rank, what it lacks of the messages that its partners exchange with it after its last event.
 ///
-/// One such message may be a lost record, and a program may leave a last send to each peer unreceived.
-fn outlived(survey: &Survey, clocks_agree: bool) -> Vec<bool> {
+/// One such message may be a lost record, and a program often leaves a last send to each peer unread.
+fn outlived(survey: &Survey, clocks_agree: bool) -> Vec<Lacks> {
     let channels = survey.counts.channels.values();
     let unreceived = channels.map(|it| u64::from(it.sends.saturating_sub(it.receives)));
     if unreceived.sum::<u64>() == survey.sends {
         // Nothing matches at all, which is refused as that.
-        return vec![false; survey.ranks.len()];
+        return vec![Lacks::default(); survey.ranks.len()];
     }
     let mut lacking = BTreeMap::<(u32, u32), (u32, u32)>::new();
     for channel in survey.counts.channels.values().filter(|it| it.sends != it.receives) {
@@ -64,12 +75,14 @@ fn outlived(survey: &Survey, clocks_agree: bool) -> Vec<bool> {
                 channel.sends.abs_diff(channel.receives);
         }
     }
-    let (mut outlived, all) = (vec![false; survey.ranks.len()], Vec::from_iter(lacking));
+    let (mut outlived, all) = (vec![Lacks::default(); survey.ranks.len()], Vec::from_iter(lacking));
     for own in all.chunk_by(|a, b| a.0.0 == b.0.0) {
         let counts = || own.iter().map(|&(_, counts)| counts);
         let has_several = own.len() > 1 || counts().any(|(sends, receives)| sends + receives > 1);
-        outlived[own[0].0.0 as usize] =
-            has_several && counts().any(|(sends, receives)| sends > 0 || receives > 1);
+        outlived[own[0].0.0 as usize] = Lacks {
+            sends: has_several && counts().any(|(sends, _)| sends > 0),
+            receives: counts().any(|(_, receives)| receives > 1),
+        };
     }
     outlived
 }
@@ -81,27 +94,41 @@ pub(crate) fn find(
     input: &Input,
     found_steps: bool,
     clocks_agree: bool,
+    findings: &mut Findings,
 ) -> Result<Option<Defect>, BuildError> {
     let counts = collective_counts(survey);
     let last_step = survey.ranks.iter().filter_map(|rank| rank.last_step).max();
-    let mut lacks_messages = vec![false; survey.ranks.len()];
+    let mut lacks_messages = vec![Lacks::default(); survey.ranks.len()];
     for channel in
         survey.counts.channels.values().filter(|channel| channel.sends != channel.receives)
     {
-        let short = if channel.sends < channel.receives { channel.from } else { channel.to };
-        lacks_messages[short as usize] = true;
+        match channel.sends < channel.receives {
+            true => lacks_messages[channel.from as usize].sends = true,
+            false => lacks_messages[channel.to as usize].receives = true,
+        }
     }
     let outlived = outlived(survey, clocks_agree);
     let short_comm =
         |rank: &RankSurvey| rank.comms.iter().copied().find(|(comm, n)| *n < counts[comm].1);
-    let stops_early = |rank: &RankSurvey| {
+    let may_stop = |rank: &RankSurvey| found_steps || !rank.left_last_step;
+    let is_behind = |rank: &RankSurvey| rank.last_step.is_some() && rank.last_step < last_step;
+    let is_early = |rank: &RankSurvey| {
         // One lost record is not a lost end.
         let is_short = rank.fewest_step_calls.is_some_and(|usual| rank.last_step_calls + 1 < usual);
-        let early =
-            (is_short && !found_steps) || (rank.last_step.is_some() && rank.last_step < last_step);
-        lacks_messages[rank.rank as usize]
-            && (found_steps || !rank.left_last_step)
-            && (early || outlived[rank.rank as usize] || input.header.partial)
+        (is_short && !found_steps) || is_behind(rank)
+    };
+    let all_are_early = survey.ranks.iter().filter(|rank| rank.last_step.is_some()).all(is_early);
+    let stops_early = |rank: &RankSurvey| {
+        let Lacks { sends, receives } = lacks_messages[rank.rank as usize];
+        let is_sure = input.header.partial
+            || (!found_steps && (is_behind(rank) || all_are_early && is_early(rank)));
+        may_stop(rank)
+            && (sends && (is_early(rank) || outlived[rank.rank as usize].sends)
+                || (sends || receives) && is_sure)
+    };
+    let stops_reading = |rank: &&RankSurvey| {
+        let at = rank.rank as usize;
+        may_stop(rank) && lacks_messages[at].receives && (is_early(rank) || outlived[at].receives)
     };
     let is_cut_off = |rank: &&RankSurvey| {
         rank.cut_off
@@ -113,6 +140,13 @@ pub(crate) fn find(
         survey.ranks.iter().partition(|rank| rank.events == 0);
     let cut_off: Vec<_> = present.into_iter().filter(is_cut_off).collect();
     if missing.is_empty() && cut_off.is_empty() {
+        let doubted = Vec::from_iter(survey.ranks.iter().filter(stops_reading));
+        let text = format!(
+            "When {} done, partners go on sending. Unless the job left those messages unread, the \
+             trace is cut off: import it with --partial.",
+            name(&doubted)
+        );
+        findings.add("may_be_cut_off", doubted.len() as u64, true, text);
         return Ok(None);
     }
 

@@ -35,7 +35,18 @@ pub struct Input {
     pub undeclared: Vec<RankId>,
     /// Overrides the marks of the events.
     pub steps: Option<StepChoice>,
+    pub accepted: Accepted,
     pub tuning: Tuning,
+}
+
+/// What an earlier release has built of a trace, and so must not be refused now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Accepted {
+    #[default]
+    Nothing,
+    /// Its events, with another choice of steps.
+    Events,
+    Whole,
 }
 
 impl Input {
@@ -115,7 +126,17 @@ pub struct Built {
 
 /// Builds a trace's graph. The tiles stay with `workers`.
 pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, BuildError> {
-    let (spec, survey, mut findings) = settle_reading(workers, input).await?;
+    let (spec, survey, mut findings) = match settle_reading(workers, input).await {
+        Err(BuildError::Refused { cause, .. })
+            if input.accepted == Accepted::Whole && input.steps.is_some() =>
+        {
+            let input = Input { steps: None, ..input.clone() };
+            let mut settled = settle_reading(workers, &input).await?;
+            settled.2.would_refuse(&cause, "Its steps are no longer those that were chosen");
+            settled
+        }
+        settled => settled?,
+    };
     let window_calls = input.tuning.window_events.unwrap_or_else(|| window_calls(&survey)).max(1);
     findings.read(&survey);
     let plan =
@@ -190,7 +211,7 @@ async fn settle_reading(
     };
     scale(&mut spec, input.events);
     let mut survey = look(workers, &spec).await?;
-    let mut findings = Findings::default();
+    let mut findings = Findings::new(input.accepted != Accepted::Nothing);
     defects::refuse_empty(&survey)?;
 
     if survey.ranks.iter().any(|rank| !rank.clock.is_empty()) {
@@ -217,8 +238,9 @@ async fn settle_reading(
     }
 
     let clocks_agree = survey.balance == 0 || !has_wrong_clocks(&survey);
-    if let Some(defect) = defects::find(&survey, input, spec.reading.rule.is_some(), clocks_agree)?
-    {
+    let found_steps = spec.reading.rule.is_some();
+    let defect = defects::find(&survey, input, found_steps, clocks_agree, &mut findings);
+    if let Some(defect) = findings.waive(defect)? {
         spec.reading.last_step = defect.last_step;
         findings.partial = Some(defect.label);
         scale(&mut spec, survey.events());

@@ -115,9 +115,34 @@ pub(crate) struct Findings {
     pub steps_from: Option<String>,
     pub partial: Option<String>,
     vain_probing: Waits,
+    /// Whether an earlier release has built these events.
+    was_accepted: bool,
 }
 
 impl Findings {
+    pub fn new(was_accepted: bool) -> Self {
+        Self { was_accepted, ..Self::default() }
+    }
+
+    /// Every rule that refuses a trace which could be built goes through here. A rule may grow
+    /// stricter, so for a trace that an earlier release accepted its refusal is only a warning.
+    pub fn waive<T: Default>(&mut self, verdict: Result<T, BuildError>) -> Result<T, BuildError> {
+        match verdict {
+            Err(BuildError::Refused { cause, .. }) if self.was_accepted => {
+                self.would_refuse(&cause, "It is used as it is");
+                Ok(T::default())
+            }
+            verdict => verdict,
+        }
+    }
+
+    pub fn would_refuse(&mut self, cause: &str, outcome: &str) {
+        let text = format!(
+            "An earlier release accepted this trace, and a new import would be refused: {cause}. {outcome}."
+        );
+        self.add("accepted_earlier", 1, true, text);
+    }
+
     /// They can change a run's length by no more than their sum, so a hundredth of it is harmless.
     fn add_waits(&mut self, name: &str, waits: Waits, run_ns: u128, (noun, rest): (&str, &str)) {
         let (counted, total) = (words::counted(waits.count, noun), duration(waits.total_ns));
@@ -125,7 +150,7 @@ impl Findings {
         self.add(name, waits.count, waits.total_ns * 100 >= run_ns, text);
     }
 
-    fn add(&mut self, name: &str, count: u64, affects_answers: bool, text: String) {
+    pub fn add(&mut self, name: &str, count: u64, affects_answers: bool, text: String) {
         if count > 0 {
             self.report.findings.push(Finding { name: name.into(), count, text, affects_answers });
         }
@@ -177,10 +202,10 @@ impl Findings {
                     )
                 }
             };
-            return Err(BuildError::refused(
+            self.waive::<()>(Err(BuildError::refused(
                 format!("{what} ({example}){}", defects.collect::<String>()),
                 "use a tracer that records both ends of each message, with world ranks as peers",
-            ));
+            )))?;
         }
         (self.report.messages, self.report.unmatched) = (survey.sends, sends + receives);
         let text = format!(

@@ -9,7 +9,8 @@ use ripplecast_tile::{GraphPlan, Network, ShardId, Tile, WindowId};
 use ripplecast_trace::{MemoryTrace, RankId, StepChoice};
 
 use crate::{
-    BLOCK_WINDOWS, BuildError, Chunks, Groups, Input, Recipe, Report, Stretch, StretchReport,
+    Accepted, BLOCK_WINDOWS, BuildError, Chunks, Groups, Input, Recipe, Report, Stretch,
+    StretchReport,
 };
 use crate::{Partners, StretchSpec, Survey, SurveySpec, Tuning, WindowTiles, Workers};
 
@@ -42,7 +43,7 @@ pub fn build_in_memory_with(
     trace: &MemoryTrace,
     tuning: Tuning,
 ) -> Result<MemoryGraph, BuildError> {
-    Ok(build(trace, tuning, None)?.0)
+    Ok(build(trace, Input { tuning, ..Input::default() })?.0)
 }
 
 /// Also says how the work went.
@@ -50,19 +51,25 @@ pub fn build_with_effort(
     trace: &MemoryTrace,
     tuning: Tuning,
 ) -> Result<(MemoryGraph, Effort), BuildError> {
-    build(trace, tuning, None)
+    build(trace, Input { tuning, ..Input::default() })
 }
 
 /// With other steps than those that the trace marks.
 pub fn build_with_steps(trace: &MemoryTrace, steps: StepChoice) -> Result<MemoryGraph, BuildError> {
-    Ok(build(trace, Tuning::default(), Some(steps))?.0)
+    build_as(trace, Some(steps), Accepted::Nothing)
 }
 
-fn build(
+/// As an upgrade builds it, if anything was `accepted`.
+pub fn build_as(
     trace: &MemoryTrace,
-    tuning: Tuning,
     steps: Option<StepChoice>,
-) -> Result<(MemoryGraph, Effort), BuildError> {
+    accepted: Accepted,
+) -> Result<MemoryGraph, BuildError> {
+    Ok(build(trace, Input { steps, accepted, ..Input::default() })?.0)
+}
+
+/// Takes from `wishes` what the trace does not say.
+fn build(trace: &MemoryTrace, wishes: Input) -> Result<(MemoryGraph, Effort), BuildError> {
     let (header, declarations) = (trace.header(), trace.declarations());
     let ranks = (0..header.ranks).map(RankId);
     let is_undeclared =
@@ -73,8 +80,9 @@ fn build(
     let declared = declarations.iter().map(|declaration| declaration.events).sum();
     let bytes = chunks.iter().flatten().map(|chunk| chunk.len() as u64).sum();
     let events = Input::events_of(declared, bytes, declarations.len() == chunks.len());
-    let mut workers = Threads { chunks, tuning, slices: Vec::new(), tiles: Vec::new() };
-    let input = Input { header, events, undeclared, steps, tuning };
+    let mut workers =
+        Threads { chunks, tuning: wishes.tuning, slices: Vec::new(), tiles: Vec::new() };
+    let input = Input { header, events, undeclared, ..wishes };
     let built = futures::executor::block_on(crate::build(&mut workers, &input))?;
     let slice_bytes = workers.slices.iter().flatten().map(|block| block.len() as u64).sum();
     let effort = Effort { repeated: built.repeated, slice_bytes };

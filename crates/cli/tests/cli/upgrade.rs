@@ -1,6 +1,6 @@
 //! Opens a home and a cluster's folders that each release wrote, and left in mid-run.
 //!
-//! `data/write.py` makes them.
+//! The scripts in `data` make them.
 
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -144,6 +144,56 @@ fn a_released_cluster_rebuilds_every_trace_by_itself() {
         }
         assert_whole(&site, &said);
     }
+}
+
+/// The traces of `data/uneven`, which release 0.1.0 accepted and 0.2.0 refused.
+fn assert_uneven_traces_open(site: &Site, said: &Value) {
+    for then in said["traces"].as_array().unwrap() {
+        let name = text(&then["trace"]);
+        assert_eq!(site.json(&format!("traces {name}"))["error"], Value::Null);
+        let run = site.json(&format!("run {name} --slow-compute by=10%"));
+        let now = site.json(&format!("traces {name}"));
+        assert_eq!(run["against_recording"]["base"], now["run"]);
+        for kept in ["state", "events", "total_ns", "partial"] {
+            assert_eq!(now[kept], then[kept], "{name}'s {kept}");
+        }
+        let rows = site.text(&format!("export {name} --format csv --output -")).lines().count();
+        assert_eq!(rows as i64 - 1, int(&then["events"]));
+        let warning = if name == "unread" { "may_be_cut_off" } else { "accepted_earlier" };
+        let findings = now["health"]["findings"].as_array().unwrap();
+        assert!(findings.iter().any(|it| it["name"] == warning), "{now}");
+    }
+    assert!(keeps(&site.json("runs")["runs"], &said["runs"]));
+    site.json("restep ring --name again");
+}
+
+#[test]
+fn traces_that_one_release_accepted_open_whatever_the_next_made_of_them() {
+    for home in ["accepted", "stranded"] {
+        let (site, said) = stored("uneven", "home");
+        std::fs::rename(site.path(home), site.path("home")).unwrap();
+        assert_uneven_traces_open(&site, &said);
+    }
+}
+
+#[test]
+fn a_cluster_builds_the_traces_that_an_earlier_release_stranded() {
+    let (mut site, said) = stored("uneven", "cluster");
+    site.up(3);
+    eventually("the oldest has a new as-recorded run", || {
+        let run = &site.json("traces unread")["run"];
+        !run.is_null() && *run != said["traces"][0]["run"]
+    });
+    assert_uneven_traces_open(&site, &said);
+}
+
+#[test]
+fn a_job_with_unread_sends_imports_afresh_and_a_cut_off_table_does_not() {
+    let (site, said) = stored("uneven", "home");
+    let imported = site.json("import spool --name unread");
+    assert_eq!(imported["events"], said["traces"][0]["events"]);
+    assert_eq!((int(&imported["health"]["unmatched"]), &imported["partial"]), (2, &Value::Null));
+    assert!(site.error("import ring.csv --name ring").contains("rank 1 is cut off"));
 }
 
 fn text(value: &Value) -> &str {

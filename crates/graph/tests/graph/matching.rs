@@ -1,9 +1,10 @@
 //! Matching in MPI's order, and traces that are refused or trimmed.
 
-use ripplecast_graph::{MemoryGraph, build_in_memory};
+use ripplecast_graph::{Accepted, MemoryGraph, build_as, build_in_memory};
 use ripplecast_tile::Tile;
 use ripplecast_trace::{
-    ChunkSink, Collective, MemoryTrace, Op, Part, PartKind, RankId, TraceBuilder, TraceHeader,
+    ChunkSink, Collective, MemoryTrace, Op, Part, PartKind, RankId, StepChoice, TraceBuilder,
+    TraceHeader,
 };
 
 use crate::layout::assert_same_in_any_windows;
@@ -303,6 +304,60 @@ fn an_unmarked_trace_that_is_cut_off_is_refused_or_trimmed() {
         assert_eq!((kept, graph.report.unmatched), (steps, 0));
     }
     assert_eq!(build(&unmarked_ring(30, false), None).report.partial, None);
+}
+
+/// Rank 0 sends 30 times. Rank 1 reads `reads` of them, in as many steps or in the last.
+fn unread(reads: i64, is_marked: bool) -> MemoryTrace {
+    let mut trace = TraceBuilder::new(2);
+    for message in 0..30 {
+        let step = if is_marked { message as u32 / 5 } else { ripplecast_trace::Step::NONE.0 };
+        let sent_ns = (message + 1) * 1_000_000;
+        trace.rank(0).step(step).compute_until(sent_ns).send(1, sent_ns + 300);
+        if message < reads {
+            trace.rank(1).step(step).compute_until(sent_ns).recv(0, sent_ns + 3000);
+        }
+    }
+    trace.finish()
+}
+
+#[test]
+fn last_sends_that_nobody_reads_are_only_a_warning() {
+    for (reads, is_marked) in [(28, false), (15, false), (28, true), (26, true)] {
+        let trace = unread(reads, is_marked);
+        let graph = build(&trace, None);
+        assert_gives_back(&as_recorded(&graph), &trace);
+        let report = graph.report;
+        assert_eq!((report.unmatched, report.count("may_be_cut_off")), (30 - reads as u64, 1));
+    }
+    assert_eq!(build(&unread(30, false), None).report.count("may_be_cut_off"), 0);
+    assert!(refusal(&unread(15, true)).contains("rank 1 is cut off in step 2"));
+}
+
+#[test]
+fn what_an_earlier_release_accepted_is_built_whole_with_a_warning() {
+    let refused = [
+        unmarked_ring(15, false),
+        ring([40, 26, 40, 40], true, false),
+        ring([40, 2, 40, 40], true, true),
+        ring([40, 40, 0, 40], true, false),
+        unread(0, true),
+    ];
+    for trace in refused {
+        let cause = refusal(&trace);
+        let graph = build_as(&trace, None, Accepted::Events).unwrap();
+        assert_gives_back(&as_recorded(&graph), &trace);
+        let warning =
+            graph.report.findings.iter().find(|it| it.name == "accepted_earlier").unwrap();
+        assert!(warning.affects_answers && warning.text.contains(&cause[..20]), "{cause}");
+    }
+
+    let (trace, steps) = (unmarked_ring(30, false), Some(StepChoice::Region("gone".into())));
+    assert!(build_as(&trace, steps.clone(), Accepted::Events).is_err());
+    let graph = build_as(&trace, steps, Accepted::Whole).unwrap();
+    assert_eq!(
+        (graph.plan.main_group().steps.len(), graph.report.count("accepted_earlier")),
+        (30, 1)
+    );
 }
 
 #[test]

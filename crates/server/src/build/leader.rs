@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use ripplecast_api::{ApiError, Finding, Health, TraceId, TraceSummary};
 use ripplecast_control::{Attempt, Finished, Member};
 use ripplecast_graph::{BuildError, Built, Groups, Input, Recipe, StretchReport, StretchSpec};
-use ripplecast_graph::{Partners, Survey, SurveySpec, Tuning, Workers};
+use ripplecast_graph::{Partners, Survey, SurveySpec, Workers};
 use ripplecast_net::Request;
 use ripplecast_store::SealedTrace;
 use ripplecast_tile::Network;
@@ -25,8 +25,8 @@ use super::ranks::SurveyGroups;
 use super::slices::{BINS, Basis, SliceGroups, Sliced};
 use super::stretches::RunStretch;
 use super::{Graph, Placement, Published, api_error, build_error, encode, find_trace, room, save};
-use crate::Server;
 use crate::memory::room_bytes;
+use crate::{Server, upgrade};
 
 /// Less work than this is not worth another server.
 pub(super) const SERVER_EVENTS: u64 = 250_000;
@@ -48,6 +48,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     room::check(&server, Input::least_bytes(trace.header.ranks)).map_err(api_error)?;
     let sealed = server.open_trace(&trace).await?;
     let input = input(&sealed, &trace).await?;
+    let input = Input { accepted: upgrade::accepted(&server.control.catalogue(), &trace), ..input };
     let (placement, sliced, builders) = Default::default();
     let (trace, events) = (trace.id, input.events);
     let mut leader = Leader {
@@ -67,7 +68,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         let catalogue = server.control.catalogue();
         sliced.basis.forget(&server, catalogue.workers().map(|member| member.id), 0..BINS);
     }
-    let built = built.map_err(api_error)?;
+    let built = built.map_err(|error| upgrade::word_failure(api_error(error), input.accepted))?;
     let (summary, sliced) = (summarise(&built), leader.sliced.expect("a build slices"));
     let (plan, placement, seams) = (Arc::new(built.plan), leader.placement, built.seams);
     let then = Some(crate::run::as_recorded(&plan));
@@ -86,17 +87,23 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
 
 async fn input(sealed: &SealedTrace, trace: &ripplecast_control::Trace) -> Result<Input, ApiError> {
     let (header, steps) = (trace.header.clone(), trace.steps.clone());
-    let (seal, tuning) = (sealed.seal(), Tuning::default());
+    let seal = sealed.seal();
     let events = Input::events_of(seal.events, seal.bytes, seal.missing_ranks == 0);
     if seal.missing_ranks == 0 {
-        return Ok(Input { header, events, undeclared: Vec::new(), steps, tuning });
+        return Ok(Input { header, events, undeclared: Vec::new(), steps, ..Input::default() });
     }
     let manifests =
         stream::iter(0..seal.ranks).map(|rank| sealed.rank(RankId(rank))).buffered(1024);
     let undeclared =
         manifests.try_filter_map(|rank| async move { Ok((!rank.declared).then_some(rank.rank)) });
 
-    Ok(Input { header, events, undeclared: undeclared.try_collect().await?, steps, tuning })
+    Ok(Input {
+        header,
+        events,
+        undeclared: undeclared.try_collect().await?,
+        steps,
+        ..Input::default()
+    })
 }
 
 fn summarise(Built { plan, report, .. }: &Built) -> TraceSummary {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use futures::future::join_all;
 use ripplecast_api::{
     ApiError, Comparison, Progress, RunId, RunInfo, RunState, Scenario, Spread, TraceInfo,
+    TraceState,
 };
 use ripplecast_control::{Catalogue, JobId, Run, Trace};
 
-use crate::Server;
-use crate::build;
 use crate::run::{Spec, summary as run_summary};
+use crate::{Server, build, upgrade};
 
 /// Each selector is checked when a run is submitted, but whether they meet shows only in its result.
 const NOTHING_CHANGED: &str = "No event changed. Check that the selectors of each flag match \
@@ -40,7 +40,7 @@ pub(super) fn find_run(catalogue: &Catalogue, name: &str) -> Result<RunId, ApiEr
         return Ok(catalogue.run(id)?.id);
     }
     let trace = find_trace(catalogue, name)?;
-    trace.recorded_run.ok_or_else(|| match &trace.error {
+    upgrade::recorded_run(catalogue, trace).ok_or_else(|| match &trace.error {
         Some(error) => {
             ApiError { cause: format!("{name} cannot be run: {}", error.cause), ..error.clone() }
         }
@@ -56,17 +56,19 @@ pub(super) async fn trace(server: &Server, catalogue: &Catalogue, trace: &Trace)
         None => None,
     };
     let recorded = trace.recorded_run.and_then(|run| catalogue.runs.get(&run));
+    // Like any trace of an earlier release, it is built again when it is needed.
+    let is_stranded = upgrade::is_stranded(trace);
     TraceInfo {
         trace: trace.name.clone(),
         id: trace.id,
-        state: trace.state,
+        state: if is_stranded { TraceState::Ready } else { trace.state },
         owner: trace.owner.clone(),
         source: trace.header.source.clone(),
         ranks: trace.header.ranks,
         stored_bytes: trace.stored_bytes,
-        run: trace.recorded_run,
+        run: upgrade::recorded_run(catalogue, trace),
         progress,
-        error: trace.error.clone().or_else(|| recorded?.error.clone()),
+        error: trace.error.clone().filter(|_| !is_stranded).or_else(|| recorded?.error.clone()),
         summary: build::summary(trace),
     }
 }

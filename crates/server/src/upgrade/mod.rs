@@ -3,20 +3,27 @@
 //! A rebuild is an ordinary job, and removes nothing that is durable, so a kill costs only time.
 //! A cluster works through its traces one at a time. Whatever needs a trace starts on it at once,
 //! and that is all that an embedded server does, since it lives no longer than a command.
+//!
+//! No new rule can strand a trace. The build only warns of what it would refuse in a new one. If it
+//! fails all the same, the trace's name stands for its last as-recorded run, and every later
+//! release tries again.
 
 pub(crate) mod layouts;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use ripplecast_api::{ApiError, RunState, TraceState};
+use ripplecast_api::{ApiError, ErrorKind, RunId, RunState, TraceState};
 use ripplecast_control::{Catalogue, Command, JobId, Trace};
+use ripplecast_graph::Accepted;
 
 use crate::{Server, build, collect, run};
 
 /// Shorter than a client's patience with a silent connection.
 const LONGEST_WAIT: Duration = Duration::from_secs(240);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const REFUSED_HERE: &str =
+    concat!("release ", env!("CARGO_PKG_VERSION"), " cannot build what an earlier one accepted");
 
 pub(crate) fn register(server: &Arc<Server>) {
     let own = server.clone();
@@ -32,10 +39,50 @@ pub(crate) fn register(server: &Arc<Server>) {
     });
 }
 
-/// Whether its graph or its as-recorded run is of an earlier version.
+pub(crate) fn accepted(catalogue: &Catalogue, trace: &Trace) -> Accepted {
+    let is_earlier = |it: &Trace| it.generation() > 0 || build::is_outdated(it);
+    if trace.generation() > 0 {
+        Accepted::Whole
+    } else if catalogue.traces.values().any(|it| it.chunks_of == trace.chunks_of && is_earlier(it))
+    {
+        Accepted::Events
+    } else {
+        Accepted::Nothing
+    }
+}
+
+/// Signs the refusal of a rebuild, so that this release does not try again and later ones do.
+pub(crate) fn word_failure(error: ApiError, accepted: Accepted) -> ApiError {
+    if error.kind != ErrorKind::Invalid || accepted != Accepted::Whole {
+        return error;
+    }
+    ApiError::invalid(format!("{REFUSED_HERE}: {}", error.cause))
+        .cure("its events and its runs' summaries are kept; please report this as a bug")
+}
+
+/// Whether one release built it, and another before this one then refused it.
+pub(crate) fn is_stranded(trace: &Trace) -> bool {
+    let is_earlier = |error: &ApiError| {
+        error.kind == ErrorKind::Invalid && !error.cause.starts_with(REFUSED_HERE)
+    };
+    trace.generation() > 0 && trace.error.as_ref().is_some_and(is_earlier)
+}
+
+/// The run that a trace's name stands for. If a rebuild has failed, that is the last one before it.
+pub(crate) fn recorded_run(catalogue: &Catalogue, trace: &Trace) -> Option<RunId> {
+    if trace.state != TraceState::Failed {
+        return trace.recorded_run;
+    }
+    let is_published =
+        |id: &RunId| catalogue.runs.get(id).is_some_and(|run| run.state == RunState::Published);
+    trace.former.iter().filter_map(|former| former.recorded_run).rfind(is_published)
+}
+
+/// Whether its graph, its as-recorded run or its refusal is of an earlier release.
 fn is_outdated(catalogue: &Catalogue, trace: &Trace) -> bool {
     let recorded = trace.recorded_run.and_then(|run| catalogue.runs.get(&run));
     build::is_outdated(trace)
+        || is_stranded(trace)
         || recorded.is_some_and(|it| it.state == RunState::Published && run::is_outdated(it))
 }
 
@@ -86,4 +133,47 @@ pub(crate) async fn catalogue_for(server: &Server, name: &str) -> Result<Arc<Cat
 pub(crate) fn being_rebuilt(name: &str) -> ApiError {
     ApiError::unavailable(format!("the trace {name:?} is being built again for this release"))
         .cure(format!("`ripplecast wait {name}` waits for it"))
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_api::TraceId;
+    use ripplecast_control::{Caller, Change, Finished, Profile, Submission};
+
+    use super::*;
+
+    #[test]
+    fn a_refused_rebuild_keeps_the_last_run_and_is_tried_once_by_each_release() {
+        let (mut catalogue, by, trace) = (Catalogue::default(), Caller::admin(), TraceId(1));
+        let apply = |catalogue: &mut Catalogue, command| {
+            catalogue.apply(&Change { unix_ms: 0, command }).unwrap();
+        };
+        let end = |catalogue: &mut Catalogue, ending| {
+            let fence = catalogue.jobs.values().next().unwrap().fence();
+            apply(catalogue, Command::End { fence, ending });
+        };
+        let (needs, header, seal) = (Default::default(), Default::default(), "s".into());
+        for command in [
+            Command::Join { profile: Profile::default(), free_disk_bytes: 0 },
+            Command::CreateTrace { by: by.clone(), name: "t".into(), header },
+            Command::SealTrace { by, trace, seal, stored_bytes: 1, needs },
+        ] {
+            apply(&mut catalogue, command);
+        }
+        for then in [Some(Submission::default()), None] {
+            end(&mut catalogue, Ok(Finished { result: "result".into(), then }));
+        }
+
+        let earlier = ApiError::invalid("the trace is incomplete");
+        let own = word_failure(earlier.clone(), Accepted::Whole);
+        for (error, is_tried_again) in [(earlier, true), (own, false)] {
+            let build_attempts = catalogue.traces[&trace].build_attempts;
+            apply(&mut catalogue, Command::Rebuild { trace, build_attempts, needs });
+            end(&mut catalogue, Err(error));
+            let trace = &catalogue.traces[&trace];
+            assert_eq!(accepted(&catalogue, trace), Accepted::Whole);
+            assert_eq!(is_outdated(&catalogue, trace), is_tried_again);
+            assert_eq!(recorded_run(&catalogue, trace), Some(RunId(1)));
+        }
+    }
 }
