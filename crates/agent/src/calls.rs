@@ -145,6 +145,7 @@ impl Calls {
 
     /// Gives the timeline a call's parts. Returns its operation, and when they are posted, which is
     /// not before `posted`.
+    #[inline(always)]
     fn translate(
         &mut self,
         timeline: &mut Timeline,

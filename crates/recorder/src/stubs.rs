@@ -70,7 +70,11 @@ macro_rules! functions {
     (@large $name:ident $fortran:ident $row:tt) => {{
         let _ = entry!(exported Fortran $row "mpi_" $fortran "_f08ts_");
         let _ = entry!(exported Fortran $row "mpi_" $fortran "_f08ts_large_");
-        &[entry!(hidden LargeCount $row "MPI_" $name "_c"), entry!(hidden LargeCount $row "PMPI_" $name "_c")]
+        &[
+            entry!(hidden LargeCount $row "MPI_" $name "_c"),
+            entry!(hidden LargeCount $row "PMPI_" $name "_c"),
+            entry!(hidden LargeCount $row "MPIX_" $name "_c"),
+        ]
     }};
     (@$name:ident $fortran:ident $row:tt) => { &[] };
 }

@@ -1,0 +1,67 @@
+# Where the recorder's agents run, and whose time that is
+
+`record` slowed OpenFOAM by 20 to 42% with cores to spare, and `diagnose` blamed the ranks for it. An
+agent had its launcher's cores, but its rank woke it through a socket every 2 ms, and it then took its
+time from some rank at an arbitrary moment. The trace showed that as slow compute. Unless a table says
+otherwise, timings are from a 32-core virtual machine at a load of 40 to 60, with the job on cores kept
+free of other work.
+
+## With a core to spare
+
+| Option | Why not, or why |
+|---|---|
+| The launcher's cores less those that ranks are bound to | Says nothing if ranks are unbound, or run threads. Not built. |
+| `SCHED_IDLE` or a high nice value | On a full node the agent starves until the ring is full, and each rank then stops at its own moment. Not built. |
+| **Measure idleness in `/proc/stat`, and tie the agent to those cores** | Needs no knowledge of the launcher. It takes 50 ms to know, since the counts are in 10 ms. |
+
+A core is taken at 50% idle and kept down to 15%, since the agents themselves use it up.
+
+## On a full node
+
+| Option | Why not, or why |
+|---|---|
+| The agent notes when it ran, and cuts that out of the rank's events | It cannot be cut out of a call without moving the call's messages, and the agent may have displaced another rank. Not built. |
+| The rank pauses after so many calls | Ranks pause in turn, and each pause holds all the others. Not built. |
+| **The rank lends its core between two calls, at multiples of 16 ms on the host's clock** | Exact, and it is the `flush` event that Score-P's traces already have. Ranks pause together. |
+
+A rank pauses before a wait or after a collective, when its partners have what they need to reach their
+own pause. It never pauses within a run of polls, which the graph would no longer merge.
+
+A small ocean model with 4 ranks at 0.9 million calls a second each, three alternating runs, in
+seconds. The new build had no link-time optimisation, and none of the changes of the next section.
+
+| Cores | Untraced | 0.2.0 | With idle cores and handovers |
+|---|---|---|---|
+| 5 | 1.76, 1.77, 1.99 | 2.58, 2.59, 1.84 | 2.17, 2.16, 1.84 |
+| 4 | 1.71, 1.71, 1.65 | 2.58, 2.51, 2.54 | 2.39, 2.21, 2.40 |
+
+## The library's own time
+
+A profile put a quarter of the library's time on the two atomic operations of its mutex, and a seventh on
+a `push` just after `MPI_Isend`. We read both as waits for the store queue, which holds MPI's stores to
+another rank's memory. So the lock is now biased to one thread, with `membarrier` to take the bias away,
+and arguments are no longer copied. With a spare core, `solver.c` lost 50% (43 to 52) before the lock and
+19% (15 to 25) after, in five pairs each, though the machine's speed drifted between them. The arguments
+took the library's samples from 135 to 113 ns a call, in one profile each.
+
+Whole runs scatter by more than the target. So a scratch build switched parts of the library off, and
+one job alternated between them every 6 ms. Medians of 100 turns in two jobs, over 1,000 ns a call:
+
+| The library | Added, ns a call |
+|---|---|
+| Whole | 118, 107 |
+| Without asking a datatype's size | 119, 105 |
+| Without writing to the ring | 101, 93 |
+| Without the clock | 97, 88 |
+| Without the ring, the lock and the call's site | 84, 77 |
+| Without all of those | 66, 53 |
+| Only passing the call on | 15, 17 |
+
+With turns of 70 ms, so that the agent's work fell in the traced ones, the whole was 127 and 132 ns.
+Prefetching three lines of the ring, or twice as far ahead, gained nothing. No one part is large.
+
+## The agent's own time
+
+The allocator asks for huge pages, and clearing them was 15% of the samples in `ripplecast` processes, in bursts all through a
+run. The agent now refuses them. Two copies of a structure that stalled on store forwarding are gone.
+Neither gain was measured alone. The rest of its profile is flat, at about 150 to 200 ns a call.
