@@ -65,3 +65,24 @@ Prefetching three lines of the ring, or twice as far ahead, gained nothing. No o
 The allocator asks for huge pages, and clearing them was 15% of the samples in `ripplecast` processes, in bursts all through a
 run. The agent now refuses them. Two copies of a structure that stalled on store forwarding are gone.
 Neither gain was measured alone. The rest of its profile is flat, at about 150 to 200 ns a call.
+
+## Where it stands
+
+The target was under 15% at a million calls a second a rank, with a core to spare. Whole runs miss it.
+On an idle machine, `solver.c` with 4 ranks on 5 cores lost 20, 19 and 23% in three sets of three pairs,
+and 17, 42 and 26% in three sets of seven. On 4 cores it lost 24 to 40%. Within one job the steady cost
+was 13%, as above, and we have not explained the gap. These are suspects:
+
+- Four agents nearly fill one core. Under 15% idle they all leave it, and the job runs as on a full node.
+  The worst set had the fastest untraced runs, at up to 1.3 million calls a second.
+- A run lasts a second, and its first 50 ms are handed over: about 10 ms a rank.
+- The spare core of a virtual machine may be the other half of a rank's.
+
+OpenFOAM's `icoFoam`, on a cavity of 2,500 cells with 4 ranks, three alternating runs, in seconds:
+
+| Cores | Untraced | 0.2.0 | Now |
+|---|---|---|---|
+| 5 | 0.93, 0.81, 0.87 | 1.13, 1.19, 1.09 | 0.96, 0.95, 0.96 |
+| 4 | 1.02, 1.18, 1.02 | 1.43, 1.40, 1.62 | 1.44, 1.33, 1.27 |
+
+On 4 cores `diagnose` gave the tracer 9.9% of the run, and on 5 cores 0.7%.
