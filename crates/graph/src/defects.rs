@@ -53,6 +53,15 @@ pub(crate) fn may_be_cut_off(survey: &Survey, input: &Input) -> bool {
         || collective_counts(survey).values().any(|(fewest, most)| fewest < most)
 }
 
+/// Whether sends are too few to be part of the program's loop, and no record is known to be lost.
+/// Even if none has a receive, the job may then have left them unread.
+pub(crate) fn are_leftovers(survey: &Survey) -> bool {
+    let steps: usize = survey.steps.iter().map(|run| run.len()).sum();
+    let mut pairs = survey.ranks.iter().flat_map(|rank| &rank.peers);
+    pairs.all(|&(_, sends)| 2 * (sends as usize) < steps)
+        && !survey.counters.keys().any(|name| name.starts_with("defect: "))
+}
+
 /// For each rank, what it lacks of the messages that its partners exchange with it after its last event.
 ///
 /// One such message may be a lost record, and a program often leaves a last send to each peer unread.

@@ -181,7 +181,8 @@ impl Findings {
         let (from, to, tag) = first.unwrap_or_default();
         let example = format!("such as from rank {from} to rank {to} with tag {tag}");
         let has_wildcards = survey.ranks.iter().any(|rank| rank.nameless.count > 0);
-        if sends + receives > 0 && sends == survey.sends && self.partial.is_none() && !has_wildcards
+        let is_explained = has_wildcards || (receives == 0 && defects::are_leftovers(survey));
+        if sends + receives > 0 && sends == survey.sends && self.partial.is_none() && !is_explained
         {
             let defects = survey.counters.iter().filter_map(|(name, &count)| {
                 Some(format!(

@@ -334,6 +334,16 @@ fn last_sends_that_nobody_reads_are_only_a_warning() {
 }
 
 #[test]
+fn a_job_whose_only_sends_are_unread_last_ones_is_accepted() {
+    let mut trace = TraceBuilder::new(2);
+    for (rank, step) in [0, 1].into_iter().flat_map(|rank| (0..10).map(move |step| (rank, step))) {
+        trace.rank(rank).step(step).compute(1000);
+    }
+    trace.rank(1).send(0, 10_100).send(0, 10_200);
+    assert_eq!(build(&trace.finish(), None).report.unmatched, 2);
+}
+
+#[test]
 fn what_an_earlier_release_accepted_is_built_whole_with_a_warning() {
     let refused = [
         unmarked_ring(15, false),
