@@ -28,6 +28,10 @@ Each row used other seeds. Widths are medians, as shares of the true change.
 | 4%, and a handshake that L cannot rule out | 739 of 780 | 235 of 252 | 10 to 14% |
 | And a quarter of the ends' distance | 370 of 386 | 199 of 207 | 16 to 17%: too wide |
 | **That quarter only where rivals differ by over a quarter** | 381 of 392 | 217 of 228 | 13 to 14% |
+| **And a rival with no handshake**, on the same seeds | 383 of 392 | 217 of 228 | 13 to 14% |
+
+The judge's machine always has a handshake, so it could not show the need for the last row. Another made-up machine had none,
+and ranks that swap one large size look the same on both: the truth was 2,718 us, and the range began at 3,280. It now begins at 2,671.
 
 ## What is left
 

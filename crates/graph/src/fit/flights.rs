@@ -165,6 +165,14 @@ impl Waits {
         if is_direct { direct } else { acknowledged }
     }
 
+    /// The fit without a handshake, if `fit` has one and is not clearly better.
+    pub fn rival_without_handshake(&self, fit: &Fit) -> Option<Fit> {
+        let has_large = |wait: &Wait| wait.causes.iter().any(|it| it.path == 1 && it.crossings > 1);
+        (!fit.skips_handshake && self.all.iter().any(has_large)).then_some(())?;
+        let direct = Fit { skips_handshake: true, ..self.fit_under(Protocol::Direct) };
+        (!fit.beats(&direct)).then_some(direct)
+    }
+
     /// For each path, the flights that the model is to explain.
     pub fn points(&self, lines: &[Line; 2], skips_handshake: bool) -> [Vec<Point>; 2] {
         self.points_under(lines, Protocol::of_model(skips_handshake))

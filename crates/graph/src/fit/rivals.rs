@@ -142,7 +142,7 @@ impl Region {
     }
 }
 
-/// `fits` are those of each eager limit that the trace allows. No rival is crowded, since a trace does
+/// `fits` are those of each eager limit that the trace allows, ascending. No rival is crowded, since a trace does
 /// not show whether the time lost in a crowd follows the bandwidth.
 pub(super) fn networks(
     fitted: &Network,
@@ -151,7 +151,11 @@ pub(super) fn networks(
     knows_overhead: bool,
 ) -> Vec<Network> {
     let mut all = Vec::new();
-    for (waits, fit) in fits {
+    // The greatest limit has the fewest handshakes already.
+    let direct =
+        fits.last().and_then(|(waits, fit)| Some((waits, waits.rival_without_handshake(fit)?)));
+    let fits = fits.iter().map(|(waits, fit)| (waits, fit));
+    for (waits, fit) in fits.chain(direct.as_ref().map(|(waits, fit)| (*waits, fit))) {
         let (line, skips_handshake) = (fit.lines[1], fit.skips_handshake);
         let network_of = |line: Line| {
             let path = line.applied_to(LogGps { skips_handshake, ..waits.paths[1] });
