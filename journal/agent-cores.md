@@ -71,12 +71,19 @@ Neither gain was measured alone. The rest of its profile is flat, at about 150 t
 The target was under 15% at a million calls a second a rank, with a core to spare. Whole runs miss it.
 On an idle machine, `solver.c` with 4 ranks on 5 cores lost 20, 19 and 23% in three sets of three pairs,
 and 17, 42 and 26% in three sets of seven. On 4 cores it lost 24 to 40%. Within one job the steady cost
-was 13%, as above, and we have not explained the gap. These are suspects:
+was 13%, as above.
 
-- Four agents nearly fill one core. Under 15% idle they all leave it, and the job runs as on a full node.
-  The worst set had the fastest untraced runs, at up to 1.3 million calls a second.
-- A run lasts a second, and its first 50 ms are handed over: about 10 ms a rank.
-- The spare core of a virtual machine may be the other half of a rank's.
+The worst runs are those in which four agents fill the spare core. Under 15% idle they all leave it, and
+the job runs as on a full node until the next measurement. Five more pairs, with the time handed over:
+
+| Untraced, ns a call | Added | Handed over by all ranks, ms |
+|---|---|---|
+| 1,014; 982; 993 | 9%; 16%; 17% | 39; 96; 41 |
+| 888; 899 | 32%; 50% | 605; 1,158 |
+
+The next step is to keep a core that only agents fill for as long as they keep up. That is not all of
+it: with two ranks and one spare core, two pairs lost 17 and 56%, with only 25 ms handed over. The spare
+core of a virtual machine may be the other half of a rank's.
 
 OpenFOAM's `icoFoam`, on a cavity of 2,500 cells with 4 ranks, three alternating runs, in seconds:
 
