@@ -33,6 +33,8 @@ pub(super) struct Place {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Recurrences {
     pub mark: u64,
+    /// The index of the mark of its kind that last came next. It is a guess, which saves a look-up.
+    next: u32,
     /// The call that ends it.
     pub op: Op,
     pub region: RegionKey,
@@ -47,6 +49,9 @@ pub(super) struct Recurrences {
     pub earliest_event: u64,
     /// The fewest and the most calls between two recurrences, other than the first two.
     pub gaps: (u32, u32),
+    /// The calls between the last two, and the sum of the lesser of every two such gaps in a row.
+    last_gap: u32,
+    alike_calls: u64,
     /// Over the work between recurrences: the sums of square roots and of squares, and the greatest.
     roots: f64,
     squares: f64,
@@ -80,6 +85,14 @@ impl Recurrences {
         roots.min(0.5 + squares).min(1.0)
     }
 
+    /// From 0 to 1: how nearly each period makes as many calls as the one before. A solver that
+    /// converges ever faster stays near 1, and what recurs by chance gets about a half.
+    pub fn steadiness(&self) -> f64 {
+        let periods = f64::from(self.count - 1);
+        let calls = (self.last.call - self.first.call) as f64 * (periods - 1.0) / periods;
+        if self.count > 2 { (self.alike_calls as f64 / calls).min(1.0) } else { 1.0 }
+    }
+
     /// How often it recurs, if recurrences with no work between them count as one.
     pub fn bursts(&self) -> f64 {
         match self.work_ns() - self.longest_ns < 1.0 {
@@ -111,6 +124,7 @@ impl Recurrences {
         let (gaps, roots, squares, longest_ns, carried_ns) = Default::default();
         Self {
             mark,
+            next: 0,
             op,
             region,
             run,
@@ -120,6 +134,8 @@ impl Recurrences {
             last,
             earliest_event,
             gaps,
+            last_gap: 0,
+            alike_calls: 0,
             roots,
             squares,
             longest_ns,
@@ -132,6 +148,7 @@ impl Recurrences {
         let gap = (place.call - self.last.call).try_into().unwrap_or(u32::MAX);
         let (fewest, most) = if self.count > 2 { self.gaps } else { (gap, gap) };
         self.gaps = (fewest.min(gap), most.max(gap));
+        self.alike_calls += u64::from(gap.min(std::mem::replace(&mut self.last_gap, gap)));
         let period_ns = place.work_ns - self.last.work_ns;
         self.count = self.count.saturating_add(1);
         self.roots += period_ns.sqrt();
@@ -149,14 +166,17 @@ pub(crate) struct Finder {
     debuts: Vec<Debut>,
     /// Marks that have come again, and all that are single calls.
     seen: Vec<Recurrences>,
+    /// Marks whose hashes have so many leading zeros are never forgotten.
+    halvings: u32,
     events: u64,
     after_start_up: u64,
     end: Option<Nanos>,
     work_ns: f64,
     /// That of the latest call.
     place: Option<Place>,
-    /// The latest call's mark, and the work done before it.
-    latest: Option<(u64, f64)>,
+    /// For each kind, the index into `seen` of the latest call's mark; and the work done before it.
+    latest: [Option<u32>; KIND_COUNT],
+    latest_work_ns: f64,
 }
 
 impl Finder {
@@ -177,12 +197,10 @@ impl Finder {
         }
         let own_ns = if is_work(event) { (event.end - event.start).0 as f64 } else { 0.0 };
         if self.marks.push(sign) {
-            let marks: [u64; KIND_COUNT] = std::array::from_fn(|kind| self.marks.latest(kind));
-            if let Some((call, since_ns)) = self.latest.replace((marks[0], self.work_ns))
-                && let Some(&Known::Recurrences(at)) = self.known.get(&call)
-            {
-                self.seen[at as usize].carried_ns += self.work_ns - since_ns;
+            if let Some(call) = self.latest[0].and_then(|at| self.seen.get_mut(at as usize)) {
+                call.carried_ns += self.work_ns - self.latest_work_ns;
             }
+            self.latest_work_ns = self.work_ns;
             if self.known.len() >= MAX_MARKS {
                 self.forget();
             }
@@ -192,47 +210,84 @@ impl Finder {
             let place = Place { event: index, call, end: event.end, work_ns, active_ns };
             self.place = Some(place);
             let (op, region, earliest_event) = (event.op, event.region, self.after_start_up);
-            self.count(marks, &Debut { op, region, place, earliest_event });
+            self.count(&Debut { op, region, place, earliest_event });
         }
         self.work_ns += own_ns;
     }
 
     #[inline]
-    fn count(&mut self, marks: [u64; KIND_COUNT], call: &Debut) {
+    fn count(&mut self, call: &Debut) {
         let mut is_debut = false;
-        for (kind, mark) in marks.into_iter().enumerate() {
-            let next = Known::Recurrences(self.seen.len() as u32);
-            match self.known.entry(mark) {
-                Entry::Occupied(mut known) => match *known.get() {
-                    Known::Recurrences(at) => self.seen[at as usize].add(&call.place),
-                    Known::Debut(at) => {
-                        let mut again = Recurrences::new(mark, kind, &self.debuts[at as usize]);
-                        again.add(&call.place);
-                        self.seen.push(again);
-                        known.insert(next);
-                    }
-                },
-                Entry::Vacant(place) if kind == 0 => {
-                    self.seen.push(Recurrences::new(mark, kind, call));
-                    place.insert(next);
-                }
-                Entry::Vacant(place) => {
-                    place.insert(Known::Debut(self.debuts.len() as u32));
-                    is_debut = true;
-                }
+        for kind in 0..KIND_COUNT {
+            let (mark, before) = (self.marks.latest(kind), self.latest[kind]);
+            let guess = before.map(|at| self.seen[at as usize].next);
+            if let Some(seen) = guess.and_then(|at| self.seen.get_mut(at as usize))
+                && seen.mark == mark
+            {
+                seen.add(&call.place);
+                self.latest[kind] = guess;
+                continue;
+            }
+            self.latest[kind] = self.look_up(mark, kind, call, &mut is_debut);
+            if let Some((before, at)) = before.zip(self.latest[kind]) {
+                self.seen[before as usize].next = at;
             }
         }
         self.debuts.extend(is_debut.then_some(*call));
     }
 
-    /// Drops half of the marks, keeping single calls and then those that span the most events.
+    /// Counts one mark, and gives its index into `seen` if it has one.
+    fn look_up(
+        &mut self,
+        mark: u64,
+        kind: usize,
+        call: &Debut,
+        is_debut: &mut bool,
+    ) -> Option<u32> {
+        let next = self.seen.len() as u32;
+        match self.known.entry(mark) {
+            Entry::Occupied(mut known) => match *known.get() {
+                Known::Recurrences(at) => {
+                    self.seen[at as usize].add(&call.place);
+                    return Some(at);
+                }
+                Known::Debut(at) => {
+                    let mut again = Recurrences::new(mark, kind, &self.debuts[at as usize]);
+                    again.add(&call.place);
+                    self.seen.push(again);
+                    known.insert(Known::Recurrences(next));
+                }
+            },
+            Entry::Vacant(place) if kind == 0 => {
+                self.seen.push(Recurrences::new(mark, kind, call));
+                place.insert(Known::Recurrences(next));
+            }
+            Entry::Vacant(place) => {
+                place.insert(Known::Debut(self.debuts.len() as u32));
+                *is_debut = true;
+                return None;
+            }
+        }
+        Some(next)
+    }
+
+    /// Drops half of the marks. It keeps single calls, a sample by hash, and then those that span the
+    /// most events. The sample stays the same, so a mark in it is counted however long its period.
     fn forget(&mut self) {
         let (debuts, seen) = (std::mem::take(&mut self.debuts), std::mem::take(&mut self.seen));
+        self.latest = Default::default();
+        let sampled = loop {
+            let sampled = u64::MAX >> self.halvings;
+            if self.known.keys().filter(|&&mark| mark < sampled).count() <= MAX_MARKS / 4 {
+                break sampled;
+            }
+            self.halvings += 1;
+        };
         let worth = |(mark, known)| match known {
-            Known::Debut(at) => (false, 0, debuts[at as usize].place.event, mark),
+            Known::Debut(at) => ((false, mark < sampled), 0, debuts[at as usize].place.event, mark),
             Known::Recurrences(at) => {
                 let Recurrences { is_call, first, last, .. } = &seen[at as usize];
-                (*is_call, last.event - first.event, last.event, mark)
+                ((*is_call, mark < sampled), last.event - first.event, last.event, mark)
             }
         };
         let mut all: Vec<_> = self.known.drain().map(|it| (worth(it), it.1)).collect();
@@ -260,6 +315,7 @@ impl Finder {
             &seen,
             Place { work_ns: self.work_ns, ..self.place.unwrap_or_default() },
             wanted,
+            self.halvings,
         )
     }
 }

@@ -16,6 +16,9 @@ const EVEN: u16 = 801;
 /// What will do if no period is even.
 const ROUGHLY_EVEN: u16 = 600;
 const MUCH_LESS_EVEN: u16 = 30;
+/// Time steps of real programs are above this, and marks that recur by chance below the second.
+const STEADY: u16 = 900;
+const ROUGHLY_STEADY: u16 = 750;
 const EXPLAINED: u16 = 700;
 /// Anything shorter is more likely a solver's iteration, or one exchange of many.
 const SHORTEST: Nanos = Nanos(50_000);
@@ -23,19 +26,23 @@ const SHORTEST: Nanos = Nanos(50_000);
 const PIECES: u64 = 8;
 /// Up to this many unlike periods that take turns are the phases of one step.
 const PHASES: u64 = 3;
-/// An iteration of a solver has one exchange and a few sums, with the compute between them.
-const ITERATION_CALLS: u64 = 24;
 /// Start-up may make the calls of a loop this often.
 const START_UP_PERIODS: u32 = 8;
 const FEWEST_SOLVES: u32 = 8;
-/// The longest solve is at most this many times the shortest.
-const SOLVE_LENGTHS: u32 = 4;
+/// Output adds a few calls to a step. A step has at least so many times the marks of its iteration.
+const RICHER: u16 = 3;
+/// Up to this many solves in a row are the stages of one step.
+const STAGES: u64 = 4;
 
 /// One number of steps, and the ranks that can be cut into so many.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Level {
     pub ranks: usize,
     pub shape: Shape,
+    /// Whether its rounds are alike, in their work or else in their calls.
+    is_regular: bool,
+    /// Its marks, with those that recur once more or once less.
+    backing: u16,
 }
 
 impl Level {
@@ -52,6 +59,8 @@ impl Level {
             span: median(shapes, |it| it.span),
             evenness: median(shapes, |it| it.evenness),
             explained: median(shapes, |it| it.explained),
+            steadiness: median(shapes, |it| it.steadiness),
+            has_solve: median(shapes, |it| it.has_solve),
             marks: median(shapes, |it| it.marks),
             has_call: median(shapes, |it| it.has_call),
             has_message: median(shapes, |it| it.has_message),
@@ -60,7 +69,12 @@ impl Level {
             is_sums: median(shapes, |it| it.is_sums),
             gaps: median(shapes, |it| it.gaps),
         };
-        Self { ranks: shapes.len(), shape }
+        Self {
+            ranks: shapes.len(),
+            shape,
+            backing: shape.marks,
+            is_regular: shape.evenness >= EVEN,
+        }
     }
 
     /// The levels that many of these ranks share, from the shortest period to the longest.
@@ -73,7 +87,29 @@ impl Level {
         // Half of the ranks will do, as when the others serve them, but one of two will not.
         let least = most.div_ceil(2).max(most.min(2));
         let shared = by_count.values().rev().filter(|shapes| shapes.len() >= least);
-        shared.map(|shapes| Self::of(shapes)).collect()
+        let mut levels: Vec<_> = shared.map(|shapes| Self::of(shapes)).collect();
+        // Marks that miss the first round, or take in one of start-up, show the same loop.
+        for at in 1..levels.len() {
+            let [more, fewer] = [at - 1, at].map(|at| levels[at].shape);
+            if more.count == fewer.count + 1 {
+                levels[at - 1].backing += fewer.marks;
+                levels[at].backing += more.marks;
+            }
+        }
+        // Rounds that make the same calls may hold unlike work through noise, or as a solver
+        // converges. That counts against them only if a loop around them accounts for it.
+        let settled = |level: &Self| {
+            let accounts = |outer: &Self| {
+                outer.surrounds(level)
+                    && outer.is_steady()
+                    && outer.backing >= level.backing
+                    && outer.shape.evenness > level.shape.evenness + MUCH_LESS_EVEN
+            };
+            let is_plain = level.is_steady() && level.is_well_marked();
+            let is_regular = level.is_regular || is_plain && !levels.iter().any(accounts);
+            Self { is_regular, ..*level }
+        };
+        levels.iter().map(settled).collect()
     }
 
     fn is_longer_than(&self, other: &Self) -> bool {
@@ -86,8 +122,19 @@ impl Level {
         !self.is_longer_than(other) && !other.is_longer_than(self)
     }
 
-    fn is_even(&self) -> bool {
-        self.shape.evenness >= EVEN
+    /// A longer loop in start-up, or in a part of the run, does not.
+    fn surrounds(&self, inner: &Self) -> bool {
+        self.is_longer_than(inner)
+            && 2 * (self.shape.span + self.shape.calls / 100) >= inner.shape.span
+    }
+
+    fn is_steady(&self) -> bool {
+        self.shape.steadiness >= STEADY
+    }
+
+    /// Whether about all the marks that take in some place of it recur with it.
+    fn is_well_marked(&self) -> bool {
+        4 * u64::from(self.backing) >= 3 * self.covering_marks()
     }
 
     /// How many of the longest marks take in any one place of a period.
@@ -100,7 +147,7 @@ impl Level {
         let times = (other.calls + own.calls / 2) / own.calls;
         let most_times = 100 * u64::from(other.gaps.1) / own.calls;
         // Output and checkpoints add calls to a step that is whole without them.
-        let adds_calls = other.has_call || own.gaps.0 != own.gaps.1;
+        let adds_calls = other.has_call || own.has_collective && own.gaps.0 != own.gaps.1;
         let is_whole = own.has_message && own.calls < 200 * u64::from(own.gaps.0);
         let is_phase = times <= PHASES
             && other.calls <= 115 * u64::from(other.gaps.0)
@@ -113,12 +160,15 @@ impl Level {
             && most_times <= 2 * PIECES;
         // Solves follow each other at some pace. Chance patterns in their lengths do not.
         let ends_solve = other.count >= FEWEST_SOLVES
-            && other.gaps.1 / SOLVE_LENGTHS <= other.gaps.0
-            && 4 * u64::from(other.marks) >= 3 * longer.covering_marks();
+            && other.steadiness >= ROUGHLY_STEADY
+            && longer.is_well_marked();
         let varies = other.gaps.1 - other.gaps.0 >= own.gaps.0.max(other.gaps.0 / 10);
-        let is_iteration = own.is_sums
-            && ends_solve
-            && (!other.has_call || (varies && own.calls <= 100 * ITERATION_CALLS));
+        let is_slight = 4 * u64::from(self.backing) < 3 * LONGEST_RUN
+            || !self.is_steady()
+            || longer.backing / RICHER >= self.backing;
+        let is_stage = own.has_solve && times <= STAGES && longer.is_steady();
+        let is_iteration =
+            own.is_sums && ends_solve && (is_slight && (!other.has_call || varies) || is_stage);
         // A few calls that happen to recur within a step cut it into very unlike pieces.
         let is_ragged = own.calls >= 200 * u64::from(own.gaps.0)
             && 2 * u64::from(own.marks) < self.covering_marks();
@@ -150,29 +200,36 @@ impl Level {
 
 /// Nearly the same counts come from marks that also occur in start-up, or that some steps lack.
 fn best_like(level: &Level, levels: &[Level]) -> Level {
-    let mut alike = levels.iter().filter(|other| other.is_even() && other.is_like(level));
+    let mut alike = levels.iter().filter(|other| other.is_regular && other.is_like(level));
     let merit = |it: &&Level| (it.ranks, it.shape.marks, it.shape.has_call, it.shape.evenness);
     // A call that now and then comes twice in a step may have more marks than the step's own.
     let own_calls = alike.clone().filter(|other| other.shape.has_message);
-    let least = own_calls.map(|other| other.shape.evenness - MUCH_LESS_EVEN).max().unwrap_or(0);
+    let least = own_calls
+        .map(|other| other.shape.evenness.saturating_sub(MUCH_LESS_EVEN))
+        .max()
+        .unwrap_or(0);
     let best =
         alike.clone().filter(|it| it.shape.evenness >= least).max_by_key(merit).unwrap_or(level);
     let whole = alike.find(|other| other.shape.count > best.shape.count && other.completes(best));
     // It is the same loop, so the marks of the one show the other too.
     let marked = |it: &Level| Shape { marks: it.shape.marks.max(best.shape.marks), ..it.shape };
-    whole.map_or(*best, |it| Level { shape: marked(it), ..*it })
+    whole.map_or(*best, |it| Level {
+        shape: marked(it),
+        backing: it.backing.max(best.backing),
+        ..*it
+    })
 }
 
 /// The loops among `levels`, from the innermost to the outermost.
 pub(super) fn loops(levels: &[Level]) -> Vec<Level> {
-    let even = levels.iter().filter(|level| level.is_even());
+    let even = levels.iter().filter(|level| level.is_regular);
     let mut loops: Vec<_> = even.map(|level| best_like(level, levels)).collect();
     // Many marks show where a loop turns. A few that recur at some other pace do so by chance.
     loops.retain(|level| {
         let is_near = |other: &Level| {
             other.shape.count.abs_diff(level.shape.count) <= 2 + level.shape.count / 8
         };
-        let alike = levels.iter().filter(|it| it.is_even() && it.is_like(level) && is_near(it));
+        let alike = levels.iter().filter(|it| it.is_regular && it.is_like(level) && is_near(it));
         level.shape.has_message
             || 2 * alike.map(|it| u64::from(it.shape.marks)).sum::<u64>() >= level.covering_marks()
     });
@@ -185,7 +242,7 @@ pub(super) fn loops(levels: &[Level]) -> Vec<Level> {
 pub(super) fn pick(levels: &[Level]) -> Option<Level> {
     let loops = loops(levels);
     let is_piece = |level: &Level| {
-        loops.iter().any(|longer| longer.is_longer_than(level) && level.is_piece_of(longer))
+        loops.iter().any(|longer| longer.surrounds(level) && level.is_piece_of(longer))
     };
     let roughly = || {
         let best = levels.iter().copied().filter(|level| level.shape.has_message);
@@ -226,7 +283,7 @@ pub(super) fn with_count(levels: &[Level], count: u32) -> Option<Level> {
         let own = level.shape.count;
         own == count
             || (own > count
-                && level.is_even()
+                && level.is_regular
                 && own % count <= own.div_ceil(20).min(START_UP_PERIODS))
     };
     let merit = |level: &&Level| (level.shape.count / count, level.shape.count % count);

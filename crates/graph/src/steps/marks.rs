@@ -44,6 +44,11 @@ pub(super) struct Sign {
     region: RegionKey,
     communicates: bool,
     is_work: bool,
+    /// How many requests it starts, and how many it ends.
+    opens: u32,
+    closes: u32,
+    /// Whether that is all that it does.
+    only_completes: bool,
 }
 
 impl Sign {
@@ -67,7 +72,11 @@ impl Sign {
             hashes[0] = mix(mix(hashes[0], part.peer.0.into()), part.comm.0);
             hashes[1] = mix(mix(hashes[0], part.tag as u64), part.bytes);
         }
-        Self { hashes, region, communicates: first.is_some(), is_work: op == Op::Compute }
+        let with_request = || parts.iter().filter(|part| part.request.is_some());
+        let closes = with_request().filter(|part| part.kind.ends_request()).count() as u32;
+        let opens = with_request().count() as u32 - closes;
+        let (communicates, is_work) = (first.is_some(), op == Op::Compute);
+        Self { hashes, region, communicates, is_work, opens, closes, only_completes: class == 3 }
     }
 }
 
@@ -77,11 +86,20 @@ pub(super) struct Marks {
     history: Box<[[u64; 2]; HISTORY]>,
     calls: usize,
     region: RegionKey,
+    /// Of the requests that were last posted in a row, how many are open; and whether any has ended.
+    open: u32,
+    is_completing: bool,
 }
 
 impl Default for Marks {
     fn default() -> Self {
-        Self { history: Box::new([[0; 2]; HISTORY]), calls: 0, region: RegionKey::NONE }
+        Self {
+            history: Box::new([[0; 2]; HISTORY]),
+            calls: 0,
+            region: RegionKey::NONE,
+            open: 0,
+            is_completing: false,
+        }
     }
 }
 
@@ -97,19 +115,35 @@ impl Marks {
         if !(sign.communicates || sign.is_work && sign.region != self.region) {
             return false;
         }
+        if !self.follow_requests(sign) {
+            return false;
+        }
         let before = self.history[self.calls % HISTORY];
         (self.calls, self.region) = (self.calls + 1, sign.region);
-        self.history[self.calls % HISTORY] = [0, 1]
-            .map(|detail| before[detail].wrapping_mul(BASE).wrapping_add(sign.hashes[detail]));
+        let next =
+            |detail: usize| before[detail].wrapping_mul(BASE).wrapping_add(sign.hashes[detail]);
+        self.history[self.calls % HISTORY] = [next(0), next(1)];
         true
+    }
+
+    /// How many calls it takes to complete some requests depends on when their messages come. So
+    /// only the call that completes the last of them counts, and this says no to those before it.
+    #[inline(always)]
+    fn follow_requests(&mut self, sign: &Sign) -> bool {
+        if sign.opens > 0 && std::mem::take(&mut self.is_completing) {
+            self.open = 0;
+        }
+        self.is_completing |= sign.closes > 0;
+        self.open = self.open.saturating_add(sign.opens).saturating_sub(sign.closes);
+        self.open == 0 || !sign.only_completes
     }
 
     /// The latest mark of a kind.
     #[inline(always)]
     pub fn latest(&self, kind: usize) -> u64 {
         let (length, detail) = (KINDS[kind].0, usize::from(KINDS[kind].1));
-        let [now, earlier] =
-            [0, length].map(|ago| self.history[(self.calls + HISTORY - ago) % HISTORY][detail]);
+        let at = |ago: usize| self.history[(self.calls + HISTORY - ago) % HISTORY][detail];
+        let (now, earlier) = (at(0), at(length));
         mix(now.wrapping_sub(earlier.wrapping_mul(POWERS[kind])), kind as u64)
     }
 }

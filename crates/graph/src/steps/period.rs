@@ -10,7 +10,12 @@ use super::finder::{Place, Recurrences};
 use super::marks::{is_collective, may_wait};
 use crate::table::mix;
 
-const MAX_PERIODS: usize = 40;
+/// A rank keeps so many periods by each of three measures.
+const KEPT: usize = 16;
+/// So many sampled marks tell how many there are in all.
+const LEAST_SAMPLE: usize = 8;
+/// More count as this, so that a few such numbers can be added up.
+const MOST_MARKS: usize = 8_000;
 
 /// What a period is like, on one rank or by the medians over several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +33,8 @@ pub(super) struct Shape {
     /// follows calls that come about this often, and not just in some longer period.
     pub evenness: u16,
     pub explained: u16,
+    /// Likewise [`Recurrences::steadiness`].
+    pub steadiness: u16,
     /// How many of the rank's marks recur this often, and whether any is a single call, or a single
     /// call that communicates.
     pub marks: u16,
@@ -39,6 +46,8 @@ pub(super) struct Shape {
     pub has_collective: bool,
     /// Whether it is mostly global sums, as an iteration of a Krylov solver is.
     pub is_sums: bool,
+    /// Whether it makes one of those sums again and again, as a solve does.
+    pub has_solve: bool,
     /// The fewest and the most calls that it has. The first period may be a set-up, and is left out.
     pub gaps: (u32, u32),
 }
@@ -104,8 +113,14 @@ impl RankPattern {
     }
 }
 
-/// `seen` are the marks that recur, on a rank that gets as far as `end`.
-pub(super) fn pattern(seen: &[Recurrences], end: Place, wanted: Option<u32>) -> RankPattern {
+/// `seen` are the marks that recur, on a rank that gets as far as `end`. Of those with long
+/// periods, it may have only the sample that so many `halvings` leave.
+pub(super) fn pattern(
+    seen: &[Recurrences],
+    end: Place,
+    wanted: Option<u32>,
+    halvings: u32,
+) -> RankPattern {
     // A mark of the main loop recurs through most of the rank's work, or through most of its calls
     // and some of its work. Short of both, it must not be a brief phase before others.
     let is_main = |it: &&Recurrences| {
@@ -123,7 +138,9 @@ pub(super) fn pattern(seen: &[Recurrences], end: Place, wanted: Option<u32>) -> 
         by_count.entry(mark.count).or_default().push(mark);
     }
     let calls: Vec<_> = seen.iter().filter(|it| it.is_call).collect();
-    let found = by_count.into_values().filter_map(|marks| period(marks, &calls, wanted.is_some()));
+    let found = by_count
+        .into_values()
+        .filter_map(|marks| period(marks, &calls, wanted.is_some(), halvings));
     let mut periods: Vec<Period> = found.collect();
     // A seam and a mark within the step make the same steps, and the second shows where they end.
     periods.reverse();
@@ -140,10 +157,13 @@ pub(super) fn pattern(seen: &[Recurrences], end: Place, wanted: Option<u32>) -> 
         Reverse((Some(shape.count) == wanted, merit))
     });
     // A rank that is throttled has no even period, and must still keep the one that the others take.
-    if let Some(rest) = periods.get_mut(MAX_PERIODS / 2..) {
+    if let Some(rest) = periods.get_mut(KEPT..) {
         rest.sort_by_key(|it| Reverse(u64::from(it.shape.marks) * u64::from(it.shape.count)));
     }
-    periods.truncate(MAX_PERIODS);
+    if let Some(rest) = periods.get_mut(2 * KEPT..) {
+        rest.sort_by_key(|it| Reverse(u64::from(it.shape.marks) * u64::from(it.shape.steadiness)));
+    }
+    periods.truncate(3 * KEPT);
     let regions: BTreeSet<_> = calls.iter().copied().filter(is_main).map(|it| it.region).collect();
     let program = regions.into_iter().fold(0, |hash, region| mix(hash, region.0));
     RankPattern { periods, program }
@@ -151,7 +171,12 @@ pub(super) fn pattern(seen: &[Recurrences], end: Place, wanted: Option<u32>) -> 
 
 /// The period of some marks that recur equally often. Unless `any` will do, it must be one in which
 /// the rank turns to its partners: a loop that only posts messages is a piece of the one that waits.
-fn period(mut marks: Vec<&Recurrences>, calls: &[&Recurrences], any: bool) -> Option<Period> {
+fn period(
+    mut marks: Vec<&Recurrences>,
+    calls: &[&Recurrences],
+    any: bool,
+    halvings: u32,
+) -> Option<Period> {
     let evenness = marks.iter().map(|it| it.evenness()).fold(0.0, f64::max);
     marks.retain(|it| it.evenness() >= 0.95 * evenness);
     // A loop stops at the end of a step, so the mark that comes last is nearest to it.
@@ -187,6 +212,8 @@ fn period(mut marks: Vec<&Recurrences>, calls: &[&Recurrences], any: bool) -> Op
     let length_calls = 100 * (mark.last.call - mark.first.call) / gaps;
     let missed =
         marks.iter().map(|it| (100 * u64::from(it.run - 1)).div_ceil(length_calls)).min()?;
+    let sampled = marks.iter().filter(|it| it.mark.leading_zeros() >= halvings).count();
+    let all_marks = marks.len().max(if sampled < LEAST_SAMPLE { 0 } else { sampled << halvings });
     let shape = Shape {
         count: count.saturating_add(beyond.is_some().into()),
         op: mark.op,
@@ -195,12 +222,14 @@ fn period(mut marks: Vec<&Recurrences>, calls: &[&Recurrences], any: bool) -> Op
         span: mark.last.call - mark.first.call + beyond.map_or(0, |_| length_calls / 100),
         evenness: (evenness * 1000.0) as u16,
         explained: (1000.0 * (carried_ns(&usual) + 1.0) / (carried_ns(&calls) + 1.0)) as u16,
-        marks: marks.len() as u16,
+        steadiness: (1000.0 * marks.iter().map(|it| it.steadiness()).fold(0.0, f64::max)) as u16,
+        marks: all_marks.min(MOST_MARKS) as u16,
         has_call,
         has_message: marks.iter().any(|it| it.is_call && it.op != Op::Compute),
         missed: if beyond.is_some() { 0 } else { missed as u8 },
         has_collective: usual.iter().any(|call| is_collective(call.op)),
         is_sums: 2 * sums >= 3 * u64::from(count) && 3 * sums >= times(may_wait),
+        has_solve: usual.iter().any(|call| is_collective(call.op) && call.count / 3 >= count),
         gaps: mark.gaps,
     };
     let collectives = marks.iter().filter(|it| it.is_call && is_collective(it.op));

@@ -249,6 +249,72 @@ fn a_solvers_iterations_are_pieces_of_a_time_step() {
 }
 
 #[test]
+fn steps_do_not_depend_on_how_many_calls_complete_an_exchange() {
+    let (mut trace, mut rng) = (TraceBuilder::new(2), fastrand::Rng::with_seed(1));
+    for (round, rank) in (0..600).flat_map(|round| [(round, 0), (round, 1)]) {
+        let (own, messages) = (trace.rank(rank).step(Step::NONE.0), [1, 4, 4][round as usize % 3]);
+        let now = own.compute_until(round * MS + 900 * US).now_ns();
+        for at in 0..messages {
+            own.irecv(1 - rank, 2 * at, now).isend(1 - rank, 2 * at + 1, now);
+        }
+        let requests = Vec::from_iter(0..2 * messages);
+        requests.chunk_by(|_, _| rng.bool()).for_each(|some| _ = own.wait(some, now + 10 * US));
+    }
+    let graph = build_with_steps(&trace.finish(), StepChoice::Pattern).unwrap();
+    assert_eq!(groups(&graph), [(2, 200)]);
+}
+
+/// A solve of so many iterations.
+fn solve(job: &mut Job, iterations: u32) {
+    for _ in 0..iterations {
+        job.library("scatter", 100 * US).library("dot", 100 * US).library("dot", 100 * US);
+    }
+}
+
+#[test]
+fn steps_that_grow_ever_shorter_are_still_steps() {
+    let (mut job, mut rng) = (Job::new(2), fastrand::Rng::with_seed(1));
+    for step in 0..300 {
+        job.work("predict", 100 * US).halo("predict").halo("smooth").halo("smooth");
+        solve(&mut job, 1 + rng.u32(..2) + 1_500 / (10 + step));
+    }
+    assert_eq!(job.found(), 300);
+}
+
+#[test]
+fn a_few_solves_in_a_row_are_the_stages_of_one_step() {
+    let mut job = Job::new(2);
+    for step in 0..40 {
+        for _ in 0..3 {
+            job.library("norm", 300 * US);
+            solve(&mut job, 12 - step / 8);
+        }
+        job.library("error", 100 * US);
+    }
+    assert_eq!(job.found(), 40);
+}
+
+#[test]
+fn a_step_of_many_thousands_of_unlike_calls_holds_its_iterations() {
+    let mut job = Job::new(2);
+    for step in 0..10 {
+        (0..1_500).for_each(|part| _ = job.work("", US).sum(&format!("force {part}")));
+        for _ in 0..12 + step * step % 5 {
+            (0..60).for_each(|part| _ = job.work("", 50 * US).sum(&format!("field {part}")));
+        }
+    }
+    assert_eq!(job.found(), 10);
+}
+
+#[test]
+fn a_loop_of_start_up_is_not_around_quick_steps() {
+    let mut job = Job::new(2);
+    (0..5).for_each(|_| _ = job.work("set up", MS).halo("a").halo("b").sum("c"));
+    (0..60).for_each(|_| _ = job.work("step", 20 * US).halo("halo"));
+    assert_eq!(job.found(), 60);
+}
+
+#[test]
 fn steps_among_nested_loops_are_called_a_guess_with_the_command_for_the_other() {
     let job = implicit(60, |_| 6);
     let said = job.steps_from(StepChoice::Pattern);
