@@ -96,3 +96,40 @@ one thing in common. They had 4 to 6 marks, and their rounds ran from 12 calls t
 over such a loop for a well-marked longer one gave 8 right and 5 near. The rule was set on those same runs.
 Where stages and iterations repeat at a fixed period inside a step with a call of its own, the trace looks just
 like steps with periodic output, and they are still taken for steps. The counts of 444 random programs did not change.
+
+## Calls before timing
+
+Users met 12,000 steps for Meep's 4,000, 226 for CP2K's 12 and 8,001 for icoFoam's 4,000. New recordings were
+worse: 231,624 for icoFoam, and 22 for Meep's 2,000. The first guess was that the rules chose badly among the
+loops. But in each case the true loop was *not on the list*, or was not called a loop, for three reasons.
+
+| Cause | Change | Its gain, in the order made |
+|---|---|---|
+| `MPI_Waitsome` returns after any number of messages, so no long run of calls recurs | Only the call that completes the requests last posted is a mark | Alone, none: Meep went from 22 to 1. Its loop now had 126 marks, exactly 56 calls apart, but an evenness of 0.61 on a crowded machine |
+| Evenness of work is a poor test. Noise spoils it, and icoFoam's steps shrink from 10,360 calls to 356 | *Steadiness*: the sum of the lesser of each two gaps in a row, in calls, over their sum. True steps scored 0.92 or more, and most chance counts 0.2 to 0.85 | Meep 2,000; icoFoam 4,001 |
+| A CP2K step has 22,000 calls, so its marks left the table of 16,384 before they came again | A sample by hash is never forgotten, and scaled up when marks are counted | All six ranks have the 13, where three had |
+
+Steadiness also replaced the bound on the longest solve over the shortest, and the number of marks replaced the
+bound of 24 calls on an iteration: CP2K's step has 1,767 marks to its iteration's 352, while output adds few.
+Two smaller faults were that a loop of set-up counted as lying around a quick main loop (5 for Euler's 60), and
+that three solves in a row were three steps (187 for `arkimex`'s 62).
+
+What failed:
+
+- The sample without scaling. Long loops kept 83 marks of 1,700 and short ones all of theirs, so CP2K got 350.
+- Steadiness alone as the test of a solve's end. In 4 of 2,000 random programs a chance pattern in the numbers of
+  iterations then passed for a step. A steady, well-marked loop now yields only to one with three times its marks.
+- Calling a loop a solve if it makes one sum twice. Steps with two like sums and output every second step were joined. It takes three.
+
+| | Before | After |
+|---|---|---|
+| 23 recordings kept aside, scored once | 14 right | 17, and none lost |
+| PETSc's 22 runs, half of them among those | 11 | 16 |
+| 2,000 random programs, fresh seeds | 1,906 | 1,911: six gained, and one coupled job lost |
+
+The 23 are other runs, mostly of programs that the rules had seen, so they say little about new programs. Three
+of another kind, `rhoCentralFoam`, Quantum ESPRESSO and NWChem, are still wrong. The first has 25 exchanges a
+step that differ only in size, and ESPRESSO's true loop is on the list with 7 marks. `rk` and `ssp` show their stages
+only in the work between exchanges, such as 12, 4, 4, 4 and 4 us, and no rule looks at that, since periodic output would look the same.
+
+Each mark now remembers which came after it, which saves most look-ups in a loop.

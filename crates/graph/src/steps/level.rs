@@ -1,7 +1,7 @@
 //! Chooses among the periods that ranks share.
 //!
-//! A step is the shortest period that spreads the work evenly, and that is not plainly a piece of a
-//! longer one.
+//! A step is the shortest period whose rounds are alike, and that is not plainly a piece of a
+//! longer one around it.
 
 use std::collections::BTreeMap;
 
@@ -16,8 +16,9 @@ const EVEN: u16 = 801;
 /// What will do if no period is even.
 const ROUGHLY_EVEN: u16 = 600;
 const MUCH_LESS_EVEN: u16 = 30;
-/// Time steps of real programs are above this, and marks that recur by chance below the second.
+/// The time steps of real programs are steadier than this.
 const STEADY: u16 = 900;
+/// Most marks that recur by chance are less so.
 const ROUGHLY_STEADY: u16 = 750;
 const EXPLAINED: u16 = 700;
 /// Anything shorter is more likely a solver's iteration, or one exchange of many.
@@ -122,7 +123,7 @@ impl Level {
         !self.is_longer_than(other) && !other.is_longer_than(self)
     }
 
-    /// A longer loop in start-up, or in a part of the run, does not.
+    /// Whether it is a loop around `inner`. One in start-up, or in a part of the run, is not.
     fn surrounds(&self, inner: &Self) -> bool {
         self.is_longer_than(inner)
             && 2 * (self.shape.span + self.shape.calls / 100) >= inner.shape.span
