@@ -132,4 +132,7 @@ of another kind, `rhoCentralFoam`, Quantum ESPRESSO and NWChem, are still wrong.
 step that differ only in size, and ESPRESSO's true loop is on the list with 7 marks. `rk` and `ssp` show their stages
 only in the work between exchanges, such as 12, 4, 4, 4 and 4 us, and no rule looks at that, since periodic output would look the same.
 
-Each mark now remembers which came after it, which saves most look-ups in a loop.
+The new sums made the finder about 20% slower. Letting each mark remember which came after it, to save the look-up, brought that to 7%.
+Sharing one square root among a call's marks gained nothing. Writing the seven kinds out, with roots in single precision, did the rest:
+on eight recordings and one core, three times in turn, 3.84 to 4.03 s against 4.05 to 4.18 s. Regular programs gain 12 to 19%. ESPRESSO and
+NWChem, whose marks seldom recur, lose 1 to 19%.

@@ -17,6 +17,12 @@ const START_UP: Nanos = Nanos(1_000_000);
 /// A longer pause between two calls is one event, such as a stall or reading input, and not activity.
 const PAUSE: Nanos = Nanos(1_000_000);
 
+/// Half the digits are plenty, and cost half as much.
+#[inline(always)]
+fn root(ns: f64) -> f64 {
+    (ns as f32).sqrt().into()
+}
+
 /// A place on a rank.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Place {
@@ -71,7 +77,7 @@ impl Recurrences {
     fn spread(&self, spare_ns: Option<f64>) -> (f64, f64) {
         let periods = f64::from(self.count - 1 - u32::from(spare_ns.is_some()));
         let spare_ns = spare_ns.unwrap_or(0.0);
-        let (sum, roots) = (self.work_ns() - spare_ns, self.roots - spare_ns.sqrt());
+        let (sum, roots) = (self.work_ns() - spare_ns, self.roots - root(spare_ns));
         let squares = self.squares - spare_ns * spare_ns;
         if sum < 1.0 || squares < 1.0 {
             return if spare_ns < 1.0 { (1.0, 1.0) } else { (0.0, 0.0) };
@@ -151,7 +157,7 @@ impl Recurrences {
         self.alike_calls += u64::from(gap.min(std::mem::replace(&mut self.last_gap, gap)));
         let period_ns = place.work_ns - self.last.work_ns;
         self.count = self.count.saturating_add(1);
-        self.roots += period_ns.sqrt();
+        self.roots += root(period_ns);
         self.squares += period_ns * period_ns;
         self.longest_ns = self.longest_ns.max(period_ns);
         self.last = *place;
@@ -217,33 +223,42 @@ impl Finder {
 
     #[inline]
     fn count(&mut self, call: &Debut) {
-        let mut is_debut = false;
-        for kind in 0..KIND_COUNT {
-            let (mark, before) = (self.marks.latest(kind), self.latest[kind]);
-            let guess = before.map(|at| self.seen[at as usize].next);
-            if let Some(seen) = guess.and_then(|at| self.seen.get_mut(at as usize))
-                && seen.mark == mark
-            {
-                seen.add(&call.place);
-                self.latest[kind] = guess;
-                continue;
-            }
-            self.latest[kind] = self.look_up(mark, kind, call, &mut is_debut);
-            if let Some((before, at)) = before.zip(self.latest[kind]) {
-                self.seen[before as usize].next = at;
-            }
+        // Written out, each kind has its length as a constant and its own branch to predict.
+        let debuts: [bool; KIND_COUNT] = [
+            self.count_kind(0, call),
+            self.count_kind(1, call),
+            self.count_kind(2, call),
+            self.count_kind(3, call),
+            self.count_kind(4, call),
+            self.count_kind(5, call),
+            self.count_kind(6, call),
+        ];
+        if debuts != [false; KIND_COUNT] {
+            self.debuts.push(*call);
         }
-        self.debuts.extend(is_debut.then_some(*call));
+    }
+
+    /// Counts the latest mark of one kind, and says whether it has this call as its debut.
+    #[inline(always)]
+    fn count_kind(&mut self, kind: usize, call: &Debut) -> bool {
+        let (mark, before) = (self.marks.latest(kind), self.latest[kind]);
+        let guess = before.map(|at| self.seen[at as usize].next);
+        if let Some(seen) = guess.and_then(|at| self.seen.get_mut(at as usize))
+            && seen.mark == mark
+        {
+            seen.add(&call.place);
+            self.latest[kind] = guess;
+            return false;
+        }
+        self.latest[kind] = self.look_up(mark, kind, call);
+        if let Some((before, at)) = before.zip(self.latest[kind]) {
+            self.seen[before as usize].next = at;
+        }
+        self.latest[kind].is_none()
     }
 
     /// Counts one mark, and gives its index into `seen` if it has one.
-    fn look_up(
-        &mut self,
-        mark: u64,
-        kind: usize,
-        call: &Debut,
-        is_debut: &mut bool,
-    ) -> Option<u32> {
+    fn look_up(&mut self, mark: u64, kind: usize, call: &Debut) -> Option<u32> {
         let next = self.seen.len() as u32;
         match self.known.entry(mark) {
             Entry::Occupied(mut known) => match *known.get() {
@@ -264,7 +279,6 @@ impl Finder {
             }
             Entry::Vacant(place) => {
                 place.insert(Known::Debut(self.debuts.len() as u32));
-                *is_debut = true;
                 return None;
             }
         }
@@ -274,7 +288,8 @@ impl Finder {
     /// Drops half of the marks. It keeps single calls, a sample by hash, and then those that span the
     /// most events. The sample stays the same, so a mark in it is counted however long its period.
     fn forget(&mut self) {
-        let (debuts, seen) = (std::mem::take(&mut self.debuts), std::mem::take(&mut self.seen));
+        let debuts = std::mem::replace(&mut self.debuts, Vec::with_capacity(MAX_MARKS));
+        let seen = std::mem::replace(&mut self.seen, Vec::with_capacity(MAX_MARKS));
         self.latest = Default::default();
         let sampled = loop {
             let sampled = u64::MAX >> self.halvings;
@@ -310,7 +325,7 @@ impl Finder {
     /// A period that makes the `wanted` number of steps is kept, however it rates.
     pub(super) fn finish(self, wanted: Option<u32>) -> RankPattern {
         let mut seen: Vec<_> = self.seen.into_iter().filter(|seen| seen.count > 1).collect();
-        seen.sort_unstable_by_key(|seen| seen.mark);
+        seen.sort_by_cached_key(|seen| seen.mark);
         period::pattern(
             &seen,
             Place { work_ns: self.work_ns, ..self.place.unwrap_or_default() },

@@ -72,9 +72,10 @@ impl Sign {
             hashes[0] = mix(mix(hashes[0], part.peer.0.into()), part.comm.0);
             hashes[1] = mix(mix(hashes[0], part.tag as u64), part.bytes);
         }
-        let with_request = || parts.iter().filter(|part| part.request.is_some());
-        let closes = with_request().filter(|part| part.kind.ends_request()).count() as u32;
-        let opens = with_request().count() as u32 - closes;
+        let (mut opens, mut closes) = (0, 0);
+        for part in parts.iter().filter(|part| part.request.is_some()) {
+            *if part.kind.ends_request() { &mut closes } else { &mut opens } += 1;
+        }
         let (communicates, is_work) = (first.is_some(), op == Op::Compute);
         Self { hashes, region, communicates, is_work, opens, closes, only_completes: class == 3 }
     }

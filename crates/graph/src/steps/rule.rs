@@ -24,7 +24,7 @@ const CURE: &str = "To choose other steps, use `ripplecast restep`.";
 /// Looks for the steps of one rank, in the way that was chosen.
 #[derive(Debug)]
 pub(crate) enum Seeker {
-    Pattern(Finder, Option<u32>),
+    Pattern(Box<Finder>, Option<u32>),
     Region(Visits),
 }
 
@@ -39,8 +39,8 @@ pub(crate) struct Clues {
 impl Seeker {
     pub fn new(choice: &StepChoice) -> Self {
         match choice {
-            StepChoice::Pattern => Self::Pattern(Finder::default(), None),
-            StepChoice::Count(count) => Self::Pattern(Finder::default(), Some(*count)),
+            StepChoice::Pattern => Self::Pattern(Box::default(), None),
+            StepChoice::Count(count) => Self::Pattern(Box::default(), Some(*count)),
             StepChoice::Region(name) => Self::Region(Visits::new(name)),
         }
     }
