@@ -46,7 +46,8 @@ fn an_agent_keeps_to_its_launchers_cores() {
     let allowed = rustix::thread::sched_getaffinity(None).unwrap();
     let cores: Vec<_> =
         (0..rustix::thread::CpuSet::MAX_CPU).filter(|&it| allowed.is_set(it)).collect();
-    let (one, two) = (cores[0].to_string(), format!("{},{}", cores[0], cores[1 % cores.len()]));
+    let (one, other) = (cores[0].to_string(), cores[1 % cores.len()].to_string());
+    let two = format!("{one},{other}");
     for mpi in MPIS {
         let site = Site::embedded();
         if !build(&site, mpi, "steps") {
@@ -63,7 +64,8 @@ fn an_agent_keeps_to_its_launchers_cores() {
              grep -h Cpus_allowed: /proc/$agent/status /proc/$PPID/status > cores; wait"
             ),
         );
-        for (spool, given) in [("one", &one), ("two", &two)] {
+        // With the other core alone, an agent that only inherited its rank's would be outside.
+        for (spool, given) in [("one", &one), ("two", &two), ("other", &other)] {
             let job = format!("taskset -c {given} {} ./rank", launcher(mpi, 1));
             site.text(&format!("record --name t --offline --spool {spool} -- {job}"));
             let masks = fs::read_to_string(site.path("cores")).unwrap();
