@@ -115,6 +115,7 @@ pub(crate) struct Findings {
     pub steps_from: Option<String>,
     pub partial: Option<String>,
     vain_probing: Waits,
+    polled_work: Waits,
     /// Whether an earlier release has built these events.
     was_accepted: bool,
 }
@@ -273,7 +274,7 @@ impl Findings {
         let text =
             format!("{} merged into waits.", words::counted(survey.polling_loops, "polling loop"));
         self.add("polling_loops", survey.polling_loops, false, text);
-        self.vain_probing = survey.vain_probing;
+        (self.vain_probing, self.polled_work) = (survey.vain_probing, survey.polled_work);
     }
 
     pub fn report(mut self, plan: &GraphPlan, tally: &Tally) -> Report {
@@ -303,6 +304,9 @@ impl Findings {
         self.add_waits("unlinked_waits", tally.blind_waits, run_ns, ("wait", rest));
         let rest = "ended in no message that the trace shows. That counts as a fixed cost.";
         self.add_waits("unlinked_probing", self.vain_probing, run_ns, ("probing loop", rest));
+        let rest = "computed between polls just until one succeeded. That counts as work, though \
+                    it may be waiting.";
+        self.add_waits("polled_work", self.polled_work, run_ns, ("loop", rest));
         let total_ns = run_ns * u128::from(plan.ranks());
         let unexplained_ns = tally.unexplained_ns.values().sum::<u128>();
         let permille = unexplained_ns * 1000 / total_ns.max(1);

@@ -387,6 +387,10 @@ impl<'a> Reader<'a> {
         self.polling.long_pauses
     }
 
+    pub fn polled_work(&self) -> Waits {
+        self.polling.polled_work
+    }
+
     pub fn vain_probing(&self) -> Waits {
         self.polling.vain_probing
     }

@@ -4,10 +4,11 @@
 //! that a probe did, so a blocking receive ends a run of probes as well. A trace cannot tell a sleep
 //! from work, so a pause between two polls counts as waiting only if the run makes a habit of such
 //! pauses, or if the loop has already lasted long beside it. Any other pause is work: it stays
-//! compute, and the loop begins after it.
+//! compute, and the loop begins after it. Work that stops as soon as a poll succeeds may have been
+//! waiting all the same, so it is counted.
 
 use ripplecast_trace::{Op, RegionKey};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Batch, Call, Kind};
 use crate::health::Waits;
@@ -25,9 +26,19 @@ const GROWTH: i64 = 4;
 const LONG_NS: i64 = 100_000;
 const MAX_CALLS_IN_PAUSE: usize = 8;
 const MAX_HELD_CALLS: usize = 4096;
+/// The system's functions that do no work, which some tracers show as regions.
+const NAPS: [&str; 7] =
+    ["sleep", "usleep", "nanosleep", "clock_nanosleep", "sleep_for", "sched_yield", "yield"];
 
 pub(super) fn polls(op: Op) -> bool {
     matches!(op, Op::Test | Op::Probe)
+}
+
+/// Whether a path ends in a nap, as in `main/usleep` or `std::this_thread::sleep_for(...)`.
+fn naps(path: &str) -> bool {
+    let name = path.rsplit('/').next().and_then(|name| name.split(['(', '<']).next());
+    let word = name.and_then(|name| name.trim().rsplit([' ', ':', '.']).next());
+    word.is_some_and(|word| NAPS.contains(&word.trim_matches('_')))
 }
 
 /// What a rank did between two polls.
@@ -39,8 +50,16 @@ struct Pause {
     length_ns: i64,
     /// Whether the trace shows compute in it.
     computes: bool,
-    /// Whether that lies in a region that the loop has not been in.
-    strays: bool,
+    /// The region of that compute, if the loop has not been in it.
+    stray: Option<RegionKey>,
+}
+
+/// Pieces of one region's compute, each followed by a poll.
+#[derive(Clone, Copy, Debug)]
+struct Errand {
+    region: RegionKey,
+    pieces: i64,
+    length_ns: i64,
 }
 
 /// Calls that are held back until it is known whether they end in a success.
@@ -52,15 +71,22 @@ pub(super) struct Polling {
     loop_region: Option<RegionKey>,
     /// For each region that the recorder calls "before X", X.
     leads_to: FxHashMap<RegionKey, RegionKey>,
+    naps: FxHashSet<RegionKey>,
+    /// What the held polls have gone on straying to.
+    errand: Option<Errand>,
+    /// One that a success ended, until it is known whether its work goes on without polls.
+    ended_errand: Option<Errand>,
     /// In all loops so far.
     pub long_pauses: u64,
     /// Long loops of probes that end in no success.
     pub vain_probing: Waits,
+    /// Compute between polls that lasted just until one succeeded.
+    pub polled_work: Waits,
 }
 
 impl Polling {
     pub fn is_holding(&self) -> bool {
-        !self.held.is_empty()
+        !self.held.is_empty() || self.ended_errand.is_some()
     }
 
     pub fn learn_regions(&mut self, paths: &[String]) {
@@ -68,6 +94,7 @@ impl Polling {
             Some((RegionKey::of(path), RegionKey::of(path.strip_prefix("before ")?)))
         };
         self.leads_to.extend(paths.iter().filter_map(keys));
+        self.naps.extend(paths.iter().filter(|path| naps(path)).map(|path| RegionKey::of(path)));
     }
 
     pub fn merge(&mut self, batch: &mut Batch) {
@@ -85,6 +112,13 @@ impl Polling {
     /// Adds what is held back when the rank ends.
     pub fn finish(&mut self, batch: &mut Batch) {
         self.held.drain(..).for_each(|call| batch.push(&call));
+        self.count_errand();
+    }
+
+    fn count_errand(&mut self) {
+        if let Some(errand) = self.ended_errand.take() {
+            self.polled_work.add(errand.length_ns);
+        }
     }
 
     /// Lets go of polls that led to nothing.
@@ -103,7 +137,7 @@ impl Polling {
     fn flush(&mut self, out: &mut Vec<Call>) {
         out.append(&mut self.held);
         self.pauses.clear();
-        self.loop_region = None;
+        (self.loop_region, self.errand) = (None, None);
     }
 
     fn last_poll(&self) -> usize {
@@ -112,6 +146,14 @@ impl Polling {
 
     fn push(&mut self, call: Call, out: &mut Vec<Call>) {
         let is_empty = call.kind.opens + call.kind.closes == 0;
+        if polls(call.kind.op) && is_empty {
+            self.count_errand();
+        } else if call.kind.op == Op::Compute {
+            // A shorter block may be only the way out of the loop.
+            let is_piece =
+                |it: &Errand| call.end_ns - call.start_ns >= it.length_ns / it.pieces / 2;
+            self.ended_errand.take_if(|it| it.region == call.kind.region && is_piece(it));
+        }
         if let Some(first) = self.held.first() {
             let goes_on = call.step == first.step && first.kind.events < 1 << 30;
             let pauses =
@@ -131,6 +173,7 @@ impl Polling {
                     self.merge_loop(out);
                 }
                 if !is_empty {
+                    self.ended_errand = self.errand.filter(|it| it.pieces >= FEWEST_PAUSES);
                     self.flush(out);
                 }
                 return;
@@ -151,13 +194,21 @@ impl Polling {
             self.loop_region =
                 blocks().next_back().map(|block| block.kind.region).or(self.loop_region);
         }
-        let strays = blocks().any(|block| {
+        let stray = blocks().find(|block| {
             let region = *self.leads_to.get(&block.kind.region).unwrap_or(&block.kind.region);
             ![last.kind.region, poll.kind.region].contains(&region)
                 && Some(block.kind.region) != self.loop_region
+                && !self.naps.contains(&region)
         });
+        let stray = stray.map(|block| block.kind.region);
+        if let Some(region) = stray.filter(|_| length_ns > 0) {
+            let errand = self.errand.filter(|errand| errand.region == region);
+            let (pieces, before_ns) = errand.map_or((0, 0), |it| (it.pieces, it.length_ns));
+            self.errand =
+                Some(Errand { region, pieces: pieces + 1, length_ns: before_ns + length_ns });
+        }
         let (until, computes) = (self.held.len(), blocks().next().is_some());
-        self.pauses.push(Pause { until, length_ns, computes, strays });
+        self.pauses.push(Pause { until, length_ns, computes, stray });
     }
 
     /// The index among the held calls at which the loop begins that ends with the latest poll.
@@ -180,7 +231,8 @@ impl Polling {
         for pause in &self.pauses {
             let lasted_ns = self.held[last].end_ns - self.held[first].start_ns;
             let waits = pause.length_ns == 0
-                || !pause.strays && (pause.length_ns / GROWTH <= lasted_ns || is_habit(pause));
+                || pause.stray.is_none()
+                    && (pause.length_ns / GROWTH <= lasted_ns || is_habit(pause));
             (first, last) = (if waits { first } else { pause.until }, pause.until);
         }
         first

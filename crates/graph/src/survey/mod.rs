@@ -118,6 +118,7 @@ pub struct Survey {
     pub(crate) polling_loops: u64,
     pub(crate) long_pauses: u64,
     pub(crate) vain_probing: Waits,
+    pub(crate) polled_work: Waits,
     /// The sum of the channels of all sends, less those of all receives. Zero if all match.
     pub(crate) balance: u64,
     pub(crate) counts: Counts,
@@ -184,6 +185,7 @@ impl Survey {
         self.polling_loops += other.polling_loops;
         self.long_pauses += other.long_pauses;
         self.vain_probing.merge(other.vain_probing);
+        self.polled_work.merge(other.polled_work);
         self.balance = self.balance.wrapping_add(other.balance);
         self.counts.merge(other.counts);
         self.marks.extend(other.marks);

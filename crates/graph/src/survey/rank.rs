@@ -272,6 +272,7 @@ impl<'a> Surveyor<'a> {
         }
         self.found.balance = self.found.balance.wrapping_add(unreceived_probes);
         self.found.long_pauses = reader.long_pauses();
+        self.found.polled_work = reader.polled_work();
         (self.found.vain_probing, self.rank.nameless) = (reader.vain_probing(), reader.nameless);
         self.rank.end_ns = self.end_ns;
         self.rank.peers = peers.into_iter().collect();

@@ -206,7 +206,8 @@ fn polling_kept_us(pauses_us: impl IntoIterator<Item = i64>, region: &str) -> i6
 #[test]
 fn a_polling_loop_survives_pauses_sleeps_and_back_offs() {
     let tight = |polls| std::iter::repeat_n(1, polls);
-    for region in ["halo", "before halo"] {
+    for region in ["halo", "before halo", "halo/usleep", "void std::this_thread::sleep_for<long>()"]
+    {
         for pause_us in [20, 3000, 30_000] {
             let pauses = tight(9000).chain([pause_us]).chain(tight(5));
             assert_eq!(polling_kept_us(pauses, region), 0, "one pause of {pause_us} us");
@@ -231,5 +232,26 @@ fn work_between_tests_is_no_polling_loop() {
     ] {
         let work_us: i64 = pauses_us.iter().sum();
         assert!(polling_kept_us(pauses_us, region) >= work_us, "{work_us} us in {region}");
+    }
+}
+
+#[test]
+fn work_that_lasts_just_until_a_poll_succeeds_is_counted() {
+    for (next_region, next_us, is_counted) in
+        [("solve", 200, true), ("back off", 1, true), ("back off", 200, false)]
+    {
+        let mut trace = TraceBuilder::new(2);
+        let poller = trace.rank(1).region("halo");
+        poller.irecv(0, 0, 0);
+        for _ in 0..50 {
+            let end_ns = poller.now_ns() + 100;
+            poller.region("halo").test(&[], end_ns).region("back off").compute(200 * US);
+        }
+        let sent_ns = poller.now_ns();
+        poller.region("halo").test(&[0], sent_ns + 100).region(next_region).compute(next_us * US);
+        trace.rank(0).compute(sent_ns).send(1, sent_ns + 100);
+        let findings = build(&trace.finish(), None).report.findings;
+        let found = findings.iter().find(|finding| finding.name == "polled_work");
+        assert_eq!(found.map(|it| (it.count, it.affects_answers)), is_counted.then_some((1, true)));
     }
 }
