@@ -23,6 +23,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How many contacts one round asks.
 const FAN_OUT: usize = 5;
 const MAX_BACKOFF: u64 = 8;
+/// The place that a server notes for a voter which has its own place, and yet has answered it.
+/// Containers on one host can look that much alike, and neither is the other's successor.
+pub(crate) const TWIN: u32 = 0;
 
 /// A leader that was elected. It may have been replaced since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,8 +61,22 @@ pub(crate) struct View {
     voters: Vec<Contact>,
     version: u64,
     /// The voters in its catalogue, wiped ones included. Empty until it has caught up with ours.
-    pub seats: BTreeSet<ServerId>,
+    seats: BTreeSet<ServerId>,
     pub standing: Option<Standing>,
+}
+
+impl View {
+    /// Whether this tells all that `voter` still knows, wherever it was heard.
+    pub fn answers_for(&self, voter: &Contact) -> bool {
+        if self.contact.id == voter.id {
+            return self.standing.is_some();
+        }
+        // What a wiped voter knew is gone, so there is nothing to wait for. But if its successor
+        // has seen it replaced, there are newer voters to ask.
+        let is_twin = self.voters.iter().any(|it| it.id == voter.id && it.place == TWIN);
+        let is_seated = self.seats.is_empty() || self.seats.contains(&voter.id);
+        self.contact.place == voter.place && !is_twin && is_seated
+    }
 }
 
 impl Request for Greeting {
@@ -74,6 +91,7 @@ pub(crate) fn register(node: &Arc<Node>) {
         let same = cluster.is_some() && cluster == greeting.cluster;
         if same {
             node.net.set_address(greeting.from.id, &greeting.from.address);
+            node.note_successor(&greeting.from);
         } else if let Some(claimant) =
             greeting.cluster.filter(|_| greeting.place == node.contact.place)
         {
@@ -110,6 +128,15 @@ impl Node {
         if *known.offer.get_or_insert(cluster) == cluster {
             known.callers.insert(from.id, from);
             self.offered.notify_one();
+        }
+    }
+
+    /// Notes a server that may be a wiped voter, since nobody would look for it at a new address.
+    fn note_successor(&self, contact: &Contact) {
+        let mut known = self.known.lock();
+        let was = |voter: &Contact| voter.place == contact.place && voter.id != contact.id;
+        if !self.replica.is_current() && known.identity.voters.iter().any(was) {
+            known.callers.insert(contact.id, contact.clone());
         }
     }
 
@@ -176,6 +203,7 @@ impl Node {
                 return None;
             }
         };
+        self.note_successor(&view.contact);
         match (greeting.cluster, view.cluster) {
             (None, Some(theirs)) => self.offer(theirs, view.contact.clone()),
             // The founder of this server's cluster has given it up.

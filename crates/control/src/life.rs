@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::control::{Node, until};
-use crate::discovery::{CLAIM_WAIT, Lead};
-use crate::identity::Identity;
+use crate::discovery::{CLAIM_WAIT, Lead, TWIN};
+use crate::identity::{Contact, Identity};
 use crate::replica::Delta;
 use crate::{Catalogue, Command, Ended, Founding, leader, raft};
 
@@ -229,12 +229,21 @@ async fn remember_voters(node: &Node) {
     loop {
         let changed = |catalogue: &Arc<Catalogue>| {
             let members = catalogue.voters.iter().filter_map(|id| catalogue.members.get(id));
-            let voters: Vec<_> = members.map(|member| member.contact()).collect();
+            let mut voters: Vec<_> = members.map(|member| member.contact()).collect();
             let identity = &node.known.lock().identity;
+            for twin in identity.voters.iter().filter(|voter| voter.place == TWIN) {
+                voters.iter_mut().filter(|it| it.id == twin.id).for_each(|it| it.place = TWIN);
+            }
             (identity.voters != voters && !voters.is_empty())
                 .then(|| Identity { voters, ..identity.clone() })
         };
-        let identity = until(node.replica.catalogue.subscribe(), changed).await;
+        let mut identity = until(node.replica.catalogue.subscribe(), changed).await;
+        let Contact { id: me, place, .. } = node.contact;
+        for voter in identity.voters.iter_mut().filter(|it| it.place == place && it.id != me) {
+            if node.greet(voter, false).await.is_some_and(|view| view.contact.id == voter.id) {
+                voter.place = TWIN;
+            }
+        }
         match save(node, identity).await {
             Ok(()) => node.known.lock().callers.clear(),
             Err(error) => {

@@ -24,7 +24,7 @@ use super::network::Link;
 use super::{Entry, LogId, Raft, Standing, Vote};
 use crate::Founding;
 use crate::control::Node;
-use crate::discovery::{CLAIM_WAIT, Lead};
+use crate::discovery::{CLAIM_WAIT, Lead, View};
 use crate::identity::Contact;
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -101,7 +101,7 @@ async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<(), A
 async fn ask_peers(node: &Arc<Node>, own: &Standing) -> Option<Standing> {
     let me = node.contact.id;
     let mut best = own.clone();
-    let (mut asked, mut answered) = (BTreeSet::new(), BTreeSet::new());
+    let (mut asked, mut views) = (BTreeSet::new(), Vec::new());
     let mut logs: BTreeMap<ServerId, Option<LogId>> = BTreeMap::new();
     let mut calls = FuturesUnordered::new();
     let mut deadline = None;
@@ -109,10 +109,10 @@ async fn ask_peers(node: &Arc<Node>, own: &Standing) -> Option<Standing> {
         let voters = best.membership.nodes().map(|(_, contact)| contact.clone());
         for contact in voters.chain(node.contacts()).map(|contact| node.latest(contact)) {
             if contact.id != me && asked.insert((contact.id, contact.address.clone())) {
-                calls.push(async move { (node.greet(&contact, true).await, contact) });
+                calls.push(async move { node.greet(&contact, true).await });
             }
         }
-        if is_enough(&best, me, &answered) {
+        if is_enough(&best, me, &views) {
             deadline.get_or_insert_with(|| Instant::now() + STRAGGLER_WAIT);
         } else {
             deadline = None;
@@ -121,22 +121,15 @@ async fn ask_peers(node: &Arc<Node>, own: &Standing) -> Option<Standing> {
             Some(deadline) => timeout_at(deadline, calls.next()).await.ok().flatten(),
             None => Some(calls.next().await?),
         };
-        let Some((view, contact)) = next else { break };
-        let Some(view) = view else { continue };
-        // What a wiped voter knew is gone, so there is nothing to wait for. But if its successor
-        // has seen it replaced, there are newer voters to ask.
-        let wiped = view.contact.id != contact.id && view.contact.place == contact.place;
-        if wiped && (view.seats.is_empty() || view.seats.contains(&contact.id)) {
-            answered.insert(contact.id);
-        }
-        let Some(standing) = view.standing else { continue };
-        answered.insert(view.contact.id);
-        logs.insert(view.contact.id, standing.last);
+        let Some(view) = next else { break };
+        views.extend(view);
+        let Some(View { contact, standing: Some(standing), .. }) = views.last() else { continue };
+        logs.insert(contact.id, standing.last);
         if standing.vote > best.vote {
             best.vote = standing.vote;
         }
         if standing.membership.log_id() > best.membership.log_id() {
-            best.membership = standing.membership;
+            best.membership = standing.membership.clone();
         }
     }
     // Only a voter can be elected, so only a voter's log can be a floor.
@@ -145,10 +138,16 @@ async fn ask_peers(node: &Arc<Node>, own: &Standing) -> Option<Standing> {
 }
 
 /// Whether every majority of the voters has, beside `me`, a member that answered.
-fn is_enough(standing: &Standing, me: ServerId, answered: &BTreeSet<ServerId>) -> bool {
+fn is_enough(standing: &Standing, me: ServerId, views: &[View]) -> bool {
+    // This server may now be at another voter's address, and so have asked itself.
+    let others = standing.membership.nodes().filter(|(id, _)| **id != me);
+    let answered: BTreeSet<_> = others
+        .filter(|(_, voter)| views.iter().any(|view| view.answers_for(voter)))
+        .map(|(id, _)| *id)
+        .collect();
     standing.membership.membership().get_joint_config().iter().all(|voters| {
         let others = voters.iter().filter(|&&id| id != me).count();
-        voters.intersection(answered).count() >= voters.len().div_ceil(2).min(others)
+        voters.intersection(&answered).count() >= voters.len().div_ceil(2).min(others)
     })
 }
 

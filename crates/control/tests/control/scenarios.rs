@@ -227,3 +227,69 @@ fn voters_find_each_other_when_all_servers_have_changed_places() {
         }
     });
 }
+
+#[test]
+fn a_wiped_voter_that_has_not_rejoined_is_recognised_at_another_address() {
+    for (wiped, by) in [(2, 1), (2, 2), (1, 1), (0, 1), (0, 2)] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            world.get(0).unwrap().propose(create("kept")).await.unwrap();
+            (0..3).for_each(|index| world.kill(index, SimDisk::restart));
+            world.kill(wiped, |_| SimDisk::new(0));
+            world.rotate_addresses(by);
+            for index in 0..3 {
+                world.start(index, false);
+                sleep(ms(400)).await;
+            }
+            world.settle().await;
+            assert!(has(world, 1, "kept").await);
+        });
+    }
+}
+
+/// Leaves the only copy of a confirmed entry on the leader, with all servers stopped. Returns the
+/// leader, the voter with an old disk and the one that lags.
+async fn leave_one_good_copy(world: &Arc<World>) -> [usize; 3] {
+    let leader = world.leader().unwrap();
+    let voters = world.newest().voters.clone();
+    let others = voters.iter().filter_map(|&id| world.index_of(id)).filter(|&it| it != leader);
+    let [old, lagging] = others.collect::<Vec<_>>()[..] else { panic!("there are three voters") };
+    let backup = world.disk(old).snapshot();
+    world.kill(lagging, SimDisk::restart);
+    world.get(leader).unwrap().propose(create("kept")).await.unwrap();
+    (0..world.size()).for_each(|index| world.kill(index, SimDisk::restart));
+    world.kill(old, |_| backup);
+    [leader, old, lagging]
+}
+
+async fn assert_all_wait_for(world: &Arc<World>, away: usize) {
+    let others = || (0..world.size()).filter(|&index| index != away);
+    others().for_each(|index| world.start(index, false));
+    sleep(ms(30_000)).await;
+    assert!(others().all(|index| !world.get(index).unwrap().is_ready()));
+    world.start_all();
+    world.settle().await;
+    assert!(has(world, away, "kept").await);
+}
+
+#[test]
+fn an_old_disk_at_another_voters_address_does_not_answer_for_that_voter() {
+    for by in [1, 2] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            let [leader, ..] = leave_one_good_copy(world).await;
+            world.rotate_addresses(by);
+            assert_all_wait_for(world, (leader + 3 - by) % 3).await;
+        });
+    }
+}
+
+#[test]
+fn a_container_with_the_same_folder_name_does_not_pass_for_a_wiped_voter() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        let twin = world.add_twin_of(world.leader().unwrap());
+        world.start(twin, false);
+        world.settle().await;
+        sleep(ms(1000)).await;
+        let [leader, ..] = leave_one_good_copy(world).await;
+        assert_all_wait_for(world, leader).await;
+    });
+}

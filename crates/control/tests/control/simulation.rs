@@ -146,6 +146,20 @@ async fn inject(world: &Arc<World>, backups: &mut [SimDisk], flipped: &mut [bool
             sleep(ms(dice.below(9000))).await;
             world.disk(victim).set_capacity(u64::MAX);
         }
+        17 => {
+            if dice.below(2) == 0 && is_repaired(world).await {
+                world.kill(victim, |own| own.restart());
+                world.kill(victim, |_| SimDisk::new(dice.roll()));
+                flipped[victim] = true;
+                world.start(victim, false);
+                sleep(ms([0, 20, 1000][dice.below(3) as usize])).await;
+            }
+            (0..world.size()).for_each(|index| world.kill(index, SimDisk::restart));
+            let by = world.any();
+            world.rotate_addresses(by);
+            backups.rotate_left(by);
+            flipped.rotate_left(by);
+        }
         _ => {}
     }
     sleep(ms([dice.below(50), dice.below(1500), dice.below(7000)][dice.below(3) as usize])).await;

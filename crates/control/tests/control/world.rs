@@ -261,6 +261,15 @@ impl World {
         self.slots.lock().rotate_left(by);
     }
 
+    /// Adds a stopped server whose machine and folder have the same names as another's.
+    pub fn add_twin_of(&self, index: usize) -> usize {
+        let mut slots = self.slots.lock();
+        let Slot { machine, folder, .. } = slots[index];
+        let disk = SimDisk::new(self.dice.roll());
+        slots.push(Slot { machine, folder, disk, running: None, packs: None, store: None });
+        slots.len() - 1
+    }
+
     pub fn store(&self, index: usize) -> Option<Store> {
         self.slots.lock()[index].store.clone()
     }
