@@ -60,7 +60,19 @@ from being claimed.
 - That rule trusted the successor's catalogue, which can itself be an old copy: 2 of 1,000 seeds.
   It counts only once the successor has caught up.
 
-Then 10,000 seeds of 12 faults passed. The checks do fail when a safeguard is removed. The patches
+- The fault harness later wiped a voter, and moved all three servers to each other's addresses before
+  it had rejoined. Answers were matched to voters by address, so one survivor waited for ever. The other
+  had moved to the wiped voter's address, asked itself, and counted the answer: with an old disk that
+  loses a confirmed entry, as a directed test then showed. Answers are now matched by id, or by place for a
+  successor. Containers on one host can share a place, so a server that has had an answer from a voter
+  with its own place remembers that it is no successor.
+- With that fault in the simulation, 4 of 2,000 seeds wedged in another way. A new leader still counted
+  the wiped voter as up, took a live one for replaced, and changed to two voters of which one was gone. A
+  change now begins only once a majority of the new voters has answered.
+- In 1 of 2,000, a successor had forgotten the voter that was waiting to hear from it. A server without a
+  catalogue now keeps every voter that it is told of.
+
+Before those two, 10,000 seeds of 12 faults passed. The checks do fail when a safeguard is removed. The patches
 are in `paths/`, against commit 6e55b95:
 
 | Patch | Seeds of 200 that fail | Directed tests that fail |

@@ -8,6 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
 use ripplecast_common::TraceState;
 use ripplecast_net::{Lane, NetError, Request};
 use ripplecast_trace::ServerId;
@@ -212,8 +215,9 @@ impl Node {
             }
             (Some(ours), Some(theirs)) if ours == theirs && self.cluster() == Some(ours) => {
                 self.net.set_address(view.contact.id, &view.contact.address);
-                let strangers =
-                    view.voters.iter().filter(|_| view.version > self.replica.version());
+                // A voter that restarts must hear from a wiped one's successor, which has no catalogue.
+                let is_news = view.version > self.replica.version() || self.replica.version() == 0;
+                let strangers = view.voters.iter().filter(|_| is_news);
                 self.known.lock().callers.extend(strangers.map(|voter| (voter.id, voter.clone())));
                 let named = view.voters.iter().chain(view.leader.iter().map(|lead| &lead.contact));
                 let moved =
@@ -224,6 +228,22 @@ impl Node {
             _ => {}
         }
         Some(view)
+    }
+
+    /// Whether more than half of `count` voters answer, of which these can be asked.
+    pub async fn majority_answers(
+        &self,
+        voters: impl Iterator<Item = Contact>,
+        count: usize,
+    ) -> bool {
+        let answers = async |voter: Contact| {
+            let id = voter.id;
+            id == self.contact.id
+                || self.greet(&voter, false).await.is_some_and(|view| view.contact.id == id)
+        };
+        let calls: FuturesUnordered<_> = voters.map(|it| answers(self.latest(it))).collect();
+        let majority = count / 2 + 1;
+        calls.filter(|&answered| ready(answered)).take(majority).count().await == majority
     }
 
     /// Whenever someone has lost touch with the leader, asks around.

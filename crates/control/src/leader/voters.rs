@@ -50,7 +50,9 @@ pub(super) async fn run(node: &Node, raft: &Raft) {
             let late = teach(raft, &catalogue, &newcomers).await;
             late.iter().for_each(|&id| *failures.entry(id).or_default() += 1);
             tracing::info!(?wanted, ?late, "changing the voters");
-            late.is_empty() && raft.change_membership(wanted, false).await.is_ok()
+            late.is_empty()
+                && (configs.len() > 1 || majority_answers(node, &catalogue, &wanted).await)
+                && raft.change_membership(wanted, false).await.is_ok()
         } else if !idle.is_empty() {
             raft.change_membership(ChangeMembers::RemoveNodes(idle), false).await.is_ok()
         } else {
@@ -61,6 +63,12 @@ pub(super) async fn run(node: &Node, raft: &Raft) {
         // The metrics that were read above are published a moment after the commit.
         sleep(if done { Duration::from_millis(1) } else { RECHECK / 5 }).await;
     }
+}
+
+/// The catalogue may count a wiped voter as up, and a change that relied on it could never commit.
+async fn majority_answers(node: &Node, catalogue: &Catalogue, wanted: &BTreeSet<ServerId>) -> bool {
+    let members = wanted.iter().filter_map(|id| catalogue.members.get(id));
+    node.majority_answers(members.map(|member| member.contact()), wanted.len()).await
 }
 
 /// Sends the log to newcomers, and returns those that have not caught up in time.

@@ -152,14 +152,9 @@ fn is_enough(standing: &Standing, me: ServerId, views: &[View]) -> bool {
 }
 
 async fn majority_answers(node: &Node, own: &Standing) -> bool {
-    let voters: Vec<_> =
-        own.membership.nodes().map(|(_, voter)| node.latest(voter.clone())).collect();
-    let answers = async |voter: &Contact| {
-        voter.id == node.contact.id
-            || node.greet(voter, true).await.is_some_and(|view| view.contact.id == voter.id)
-    };
-    let answered = futures::future::join_all(voters.iter().map(answers)).await;
-    2 * answered.into_iter().filter(|&answered| answered).count() > voters.len()
+    let voters: Vec<_> = own.membership.nodes().map(|(_, voter)| voter.clone()).collect();
+    let count = voters.len();
+    node.majority_answers(voters.into_iter(), count).await
 }
 
 /// Makes this server the only voter, on an operator's word that the others are gone for good.

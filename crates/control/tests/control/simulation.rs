@@ -147,6 +147,8 @@ async fn inject(world: &Arc<World>, backups: &mut [SimDisk], flipped: &mut [bool
             world.disk(victim).set_capacity(u64::MAX);
         }
         17 => {
+            // Nobody could find a server that has lost both its disk and its address.
+            world.all_join.store(true, Relaxed);
             if dice.below(2) == 0 && is_repaired(world).await {
                 world.kill(victim, |own| own.restart());
                 world.kill(victim, |_| SimDisk::new(dice.roll()));

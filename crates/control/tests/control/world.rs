@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -93,6 +93,8 @@ pub struct World {
     pub dice: Dice,
     /// Added to every write of every disk.
     pub disk_delay_ms: Arc<AtomicU64>,
+    /// Whether the server at the first address is given others to join, too.
+    pub all_join: AtomicBool,
     slots: Mutex<Vec<Slot>>,
     /// The first copy seen of each version.
     versions: Mutex<BTreeMap<u64, Arc<Catalogue>>>,
@@ -129,6 +131,7 @@ impl World {
             network: MemoryNetwork::new(dice.roll()),
             slots: Mutex::new(machines.iter().enumerate().map(slot).collect()),
             disk_delay_ms: Arc::default(),
+            all_join: false.into(),
             versions: Mutex::default(),
             violations: Mutex::default(),
             snapshot_every: [8, 40, 500][dice.below(3) as usize],
@@ -203,7 +206,7 @@ impl World {
         };
         let settings = Settings {
             profile,
-            join: if index == 0 {
+            join: if index == 0 && !self.all_join.load(Relaxed) {
                 Vec::new()
             } else {
                 vec![address(0), address((index + 1) % size)]
