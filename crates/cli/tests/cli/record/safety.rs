@@ -42,41 +42,37 @@ fn the_standard_binary_interface_is_recorded_and_an_unknown_one_is_left_alone() 
 }
 
 #[test]
-fn an_agent_keeps_to_its_launchers_cores() {
+fn an_agent_gets_its_launchers_cores_and_no_more() {
     let allowed = rustix::thread::sched_getaffinity(None).unwrap();
     let cores: Vec<_> =
         (0..rustix::thread::CpuSet::MAX_CPU).filter(|&it| allowed.is_set(it)).collect();
-    let (one, other) = (cores[0].to_string(), cores[1 % cores.len()].to_string());
-    let two = format!("{one},{other}");
+    let (one, two) = (cores[0].to_string(), format!("{},{}", cores[0], cores[1 % cores.len()]));
     for mpi in MPIS {
         let site = Site::embedded();
         if !build(&site, mpi, "steps") {
             continue;
         }
+        // Both cores are kept busy, or the agent would keep to the idle one.
         // The agent detaches, so it is found by the lock that it holds on its file.
         script(
             &site,
             "rank",
             &format!(
-                "taskset -c {one} ./steps 150 & file=$RIPPLECAST_SPOOL/rank-0.spool
+                "for core in $(echo {two} | tr , ' '); do
+                 taskset -c $core sh -c 'while [ -d /proc/'$$' -a ! -e over ]; do :; done' &
+             done
+             taskset -c {one} ./steps 150 & file=$RIPPLECAST_SPOOL/rank-0.spool
              until [ -s $file ]; do sleep 0.01; done
              agent=$(grep :$(stat -c %i $file)' ' /proc/locks | awk '{{print $5}}')
-             grep -h Cpus_allowed: /proc/$agent/status /proc/$PPID/status > cores; wait"
+             grep -h Cpus_allowed: /proc/$agent/status /proc/$PPID/status > cores; touch over; wait; rm over"
             ),
         );
-        // With the other core alone, an agent that only inherited its rank's would be outside.
-        for (spool, given) in [("one", &one), ("two", &two), ("other", &other)] {
+        for (spool, given) in [("one", &one), ("two", &two)] {
             let job = format!("taskset -c {given} {} ./rank", launcher(mpi, 1));
             site.text(&format!("record --name t --offline --spool {spool} -- {job}"));
             let masks = fs::read_to_string(site.path("cores")).unwrap();
             let (agent, launcher) = masks.trim().split_once('\n').unwrap();
-            // Which of them it takes depends on which are idle.
-            let mask = |line: &str| -> Vec<u32> {
-                let words = line.split_once('\t').unwrap().1.split(',');
-                words.map(|word| u32::from_str_radix(word, 16).unwrap()).collect()
-            };
-            let mut words = mask(agent).into_iter().zip(mask(launcher));
-            assert!(words.all(|(own, allowed)| own & !allowed == 0), "{mpi}: {masks}");
+            assert_eq!(agent, launcher, "{mpi} on {given}");
         }
     }
 }
