@@ -7,7 +7,7 @@ use ripplecast_trace::words::counted;
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::GroupSteps;
-use crate::norm::median;
+use crate::stats::median_ns;
 use crate::{BlameError, Result, Summary};
 
 impl Summary {
@@ -53,8 +53,8 @@ impl Summary {
                 ranks: self.plan.group_ranks(index).count() as u32,
                 members: self.plan.group_in_words(index),
                 steps: steps.len() as u32,
-                median_step_ns: Nanos(median(lengths).unwrap_or(0)),
-                unusual: steps.filter(|&step| own.lengths.judge(step).1).count() as u32,
+                median_step_ns: Nanos(median_ns(lengths)),
+                unusual: steps.filter(|&step| own.lengths.is_long(step)).count() as u32,
             }
         };
         (0..self.plan.stepping_groups().len()).map(describe).collect()

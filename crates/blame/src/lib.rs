@@ -3,31 +3,34 @@
 //! A [`Summary`] answers from what a run stored, and a [`Run`] by re-simulating a few windows.
 //! Nothing here does I/O. An answer depends on the run alone, never on what has been cached.
 
+mod account;
 pub mod answer;
+mod books;
 mod diagnose;
-mod episode;
+mod excess;
 mod groups;
 mod heat;
-mod history;
-mod level;
 mod memo;
-mod norm;
+mod mend;
 mod path;
-mod profile;
 mod removal;
 mod retime;
 mod rhythm;
 mod run;
 mod stalls;
+mod stats;
 mod steps;
 mod summary;
-mod survey;
+mod thresholds;
 mod timelines;
 mod view;
 mod waits;
 mod why;
 mod words;
 
+pub use account::Account;
+pub use books::WHOLE_EVENTS;
+pub use excess::Excess;
 pub use memo::Memo;
 pub use removal::Removal;
 pub use retime::{Retimed, Retimer, Timed};

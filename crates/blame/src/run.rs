@@ -3,8 +3,7 @@
 //! A cache only saves time. No answer depends on what is in it.
 
 use std::any::Any;
-use std::collections::BTreeSet;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -12,35 +11,23 @@ use rayon::prelude::*;
 use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Walk, Walked,
 };
-use ripplecast_tile::{Phase, ShardId, Span, Tile, WindowId};
-use ripplecast_trace::RankId;
+use ripplecast_tile::{ShardId, Tile, WindowId};
 
-use crate::survey::Survey;
-use crate::view::{Row, View, track_rows};
-use crate::{BlameError, Memo, Removal, Result, Summary};
+use crate::books::{Books, Scope};
+use crate::view::View;
+use crate::{BlameError, Excess, Memo, Removal, Result, Summary};
 
 const SHEET_BYTES_PER_ENTRY: usize = 36;
 /// A path may well pass through all of so few shards.
 const PREFETCHED_SHARDS: usize = 64;
+const BOOKS_BYTES_PER_ENTRY: usize = 112;
 const PLACES_BYTES: usize = 64 << 20;
-const SURVEY_BYTES: usize = 4 << 20;
-
-/// A track's first and last phase, unless it is empty.
-type Extent = Option<RangeInclusive<Phase>>;
 
 /// One tile with the run's scenario applied.
 #[derive(Debug)]
 pub(crate) struct Sheet {
     pub tile: Tile,
     pub priced: Priced,
-}
-
-impl Sheet {
-    /// One track's entries in a phase.
-    pub fn rows(&self, track: usize, phase: Phase) -> impl Iterator<Item = Row<'_>> {
-        let rows = track_rows(&self.tile, track).skip_while(move |row| row.phase < phase);
-        rows.take_while(move |row| row.phase == phase)
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -56,18 +43,12 @@ type Kept = Arc<dyn Any + Send + Sync>;
 pub struct Cache {
     /// By run and window. Views and sheets share their room, since a question needs mostly one kind.
     parts: Memo<(u64, WindowId, Part), Kept>,
-    /// For each track of a tile.
-    extents: Memo<(u64, WindowId, ShardId), Vec<Extent>>,
-    surveys: Memo<u64, Survey>,
+    books: Memo<(u64, Scope), Books>,
 }
 
 impl Cache {
     pub fn new(limit_bytes: usize) -> Self {
-        Self {
-            parts: Memo::new(limit_bytes / 32 * 31),
-            extents: Memo::new(limit_bytes / 32),
-            surveys: Memo::new(SURVEY_BYTES),
-        }
+        Self { parts: Memo::new(limit_bytes / 8 * 7), books: Memo::new(limit_bytes / 8) }
     }
 }
 
@@ -177,34 +158,6 @@ impl Run {
         })
     }
 
-    /// Reads those sheets side by side that have not been read yet.
-    pub(crate) fn prefetch_sheets(
-        &self,
-        tiles: impl Iterator<Item = (WindowId, ShardId)>,
-    ) -> Result<()> {
-        let is_new =
-            |&(window, shard): &_| self.cache.extents.peek(&(self.key, window, shard)).is_none();
-        let new = Vec::from_iter(BTreeSet::from_iter(tiles.filter(is_new)));
-        new.into_par_iter().try_for_each(|(window, shard)| self.extents(window, shard).map(drop))
-    }
-
-    /// A rank's first and last phase in a window. In a pipeline, most windows of a step have none of it.
-    pub(crate) fn extent(&self, window: WindowId, rank: RankId) -> Result<Extent> {
-        let (shard, track) = self.summary.place_of(rank);
-        Ok(self.extents(window, shard)?[track].clone())
-    }
-
-    fn extents(&self, window: WindowId, shard: ShardId) -> Result<Arc<Vec<Extent>>> {
-        self.cache.extents.get(&(self.key, window, shard), || {
-            let sheet = self.sheet(window, shard)?;
-            let extent = |spans: &[Span]| Some(spans.first()?.phase..=spans.last()?.phase);
-            let extents: Vec<_> =
-                sheet.tile.track_spans().map(|(spans, _)| extent(spans)).collect();
-            let bytes = size_of_val(&*extents) + 128;
-            Ok::<_, BlameError>((extents, bytes))
-        })
-    }
-
     /// A sheet past the cache, for a sweep that would empty it.
     pub(crate) fn read_sheet(&self, window: WindowId, shard: ShardId) -> Result<Sheet> {
         self.go_on()?;
@@ -212,12 +165,17 @@ impl Run {
         Ok(Sheet { priced: Priced::new(self.replayer.model(), shard, &tile), tile })
     }
 
-    pub(crate) fn kept_survey(&self, make: impl FnOnce() -> Result<Survey>) -> Result<Arc<Survey>> {
-        self.cache.surveys.get(&self.key, || {
-            let survey = make()?;
+    pub(crate) fn kept_books(
+        &self,
+        scope: &Scope,
+        make: impl FnOnce() -> Result<Books>,
+    ) -> Result<Arc<Books>> {
+        self.cache.books.get(&(self.key, scope.clone()), || {
+            let books = make()?;
+            let Excess { overruns, slowdowns, heavier, .. } = &books.excess;
             let bytes =
-                size_of::<Survey>() + size_of_val(&*survey.slow) + size_of_val(&*survey.long);
-            Ok((survey, bytes))
+                BOOKS_BYTES_PER_ENTRY * (1 + overruns.len() + slowdowns.len() + heavier.len());
+            Ok((books, bytes))
         })
     }
 

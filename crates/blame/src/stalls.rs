@@ -1,119 +1,50 @@
-//! Unusual steps and waits, found from a run's outline and explained by `why`.
+//! `stalls`: the steps that lost time by the books, worst first, each with what `why` says of it.
 //!
-//! Long steps that are alike are judged by one of them. If nothing overran in it, they are the
-//! program's own heavier steps or a loss that all ranks share, and must not bury the stalls.
+//! A step's loss is what a replay without the books' incidents takes off it. Long steps that no rank
+//! stalled in are listed as one, or only noted, so that they bury no stall. Where the books are too
+//! large to read, or lack a scenario's noise, steps go by their lengths.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use ripplecast_sim::Activity;
 use ripplecast_trace::{Nanos, RankId};
-use rustc_hash::FxHashMap;
 
 use crate::answer::{CauseKind, Stall, StallKind, Stalls, StallsQuery, Verdict, Why};
-use crate::norm::median;
-use crate::rhythm::{Kind, period};
-use crate::survey::LEAST_STEPS;
-use crate::why::{Elsewhere, Overrun};
+use crate::books::Books;
+use crate::excess::Overrun;
+use crate::rhythm::least_ns;
+use crate::stats::{median_ns, period};
+use crate::thresholds::{FEWEST, OTHER_KIND};
+use crate::why::Incident;
 use crate::{BlameError, Result, Run, Summary, words};
 
 const DEFAULT_STALLS: u32 = 10;
 const MAX_STALLS: u32 = 100;
-/// How many kinds of long step, and of long wait, are judged. The steps of others are all listed.
-const JUDGED_KINDS: usize = 5;
+/// So many sorts of long step are judged, and so many overruns that lie in no step of the group.
+const JUDGED_SORTS: usize = 5;
+const MOST_OVERRUNS: usize = 32;
 
 /// Something to list.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Entry {
     step: usize,
     /// The rank that waited, if it is a wait.
     rank: Option<RankId>,
-    overrun: Option<Overrun>,
-    /// The answer, if it is not that about the step.
-    answer: Option<Box<Why>>,
-    duration_ns: i64,
+    /// The answer, if it is about one piece of work.
+    work: Option<Box<Why>>,
     excess_ns: i64,
-    /// Whether it goes after all the others.
-    last: bool,
+    /// The long steps that it stands for, if no rank stalled in them.
+    alike: Vec<usize>,
+    is_last: bool,
 }
 
-impl Entry {
-    fn answered(step: usize, why: Why) -> Self {
-        let lost_ns =
-            why.origin.as_ref().map_or(why.excess_ns, |own| why.excess_ns.min(own.excess_ns));
-        let (duration_ns, excess_ns) = (why.duration_ns.0, lost_ns.0);
-        Self { step, duration_ns, excess_ns, answer: Some(Box::new(why)), ..Self::default() }
-    }
-}
-
-impl Summary {
-    fn entries(&self, steps: Range<usize>) -> Vec<Entry> {
-        let (lengths, waits) = (&self.lengths, &self.longest_waits);
-        let entry = |step: usize| {
-            let (rank, series) = if lengths.is_long(step) {
-                (None, lengths)
-            } else if waits.is_long(step) && !self.goes_on(step) {
-                (Some(self.outline.phases[self.group().phase_at(step).index()].longest.rank), waits)
-            } else {
-                return None;
-            };
-            let (duration_ns, excess_ns) = (series.value_ns(step), series.excess_ns(step));
-            Some(Entry { step, rank, duration_ns, excess_ns, ..Entry::default() })
-        };
-        steps.filter_map(entry).collect()
-    }
-
-    /// Whether a step's long wait is only a wave from the step before, travelling on.
-    fn goes_on(&self, step: usize) -> bool {
-        let (lengths, waits) = (&self.lengths, &self.longest_waits);
-        step.checked_sub(1).is_some_and(|before| {
-            4 * waits.excess_ns(step) <= 5 * waits.excess_ns(before).max(lengths.excess_ns(before))
-        })
-    }
-
-    /// Ranks the entries, and gives the page that was asked for with what `explain` says of each.
-    fn list(
-        &self,
-        query: &StallsQuery,
-        mut entries: Vec<Entry>,
-        mut explain: impl FnMut(&Entry) -> Result<Why>,
-    ) -> Result<Stalls> {
-        entries.sort_by_key(|entry| (entry.last, Reverse(entry.excess_ns)));
-        let page = entries.iter().skip(query.offset.unwrap_or(0) as usize);
-        let stall = |entry: &Entry| {
-            let Why { verdict, origin, candidates, answer, .. } = explain(entry)?;
-            Ok(Stall {
-                step: self.group().steps[entry.step],
-                kind: match (&entry.overrun, entry.rank) {
-                    (Some(_), _) => StallKind::Work,
-                    (None, Some(_)) => StallKind::Wait,
-                    (None, None) => StallKind::Step,
-                },
-                rank: entry.rank,
-                duration_ns: Nanos(entry.duration_ns),
-                usual_ns: Nanos(entry.duration_ns - entry.excess_ns),
-                excess_ns: Nanos(entry.excess_ns),
-                verdict,
-                origin,
-                candidates,
-                answer,
-            })
-        };
-        let lengths = self.step_indices(query.steps)?.map(|step| self.lengths.value_ns(step));
-        Ok(Stalls {
-            stalls: page.take(limit(query)?).map(stall).collect::<Result<_>>()?,
-            found: entries.len() as u32,
-            median_step_ns: Nanos(median(lengths).unwrap_or(0)),
-            slow_ranks: Vec::new(),
-            notes: Vec::new(),
-        })
-    }
-
-    /// The stalls of a run that cannot be re-simulated. `reason` stands in for each answer.
-    pub fn stalls(&self, query: &StallsQuery, reason: &str) -> Result<Stalls> {
-        let why = Why { verdict: Verdict::Undecided, answer: reason.to_owned(), ..Why::default() };
-        self.list(query, self.entries(self.step_indices(query.steps)?), |_| Ok(why.clone()))
-    }
+#[derive(Default)]
+struct Listing {
+    entries: Vec<Entry>,
+    answers: BTreeMap<(usize, Option<RankId>), Why>,
+    notes: Vec<String>,
 }
 
 fn limit(query: &StallsQuery) -> Result<usize> {
@@ -125,200 +56,238 @@ fn limit(query: &StallsQuery) -> Result<usize> {
     }
 }
 
-/// The entries of one question, with the answers found so far.
-struct Listing<'a> {
-    run: &'a Run,
-    entries: Vec<Entry>,
-    answers: FxHashMap<(usize, Option<RankId>), Why>,
-    notes: Vec<String>,
+impl Summary {
+    fn long_step(&self, step: usize) -> Entry {
+        Entry { step, excess_ns: self.lengths.excess_ns(step), ..Entry::default() }
+    }
+
+    /// Ranks the entries, and gives the page that was asked for with what `explain` says of each.
+    fn list(
+        &self,
+        query: &StallsQuery,
+        mut entries: Vec<Entry>,
+        mut explain: impl FnMut(&Entry) -> Result<Why>,
+    ) -> Result<Stalls> {
+        entries.sort_by_key(|own| (own.is_last, own.rank.is_some(), Reverse(own.excess_ns)));
+        let page = entries.iter().skip(query.offset.unwrap_or(0) as usize);
+        let stall = |entry: &Entry| {
+            let Why { verdict, origin, candidates, answer, duration_ns, .. } = explain(entry)?;
+            let (kind, duration_ns) = match (&entry.work, entry.rank) {
+                (Some(_), _) => (StallKind::Work, duration_ns),
+                (None, Some(_)) => (StallKind::Wait, duration_ns),
+                (None, None) => (StallKind::Step, Nanos(self.lengths.value_ns(entry.step))),
+            };
+            let (step, excess_ns) =
+                (self.group().steps[entry.step], Nanos(entry.excess_ns).min(duration_ns));
+            let usual_ns = duration_ns - excess_ns;
+            Ok(Stall {
+                step,
+                kind,
+                rank: entry.rank,
+                duration_ns,
+                usual_ns,
+                excess_ns,
+                verdict,
+                origin,
+                candidates,
+                answer,
+            })
+        };
+        let lengths = self.step_indices(query.steps)?.map(|step| self.lengths.value_ns(step));
+        Ok(Stalls {
+            stalls: page.take(limit(query)?).map(stall).collect::<Result<_>>()?,
+            found: entries.len() as u32,
+            median_step_ns: Nanos(median_ns(lengths)),
+            slow_ranks: Vec::new(),
+            notes: Vec::new(),
+        })
+    }
+
+    /// The stalls of a run that cannot be re-simulated. `reason` stands in for each answer.
+    pub fn stalls(&self, query: &StallsQuery, reason: &str) -> Result<Stalls> {
+        let why = Why { verdict: Verdict::Undecided, answer: reason.to_owned(), ..Why::default() };
+        let long = self.step_indices(query.steps)?.filter(|&step| self.lengths.is_long(step));
+        self.list(query, long.map(|step| self.long_step(step)).collect(), |_| Ok(why.clone()))
+    }
 }
 
 impl Run {
     pub fn stalls(&self, query: &StallsQuery) -> Result<Stalls> {
         limit(query)?;
         let (summary, steps) = (&*self.summary, self.summary.step_indices(query.steps)?);
-        let (entries, (answers, notes)) = (summary.entries(steps.clone()), Default::default());
-        let mut listing = Listing { run: self, entries, answers, notes };
-        listing.judge_first_step()?;
-        for (series, waits) in [(&summary.lengths, false), (&summary.longest_waits, true)] {
-            let mut kinds: Vec<_> = series.kinds.iter().collect();
-            kinds.sort_by_key(|kind| {
-                Reverse(kind.steps.len() as i64 * series.excess_ns(kind.steps[0]))
+        let books = self.books_at_large()?;
+        let mut listing = self.listing(&books, steps.clone())?;
+        self.add_overruns(&books, &mut listing, steps)?;
+        let entries = std::mem::take(&mut listing.entries);
+        let found = summary.list(query, entries, |entry| listing.explain(self, entry))?;
+        let slow_ranks = summary.always_slow(&books);
+        let slow =
+            words::always_slow(&slow_ranks).map(|text| format!("Throughout the run, {text}."));
+        let shut_down = if query.steps.is_none() { self.long_in_shut_down()? } else { None };
+        let notes = slow.into_iter().chain(listing.notes).chain(shut_down).collect();
+        Ok(Stalls { notes, slow_ranks, ..found })
+    }
+
+    /// Those of some steps that an entry of `stalls` is about, or stands for.
+    pub(crate) fn stalled_steps(&self, steps: Range<usize>) -> Result<BTreeSet<usize>> {
+        let entries = self.listing(&*self.books_at_large()?, steps)?.entries.into_iter();
+        Ok(entries
+            .filter(|own| own.rank.is_none())
+            .flat_map(|own| own.alike.into_iter().chain([own.step]))
+            .collect())
+    }
+
+    fn listing(&self, books: &Books, steps: Range<usize>) -> Result<Listing> {
+        let (summary, group, mut listing) =
+            (&*self.summary, self.summary.group(), Listing::default());
+        let (lengths, has_steps) = (&summary.lengths, group.steps.len() >= FEWEST);
+        let replay =
+            (books.is_whole && has_steps).then(|| self.without_incidents(books)).transpose()?;
+        let (notable_ns, mut network, mut long) =
+            (books.notable_ns(lengths.usual_ns), Vec::new(), Vec::new());
+        let longest = |step: usize| summary.outline.phases[group.phase_at(step).index()].longest;
+        let usual_wait_ns = median_ns((0..group.steps.len()).map(|step| longest(step).length.0));
+        for step in steps {
+            let phase = group.phase_at(step);
+            let lost_ns = |phase| replay.as_ref().map_or(0, |own| own.lost_ns(self, phase));
+            let (own_ns, waited_ns) = (lost_ns(phase), longest(step).length.0 - usual_wait_ns);
+            let is_raised = own_ns >= least_ns(lengths.usual_ns) || waited_ns >= notable_ns;
+            let all = if is_raised && replay.is_some() {
+                Incident::all_in(books, phase)
+            } else {
+                BTreeMap::new()
+            };
+            let worst = all.iter().max_by_key(|own| own.1.size_ns());
+            let (owner, size_ns) = worst.map_or((None, 0), |(owner, own)| (*owner, own.size_ns()));
+            let recurs = owner.is_some_and(|rank| books.stands_out(rank))
+                && own_ns >= least_ns(lengths.usual_ns);
+            let is_network = worst.is_some_and(|(_, own)| {
+                2 * size_ns >= own_ns && books.is_network(self, phase, owner, own)
             });
-            for kind in kinds.into_iter().take(JUDGED_KINDS) {
-                listing.judge(kind, waits)?;
+            if is_network && own_ns >= least_ns(lengths.usual_ns) {
+                network.extend((step > 0).then_some(step));
+            } else if own_ns >= notable_ns || recurs && 2 * size_ns >= own_ns {
+                listing.entries.push(Entry { step, excess_ns: own_ns, ..Entry::default() });
+            } else if lengths.is_over(step, notable_ns) {
+                long.push(step);
+            } else if !is_network
+                && size_ns >= notable_ns
+                && 2 * waited_ns >= size_ns
+                && 2 * lost_ns(group.phase_at(step + 1)) < size_ns
+            {
+                let rank = Some(longest(step).rank);
+                listing.entries.push(Entry {
+                    step,
+                    rank,
+                    excess_ns: size_ns.min(waited_ns),
+                    ..Entry::default()
+                });
             }
         }
-        listing.judge_lone_steps()?;
-        listing.add_overruns(steps.clone())?;
-        listing.add_other_groups(steps.clone())?;
-        if listing.entries.iter().all(|entry| entry.step == 0) {
-            listing.add_hidden_loss(steps)?;
+        long.sort_by_key(|&step| Reverse(lengths.excess_ns(step)));
+        let is_alike = |&a: &usize, &b: &usize| {
+            (lengths.excess_ns(a) as f32) < OTHER_KIND.sqrt() * lengths.excess_ns(b) as f32
+        };
+        let is_known = replay.is_some() && self.replayer.scenario().jitter.is_empty();
+        for (at, sort) in [&network[..]].into_iter().chain(long.chunk_by(is_alike)).enumerate() {
+            if !sort.is_empty()
+                && at <= JUDGED_SORTS
+                && (is_known || sort.len() >= FEWEST || sort[0] == 0)
+            {
+                listing.judge(self, sort, is_known)?;
+            } else if !is_known {
+                listing.entries.extend(sort.iter().map(|&step| summary.long_step(step)));
+            }
         }
-        if query.steps.is_none()
-            && let Some(piece) = self.long_in_shut_down()?
-        {
-            listing.notes.push(words::long_shut_down(piece.rank(), Nanos(piece.length_ns())));
+        Ok(listing)
+    }
+
+    /// Adds those that lie in no step of the group, or in a farm, unless a listed step has them already.
+    fn add_overruns(
+        &self,
+        books: &Books,
+        listing: &mut Listing,
+        steps: Range<usize>,
+    ) -> Result<()> {
+        let (group, usual_ns) = (self.summary.group(), self.summary.lengths.usual_ns);
+        let has_steps = group.steps.len() >= FEWEST;
+        let is_elsewhere = |own: &&Overrun| {
+            let is_in_steps = has_steps
+                && group.step_index(own.phase).is_some()
+                && books.excess.farm_of(own.rank).is_none();
+            let is_large = !has_steps || own.excess_ns as i64 >= books.notable_ns(usual_ns);
+            // Where others' calls are held too, the stall is their owner's.
+            !is_in_steps
+                && is_large
+                && own.owner == Some(own.rank)
+                && (own.activity != Activity::Calls || group.phases().contains(&own.phase))
+        };
+        let mut long = Vec::from_iter(books.excess.faults().0.filter(is_elsewhere));
+        long.sort_by_key(|own| Reverse(own.excess_ns as i64));
+        let mut worst = listing.entries.clone();
+        worst.sort_by_key(|own| Reverse(own.excess_ns));
+        let mut known = Vec::new();
+        for entry in worst.iter().take(if long.is_empty() { 0 } else { DEFAULT_STALLS as usize }) {
+            known.push(listing.explain(self, entry)?);
         }
-        let entries = std::mem::take(&mut listing.entries);
-        let found =
-            summary.list(query, entries, |entry| match (&entry.overrun, &entry.answer) {
-                (Some(overrun), _) => self.explain_overrun(overrun),
-                (_, Some(why)) => Ok(Why::clone(why)),
-                _ => listing.explain(entry.step, entry.rank),
-            })?;
-        let slow_ranks = self.always_slow(true)?;
-        let notes =
-            words::always_slow(&slow_ranks).map(|text| format!("Throughout the run, {text}."));
-        Ok(Stalls { notes: notes.into_iter().chain(listing.notes).collect(), slow_ranks, ..found })
+        let is_cut_short = worst.len() > known.len();
+        for own in long.into_iter().take(if has_steps { JUDGED_SORTS } else { MOST_OVERRUNS }) {
+            let is_it = |why: &Why| {
+                let is_again = |it: &crate::answer::Origin| is_cut_short && it.recurrence.is_some();
+                why.origin.as_ref().is_some_and(|it| it.rank == own.rank && is_again(it))
+            };
+            let Some(why) = self.explain_overrun(books, own)?.filter(|_| !known.iter().any(is_it))
+            else {
+                continue;
+            };
+            let is_in = |other: &Why| {
+                other
+                    .removal
+                    .iter()
+                    .any(|it| why.removal.first().map(|own| own.place()) == Some(it.place()))
+            };
+            let step = group.steps.partition_point(|&step| step < why.step);
+            if steps.contains(&step) && !known.iter().any(is_in) {
+                known.push(why.clone());
+                listing.entries.push(Entry {
+                    step,
+                    excess_ns: why.excess_ns.0,
+                    work: Some(Box::new(why)),
+                    ..Entry::default()
+                });
+            }
+        }
+        Ok(())
     }
 }
 
-impl Listing<'_> {
-    fn explain(&mut self, step: usize, rank: Option<RankId>) -> Result<Why> {
-        if let Some(known) = self.answers.get(&(step, rank)) {
+impl Listing {
+    fn explain(&mut self, run: &Run, entry: &Entry) -> Result<Why> {
+        if let Some(known) = entry.work.as_deref().or(self.answers.get(&(entry.step, entry.rank))) {
             return Ok(known.clone());
         }
-        let why = self.run.explain(self.run.summary.group().steps[step], rank, false)?;
-        Ok(self.answers.entry((step, rank)).or_insert(why).clone())
+        let why = run.explain(run.summary.group().steps[entry.step], entry.rank, false)?;
+        Ok(self.answers.entry((entry.step, entry.rank)).or_insert(why).clone())
     }
 
-    /// The first step also holds the time in which caches warm and a pipeline fills, which is no stall.
-    fn judge_first_step(&mut self) -> Result<()> {
-        let Some(&Entry { step: 0, rank: None, .. }) = self.entries.first() else { return Ok(()) };
-        let why = self.explain(0, None)?;
-        if why.is_mostly(CauseKind::OneAfterAnother) {
-            self.entries.remove(0);
-        } else if let Some(origin) = &why.origin {
-            self.entries[0].excess_ns = why.excess_ns.min(origin.excess_ns).0;
-            // Without marks it holds start-up too, which must not hide a stall.
-            self.entries.extend(self.run.explain_rest(&why)?.map(|rest| Entry::answered(0, rest)));
-        } else {
-            self.entries[0].last = why.verdict != Verdict::Undecided;
-        }
-        Ok(())
-    }
-
-    /// Sets aside the steps, or waits, of a kind in whose typical member nothing overran.
-    fn judge(&mut self, kind: &Kind, of_waits: bool) -> Result<()> {
-        let summary = &*self.run.summary;
-        let (lengths, waits) = (&summary.lengths, &summary.longest_waits);
-        let is_member = |entry: &Entry| {
-            entry.rank.is_some() == of_waits && kind.steps.binary_search(&entry.step).is_ok()
-        };
-        let mut members: Vec<_> = self.entries.iter().filter(|entry| is_member(entry)).collect();
-        members.sort_by_key(|entry| (waits.value_ns(entry.step), entry.step));
-        let Some(&&Entry { step, rank, excess_ns, .. }) =
-            members.get(members.len().saturating_sub(1) / 2)
-        else {
-            return Ok(());
-        };
-        let why = self.explain(step, rank)?;
-        if matches!(why.verdict, Verdict::Origin | Verdict::Undecided) {
-            return Ok(());
-        }
-        // A stall can be as long as the kind by chance, but then someone waits for it.
-        let is_aside = |entry: &Entry| {
-            let waited_ns = waits.value_ns(entry.step) - waits.value_ns(step);
-            let is_alike = entry.excess_ns < 2 * excess_ns && 2 * waited_ns < entry.excess_ns;
-            is_member(entry) && (is_alike || lengths.is_faint(entry.step))
-        };
-        let aside = self.entries.iter().filter(|entry| is_aside(entry));
-        let numbers: Vec<_> = aside.map(|entry| summary.group().steps[entry.step].0).collect();
-        let lost = !of_waits
-            && why.verdict == Verdict::NoSingleOrigin
-            && (!lengths.is_faint(step) || why.is_mostly(CauseKind::SlowTransfers))
-            && ![CauseKind::MoreWork, CauseKind::OneAfterAnother]
-                .iter()
-                .any(|&own| why.is_mostly(own));
-        if !of_waits && why.verdict != Verdict::Healthy {
-            self.notes.push(words::alike_steps(&numbers, period(&numbers), &why, lost));
-        }
-        let stays = |entry: &Entry| lost && entry.step == step;
-        self.entries.retain(|entry| stays(entry) || !is_aside(entry));
-        self.entries.iter_mut().filter(|entry| stays(entry)).for_each(|entry| entry.last = true);
-        Ok(())
-    }
-
-    /// Sets aside those of the worst steps that are like no others and only had more work, such as
-    /// one whose ranks were out of step after a stall. They stay if no worse one has an origin.
-    fn judge_lone_steps(&mut self) -> Result<()> {
-        let steps = self.entries.iter().filter(|own| own.rank.is_none() && own.answer.is_none());
-        let mut steps: Vec<_> = steps.map(|own| (Reverse(own.excess_ns), own.step)).collect();
-        steps.sort_unstable();
-        let mut has_origin = false;
-        for (_, step) in steps.into_iter().take(DEFAULT_STALLS as usize) {
-            let why = self.explain(step, None)?;
-            has_origin |= why.origin.is_some();
-            if has_origin && why.is_mostly(CauseKind::MoreWork) {
-                self.entries.retain(|own| own.step != step);
-                self.notes.push(words::heavier_step(&why));
-            }
-        }
-        Ok(())
-    }
-
-    /// Before a run is called clean, its longest step and a longish one are asked about.
-    fn add_hidden_loss(&mut self, steps: Range<usize>) -> Result<()> {
-        let summary = &*self.run.summary;
-        let mut steps: Vec<_> = steps.filter(|&step| step > 0).collect();
-        steps.sort_by_key(|&step| Reverse(summary.lengths.value_ns(step)));
-        for &step in [0, steps.len() / 4].iter().filter_map(|&at| steps.get(at)) {
-            if summary.quicker_than(step).is_none() {
-                break;
-            }
-            let why = self.explain(step, None)?;
-            let in_calls = why.causes.iter().filter(|own| own.kind == CauseKind::SlowTransfers);
-            let lost_ns: i64 = in_calls.map(|own| own.excess_ns.0).sum();
-            if matches!(why.verdict, Verdict::Origin | Verdict::Undecided)
-                || lost_ns >= summary.least_hidden_ns(step)
-            {
-                self.entries.push(Entry { last: true, ..Entry::answered(step, why) });
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    fn add_other_groups(&mut self, steps: Range<usize>) -> Result<()> {
-        for Elsewhere { step, mut why } in self.run.elsewhere(steps, false)? {
-            let mut overruns = self.entries.iter().flat_map(|entry| &entry.overrun);
-            if !overruns.any(|overrun| overrun.is_in(&why)) {
-                why.answer = format!("In another group, s{}", &why.answer[1..]);
-                self.entries.push(Entry::answered(step, why));
-            }
-        }
-        Ok(())
-    }
-
-    fn add_overruns(&mut self, steps: Range<usize>) -> Result<()> {
-        let mut overruns = self.run.overruns(steps.clone())?;
-        let few = self.run.summary.group().steps.len() < LEAST_STEPS;
-        let mut asked: BTreeSet<_> = overruns.iter().map(Overrun::step).collect();
-        asked.extend(steps.filter(|_| few));
-        for step in asked {
-            if let Some(listed) = self.entries.iter().find(|entry| entry.step == step) {
-                let why = self.explain(step, listed.rank)?;
-                overruns.retain(|overrun| !overrun.is_in(&why));
-            } else if few && overruns.iter().all(|overrun| overrun.step() != step) {
-                // A scenario's noise, or a rank's many small losses, are no one long piece.
-                let why = self.explain(step, None)?;
-                let (duration_ns, excess_ns) = (why.duration_ns.0, why.excess_ns.0);
-                let entry = Entry { step, duration_ns, excess_ns, ..Entry::default() };
-                self.entries.extend(why.origin.map(|_| entry));
-            }
-        }
-        self.entries.extend(overruns.into_iter().map(|overrun| Entry {
-            step: overrun.step(),
-            duration_ns: overrun.length_ns(),
-            excess_ns: overrun.excess_ns(),
-            overrun: Some(overrun),
-            ..Entry::default()
-        }));
-        if self.run.survey()?.sampled {
-            let note = "Some ranks have too few steps to compare, and only a part of their time \
-                        was searched for stalls.";
-            self.notes.push(note.to_owned());
+    /// Judges steps of one sort by a typical one. `is_known` if the books have all their incidents.
+    fn judge(&mut self, run: &Run, sort: &[usize], is_known: bool) -> Result<()> {
+        let (summary, mut alike) = (&*run.summary, sort.to_vec());
+        let entry = summary.long_step(sort[sort.len() / 2]);
+        let why = self.explain(run, &entry)?;
+        if !is_known && matches!(why.verdict, Verdict::Origin | Verdict::Undecided) {
+            self.entries.extend(sort.iter().map(|&step| summary.long_step(step)));
+        } else if why.verdict == Verdict::NoSingleOrigin && sort != [0] {
+            let kinds = [CauseKind::SlowTransfers, CauseKind::AllRanks, CauseKind::Bottleneck];
+            let is_lost = why.causes.first().is_some_and(|own| kinds.contains(&own.kind));
+            alike.sort_unstable();
+            let numbers = Vec::from_iter(alike.iter().map(|&step| summary.group().steps[step].0));
+            self.notes.push(words::alike_steps(&numbers, period(&numbers), &why, is_lost));
+            self.entries.extend(is_lost.then_some(Entry {
+                is_last: why.causes.first().is_some_and(|own| own.kind != CauseKind::SlowTransfers),
+                alike,
+                ..entry
+            }));
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ impl Summary {
             step: self.group().steps[step],
             start_ns: self.phase_start(self.group().phase_at(step)),
             duration_ns: Nanos(self.lengths.value_ns(step)),
-            unusual: self.lengths.judge(step).1,
+            unusual: self.lengths.is_long(step),
         };
         Ok(self.listed(self.step_indices(steps)?.map(time).collect()))
     }
@@ -27,6 +27,22 @@ impl Summary {
 }
 
 impl Run {
+    /// A step is unusual if an entry of `stalls` is about it. In a run that is too large to read
+    /// for one question, that is left to its length.
+    pub fn steps(&self, steps: Option<Interval>) -> Result<Steps> {
+        let mut all = self.summary.steps(steps)?;
+        if self.is_affordable() {
+            let stalled = self.stalled_steps(0..self.summary.group().steps.len())?;
+            let numbered = all.steps.iter_mut().zip(self.summary.step_indices(steps)?);
+            numbered.for_each(|(own, step)| own.unusual = stalled.contains(&step));
+            all.groups
+                .iter_mut()
+                .filter(|own| own.group == all.group)
+                .for_each(|own| own.unusual = stalled.len() as u32);
+        }
+        Ok(all)
+    }
+
     /// The same as if the group had only these ranks. It re-simulates all the steps.
     pub fn steps_of(&self, steps: Option<Interval>, ranks: Range<u32>) -> Result<Steps> {
         let (summary, steps) = (&self.summary, self.summary.step_indices(steps)?);
@@ -49,12 +65,12 @@ impl Run {
             }
         }
         (1..ends_ns.len()).for_each(|at| ends_ns[at] = ends_ns[at].max(ends_ns[at - 1]));
-        let lengths = Rhythm::of_steps(ends_ns.windows(2).map(|pair| pair[1] - pair[0]).collect());
+        let lengths = Rhythm::new(ends_ns.windows(2).map(|pair| pair[1] - pair[0]).collect());
         let time = |(at, step): (usize, usize)| StepTime {
             step: summary.group().steps[step],
             start_ns: Nanos(ends_ns[at]),
             duration_ns: Nanos(lengths.value_ns(at)),
-            unusual: lengths.judge(at).1,
+            unusual: lengths.is_long(at),
         };
         Ok(summary.listed(steps.enumerate().map(time).collect()))
     }

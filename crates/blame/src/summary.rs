@@ -20,9 +20,8 @@ pub struct Summary {
     pub outline: Arc<Outline>,
     /// An index into the plan's groups.
     pub group_index: usize,
-    /// The lengths and the longest waits of the group's steps, indexed like them.
+    /// The lengths of the group's steps, indexed like them.
     pub(crate) lengths: Rhythm,
-    pub(crate) longest_waits: Rhythm,
     /// Of the whole run.
     pub(crate) events: u64,
     phase_windows: Arc<[Range<u32>]>,
@@ -55,10 +54,7 @@ impl Summary {
         places: Arc<[(ShardId, u32)]>,
     ) -> Self {
         let group = &plan.groups[group_index];
-        let lengths = outline.step_durations(group).map(|ns| ns.0).collect();
-        let steps = outline.phases_of(group).iter().skip(1).take(group.steps.len());
-        let waits = steps.map(|phase| phase.longest.length.0).collect();
-        let (lengths, longest_waits) = Rhythm::of_steps_and_waits(lengths, waits);
+        let lengths = Rhythm::new(outline.step_durations(group).map(|ns| ns.0).collect());
         let others = vec![OnceLock::new(); plan.groups.len()];
         Self {
             events: plan.events(),
@@ -66,7 +62,6 @@ impl Summary {
             outline,
             group_index,
             lengths,
-            longest_waits,
             phase_windows,
             places,
             others,
@@ -227,10 +222,5 @@ impl Summary {
         let is_member = |rank: &RankId| usize::from(self.plan.rank_group[rank.index()]) == group;
         let shards = (0..).map(ShardId).zip(&self.plan.shards);
         shards.filter(|(_, shard)| shard.ranks.iter().any(is_member)).map(|(id, _)| id).collect()
-    }
-
-    /// About how many events one shard has in a step of the group.
-    pub(crate) fn shard_step_events(&self) -> u64 {
-        (self.events / (self.plan.shards.len() * self.group().steps.len()).max(1) as u64).max(1)
     }
 }

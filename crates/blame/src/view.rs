@@ -196,19 +196,13 @@ impl View {
         })
     }
 
-    /// A rank's pieces of at least this length: its gaps, and its entries after their last arrival.
-    pub fn long_pieces(&self, rank: RankId, least_ns: i64) -> impl Iterator<Item = Piece> {
-        let long = self.calls(rank).filter(move |call| call.end_ns - call.before_ns >= least_ns);
-        let pieces = long.flat_map(|call| [Piece::gap_before(&call), self.own_part(&call).0]);
-        pieces.filter(move |piece| piece.length_ns() >= least_ns.max(1))
-    }
-
     /// The part of a call that comes after the arrival which set its end, and that arrival.
     pub fn own_part(&self, call: &Call) -> (Piece, Option<Need>) {
         // The piece that closes a cut needs only the cut, where its rank's clock stood.
         let closes_cut = call.first && self.summary.follows_cut(self.window());
         let need = call.binding().filter(|_| !closes_cut);
-        (Piece::of(call, need.as_ref()), need)
+        let residual_ns = Piece::of(call, call.binding().as_ref()).residual_ns;
+        (Piece { residual_ns, ..Piece::of(call, need.as_ref()) }, need)
     }
 
     /// The first entry of a phase that ends at `end_ns`, where none ends later.

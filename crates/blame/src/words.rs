@@ -14,17 +14,6 @@ use crate::answer::{
 /// The most ranks that a sentence names.
 const NAMED_RANKS: usize = 8;
 
-pub(crate) const DOUBTFUL_GROUP: &str = "Its long work comes as often as the steps of another group do. The steps were found from the \
-     calls, so it may belong there. `ripplecast restep` chooses other steps.";
-
-pub(crate) fn doubtful_norm(steps_are_found: bool) -> String {
-    let but = match steps_are_found {
-        true => "The steps were found from the calls, and `ripplecast restep` chooses others",
-        false => "The quickest step did without it",
-    };
-    format!("Many steps are as long, so such work may be the program's own. {but}.")
-}
-
 /// An op's word in an event table.
 pub(crate) fn op(op: Op) -> String {
     op.word().to_owned()
@@ -149,11 +138,6 @@ pub(crate) fn alike_steps(steps: &[u32], period: Option<u32>, why: &Why, listed:
     )
 }
 
-pub(crate) fn heavier_step(why: &Why) -> String {
-    let (step, excess) = (why.step, time(why.excess_ns));
-    format!("Step {step} is not listed. It took {excess} more than usual{}.", causes(why))
-}
-
 pub(crate) fn long_shut_down(rank: RankId, length: Nanos) -> String {
     format!(
         "After the last step, rank {rank} held the job up for {} outside MPI. The trace cannot tell \
@@ -248,6 +232,9 @@ fn cause(cause: &Cause) -> String {
         ),
         CauseKind::SeveralDelays => format!("{excess} went to several delays{region} {ranks}"),
         CauseKind::AllRanks => format!("{excess} was lost{region} on most ranks alike"),
+        CauseKind::Bottleneck => {
+            format!("{excess} went to waiting for the ordinary work of rank {}{region}", cause.rank)
+        }
         CauseKind::SlowTransfers => format!("{excess} went to slow transfers{region}"),
         CauseKind::OneAfterAnother => format!(
             "{excess} went to {} working one after another{region}, as while a pipeline fills",

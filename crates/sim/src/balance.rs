@@ -103,7 +103,7 @@ fn edited(
         &mut lengths,
         &mut edits::Owed::new(),
     );
-    work::in_tile(&tile, (&lengths.gap_ns, &lengths.residual_ns), false, take);
+    work::in_tile((window, &tile), (&lengths.gap_ns, &lengths.residual_ns), take);
     Ok(())
 }
 
@@ -133,7 +133,7 @@ impl Loads {
                 Change::SlowCompute { .. } => rule.times == Times::Predicted,
                 _ => false,
             }));
-            let mut take = |Piece { track, phase, class, ns }| {
+            let mut take = |Piece { track, phase, class, ns, .. }| {
                 let (rank, (first, own)) = (ranks[track], &mut tracks[track]);
                 let holds = |Rule { selection, .. }: &Rule| {
                     selection.has_region(class.region)
@@ -157,7 +157,7 @@ impl Loads {
             let windows = windows.iter().copied().filter(|_| selection.has_shard(shard));
             let (changed, plain): (Vec<_>, Vec<_>) =
                 windows.partition(|&at| edits.iter().any(|own| own.reaches(plan, at)));
-            work::recorded(read, (shard, plain.iter().map(|at| at.0)), false, &mut take)?;
+            work::recorded(read, (shard, plain.iter().map(|at| at.0)), &mut take)?;
             for window in changed {
                 edited((plan, read), (shard, window), &edits, &mut take)?;
             }

@@ -5,6 +5,7 @@
 //! here has a socket, a file or a clock. Their [`Tally`]s join into a run's [`Outline`], and a
 //! [`Replayer`] brings back any window in detail.
 
+mod amend;
 mod balance;
 mod calibration;
 mod detail;
@@ -27,6 +28,7 @@ mod vector;
 mod what_if;
 mod work;
 
+pub use amend::{Activity, Amendment, Amendments, Shortening, WaitBatch};
 pub use balance::MAX_BALANCED;
 pub use calibration::Calibration;
 pub use detail::{DETAIL_BYTES_PER_EVENT, ShardDetail, WindowDetail};
@@ -40,7 +42,7 @@ pub use model::{MAX_VARIANTS, Model};
 pub use outline::{LongestWait, Outline, PhaseOutline, Tally, Waits, WindowOutline};
 pub use priced::Priced;
 pub use replay::{Replayer, Source, Walk, Walked};
-pub use rerun::{OnWait, Probe, Rerun};
+pub use rerun::{Probe, Rerun, Wait};
 pub use ripplecast_tile::{Arrival, WaitKind};
 pub use scenario::{
     Clause, ClauseKind, Costs, Scenario, ScenarioError, Shorten, Sweep, Variant, duration_ns,

@@ -12,6 +12,7 @@ use ripplecast_tile::{
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::RARITY;
+use crate::amend::Amendments;
 use crate::balance::Balance;
 use crate::digest::{draw, mix};
 use crate::effects::MAX_KERNEL_FACTOR;
@@ -73,13 +74,22 @@ pub(crate) struct Rules {
     pub network: Network,
     /// If it is an end of a variant's range: which, and the networks that may have been recorded.
     pub end: Option<(End, Vec<Rival>)>,
+    /// What shortens its work after all the rules.
+    pub amendments: Option<Arc<Amendments>>,
     seed: u64,
 }
 
 impl Rules {
     /// Those of the recording.
     pub fn none(plan: &GraphPlan) -> Self {
-        Self { rules: Vec::new(), patterns: Vec::new(), network: plan.network, end: None, seed: 0 }
+        Self {
+            rules: Vec::new(),
+            patterns: Vec::new(),
+            network: plan.network,
+            end: None,
+            amendments: None,
+            seed: 0,
+        }
     }
 
     /// Whether anchored edges get other costs than they have in the graph.
@@ -98,13 +108,31 @@ impl Rules {
         limits::slowest(rules) * balanced.product::<f64>()
     }
 
+    /// Whether any work in a tile takes other than its recorded time, noise apart.
+    pub fn changes_work(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
+        self.in_shard(shard).any(|(_, rule)| {
+            !matches!(rule.change, Change::Jitter { .. }) && rule.reaches(plan, window)
+        })
+    }
+
+    pub fn amendments_in(
+        &self,
+        plan: &GraphPlan,
+        window: WindowId,
+        shard: ShardId,
+    ) -> Option<&Amendments> {
+        self.amendments.as_deref().filter(|own| own.reach(plan, window, shard))
+    }
+
     /// Whether a tile has a change that its program cannot show: one to a single event, or a factor
-    /// that is too large for the kernel.
+    /// that is too large for the kernel, or any that amendments come after.
     pub fn changes_an_event(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
         self.in_shard(shard).any(|(_, rule)| {
             (rule.edits() || rule.balances() && self.most_factor(shard) > MAX_KERNEL_FACTOR)
                 && rule.reaches(plan, window)
-        })
+        }) || self.amendments.is_some()
+            && self.changes_work(plan, window, shard)
+            && self.amendments_in(plan, window, shard).is_some()
     }
 
     /// What one source's draws share in the segment that was recorded from `segment` on.
@@ -262,7 +290,8 @@ impl Model {
         };
         let rival = |&recorded| Rival { recorded, changed: changes.network(recorded) };
         let end = end.map(|end| (end, plan.rivals.iter().map(rival).collect()));
-        let variants = vec![Rules { rules, patterns, network, end, seed: changes.seed }];
+        let variants =
+            vec![Rules { rules, patterns, network, end, amendments: None, seed: changes.seed }];
         limits::check_overlaps(&plan, &variants[0])?;
         limits::check_work(&plan, &variants[0], 0.)?;
         let instructions = InstructionSet::default();
@@ -277,6 +306,11 @@ impl Model {
             probe: None,
             instructions,
         })
+    }
+
+    pub(crate) fn amended(mut self, amendments: &Arc<Amendments>) -> Self {
+        self.variants[0].amendments = Some(amendments.clone());
+        self
     }
 
     pub(crate) fn probed(self, probe: Option<Probe>) -> Self {
@@ -340,6 +374,27 @@ impl Model {
     pub(crate) fn has_only_rules(&self) -> bool {
         self.costs == Costs::Anchored
             && self.variants.iter().all(|variant| !variant.changes_network(&self.plan))
+    }
+
+    /// About how many events take other than their recorded time in its first variant, noise apart.
+    pub fn changed_events(&self) -> u64 {
+        let (plan, rules) = (&*self.plan, &self.variants[0]);
+        let changing =
+            rules.rules.iter().filter(|rule| !matches!(rule.change, Change::Jitter { .. }));
+        let of_rule = |rule: &Rule| {
+            let shards =
+                (0..).zip(&plan.shards).filter(|own| rule.selection.has_shard(ShardId(own.0)));
+            let windows =
+                (0..).zip(&plan.windows).filter(|own| rule.reaches(plan, WindowId(own.0)));
+            let share =
+                shards.map(|own| own.1.events).sum::<u64>() as f64 / plan.events().max(1) as f64;
+            (share * windows.map(|own| own.1.events).sum::<u64>() as f64) as u64
+        };
+        if self.costs == Costs::Model {
+            plan.events()
+        } else {
+            plan.events().min(changing.map(of_rule).sum())
+        }
     }
 
     /// Whether a run as recorded has shards enough to be worth a baseline.

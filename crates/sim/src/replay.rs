@@ -169,6 +169,10 @@ impl Walk {
         Ok(Self { changed, ..self.clone() })
     }
 
+    pub(crate) fn state(self) -> Option<Arc<Checkpoint>> {
+        self.state
+    }
+
     pub fn next_window(&self) -> WindowId {
         WindowId(self.next)
     }

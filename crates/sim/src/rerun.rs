@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rayon::prelude::*;
-use ripplecast_tile::{Phase, WindowId};
+use ripplecast_tile::{Phase, RegionId, WindowId};
 use ripplecast_trace::RankId;
 
 use crate::{Costs, Model, Replayer, SimError, Task, Totals};
@@ -19,14 +19,32 @@ const PIECE_EVENTS: Range<u64> = 250_000..40_000_000;
 const MOST_PIECES_AT_ONCE: usize = 16;
 const MOST_PIECES_BY_TIMESTAMP: usize = 3;
 
-/// Takes a rank, and from when to when it waited on the run's clock.
-pub type OnWait = Arc<dyn Fn(RankId, Range<i64>) + Send + Sync>;
+/// A call that began before the last of its causes did.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Wait {
+    pub rank: RankId,
+    pub phase: Phase,
+    pub window: WindowId,
+    pub start_ns: i64,
+    /// When that cause began, on which rank, and after work in which region.
+    pub until_ns: i64,
+    pub cause: RankId,
+    pub cause_region: RegionId,
+}
+
+impl Wait {
+    pub(crate) fn shift(&mut self, by_ns: i64) {
+        (self.start_ns, self.until_ns) = (self.start_ns + by_ns, self.until_ns + by_ns);
+    }
+}
+
+pub(crate) type OnWait = Arc<dyn Fn(&[Wait]) + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Probe {
     phases: RangeInclusive<Phase>,
-    /// With the start of each window's segment.
-    on_wait: Option<(OnWait, Arc<[i64]>)>,
+    /// It gets times on their segment's clock.
+    pub(crate) on_wait: Option<OnWait>,
 }
 
 impl fmt::Debug for Probe {
@@ -41,28 +59,38 @@ impl Probe {
         Self { phases, on_wait: None }
     }
 
-    /// Every wait of a run goes to `on_wait`, and none into totals.
-    pub fn of_waits(run: &Replayer, on_wait: OnWait) -> Self {
+    /// No waiting is counted.
+    pub(crate) fn blind() -> Self {
+        Self::of_phases(Phase(1)..=Phase(0))
+    }
+
+    pub(crate) fn of_segment_waits(on_wait: OnWait) -> Self {
+        Self { on_wait: Some(on_wait), ..Self::blind() }
+    }
+
+    /// Every wait of a run goes to `on_wait`, on the run's clock, and none into totals.
+    pub fn of_waits(run: &Replayer, on_wait: impl Fn(Wait) + Send + Sync + 'static) -> Self {
         let start_ns = |segment: Range<u32>| {
             std::iter::repeat_n(
                 run.outline().window_start(WindowId(segment.start)).0,
                 segment.len(),
             )
         };
-        let starts_ns = run.model().segments().flat_map(start_ns).collect();
-        Self { phases: Phase(1)..=Phase(0), on_wait: Some((on_wait, starts_ns)) }
+        let starts_ns = Vec::from_iter(run.model().segments().flat_map(start_ns));
+        Self::of_segment_waits(Arc::new(move |waits| {
+            for &(mut wait) in waits {
+                wait.shift(starts_ns[wait.window.index()]);
+                on_wait(wait);
+            }
+        }))
     }
 
     pub(crate) fn counts(&self, phase: Phase) -> bool {
         self.phases.contains(&phase)
     }
 
-    /// The wait is on its segment's clock.
-    pub(crate) fn see_wait(&self, window: WindowId, rank: RankId, wait_ns: Range<i64>) {
-        if let Some((on_wait, starts_ns)) = &self.on_wait {
-            let start_ns = starts_ns[window.index()];
-            on_wait(rank, start_ns + wait_ns.start..start_ns + wait_ns.end);
-        }
+    pub(crate) fn counts_any(&self) -> bool {
+        !self.phases.is_empty()
     }
 }
 

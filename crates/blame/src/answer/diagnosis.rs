@@ -20,6 +20,8 @@ pub enum FindingKind {
     Recurring,
     /// Ranks computed longer than their peers, throughout or for a stretch of steps.
     Slow,
+    /// Most ranks wait for the ordinary work of a few, such as an output server or a serial section.
+    Bottleneck,
     /// A region's work is spread unevenly over the ranks.
     Imbalance,
     /// Calls and transfers, apart from waiting for late ranks.
@@ -40,7 +42,7 @@ pub struct Finding {
     pub kind: FindingKind,
     /// The finding in words, without its gain.
     pub text: String,
-    /// Ascending. Empty if it is about all ranks.
+    /// Ascending. Empty only for communication and the tracer.
     pub ranks: Vec<RankId>,
     /// The nodes of those ranks, ascending.
     pub nodes: Vec<NodeId>,
@@ -66,10 +68,15 @@ pub struct Diagnosis {
     /// The verdict in a sentence or two.
     pub answer: String,
     pub total_ns: Nanos,
+    /// The run less a replay with all work as expected and no waiting for a bottleneck. Ordinary
+    /// communication is not lost time.
+    pub lost_ns: Nanos,
+    /// `lost_ns` less `gain_ns`, and at least 0.
+    pub unexplained_ns: Nanos,
     /// Largest gain first.
     pub findings: Vec<Finding>,
-    /// What mending all stalls, recurring stalls and slow ranks together gives back, and the
-    /// arguments for that.
+    /// What mending all faults and bottlenecks together gives back, with the tracer's time and any
+    /// stretch of slow calls, and the arguments for that.
     pub gain_ns: Nanos,
     pub scenario: Vec<String>,
     /// The hosts of the nodes on which most ranks are slow, for Slurm's `--exclude`.

@@ -16,11 +16,12 @@ pub struct WaitsQuery {
     /// Lists only these ranks and their nodes. Totals stay those of all ranks.
     #[param(value_type = Option<String>, example = "8..12")]
     pub ranks: Option<Interval>,
-    /// Follows the critical path through the whole range, however much that must re-simulate.
+    /// Follows the critical path, and every wait to where it began, through the whole range,
+    /// however much that must re-simulate.
     pub whole_path: Option<bool>,
     /// The step group to ask about, in a job that has several. Left out, the main one.
     pub group: Option<u32>,
-    /// Leaves out the critical path and the efficiencies, and so the simulation that they need.
+    /// Leaves out the critical path and the efficiencies.
     pub no_path: Option<bool>,
 }
 
@@ -38,8 +39,10 @@ pub struct Waiting {
     pub progress_ns: Nanos,
     /// All kinds together.
     pub waiting_ns: Nanos,
-    /// How long others waited for a call made here.
+    /// The waiting of others that began here, however many ranks passed it on.
     pub caused_ns: Nanos,
+    /// How long others waited for a call made here.
+    pub direct_ns: Nanos,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -66,6 +69,7 @@ pub struct RegionWaits {
     pub region: String,
     pub waiting_ns: Nanos,
     pub caused_ns: Nanos,
+    pub direct_ns: Nanos,
 }
 
 /// Shares from 0 to 1. `parallel` is the product of the other three.

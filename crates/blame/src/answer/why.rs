@@ -57,7 +57,7 @@ pub enum OriginKind {
 }
 
 /// Why a rank was not running.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum OffCpuCause {
     Preempted,
@@ -199,6 +199,8 @@ pub enum CauseKind {
     AlwaysSlow,
     /// The rank has more to do than its peers in this step.
     Imbalance,
+    /// Most ranks wait for the ordinary work of a few, such as an output server.
+    Bottleneck,
     /// The same work took longer on most ranks alike.
     AllRanks,
     /// Calls took longer though their partners were there, as on a slower network.

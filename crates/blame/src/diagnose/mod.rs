@@ -1,17 +1,13 @@
 //! `diagnose`: everything that made a run slow, each priced by simulating the run without it.
 //!
-//! A `sweep` reads every rank's work in every step. What stands out is gathered into suspects, each
-//! with the scenario that mends it, and a finding's gain is that of exactly its scenario.
+//! The books give the time lost, by a replay of their own. Their entries are gathered into losses,
+//! the costliest are priced by exactly the scenarios that are printed, and what mending all of those
+//! does not give back is stated as unexplained.
 
-mod grid;
-mod origins;
+mod losses;
 mod overheads;
 mod price;
-mod series;
-mod slow;
-mod stalls;
 mod suspect;
-mod sweep;
 mod words;
 
 use std::cmp::Reverse;
@@ -23,76 +19,107 @@ use ripplecast_trace::words::counted;
 
 use self::price::{Priced, Pricer, together};
 use self::suspect::Suspect;
-use self::sweep::Sweep;
 use crate::answer::{Diagnosis, Finding, FindingKind};
-use crate::norm::median;
-use crate::survey::LEAST_STEPS;
+use crate::books::Scope;
+use crate::stats::median_ns;
+use crate::thresholds::{LEAST_PARTS, LONG_STALL_NS, SICK_NODE, SLIGHT_PARTS};
 use crate::{Result, Run};
 
-/// How many faults are priced.
-const MOST_FAULTS: usize = 6;
-/// A finding gains one part in so many of the run.
-const LEAST_PARTS: i64 = 100;
-/// The tracer needs less. So does a stall that gains half a usual step, and a long one needs no more.
-const SLIGHT_PARTS: i64 = 1_000;
-const LONG_STALL_NS: i64 = 50_000_000;
-/// A node is to be avoided if this share of its ranks is slow.
-const SICK_SHARE: f64 = 0.75;
+/// How many losses are priced, and how many clauses they share. A scenario takes 256.
+const MOST_PRICED: usize = 6;
+const CLAUSES: usize = 200;
+const LEAST_CLAUSES: usize = 8;
 
 impl Run {
     pub fn diagnose(&self) -> Result<Diagnosis> {
-        let (total, sweeps) = (self.summary.outline.total(), Sweep::all(self)?);
-        let slow_calls = overheads::slow_calls(&self.summary, &sweeps[0]);
-        let (mut suspects, mut notes) = (self.faults(&sweeps, slow_calls.as_ref())?, Vec::new());
-        let own_work = Vec::from_iter(suspects.extract_if(.., |own| !own.kind.is_fault()));
-        if suspects.len() > MOST_FAULTS {
-            let more = counted((suspects.len() - MOST_FAULTS) as u64, "smaller stall");
+        let (summary, books, mut notes) =
+            (&*self.summary, self.books(&Scope::default())?, Vec::new());
+        let (total, excess, mut amendments) =
+            (summary.outline.total(), &books.excess, books.as_expected(self));
+        let has_others =
+            excess.specialities.iter().any(|own| own.busy_ns as i64 >= total.0 / LEAST_PARTS)
+                || excess
+                    .uneven_ns
+                    .iter()
+                    .any(|(key, &ns)| key.1.is_none() && overheads::is_uneven(summary, ns));
+        let ideal = self.replay(amendments.clone(), has_others)?;
+
+        let mut losses = losses::gather(self, &books, &ideal);
+        losses.retain(|own| {
+            2 * own.cost_ns as i64
+                >= self.least_ns(if own.times == 1 {
+                    FindingKind::Stall
+                } else {
+                    FindingKind::Slow
+                })
+        });
+        if let Some(more) = losses.len().checked_sub(MOST_PRICED).filter(|&more| more > 0) {
+            let more = counted(more as u64, "smaller stall");
             notes.push(format!(
                 "At least {more} or slow stretches went unpriced. `stalls` lists stalls one by one."
             ));
-            suspects.truncate(MOST_FAULTS);
+            losses.truncate(MOST_PRICED);
         }
+        let all_ns: f32 = losses.iter().map(|own| own.cost_ns).sum();
+        let clauses = |ns: f32| {
+            LEAST_CLAUSES + ((CLAUSES - MOST_PRICED * LEAST_CLAUSES) as f32 * ns / all_ns) as usize
+        };
         let mut pricer = Pricer::new(self);
-        let mut found =
-            suspects.into_iter().map(|own| pricer.price(own)).collect::<Result<Vec<_>>>()?;
-        pricer.join_hidden(&mut found, total.0 / LEAST_PARTS)?;
+        let mut found = pricer.price_all(
+            losses.iter().map(|own| Suspect::of(summary, &books, own, clauses(own.cost_ns))),
+        )?;
+        let hidden = pricer.hidden(&found, total.0 / LEAST_PARTS)?;
+
+        let bottlenecks = if has_others {
+            overheads::bottlenecks(summary, excess, &ideal.account)
+        } else {
+            Vec::new()
+        };
+        let others =
+            bottlenecks.iter().map(|own| overheads::bottleneck(summary, own, &ideal.account));
+        found.extend(pricer.price_all(others.chain(overheads::tracer(excess)))?);
+        let is_hidden = |own: &Priced| {
+            hidden.iter().any(|both| {
+                both.suspect.ranks.is_superset(&own.suspect.ranks) && own.suspect.kind.is_fault()
+            })
+        };
+        found.retain(|own| own.gain_ns >= self.least_ns(own.suspect.kind) || is_hidden(own));
+        amendments.extend(
+            bottlenecks
+                .iter()
+                .flat_map(|own| own.ranks.iter().map(|&rank| self.scaled(rank, own.region, 0.))),
+        );
+        let lost_ns = if bottlenecks.is_empty() {
+            ideal.gain_ns
+        } else {
+            self.replay(amendments, false)?.gain_ns
+        };
+        let mend = together(&found);
         found.retain(|own| own.gain_ns >= self.least_ns(own.suspect.kind));
-        let (faults, mend) = (found.len(), together(&found));
-        let gain_ns = Nanos(pricer.gain_ns(&mend)?);
-        for suspect in own_work.into_iter().take(1) {
-            let own = pricer.price(suspect)?;
-            found.extend((own.gain_ns >= self.least_ns(own.suspect.kind)).then_some(own));
-        }
-        let mut others = overheads::imbalances(self, &sweeps, &found, &mut notes);
-        // Calls that were slow for a stretch stand in for all calls, of which they are a part.
-        let slow_calls = slow_calls.map(|own| pricer.price(own)).transpose()?;
-        match slow_calls.filter(|own| own.gain_ns >= self.least_ns(own.suspect.kind)) {
-            Some(own) => found.push(own),
-            None => others.push(overheads::communication(&self.summary)),
-        }
-        for suspect in others.into_iter().chain(overheads::tracer(&sweeps)) {
-            let own = pricer.price(suspect)?;
-            found.extend((own.gain_ns >= self.least_ns(own.suspect.kind)).then_some(own));
-        }
+        found.extend(hidden);
+        let mended = found.len();
+        let gain_ns = pricer.gain_ns(&mend)?;
+
+        let known = Vec::from_iter(found.iter().map(|own| &own.suspect));
+        let imbalance = has_others
+            .then(|| overheads::imbalance(summary, (excess, &ideal.account), &known, &mut notes));
+        let rest = pricer.price_all(
+            imbalance.flatten().into_iter().chain([overheads::communication(summary)]),
+        )?;
+        found.extend(rest.into_iter().filter(|own| own.gain_ns >= self.least_ns(own.suspect.kind)));
         found.sort_by_key(|own| Reverse(own.gain_ns));
-        let mut answer = words::answer(total, faults, gain_ns);
-        if self.summary.plan.groups.iter().any(|group| group.steps.len() < LEAST_STEPS) {
-            notes.push("Some ranks have too few steps to compare, so only their longest stalls are priced.".into());
-            let is_listed = |rank| found.iter().any(|own| own.suspect.ranks.contains(&rank));
-            let mut slow = self.always_slow(true)?;
-            slow.retain(|own| !is_listed(own.rank));
-            if let Some(text) = crate::words::always_slow(&slow) {
-                answer += &format!(" Without a price: throughout the run, {text}.");
-            }
-        }
         if !self.replayer.scenario().jitter.is_empty() {
             notes.push(
                 "The scenario's jitter is not among the findings. `compare` gives its cost.".into(),
             );
         }
+        let [lost_ns, gain_ns, unexplained_ns] =
+            [lost_ns, gain_ns, (lost_ns - gain_ns).max(0)].map(Nanos);
         Ok(Diagnosis {
-            answer,
+            answer: words::answer([total, lost_ns, gain_ns, unexplained_ns], mended),
             total_ns: total,
+            lost_ns,
+            unexplained_ns,
             gain_ns,
             scenario: self.arguments(&mend),
             exclude: self.sick_hosts(&found),
@@ -105,45 +132,21 @@ impl Run {
     fn least_ns(&self, kind: FindingKind) -> i64 {
         let (summary, total_ns) = (&self.summary, self.summary.outline.total().0);
         let (share_ns, slight_ns) = (total_ns / LEAST_PARTS, total_ns / SLIGHT_PARTS);
-        let step_ns =
-            || median((0..summary.group().steps.len()).map(|step| summary.lengths.usual_ns(step)));
         1.max(match kind {
-            FindingKind::Stall => step_ns()
-                .map_or(share_ns, |ns| (ns / 2).max(slight_ns.min(LONG_STALL_NS)))
-                .min(share_ns),
+            FindingKind::Stall if !summary.group().steps.is_empty() => {
+                let step_ns =
+                    median_ns(summary.outline.step_durations(summary.group()).map(|own| own.0));
+                (step_ns / 2).max(slight_ns.min(LONG_STALL_NS)).min(share_ns)
+            }
             FindingKind::Tracer => slight_ns,
             _ => share_ns,
         })
     }
 
-    /// The worst first.
-    fn faults(&self, sweeps: &[Sweep], slow_calls: Option<&Suspect>) -> Result<Vec<Suspect>> {
-        let (least_ns, mut all) = (self.least_ns(FindingKind::Stall), Vec::new());
-        for (group, sweep) in sweeps.iter().enumerate() {
-            let run = self.of_group(group);
-            all.extend(slow::suspects(&run, &sweep.slow)?);
-            let sets = stalls::gather(&sweep.hits, sweep.peers_ns.len());
-            for set in sets
-                .iter()
-                .take_while(|set| set.excess_ns as i64 >= least_ns / 2)
-                .take(2 * MOST_FAULTS)
-            {
-                all.extend(stalls::suspect(&run, set)?);
-            }
-        }
-        let moving = overheads::moving_load(&self.summary, &all);
-        all = all.into_iter().zip(moving).filter(|(_, moves)| !moves).map(|(own, _)| own).collect();
-        all.retain(|own| own.excess_ns >= self.least_ns(own.kind) / 2);
-        all.extend(origins::suspects(self, &sweeps[0], (&all, slow_calls), least_ns)?);
-        all.sort_by_key(|own| Reverse(own.excess_ns));
-        Ok(all)
-    }
-
     fn sick_hosts(&self, found: &[Priced]) -> Vec<String> {
-        let (plan, slow) =
-            (&self.summary.plan, found.iter().filter(|own| own.suspect.kind == FindingKind::Slow));
+        let slow = found.iter().filter(|own| own.suspect.kind == FindingKind::Slow);
         let ranks: BTreeSet<_> = slow.flat_map(|own| &own.suspect.ranks).collect();
-        let nodes = words::nodes_of(plan, ranks.into_iter(), SICK_SHARE);
+        let nodes = words::nodes_of(&self.summary.plan, ranks.into_iter(), SICK_NODE);
         // Slurm knows a node by its name without the domain.
         let hosts = nodes.iter().filter_map(|(node, _)| node.host.split('.').next());
         hosts.filter(|host| !host.is_empty()).map(str::to_owned).collect()
@@ -156,7 +159,7 @@ impl Run {
     }
 
     fn finding(&self, Priced { suspect, gain_ns }: Priced) -> Finding {
-        let (summary, ends) = (&*self.summary, suspect.ends(&self.summary));
+        let summary = &*self.summary;
         let nodes: BTreeSet<_> =
             suspect.ranks.iter().map(|&rank| summary.plan.node_of(rank).id).collect();
         let region = suspect.region.filter(|&region| !summary.region_path(region).is_empty());
@@ -167,8 +170,8 @@ impl Run {
             region_path: region.map(|region| summary.region_path(region).to_owned()),
             cause: suspect.cause,
             group: suspect.group as u32,
-            first_step: ends.map(|ends| ends.0),
-            last_step: ends.map(|ends| ends.1),
+            first_step: suspect.steps.map(|steps| steps.0),
+            last_step: suspect.steps.map(|steps| steps.1),
             period: suspect.period,
             gain_ns: Nanos(gain_ns),
             scenario: self.arguments(&suspect.mend),

@@ -34,47 +34,43 @@ impl<'a> Pricer<'a> {
         Ok(gain.0)
     }
 
-    pub fn price(&mut self, suspect: Suspect) -> Result<Priced> {
+    fn price(&mut self, suspect: Suspect) -> Result<Priced> {
         Ok(Priced { gain_ns: self.gain_ns(&suspect.mend)?, suspect })
     }
 
-    /// Joins two faults if mending either alone leaves most of what one of them costs.
-    pub fn join_hidden(&mut self, faults: &mut Vec<Priced>, least_ns: i64) -> Result<()> {
-        let mut tried = Vec::new();
-        while tried.len() < MOST_PAIRS && faults.len() > 1 {
-            let alone_ns: i64 = faults.iter().map(|own| own.gain_ns).sum();
-            let hidden_ns = self.gain_ns(&together(faults))? - alone_ns;
-            // The likeliest are those that gain least for what they lost, behind the largest.
-            let lack_ns = |own: &Priced| own.suspect.excess_ns - 2 * own.gain_ns;
-            let pairs = (0..faults.len()).flat_map(|a| (0..faults.len()).map(move |b| (a, b)));
-            let is_open = |&(a, b): &(usize, usize)| {
-                a != b && faults[b].gain_ns < hidden_ns && !tried.contains(&pair(faults, a, b).mend)
-            };
-            let likeliest = pairs
-                .filter(is_open)
-                .max_by_key(|&(a, b)| (lack_ns(&faults[b]), faults[a].suspect.excess_ns));
-            let Some((a, b)) = likeliest.filter(|_| hidden_ns >= least_ns) else { break };
-            let both = self.price(pair(faults, a, b))?;
-            tried.push(both.suspect.mend.clone());
-            let (own_ns, other_ns) = (faults[a].gain_ns, faults[b].gain_ns);
-            if both.gain_ns - own_ns - other_ns >= least_ns.max(own_ns.min(other_ns)) {
-                faults[a.min(b)] = both;
-                faults.remove(a.max(b));
-            }
-        }
-        Ok(())
+    pub fn price_all(&mut self, suspects: impl Iterator<Item = Suspect>) -> Result<Vec<Priced>> {
+        suspects.map(|own| self.price(own)).collect()
     }
-}
 
-/// Under the name of the one that gains more alone.
-fn pair(faults: &[Priced], a: usize, b: usize) -> Suspect {
-    let [first, second] = [&faults[a.min(b)], &faults[a.max(b)]];
-    let mut both = if first.gain_ns >= second.gain_ns { [first, second] } else { [second, first] }
-        .map(|own| own.suspect.clone());
-    let hidden = both[1].clone();
-    both[0].absorb(hidden);
-    let [both, _] = both;
-    Suspect { mend: first.suspect.mend.and(&second.suspect.mend), ..both }
+    /// Findings for the faults that gain little alone, since another hides them. Each is joined with
+    /// the one that it gains most with.
+    pub fn hidden(&mut self, faults: &[Priced], least_ns: i64) -> Result<Vec<Priced>> {
+        let (listed, unlisted): (Vec<_>, Vec<_>) =
+            faults.iter().cloned().partition(|own| own.gain_ns >= least_ns);
+        let mut found = Vec::<Priced>::new();
+        if unlisted.is_empty()
+            || self.gain_ns(&together(faults))? - self.gain_ns(&together(&listed))? < least_ns
+        {
+            return Ok(found);
+        }
+        let pairs = unlisted.iter().flat_map(|own| faults.iter().map(move |other| (other, own)));
+        let hides = |(other, own): &(&Priced, &Priced)| {
+            other.suspect.excess_ns > own.suspect.excess_ns
+                && other.suspect.kind.is_fault()
+                && own.suspect.kind.is_fault()
+        };
+        for (other, own) in pairs.filter(hides).take(MOST_PAIRS) {
+            let mut both = other.suspect.clone();
+            both.absorb(own.suspect.clone());
+            let both = self.price(both)?;
+            let is_new =
+                !found.iter().any(|known| known.suspect.ranks.is_superset(&own.suspect.ranks));
+            found.extend(
+                (is_new && both.gain_ns - other.gain_ns - own.gain_ns >= least_ns).then_some(both),
+            );
+        }
+        Ok(found)
+    }
 }
 
 pub(super) fn together(faults: &[Priced]) -> Scenario {

@@ -1,13 +1,21 @@
 //! Something that may have cost time, with the changes that mend it, before it has a price.
+//!
+//! Its kind is a label that is read off a loss's shape. No doubt about that drops a loss.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ripplecast_sim::{Clause, Scenario};
-use ripplecast_tile::RegionId;
+use ripplecast_sim::{Activity, Scenario};
+use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{RankId, Step};
 
+use super::losses::Loss;
+use super::words;
 use crate::Summary;
 use crate::answer::{FindingKind, OffCpuCause};
+use crate::books::Books;
+use crate::mend::{self, Settings};
+use crate::stats::period;
+use crate::thresholds::{FEWEST, ONE_REGION};
 
 #[derive(Clone, Debug)]
 pub(super) struct Suspect {
@@ -17,8 +25,8 @@ pub(super) struct Suspect {
     pub ranks: BTreeSet<RankId>,
     pub region: Option<RegionId>,
     pub cause: Option<OffCpuCause>,
-    /// Indices into the group's steps.
-    pub steps: BTreeSet<usize>,
+    /// Its first and last step, and how many it has.
+    pub steps: Option<(Step, Step, usize)>,
     pub period: Option<u32>,
     /// What its worst rank lost. Mending it seldom gains more.
     pub excess_ns: i64,
@@ -42,9 +50,66 @@ impl Suspect {
         }
     }
 
-    pub fn ends(&self, summary: &Summary) -> Option<(Step, Step)> {
-        let numbers = &summary.plan.groups[self.group].steps;
-        Some((numbers[*self.steps.first()?], numbers[*self.steps.last()?]))
+    /// Its mend has at most so many `clauses`.
+    pub fn of(summary: &Summary, books: &Books, loss: &Loss, clauses: usize) -> Self {
+        let plan = &summary.plan;
+        let phases = loss.phases.iter().flat_map(|own| own.clone().map(Phase));
+        let steps = Vec::from_iter(phases.filter_map(|own| plan.step_of(own)).map(|step| step.0));
+        let kind = match (loss.owners.is_empty(), loss.times >= FEWEST) {
+            (_, false) => FindingKind::Stall,
+            (true, true) => FindingKind::Communication,
+            _ if loss.phases.len() == 1 && steps.is_empty() && loss.slowdowns.is_empty() => {
+                FindingKind::Recurring
+            }
+            _ if 8 * loss.phases.iter().map(|own| own.len()).sum::<usize>()
+                >= 7 * loss.span().len() =>
+            {
+                FindingKind::Slow
+            }
+            _ => FindingKind::Recurring,
+        };
+        let mut suspect = Self::new(kind, plan.group_at(Phase(loss.span().start)));
+        suspect.ranks = if kind == FindingKind::Stall && loss.owners.is_empty() {
+            loss.ranks().collect()
+        } else {
+            loss.owners.clone()
+        };
+        suspect.steps = steps
+            .first()
+            .zip(steps.last())
+            .map(|(&first, &last)| (Step(first), Step(last), steps.len()));
+        (suspect.period, suspect.excess_ns) = (period(&steps), loss.excess_ns as i64);
+        let is_own = |rank| loss.owners.is_empty() || loss.owners.contains(&rank);
+        let overruns = loss
+            .overruns
+            .iter()
+            .map(|own| (own.rank, own.activity, Some(own.region), own.cause, own.excess_ns));
+        let slowdowns = loss
+            .slowdowns
+            .iter()
+            .map(|own| (own.rank, own.activity, own.region, None, own.excess_ns));
+        let own = overruns.chain(slowdowns).filter(|own| is_own(own.0));
+        suspect.region = most(own.clone().map(|own| (own.2, own.4)), ONE_REGION).flatten();
+        suspect.cause = most(own.clone().map(|own| (own.3, own.4)), 0.5).flatten();
+        let in_calls = most(own.map(|own| (own.1, own.4)), 0.5) == Some(Activity::Calls);
+        suspect.text = words::loss(summary, &suspect, loss, in_calls);
+        suspect.mend = match loss.owners.first().and_then(|&rank| books.excess.farm_of(rank)) {
+            Some(farm) if !in_calls => {
+                let (mut mend, all) = (
+                    Scenario::default(),
+                    Settings::default().ranks(summary, farm.workers.keys().copied()),
+                );
+                all.scale(
+                    Activity::Compute,
+                    farm.kept(loss.overruns.iter().copied(), loss.slowdowns.iter()),
+                    &mut mend,
+                );
+                suspect.text += ", and the other workers made up for it";
+                mend
+            }
+            _ => mend::scenario(summary, &loss.overruns, &loss.slowdowns, clauses),
+        };
+        suspect
     }
 
     /// Takes in one that it hides, or that hides it.
@@ -56,60 +121,10 @@ impl Suspect {
     }
 }
 
-/// The settings of one flag.
-#[derive(Default)]
-pub(super) struct Settings(pub Clause);
-
-impl Settings {
-    pub fn set(mut self, key: &str, value: String) -> Self {
-        self.0.0.insert(key.to_owned(), value);
-        self
-    }
-
-    pub fn ranks(self, ranks: &BTreeSet<RankId>) -> Self {
-        self.set("rank", ranges(ranks.iter().map(|rank| rank.0)))
-    }
-
-    /// Takes ascending indices into the summary's steps.
-    pub fn steps(self, summary: &Summary, steps: impl Iterator<Item = usize>) -> Self {
-        let (numbers, steps) = (&summary.group().steps, Vec::from_iter(steps));
-        let run = |own: &[usize]| range(numbers[own[0]].0, numbers[own[own.len() - 1]].0);
-        self.set("step", Vec::from_iter(steps.chunk_by(|a, b| a + 1 == *b).map(run)).join(","))
-    }
-
-    pub fn region(self, summary: &Summary, region: Option<RegionId>) -> Self {
-        let Some(path) = region.map(|region| summary.region_path(region).trim()) else {
-            return self;
-        };
-        let within = format!("/{path}/");
-        let alike =
-            summary.plan.regions.iter().filter(|own| format!("/{}/", own.path).contains(&within));
-        let is_plain = !path.is_empty() && path.trim_matches('/') == path && alike.count() == 1;
-        self.set(if is_plain { "region" } else { "only" }, path.to_owned())
-    }
-
-    /// The ranks of the summary's group, but for some.
-    pub fn group(self, summary: &Summary, but: &BTreeSet<RankId>) -> Self {
-        let ranks =
-            summary.plan.group_ranks(summary.group_index).filter(|rank| !but.contains(rank));
-        match BTreeSet::from_iter(ranks) {
-            all if all.len() == summary.plan.ranks() as usize => self,
-            some => self.ranks(&some),
-        }
-    }
-
-    /// Leaves `kept`, a share, of the time.
-    pub fn keep(self, kept: f64) -> Self {
-        self.set("by", format!("-{}%", (1e6 * (1. - kept.clamp(0., 1.))).round() / 1e4))
-    }
-}
-
-fn range(first: u32, last: u32) -> String {
-    if first == last { first.to_string() } else { format!("{first}..{last}") }
-}
-
-fn ranges(ascending: impl Iterator<Item = u32>) -> String {
-    let all = Vec::from_iter(ascending);
-    let runs = all.chunk_by(|a, b| a + 1 == *b);
-    Vec::from_iter(runs.map(|own| range(own[0], own[own.len() - 1]))).join(",")
+/// The key that has over a share of the sum.
+fn most<K: Ord>(parts: impl Iterator<Item = (K, f32)>, share: f32) -> Option<K> {
+    let mut sums = BTreeMap::<K, f32>::new();
+    parts.for_each(|(key, ns)| *sums.entry(key).or_default() += ns);
+    let all: f32 = sums.values().sum();
+    sums.into_iter().find(|own| own.1 > share * all).map(|own| own.0)
 }

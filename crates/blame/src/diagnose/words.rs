@@ -6,9 +6,11 @@ use ripplecast_tile::{GraphPlan, NodeInfo};
 use ripplecast_trace::words::{count, counted, ranks, time};
 use ripplecast_trace::{Nanos, RankId};
 
-use super::series::SlowStretch;
+use super::losses::Loss;
 use super::suspect::Suspect;
 use crate::Summary;
+use crate::answer::FindingKind;
+use crate::thresholds::LEAST_PARTS;
 
 /// The nodes on which some ranks are at least `part` of all, ascending, with how many they are there.
 pub(super) fn nodes_of<'a>(
@@ -49,95 +51,109 @@ fn place(summary: &Summary, suspect: &Suspect) -> String {
 }
 
 fn during(summary: &Summary, suspect: &Suspect) -> String {
-    let Some((first, last)) = suspect.ends(summary) else { return String::new() };
-    let all = &summary.group().steps;
-    match (first == all[0], last == all[all.len() - 1]) {
-        _ if suspect.steps.iter().zip(suspect.steps.iter().skip(1)).any(|(a, b)| a + 1 < *b) => {
-            format!(", in {} of {first}..{last}", counted(suspect.steps.len() as u64, "step"))
-        }
-        (true, true) => ", throughout".into(),
-        (false, true) => format!(", from step {first} on"),
+    let Some((first, last, count)) = suspect.steps else { return String::new() };
+    let all = &summary.plan.groups[suspect.group].steps;
+    let within = all.partition_point(|&own| own <= last) - all.partition_point(|&own| own < first);
+    match (suspect.period, first == all[0], last == all[all.len() - 1]) {
         _ if first == last => format!(", in step {first}"),
+        (Some(period), ..) => format!(", every {period} steps from {first} to {last}"),
+        _ if count < within => format!(", in {} of {first}..{last}", counted(count as u64, "step")),
+        (_, true, true) => ", throughout".into(),
+        (_, false, true) => format!(", from step {first} on"),
         _ => format!(", in steps {first}..{last}"),
     }
 }
 
-pub(super) fn slow(summary: &Summary, suspect: &Suspect, set: &[SlowStretch]) -> String {
-    let (who, several) = who(summary, suspect);
-    let [verb, their] = if several { ["compute", "their"] } else { ["computes", "its"] };
-    let percents = set.iter().map(|own| (100. * own.excess_ns / own.peers_ns).round() as u64);
-    let amount = match (percents.clone().min().unwrap_or(0), percents.max().unwrap_or(0)) {
-        (_, 10_000..) => {
-            format!("{} a step", time(Nanos(suspect.excess_ns / set[0].steps.len() as i64)))
+pub(super) fn loss(summary: &Summary, suspect: &Suspect, loss: &Loss, in_calls: bool) -> String {
+    let ((who, several), place) = (who(summary, suspect), place(summary, suspect));
+    let (each, during) =
+        (time(Nanos(suspect.excess_ns / loss.times as i64)), during(summary, suspect));
+    let average = if loss.times > 1 && suspect.period.is_none() { " on average" } else { "" };
+    let even_ns: f32 = loss.slowdowns.iter().map(|own| own.excess_ns).sum();
+    let is_even = 2. * even_ns > loss.excess_ns * suspect.ranks.len() as f32;
+    match suspect.cause {
+        _ if suspect.kind == FindingKind::Communication => {
+            format!("calls and transfers took longer than usual{place}{during}")
         }
-        (least, most) if 5 * least >= 4 * most => format!("{}%", count(least.midpoint(most))),
-        (least, most) => format!("{}% to {}%", count(least), count(most)),
-    };
+        _ if loss.owners.is_empty() => {
+            format!(
+                "{who} lost {each} inside calls{place}{during}; the trace cannot tell which began it"
+            )
+        }
+        Some(_) => {
+            let (verb, state) =
+                (if several { "were" } else { "was" }, crate::words::not_running(suspect.cause));
+            format!("{who} {verb} {state} for {each}{average}{place}{during}")
+        }
+        None if in_calls => format!("{who} lost {each}{average} inside calls{place}{during}"),
+        None if is_even => {
+            let paces = loss
+                .slowdowns
+                .iter()
+                .filter(|own| own.activity == ripplecast_sim::Activity::Compute);
+            let percents = paces.map(|own| {
+                (100. * (if suspect.region.is_some() { own.pace } else { own.overall_pace } - 1.))
+                    .round() as u64
+            });
+            let amount = match (percents.clone().min().unwrap_or(0), percents.max().unwrap_or(0)) {
+                (least, most) if 5 * least >= 4 * most => {
+                    format!("{}%", count(least.midpoint(most)))
+                }
+                (least, most) => format!("{}% to {}%", count(least), count(most)),
+            };
+            let [verb, their] = if several { ["compute", "their"] } else { ["computes", "its"] };
+            format!("{who} {verb} {amount} longer than {their} peers{place}{during}")
+        }
+        None => format!("{who} computed {each} too long{average}{place}{during}"),
+    }
+}
+
+pub(super) fn bottleneck(summary: &Summary, suspect: &Suspect) -> String {
+    let ((who, several), place) = (who(summary, suspect), place(summary, suspect));
+    let (verb, held) = (if several { "hold" } else { "holds" }, time(Nanos(suspect.excess_ns)));
     format!(
-        "{who} {verb} {amount} longer than {their} peers{}{}",
-        place(summary, suspect),
-        during(summary, suspect)
+        "the others wait for the ordinary work of {who}{place}, which {verb} the critical path for {held}"
     )
-}
-
-pub(super) fn stall(summary: &Summary, suspect: &Suspect) -> String {
-    let (who, several) = who(summary, suspect);
-    let times = suspect.steps.len().max(1);
-    let each = time(Nanos(suspect.excess_ns / times as i64));
-    let what = match suspect.cause {
-        None => format!("computed {each} too long"),
-        cause => format!(
-            "{} {} for {each}",
-            if several { "were" } else { "was" },
-            crate::words::not_running(cause)
-        ),
-    };
-    let when = match (suspect.ends(summary), suspect.period) {
-        (None, _) => String::new(),
-        (Some((first, _)), _) if times == 1 => format!(", in step {first}"),
-        (Some((first, last)), Some(period)) => {
-            format!(", every {period} steps from {first} to {last}")
-        }
-        (Some((first, last)), None) => {
-            format!(", on average, in {} of {first}..{last}", counted(times as u64, "step"))
-        }
-    };
-    format!("{who} {what}{}{when}", place(summary, suspect))
-}
-
-pub(super) fn in_call(summary: &Summary, suspect: &Suspect, op: &str) -> String {
-    let (who, lost) = (who(summary, suspect).0, time(Nanos(suspect.excess_ns)));
-    let when = suspect.ends(summary).map_or(String::new(), |(step, _)| format!(", in step {step}"));
-    format!("{who} lost {lost} inside {op}{}{when}", place(summary, suspect))
-}
-
-pub(super) fn slow_calls(
-    summary: &Summary,
-    suspect: &Suspect,
-    mean_ns: i64,
-    usual_ns: i64,
-) -> String {
-    let (mean, usual) = (time(Nanos(mean_ns)), time(Nanos(usual_ns)));
-    format!("calls and transfers took {mean} a step instead of {usual}{}", during(summary, suspect))
 }
 
 pub(super) fn imbalance(summary: &Summary, suspect: &Suspect, a_step_ns: i64) -> String {
-    let (place, ahead) = (place(summary, suspect), time(Nanos(a_step_ns)));
+    let (place, ahead, who) =
+        (place(summary, suspect), time(Nanos(a_step_ns)), who(summary, suspect).0);
     format!(
-        "the load{place} is uneven: a step's busiest rank computes about {ahead} more than the mean"
+        "the load{place} is uneven: a step's busiest rank computes about {ahead} more than the \
+         mean, and most waiting begins on {who}"
     )
 }
 
-pub(super) fn answer(total: Nanos, faults: usize, gain: Nanos) -> String {
-    let (took, percent) = (time(total), 100. * gain.0 as f64 / total.0.max(1) as f64);
-    let which = match faults {
-        0 => {
+/// `mended` counts the findings that make up `gain`.
+pub(super) fn answer([total, lost, gain, unexplained]: [Nanos; 4], mended: usize) -> String {
+    let share = |part: Nanos| {
+        format!("{} ({:.1}%)", time(part), 100. * part.0 as f64 / total.0.max(1) as f64)
+    };
+    let (took, is_left) = (time(total), unexplained.0 * LEAST_PARTS >= total.0.max(1));
+    let which = match mended {
+        0 if is_left => {
             return format!(
-                "The run took {took}. No fault was found whose mending would shorten it."
+                "The run took {took}, and lost {} to small delays that no one finding explains.",
+                share(lost)
             );
         }
-        1 => "its one fault".to_owned(),
-        _ => format!("its {faults} faults"),
+        0 => {
+            return format!(
+                "The run took {took}. No fault was found, and under 1% of it was lost."
+            );
+        }
+        1 => "one finding".to_owned(),
+        _ => format!("{mended} findings"),
     };
-    format!("The run took {took}. Mending {which} would give back {} ({percent:.1}%).", time(gain))
+    let left = if is_left {
+        format!(", and {} is unexplained", share(unexplained))
+    } else {
+        String::new()
+    };
+    format!(
+        "The run took {took}, and lost {}. Mending {which} would give back {}{left}.",
+        time(lost),
+        share(gain)
+    )
 }

@@ -186,10 +186,9 @@ impl Run {
             let cells = grid.sums_ns.iter().map(|_| Default::default()).collect();
             let waited = Arc::new(Waited { edges_ns: edges_ns.clone(), rows, cells });
             let own = waited.clone();
-            let probe = Probe::of_waits(
-                &self.replayer,
-                Arc::new(move |rank, span_ns| own.add(rank, &span_ns)),
-            );
+            let probe = Probe::of_waits(&self.replayer, move |wait| {
+                own.add(wait.rank, &(wait.start_ns..wait.until_ns))
+            });
             self.rerun(&[Rerun::probed(windows, probe)], drop)?;
             grid.sums_ns = waited.sums_ns();
         } else {

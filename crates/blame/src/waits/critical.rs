@@ -116,7 +116,7 @@ pub(super) fn add(
         // Transfers take about as long in every step, also in one that stalled.
         let usual_ns = (phases.start().0..=phases.end().0)
             .filter_map(|phase| summary.group().step_index(Phase(phase)))
-            .map(|step| summary.lengths.judge(step).0.min(summary.lengths.value_ns(step)));
+            .map(|step| summary.lengths.usual_ns.min(summary.lengths.value_ns(step)));
         let share = tally.transfer_ns as f64 / followed_ns.max(1) as f64;
         elapsed_ns as f64 - share * usual_ns.sum::<i64>() as f64
     };
@@ -164,7 +164,7 @@ fn sample(tally: &mut Tally, run: &Run, phases: &RangeInclusive<Phase>, events: 
     let summary = &*run.summary;
     let all = || (phases.start().0..=phases.end().0).map(Phase);
     let usual = |phase: &Phase| {
-        summary.group().step_index(*phase).is_some_and(|step| !summary.lengths.judge(step).1)
+        summary.group().step_index(*phase).is_some_and(|step| !summary.lengths.is_long(step))
     };
     let mut steps: Vec<_> = all().filter(usual).collect();
     if steps.is_empty() {

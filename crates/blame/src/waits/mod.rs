@@ -4,6 +4,7 @@
 //! simulated again, and both ways give the same sums.
 
 mod critical;
+mod roots;
 
 use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
@@ -48,6 +49,8 @@ impl Stored for (&Summary, &Totals) {
 struct Sums {
     ranks: Vec<RankTotals>,
     regions: Vec<RegionTotals>,
+    /// By rank and by region: how much more waiting began there than was for calls made there.
+    moved_ns: [Vec<i64>; 2],
 }
 
 impl Sums {
@@ -92,7 +95,8 @@ impl Summary {
             return Ok(2 * self.events_in(self.windows_of(&phases)));
         }
         let reruns = self.split(&phases, stored).1.into_iter();
-        Ok(reruns.map(|rerun| self.events_in(rerun.windows)).sum::<u64>() / DETAIL_COST)
+        let traced = self.events_in(self.windows_of(&phases)).min(roots::TRACED_EVENTS);
+        Ok((traced + reruns.map(|rerun| self.events_in(rerun.windows)).sum::<u64>()) / DETAIL_COST)
     }
 
     /// With no `run` it leaves out the critical path, and fails if the range needs a simulation.
@@ -106,6 +110,7 @@ impl Summary {
         let sums = Mutex::new(Sums {
             ranks: vec![RankTotals::default(); self.plan.ranks() as usize],
             regions: vec![RegionTotals::default(); self.plan.regions.len()],
+            moved_ns: Default::default(),
         });
         let ((loads, reruns), add) =
             (self.split(&phases, stored), |own: Totals| sums.lock().add(&own));
@@ -113,7 +118,9 @@ impl Summary {
             run.ok_or(BlameError::NeedsDetail)?.rerun(&reruns, add)?;
         }
         loads.iter().try_for_each(|stretches| stored.totals(stretches, false, &add))?;
-        let sums = sums.into_inner();
+        let (mut sums, mut notes) = (sums.into_inner(), Vec::new());
+        sums.moved_ns =
+            roots::moved_ns(self, run, (&phases, query.whole_path == Some(true)), &mut notes)?;
         let (steps, span_ns) =
             (&self.group().steps[self.step_indices(query.steps)?], self.span_ns(&phases));
         let total = sum(sums.ranks.iter());
@@ -122,13 +129,13 @@ impl Summary {
             last_step: steps.last().copied(),
             elapsed_ns: Nanos(span_ns.end - span_ns.start),
             compute_ns: total.busy,
-            total: waiting(&total),
+            total: waiting(&total, 0),
             ranks: listed.clone().map(|rank| self.rank_waits(RankId(rank), &sums)).collect(),
             nodes: self.node_waits(listed, &sums),
             regions: self.region_waits(&sums),
             critical_path: None,
             efficiency: None,
-            notes: Vec::new(),
+            notes,
         };
         if let Some(run) = run.filter(|_| query.no_path != Some(true)) {
             let busiest = sums.ranks.iter().map(|own| own.busy).max().unwrap_or_default();
@@ -143,34 +150,38 @@ impl Summary {
             rank,
             node: self.plan.node_of(rank).id,
             compute_ns: own.busy,
-            waiting: waiting(own),
+            waiting: waiting(own, sums.moved_ns[0][rank.index()]),
         }
     }
 
     fn node_waits(&self, listed: Range<u32>, sums: &Sums) -> Vec<NodeWaits> {
-        let mut nodes = vec![(false, RankTotals::default()); self.plan.nodes.len()];
+        let mut nodes = vec![(false, RankTotals::default(), 0); self.plan.nodes.len()];
         for ((rank, &node), &own) in (0..).zip(&self.plan.rank_node).zip(&sums.ranks) {
             nodes[node as usize].0 |= listed.contains(&rank);
             nodes[node as usize].1 += own;
+            nodes[node as usize].2 += sums.moved_ns[0][rank as usize];
         }
         (self.plan.nodes.iter().zip(nodes))
-            .filter(|(_, (listed, _))| *listed)
-            .map(|(node, (_, own))| NodeWaits {
+            .filter(|(_, (listed, ..))| *listed)
+            .map(|(node, (_, own, moved_ns))| NodeWaits {
                 node: node.id,
                 host: node.host.clone(),
                 compute_ns: own.busy,
-                waiting: waiting(&own),
+                waiting: waiting(&own, moved_ns),
             })
             .collect()
     }
 
     fn region_waits(&self, sums: &Sums) -> Vec<RegionWaits> {
         let mut regions: Vec<_> = ((0..).zip(&sums.regions))
-            .filter(|(_, own)| **own != RegionTotals::default())
+            .filter(|&(region, own)| {
+                *own != RegionTotals::default() || sums.moved_ns[1][region as usize] != 0
+            })
             .map(|(region, own)| RegionWaits {
                 region: self.region_path(RegionId(region)).to_owned(),
                 waiting_ns: own.waits.total(),
-                caused_ns: own.caused,
+                caused_ns: own.caused + Nanos(sums.moved_ns[1][region as usize]),
+                direct_ns: own.caused,
             })
             .collect();
         regions.sort_by_key(|region| Reverse((region.waiting_ns, region.caused_ns)));
@@ -189,7 +200,7 @@ fn sum<'a>(parts: impl Iterator<Item = &'a RankTotals>) -> RankTotals {
     sum
 }
 
-fn waiting(totals: &RankTotals) -> Waiting {
+fn waiting(totals: &RankTotals, moved_ns: i64) -> Waiting {
     Waiting {
         late_sender_ns: totals.waits[WaitKind::LateSender],
         late_receiver_ns: totals.waits[WaitKind::LateReceiver],
@@ -198,6 +209,7 @@ fn waiting(totals: &RankTotals) -> Waiting {
         scan_ns: totals.waits[WaitKind::Scan],
         progress_ns: totals.waits[WaitKind::Progress],
         waiting_ns: totals.waits.total(),
-        caused_ns: totals.caused,
+        caused_ns: totals.caused + Nanos(moved_ns),
+        direct_ns: totals.caused,
     }
 }

@@ -21,14 +21,14 @@ pub(super) fn trace(run: &Run, why: &mut Why, target: &Target, finding: &Finding
         let call = view.call(place);
         victim = Some(Piece::of(&call, call.awaited().as_ref()));
     }
-    if finding.is_removable() && !finding.undecided {
+    if !finding.removal.is_empty() && !finding.is_undecided() {
         let wave = Wave::follow(run, target, finding)?;
         victim = victim.or(wave.victim());
         hops = victim.map_or(Some(Vec::new()), |victim| wave.hops_from(victim));
         why.reach = Some(wave.reach());
     }
     let on_path = &finding.on_path;
-    let last = if finding.undecided { on_path } else { &finding.main.piece };
+    let last = if finding.is_undecided() { on_path } else { &finding.piece };
     let around = |leg: &&Leg| leg.span_ns.end >= on_path.end_ns;
     let leg = target.legs.iter().find(around).map(|leg| leg.anchor);
     for anchor in victim.map(|victim| Anchor::Wait(victim.place)).into_iter().chain(leg) {
@@ -40,8 +40,8 @@ pub(super) fn trace(run: &Run, why: &mut Why, target: &Target, finding: &Finding
         }
     }
     let hops = hops.unwrap_or_default();
-    if !finding.undecided || !hops.is_empty() {
-        why.chain = chain(run, &hops, last, !finding.undecided);
+    if !finding.is_undecided() || !hops.is_empty() {
+        why.chain = chain(run, &hops, last, !finding.is_undecided());
     }
     Ok(())
 }

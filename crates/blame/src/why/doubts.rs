@@ -2,17 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_tile::{Phase, WindowId};
+use ripplecast_sim::Activity;
+use ripplecast_tile::Phase;
 use ripplecast_trace::words::{counted, time};
 use ripplecast_trace::{Collective, Nanos, Op, RankId};
 
-use super::company::MAX_COMPANY;
-use super::search::Search;
-use super::suspect::{Finding, kind_of};
+use super::search::{Search, follow};
+use super::suspect::{Finding, activity_of};
 use crate::answer::{OriginKind, Verdict, Why};
-use crate::history::History;
-use crate::path::Piece;
-use crate::rhythm::notable_ns;
+use crate::path::{Leg, Piece};
 use crate::{Result, Run, words};
 
 /// A part of the path is worth a note from one part in so many of the step or wait.
@@ -24,46 +22,60 @@ const OVERHEAD_NS: i64 = 50_000;
 impl Run {
     /// Notes a call of the rank asked about that took longer than its longest wait did.
     pub(super) fn note_own_calls(&self, why: &mut Why, phase: Phase, rank: RankId) -> Result<()> {
-        let first = WindowId(self.summary.windows_of(&(phase..=phase)).start);
-        let mut history = History::new(self);
-        let own = history.profile(rank, phase, first)?;
-        let calls = own.sorts.iter().filter(|((_, op, gap), _)| !gap && *op != Op::Compute);
-        let longest = calls.map(|(&sort, alike)| (alike.longest_ns, sort)).max();
-        let usual_ns = self.summary.lengths.usual_ns(self.summary.step_index(phase));
-        let least_ns = why.duration_ns.0.max(notable_ns(usual_ns));
-        if let Some((length_ns, sort @ (_, op, _))) = longest.filter(|&(ns, _)| ns > least_ns) {
-            let model = history.model(rank, phase, first)?;
-            let is_unusual =
-                model.sorts.get(&sort).is_some_and(|own| 2 * own.longest_ns < length_ns);
-            if why.verdict == Verdict::Healthy && is_unusual {
+        let window = self.summary.windows_of(&(phase..=phase)).start;
+        let books = self.books_near(&[(phase, window)], [rank].into_iter())?;
+        let least_ns = why.duration_ns.0.max(books.notable_ns(self.summary.lengths.usual_ns));
+        let calls = books
+            .overruns_in(phase)
+            .iter()
+            .filter(|own| own.rank == rank && own.activity != Activity::Compute);
+        let longest = calls
+            .filter(|own| own.excess_ns as i64 > least_ns)
+            .max_by_key(|own| own.excess_ns as i64);
+        if let Some(piece) = longest.map(|own| self.locate(own)).transpose()?.flatten() {
+            if why.verdict == Verdict::Healthy {
                 why.verdict = Verdict::Undecided;
             }
             why.notes.push(format!(
                 "Rank {rank} also spent {} in {} that no late partner explains. Ask about the step \
                  as a whole for that.",
-                time(Nanos(length_ns)),
-                words::op(op)
+                time(Nanos(piece.length_ns())),
+                words::op(piece.op)
             ));
         }
         Ok(())
+    }
+
+    /// A note on the compute that shut-down spent longest in, if that is a twentieth of the run and
+    /// over a usual step. It has no like to be compared with.
+    pub(crate) fn long_in_shut_down(&self) -> Result<Option<String>> {
+        let (summary, phase) = (&*self.summary, self.summary.group().shut_down());
+        let least_ns = summary.lengths.usual_ns.max(summary.outline.total().0 / UNLINKED_PARTS);
+        let mut legs = Leg::of_phases(summary, &(phase..=phase));
+        legs.retain(|leg| leg.length_ns() > least_ns && !summary.group().steps.is_empty());
+        let long =
+            follow(self, &legs)?.0.into_iter().filter(|own| own.is_compute() && own.phase == phase);
+        let longest = long.max_by_key(Piece::length_ns).filter(|own| own.length_ns() > least_ns);
+        Ok(longest.map(|own| words::long_shut_down(own.rank(), Nanos(own.length_ns()))))
     }
 }
 
 impl Search<'_> {
     pub fn note_finding(&mut self, finding: &Finding) {
-        let Finding { main, held, more_held, more_companions, undecided, .. } = finding;
-        if main.kind == OriginKind::Noise {
+        let Finding { piece, kind, held, .. } = finding;
+        if *kind == OriginKind::Noise {
             let note = "A detour cannot be taken out of a run, so its gain is an estimate.";
             self.notes.push(note.to_owned());
-        } else if more_companions + more_held > 0 {
+        } else if self.books.excess.farm_of(finding.rank()).is_some() {
             self.notes.push(format!(
-                "Over {MAX_COMPANY} ranks stalled together, so their number and the time that they \
-                 cost are estimates, and the stall cannot be taken out of a run."
+                "Other ranks did more of the work while rank {} stalled. A replay keeps who did \
+                 what, so `diagnose` has a better figure for what the real job would gain.",
+                finding.rank()
             ));
         }
-        let (rank, op) = (main.rank(), words::op(main.piece.op));
-        if *undecided {
-            self.notes.push(match main.piece.unlinked {
+        let (rank, op) = (piece.rank(), words::op(piece.op));
+        if finding.is_undecided() {
+            self.notes.push(match piece.unlinked {
                 true => format!("The trace does not hold all that {op} can wait for."),
                 false => "No late partner explains that time. `ripplecast record` also notes when \
                           a rank is off its processor, which would tell."
@@ -75,10 +87,10 @@ impl Search<'_> {
                  They overran with it and ended with it, so they count as waiting for rank {rank}, \
                  and are shortened with it.",
                 counted(held.len() as u64, "call"),
-                words::op(first.piece.op),
+                words::op(first.op),
                 first.rank()
             ));
-        } else if main.kind == OriginKind::Transfer {
+        } else if *kind == OriginKind::Transfer {
             self.notes.push(format!(
                 "No late partner explains the time in {op}, and no other rank's call overran with \
                  it. Rank {rank} may have been off its processor, or what it waited for was slow."
@@ -90,8 +102,8 @@ impl Search<'_> {
     pub fn note_path(&mut self, finding: Option<&Finding>) {
         let span_ns = &self.target.span_ns;
         let (mut unlinked, mut unexplained) = (BTreeMap::new(), BTreeMap::new());
-        let is_call = |piece: &&Piece| kind_of(piece) == OriginKind::Transfer;
-        for piece in self.seen().filter(is_call) {
+        let is_call = |piece: &&Piece| activity_of(piece) == Activity::Calls;
+        for piece in self.path.iter().filter(is_call) {
             let fixed_ns = piece.residual_ns.min(piece.within_ns(span_ns));
             if finding.is_some_and(|finding| finding.covers(piece)) {
             } else if piece.unlinked {
@@ -102,11 +114,14 @@ impl Search<'_> {
         }
         let is_guessed =
             |piece: &Piece| piece.hop.is_some() && piece.op == Op::Collective(Collective::Alltoall);
-        let mut legs = self.target.legs.iter().filter_map(|leg| self.followed.get(leg));
-        if self.run.summary.plan.guesses_peers() && legs.any(|leg| leg.iter().any(is_guessed)) {
+        if self.run.summary.plan.guesses_peers() && self.path.iter().any(is_guessed) {
             let note = "The path crosses an all-to-all, and the trace does not name the peers of \
                         all of those. The call may have waited for another member than is shown.";
             self.notes.push(note.to_owned());
+        }
+        if !self.is_whole {
+            self.notes
+                .push("Only the longest parts of the step's critical path were followed.".into());
         }
         let mut note = |times_ns: BTreeMap<Op, i64>, parts: i64, what: &str| {
             let all_ns: i64 = times_ns.values().sum();

@@ -1,46 +1,43 @@
-//! Why a step or a wait was long.
+//! Why a step or a wait was long: the books, read along its critical path.
 //!
 //! [`search`] finds the origin, [`wave`] its victims and [`chain`] the waits between them. Where
-//! there is no origin, [`causes`] says what there is instead. Only a step in which no time was
-//! lost, and which no rank holds up, is healthy.
+//! there is no origin, [`causes`] says what there is instead.
 
 mod causes;
 mod chain;
-mod company;
 mod doubts;
-mod elsewhere;
-mod recurrence;
-mod scan;
 mod search;
-mod slow_calls;
 mod suspect;
 mod target;
 mod trial;
 mod wave;
 
+use std::cmp::Reverse;
+
+use ripplecast_sim::Activity;
+use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, Op, RankId, Step};
 
-pub(crate) use self::elsewhere::Elsewhere;
-pub(crate) use self::scan::Overrun;
-use self::search::Search;
+use self::search::{Heading, Search, weigh};
 use self::suspect::Finding;
+pub(crate) use self::suspect::Incident;
 use self::target::Target;
-use crate::answer::{CauseKind, Origin, OriginKind, Unexplained, Verdict, Why};
-use crate::{Removal, Result, Run, words};
+use crate::answer::{Origin, Unexplained, Verdict, Why};
+use crate::books::Books;
+use crate::excess::Overrun;
+use crate::rhythm::least_ns;
+use crate::thresholds::{FEWEST, ORIGIN_PARTS};
+use crate::{Result, Run, words};
 
 const MAX_RUNNERS_UP: usize = 4;
+/// So many stalls that may have gone on during a step are looked at.
+const MOST_MEANWHILE: usize = 4;
+const MOST_CANDIDATES: usize = 128;
 
 impl Run {
     /// The whole answer, with all of its chain.
     pub fn why(&self, step: Step, rank: Option<RankId>) -> Result<Why> {
-        let mut why = self.explain(step, rank, true)?;
-        let index = self.summary.step_index(self.summary.phase(step)?);
-        let is_calm =
-            matches!(why.verdict, Verdict::Healthy | Verdict::Imbalance | Verdict::AlwaysSlow);
-        if rank.is_none() && is_calm {
-            self.add_stall_meanwhile(&mut why, index)?;
-        }
-        Ok(why.in_words())
+        self.explain(step, rank, true)
     }
 
     /// Unless `whole`, it leaves out the chain and the reach, which cost one more simulation.
@@ -60,113 +57,37 @@ impl Run {
         Ok(why.in_words())
     }
 
-    /// A second stall in a step, besides the origin of its answer.
-    pub(crate) fn explain_rest(&self, first: &Why) -> Result<Option<Why>> {
-        let target = Target::step(self, self.summary.phase(first.step)?);
-        let Some(target) = first.origin.as_ref().and_then(|origin| target.besides(origin)) else {
-            return Ok(None);
-        };
-        let mut why = Why { step: first.step, ..Why::default() };
-        self.fill(&mut why, &target, false)?;
-        let is_known = |own: &Removal| first.removal.iter().any(|it| it.place() == own.place());
-        let is_new = why.origin.is_some() && !why.removal.iter().any(is_known);
-        Ok(is_new.then(|| why.in_words()))
-    }
-
     fn fill(&self, why: &mut Why, target: &Target, whole: bool) -> Result<()> {
-        let (mut search, lengths) = (Search::new(self, target), &self.summary.lengths);
-        search.search()?;
+        let (mut search, lengths) = (Search::new(self, target)?, &self.summary.lengths);
         why.duration_ns = Nanos(target.duration_ns());
-        // A wait, or the only step, has no usual length but what it would be without its causes.
-        let no_history = target.wait.is_some() || target.alone;
-        why.usual_ns = if no_history { why.duration_ns } else { Nanos(target.usual_ns) };
-
-        let mut found = search.answer(target.own_lost_ns);
-        if found.is_none() && target.unusual {
-            why.causes = search.spread_causes()?;
-            // The time in which a pipeline fills is not lost, so an origin need not explain it.
-            let serial = why.causes.iter().filter(|cause| cause.kind == CauseKind::OneAfterAnother);
-            found =
-                search.answer(target.own_lost_ns - serial.map(|own| own.excess_ns.0).sum::<i64>());
-        }
-        if found.is_none() && !target.unusual && target.wait.is_none() {
-            found = search.rare_overrun()?;
-        }
-        let mut recurrence = None;
-        if let Some(finding) = &found {
-            recurrence = search.recurrence(finding)?;
-        }
-        // A rank is not frozen in one call after another, but a network stays slow.
-        let lasts = recurrence.is_some_and(|own| own.last_step.0 - own.first_step.0 < own.steps);
-        let is_network = |own: &mut Finding| {
-            // In the first step connections are made, and what is left of clock offsets shows.
-            let is_lone = own.main.kind == OriginKind::Transfer && own.held.is_empty();
-            let warms_up = target.step == 0 && !target.alone && is_lone;
-            warms_up
-                || own.is_all_transfers() && (lasts || 4 * own.excess_ns() < 3 * target.own_lost_ns)
+        // A wait has no usual length but what it would be without its causes.
+        why.usual_ns = if target.wait.is_some() { why.duration_ns } else { Nanos(target.usual_ns) };
+        // An origin must matter beside whatever else the path lost.
+        let slow = search.shares.iter().filter(|own| matches!(own.0, Heading::AlwaysSlow(_)));
+        let others_ns: i64 = slow.map(|own| own.1).chain(&search.network).map(|own| own.ns).sum();
+        let matters = |own: &Finding| {
+            let least_ns = match own.recurrence(self, &search.books) {
+                Some(_) if search.books.stands_out(own.rank()) => least_ns(lengths.usual_ns),
+                _ => search.notable_ns(),
+            };
+            own.gain_ns >= least_ns.max(others_ns / 2).max(target.excess_ns() / ORIGIN_PARTS)
         };
-        if target.wait.is_none() && target.unusual && found.take_if(is_network).is_some() {
-            why.causes = search.spread_causes()?;
-        }
-        if let Some(Finding { main, .. }) = &found
-            && recurrence.is_some_and(|own| own.period.is_some())
-            && target.unusual
-            && search.is_common_work(main)?
-        {
-            (found, why.causes) = (None, search.spread_causes()?);
-        }
-        // A rank that was sorted into the wrong group overruns whenever its own group's step comes.
-        let plan = &self.summary.plan;
-        if plan.steps_are_found
-            && plan.stepping_groups().len() > 1
-            && let Some(period) = recurrence.and_then(|own| own.period)
-            && plan.stepping_groups().iter().any(|other| {
-                (other.steps.len() * period as usize).abs_diff(self.summary.group().steps.len())
-                    < period as usize
-            })
-            && let Some(finding) = found.take_if(|own| own.main.kind == OriginKind::Compute)
-        {
-            why.candidates = vec![finding.main.rank()];
-            why.verdict = Verdict::Undecided;
-            why.notes = vec![words::DOUBTFUL_GROUP.to_owned()];
-            return Ok(());
-        }
-        // A call that ran a little long is not why a step is long that a slow rank costs far more.
-        if let Some(own) = found.as_ref().filter(|own| own.main.kind == OriginKind::Transfer)
-            && target.wait.is_none()
-            && 20 * own.gain_ns < target.usual_ns
-            && self
-                .always_slow(false)?
-                .first()
-                .is_some_and(|slow| slow.excess_ns.0 > 4 * own.gain_ns)
-        {
-            search.tried.splice(..0, found.take());
-        }
-        // One slight overrun is an interrupt like any other, unless it keeps coming outside MPI.
-        if target.wait.is_none() && lengths.is_faint(target.step) {
-            let alike = lengths.kind(target.step).map_or(0, |kind| kind.steps.len());
-            let is_call = found.as_ref().is_some_and(|own| own.main.kind == OriginKind::Transfer);
-            if (is_call || recurrence.is_none_or(|own| 3 * (own.steps as usize) < alike.max(24)))
-                && found.take().is_some()
-            {
-                why.causes = search.spread_causes()?;
-            }
-        }
-
-        if target.wait.is_none() && (found.is_none() || target.alone) {
-            found = search.off_the_path(found.as_ref().map_or(0, Finding::excess_ns))?.or(found);
-        }
-
-        if let Some(finding) = found.as_mut().filter(|own| own.undecided) {
-            finding.nearby.extend(search.rivals(finding.excess_ns()));
-        } else if let Some(finding) = &mut found {
-            search.add_series(finding)?;
+        let mut found = search.tried.first().is_some_and(matters).then(|| search.tried.remove(0));
+        let is_beside = found.is_none() && target.wait.is_none();
+        if is_beside {
+            found = self.stall_meanwhile(&search.books, target)?;
         }
         if let Some(finding) = &found {
-            why.causes.clear();
-            self.name(why, finding);
-            why.origin.iter_mut().for_each(|origin| origin.recurrence = recurrence);
-            if no_history || !target.unusual || finding.excess_ns() < target.lost_ns() / 4 {
+            self.name(why, finding, &search.books);
+            let is_long =
+                target.wait.is_none() && lengths.is_over(target.step, search.notable_ns());
+            if is_beside {
+                why.usual_ns = why.duration_ns;
+                search.notes.push(
+                    "The step's length does not show the stall, so the gain is not to the step."
+                        .into(),
+                );
+            } else if !is_long || 4 * finding.excess_ns < target.excess_ns() {
                 why.usual_ns = Nanos(target.duration_ns() - finding.gain_ns);
             }
             if whole {
@@ -174,83 +95,168 @@ impl Run {
             }
             search.note_finding(finding);
         } else {
-            search.judge_without_origin(why)?;
+            (why.verdict, why.causes) = search.judge_without_origin()?;
             if let (Some(wait), true) = (target.wait, whole) {
-                chain::trace_without_origin(self, why, &search.follow(&target.legs[0])?, wait.rank);
+                chain::trace_without_origin(self, why, &search.path, wait.rank);
             }
         }
-        let is_other = |other: &&Finding| {
-            let named = found.as_ref().map(|finding| finding.main.rank());
-            let part = found.as_ref().is_some_and(|own| own.own().any(|own| own.pieces > 1))
-                || other.main.pieces > 1
-                || found.as_ref().is_some_and(|own| own.covers(&other.main.piece));
-            other.gain_ns > 0 && !other.undecided && !(part && named == Some(other.main.rank()))
-        };
-        let others = search.tried.iter().filter(is_other).take(MAX_RUNNERS_UP);
-        why.runners_up = others.map(|other| self.origin(other)).collect();
+        let others = search.tried.iter().filter(|own| own.gain_ns > 0 && !own.is_undecided());
+        why.runners_up = others.take(MAX_RUNNERS_UP).map(|own| self.origin(own)).collect();
         search.note_path(found.as_ref());
         why.notes = search.notes;
         Ok(())
     }
 
-    /// Gives the finding as the answer's origin, or its ranks as the candidates.
-    fn name(&self, why: &mut Why, finding: &Finding) {
-        if finding.is_removable() {
-            why.removal = finding.removed().map(|own| own.removal.clone()).collect();
+    /// A stall that went on during a step and cost the run time, though the step's path misses it:
+    /// in another group, in a farm, or where found steps do not line up with the program's.
+    fn stall_meanwhile(&self, books: &Books, target: &Target) -> Result<Option<Finding>> {
+        let (summary, span_ns) = (&*self.summary, &target.span_ns);
+        let (windows, group) = (summary.windows_during(span_ns), summary.group());
+        // Ranks that mark the same steps are one model, even if they fell out of time with the others.
+        let is_twin = |own: &Overrun| {
+            let other = summary.plan.group_of(own.rank);
+            other != group
+                && other.steps == group.steps
+                && other.step_index(own.phase) == Some(target.step)
+                && own.excess_ns as i64 >= books.notable_ns(summary.lengths.usual_ns)
+        };
+        let is_elsewhere = |own: &&Overrun| {
+            let is_in_steps = group.step_index(own.phase).is_some() && group.steps.len() >= FEWEST;
+            let may_overlap = own.window.0 >= windows.start
+                && summary.outline.window_start(own.window).0 - (own.longest_ns as i64)
+                    < span_ns.end;
+            is_twin(own)
+                || may_overlap
+                    && own.excess_ns as i64 >= books.notable_ns(summary.lengths.usual_ns)
+                    && (!is_in_steps
+                        || books.excess.farm_of(own.rank).is_some()
+                        || summary.plan.steps_are_found
+                            && own.phase.0.abs_diff(target.phase.0) <= 1)
+        };
+        let mut long = Vec::from_iter(
+            books.excess.faults().0.filter(is_elsewhere).filter(|own| own.owner == Some(own.rank)),
+        );
+        long.sort_by_key(|own| Reverse(own.excess_ns as i64));
+        for own in long.into_iter().take(MOST_MEANWHILE) {
+            let during = self.locate(own)?.filter(|piece| {
+                2 * piece.within_ns(span_ns) > piece.length_ns().min(target.duration_ns())
+            });
+            if (during.is_some() || is_twin(own))
+                && let Some(finding) = self.weigh_alone(books, own, (target, is_twin(own)))?
+            {
+                return Ok(Some(finding));
+            }
         }
-        if !finding.undecided {
-            (why.verdict, why.origin) = (Verdict::Origin, Some(self.origin(finding)));
+        self.stall_just_before(books, target)
+    }
+
+    /// A stall of the step before, or of start-up, that a rank was still waiting for in this one.
+    fn stall_just_before(&self, books: &Books, target: &Target) -> Result<Option<Finding>> {
+        let (phase, usual_ns) = (Phase(target.phase.0 - 1), self.summary.lengths.usual_ns);
+        let (wait, all) = (
+            self.summary.outline.phases[target.phase.index()].longest,
+            Incident::all_in(books, phase),
+        );
+        let is_like = |own: &Incident| {
+            !own.is_in_calls() && own.size_ns() >= usual_ns && 2 * wait.length.0 >= own.size_ns()
+        };
+        let waited = if all.values().any(is_like) {
+            Target::longest_wait(self, target.phase, wait.rank)?
+        } else {
+            None
+        };
+        let Some(waited) = waited else { return Ok(None) };
+        let found = Search::new(self, &waited)?.tried.into_iter().next();
+        Ok(found.filter(|own| own.piece.phase == phase && 2 * own.gain_ns >= wait.length.0))
+    }
+
+    /// An overrun with its gain to the whole run, unless it cost nothing and is not `is_plain`.
+    fn weigh_alone(
+        &self,
+        books: &Books,
+        own: &Overrun,
+        (target, is_plain): (&Target, bool),
+    ) -> Result<Option<Finding>> {
+        let (target, all) =
+            (Target { whole_run: true, ..target.clone() }, Incident::around(self, books, own));
+        // A replay keeps who did which task, and so may not show what a worker's stall cost.
+        let is_plain =
+            is_plain || books.excess.farm_of(own.rank).is_some() || own.activity == Activity::Away;
+        Ok(weigh(self, &target, (own.owner, &all), None)?
+            .filter(|found| is_plain || 4 * found.gain_ns >= found.excess_ns))
+    }
+
+    /// The answer about an overrun that no step's length shows, with the step that it ended in.
+    pub(crate) fn explain_overrun(&self, books: &Books, own: &Overrun) -> Result<Option<Why>> {
+        let (summary, group) = (&*self.summary, self.summary.group());
+        let (Some(last), Some(piece)) = (group.steps.len().checked_sub(1), self.locate(own)?)
+        else {
+            return Ok(None);
+        };
+        let during = summary.outline.phases_of(group)[1..=last]
+            .partition_point(|phase| phase.end.0 < piece.end_ns);
+        let target =
+            Target::step(self, group.phase_at(group.step_index(piece.phase).unwrap_or(during)));
+        Ok(self.weigh_alone(books, own, (&target, false))?.map(|finding| {
+            let (duration_ns, excess_ns) =
+                (Nanos(piece.length_ns().max(finding.excess_ns)), Nanos(finding.excess_ns));
+            let mut why = Why {
+                step: group.steps[target.step],
+                duration_ns,
+                usual_ns: duration_ns - excess_ns,
+                excess_ns,
+                ..Why::default()
+            };
+            self.name(&mut why, &finding, books);
+            Why { answer: words::overrun(&why), ..why }
+        }))
+    }
+
+    /// Gives the finding as the answer's origin, or its ranks as the candidates.
+    fn name(&self, why: &mut Why, finding: &Finding, books: &Books) {
+        why.removal.clone_from(&finding.removal);
+        if !finding.is_undecided() {
+            let origin =
+                Origin { recurrence: finding.recurrence(self, books), ..self.origin(finding) };
+            (why.verdict, why.origin) = (Verdict::Origin, Some(origin));
             return;
         }
-        let (main, call) = (&finding.main, finding.held.first().unwrap_or(&finding.main));
-        let call = if main.kind == OriginKind::Transfer { main } else { call };
+        let (call, ranks) = (&finding.piece, finding.candidates.len() as u32);
         why.verdict = Verdict::Undecided;
-        why.candidates = match main.kind {
-            OriginKind::Transfer => finding.removed().map(|own| own.rank()).collect(),
-            _ => std::iter::once(main).chain(&finding.companions).map(|own| own.rank()).collect(),
-        };
-        why.candidates.extend(&finding.nearby);
-        why.candidates.sort_unstable();
-        why.candidates.dedup();
-        let calls = finding.held.len() as u32 + u32::from(main.kind == OriginKind::Transfer);
+        why.candidates = finding.candidates.iter().copied().take(MOST_CANDIDATES).collect();
         why.unexplained = Some(Unexplained {
-            op: words::op(call.piece.op),
+            op: words::op(call.op),
             region: self.summary.region_name(call.region).to_owned(),
             region_path: self.summary.region_path(call.region).to_owned(),
-            excess_ns: Nanos(call.excess_ns),
-            gain_ns: finding.is_removable().then_some(Nanos(finding.gain_ns)),
-            ranks: calls + finding.more_held,
-            candidates: why.candidates.len() as u32
-                + if main.kind == OriginKind::Transfer {
-                    finding.more_held
-                } else {
-                    finding.more_companions
-                },
-            start_ns: Nanos(call.piece.start_ns),
-            end_ns: Nanos(call.piece.end_ns),
+            excess_ns: Nanos(finding.excess_ns),
+            gain_ns: Some(Nanos(finding.gain_ns)),
+            ranks,
+            candidates: ranks,
+            start_ns: Nanos(call.start_ns),
+            end_ns: Nanos(call.end_ns),
         });
     }
 
     fn origin(&self, finding: &Finding) -> Origin {
-        let (main, piece) = (&finding.main, &finding.main.piece);
-        let (summary, node) = (&self.summary, self.summary.plan.node_of(main.rank()));
+        let (summary, piece) = (&self.summary, &finding.piece);
+        let node = summary.plan.node_of(piece.rank());
         Origin {
-            rank: main.rank(),
+            rank: piece.rank(),
             node: node.id,
             host: node.host.clone(),
             step: summary.plan.step_of(piece.phase),
-            region: summary.region_name(main.region).to_owned(),
-            region_path: summary.region_path(main.region).to_owned(),
-            kind: main.kind,
+            region: summary.region_name(piece.region).to_owned(),
+            region_path: summary.region_path(piece.region).to_owned(),
+            kind: finding.kind,
             cause: if let (Op::OffCpu(why), false) = (piece.op, piece.gap) {
                 Some(why.into())
             } else {
                 None
             },
-            excess_ns: Nanos(finding.excess_ns()),
+            excess_ns: Nanos(finding.excess_ns),
             gain_ns: Nanos(finding.gain_ns),
-            companions: finding.companion_ranks(),
-            pieces: finding.pieces(),
+            companions: finding.companions.len() as u32,
+            pieces: finding.pieces,
             recurrence: None,
             start_ns: Nanos(piece.start_ns),
             end_ns: Nanos(piece.end_ns),

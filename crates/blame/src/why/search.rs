@@ -1,453 +1,417 @@
-//! Finds the origin: the overrun on the critical path whose removal gives the most time back.
-//!
-//! A piece gives back no more than its excess, and that is no more than its length. So the longest
-//! legs and pieces go first, and the search stops when no other could win.
+//! Follows the critical path back from a step or a wait, looks each piece up in the books, and
+//! simulates the run without each incident that it meets. The origin is the one that gives most back.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::sync::Arc;
 
-use ripplecast_tile::Phase;
+use ripplecast_sim::{Activity, Shortening};
+use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{Op, RankId};
-use rustc_hash::FxHashMap;
 
-use super::suspect::{Finding, Suspect};
-use super::target::{LARGE_EVENTS, Target};
+use super::suspect::{Finding, Incident, activity_of, work_ns};
+use super::target::Target;
 use super::trial;
-use crate::answer::OriginKind;
-use crate::history::History;
-use crate::norm::median;
+use crate::books::Books;
+use crate::excess::Overrun;
 use crate::path::{Leg, Path, Piece};
-use crate::rhythm::FEW_STEPS;
+use crate::rhythm::least_ns;
+use crate::thresholds::FEWEST;
 use crate::{Result, Run};
 
-/// The most events to go back through before the step or wait began, if it is an unusual one.
-const DEEP_EVENTS: u64 = 400_000_000;
-/// The same for a wait that looks ordinary, and for a step, whose origin is rarely far back.
-const QUICK_EVENTS: u64 = 12_000_000;
-/// How many steps before a step are searched for its origin.
-pub(super) const RECENT_STEPS: usize = 16;
-/// A usual step has room for 200 pieces that are long enough to matter. A longer path, as in a
-/// pipeline, has only its longest compared with their history.
-const MAX_LOOKED_UP: usize = 256;
-/// The most suspects to try, each at the price of a simulation.
-const MAX_TRIALS: usize = 48;
-/// How many of the ranks that hold the path longest are tried as a whole, and with how many pieces.
-const HOLDERS: usize = 3;
-const MAX_REPEATS: usize = 64;
-/// In how many usual steps, at most, all ranks are looked at for work as heavy as an overrun.
-const COMPARED_STEPS: u64 = 5;
+/// A path is followed through so many events of the step, and then so many before it. A long wait
+/// is followed further, since a wave can travel for hundreds of steps.
+const PATH_EVENTS: u64 = 12_000_000;
+const WAVE_EVENTS: u64 = 400_000_000;
+const EARLIER_STEPS: u32 = 16;
+/// So many incidents are priced in each part of the path.
+const MOST_TRIED: usize = 4;
+/// So many others in an incident's step are looked up, to see whether they came at the same time.
+const MOST_LOCATED: usize = 128;
+
+/// Some excess on the path, with the piece that has most of it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Share {
+    pub ns: i64,
+    pub pieces: u32,
+    pub longest: (i64, Piece),
+}
+
+/// What a piece's excess is booked as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Heading {
+    /// By its owner and phase, and without steps by its overrun's place among the phase's.
+    Incident(Option<RankId>, Phase, Option<usize>),
+    Noise(RankId),
+    AlwaysSlow(RankId),
+    Uneven(RankId, RegionId),
+    /// By its place among the books' specialities.
+    Bottleneck(usize),
+}
+
+pub(super) type Shares = BTreeMap<Heading, Share>;
 
 pub(super) struct Search<'a> {
     pub run: &'a Run,
     pub target: &'a Target,
-    pub history: History<'a>,
-    /// All that was tried, best first once the search is over.
+    pub books: Arc<Books>,
+    /// The path within the target's span, latest first, and whether it is all of it.
+    pub path: Vec<Piece>,
+    pub is_whole: bool,
+    pub shares: Shares,
+    /// The best first.
     pub tried: Vec<Finding>,
+    /// The calls that were slow, if that was so in the steps around too.
+    pub network: Vec<Share>,
     pub notes: Vec<String>,
-    pub followed: FxHashMap<Leg, Rc<[Piece]>>,
 }
 
-impl<'a> Search<'a> {
-    pub fn new(run: &'a Run, target: &'a Target) -> Self {
-        let (tried, notes, followed) = Default::default();
-        let mut history = History::new(run);
-        history.is_strict = target.unusual && target.wait.is_none();
-        Self { run, target, history, tried, notes, followed }
-    }
-
-    pub fn search(&mut self) -> Result<()> {
-        let target = self.target;
-        if target.is_large() && !target.shows {
-            return Ok(());
-        } else if target.is_large() {
-            self.search_longest_wait()?;
-        }
-        let mut legs: Vec<_> = target.legs.iter().collect();
-        legs.sort_by_key(|leg| Reverse(leg.length_ns()));
-        for leg in legs {
-            if leg.length_ns() >= self.least_ns() && !self.is_settled() {
-                self.search_leg(leg)?;
-            }
-        }
-        // Stalls that hide each other must be seen before an earlier one is blamed for their time.
-        self.try_together(0)?;
-        if let Some(first) = target.legs.first() {
-            self.search_ranks()?;
-            let within = self.tried.len();
-            self.search_before(first)?;
-            self.try_together(within)?;
-        }
-        // A poll that came late has more often added to a delay than begun one.
-        let weight_ns = |own: &Finding| {
-            let polls = own.main.kind == OriginKind::Transfer
-                && matches!(own.main.piece.op, Op::Test | Op::Probe);
-            if polls { own.gain_ns / 3 } else { own.gain_ns }
-        };
-        self.tried.sort_by_key(|finding| Reverse((weight_ns(finding), finding.excess_ns())));
-        if self.tried.len() >= MAX_TRIALS {
-            self.notes.push(format!("Only {MAX_TRIALS} pieces that ran long were tried."));
-        }
-        Ok(())
-    }
-
-    /// Takes out the best finding that accounts for `lost_ns`, and is no bystander or one of many.
-    pub fn answer(&mut self, lost_ns: i64) -> Option<Finding> {
-        let best = self.tried.iter().position(|finding| self.explains(finding, lost_ns))?;
-        Some(self.tried.remove(best))
-    }
-
-    /// Takes out an overrun that a step's scatter hides, if usual steps have none like it on any
-    /// rank. If they do, it is heavy work that moves between ranks.
-    pub fn rare_overrun(&mut self) -> Result<Option<Finding>> {
-        let target = self.target;
-        let is_plain = |own: &Finding| {
-            own.main.kind == OriginKind::Compute
-                && own.main.piece.phase == target.phase
-                && own.companion_ranks() == 0
-                && own.excess_ns() >= target.notable_ns.max(target.usual_ns / 5)
-                && own.gain_ns >= target.notable_ns / 2
-        };
-        let Some(best) = self.tried.iter().position(is_plain) else { return Ok(None) };
-        let events: u64 = target.legs.iter().map(|leg| leg.events).sum();
-        let count = (LARGE_EVENTS / events.max(1)).clamp(1, COMPARED_STEPS) as usize;
-        let mut most_ns = Vec::new();
-        for phase in self.history.quiet_phases(target.phase).into_iter().take(count) {
-            most_ns.extend(self.run.loads_in(phase)?.iter().map(|(_, own)| own[0].excess_ns).max());
-        }
-        let is_rare = median(most_ns).is_some_and(|ns| 4 * ns < self.tried[best].excess_ns());
-        Ok(is_rare.then(|| self.tried.remove(best)))
-    }
-
-    fn explains(&self, finding: &Finding, lost_ns: i64) -> bool {
-        let (target, summary) = (self.target, &self.run.summary);
-        let (kind, excess_ns, gain_ns) = (finding.main.kind, finding.excess_ns(), finding.gain_ns);
-        // If most ranks computed too long at once, no one of them is to blame.
-        let companions = finding.companion_ranks();
-        let is_everyone =
-            kind == OriginKind::Compute && companions >= (summary.plan.ranks() / 2).max(2);
-        if gain_ns < target.notable_ns / 2 || is_everyone {
-            return false;
-        } else if target.wait.is_some() {
-            return kind != OriginKind::Noise || 2 * gain_ns >= lost_ns;
-        } else if finding.main.piece.end_ns < target.span_ns.start - target.duration_ns()
-            && 4 * gain_ns < lost_ns
-        {
-            // Any earlier stall shifts ranks against each other, and so moves later steps a little.
-            return false;
-        } else if target.unusual {
-            let others = self.tried.iter().filter(|other| other.main.rank() != finding.main.rank());
-            let all_ns = excess_ns + others.map(Finding::excess_ns).max().unwrap_or(0);
-            // Many small losses on one rank must outweigh those on the others.
-            let parts = if finding.pieces() > 1 { 3 } else { 8 };
-            return all_ns >= lost_ns / 4
-                && excess_ns >= lost_ns / parts
-                && gain_ns >= lost_ns / 20;
-        } else if kind == OriginKind::Tracer || kind == OriginKind::Noise {
-            return kind == OriginKind::Tracer;
-        } else if target.catching_up && finding.main.piece.start_ns < target.span_ns.start {
-            // The head start hides the loss from the step's length, so the piece must be plain.
-            if 4 * excess_ns >= target.usual_ns {
-                return true;
-            }
-        }
-        // The step is no longer than others are. Where steps vary by nature that can hide a stall,
-        // which then shows as a wait. Where heavy work moves between ranks it only looks like one.
-        let (step, steps) = (target.step, summary.group().steps.len());
-        let shortest_ns = summary.lengths.usual_ns(step) - summary.lengths.scatter_ns(step);
-        let fits = target.alone || target.duration_ns() - gain_ns / 2 >= shortest_ns;
-        let plain = steps < FEW_STEPS || 4 * gain_ns >= target.duration_ns();
-        let raised = summary.lengths.is_raised(step) && 2 * gain_ns >= target.lost_ns();
-        summary.longest_waits.is_long(step) || fits && (plain || raised)
-    }
-
-    /// A leg's pieces, latest first.
-    pub fn follow(&mut self, leg: &Leg) -> Result<Rc<[Piece]>> {
-        if let Some(pieces) = self.followed.get(leg) {
-            return Ok(pieces.clone());
-        }
-        let (mut path, mut pieces) = (Path::new(self.run, leg.anchor)?, Vec::new());
-        while let Some(piece) = path.back_to(leg.span_ns.start)? {
-            pieces.push(piece);
-        }
-        Ok(self.followed.entry(leg.clone()).or_insert(pieces.into()).clone())
-    }
-
-    /// The last pieces of the longest leg, as many as a few windows hold.
-    pub fn glance(&mut self) -> Result<Rc<[Piece]>> {
-        let Some(leg) = self.target.legs.iter().max_by_key(|leg| leg.length_ns()) else {
-            return Ok(Rc::default());
-        };
-        if leg.events <= LARGE_EVENTS || self.followed.contains_key(leg) {
-            return self.follow(leg);
-        }
-        let (mut path, mut pieces) = (Path::new(self.run, leg.anchor)?, Vec::new());
-        while path.events <= LARGE_EVENTS
+/// The path through some legs, the longest first, until it has taken [`PATH_EVENTS`].
+pub(super) fn follow(run: &Run, legs: &[Leg]) -> Result<(Vec<Piece>, bool)> {
+    let (mut legs, mut pieces, mut events) = (Vec::from_iter(legs), Vec::new(), 0);
+    legs.sort_by_key(|leg| Reverse(leg.length_ns()));
+    for leg in legs {
+        let mut path = Path::new(run, leg.anchor)?;
+        let most = PATH_EVENTS.max(path.events);
+        while events + path.events <= most
             && let Some(piece) = path.back_to(leg.span_ns.start)?
         {
             pieces.push(piece);
         }
-        Ok(pieces.into())
-    }
-
-    /// The pieces of the path that have been followed within the step or wait, latest first.
-    pub fn seen(&self) -> impl Iterator<Item = &Piece> {
-        let legs = self.target.legs.iter().rev().filter_map(|leg| self.followed.get(leg));
-        legs.flat_map(|pieces| pieces.iter())
-            .filter(|piece| piece.within_ns(&self.target.span_ns) > 0)
-    }
-
-    /// Whether so much of a large step's lost time is explained that no other piece could win.
-    fn is_settled(&self) -> bool {
-        let scatter_ns = self.run.summary.lengths.scatter_ns(self.target.step);
-        self.target.is_large() && 2 * self.best_gain_ns() > self.target.lost_ns() + scatter_ns
-    }
-
-    /// A stall usually lies right behind its step's longest wait, which the outline points to.
-    /// Looking there first can spare following the path through every window of a large step.
-    fn search_longest_wait(&mut self) -> Result<()> {
-        let longest = self.run.summary.outline.phases[self.target.phase.index()].longest;
-        if 2 * longest.length.0 < self.target.lost_ns() {
-            return Ok(());
-        }
-        match Target::longest_wait(self.run, self.target.phase, longest.rank)? {
-            Some(wait) => self.search_leg(&wait.legs[0]),
-            None => Ok(()),
+        events += path.events;
+        if events > most {
+            break;
         }
     }
+    pieces.sort_by_key(|piece| Reverse(piece.end_ns));
+    // A pause between two polls is waiting that the graph could not link, and nobody's work.
+    let is_poll = |at: usize| {
+        pieces.get(at).is_some_and(|own| !own.gap && matches!(own.op, Op::Test | Op::Probe))
+    };
+    let is_pause =
+        |at: usize| pieces[at].is_compute() && is_poll(at.wrapping_sub(1)) && is_poll(at + 1);
+    let pieces = (0..pieces.len()).filter(|&at| !is_pause(at)).map(|at| pieces[at]).collect();
+    Ok((pieces, events <= PATH_EVENTS))
+}
 
-    fn best_gain_ns(&self) -> i64 {
-        self.tried.iter().map(|finding| finding.gain_ns).max().unwrap_or(0)
-    }
-
-    /// The least length with which a piece could still win.
-    fn least_ns(&self) -> i64 {
-        (self.target.notable_ns / 2).max(self.best_gain_ns() + 1)
-    }
-
-    fn search_leg(&mut self, leg: &Leg) -> Result<()> {
-        let pieces = self.follow(leg)?;
-        self.try_longest_first(pieces.iter().filter(|piece| piece.start_ns < leg.span_ns.end))
-    }
-
-    fn try_longest_first<'p>(&mut self, pieces: impl Iterator<Item = &'p Piece>) -> Result<()> {
-        let least_ns = self.least_ns();
-        let mut long: Vec<_> = pieces.filter(|piece| piece.length_ns() >= least_ns).collect();
-        long.sort_by_key(|piece| Reverse(piece.length_ns()));
-        long.into_iter().take(MAX_LOOKED_UP).try_for_each(|piece| self.try_piece(piece))
-    }
-
-    /// Whether half of the lost time is still to be accounted for.
-    fn is_open(&self) -> bool {
-        2 * self.best_gain_ns() < self.target.lost_ns()
-    }
-
-    /// Tries the step's own work that was done before the step before it had ended, as in a
-    /// pipeline. Then tries the ranks that hold the path longest, each with all that it lost.
-    fn search_ranks(&mut self) -> Result<()> {
-        let target = self.target;
-        let open = |search: &Self| target.shows && 4 * search.best_gain_ns() < 3 * target.sought_ns;
-        if !open(self) && !target.catching_up {
-            return Ok(());
-        }
-        let mut pieces: Vec<_> = self.seen().copied().collect();
-        if target.wait.is_none() {
-            let (early, before) = (self.done_early(target.phase)?, self.tried.len());
-            self.try_longest_first(early.iter())?;
-            self.try_together(before)?;
-            pieces.extend(early);
-        }
-        let mut held = BTreeMap::<RankId, Vec<Piece>>::new();
-        for piece in pieces {
-            held.entry(piece.rank()).or_default().push(piece);
-        }
-        let mut held: Vec<_> = held.into_values().collect();
-        held.sort_by_cached_key(|own| Reverse(own.iter().map(Piece::length_ns).sum::<i64>()));
-        for mut own in held.into_iter().take(HOLDERS) {
-            own.sort_by_key(|piece| Reverse(piece.length_ns()));
-            if open(self) {
-                self.try_rank(&own)?;
+impl<'a> Search<'a> {
+    pub fn new(run: &'a Run, target: &'a Target) -> Result<Self> {
+        let (path, is_whole) = follow(run, &target.legs)?;
+        let books = run.books_for(target.phase, &path)?;
+        let (shares, tried, network, notes) = Default::default();
+        let mut search = Self { run, target, books, path, is_whole, shares, tried, network, notes };
+        search.shares = search.look_up(&search.path)?;
+        search.try_all(&search.shares.clone())?;
+        let best_ns = search.tried.first().map_or(0, |own| own.gain_ns);
+        let known_ns = search
+            .shares
+            .iter()
+            .filter(|own| !matches!(own.0, Heading::Incident(..)))
+            .map(|own| own.1.ns);
+        if target.excess_ns() >= search.notable_ns()
+            && 2 * best_ns.max(known_ns.sum()) < target.excess_ns()
+        {
+            let earlier = search.earlier()?;
+            if !search.books.is_whole {
+                search.books =
+                    run.books_for(target.phase, &[&search.path[..], &earlier].concat())?;
             }
+            let mut shares = search.look_up(&earlier)?;
+            shares.retain(|heading, _| !search.shares.contains_key(heading));
+            search.try_all(&shares)?;
+        }
+        if target.wait.is_none() && search.tried.is_empty() {
+            search.try_work_done_early()?;
+        }
+        Ok(search)
+    }
+
+    /// A rank that runs ahead of the others does a step's work before the step's span.
+    fn try_work_done_early(&mut self) -> Result<()> {
+        let (phase, all) = (self.target.phase, Incident::all_in(&self.books, self.target.phase));
+        let has_steps = self.run.summary.group().steps.len() >= FEWEST;
+        let large = all.iter().filter(|own| {
+            has_steps && !own.1.is_in_calls() && own.1.size_ns() >= self.notable_ns()
+        });
+        let is_new = |owner| !self.shares.contains_key(&Heading::Incident(owner, phase, None));
+        if let Some((&owner, _)) =
+            large.max_by_key(|own| own.1.size_ns()).filter(|own| is_new(*own.0))
+        {
+            self.tried.extend(weigh(self.run, self.target, (owner, &all), None)?);
         }
         Ok(())
     }
 
-    /// The path before the step or wait began, back to the first piece of a phase before this one.
-    pub fn done_early(&self, phase: Phase) -> Result<Vec<Piece>> {
-        let Some(first) = self.target.legs.first() else { return Ok(Vec::new()) };
-        let (mut path, mut pieces) = (self.path_before(first)?, Vec::new());
-        let most_events = path.events + QUICK_EVENTS;
-        let earlier = self.run.summary.group().start_up..phase;
-        while let Some(piece) = path.back_to(i64::MIN)?
-            && !earlier.contains(&piece.phase)
-            && path.events <= most_events
-        {
-            pieces.push(piece);
+    /// An origin gives back at least so much.
+    pub fn notable_ns(&self) -> i64 {
+        self.books.notable_ns(self.run.summary.lengths.usual_ns)
+    }
+
+    /// The long pieces of the path before the span, as far back as a loss may have come from.
+    fn earlier(&mut self) -> Result<Vec<Piece>> {
+        let (summary, target) = (&*self.run.summary, self.target);
+        let Some(leg) = target.legs.first() else { return Ok(Vec::new()) };
+        let first =
+            Phase(target.phase.0.saturating_sub(EARLIER_STEPS).max(summary.group().start_up.0));
+        let (horizon_ns, most) = match target.wait {
+            None => (summary.phase_start(first).0, PATH_EVENTS),
+            Some(_) if target.duration_ns() >= summary.lengths.usual_ns => (0, WAVE_EVENTS),
+            Some(_) => (0, PATH_EVENTS),
+        };
+        let is_large = |own: &&Overrun| 4. * own.excess_ns >= target.excess_ns() as f32;
+        let oldest = self.books.excess.faults().0.filter(is_large).map(|own| own.window).min();
+        let is_slowed = self.books.excess.faults().1.next().is_some()
+            || !self.run.replayer.scenario().jitter.is_empty();
+        let (mut path, mut pieces) = (Path::new(self.run, leg.anchor)?, Vec::new());
+        while let Some(piece) = path.back_to(horizon_ns)? {
+            let may_find =
+                !self.books.is_whole || oldest.is_some_and(|own| own <= piece.place.window);
+            if path.events
+                > if may_find {
+                    most
+                } else if is_slowed {
+                    PATH_EVENTS
+                } else {
+                    0
+                }
+            {
+                self.notes.extend(may_find.then(|| {
+                    "The search stopped at its limit, so the origin may lie further back.".into()
+                }));
+                break;
+            }
+            if piece.end_ns <= target.span_ns.start && 64 * piece.length_ns() >= target.excess_ns()
+            {
+                pieces.push(piece);
+                let is_all = |own: &Share| 4 * own.ns >= 3 * target.excess_ns();
+                let is_stall = 4 * piece.length_ns()
+                    >= 3 * target.excess_ns().max(2 * summary.lengths.usual_ns);
+                if target.wait.is_some()
+                    && if self.books.is_whole {
+                        self.look_up(&[piece])?.values().any(is_all)
+                    } else {
+                        is_stall
+                    }
+                {
+                    break;
+                }
+            }
         }
         Ok(pieces)
     }
 
-    /// Tries one rank's overruns as one: those that stand out singly, and else its whole step.
-    fn try_rank(&mut self, longest_first: &[Piece]) -> Result<()> {
-        let mut overruns = Vec::new();
-        for piece in longest_first.iter().take(MAX_REPEATS) {
-            if let Some(own) = self.suspect(piece)?.filter(|own| own.kind != OriginKind::Noise) {
-                let found = self.with_held_calls(own)?;
-                overruns.extend((!found.undecided && found.main.piece.is(piece)).then_some(found));
-            }
+    /// Calls may have been late because of work that overran shortly before, whose wave still
+    /// travels. Where clocks are an estimate, that may have been many steps before.
+    fn add_rivals(&self, finding: &mut Finding) {
+        let summary = &*self.run.summary;
+        let steps = if summary.plan.clocks_are_estimated { EARLIER_STEPS } else { 2 };
+        let phases = self.target.phase.0.saturating_sub(steps).max(summary.group().start_up.0)
+            ..=self.target.phase.0;
+        let all = phases.flat_map(|phase| Incident::all_in(&self.books, Phase(phase)));
+        let large =
+            all.filter(|own| !own.1.is_in_calls() && 4 * own.1.size_ns() >= 3 * finding.excess_ns);
+        let mut ranks = BTreeSet::from_iter(large.filter_map(|own| own.0));
+        if !ranks.is_empty() {
+            ranks.extend(finding.candidates.iter().chain([&finding.rank()]));
+            finding.candidates = ranks.into_iter().collect();
         }
-        let singly_ns: i64 = overruns.iter().map(Finding::excess_ns).sum();
-        let before = self.tried.len();
-        let many = overruns.len() > 1;
-        if many {
-            let mut joint = overruns.remove(0);
-            for own in overruns {
-                if joint.removed().count() + own.held.len() < 2 * MAX_REPEATS {
-                    joint.repeats.push(own.main);
-                    joint.held.extend(own.held);
+    }
+
+    fn look_up(&self, pieces: &[Piece]) -> Result<Shares> {
+        let (run, excess, mut shares) = (self.run, &self.books.excess, Shares::new());
+        let (has_noise, plan) = (!run.replayer.scenario().jitter.is_empty(), &run.summary.plan);
+        for piece in pieces {
+            let mut add = |heading, ns: i64| {
+                if ns > 0 {
+                    let own = shares.entry(heading).or_insert(Share {
+                        ns: 0,
+                        pieces: 0,
+                        longest: (ns, *piece),
+                    });
+                    (own.ns, own.pieces) = (own.ns + ns, own.pieces + 1);
+                    own.longest = if ns > own.longest.0 { (ns, *piece) } else { own.longest };
+                }
+            };
+            let (rank, activity, mut ns) = (piece.rank(), activity_of(piece), work_ns(piece));
+            if has_noise {
+                let sheet = run.sheet(piece.place.window, run.summary.place_of(rank).0)?;
+                let priced_ns =
+                    if piece.gap { &sheet.priced.gap_ns } else { &sheet.priced.body_ns }
+                        [piece.place.entry];
+                let noise_ns = (piece.length_ns() - priced_ns).clamp(0, ns.max(0));
+                add(Heading::Noise(rank), noise_ns);
+                ns -= noise_ns;
+            }
+            let (all, has_steps) =
+                (self.books.overruns_in(piece.phase), plan.group_of(rank).steps.len() >= FEWEST);
+            let own = all
+                .iter()
+                .enumerate()
+                .skip(all.partition_point(|own| own.rank < rank))
+                .take_while(|own| own.1.rank == rank);
+            let is_here = |own: &Overrun| {
+                has_steps
+                    || own.window == piece.place.window
+                        && (own.longest_ns - ns as f32).abs() < own.excess_ns / 2.
+            };
+            if let Some((at, own)) = own.into_iter().find(|(_, own)| {
+                (own.activity, own.region) == (activity, piece.region) && is_here(own)
+            }) {
+                // Neighbouring events may be one piece of the books.
+                let is_part = matches!(own.by, Shortening::Trim { .. })
+                    && ns as f32 >= own.excess_ns
+                    && own.pieces == 1;
+                let lost_ns =
+                    if is_part { own.excess_ns as i64 } else { ns - own.amendment().left_ns(ns) };
+                let incident =
+                    Heading::Incident(own.owner, piece.phase, (!has_steps).then_some(at));
+                add(
+                    if own.is_ordinary { Heading::Uneven(rank, own.region) } else { incident },
+                    lost_ns,
+                );
+                ns -= lost_ns;
+            }
+            let slowdowns =
+                excess.slowdowns[excess.slowdowns.partition_point(|own| own.rank < rank)..].iter();
+            for own in slowdowns.take_while(|own| own.rank == rank) {
+                if own.phases.contains(&piece.phase)
+                    && own.activity == activity
+                    && own.region.is_none_or(|it| it == piece.region)
+                {
+                    let lost_ns = ns - own.amendment().left_ns(ns);
+                    add(
+                        match (own.is_throughout, own.is_ordinary) {
+                            (true, _) => Heading::AlwaysSlow(rank),
+                            (_, true) => Heading::Uneven(rank, piece.region),
+                            _ => Heading::Incident(own.owner, piece.phase, None),
+                        },
+                        lost_ns,
+                    );
+                    ns -= lost_ns;
                 }
             }
-            self.weigh(joint)?;
+            let is_asked = usize::from(plan.rank_group[rank.index()]) == run.summary.group_index;
+            let speciality = excess.specialities.iter().position(|own| {
+                own.region.map_or(!is_asked, |it| it == piece.region)
+                    && own.ranks.binary_search(&rank).is_ok()
+            });
+            if let Some(at) = speciality.filter(|_| activity == Activity::Compute) {
+                add(Heading::Bottleneck(at), ns.min(piece.within_ns(&self.target.span_ns)));
+            }
         }
-        // The rank may be in another of its steps than the one asked about.
-        let mut phases_ns = BTreeMap::<Phase, i64>::new();
-        for piece in longest_first.iter().filter(|piece| piece.is_compute()) {
-            *phases_ns.entry(piece.phase).or_default() += piece.length_ns();
-        }
-        let phase = phases_ns.into_iter().max_by_key(|&(_, ns)| ns).map(|(phase, _)| phase);
-        let computed =
-            longest_first.iter().filter(|own| own.is_compute() && Some(own.phase) == phase);
-        if let Some(piece) = computed.clone().next()
-            && let Some(whole) = self.step_suspect(piece)?
-            && (4 * whole.excess_ns > 5 * singly_ns || many && 2 * self.best_gain_ns() < singly_ns)
+        Ok(shares)
+    }
+
+    fn try_all(&mut self, shares: &Shares) -> Result<()> {
+        let mut ranked = Vec::from_iter(
+            shares.iter().filter(|own| matches!(own.0, Heading::Incident(..) | Heading::Noise(_))),
+        );
+        ranked.sort_by_key(|own| Reverse(own.1.ns));
+        let least_ns = least_ns(self.run.summary.lengths.usual_ns)
+            .max(ranked.first().map_or(0, |own| own.1.ns / 32));
+        for (&heading, share) in
+            ranked.into_iter().take_while(|own| own.1.ns >= least_ns).take(MOST_TRIED)
         {
-            let piece = *{ computed }.find(|own| own.region == whole.region).unwrap_or(piece);
-            self.weigh(Finding::alone(Suspect { piece, ..whole }))?;
+            let piece = share.longest.1;
+            let Heading::Incident(owner, phase, place) = heading else {
+                let gain_ns = share.ns.min(self.target.excess_ns());
+                self.tried
+                    .push(Finding { gain_ns, ..Finding::of_noise(piece, share.ns, share.pieces) });
+                continue;
+            };
+            let all = match place {
+                Some(at) => {
+                    Incident::around(self.run, &self.books, &self.books.overruns_in(phase)[at])
+                }
+                None => Incident::all_in(&self.books, phase),
+            };
+            let is_known = |own: &Finding| {
+                own.piece.phase == phase && owner.is_some_and(|it| own.companions.contains(&it))
+            };
+            if self.books.is_network(self.run, phase, owner, &all[&owner]) {
+                self.network.push(*share);
+            } else if !self.tried.iter().any(is_known) {
+                let mut found = weigh(self.run, self.target, (owner, &all), Some(piece))?;
+                found
+                    .iter_mut()
+                    .filter(|_| all[&owner].is_in_calls())
+                    .for_each(|own| self.add_rivals(own));
+                self.tried.extend(found);
+            }
         }
-        self.try_together(before)
+        self.tried.sort_by_key(|own| Reverse(own.gain_ns));
+        Ok(())
     }
+}
 
-    /// The ranks that the path holds in the steps just before, back to the last cut.
-    pub fn ranks_before(&self) -> Result<BTreeSet<RankId>> {
-        let Some(first) = self.target.legs.first() else { return Ok(BTreeSet::new()) };
-        let (mut path, mut ranks) = (self.path_before(first)?, BTreeSet::new());
-        let most_events = path.events + LARGE_EVENTS;
-        while path.events <= most_events
-            && let Some(piece) = path.back_to(i64::MIN)?
+/// Prices one owner's incident: alone, or with the others of its kind in its step if those hide
+/// it or come one after another.
+pub(super) fn weigh(
+    run: &Run,
+    target: &Target,
+    (owner, all): (Option<RankId>, &BTreeMap<Option<RankId>, Incident>),
+    on_path: Option<Piece>,
+) -> Result<Option<Finding>> {
+    let price = |incident: &Incident| -> Result<Option<Finding>> {
+        let Some(finding) = Finding::of(run, owner, incident, on_path)? else { return Ok(None) };
+        Ok(Some(Finding { gain_ns: trial::gain_ns(run, target, &finding)?, ..finding }))
+    };
+    let (own, mut joint, mut others) = (&all[&owner], all[&owner].clone(), BTreeSet::new());
+    let alone = price(own)?;
+    let (Some(rank), Some(piece)) =
+        (owner.filter(|_| !own.is_in_calls()), alone.as_ref().map(|it| it.piece))
+    else {
+        return Ok(alone);
+    };
+    let (size_ns, place, mut located) = (own.size_ns(), own.place(rank), 0);
+    for (other, incident) in all.iter().filter_map(|(other, incident)| Some(((*other)?, incident)))
+    {
+        if other == rank || 2 * incident.size_ns() < size_ns || incident.is_in_calls() {
+            continue;
+        }
+        // A node that stops catches its ranks wherever they are.
+        let longest = incident.overruns.iter().max_by_key(|own| own.excess_ns as i64);
+        let elsewhere =
+            longest.filter(|_| incident.place(other) != place && located < MOST_LOCATED);
+        located += usize::from(elsewhere.is_some());
+        let is_beside = |it: Piece| 2 * it.within_ns(&(piece.start_ns..piece.end_ns)) > size_ns;
+        if incident.place(other) == place
+            || elsewhere.map(|own| run.locate(own)).transpose()?.flatten().is_some_and(is_beside)
         {
-            ranks.insert(piece.rank());
+            joint.add(incident);
+            others.insert(other);
         }
-        Ok(ranks)
     }
+    let joint = if others.is_empty() { None } else { price(&joint)? };
+    let alone_ns = alone.as_ref().map_or(0, |own| own.gain_ns);
+    Ok(joint
+        .filter(|own| own.gain_ns >= alone_ns + size_ns / 2 || own.gain_ns > 2 * alone_ns)
+        .or(alone))
+}
 
-    /// The path from where a leg begins.
-    fn path_before(&self, leg: &Leg) -> Result<Path<'a>> {
-        let mut path = Path::new(self.run, leg.anchor)?;
-        while path.back_to(leg.span_ns.start)?.is_some() {}
-        Ok(path)
-    }
-
-    /// Goes on before the step or wait began, nearest first, until the lost time is accounted for.
-    fn search_before(&mut self, first: &Leg) -> Result<()> {
-        let (target, summary) = (self.target, &*self.run.summary);
-        let ended =
-            summary.outline.windows.partition_point(|own| own.end.0 <= target.span_ns.start);
-        let window = target.wait.map_or(ended, |wait| wait.window.index());
-        let before_ns = target.span_ns.start - summary.cut_before_ns(window as u32);
-        let least_ns = (target.lost_ns() / 4).max(target.notable_ns);
-        if !self.is_open() || before_ns < least_ns || target.wait.is_none() && !target.unusual {
-            return Ok(());
-        }
-        let mut path = self.path_before(first)?;
-        let mut looked_up = 0;
-        let deep = target.unusual && target.wait.is_some();
-        // A wave can go on making waits for ever, but it lengthens a step only when it is fresh.
-        let recent = summary.group().phase_at(target.step.saturating_sub(RECENT_STEPS));
-        let is_long_ago = |piece: &Piece| {
-            target.wait.is_none()
-                && piece.end_ns < summary.phase_start(recent).0
-                && !(recent..=target.phase).contains(&piece.phase)
+impl Books {
+    /// Whether an incident is slow calls, and so are those of the steps around. A rank is not frozen
+    /// in one call after another, and in the first step connections are made.
+    pub(crate) fn is_network(
+        &self,
+        run: &Run,
+        phase: Phase,
+        owner: Option<RankId>,
+        incident: &Incident,
+    ) -> bool {
+        let (group, size_ns) =
+            (&run.summary.plan.groups[run.summary.plan.group_at(phase)], incident.size_ns());
+        let is_like = |other: &u32| {
+            let all = Incident::all_in(self, Phase(*other));
+            all.values().any(|own| own.is_in_calls() && 8 * own.size_ns() >= size_ns)
         };
-        let most_events = path.events + if deep { DEEP_EVENTS } else { QUICK_EVENTS };
-        while let Some(piece) = path.back_to(i64::MIN)? {
-            if piece.length_ns() >= least_ns {
-                looked_up += 1;
-                self.try_piece(&piece)?;
-            }
-            if !self.is_open() || self.tried.len() >= MAX_TRIALS || is_long_ago(&piece) {
-                break;
-            }
-            if path.events > most_events || looked_up > 4 * MAX_LOOKED_UP {
-                let step = crate::words::step(summary.plan.step_of(piece.phase));
-                self.notes.push(format!("The search went back no further than {step}."));
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    fn try_piece(&mut self, piece: &Piece) -> Result<()> {
-        let known = self.tried.iter().any(|finding| finding.covers(piece));
-        if known || piece.length_ns() < self.least_ns() || self.tried.len() >= MAX_TRIALS {
-            return Ok(());
-        }
-        match self.suspect(piece)? {
-            Some(suspect) if suspect.excess_ns >= self.least_ns() => self.try_suspect(suspect),
-            _ => Ok(()),
-        }
-    }
-
-    pub fn try_suspect(&mut self, suspect: Suspect) -> Result<()> {
-        let finding = self.with_held_calls(suspect)?;
-        self.weigh(finding)
-    }
-
-    fn weigh(&mut self, finding: Finding) -> Result<()> {
-        let gain_ns = self.gain_ns(&finding)?;
-        self.tried.push(Finding { gain_ns, ..finding });
-        Ok(())
-    }
-
-    /// By simulation, or else as an estimate.
-    pub fn gain_ns(&self, finding: &Finding) -> Result<i64> {
-        match finding.is_removable() {
-            true => trial::gain_ns(self.run, self.target, finding),
-            false => Ok(finding.excess_ns().min(self.target.sought_ns)),
-        }
-    }
-
-    /// When ranks stall side by side, removing one gives nothing back. Of the findings from the
-    /// `first`th on, tries the largest that may be so hidden together with what hides it.
-    pub fn try_together(&mut self, first: usize) -> Result<()> {
-        let (target, best_ns) = (self.target, self.best_gain_ns());
-        // A delay that others hid never beats one whose removal alone gives a fair part back.
-        let open = best_ns < (target.sought_ns / 10).max(target.notable_ns / 2);
-        let hidden = (first..self.tried.len()).filter(|&index| {
-            let Finding { main, gain_ns, .. } = &self.tried[index];
-            (open || *gain_ns == best_ns)
-                && ![OriginKind::Noise, OriginKind::Transfer].contains(&main.kind)
-                && (main.piece.phase == target.phase
-                    || target.wait.is_some()
-                    || main.piece.within_ns(&target.span_ns).max(*gain_ns) > 0)
-                && *gain_ns < self.tried[index].excess_ns().min(target.sought_ns) / 2
-        });
-        // Of stalls that are about as large, the latest is the one that still matters.
-        let largest_ns =
-            hidden.clone().map(|index| self.tried[index].excess_ns()).max().unwrap_or(0);
-        let large = hidden.filter(|&index| 8 * self.tried[index].excess_ns() >= 7 * largest_ns);
-        let Some(index) = large.max_by_key(|&index| self.tried[index].main.piece.end_ns) else {
-            return Ok(());
-        };
-        let alone = self.tried[index].clone();
-        if let Some(joint) = self.with_companions(&alone)? {
-            let gain_ns = self.gain_ns(&joint)?;
-            // Among most ranks, one whose removal alone gives a fair part back still stands out.
-            let most = 2 * joint.companion_ranks() >= self.run.summary.plan.ranks();
-            if gain_ns > 2 * alone.gain_ns && !(most && 10 * alone.gain_ns >= 3 * target.sought_ns)
-            {
-                self.tried[index] = Finding { gain_ns, ..joint };
-            }
-        }
-        Ok(())
+        let around = phase.0.saturating_sub(2).max(group.start_up.0)
+            ..=(phase.0 + 2).min(group.shut_down().0);
+        let is_first =
+            owner.is_none() && group.step_index(phase) == Some(0) && group.steps.len() >= FEWEST;
+        incident.is_in_calls()
+            && (is_first
+                || !incident.slowdowns.is_empty()
+                || around.filter(is_like).count() >= FEWEST)
     }
 }

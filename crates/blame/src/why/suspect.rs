@@ -1,227 +1,345 @@
-//! Work that overran, and what its removal gives back.
+//! What one rank lost in one step, with all that has to be taken out along with it.
+//!
+//! Every part of it is an entry of the books. Only where its events lie is looked up in detail.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use ripplecast_tile::RegionId;
-use ripplecast_trace::{Nanos, Op, RankId};
+use ripplecast_sim::{Activity, Shortening};
+use ripplecast_tile::{Phase, RegionId, WorkKind};
+use ripplecast_trace::{Nanos, Op, RankId, Unmodelled};
 
-use super::search::Search;
-use crate::answer::{OriginKind, WaitKind};
-use crate::history::Yardstick;
-use crate::norm::median;
+use crate::answer::{OriginKind, Recurrence, WaitKind};
+use crate::books::Books;
+use crate::excess::{Overrun, Slowdown};
 use crate::path::{Hop, Piece};
-use crate::{Removal, Result};
+use crate::stats::period;
+use crate::thresholds::{FEWEST, OTHER_KIND};
+use crate::{Removal, Result, Run, mend};
 
-/// How long any loop may pause between its polls, and how long one that backs off may.
-const PAUSE_NS: (i64, i64) = (2_000_000, 10_000_000);
+/// So many overruns are taken out event by event, and the others by so many clauses.
+const MOST_EVENTS: usize = 128;
+const MOST_CLAUSES: usize = 64;
 
-/// A piece that overran, or all of a rank's compute in a step.
-#[derive(Clone, Debug)]
-pub(super) struct Suspect {
-    /// Of a whole step, its longest piece on the path.
-    pub piece: Piece,
-    pub kind: OriginKind,
-    pub region: RegionId,
-    pub excess_ns: i64,
-    /// How many pieces it covers.
-    pub pieces: u32,
-    /// `None` for time that is lost whenever it appears, such as the tracer's.
-    pub yardstick: Option<Yardstick>,
-    pub removal: Removal,
-    /// Those in which its removal takes time out.
-    pub windows: Range<u32>,
+pub(super) fn activity_of(piece: &Piece) -> Activity {
+    if piece.gap { Activity::Compute } else { Activity::of(WorkKind::of(piece.op)) }
 }
 
-impl Suspect {
-    pub fn of(
-        piece: &Piece,
-        kind: OriginKind,
-        excess_ns: i64,
-        yardstick: Option<Yardstick>,
-    ) -> Self {
-        let Piece { event, gap, region, place, .. } = *piece;
-        let removal = Removal::Event { rank: place.rank, event, gap, by: Nanos(excess_ns) };
-        let (piece, windows) = (*piece, place.window.0..place.window.0 + 1);
-        Self { piece, kind, region, excess_ns, pieces: 1, yardstick, removal, windows }
+/// A piece's part that is work: all of it, or for a call what no message's cost explains.
+pub(super) fn work_ns(piece: &Piece) -> i64 {
+    if activity_of(piece) == Activity::Calls { piece.residual_ns } else { piece.length_ns() }
+}
+
+/// The entries of the books in one step that have one owner.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Incident {
+    pub overruns: Vec<Overrun>,
+    /// Cut down to the step.
+    pub slowdowns: Vec<Slowdown>,
+}
+
+impl Incident {
+    /// By owner. Ranks that are slow throughout are left out, since no step of theirs stands out.
+    pub fn all_in(books: &Books, phase: Phase) -> BTreeMap<Option<RankId>, Self> {
+        let mut all = BTreeMap::<_, Self>::new();
+        for own in books.overruns_in(phase).iter().filter(|own| !own.is_ordinary) {
+            all.entry(own.owner).or_default().overruns.push(own.clone());
+        }
+        for own in
+            books.excess.faults().1.filter(|own| !own.is_throughout && own.phases.contains(&phase))
+        {
+            let own = Slowdown { phases: phase..=phase, excess_ns: own.a_step_ns(), ..own.clone() };
+            all.entry(own.owner).or_default().slowdowns.push(own);
+        }
+        all
     }
 
-    pub fn rank(&self) -> RankId {
-        self.piece.rank()
+    /// Without steps, a phase is the whole run, and only this overrun's window holds its like.
+    pub fn around(run: &Run, books: &Books, own: &Overrun) -> BTreeMap<Option<RankId>, Self> {
+        let mut all = Self::all_in(books, own.phase);
+        if run.summary.plan.group_of(own.rank).steps.len() < FEWEST {
+            for incident in all.values_mut() {
+                let is_like =
+                    |other: &Overrun| other.rank != own.rank && other.window == own.window;
+                incident.overruns.retain(|other| other == own || is_like(other));
+            }
+        }
+        all
+    }
+
+    /// Each entry's rank, activity, region and excess.
+    fn parts(&self) -> impl Iterator<Item = (RankId, Activity, Option<RegionId>, f32)> {
+        let overruns = self
+            .overruns
+            .iter()
+            .map(|own| (own.rank, own.activity, Some(own.region), own.excess_ns));
+        overruns.chain(
+            self.slowdowns.iter().map(|own| (own.rank, own.activity, own.region, own.excess_ns)),
+        )
+    }
+
+    pub fn ranks_ns(&self) -> BTreeMap<RankId, i64> {
+        let mut ranks = BTreeMap::new();
+        self.parts().for_each(|(rank, .., ns)| *ranks.entry(rank).or_default() += ns as i64);
+        ranks
+    }
+
+    /// The most that one rank lost in it.
+    pub fn size_ns(&self) -> i64 {
+        self.ranks_ns().into_values().max().unwrap_or(0)
+    }
+
+    /// Where a rank lost most.
+    pub fn place(&self, rank: RankId) -> Option<(Activity, Option<RegionId>)> {
+        self.parts()
+            .filter(|own| own.0 == rank)
+            .max_by(|a, b| a.3.total_cmp(&b.3))
+            .map(|own| (own.1, own.2))
+    }
+
+    pub fn is_in_calls(&self) -> bool {
+        self.parts().all(|own| own.1 == Activity::Calls)
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.overruns.extend_from_slice(&other.overruns);
+        self.slowdowns.extend_from_slice(&other.slowdowns);
     }
 }
 
-/// A suspect with all that has to be removed along with it.
+/// An incident as it is named, removed and priced.
 #[derive(Clone, Debug)]
 pub(super) struct Finding {
-    pub main: Suspect,
-    /// More overruns of its rank in the same step.
-    pub repeats: Vec<Suspect>,
-    /// Other ranks that stalled in the same way at the same time.
-    pub companions: Vec<Suspect>,
+    /// The longest piece that its own rank lost time in.
+    pub piece: Piece,
+    pub kind: OriginKind,
+    pub excess_ns: i64,
+    /// How many pieces that is spread over.
+    pub pieces: u32,
+    /// Other ranks that stalled in the same way in the same step.
+    pub companions: BTreeSet<RankId>,
     /// Other ranks' calls that overran with it, though the trace does not link them to it.
-    pub held: Vec<Suspect>,
-    /// How many companions, and held calls, were too many to be removed.
-    pub more_companions: u32,
-    pub more_held: u32,
-    /// Whether `main` is no likelier to be the origin than the held calls or the network are.
-    pub undecided: bool,
-    /// If so, ranks whose shorter overrun outside MPI ended just as those calls did.
-    pub nearby: Vec<RankId>,
+    pub held: Vec<Piece>,
+    /// Unless it is empty, these are as likely to have begun it as its own rank, and so is the network.
+    pub candidates: Vec<RankId>,
     /// The piece by which the critical path led to it.
     pub on_path: Piece,
+    /// Empty if nothing can take it out.
+    pub removal: Vec<Removal>,
+    /// Those in which its removal takes time out.
+    pub windows: Range<u32>,
     pub gain_ns: i64,
 }
 
 impl Finding {
-    pub fn alone(main: Suspect) -> Self {
-        Self {
-            on_path: main.piece,
-            main,
-            repeats: Vec::new(),
-            companions: Vec::new(),
-            held: Vec::new(),
-            more_companions: 0,
-            more_held: 0,
-            undecided: false,
-            nearby: Vec::new(),
-            gain_ns: 0,
-        }
+    pub fn rank(&self) -> RankId {
+        self.piece.rank()
     }
 
-    pub fn removed(&self) -> impl Iterator<Item = &Suspect> {
-        self.own().chain(&self.companions).chain(&self.held)
-    }
-
-    pub fn windows(&self) -> Range<u32> {
-        let span =
-            |a: Range<u32>, b: &Suspect| a.start.min(b.windows.start)..a.end.max(b.windows.end);
-        self.removed().fold(self.main.windows.clone(), span)
-    }
-
-    /// What its own rank lost.
-    pub fn own(&self) -> impl Iterator<Item = &Suspect> {
-        std::iter::once(&self.main).chain(&self.repeats)
-    }
-
-    pub fn excess_ns(&self) -> i64 {
-        self.own().map(|own| own.excess_ns).sum()
-    }
-
-    pub fn companion_ranks(&self) -> u32 {
-        self.companions.len() as u32 + self.more_companions
-    }
-
-    pub fn pieces(&self) -> u32 {
-        self.own().map(|own| own.pieces).sum()
+    pub fn is_undecided(&self) -> bool {
+        !self.candidates.is_empty()
     }
 
     pub fn covers(&self, piece: &Piece) -> bool {
-        self.removed().any(|own| own.pieces == 1 && own.piece.is(piece))
+        self.held.iter().chain([&self.piece]).any(|own| own.is(piece))
     }
 
-    /// One of the held calls as a wait for the main suspect.
+    /// One of the held calls as a wait for the finding's rank.
     pub fn hop_to(&self, held: &Piece) -> Piece {
         let entered_ns = held.hop.map_or(held.start_ns, |hop| hop.entered_ns);
-        let hop = Hop { cause: self.main.rank(), kind: WaitKind::Unlinked, entered_ns };
-        let start_ns = self.main.piece.end_ns.clamp(held.start_ns, held.end_ns);
+        let hop = Hop { cause: self.rank(), kind: WaitKind::Unlinked, entered_ns };
+        let start_ns = self.piece.end_ns.clamp(held.start_ns, held.end_ns);
         Piece { start_ns, hop: Some(hop), ..*held }
     }
 
-    /// Whether it is calls of several ranks that the trace links to all that they waited for.
-    pub fn is_all_transfers(&self) -> bool {
-        let is_transfer = |own: &Suspect| own.kind == OriginKind::Transfer && !own.piece.unlinked;
-        !self.held.is_empty() && self.removed().all(is_transfer)
-    }
-
-    /// Neither a detour nor a large crowd can be taken out of a run.
-    pub fn is_removable(&self) -> bool {
-        self.main.kind != OriginKind::Noise && self.more_companions + self.more_held == 0
-    }
-}
-
-pub(super) fn kind_of(piece: &Piece) -> OriginKind {
-    match piece.op {
-        _ if piece.is_compute() => OriginKind::Compute,
-        Op::Flush => OriginKind::Tracer,
-        Op::OffCpu(_) => OriginKind::OffCpu,
-        _ => OriginKind::Transfer,
-    }
-}
-
-impl Search<'_> {
-    /// The piece as a suspect, if it overran.
-    pub fn suspect(&mut self, piece: &Piece) -> Result<Option<Suspect>> {
-        let (priced_ns, kind) = (self.history.priced_ns(piece)?, kind_of(piece));
-        if self.target.known == Some((piece.rank(), piece.event)) {
-            return Ok(None);
-        } else if matches!(kind, OriginKind::Tracer | OriginKind::OffCpu) {
-            return Ok(Some(Suspect::of(piece, kind, priced_ns, None)));
+    /// A detour of the scenario's noise, which nothing can take out.
+    pub fn of_noise(piece: Piece, excess_ns: i64, pieces: u32) -> Self {
+        let (companions, held, candidates, removal, windows) = Default::default();
+        let (kind, gain_ns) = (OriginKind::Noise, excess_ns);
+        Self {
+            piece,
+            kind,
+            excess_ns,
+            pieces,
+            companions,
+            held,
+            candidates,
+            on_path: piece,
+            removal,
+            windows,
+            gain_ns,
         }
-        let notable_ns = self.target.notable_ns;
-        // What a step lost can be more than what began it, as when a rank that waits oversleeps.
-        let least_ns = if self.target.unusual { notable_ns / 2 } else { notable_ns };
-        let overrun = self.history.piece_overrun(piece, least_ns)?;
-        // A loop of polls that backs off oversleeps by up to as long as it was kept waiting.
-        let waited_ns = piece.hop.map_or(0, |hop| piece.start_ns - hop.entered_ns);
-        let is_poll = !piece.gap && matches!(piece.op, Op::Test | Op::Probe);
-        let is_poll = is_poll || overrun.is_some() && self.history.is_pause(piece)?;
-        let overrun =
-            overrun.filter(|&(ns, _)| !is_poll || ns > waited_ns.clamp(PAUSE_NS.0, PAUSE_NS.1));
-        let noisy = !self.run.replayer.scenario().jitter.is_empty();
-        let noise_ns = if noisy { piece.length_ns() - priced_ns } else { 0 };
-        if noise_ns >= overrun.as_ref().map_or(notable_ns, |(excess_ns, _)| excess_ns + 1) {
-            return Ok(Some(Suspect::of(piece, OriginKind::Noise, noise_ns, None)));
-        }
-        Ok(overrun.map(|(excess_ns, by)| Suspect::of(piece, kind, excess_ns, Some(by))))
     }
 
-    /// All that a piece's rank computed in its step as one suspect, if that overran.
-    pub fn step_suspect(&mut self, piece: &Piece) -> Result<Option<Suspect>> {
-        let (summary, rank, window) = (&*self.run.summary, piece.rank(), piece.place.window);
-        if self.target.known.is_some_and(|(known, _)| known == rank) {
-            return Ok(None);
-        }
-        let overrun = self.history.step_overrun(piece, self.target.notable_ns)?;
-        let (Some((excess_ns, by)), Some(step)) = (overrun, summary.plan.step_of(piece.phase))
+    /// It has no gain yet. `on_path` is a piece of it, if one is known.
+    pub fn of(
+        run: &Run,
+        owner: Option<RankId>,
+        incident: &Incident,
+        on_path: Option<Piece>,
+    ) -> Result<Option<Self>> {
+        let (ranks_ns, size_ns) = (incident.ranks_ns(), incident.size_ns());
+        let Some(rank) = owner.or(ranks_ns.iter().find(|own| *own.1 == size_ns).map(|own| *own.0))
         else {
             return Ok(None);
         };
-        let own = self.history.profile(rank, piece.phase, window)?;
-        let usual = self.history.model(rank, piece.phase, window)?;
-        // Pauses between polls are waiting, and longest on the ranks that were held up.
-        if 4 * (own.total_polling_ns() - usual.total_polling_ns()) >= 3 * excess_ns {
-            return Ok(None);
-        }
-        // Beside its peers alone, a rank that took on more of the work is not slow.
-        if self.target.alone {
-            let mut counts = Vec::new();
-            for &(peer, _) in &by.peers {
-                counts.push(self.history.profile(peer, piece.phase, window)?.compute_pieces.into());
+        let mut overruns = Vec::from_iter(&incident.overruns);
+        overruns.sort_by(|a, b| b.excess_ns.total_cmp(&a.excess_ns));
+        let excess_ns = ranks_ns.get(&rank).copied().unwrap_or(0);
+        let own = Vec::from_iter(overruns.iter().filter(|own| own.rank == rank));
+        let longest =
+            own.first().filter(|own| 4. * own.excess_ns > excess_ns as f32 || on_path.is_none());
+        let located = longest.map(|own| run.locate(own)).transpose()?.flatten();
+        let Some(piece) = located.or(on_path.map(|own| own.on(rank))) else { return Ok(None) };
+        let (mut held, mut removal, mut rest) = (Vec::new(), Vec::new(), Vec::new());
+        let mut windows = Vec::from_iter(
+            incident.slowdowns.iter().map(|own| run.summary.windows_of(&own.phases)),
+        );
+        for (at, &own) in overruns.iter().enumerate() {
+            let is_held = own.activity == Activity::Calls
+                && own.rank != rank
+                && 2. * own.excess_ns >= excess_ns as f32;
+            let by_ns = single_ns(own).filter(|_| at < MOST_EVENTS);
+            let found = if by_ns.is_some() || is_held && at < MOST_EVENTS {
+                run.locate(own)?
+            } else {
+                None
+            };
+            held.extend(found.filter(|_| is_held));
+            match found.zip(by_ns).filter(|(piece, ns)| work_ns(piece) >= ns - ns / 8) {
+                Some((Piece { event, gap, place, .. }, ns)) => {
+                    removal.push(Removal::Event { rank: own.rank, event, gap, by: Nanos(ns) });
+                    windows.push(place.window.0..place.window.0 + 1);
+                }
+                None => {
+                    rest.push(own);
+                    windows.push(run.summary.windows_of(&own.phases));
+                }
             }
-            if median(counts) != Some(own.compute_pieces.into()) {
-                return Ok(None);
-            }
         }
-        let added_ns = |region| own.compute_ns[region] - usual.compute_ns.get(region).unwrap_or(&0);
-        let most = own.compute_ns.keys().map(|region| (added_ns(region), *region)).max();
-        let (most_ns, region) = most.unwrap_or((0, piece.region));
-        let added_ns = own.total_compute_ns() - usual.total_compute_ns();
+        removal.extend(Removal::of_clauses(&mend::scenario(
+            &run.summary,
+            &rest,
+            &incident.slowdowns,
+            MOST_CLAUSES,
+        )));
+        let slow = incident.slowdowns.iter().filter(|own| own.rank == rank).map(|own| own.pieces);
+        let kind = match (activity_of(&piece), piece.op) {
+            (Activity::Compute, _) => OriginKind::Compute,
+            (Activity::Calls, _) => OriginKind::Transfer,
+            (Activity::Away, Op::Flush) => OriginKind::Tracer,
+            (Activity::Away, _) => OriginKind::OffCpu,
+        };
+        let owners = incident
+            .overruns
+            .iter()
+            .map(|own| own.owner)
+            .chain(incident.slowdowns.iter().map(|own| own.owner));
+        let mut finding = Self {
+            piece,
+            kind,
+            excess_ns,
+            pieces: own
+                .iter()
+                .map(|own| if single_ns(own).is_some() { 1 } else { own.pieces })
+                .chain(slow)
+                .sum(),
+            companions: owners.flatten().filter(|&own| own != rank).collect(),
+            held,
+            candidates: Vec::new(),
+            on_path: on_path.unwrap_or(piece),
+            removal,
+            windows: windows
+                .into_iter()
+                .reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+                .unwrap_or(0..0),
+            gain_ns: 0,
+        };
+        if kind == OriginKind::Transfer && !finding.decide(run, owner.is_some())? {
+            finding.candidates =
+                ranks_ns.into_iter().filter(|own| 2 * own.1 >= size_ns).map(|own| own.0).collect();
+        }
+        Ok(Some(finding))
+    }
 
-        // A scenario's region takes in all whose paths contain it.
-        let path = Some(summary.region_path(region))
-            .filter(|path| !path.is_empty() && 5 * most_ns >= 4 * added_ns);
-        let selected = own.compute_ns.iter().filter(|&(&other, _)| {
-            let other = format!("/{}/", summary.region_path(other));
-            path.is_none_or(|path| other.contains(&format!("/{path}/")))
-        });
-        let share = excess_ns as f64 / selected.map(|(_, &ns)| ns).sum::<i64>().max(1) as f64;
-        let millionths = (share.min(1.) * 1e6) as u32;
-        Ok(Some(Suspect {
-            region,
-            pieces: own.compute_pieces,
-            removal: Removal::Compute { rank, step, region: path.map(Into::into), millionths },
-            windows: summary.windows_of(&(piece.phase..=piece.phase)),
-            ..Suspect::of(piece, OriginKind::Compute, excess_ns, Some(by))
-        }))
+    /// Of calls that ended late together, makes its own the only one that can have held up the others.
+    fn decide(&mut self, run: &Run, is_alone: bool) -> Result<bool> {
+        if is_alone {
+            return Ok(!self.piece.unlinked || self.piece.op == Op::Unmodelled(Unmodelled::FileIo));
+        }
+        let late = Vec::from_iter([self.piece].into_iter().chain(self.held.iter().copied()));
+        let mut partners = Vec::new();
+        for piece in &late {
+            partners
+                .push(Vec::from_iter(run.view(piece.place.window)?.call(piece.place).senders()));
+        }
+        let only = |is_it: &dyn Fn(usize) -> bool| {
+            let mut found = (0..late.len()).filter(|&at| is_it(at));
+            found.next().filter(|_| found.next().is_none() && late.len() < MOST_EVENTS)
+        };
+        let waits_for_nobody = |at: usize| {
+            !late[at].unlinked
+                && matches!(late[at].op, Op::Isend | Op::Issend | Op::Irecv | Op::Start | Op::Bsend)
+        };
+        // Of two partners either may have held up the other, but many have only one in common.
+        let is_hub = |at: usize| {
+            let mut others = partners.iter().enumerate().filter(|own| own.0 != at);
+            late.len() > 2 && others.all(|(_, partners)| partners.contains(&late[at].rank()))
+        };
+        let found = only(&waits_for_nobody).or_else(|| only(&is_hub));
+        if let Some(at) = found.and_then(|at| at.checked_sub(1)) {
+            std::mem::swap(&mut self.piece, &mut self.held[at]);
+        }
+        Ok(found.is_some())
+    }
+
+    /// All the steps in which its rank lost about as much, if they are several.
+    pub fn recurrence(&self, run: &Run, books: &Books) -> Option<Recurrence> {
+        let (mut steps, (overruns, slowdowns)) =
+            (BTreeMap::<u32, (Phase, f32)>::new(), books.excess.faults());
+        let mut add =
+            |row: Phase, phase: Phase, ns: f32| steps.entry(row.0).or_insert((phase, 0.)).1 += ns;
+        let is_own = |rank, owner| (rank, owner) == (self.rank(), Some(self.rank()));
+        overruns
+            .filter(|own| is_own(own.rank, own.owner))
+            .for_each(|own| add(*own.phases.start(), own.phase, own.excess_ns));
+        for own in slowdowns.filter(|own| is_own(own.rank, own.owner) && !own.is_throughout) {
+            (own.phases.start().0..=own.phases.end().0)
+                .map(Phase)
+                .for_each(|phase| add(phase, phase, own.a_step_ns()));
+        }
+        let like = self.excess_ns as f32 / OTHER_KIND..self.excess_ns as f32 * OTHER_KIND;
+        let hit = steps.into_values().filter(|own| like.contains(&own.1));
+        let (steps, excess): (Vec<_>, Vec<_>) = hit
+            .filter_map(|(phase, ns)| Some((run.summary.plan.step_of(phase)?, ns as i64)))
+            .unzip();
+        (steps.len() >= FEWEST).then(|| Recurrence {
+            steps: steps.len() as u32,
+            first_step: steps[0],
+            last_step: steps[steps.len() - 1],
+            period: period(&Vec::from_iter(steps.iter().map(|step| step.0))),
+            excess_ns: Nanos(excess.into_iter().sum()),
+            estimated: !books.is_whole,
+        })
+    }
+}
+
+/// What an overrun's longest piece lost, if that is nearly all.
+fn single_ns(own: &Overrun) -> Option<i64> {
+    let Shortening::Trim { to_ns, .. } = own.by else { return None };
+    Some((own.longest_ns - to_ns) as i64).filter(|&ns| ns as f32 >= 0.9 * own.excess_ns)
+}
+
+impl Run {
+    /// An overrun's longest piece.
+    pub(crate) fn locate(&self, own: &Overrun) -> Result<Option<Piece>> {
+        let view = self.view(own.window)?;
+        let calls = view
+            .calls(own.rank)
+            .filter(|call| (call.phase, call.action.region) == (own.phase, own.region));
+        let pieces = calls.flat_map(|call| [Piece::gap_before(&call), view.own_part(&call).0]);
+        let alike = pieces.filter(|piece| activity_of(piece) == own.activity);
+        // Without steps, the window may hold longer ones.
+        Ok(alike.min_by_key(|piece| work_ns(piece).abs_diff(own.longest_ns as i64)))
     }
 }

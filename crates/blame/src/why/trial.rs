@@ -9,10 +9,12 @@ use ripplecast_sim::Walk;
 use ripplecast_tile::{Phase, WindowId};
 
 use super::suspect::Finding;
-use super::target::{LARGE_EVENTS, Target};
-use crate::answer::Why;
+use super::target::Target;
 use crate::view::View;
 use crate::{Removal, Result, Run};
+
+/// Where there is no cut, a gain to the whole run is that after so many more events.
+const FOLLOWED_EVENTS: u64 = 12_000_000;
 
 /// The run without a finding's excess, from the first window that differs.
 pub(super) struct Trial<'a> {
@@ -24,8 +26,8 @@ pub(super) struct Trial<'a> {
 
 impl<'a> Trial<'a> {
     pub fn new(run: &'a Run, finding: &Finding) -> Result<Self> {
-        let first = WindowId(finding.windows().start);
-        let removed: Vec<_> = finding.removed().map(|own| own.removal.clone()).collect();
+        let first = WindowId(finding.windows.start);
+        let removed = finding.removal.clone();
         Ok(Self { run, walk: run.walk_without(first, &removed)?, removed, first })
     }
 
@@ -43,27 +45,16 @@ impl<'a> Trial<'a> {
 }
 
 pub(super) fn gain_ns(run: &Run, target: &Target, finding: &Finding) -> Result<i64> {
+    if finding.removal.is_empty() {
+        return Ok(0);
+    }
     let mut trial = Trial::new(run, finding)?;
     match target.wait {
-        None if target.whole_run => run_gain_ns(run, trial.walk, finding.windows().end - 1),
-        None => step_gain_ns(run, target.phase, trial.walk, finding.windows().end - 1),
+        None if target.whole_run => run_gain_ns(run, trial.walk, finding.windows.end - 1),
+        None => step_gain_ns(run, target.phase, trial.walk, finding.windows.end - 1),
         Some(wait) if wait.window < trial.first => Ok(0),
         Some(wait) => Ok(target.duration_ns() - trial.view(wait.window)?.call(wait).waited_ns()),
     }
-}
-
-/// Whether an answer has an origin whose removal gives a quarter of its gain to the whole run too.
-/// That is taken for granted where the trial would be long.
-pub(super) fn costs_the_run(run: &Run, why: &Why) -> Result<bool> {
-    let (summary, Some(origin)) = (&*run.summary, &why.origin) else { return Ok(false) };
-    let windows = &summary.outline.windows;
-    let first =
-        windows.partition_point(|own| own.end <= origin.start_ns).min(windows.len() - 1) as u32;
-    if why.removal.is_empty() || summary.events_in(first..windows.len() as u32) > 3 * LARGE_EVENTS {
-        return Ok(true);
-    }
-    let walk = run.walk_without(WindowId(first), &why.removal)?;
-    Ok(4 * run_gain_ns(run, walk, u32::MAX)? >= origin.gain_ns.0)
 }
 
 fn run_gain_ns(run: &Run, mut walk: Walk, last: u32) -> Result<i64> {
@@ -71,7 +62,8 @@ fn run_gain_ns(run: &Run, mut walk: Walk, last: u32) -> Result<i64> {
     for window in walk.next_window().0..summary.plan.windows.len() as u32 {
         let walked = run.step(&mut walk, false)?;
         end_ns = walked.outline.end.0.max(end_ns);
-        if window >= last && summary.ends_at_cut(window) {
+        let is_far = summary.events_in(last.min(window)..window) > FOLLOWED_EVENTS;
+        if window >= last && summary.ends_at_cut(window) || is_far {
             return Ok(summary.window_end_ns(window) - walked.outline.end.0);
         }
     }

@@ -46,24 +46,24 @@ pub(super) struct Wave<'a> {
 
 impl<'a> Wave<'a> {
     pub fn follow(run: &'a Run, target: &'a Target, origin: &'a Finding) -> Result<Self> {
-        let (summary, phase) = (&*run.summary, origin.main.piece.phase);
+        let (summary, phase) = (&*run.summary, origin.piece.phase);
         let own_phase =
             if summary.group().phases().contains(&phase) { phase } else { target.phase };
         let mut wave = Self {
             run,
             target,
             origin,
-            least_ns: (origin.excess_ns() / 10).min(origin.gain_ns / 2).max(1),
+            least_ns: (origin.excess_ns / 10).min(origin.gain_ns / 2).max(1),
             latest_ns: vec![0; summary.plan.ranks() as usize],
             hits: Vec::new(),
-            stalled: 1 + origin.companion_ranks() as usize,
+            stalled: 1 + origin.companions.len(),
             victim: None,
             late_phase: own_phase,
             seen_phase: own_phase,
             died: false,
         };
-        for suspect in origin.own().chain(&origin.companions) {
-            wave.latest_ns[suspect.rank().index()] = i64::MAX;
+        for rank in origin.companions.iter().chain([&origin.rank()]) {
+            wave.latest_ns[rank.index()] = i64::MAX;
         }
         let last = match target.wait {
             Some(wait) => wait.window.0,
@@ -78,7 +78,7 @@ impl<'a> Wave<'a> {
                 break;
             }
             wave.compare(&*run.view(WindowId(window))?, &*trial.view(WindowId(window))?);
-            if window + 1 >= origin.windows().end && (wave.died || planned.cut) {
+            if window + 1 >= origin.windows.end && (wave.died || planned.cut) {
                 break;
             }
         }
@@ -96,7 +96,7 @@ impl<'a> Wave<'a> {
         let first: FxHashMap<_, _> =
             self.hits.iter().map(|hit| (hit.piece.rank(), &hit.piece)).collect();
         let (mut hops, mut cause) = (vec![wait], wait.hop?.cause);
-        while cause != self.origin.main.rank() {
+        while cause != self.origin.rank() {
             let piece =
                 first.get(&cause).filter(|_| cause != wait.rank() && hops.len() <= first.len())?;
             hops.push(**piece);
@@ -157,14 +157,14 @@ impl<'a> Wave<'a> {
             return;
         }
         let need = call.binding().filter(|need| need.arrival.rank != RankId::NONE);
-        let held = self.origin.held.iter().find(|held| held.piece.place == call.place);
+        let held = self.origin.held.iter().find(|held| held.place == call.place);
         let piece = match held {
-            Some(held) => self.origin.hop_to(&held.piece),
+            Some(held) => self.origin.hop_to(held),
             None => Piece::of(call, need.as_ref()),
         };
         let released_ns = piece.start_ns;
         if before_ns == 0 {
-            let from = piece.hop.map_or(self.origin.main.rank(), |hop| hop.cause);
+            let from = piece.hop.map_or(self.origin.rank(), |hop| hop.cause);
             self.hits.push(Hit { piece, from });
         }
         if grew && released_ns > call.start_ns && call.start_ns < self.target.span_ns.end {
@@ -215,7 +215,7 @@ impl<'a> Wave<'a> {
             time_lost_ns: Nanos(lost_ns.fold(0, i64::saturating_add)),
             hops: front.0,
             spread_ns: Nanos(
-                last.map_or(0, |hit| hit.piece.start_ns - self.origin.main.piece.end_ns).max(0),
+                last.map_or(0, |hit| hit.piece.start_ns - self.origin.piece.end_ns).max(0),
             ),
             hops_per_second: per_second(front.0.saturating_sub(1) as usize, front.1),
             ranks_per_second: last.and_then(|hit| per_second(later, hit.piece.start_ns)),

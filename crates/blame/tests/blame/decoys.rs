@@ -58,7 +58,7 @@ fn a_larger_delay_that_slack_absorbed_is_not_blamed() {
 }
 
 #[test]
-fn of_two_delays_that_merge_the_one_that_counts_is_blamed() {
+fn two_delays_that_merge_are_one_origin_and_a_later_one_is_the_runner_up() {
     // The 350 ms delay overlaps one of 320 ms, and a third adds 100 ms after both.
     let trace = Job::run(4, 9, |job| {
         job.work("first", &[(0, 5, 350 * MS), (1, 5, 320 * MS)]);
@@ -69,9 +69,11 @@ fn of_two_delays_that_merge_the_one_that_counts_is_blamed() {
     });
     for built in Built::variants(&trace) {
         let why = built.why(5);
-        assert_eq!(place(&why), Some((2, 5)), "{why:#?}");
-        assert_eq!(why.runners_up[0].rank.0, 0);
-        assert_near(why.runners_up[0].gain_ns.0, 30 * MS, 10 * US);
+        assert_eq!(place(&why), Some((0, 5)), "{why:#?}");
+        let origin = why.origin.unwrap();
+        assert_eq!((origin.companions, why.runners_up[0].rank.0), (1, 2));
+        assert_near(origin.gain_ns.0, 350 * MS, 10 * US);
+        assert_near(why.runners_up[0].gain_ns.0, 100 * MS, 10 * US);
     }
 }
 

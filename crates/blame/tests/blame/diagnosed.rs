@@ -24,7 +24,8 @@ fn diagnosis(built: &Built) -> Diagnosis {
 
 #[test]
 fn costly_faults_are_found_and_priced_and_none_is_invented() {
-    let seeds = std::env::var("RIPPLECAST_DIAGNOSED").unwrap_or("0..11".into());
+    // The single seeds are task farms.
+    let seeds = std::env::var("RIPPLECAST_DIAGNOSED").unwrap_or("0..11,35,61,81,97,101,196".into());
     let counts = parking_lot::Mutex::new(BTreeMap::<_, u32>::new());
     let failures = parking_lot::Mutex::new(0);
     for_each_seed(&seeds, |seed| {
@@ -34,8 +35,10 @@ fn costly_faults_are_found_and_priced_and_none_is_invented() {
             *counts.lock().entry((own.class, own.mark)).or_default() += 1;
             // A slower network's price, and so that of what it hides, is often off by over a tenth.
             let has_network = job.faults.iter().any(|fault| fault.culprits().is_empty());
-            let worst = if has_network { Mark::Mispriced } else { Mark::Clean };
-            *failures.lock() += u32::from(own.mark > worst && own.class != "farm");
+            // In a farm, so is that of anything that costs only a task or two.
+            let worst =
+                if has_network || own.class == "farm" { Mark::Mispriced } else { Mark::Clean };
+            *failures.lock() += u32::from(own.mark > worst);
             if own.mark > Mark::Clean {
                 let lines =
                     found.findings.iter().map(|own| format!("\n    {} {}", own.gain_ns, own.text));
@@ -109,14 +112,14 @@ fn a_stall_behind_a_longer_one_in_the_same_step_is_one_finding_with_it() {
 fn heavy_work_that_moves_between_ranks_is_imbalance_and_no_fault() {
     let found =
         diagnosis(&Built::new(&job(48, |rank, step| 6 * MS * i64::from(step % 12 == rank))));
-    assert_eq!(outline(&found), [(FindingKind::Imbalance, vec![], None, None)]);
+    assert_eq!(outline(&found), [(FindingKind::Imbalance, (0..12).collect(), None, None)]);
     assert_near(found.findings[0].gain_ns.0, 48 * (6 * MS - MS / 2), MS);
 }
 
 #[test]
 fn so_is_heavy_work_that_stays_for_some_steps_each_time() {
     let found = diagnosis(&Built::new(&job(40, |rank, step| 6 * MS * i64::from(step / 8 == rank))));
-    assert_eq!(outline(&found), [(FindingKind::Imbalance, vec![], None, None)]);
+    assert_eq!(outline(&found), [(FindingKind::Imbalance, (0..5).collect(), None, None)]);
 }
 
 #[test]

@@ -59,7 +59,9 @@ fn a_run_that_cannot_be_simulated_again_gives_only_what_it_stored() {
     let (summary, all) = (&*built.run.summary, WaitsQuery::default());
     let stored = (summary, &built.local.totals);
     let old = summary.waits(&all, &stored, None).unwrap();
-    assert_eq!((old.ranks, old.critical_path), (waits(&built, None).ranks, None));
+    let mut ranks = waits(&built, None).ranks;
+    ranks.iter_mut().for_each(|own| own.waiting.caused_ns = own.waiting.direct_ns);
+    assert_eq!((old.ranks, old.critical_path, old.notes.len()), (ranks, None, 1));
     let part = summary.waits(&WaitsQuery { steps: "2".parse().ok(), ..all }, &stored, None);
     assert!(matches!(part, Err(ripplecast_blame::BlameError::NeedsDetail)));
     let stall = &summary.stalls(&Default::default(), "too old").unwrap().stalls[0];

@@ -14,7 +14,7 @@ const MOST_FLAG_BYTES: usize = 240;
 
 /// List what made a run slow, and what mending each would gain
 ///
-/// It finds stalls, recurring stalls, slow ranks and nodes, load imbalance, and the time that
+/// It finds stalls, recurring stalls, slow ranks and nodes, bottlenecks, load imbalance, and the time that
 /// communication and the tracer take. Each gain comes from simulating the job without it.
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:

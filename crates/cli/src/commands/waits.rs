@@ -28,7 +28,7 @@ pub struct Waits {
     /// The step group, in a job whose parts step apart [default: 0, the main one]
     #[arg(long, value_name = "N")]
     group: Option<u32>,
-    /// Follow the critical path all the way, however much that must re-simulate
+    /// Follow the critical path and every wait all the way, however much that must re-simulate
     #[arg(long)]
     whole_path: bool,
     /// Rows in each table. --json gives them all
@@ -128,17 +128,26 @@ fn heading(noun: &str, rows: usize, top: usize, order: &str) -> String {
     format!("By {noun}, the {top} of {} with {order}:", count(rows as u64))
 }
 
-/// The ranks or nodes that made others wait the longest.
+/// The ranks or nodes in which most waiting began.
 fn culprits(text: &mut Text, noun: &str, mut rows: Vec<(String, Nanos, Waiting)>, top: usize) {
     rows.sort_by_key(|(_, _, waiting)| Reverse(waiting.caused_ns));
     text.paragraph(&heading(noun, rows.len(), top, "the most waiting caused"));
-    let headings =
-        [noun, ">caused", ">computed", ">waited", ">late sender", ">late receiver", ">collective"];
+    let headings = [
+        noun,
+        ">caused",
+        ">direct",
+        ">computed",
+        ">waited",
+        ">late sender",
+        ">late receiver",
+        ">collective",
+    ];
     let mut table = Table::new(&headings);
     for (name, compute_ns, waiting) in rows.iter().take(top) {
         table.row(&[
             name,
             &time(waiting.caused_ns),
+            &time(waiting.direct_ns),
             &time(*compute_ns),
             &time(waiting.waiting_ns),
             &time(waiting.late_sender_ns),

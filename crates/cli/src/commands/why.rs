@@ -160,6 +160,7 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
                 CauseKind::Imbalance => "uneven work",
                 CauseKind::AllRanks => "slower on most ranks",
                 CauseKind::SlowTransfers => "slow transfers",
+                CauseKind::Bottleneck => "bottleneck",
                 CauseKind::OneAfterAnother => "one after another",
             };
             let most_on = format!("rank {} (node {})", cause.rank, cause.node);

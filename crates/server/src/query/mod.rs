@@ -16,6 +16,7 @@ use ripplecast_api::queries::{
     StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
 };
 use ripplecast_api::{ApiError, RunId};
+use ripplecast_blame::WHOLE_EVENTS;
 use ripplecast_sim::LatencySearch;
 
 pub(crate) use self::desk::drop_cache;
@@ -31,7 +32,11 @@ pub async fn steps(server: &Arc<Server>, run: RunId, query: StepsQuery) -> Answe
     let ranks = opened.summary.ranks(query.ranks).map_err(opened.failure())?;
     let opened = opened.of_group(query.group, ranks.clone())?;
     let summary = &opened.summary;
-    if summary.is_within(&ranks) {
+    if summary.is_within(&ranks) && summary.plan.events() <= WHOLE_EVENTS && opened.replayer.is_ok()
+    {
+        let answer = move |_: &Opened, run: desk::MaybeRun| run?.steps(query.steps);
+        return opened.ask(Question::Steps(query), Work::Detail { events: 0 }, answer).await;
+    } else if summary.is_within(&ranks) {
         return Ok(opened.reply(summary.steps(query.steps).map_err(opened.failure())?));
     }
     let phases = summary.phases(query.steps).map_err(opened.failure())?;

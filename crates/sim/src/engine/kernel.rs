@@ -15,6 +15,7 @@ use super::prices::Prices;
 use super::slots::Slots;
 use super::tape::{Cursor, Tape};
 use super::tile_run::{State, TileRun};
+use crate::Wait;
 use crate::digest::weight;
 use crate::effects::HALF;
 use crate::model::Rules;
@@ -377,13 +378,27 @@ impl<'a, W: Word> Kernel<'a, W> {
         let (mut late, mut length) = (start.less(latest, mask), latest - start);
         if let Some(probe) = self.ledger.probe.as_ref().filter(|_| self.accounts.counts_waiting) {
             cold_path();
-            let (naming, zero_ns) = (self.slots.naming, self.slots.zero_ns);
-            let [from, to] = [start.lanes(), latest.lanes()];
+            if let Some(on_wait) = probe.on_wait.as_ref().filter(|_| late != 0) {
+                let (naming, zero_ns) = (self.slots.naming, self.slots.zero_ns);
+                let [from, to, origins] = [start.lanes(), latest.lanes(), origin.0.lanes()];
+                let mut waits = [Wait::default(); LANES];
+                for (lane, wait) in lanes_of(late).zip(&mut waits) {
+                    let (cause, cause_region) = naming.split(origins.get(lane));
+                    *wait = Wait {
+                        rank: naming.split(bundle.origin.get(lane)).0,
+                        phase: Phase(bundle.phase.0[lane] as u32),
+                        window: self.accounts.window,
+                        start_ns: zero_ns + from.get(lane),
+                        until_ns: zero_ns + to.get(lane),
+                        cause,
+                        cause_region,
+                    };
+                }
+                on_wait(&waits[..late.count_ones() as usize]);
+            }
+            late = if probe.counts_any() { late } else { 0 };
             for lane in lanes_of(late) {
-                let (rank, phase) = (naming.split(bundle.origin.get(lane)).0, bundle.phase.0[lane]);
-                let span = zero_ns + from.get(lane)..zero_ns + to.get(lane);
-                probe.see_wait(self.accounts.window, rank, span);
-                late &= !(Mask::from(!probe.counts(Phase(phase as u32))) << lane);
+                late &= !(Mask::from(!probe.counts(Phase(bundle.phase.0[lane] as u32))) << lane);
             }
             length = length.only(late);
         }

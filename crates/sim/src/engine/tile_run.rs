@@ -140,6 +140,12 @@ impl TileRun {
     ) -> Result<Self, SimError> {
         check_fit(setting, &program, &state)?;
         let Setting { model, rules, window, shard, counts_waiting } = setting;
+        let program = match rules.amendments_in(model.plan(), window, shard) {
+            Some(amendments) => {
+                amendments.apply(&model.plan().shards[shard.index()].ranks, program)
+            }
+            None => program,
+        };
         let (plan, wiring, preamble) = (model.plan(), &*program.wiring, program.preamble());
         let recorded_ns = preamble.link_cost_ns.iter().copied().fold(0, i64::max);
         let prices = Prices::new(setting, wiring, preamble.link_cost_ns, fractions.is_some())?;

@@ -1,0 +1,305 @@
+//! A run's books: its table of excess, and what a replay with all work as expected gives back.
+//!
+//! Every question reads the same books, so no two answers can name different ranks for one loss.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use ripplecast_sim::{Activity, Amendment, Amendments, Shortening, Tally};
+use ripplecast_tile::{Phase, RegionId, ShardId};
+use ripplecast_trace::RankId;
+
+use crate::account::{Account, Accountant};
+use crate::excess::{Epoch, Excess, Heavier, Overrun};
+use crate::path::Piece;
+use crate::rhythm::{least_ns, notable_ns};
+use crate::stats::median;
+use crate::thresholds::HICCUPS;
+use crate::waits::DETAIL_COST;
+use crate::{BlameError, Result, Run};
+
+/// Up to so many events, a question about some steps reads the books of the whole run.
+pub const WHOLE_EVENTS: u64 = 250_000_000;
+/// Beyond that, it reads those of the peers' sample and of so many more shards, around its steps.
+const FOCUS_SHARDS: usize = 12;
+/// Fewer events do not pay for a task's start, and more would leave threads idle.
+const TASK_EVENTS: Range<u64> = 250_000..40_000_000;
+
+/// The part of a run that some books cover: epochs by their numbers, and shards beside the peers'.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Scope {
+    pub epochs: Option<Vec<usize>>,
+    pub shards: Option<Vec<ShardId>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Books {
+    pub excess: Excess,
+    /// Whether they are those of the whole run.
+    pub is_whole: bool,
+    /// For each rank that has incidents: its worst overrun, and all that it lost.
+    ranks_ns: BTreeMap<RankId, (f32, f32)>,
+    /// The same for the middle rank, which is what this machine does to any.
+    usual_ns: (f32, f32),
+    without_incidents: Mutex<Option<Arc<Replay>>>,
+}
+
+/// A replay with less work.
+#[derive(Debug)]
+pub(crate) struct Replay {
+    /// By phase: how much earlier its group's last rank leaves it.
+    pub earlier_ns: Vec<i64>,
+    pub gain_ns: i64,
+    /// Empty unless it was asked for.
+    pub account: Account,
+}
+
+impl Books {
+    fn new(run: &Run, excess: Excess, is_whole: bool) -> Self {
+        let (mut ranks_ns, (overruns, slowdowns)) =
+            (BTreeMap::<_, (f32, f32)>::new(), excess.faults());
+        let slowdowns =
+            slowdowns.filter(|own| !own.is_throughout).map(|own| (own.owner, 0., own.excess_ns));
+        let overruns = overruns.filter(|own| own.owner == Some(own.rank));
+        for (owner, longest_ns, ns) in
+            overruns.map(|own| (own.owner, own.excess_ns, own.excess_ns)).chain(slowdowns)
+        {
+            if let Some(sums) = owner.map(|rank| ranks_ns.entry(rank).or_default()) {
+                *sums = (sums.0.max(longest_ns), sums.1 + ns);
+            }
+        }
+        let clean = run.summary.plan.ranks() as usize - ranks_ns.len();
+        let middle = |of: fn(&(f32, f32)) -> f32| {
+            median(ranks_ns.values().map(of).chain(std::iter::repeat_n(0., clean)))
+        };
+        let usual_ns = (middle(|own| own.0), middle(|own| own.1));
+        Self { excess, is_whole, ranks_ns, usual_ns, without_incidents: Mutex::default() }
+    }
+
+    /// The least loss that makes an origin in a step of this usual length.
+    pub fn notable_ns(&self, step_ns: i64) -> i64 {
+        let hiccups_ns = if self.is_whole { (HICCUPS * self.usual_ns.0) as i64 } else { i64::MAX };
+        hiccups_ns.clamp(least_ns(step_ns), notable_ns(step_ns))
+    }
+
+    /// Whether a rank loses so much more than others do that even its slight losses are its own.
+    pub fn stands_out(&self, rank: RankId) -> bool {
+        self.ranks_ns
+            .get(&rank)
+            .is_some_and(|&(longest_ns, ns)| ns >= HICCUPS * self.usual_ns.1.max(longest_ns))
+    }
+
+    pub fn heavier_in(&self, phase: Phase) -> impl Iterator<Item = &Heavier> {
+        self.excess.heavier.iter().filter(move |own| own.phases.contains(&phase))
+    }
+
+    /// The overruns in the step, or the few short steps, that hold a phase.
+    pub fn overruns_in(&self, phase: Phase) -> &[Overrun] {
+        let all = &self.excess.overruns;
+        let all = &all[..all.partition_point(|own| *own.phases.start() <= phase)];
+        &all[all.partition_point(|own| *own.phases.end() < phase)..]
+    }
+
+    /// The region of a rank's overrun that can have been a delay of this length.
+    pub fn region_of(&self, rank: RankId, phase: Phase, ns: i64) -> Option<RegionId> {
+        let all = self.overruns_in(phase);
+        let own = all[all.partition_point(|own| own.rank < rank)..]
+            .iter()
+            .take_while(|own| own.rank == rank);
+        let is_like =
+            |own: &&Overrun| (own.excess_ns / 2.0..2. * own.excess_ns).contains(&(ns as f32));
+        own.filter(is_like).max_by(|a, b| a.excess_ns.total_cmp(&b.excess_ns)).map(|own| own.region)
+    }
+
+    /// All work as expected.
+    pub fn as_expected(&self, run: &Run) -> Vec<Amendment> {
+        let (excess, (overruns, slowdowns)) = (&self.excess, self.excess.faults());
+        let each = overruns
+            .clone()
+            .map(Overrun::amendment)
+            .chain(slowdowns.clone().map(|own| own.amendment()));
+        let mut all =
+            Vec::from_iter(each.filter(|own| {
+                own.activity != Activity::Compute || excess.farm_of(own.rank).is_none()
+            }));
+        if let Some(farm) = &excess.farm {
+            let kept = farm.kept(overruns, slowdowns) as f32;
+            all.extend(farm.workers.keys().map(|&rank| run.scaled(rank, None, kept)));
+        }
+        all
+    }
+}
+
+impl Run {
+    /// Keeps a share of a rank's compute all through the run.
+    pub(crate) fn scaled(&self, rank: RankId, region: Option<RegionId>, kept: f32) -> Amendment {
+        let (phases, by) = (self.summary.plan.group_of(rank).phases(), Shortening::Scale(kept));
+        Amendment { rank, phases, region, activity: Activity::Compute, by }
+    }
+
+    pub(crate) fn books(&self, scope: &Scope) -> Result<Arc<Books>> {
+        self.kept_books(scope, || {
+            let mut epochs = Epoch::all(&self.summary);
+            if let Some(wanted) = &scope.epochs {
+                epochs = wanted.iter().map(|&at| epochs[at].clone()).collect();
+            }
+            let excess = Excess::read(self, &epochs, scope.shards.as_deref())?;
+            Ok(Books::new(self, excess, *scope == Scope::default()))
+        })
+    }
+
+    /// Whether one question may read the books of the whole run.
+    pub fn is_affordable(&self) -> bool {
+        let (summary, model) = (&*self.summary, self.replayer.model());
+        summary.events <= WHOLE_EVENTS
+            && summary.events + DETAIL_COST * model.changed_events() <= WHOLE_EVENTS
+    }
+
+    /// The books around a step of the group, for at least the ranks that are longest on a path.
+    pub(crate) fn books_for(&self, phase: Phase, path: &[Piece]) -> Result<Arc<Books>> {
+        let mut longest = Vec::from_iter(path);
+        longest.sort_by_key(|own| Reverse(own.length_ns()));
+        longest.truncate(FOCUS_SHARDS);
+        let phases = longest.iter().map(|own| (own.phase, own.place.window.0));
+        let window = self.summary.windows_of(&(phase..=phase)).start;
+        self.books_near(
+            &Vec::from_iter(phases.chain([(phase, window)])),
+            longest.iter().map(|own| own.rank()),
+        )
+    }
+
+    /// Books that say which ranks are always slow: if not the run's, those around its middle step.
+    pub(crate) fn books_at_large(&self) -> Result<Arc<Books>> {
+        let phase = self.summary.group().phase_at(self.summary.group().steps.len() / 2);
+        self.books_near(&[(phase, self.summary.windows_of(&(phase..=phase)).start)], [].into_iter())
+    }
+
+    /// `places` are phases, each with a window. The ranks that others wait for most often are added.
+    pub(crate) fn books_near(
+        &self,
+        places: &[(Phase, u32)],
+        ranks: impl Iterator<Item = RankId>,
+    ) -> Result<Arc<Books>> {
+        if self.is_affordable() {
+            return self.books(&Scope::default());
+        }
+        let (summary, all) = (&*self.summary, Epoch::all(&self.summary));
+        let holds = |own: &Epoch| {
+            places.iter().any(|(phase, window)| {
+                own.phases.contains(phase) && (own.has_rows() || own.windows.contains(window))
+            })
+        };
+        let epochs = Vec::from_iter((0..all.len()).filter(|&at| holds(&all[at])));
+        let mut waited_ns = BTreeMap::<ShardId, i64>::new();
+        for phases in epochs.iter().map(|&at| &all[at].phases) {
+            let each = summary.outline.phases[phases.start().index()..=phases.end().index()].iter();
+            for wait in each
+                .map(|own| own.longest)
+                .filter(|own| own.length.0 > 0 && own.cause != RankId::NONE)
+            {
+                *waited_ns.entry(summary.place_of(wait.cause).0).or_default() += wait.length.0;
+            }
+        }
+        let mut often = Vec::from_iter(waited_ns);
+        often.sort_by_key(|own| Reverse(own.1));
+        let often = often.into_iter().take(FOCUS_SHARDS / 2).map(|own| own.0);
+        let shards = std::collections::BTreeSet::from_iter(
+            often.chain(ranks.map(|rank| summary.place_of(rank).0)),
+        );
+        self.books(&Scope { epochs: Some(epochs), shards: Some(shards.into_iter().collect()) })
+    }
+
+    /// The replay without the losses that some steps have and others do not.
+    pub(crate) fn without_incidents(&self, books: &Books) -> Result<Arc<Replay>> {
+        let mut kept = books.without_incidents.lock();
+        if let Some(replay) = &*kept {
+            return Ok(replay.clone());
+        }
+        let (overruns, slowdowns) = books.excess.faults();
+        let all = overruns
+            .map(Overrun::amendment)
+            .chain(slowdowns.filter(|own| !own.is_throughout).map(|own| own.amendment()));
+        let replay = self
+            .replay(all.filter(|own| books.excess.farm_of(own.rank).is_none()).collect(), false)?;
+        Ok(kept.insert(Arc::new(replay)).clone())
+    }
+
+    /// Joins consecutive ranges of windows into tasks.
+    fn tasks(&self, parts: Vec<Range<u32>>) -> Vec<Range<u32>> {
+        let events = |windows: &Range<u32>| self.summary.events_in(windows.clone());
+        let all: u64 = parts.iter().map(events).sum();
+        let size = (all / (2 * rayon::current_num_threads() as u64))
+            .clamp(TASK_EVENTS.start, TASK_EVENTS.end);
+        let (mut tasks, mut last_events) = (Vec::<Range<u32>>::new(), 0);
+        for part in parts {
+            match tasks.last_mut().filter(|last| last.end == part.start && last_events < size) {
+                Some(last) => last.end = part.end,
+                None => {
+                    tasks.push(part.clone());
+                    last_events = 0;
+                }
+            }
+            last_events += events(&part);
+        }
+        tasks
+    }
+
+    /// Replays some ascending ranges of windows side by side. It keeps the account of the waits in
+    /// some phases, if they are given.
+    pub(crate) fn account_of(
+        &self,
+        (parts, amendments): (Vec<Range<u32>>, &Arc<Amendments>),
+        phases: Option<RangeInclusive<Phase>>,
+        books: Option<&Books>,
+    ) -> Result<(Tally, Account)> {
+        let tasks = self.tasks(parts);
+        let threads = rayon::current_num_threads() / tasks.len().max(1);
+        let region_of = |rank, phase, ns| books.and_then(|books| books.region_of(rank, phase, ns));
+        let replay = |windows: Range<u32>| {
+            let mut accountant =
+                phases.clone().map(|own| Accountant::new(self.replayer.model(), own, &region_of));
+            let mut take = accountant.as_mut().map(|own| |batch| own.take(batch));
+            let watch = take.as_mut().map(|own| own as &mut dyn FnMut(_));
+            let tally =
+                self.replayer.amended(amendments, (windows, threads), watch, || self.go_on())?;
+            Ok::<_, BlameError>((tally, accountant.map(|own| own.account).unwrap_or_default()))
+        };
+        tasks.into_par_iter().with_max_len(1).map(replay).try_reduce(
+            Default::default,
+            |mut all, own| {
+                all.0.merge(&own.0);
+                all.1.merge(own.1);
+                Ok(all)
+            },
+        )
+    }
+
+    /// The whole run with amendments. Without its account, only the segments that they touch are simulated.
+    pub(crate) fn replay(&self, amendments: Vec<Amendment>, with_account: bool) -> Result<Replay> {
+        let (plan, outline) = (&self.summary.plan, &self.summary.outline);
+        let amendments = Arc::new(Amendments::new(plan, amendments));
+        let segments = self.replayer.model().segments();
+        let parts =
+            segments.filter(|own| with_account || amendments.touch(plan, own.clone())).collect();
+        let phases = with_account.then(|| self.summary.phases(None)).transpose()?;
+        let (tally, account) = self.account_of((parts, &amendments), phases, None)?;
+        let ends = self.replayer.phase_ends(&tally);
+        let gain = outline.total() - ends.iter().copied().max().unwrap_or_default();
+        let earlier_ns =
+            outline.phases.iter().zip(ends).map(|(own, end)| (own.end - end).0).collect();
+        Ok(Replay { earlier_ns, gain_ns: gain.0, account })
+    }
+}
+
+impl Replay {
+    /// How much longer a phase took than it does in the replay.
+    pub fn lost_ns(&self, run: &Run, phase: Phase) -> i64 {
+        let is_first = run.summary.plan.groups[run.summary.plan.group_at(phase)].start_up == phase;
+        self.earlier_ns[phase.index()]
+            - if is_first { 0 } else { self.earlier_ns[phase.index() - 1] }
+    }
+}

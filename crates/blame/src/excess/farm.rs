@@ -1,0 +1,110 @@
+//! Task farms, in which workers take tasks as they become free and so make up for each other.
+//!
+//! A replay keeps who did which task, so it cannot show what one worker's loss cost. Here the tasks
+//! are dealt anew, and the gain is given as the share that all workers' time would shrink by.
+
+use std::collections::BTreeMap;
+
+use ripplecast_sim::Activity;
+use ripplecast_trace::RankId;
+use serde::{Deserialize, Serialize};
+
+use super::{Excess, Overrun, Slowdown};
+use crate::stats::median;
+use crate::thresholds::{FEWEST, SAME_ROLE};
+
+/// All that one rank did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub calls: u64,
+    /// Its steps, or without steps the pieces of its main region.
+    pub repeats: u64,
+    /// What is expected of those, and all its compute.
+    pub usual_ns: f64,
+    pub busy_ns: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Farm {
+    /// Each with its time in overruns.
+    pub workers: BTreeMap<RankId, (Totals, f64)>,
+}
+
+impl Excess {
+    /// The workers of a rank that computes little and takes part in all their calls, if they did
+    /// unlike numbers of tasks in about the same time.
+    pub(super) fn find_farm(&self) -> Option<Farm> {
+        let (&master, own) = self.totals.iter().max_by_key(|own| own.1.calls)?;
+        let others =
+            self.totals.iter().filter(|it| *it.0 != master && it.1.calls > 2 * FEWEST as u64);
+        let mut workers = BTreeMap::from_iter(others.map(|(&rank, &totals)| (rank, (totals, 0.))));
+        for own in self.overruns.iter().filter(|own| own.activity == Activity::Compute) {
+            workers.entry(own.rank).and_modify(|(_, ns)| *ns += f64::from(own.excess_ns));
+        }
+        let calls: u64 = workers.values().map(|it| it.0.calls).sum();
+        let busy_ns = f64::from(median(workers.values().map(|it| it.0.busy_ns as f32)));
+        let keeps_up = |(it, stalled_ns): &(Totals, f64)| {
+            (it.busy_ns - stalled_ns) * (1. - 4. / it.calls as f64) <= 1.1 * busy_ns
+        };
+        let is_farm = own.calls.min(calls) as f32 >= SAME_ROLE * own.calls.max(calls) as f32
+            && 2. * own.usual_ns < busy_ns
+            && workers.values().any(|it| it.0.calls * workers.len() as u64 != calls)
+            && workers.values().all(keeps_up);
+        is_farm.then_some(Farm { workers })
+    }
+}
+
+/// A worker whose tasks all take equally long, but for one stall.
+struct Worker {
+    task_ns: f64,
+    stalled_ns: f64,
+}
+
+impl Farm {
+    /// The share of the farm's time that is left without some of its workers' losses.
+    pub fn kept<'a>(
+        &self,
+        overruns: impl Iterator<Item = &'a Overrun>,
+        slowdowns: impl Iterator<Item = &'a Slowdown>,
+    ) -> f64 {
+        let worker = |(own, stalled_ns): &(Totals, f64)| Worker {
+            task_ns: (own.busy_ns - stalled_ns) / own.repeats.max(1) as f64,
+            stalled_ns: *stalled_ns,
+        };
+        let mut workers =
+            BTreeMap::from_iter(self.workers.iter().map(|(&rank, own)| (rank, worker(own))));
+        let was_ns = self.dealt_ns(&workers);
+        for own in overruns.filter(|own| own.activity == Activity::Compute) {
+            workers.entry(own.rank).and_modify(|it| it.stalled_ns -= f64::from(own.excess_ns));
+        }
+        for own in slowdowns.filter(|own| own.activity == Activity::Compute) {
+            let tasks = self.workers.get(&own.rank).map_or(1, |it| it.0.repeats.max(1));
+            workers
+                .entry(own.rank)
+                .and_modify(|it| it.task_ns -= f64::from(own.excess_ns) / tasks as f64);
+        }
+        // A stall in a worker's last task leaves the others nothing to make up for.
+        let busy_ns = self.workers.values().filter(|own| own.1 > 0.).map(|own| own.0.busy_ns);
+        (self.dealt_ns(&workers) / busy_ns.fold(was_ns, f64::max)).min(1.)
+    }
+
+    /// How long the tasks take if each goes to the first worker that is free.
+    fn dealt_ns(&self, workers: &BTreeMap<RankId, Worker>) -> f64 {
+        let tasks: u64 = self.workers.values().map(|own| own.0.repeats).sum();
+        let was_ns = 2. * self.workers.values().map(|own| own.0.busy_ns).fold(1., f64::max);
+        // Finds when the last task is dealt, by bisection.
+        let begun = |own: &Worker, by_ns: f64| {
+            ((by_ns - own.stalled_ns).max(0.) / own.task_ns.max(1.)).floor() + 1.
+        };
+        let (mut early_ns, mut late_ns) = (0f64, was_ns);
+        while late_ns - early_ns > was_ns * 1e-9 {
+            let middle_ns = early_ns.midpoint(late_ns);
+            let is_enough =
+                workers.values().map(|own| begun(own, middle_ns)).sum::<f64>() >= tasks as f64;
+            *if is_enough { &mut late_ns } else { &mut early_ns } = middle_ns;
+        }
+        let ends_ns =
+            workers.values().map(|own| own.stalled_ns + begun(own, late_ns) * own.task_ns);
+        ends_ns.fold(1., f64::max)
+    }
+}

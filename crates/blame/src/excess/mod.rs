@@ -1,0 +1,390 @@
+//! The one table of work that took longer than expected, from which every answer names ranks.
+//!
+//! [`epoch`] reads the work, [`peers`] and [`series`] (or [`pieces`], without steps) say what it
+//! should take, and [`roles`] compares whole ranks. An epoch's table is a pure function of its tiles,
+//! is bounded whatever its size, and merges with the others' in any grouping. [`owners`] says whose
+//! each entry is. Nothing here simulates.
+
+mod epoch;
+mod farm;
+mod owners;
+mod peers;
+mod pieces;
+mod roles;
+mod series;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use rayon::prelude::*;
+use ripplecast_sim::{Activity, Amendment, Shortening};
+use ripplecast_tile::{Phase, RegionId, ShardId, WindowId};
+use ripplecast_trace::RankId;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::epoch::Epoch;
+use self::epoch::{Cell, Track};
+use self::farm::{Farm, Totals};
+use self::peers::{Peers, Role};
+use self::series::Series;
+use crate::answer::OffCpuCause;
+use crate::stats::spread;
+use crate::{Result, Run};
+
+/// The peers are the ranks of so many shards, or of as many more as have so many ranks.
+const PEER_SHARDS: usize = 5;
+const PEER_RANKS: usize = 512;
+/// A table keeps only its largest entries of each sort.
+const MOST_ENTRIES: usize = 1 << 18;
+
+/// One rank's work of one activity ran long in one region and step.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Overrun {
+    pub rank: RankId,
+    /// The rank that began it. A call may have been held up by another's work, or by nobody's.
+    pub owner: Option<RankId>,
+    pub activity: Activity,
+    pub region: RegionId,
+    /// Its step, or the few short ones that are taken together.
+    pub phases: RangeInclusive<Phase>,
+    /// Its longest piece.
+    pub phase: Phase,
+    pub window: WindowId,
+    pub longest_ns: f32,
+    pub pieces: u32,
+    pub excess_ns: f32,
+    /// What takes it to its expectation.
+    pub by: Shortening,
+    /// For time away: why the rank was not running. The tracer's has none.
+    pub cause: Option<OffCpuCause>,
+    /// Whether nearly every step has one like it somewhere, so that it is the program's own.
+    pub is_ordinary: bool,
+}
+
+/// One rank's work of one activity ran evenly long for a stretch of steps.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Slowdown {
+    pub rank: RankId,
+    pub owner: Option<RankId>,
+    pub activity: Activity,
+    /// `None` if it is slow in several.
+    pub region: Option<RegionId>,
+    /// Where it loses most.
+    pub main_region: RegionId,
+    pub phases: RangeInclusive<Phase>,
+    /// How many steps or tasks it has, and how many pieces each of those.
+    pub repeats: u32,
+    pub pieces: u32,
+    /// Its time as a share of its expectation: in the region, and in all.
+    pub pace: f32,
+    pub overall_pace: f32,
+    pub excess_ns: f32,
+    /// Whether it is slow only beside its peers, since it has no quicker steps of its own.
+    pub is_throughout: bool,
+    pub is_ordinary: bool,
+}
+
+/// Ordinary work that few ranks have. It is a bottleneck if the others wait for it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Speciality {
+    pub ranks: Vec<RankId>,
+    /// `None` is all that they compute.
+    pub region: Option<RegionId>,
+    /// Summed over the ranks.
+    pub busy_ns: f64,
+}
+
+/// Compute that all ranks of a role have more of in some steps than they usually do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Heavier {
+    pub phases: RangeInclusive<Phase>,
+    pub region: RegionId,
+    pub excess_ns: f32,
+    pub pieces: u32,
+    pub usual_pieces: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Excess {
+    pub(crate) overruns: Vec<Overrun>,
+    pub(crate) slowdowns: Vec<Slowdown>,
+    pub(crate) specialities: Vec<Speciality>,
+    pub(crate) farm: Option<Farm>,
+    pub(crate) heavier: Vec<Heavier>,
+    totals: BTreeMap<RankId, Totals>,
+    /// By step group, for each region and for all compute: how much longer the busiest rank works
+    /// than the mean, summed over the steps.
+    pub(crate) uneven_ns: BTreeMap<(usize, Option<RegionId>), i64>,
+}
+
+/// What is known of one rank as a whole in an epoch.
+#[derive(Clone, Debug, Default)]
+struct Load {
+    rank: RankId,
+    role: Option<usize>,
+    /// Its usual compute as a share of its peers', and the standard error of that. Zero if it has none.
+    share: f32,
+    error: f32,
+    /// How many steps or tasks it has, and its compute in all.
+    repeats: usize,
+    pieces: u32,
+    calls: u32,
+    /// What is expected of those steps or tasks.
+    usual_ns: f32,
+    busy_ns: f64,
+    /// The regions in which it has work that its peers lack, with its time there.
+    own_work: Vec<(RegionId, f32)>,
+}
+
+impl Load {
+    fn new(track: &Track, repeats: usize) -> Self {
+        let cells = track.of(Activity::Compute).iter();
+        let (pieces, busy_ns) =
+            cells.fold((0, 0.), |sum, own| (sum.0 + own.pieces, sum.1 + f64::from(own.ns)));
+        Self {
+            rank: track.rank,
+            repeats,
+            pieces,
+            calls: track.of(Activity::Calls).iter().map(|own| own.pieces).sum(),
+            busy_ns,
+            ..Self::default()
+        }
+    }
+}
+
+impl Overrun {
+    fn new(
+        epoch: &Epoch,
+        (rank, activity): (RankId, Activity),
+        cell: &Cell,
+        by: Shortening,
+        excess_ns: f32,
+    ) -> Self {
+        let &Cell { row, region, phase, window, longest_ns, pieces, .. } = cell;
+        let phases = if epoch.has_rows() { epoch.phases_of(row..=row) } else { phase..=phase };
+        let (owner, cause, is_ordinary) = (Some(rank), None, false);
+        Self {
+            rank,
+            owner,
+            activity,
+            region,
+            phases,
+            phase,
+            window,
+            longest_ns,
+            pieces,
+            excess_ns,
+            by,
+            cause,
+            is_ordinary,
+        }
+    }
+
+    pub fn amendment(&self) -> Amendment {
+        let &Self { rank, activity, region, by, .. } = self;
+        Amendment { rank, phases: self.phases.clone(), region: Some(region), activity, by }
+    }
+
+    pub fn is_tracer(&self) -> bool {
+        self.activity == Activity::Away && self.cause.is_none()
+    }
+}
+
+impl Slowdown {
+    pub fn amendment(&self) -> Amendment {
+        let &Self { rank, activity, region, pace, .. } = self;
+        Amendment {
+            rank,
+            phases: self.phases.clone(),
+            region,
+            activity,
+            by: Shortening::Scale(1. / pace),
+        }
+    }
+
+    pub fn steps(&self) -> u32 {
+        self.phases.end().0 - self.phases.start().0 + 1
+    }
+
+    pub fn a_step_ns(&self) -> f32 {
+        self.excess_ns / self.steps() as f32
+    }
+}
+
+impl Excess {
+    /// Takes in the table of other shards, or of other epochs.
+    pub fn merge(&mut self, other: Self) {
+        self.overruns.extend(other.overruns);
+        self.slowdowns.extend(other.slowdowns);
+        self.heavier.extend(other.heavier);
+        keep_largest(&mut self.overruns, |own| own.excess_ns);
+        keep_largest(&mut self.slowdowns, |own| own.excess_ns);
+        keep_largest(&mut self.heavier, |own| own.excess_ns);
+        for own in other.specialities {
+            match self
+                .specialities
+                .iter_mut()
+                .find(|it| (&it.ranks, it.region) == (&own.ranks, own.region))
+            {
+                Some(known) => known.busy_ns += own.busy_ns,
+                None => self.specialities.push(own),
+            }
+        }
+        for (rank, own) in other.totals {
+            let sums = self.totals.entry(rank).or_default();
+            *sums = Totals {
+                calls: sums.calls + own.calls,
+                repeats: sums.repeats + own.repeats,
+                usual_ns: sums.usual_ns + own.usual_ns,
+                busy_ns: sums.busy_ns + own.busy_ns,
+            };
+        }
+        other
+            .uneven_ns
+            .into_iter()
+            .for_each(|(key, ns)| *self.uneven_ns.entry(key).or_default() += ns);
+    }
+
+    /// The table of some epochs. With a `focus`, it has only those shards and the peers' sample.
+    pub(crate) fn read(run: &Run, epochs: &[Epoch], focus: Option<&[ShardId]>) -> Result<Self> {
+        let mut all = Self::of_epochs(run, epochs, focus)?;
+        // The steps that were found in a farm are each worker's own tasks, and say nothing of the others'.
+        if focus.is_none() && all.find_farm().is_some() {
+            if run.summary.plan.steps_are_found && epochs.iter().any(Epoch::has_rows) {
+                all = Self::of_epochs(run, &Epoch::without_steps(&run.summary), None)?;
+            }
+            all.farm = all.find_farm();
+        }
+        all.totals.clear();
+        Ok(all)
+    }
+
+    fn of_epochs(run: &Run, epochs: &[Epoch], focus: Option<&[ShardId]>) -> Result<Self> {
+        let mut all = Self::default();
+        // Many shards keep the threads busy by themselves, and each open epoch holds its peers.
+        let together = (rayon::current_num_threads() / run.summary.plan.shards.len()).clamp(1, 4);
+        for epochs in epochs.chunks(together) {
+            let parts = epochs.par_iter().map(|epoch| Self::of_epoch(run, epoch, focus));
+            parts.collect::<Result<Vec<_>>>()?.into_iter().for_each(|part| all.merge(part));
+        }
+        all.overruns.sort_by_key(|own| {
+            (*own.phases.start(), own.rank, own.activity, own.region, own.window)
+        });
+        all.slowdowns.sort_by_key(|own| (own.rank, own.activity, *own.phases.start()));
+        all.heavier.sort_by_key(|own| (*own.phases.start(), own.region));
+        Ok(all)
+    }
+
+    fn of_epoch(run: &Run, epoch: &Epoch, focus: Option<&[ShardId]>) -> Result<Self> {
+        let plan = &run.summary.plan;
+        let tracks = plan.shards[epoch.shards[0].index()].ranks.len();
+        let sample =
+            Vec::from_iter(spread(&epoch.shards, PEER_SHARDS.max(PEER_RANKS / tracks)).copied());
+        let kept =
+            sample.par_iter().map(|&shard| epoch.read(run, shard)).collect::<Result<Vec<_>>>()?;
+        let mut members = Vec::from_iter(kept.iter().flatten());
+        members.sort_by_key(|own| own.rank);
+        let peers = Peers::of(epoch, &members);
+        // The ranks that `pace_of` leaves out are not examined.
+        let examine = |shard: ShardId, pace_of: &(dyn Fn(RankId) -> Option<f32> + Sync)| {
+            let place = sample.binary_search(&shard);
+            let read = place.is_err().then(|| epoch.read(run, shard)).transpose()?;
+            let tracks = read.as_ref().unwrap_or_else(|| &kept[place.unwrap_or(0)]);
+            let each = tracks.par_iter().with_min_len(tracks.len() / 16).filter_map(|track| {
+                Some(Self::of_rank(epoch, track, &peers, pace_of(track.rank)?))
+            });
+            let (mut found, mut loads) = (Self::default(), Vec::new());
+            for (own, load) in each.collect::<Vec<_>>() {
+                found.merge(own);
+                loads.push(load);
+            }
+            Ok((found, loads))
+        };
+        let examine_all =
+            |shards: Vec<ShardId>, pace_of: &(dyn Fn(RankId) -> Option<f32> + Sync)| {
+                let parts = shards.into_par_iter().map(|shard| examine(shard, pace_of));
+                let (mut found, mut loads) = (Self::default(), Vec::new());
+                for (own, more) in parts.collect::<Result<Vec<_>>>()? {
+                    found.merge(own);
+                    loads.extend(more);
+                }
+                Ok::<_, crate::BlameError>((found, loads))
+            };
+        let is_wanted =
+            |shard: &ShardId| focus.is_none_or(|own| own.contains(shard) || sample.contains(shard));
+        let (mut found, mut loads) =
+            examine_all(epoch.shards.iter().copied().filter(is_wanted).collect(), &|_| Some(1.))?;
+        loads.sort_by_key(|own| own.rank);
+        let paces = roles::slow_ranks(plan, &loads);
+        let mut shards = Vec::from_iter(paces.keys().map(|&rank| run.summary.place_of(rank).0));
+        shards.sort_unstable();
+        shards.dedup();
+        found.overruns.retain(|own| !paces.contains_key(&own.rank));
+        found.slowdowns.retain(|own| !paces.contains_key(&own.rank));
+        found.merge(examine_all(shards, &|rank| paces.get(&rank).copied())?.0);
+        found.add_roles(plan, &loads, focus.is_none());
+        for role in &peers.roles {
+            role.uneven_ns.iter().for_each(|(&region, &ns)| {
+                *found.uneven_ns.entry((epoch.group, region)).or_default() += ns as i64
+            });
+            found.heavier.extend(role.heavier(epoch));
+        }
+        found.add_causes(run)?;
+        found.settle(epoch, plan.groups[epoch.group].phase_at(0));
+        Ok(found)
+    }
+
+    fn of_rank(epoch: &Epoch, track: &Track, peers: &Peers, pace: f32) -> (Self, Load) {
+        let (number, alone, mut found) =
+            (peers.role_of(track, epoch), Role::default(), Self::default());
+        let role = number.map_or(&alone, |at| &peers.roles[at]);
+        let load = if epoch.has_rows() {
+            Series::new(epoch, track, role, Activity::Calls).examine(1., &mut found);
+            Series::new(epoch, track, role, Activity::Compute).examine(pace, &mut found)
+        } else {
+            pieces::examine(epoch, track, role, pace, &mut found)
+        };
+        // No time away is expected.
+        for cell in track.of(Activity::Away).iter().filter(|cell| cell.ns > epoch.least_ns) {
+            let by = Shortening::Trim {
+                over_ns: if epoch.has_rows() { 0. } else { epoch.least_ns },
+                to_ns: 0.,
+            };
+            found.overruns.push(Overrun::new(
+                epoch,
+                (track.rank, Activity::Away),
+                cell,
+                by,
+                cell.ns,
+            ));
+        }
+        (found, Load { role: number, ..load })
+    }
+
+    /// The entries that are not the program's own uneven load.
+    pub(crate) fn faults(
+        &self,
+    ) -> (impl Iterator<Item = &Overrun> + Clone, impl Iterator<Item = &Slowdown> + Clone) {
+        (
+            self.overruns.iter().filter(|own| !own.is_ordinary),
+            self.slowdowns.iter().filter(|own| !own.is_ordinary),
+        )
+    }
+
+    pub(crate) fn farm_of(&self, rank: RankId) -> Option<&Farm> {
+        self.farm.as_ref().filter(|farm| farm.workers.contains_key(&rank))
+    }
+}
+
+/// The order of those that stay does not change, and equals stay in their order.
+fn keep_largest<T>(all: &mut Vec<T>, size: impl Fn(&T) -> f32) {
+    if all.len() > MOST_ENTRIES {
+        let mut sizes = Vec::from_iter(all.iter().map(&size));
+        let bar = *sizes.select_nth_unstable_by(MOST_ENTRIES, |a, b| b.total_cmp(a)).1;
+        let mut ties = sizes[..MOST_ENTRIES].iter().filter(|&&own| own == bar).count();
+        all.retain(|own| {
+            size(own) > bar
+                || size(own) == bar && ties.checked_sub(1).map(|left| ties = left).is_some()
+        });
+    }
+}

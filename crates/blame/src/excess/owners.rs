@@ -1,0 +1,172 @@
+//! Says whose each entry of an epoch's table is: a rank's, the program's, or nobody's.
+//!
+//! A rank that freezes in a collective makes others leave it late too, and no edge says who waited
+//! for whom. So a call's excess belongs to the rank that lost about as much outside its calls in the
+//! same step; or else to its own rank, if no other's calls did; or else to nobody, such as the network.
+
+use std::collections::BTreeMap;
+
+use ripplecast_sim::Activity;
+use ripplecast_tile::{Phase, RegionId};
+use ripplecast_trace::{Op, RankId};
+
+use super::{Epoch, Excess, Overrun};
+use crate::stats::deviations;
+use crate::thresholds::{DEVIATIONS, OTHER_KIND, UNEVEN_RANK, UNEVEN_STEPS};
+use crate::view::track_rows;
+use crate::{Result, Run};
+
+/// The causes of so many of the longest times away are read. The others have that of the one before.
+const READ_CAUSES: usize = 12;
+
+/// For each row of an epoch, the excess of each rank that has any there.
+type Rows = BTreeMap<u32, BTreeMap<RankId, f32>>;
+
+impl Excess {
+    pub(super) fn add_causes(&mut self, run: &Run) -> Result<()> {
+        let mut away =
+            Vec::from_iter(self.overruns.iter_mut().filter(|own| own.activity == Activity::Away));
+        away.sort_by(|a, b| b.excess_ns.total_cmp(&a.excess_ns));
+        let mut cause = None;
+        for (at, own) in away.into_iter().enumerate() {
+            if at < READ_CAUSES {
+                let (shard, track) = run.summary.place_of(own.rank);
+                let sheet = run.read_sheet(own.window, shard)?;
+                let rows = track_rows(&sheet.tile, track).filter(|row| {
+                    (row.phase, row.action.region) == (own.phase, own.region)
+                        && matches!(row.action.op, Op::OffCpu(_) | Op::Flush)
+                });
+                cause = match rows
+                    .max_by_key(|row| sheet.priced.body_ns[row.entry])
+                    .map(|row| row.action.op)
+                {
+                    Some(Op::OffCpu(reason)) => Some(reason.into()),
+                    _ => None,
+                };
+            }
+            own.cause = cause;
+        }
+        Ok(())
+    }
+
+    fn rows(&self, epoch: &Epoch, is_wanted: impl Fn(Activity) -> bool) -> Rows {
+        let mut rows = Rows::new();
+        let mut add =
+            |row: u32, rank, ns: f32| *rows.entry(row).or_default().entry(rank).or_default() += ns;
+        let (overruns, slowdowns) = self.faults();
+        overruns
+            .filter(|own| is_wanted(own.activity))
+            .for_each(|own| add(row_of(epoch, own), own.rank, own.excess_ns));
+        // One rank of each stretch stands for all that share it, which may be thousands.
+        let mut stretches = BTreeMap::<_, Vec<_>>::new();
+        for own in slowdowns.filter(|own| is_wanted(own.activity) && epoch.has_rows()) {
+            stretches.entry((*own.phases.start(), *own.phases.end())).or_default().push(own);
+        }
+        for ((first, last), mut all) in stretches {
+            all.sort_by(|a, b| b.excess_ns.total_cmp(&a.excess_ns));
+            for (row, own) in (epoch.row_of(first)..=epoch.row_of(last))
+                .flat_map(|row| all.iter().take(2).map(move |own| (row, own)))
+            {
+                add(row, own.rank, own.a_step_ns() * epoch.row_steps as f32);
+            }
+        }
+        rows
+    }
+
+    /// `first` is the group's first step, in which connections are made.
+    pub(super) fn settle(&mut self, epoch: &Epoch, first: Phase) {
+        self.mark_ordinary(epoch);
+        let outside = self.rows(epoch, |activity| activity != Activity::Calls);
+        let calls = self.rows(epoch, |activity| activity == Activity::Calls);
+        let none = BTreeMap::new();
+        let owner = |rank: RankId, row: u32, ns: f32| {
+            let (outside, near) =
+                (outside.get(&row).unwrap_or(&none), calls.range(row.saturating_sub(1)..=row + 1));
+            let worst = outside.iter().max_by(|a, b| a.1.total_cmp(b.1).then(b.0.cmp(a.0)));
+            let is_cause = |own: &(&RankId, &f32)| 2. * own.1 >= ns;
+            let is_shared = |(&at, ranks): (&u32, &BTreeMap<RankId, f32>)| {
+                let is_like = |own: f32| 2. * own >= ns && (at == row || own < OTHER_KIND * ns);
+                ranks.iter().any(|own| *own.0 != rank && is_like(*own.1))
+            };
+            let cause = outside.get_key_value(&rank).filter(is_cause).or(worst.filter(is_cause));
+            cause.map(|own| *own.0).or((!near.into_iter().any(is_shared)).then_some(rank))
+        };
+        for own in self.overruns.iter_mut().filter(|own| own.activity == Activity::Calls) {
+            let row = row_of(epoch, own);
+            let ns = calls
+                .get(&row)
+                .and_then(|ranks| ranks.get(&own.rank))
+                .map_or(own.excess_ns, |&ns| ns);
+            let is_first = epoch.has_rows() && own.phase == first && !outside.contains_key(&row);
+            own.owner = owner(own.rank, row, ns).filter(|_| !is_first);
+        }
+        // Calls are slow for a stretch because their rank is, or else because the network is.
+        let computes = self.slowdowns.iter().filter(|own| own.activity == Activity::Compute);
+        let computes =
+            Vec::from_iter(computes.map(|own| (own.rank, own.phases.clone(), own.excess_ns)));
+        for own in self.slowdowns.iter_mut().filter(|own| own.activity == Activity::Calls) {
+            let rows = epoch.row_of(*own.phases.start())..=epoch.row_of(*own.phases.end());
+            let in_steps = outside.range(rows).filter_map(|(_, ranks)| ranks.get(&own.rank));
+            let is_beside = computes.iter().any(|it| {
+                it.0 == own.rank && it.1.contains(own.phases.start()) && 2. * it.2 >= own.excess_ns
+            });
+            own.owner =
+                (is_beside || 2. * in_steps.sum::<f32>() >= own.excess_ns).then_some(own.rank);
+        }
+    }
+
+    /// Heavy work that goes from rank to rank all through the epoch is no fault of those ranks.
+    fn mark_ordinary(&mut self, epoch: &Epoch) {
+        let mut regions = BTreeMap::<RegionId, Self>::new();
+        for own in self.overruns.iter().filter(|own| own.activity == Activity::Compute) {
+            regions.entry(own.region).or_default().overruns.push(own.clone());
+        }
+        for own in self
+            .slowdowns
+            .iter()
+            .filter(|own| own.activity == Activity::Compute && !own.is_throughout)
+        {
+            regions.entry(own.main_region).or_default().slowdowns.push(own.clone());
+        }
+        let bars_ns = regions.into_iter().filter_map(|(region, own)| {
+            Some((region, moving_ns(epoch, &own.rows(epoch, |_| true))?))
+        });
+        let bars_ns = BTreeMap::from_iter(bars_ns);
+        let is_ordinary = |activity, region, ns: f32| {
+            activity == Activity::Compute && bars_ns.get(&region).is_some_and(|&bar_ns| ns < bar_ns)
+        };
+        for own in &mut self.overruns {
+            own.is_ordinary = is_ordinary(own.activity, own.region, own.excess_ns);
+        }
+        for own in self.slowdowns.iter_mut().filter(|own| !own.is_throughout) {
+            own.is_ordinary = is_ordinary(
+                own.activity,
+                own.main_region,
+                own.a_step_ns() * epoch.row_steps as f32,
+            );
+        }
+    }
+}
+
+/// If nearly every step has an excess of one size, on changing ranks, the most that is of that size.
+fn moving_ns(epoch: &Epoch, rows: &Rows) -> Option<f32> {
+    let steps = || rows.range(epoch.step_rows()).map(|(_, ranks)| ranks);
+    let mut worst_ns =
+        Vec::from_iter(steps().map(|ranks| ranks.values().copied().fold(0., f32::max)));
+    let (usual_ns, [_, above_ns]) = deviations(&mut worst_ns);
+    let like_ns = usual_ns / OTHER_KIND
+        ..(usual_ns * 1.25 + DEVIATIONS * above_ns.min(usual_ns / 4.)).min(usual_ns * OTHER_KIND);
+    let mut counts = BTreeMap::<RankId, usize>::new();
+    for (&rank, _) in steps().flatten().filter(|own| like_ns.contains(own.1)) {
+        *counts.entry(rank).or_default() += 1;
+    }
+    let hit = worst_ns.iter().filter(|&&ns| ns >= like_ns.start).count() as f32;
+    let moves = hit >= UNEVEN_STEPS * epoch.step_rows().len() as f32
+        && counts.values().all(|&count| count as f32 <= UNEVEN_RANK * hit);
+    (epoch.has_rows() && moves).then_some(like_ns.end)
+}
+
+/// Without steps, only the window says which overruns may have come together.
+fn row_of(epoch: &Epoch, own: &Overrun) -> u32 {
+    if epoch.has_rows() { epoch.row_of(own.phase) } else { own.window.0 }
+}

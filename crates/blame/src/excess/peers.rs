@@ -1,0 +1,268 @@
+//! Sorts ranks into roles by the work that they do, and finds what the middle rank of each takes.
+//!
+//! Roles come from a sample of shards that depends on the plan alone. A rank that fits none of
+//! them, or is alone in its own, is compared only with its history.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use ripplecast_sim::Activity;
+use ripplecast_tile::RegionId;
+use rustc_hash::FxHashMap;
+
+use super::Heavier;
+use super::epoch::{Epoch, Track};
+use super::series::Series;
+use crate::stats::{deviations, median, quantile, spread, usual};
+use crate::thresholds::{FEWEST, SAME_ROLE, USUAL_STEP_SHARE};
+
+const MOST_ROLES: usize = 16;
+/// So many ranks of a role show its middle, and so many its scatter.
+const LEVEL_RANKS: usize = 255;
+const SCATTER_RANKS: usize = 15;
+
+/// What the middle rank of a role computes in a region and row. Without rows, `ns` is its middle piece.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Level {
+    pub ns: f32,
+    pub longest_ns: f32,
+    pub pieces: u32,
+}
+
+/// What tells one role from another. No fault changes it much.
+#[derive(Clone, Debug)]
+struct Signature {
+    /// Where it computes: for each region, the share of its pieces, and of its time.
+    regions: FxHashMap<RegionId, [f32; 2]>,
+    collectives: f32,
+}
+
+impl Signature {
+    fn of(track: &Track, epoch: &Epoch) -> Self {
+        let mut regions = FxHashMap::<_, [f32; 2]>::default();
+        let mut all = [0.; 2];
+        let is_step = |row: u32| !epoch.has_rows() || epoch.step_rows().contains(&row);
+        for cell in track.of(Activity::Compute).iter().filter(|cell| is_step(cell.row)) {
+            for sums in [regions.entry(cell.region).or_default(), &mut all] {
+                *sums = [sums[0] + cell.pieces as f32, sums[1] + cell.ns];
+            }
+        }
+        regions.values_mut().for_each(|own| *own = [own[0] / all[0], own[1] / all[1]]);
+        Self { regions, collectives: track.collectives as f32 }
+    }
+
+    /// Whether each has most of its work where the other has any.
+    fn works_like(&self, other: &Self) -> bool {
+        let is_within = |a: &Self, b: &Self| {
+            let shared = a.regions.iter().filter(|own| b.regions.contains_key(own.0));
+            let [pieces, time] =
+                shared.fold([0.; 2], |sum, (_, own)| [sum[0] + own[0], sum[1] + own[1]]);
+            time >= SAME_ROLE || pieces >= SAME_ROLE && a.regions.len() > 1 || a.regions.is_empty()
+        };
+        is_within(self, other) && is_within(other, self)
+    }
+
+    /// Whether they also meet others about as often.
+    fn is_like(&self, other: &Self) -> bool {
+        let (least, most) =
+            (self.collectives.min(other.collectives), self.collectives.max(other.collectives));
+        least + FEWEST as f32 >= SAME_ROLE * most && self.works_like(other)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Role {
+    /// By row and region. Empty if the sample has only one such rank.
+    pub levels: FxHashMap<(u32, RegionId), Level>,
+    /// For compute and for calls: the standard deviation of a row about its expectation, as a share.
+    pub scatter: [f32; 2],
+    /// By region, and for all compute: how much longer the busiest rank works than the mean,
+    /// summed over the steps.
+    pub uneven_ns: BTreeMap<Option<RegionId>, f64>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Peers {
+    signatures: Vec<Signature>,
+    pub roles: Vec<Role>,
+}
+
+impl Peers {
+    pub fn of(epoch: &Epoch, sample: &[&Track]) -> Self {
+        let (mut signatures, mut members) = (Vec::<Signature>::new(), Vec::<Vec<&Track>>::new());
+        for &track in sample {
+            let own = Signature::of(track, epoch);
+            match signatures.iter().position(|other| other.is_like(&own)) {
+                Some(role) => members[role].push(track),
+                None if members.len() < MOST_ROLES => {
+                    signatures.push(own);
+                    members.push(vec![track]);
+                }
+                None => {}
+            }
+        }
+        // A rank that alone meets more or less often, such as a root, is no role of its own.
+        for at in (0..members.len()).rev() {
+            let like = (0..members.len())
+                .find(|&other| other != at && signatures[other].works_like(&signatures[at]));
+            if let (Some(other), &[track]) = (like, &members[at][..]) {
+                members[other].push(track);
+                (_, _) = (members.remove(at), signatures.remove(at));
+            }
+        }
+        let role =
+            |all: &Vec<&Track>| Role::of(epoch, &Vec::from_iter(spread(all, LEVEL_RANKS).copied()));
+        Self { signatures, roles: members.iter().map(role).collect() }
+    }
+
+    pub fn role_of(&self, track: &Track, epoch: &Epoch) -> Option<usize> {
+        let own = Signature::of(track, epoch);
+        let like = self.signatures.iter().position(|other| other.is_like(&own));
+        like.or_else(|| self.signatures.iter().position(|other| other.works_like(&own)))
+    }
+}
+
+impl Role {
+    fn of(epoch: &Epoch, members: &[&Track]) -> Self {
+        let mut role = Self::default();
+        match (members.len() > 1, epoch.has_rows()) {
+            (true, true) => role.add_levels(epoch, members),
+            (true, false) => role.add_pieces(members),
+            (false, _) => {}
+        }
+        let scatter = |activity| {
+            let sample = Vec::from_iter(spread(members, SCATTER_RANKS));
+            let each =
+                sample.par_iter().map(|track| Series::new(epoch, track, &role, activity).paces());
+            let (mut upper, mut all) = (Vec::new(), Vec::new());
+            for mut paces in each.collect::<Vec<_>>().into_iter().filter(|own| own.len() >= FEWEST)
+            {
+                let (middle, [_, above]) = deviations(&mut paces);
+                upper.push(above / middle.max(f32::MIN_POSITIVE));
+                all.extend(paces.iter().map(|pace| pace / middle.max(f32::MIN_POSITIVE)));
+            }
+            // A lone rank's faults, and a slow network, would pass for scatter above the middle.
+            let is_plain = activity == Activity::Compute && upper.len() > 1;
+            deviations(&mut all).1[0].max(if is_plain { median(upper) } else { 0. })
+        };
+        if epoch.has_rows() {
+            role.scatter = [Activity::Compute, Activity::Calls].map(scatter);
+        }
+        role
+    }
+
+    /// Each rank's times count as if it had the middle rank's load, so a fault on one moves no level.
+    fn add_levels(&mut self, epoch: &Epoch, members: &[&Track]) {
+        let mut rows = vec![Vec::new(); epoch.step_rows().end as usize + 1];
+        for (member, track) in members.iter().enumerate() {
+            for cells in track.rows(Activity::Compute) {
+                let total_ns: f32 = cells.iter().map(|cell| cell.ns).sum();
+                rows[cells[0].row as usize].push((member, total_ns, cells));
+            }
+        }
+        let mut shares = vec![Vec::new(); members.len()];
+        for row in &rows {
+            let middle_ns = median(row.iter().map(|own| own.1));
+            row.iter().for_each(|&(member, ns, _)| shares[member].push(ns / middle_ns));
+        }
+        let loads = Vec::from_iter(shares.into_iter().map(median));
+        let (mut regions, mut values) = (FxHashMap::<RegionId, Vec<_>>::default(), Vec::new());
+        let uneven_ns = |all: &mut dyn Iterator<Item = f32>| {
+            let (most, sum, count) = all.fold((0f32, 0., 0.), |(most, sum, count), ns| {
+                (most.max(ns), sum + ns, count + 1.)
+            });
+            f64::from(most - sum / count)
+        };
+        for (number, row) in (0..).zip(&rows).filter(|(_, row)| !row.is_empty()) {
+            let mut present = Vec::new();
+            for (member, cell) in row.iter().flat_map(|own| own.2.iter().map(|cell| (own.0, cell)))
+            {
+                let cells = regions.entry(cell.region).or_default();
+                present.extend(cells.is_empty().then_some(cell.region));
+                cells.push((cell, loads[member]));
+            }
+            let is_step = epoch.step_rows().contains(&number);
+            if is_step {
+                *self.uneven_ns.entry(None).or_default() +=
+                    uneven_ns(&mut row.iter().map(|own| own.1));
+            }
+            for region in present {
+                let cells = regions.get_mut(&region).expect("it is present");
+                if is_step {
+                    *self.uneven_ns.entry(Some(region)).or_default() +=
+                        uneven_ns(&mut cells.iter().map(|own| own.0.ns));
+                }
+                // Ranks that lack the region count as zeros.
+                if let Some(middle) = ((row.len() - 1) / 2).checked_sub(row.len() - cells.len()) {
+                    let mut level = |of: &dyn Fn(usize) -> f32| {
+                        values.clear();
+                        values.extend((0..cells.len()).map(of));
+                        *values.select_nth_unstable_by(middle, f32::total_cmp).1
+                    };
+                    let level = Level {
+                        ns: level(&|at| cells[at].0.ns / cells[at].1),
+                        longest_ns: level(&|at| cells[at].0.longest_ns / cells[at].1),
+                        pieces: level(&|at| cells[at].0.pieces as f32) as u32,
+                    };
+                    self.levels.insert((number, region), level);
+                }
+                cells.clear();
+            }
+        }
+    }
+
+    /// The regions that make its rows heavier than its usual ones.
+    pub fn heavier(&self, epoch: &Epoch) -> Vec<Heavier> {
+        let mut rows = BTreeMap::<u32, BTreeMap<RegionId, Level>>::new();
+        for (&(row, region), &level) in
+            self.levels.iter().filter(|own| epoch.step_rows().contains(&own.0.0))
+        {
+            rows.entry(row).or_default().insert(region, level);
+        }
+        let total_ns =
+            |row: &BTreeMap<RegionId, Level>| row.values().map(|own| own.ns).sum::<f32>();
+        let usual_ns = usual(rows.values().map(total_ns).collect(), USUAL_STEP_SHARE);
+        let Some(model) = rows.values().find(|row| total_ns(row) == usual_ns) else {
+            return Vec::new();
+        };
+        let mut found = Vec::new();
+        for (&number, row) in &rows {
+            let least_ns = total_ns(row) - usual_ns;
+            for (&region, own) in row.iter().filter(|_| least_ns > epoch.least_ns) {
+                let usual = model.get(&region).copied().unwrap_or_default();
+                let (phases, excess_ns) = (epoch.phases_of(number..=number), own.ns - usual.ns);
+                let own = Heavier {
+                    phases,
+                    region,
+                    excess_ns,
+                    pieces: own.pieces,
+                    usual_pieces: usual.pieces,
+                };
+                found.extend((8. * excess_ns > least_ns).then_some(own));
+            }
+        }
+        found
+    }
+
+    fn add_pieces(&mut self, members: &[&Track]) {
+        let mut regions = BTreeMap::<RegionId, Vec<Level>>::new();
+        for track in members {
+            for (region, mut lengths) in super::pieces::by_region(track.of(Activity::Compute)) {
+                let [ns, longest_ns] = [0.5, 1.].map(|share| quantile(&mut lengths, share));
+                regions.entry(region).or_default().push(Level {
+                    ns,
+                    longest_ns,
+                    pieces: lengths.len() as u32,
+                });
+            }
+        }
+        for (region, all) in regions.into_iter().filter(|(_, all)| 2 * all.len() > members.len()) {
+            let level = Level {
+                ns: median(all.iter().map(|own| own.ns)),
+                longest_ns: median(all.iter().map(|own| own.longest_ns)),
+                pieces: median(all.iter().map(|own| own.pieces as f32)) as u32,
+            };
+            self.levels.insert((0, region), level);
+        }
+    }
+}

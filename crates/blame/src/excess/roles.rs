@@ -1,0 +1,107 @@
+//! Compares whole ranks: which are slow beside their peers, and which have work that few others do.
+
+use std::collections::BTreeMap;
+
+use ripplecast_tile::{GraphPlan, RegionId};
+use ripplecast_trace::RankId;
+
+use super::{Excess, Load, Speciality, Totals};
+use crate::stats::{deviations, median, outliers};
+use crate::thresholds::{FEWEST, SLOW_DEVIATIONS, SLOW_SHARE};
+
+fn by_role(loads: &[Load]) -> impl Iterator<Item = Vec<&Load>> {
+    let mut roles = BTreeMap::<_, Vec<_>>::new();
+    loads.iter().for_each(|own| roles.entry(own.role).or_default().push(own));
+    roles.into_values()
+}
+
+/// The ranks that are slow all through an epoch, with their paces.
+pub(super) fn slow_ranks(plan: &GraphPlan, loads: &[Load]) -> BTreeMap<RankId, f32> {
+    let mut paces = BTreeMap::new();
+    for mut role in by_role(loads) {
+        role.retain(|own| own.share > 0. && own.repeats >= FEWEST);
+        add_slow(plan, role, &mut paces);
+    }
+    paces
+}
+
+fn add_slow(plan: &GraphPlan, role: Vec<&Load>, paces: &mut BTreeMap<RankId, f32>) {
+    let error = median(role.iter().map(|own| own.error));
+    let node = |own: &Load| plan.rank_node[own.rank.index()];
+    let mut nodes = BTreeMap::<u32, Vec<f32>>::new();
+    role.iter().for_each(|own| nodes.entry(node(own)).or_default().push(own.share));
+    // A node's ranks may differ by more than a slow node does from the others.
+    let nodes = BTreeMap::from_iter(nodes.into_iter().filter(|own| own.1.len() >= FEWEST).map(
+        |(node, mut shares)| {
+            let (middle, [below, _]) = deviations(&mut shares);
+            (node, (middle, below / middle, shares.len() as f32))
+        },
+    ));
+    let node_error = error.max(median(nodes.values().map(|own| own.1 / own.2.sqrt())));
+    let within = SLOW_SHARE + SLOW_DEVIATIONS * error.max(median(nodes.values().map(|own| own.1)));
+    let slow_nodes = outliers(nodes.values().map(|own| own.0).collect(), node_error);
+    let of_node = |own: &Load| match (nodes.get(&node(own)), slow_nodes) {
+        (Some(&(share, ..)), Some((bar, middle)))
+            if share >= bar && own.share * (1. + within) > share =>
+        {
+            share / middle
+        }
+        _ => 1.,
+    };
+    let slow_ranks = outliers(role.iter().map(|own| own.share / of_node(own)).collect(), error);
+    let pace = |own: &Load| match slow_ranks {
+        Some((bar, middle)) if own.share / of_node(own) >= bar => own.share / middle,
+        _ => of_node(own),
+    };
+    let (slow, others): (Vec<&Load>, Vec<&Load>) = role.iter().partition(|own| pace(own) > 1.);
+    // So many may be another model of a coupled job, if none of the others makes their calls.
+    let calls = |own: &Load| (own.pieces as f32 / own.repeats as f32).round();
+    let is_apart = slow.len() > 1
+        && 4 * slow.len() > role.len()
+        && !slow.iter().any(|own| others.iter().any(|other| calls(own) == calls(other)));
+    if is_apart {
+        [slow, others].into_iter().for_each(|part| add_slow(plan, part, paces));
+    } else {
+        paces.extend(slow.iter().map(|own| (own.rank, pace(own))));
+    }
+}
+
+impl Excess {
+    /// Adds the specialities and the totals. `loads` are ascending by rank, and `is_whole` if they
+    /// are all the group's.
+    pub(super) fn add_roles(&mut self, plan: &GraphPlan, loads: &[Load], is_whole: bool) {
+        self.totals.extend(loads.iter().map(|own| {
+            (
+                own.rank,
+                Totals {
+                    calls: own.calls.into(),
+                    repeats: own.repeats as u64,
+                    usual_ns: own.usual_ns.into(),
+                    busy_ns: own.busy_ns,
+                },
+            )
+        }));
+        let mut regions = BTreeMap::<RegionId, (Vec<RankId>, f64)>::new();
+        for role in by_role(loads) {
+            let ranks = Vec::from_iter(role.iter().map(|own| own.rank));
+            if 2 * ranks.len() < plan.ranks() as usize && is_whole {
+                self.specialities.push(Speciality {
+                    ranks,
+                    region: None,
+                    busy_ns: role.iter().map(|own| own.busy_ns).sum(),
+                });
+            }
+            for (rank, (region, ns)) in
+                role.iter().flat_map(|own| own.own_work.iter().map(|it| (own.rank, it)))
+            {
+                let (ranks, busy_ns) = regions.entry(*region).or_default();
+                ranks.push(rank);
+                *busy_ns += f64::from(*ns);
+            }
+        }
+        for (region, (mut ranks, busy_ns)) in regions {
+            ranks.sort_unstable();
+            self.specialities.push(Speciality { ranks, region: Some(region), busy_ns });
+        }
+    }
+}

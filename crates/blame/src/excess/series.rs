@@ -1,0 +1,460 @@
+//! The expectation for one rank's work in each region and step, and what lies above it.
+//!
+//! Compute should take as long as the rank's peers take in that region and step, times the rank's
+//! usual share of that. So neither a heavy step nor a larger part of the problem is an excess. Calls
+//! go by the rank's own history alone, since one frozen rank or a slow network holds up everybody's.
+
+use std::ops::Range;
+
+use ripplecast_sim::{Activity, Shortening};
+use ripplecast_tile::RegionId;
+use rustc_hash::FxHashMap;
+
+use super::epoch::{Cell, Epoch, Track};
+use super::peers::Role;
+use super::{Excess, Load, Overrun, Slowdown};
+use crate::stats::{self, deviations, median, quantile, spread};
+use crate::thresholds::*;
+
+/// So many cells of a region show what is usual there.
+const USUAL_CELLS: usize = 63;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Expected {
+    /// What its sum and its longest piece are measured against: its peers', or else its own pieces.
+    base: [f32; 2],
+    ns: f32,
+    longest_ns: f32,
+}
+
+#[derive(Clone, Debug)]
+struct Row {
+    number: u32,
+    cells: Range<usize>,
+    ns: f32,
+    expected_ns: f32,
+    /// Whether it is a step with enough work to say anything about the rank's pace.
+    counts: bool,
+    /// Whether it also went at the usual pace.
+    is_quiet: bool,
+}
+
+fn is_own_work([own_ns, peers_ns]: [f32; 2]) -> bool {
+    peers_ns <= OWN_WORK_SHARE * own_ns
+}
+
+pub(super) struct Series<'a> {
+    epoch: &'a Epoch,
+    track: &'a Track,
+    activity: Activity,
+    has_peers: bool,
+    scatter: f32,
+    cells: &'a [Cell],
+    expected: Vec<Expected>,
+    rows: Vec<Row>,
+    /// For each region, its cells in steps, with their places among the rows.
+    regions: Vec<(RegionId, Vec<(u32, u32)>)>,
+    /// The cells of start-up and shut-down, with their places among the regions.
+    outside: Vec<(usize, Option<usize>)>,
+}
+
+impl<'a> Series<'a> {
+    pub fn new(epoch: &'a Epoch, track: &'a Track, role: &Role, activity: Activity) -> Self {
+        let (cells, has_peers) =
+            (track.of(activity), activity == Activity::Compute && !role.levels.is_empty());
+        let base = |cell: &Cell| match has_peers {
+            true => role
+                .levels
+                .get(&(cell.row, cell.region))
+                .map_or([0.; 2], |own| [own.ns, own.longest_ns]),
+            false => [cell.pieces as f32, 1.],
+        };
+        let expected =
+            cells.iter().map(|cell| Expected { base: base(cell), ..Expected::default() });
+        let (mut rows, mut regions, mut places) =
+            (Vec::<Row>::new(), Vec::new(), FxHashMap::default());
+        let mut outside = Vec::new();
+        for own in track.rows(activity) {
+            let (number, first) = (own[0].row, rows.last().map_or(0, |row| row.cells.end));
+            let counts = epoch.step_rows().contains(&number);
+            for (at, cell) in (first..).zip(own) {
+                if !counts {
+                    outside.push(at);
+                    continue;
+                }
+                let place = *places.entry(cell.region).or_insert(regions.len());
+                if place == regions.len() {
+                    regions.push((cell.region, Vec::new()));
+                }
+                regions[place].1.push((at as u32, rows.len() as u32));
+            }
+            let (cells, ns) = (first..first + own.len(), own.iter().map(|cell| cell.ns).sum());
+            rows.push(Row { number, cells, ns, expected_ns: 0., counts, is_quiet: counts });
+        }
+        let outside =
+            outside.into_iter().map(|at| (at, places.get(&cells[at].region).copied())).collect();
+        let (scatter, expected) = (role.scatter[activity as usize], expected.collect());
+        let mut series = Self {
+            epoch,
+            track,
+            activity,
+            has_peers,
+            scatter,
+            cells,
+            expected,
+            rows,
+            regions,
+            outside,
+        };
+        series.fit();
+        let steps = || series.rows.iter().filter(|row| row.counts);
+        let slight_ns =
+            steps().map(|row| row.expected_ns).sum::<f32>() / (8 * steps().count()) as f32;
+        series.rows.iter_mut().for_each(|row| row.counts &= row.expected_ns > slight_ns);
+        series
+    }
+
+    /// Sets every cell's expectation from the quiet rows.
+    fn fit(&mut self) {
+        let Self { cells, expected, rows, has_peers, .. } = self;
+        let (mut values, mut usual) = (Vec::new(), Vec::with_capacity(self.regions.len()));
+        let mut sample = Vec::new();
+        for (_, own) in &self.regions {
+            sample.clear();
+            sample.extend(
+                spread(own, USUAL_CELLS)
+                    .filter(|at| rows[at.1 as usize].is_quiet)
+                    .map(|at| at.0 as usize),
+            );
+            if sample.len() < FEWEST.min(own.len()) {
+                let quiet = own.iter().filter(|at| rows[at.1 as usize].is_quiet).take(USUAL_CELLS);
+                sample = quiet.map(|at| at.0 as usize).collect();
+            }
+            // Work that made its rows slow is usual if the peers have some of it in those too.
+            if sample.is_empty() || sample.len() < FEWEST && own.len() < rows.len() / 2 {
+                sample = spread(own, USUAL_CELLS).map(|at| at.0 as usize).collect();
+            }
+            let is_regular = 2 * own.len() >= rows.len();
+            if sample.iter().any(|&at| expected[at].base[0] > 0.) {
+                sample.retain(|&at| expected[at].base[0] > 0.);
+            } else if !is_regular {
+                sample.clear();
+            }
+            let mut middle = |of: &dyn Fn(&Cell, [f32; 2]) -> f32| {
+                values.clear();
+                values.extend(sample.iter().map(|&at| of(&cells[at], expected[at].base)));
+                quantile(&mut values, 0.5)
+            };
+            let share = middle(&|cell, base| if base[0] > 0. { cell.ns / base[0] } else { 0. });
+            // Much more than its peers' work is other work, which does not vary with theirs.
+            let (is_other, is_known) =
+                (*has_peers && (share > 2. || share == 0.), is_regular || own.len() >= FEWEST);
+            let fitted = match (is_known && !sample.is_empty(), is_other) {
+                (false, _) => None,
+                (true, false) => {
+                    Some([share, 0., middle(&|cell, base| cell.longest_ns / base[1]), 0.])
+                }
+                (true, true) => Some([
+                    1.,
+                    middle(&|cell, base| cell.ns - base[0]),
+                    1.,
+                    middle(&|cell, base| cell.longest_ns - base[1]),
+                ]),
+            };
+            usual.push(fitted);
+        }
+        let in_steps = self
+            .regions
+            .iter()
+            .enumerate()
+            .flat_map(|(place, own)| own.1.iter().map(move |at| (at.0 as usize, Some(place))));
+        for (at, place) in in_steps.chain(self.outside.iter().copied()) {
+            let (own, cell) = (&mut expected[at], &cells[at]);
+            (own.ns, own.longest_ns) = match place.and_then(|place| usual[place]) {
+                Some([share, rest_ns, longest, more_ns]) => {
+                    (share * own.base[0] + rest_ns, longest * own.base[1] + more_ns)
+                }
+                None if *has_peers => (own.base[0], own.base[1]),
+                // There is nothing to compare it with.
+                None => (cell.ns, cell.longest_ns),
+            };
+        }
+        for row in rows {
+            row.expected_ns = expected[row.cells.clone()].iter().map(|own| own.ns).sum();
+        }
+    }
+
+    /// For each row that counts, its time as a share of its expectation.
+    pub fn paces(&self) -> Vec<f32> {
+        self.rows.iter().filter(|row| row.counts).map(|row| row.ns / row.expected_ns).collect()
+    }
+
+    /// Fits again without the rows that were slow. Gives those of them that are a stretch.
+    fn refit(&mut self) -> Range<usize> {
+        let mut paces = self.paces();
+        let least = if self.activity == Activity::Calls { SLOW_CALLS_SHARE } else { SLOW_SHARE };
+        // Neighbouring steps differ by the scatter alone, whatever lasts.
+        let own =
+            median(paces.windows(2).map(|pair| {
+                (pair[1] - pair[0]).abs() / pair[0].min(pair[1]).max(f32::MIN_POSITIVE)
+            }));
+        let found =
+            stats::raised(&paces, self.scatter.max(own.min(2. * self.scatter + least)), least);
+        let counted = Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].counts));
+        let stretch =
+            found.clone().map_or(0..0, |own| counted[own.start]..counted[own.end - 1] + 1);
+        paces.drain(found.unwrap_or(0..0));
+        let noise = (DEVIATIONS * self.scatter).max(least);
+        let (usual, mut changed) = (stats::usual(paces, noise), 0);
+        for (at, row) in self.rows.iter_mut().enumerate().filter(|(_, row)| row.is_quiet) {
+            row.is_quiet = !stretch.contains(&at)
+                && (!row.counts || row.ns <= row.expected_ns * usual * (1. + noise / 2.));
+            changed += usize::from(!row.is_quiet);
+        }
+        if USUAL_PARTS * changed > self.rows.len() {
+            self.fit();
+        }
+        let quiet = self.rows.iter().filter(|row| row.counts && row.is_quiet);
+        let (middle, [below, _]) =
+            deviations(&mut Vec::from_iter(quiet.map(|row| row.ns / row.expected_ns)));
+        self.scatter = self.scatter.max(below);
+        // A sum of medians falls short of the median of sums.
+        if middle > 1. {
+            self.expected.iter_mut().for_each(|own| own.ns *= middle);
+            self.rows.iter_mut().for_each(|row| row.expected_ns *= middle);
+        }
+        stretch
+    }
+
+    /// Adds what lies above the expectation. A rank that is slow throughout has a `pace` over 1.
+    pub fn examine(mut self, pace: f32, found: &mut Excess) -> Load {
+        let stretch = self.refit();
+        let load = self.load();
+        if pace > 1. {
+            self.expect_peers_pace(pace);
+        }
+        let all = 0..self.rows.len();
+        for rows in
+            [(pace > 1.).then(|| all.clone()), Some(stretch.clone()).filter(|own| !own.is_empty())]
+                .into_iter()
+                .flatten()
+        {
+            let is_throughout = rows == all;
+            let own = rows.clone().filter(|at| !is_throughout || !stretch.contains(at));
+            if let Some(slow) = self.slowdown(own.map(|at| &self.rows[at]).collect(), &rows) {
+                self.scale(rows, slow.region, slow.pace);
+                found.slowdowns.push(Slowdown { is_throughout, ..slow });
+            }
+        }
+        for (at, row) in self.rows.iter().enumerate() {
+            self.add_overruns(row, pace > 1. || stretch.contains(&at), &mut found.overruns);
+        }
+        load
+    }
+
+    /// Multiplies what is expected in some rows, in one region or in all.
+    fn scale(&mut self, rows: Range<usize>, region: Option<RegionId>, by: f32) {
+        for row in &mut self.rows[rows] {
+            for at in
+                row.cells.clone().filter(|&at| region.is_none_or(|it| it == self.cells[at].region))
+            {
+                let own = &mut self.expected[at];
+                row.expected_ns += own.ns * (by - 1.);
+                (own.ns, own.longest_ns) = (own.ns * by, own.longest_ns * by);
+            }
+        }
+    }
+
+    /// Takes the excess of a rank that is slow throughout out of its own history: out of one region,
+    /// if it is like its peers in the others.
+    fn expect_peers_pace(&mut self, pace: f32) {
+        let sums = Vec::from_iter(self.region_sums().filter(|own| !is_own_work(own.1)));
+        let excess_ns = sums.iter().map(|own| own.1[0]).sum::<f32>() * (1. - 1. / pace);
+        let apart_ns: f32 = sums.iter().map(|own| (own.1[0] - own.1[1]).abs()).sum();
+        let alone =
+            sums.iter().find(|own| own.1[0] - own.1[1] > ONE_REGION * apart_ns.max(excess_ns));
+        let kept = alone
+            .map_or(1. / pace, |own| (1. - excess_ns / own.1[0]).max(own.1[1] / own.1[0] / 2.));
+        self.scale(0..self.rows.len(), alone.map(|own| own.0), kept);
+        // Its own longest pieces may be those that it was kept from running in.
+        for own in self.expected.iter_mut().filter(|own| own.base[0] > OWN_WORK_SHARE * own.ns) {
+            own.longest_ns = own.longest_ns.min(own.base[1] * (own.ns / own.base[0]).max(1.));
+        }
+    }
+
+    /// For each region, what is expected of the rank in all its steps, and of its peers.
+    fn region_sums(&self) -> impl Iterator<Item = (RegionId, [f32; 2])> {
+        self.regions.iter().filter(|_| self.has_peers).map(|(region, cells)| {
+            let each = cells.iter().map(|at| &self.expected[at.0 as usize]);
+            let sums = each.fold([0f64; 2], |sum, own| {
+                [sum[0] + f64::from(own.ns), sum[1] + f64::from(own.base[0])]
+            });
+            (*region, sums.map(|ns| ns as f32))
+        })
+    }
+
+    /// Whether a cell's longest piece grew by more than its others did, as when a rank shares its core.
+    fn is_spiky(&self, at: usize) -> bool {
+        let (cell, own) = (&self.cells[at], &self.expected[at]);
+        let (spike_ns, others_ns) = (cell.longest_ns - own.longest_ns, own.ns - own.longest_ns);
+        let is_alone =
+            5. * others_ns > own.ns && (cell.ns - own.ns - spike_ns).abs() < spike_ns / 16.;
+        is_alone
+            || cell.longest_ns > 2. * own.longest_ns
+                && cell.longest_ns * own.ns > 1.5 * own.longest_ns * cell.ns
+    }
+
+    /// The even part of what some rows lost beyond their expectation.
+    fn slowdown(&self, rows: Vec<&Row>, span: &Range<usize>) -> Option<Slowdown> {
+        let even_ns =
+            |at: usize| if self.is_spiky(at) { self.expected[at].ns } else { self.cells[at].ns };
+        let sums = |row: &Row, only: Option<RegionId>| {
+            let own =
+                row.cells.clone().filter(|&at| only.is_none_or(|it| it == self.cells[at].region));
+            own.fold([0.; 2], |[ns, expected_ns], at| {
+                [ns + even_ns(at), expected_ns + self.expected[at].ns]
+            })
+        };
+        let rows = Vec::from_iter(rows.into_iter().filter(|own| own.counts));
+        let measure = |only| {
+            let each =
+                Vec::from_iter(rows.iter().map(|row| sums(row, only)).filter(|own| own[1] > 0.));
+            let pace = median(each.iter().map(|own| own[0] / own[1]));
+            (pace, (pace - 1.) * each.iter().map(|own| own[1]).sum::<f32>())
+        };
+        let mut regions = FxHashMap::<RegionId, f32>::default();
+        for at in rows.iter().flat_map(|own| own.cells.clone()) {
+            *regions.entry(self.cells[at].region).or_default() +=
+                even_ns(at) - self.expected[at].ns;
+        }
+        let (all, most) = (
+            measure(None),
+            regions.into_iter().max_by(|a, b| a.1.total_cmp(&b.1).then(a.0.cmp(&b.0)))?.0,
+        );
+        let in_one =
+            Some(measure(Some(most))).filter(|own| own.1 > 0.9 * all.1 && own.1 < 1.5 * all.1);
+        let (pace, excess_ns) = in_one.unwrap_or(all);
+        let numbers = self.rows[span.start].number..=self.rows[span.end - 1].number;
+        (all.0 > 1. + SLOW_SHARE / 2. && excess_ns > self.epoch.least_ns * rows.len() as f32 / 2.)
+            .then(|| Slowdown {
+                rank: self.track.rank,
+                owner: Some(self.track.rank),
+                phases: self.epoch.phases_of(numbers),
+                activity: self.activity,
+                region: in_one.map(|_| most),
+                main_region: most,
+                repeats: rows.len() as u32 * self.epoch.row_steps,
+                pieces: rows[0]
+                    .cells
+                    .clone()
+                    .map(|at| &self.cells[at])
+                    .filter(|own| in_one.is_none() || own.region == most)
+                    .map(|own| own.pieces)
+                    .sum(),
+                pace,
+                overall_pace: all.0,
+                excess_ns,
+                is_throughout: false,
+                is_ordinary: false,
+            })
+    }
+
+    fn add_overruns(&self, row: &Row, is_slow: bool, found: &mut Vec<Overrun>) {
+        let (least_ns, is_step) =
+            (self.epoch.least_ns, self.epoch.step_rows().contains(&row.number));
+        let expected_ns = row.expected_ns;
+        let row_ns = row.ns - expected_ns;
+        let is_over = is_step && row_ns > least_ns.max(DEVIATIONS * self.scatter * expected_ns);
+        for at in row.cells.clone() {
+            let (cell, own) = (&self.cells[at], &self.expected[at]);
+            let (excess_ns, spike_ns) = (cell.ns - own.ns, cell.longest_ns - own.longest_ns);
+            if excess_ns.max(spike_ns) <= least_ns / 8. {
+                continue;
+            }
+            // What start-up does alone is a bottleneck, also where it lies in the first step.
+            let is_first =
+                row.number == 1 && self.epoch.phases_of(0..=0).start() == self.epoch.phases.start();
+            let is_alone =
+                own.ns <= OWN_WORK_SHARE * cell.ns && self.usual_longest_ns(cell.region) == 0.;
+            let is_plain = match is_step {
+                true => !(is_first && is_alone),
+                false => {
+                    self.activity == Activity::Compute
+                        && self.usual_longest_ns(cell.region) > own.longest_ns / SPIKE
+                        && own.ns > 0.
+                }
+            };
+            let stands_out = cell.longest_ns > SPIKE * own.longest_ns && spike_ns > least_ns;
+            if !is_plain
+                || !(is_over && excess_ns > row_ns / 64.
+                    || stands_out
+                    || is_slow && self.is_spiky(at))
+            {
+                continue;
+            }
+            let (by, excess_ns) =
+                if cell.pieces == 1 || spike_ns > 0.75 * excess_ns || self.is_spiky(at) {
+                    let [mean_ns, longest_ns] = [own.ns / cell.pieces as f32, own.longest_ns];
+                    let to_ns = if cell.pieces == 1 {
+                        mean_ns
+                    } else {
+                        (cell.longest_ns - excess_ns).min(longest_ns).max(mean_ns)
+                    };
+                    // Other pieces may have grown too, by less.
+                    let (usual_ns, room_ns) =
+                        (longest_ns.max(to_ns), cell.longest_ns - longest_ns.max(to_ns));
+                    let margin_ns =
+                        if cell.pieces == 1 { room_ns } else { usual_ns.max(room_ns / 4.) };
+                    let over_ns = usual_ns + room_ns.min(margin_ns).max(0.) / 2.;
+                    (Shortening::Trim { over_ns, to_ns }, excess_ns.max(spike_ns))
+                } else {
+                    (Shortening::Scale(own.ns / cell.ns), excess_ns)
+                };
+            found.push(Overrun::new(
+                self.epoch,
+                (self.track.rank, self.activity),
+                cell,
+                by,
+                excess_ns,
+            ));
+        }
+    }
+
+    /// The longest piece that a region usually has in the rank's steps. Zero if few of them have it.
+    fn usual_longest_ns(&self, region: RegionId) -> f32 {
+        let cells =
+            self.regions.iter().find(|own| own.0 == region).filter(|own| own.1.len() >= FEWEST);
+        cells.map_or(0., |own| {
+            median(spread(&own.1, USUAL_CELLS).map(|at| self.cells[at.0 as usize].longest_ns))
+        })
+    }
+
+    fn load(&self) -> Load {
+        let mut load = Load::new(self.track, self.rows.iter().filter(|row| row.counts).count());
+        let (own, shared): (Vec<_>, Vec<_>) =
+            self.region_sums().partition(|own| is_own_work(own.1));
+        let mut own_work = FxHashMap::from_iter(own.into_iter().map(|own| (own.0, own.1[0])));
+        let sums =
+            shared.into_iter().fold([0.; 2], |sum, own| [sum[0] + own.1[0], sum[1] + own.1[1]]);
+        let first =
+            self.rows.iter().take_while(|row| row.number <= 1).flat_map(|row| row.cells.clone());
+        let last = self.rows.last().filter(|row| row.number == self.epoch.step_rows().end);
+        for at in first
+            .chain(last.into_iter().flat_map(|row| row.cells.clone()))
+            .filter(|_| self.has_peers)
+        {
+            let cell = &self.cells[at];
+            if self.expected[at].ns <= OWN_WORK_SHARE * cell.ns
+                && self.usual_longest_ns(cell.region) == 0.
+            {
+                *own_work.entry(cell.region).or_default() += cell.ns;
+            }
+        }
+        load.own_work = own_work.into_iter().filter(|own| own.1 > self.epoch.least_ns).collect();
+        load.own_work.sort_by_key(|own| own.0);
+        load.share = if sums[1] > 0. { sums[0] / sums[1] } else { 0. };
+        load.usual_ns = self.rows.iter().filter(|row| row.counts).map(|row| row.expected_ns).sum();
+        load.error = 1.25 * self.scatter / (load.repeats.max(1) as f32).sqrt();
+        load
+    }
+}

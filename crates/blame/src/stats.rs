@@ -1,0 +1,176 @@
+//! Statistics that hold while a large minority of the values is disturbed. Faults only add time.
+
+use std::ops::Range;
+
+use crate::thresholds::{
+    DEVIATIONS, ERRORS, FEWEST, SLOW_DEVIATIONS, SLOW_GAP, SLOW_SHARE, USUAL_PARTS,
+};
+
+/// The lower one, where it falls between two. Zero if there are no values.
+pub fn quantile(values: &mut [f32], share: f32) -> f32 {
+    let Some(last) = values.len().checked_sub(1) else { return 0. };
+    *values.select_nth_unstable_by((last as f32 * share) as usize, f32::total_cmp).1
+}
+
+/// The lower median, which sides with the healthy half of a very short series.
+pub fn median(values: impl IntoIterator<Item = f32>) -> f32 {
+    quantile(&mut Vec::from_iter(values), 0.5)
+}
+
+pub fn median_ns(values: impl IntoIterator<Item = i64>) -> i64 {
+    let mut values = Vec::from_iter(values);
+    values.len().checked_sub(1).map_or(0, |last| *values.select_nth_unstable(last / 2).1)
+}
+
+/// At most `most` of some items, evenly spaced.
+pub fn spread<T>(items: &[T], most: usize) -> impl Iterator<Item = &T> + Clone {
+    let count = most.min(items.len());
+    (0..count).map(move |at| &items[(2 * at + 1) * items.len() / (2 * count)])
+}
+
+/// The median, and the standard deviations that the values below and above it show.
+pub fn deviations(values: &mut [f32]) -> (f32, [f32; 2]) {
+    let middle = quantile(values, 0.5);
+    let upper = values.len().saturating_sub(1) as f32;
+    let high = quantile(values, (0.84 + 0.5 / upper.max(1.)).min(1.));
+    (middle, [middle - quantile(values, 0.16), high - middle])
+}
+
+/// The median, unless enough values lie below it by more than `noise`, a share, explains. Then the
+/// others were disturbed, and it is the usual one of those.
+pub fn usual(mut values: Vec<f32>, noise: f32) -> f32 {
+    let least = (values.len() / USUAL_PARTS).max(2);
+    loop {
+        let middle = quantile(&mut values, 0.5);
+        values.retain(|&value| value * (1. + noise) < middle);
+        if values.len() < least {
+            return middle;
+        }
+    }
+}
+
+/// The consecutive values that lie above the others by `least`, a share, and by more than chance.
+/// `deviation` is that of one value, as a share.
+pub fn raised(values: &[f32], deviation: f32, least: f32) -> Option<Range<usize>> {
+    let others = (values.len() / USUAL_PARTS).max(2);
+    if values.len() < FEWEST + others {
+        return None;
+    }
+    let mut sorted = values.to_vec();
+    let [low, middle, high] = [0.07, 0.5, 0.98].map(|share| quantile(&mut sorted, share));
+    if high < low * (1. + least) {
+        return None;
+    }
+    let sides = |steps: &Range<usize>| {
+        let outside = values[..steps.start].iter().chain(&values[steps.end..]);
+        (median(values[steps.clone()].iter().copied()), median(outside.copied()))
+    };
+    // Each value votes, so that no stall outvotes the steps around it.
+    let above = |bar: f32| {
+        let reach = (deviation * bar).max(least * bar / 4.);
+        highest_sum(values.iter().map(|value| (value - bar).clamp(-reach, reach)))
+    };
+    let near = middle * (1. + (deviation / 2.).max(least / 2.));
+    let found = [low.midpoint(middle), middle, near].into_iter().filter_map(|bar| {
+        let (inside, outside) = sides(&above(bar));
+        let steps = above(inside.midpoint(outside));
+        let ((inside, outside), count) = (sides(&steps), steps.len());
+        let (rest, rise) = (values.len() - count, inside / outside - 1.);
+        // A median's standard error is a quarter more than a mean's.
+        let errors =
+            rise / (1.25 * deviation.max(1e-4) * (1. / count as f32 + 1. / rest as f32).sqrt());
+        // Stalls that come often are next to each other now and then.
+        let is_up = |value: &&f32| **value > inside.midpoint(outside);
+        let up = values[steps.clone()].iter().filter(is_up).count();
+        let is_like = |value: &&f32| is_up(value) && **value < 2. * inside - outside;
+        let elsewhere = values[..steps.start].iter().chain(&values[steps.end..]).filter(is_like);
+        let is_chance =
+            rise > DEVIATIONS * deviation && (8 * up < 7 * count || 4 * elsewhere.count() > count);
+        let holds = count >= FEWEST && rest >= others && rise >= least && errors >= ERRORS;
+        (holds && !is_chance).then_some((errors, steps))
+    });
+    found.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, steps)| steps)
+}
+
+/// By Kadane's algorithm.
+fn highest_sum(values: impl Iterator<Item = f32>) -> Range<usize> {
+    let (mut best, mut start, mut sum) = ((0., 0..0), 0, 0.);
+    for (at, value) in values.enumerate() {
+        sum += value;
+        if sum <= 0. {
+            (start, sum) = (at + 1, 0.);
+        } else if sum > best.0 {
+            best = (sum, start..at + 1);
+        }
+    }
+    best.1
+}
+
+/// If up to half of some loads stand out above the others: the least of them, and the middle of
+/// the others. Each load is known to within `error`, a share.
+pub fn outliers(mut loads: Vec<f32>, error: f32) -> Option<(f32, f32)> {
+    loads.sort_by(f32::total_cmp);
+    // The largest of n normal values lies about sqrt(2 ln n) deviations out.
+    let deviations = SLOW_DEVIATIONS.max(1.5 + (2. * (loads.len() as f32).ln()).sqrt());
+    (loads.len().div_ceil(2)..loads.len()).find_map(|first| {
+        let (middle, high) = (
+            loads[(first - 1) / 2].midpoint(loads[first / 2]),
+            loads[(first * 84 / 100).min(first - 1)],
+        );
+        let bar = (SLOW_SHARE * middle).max(deviations * (high - middle).max(error * middle));
+        let gap = loads[first - 1] * SLOW_GAP.max(deviations * error);
+        let stands_out = loads[first] > (middle + bar).min(loads[first - 1] + gap);
+        (stands_out && middle > 0.).then_some((loads[first], middle))
+    })
+}
+
+/// The one distance between all of some ascending steps, if there are enough of them to tell.
+pub fn period(steps: &[u32]) -> Option<u32> {
+    let mut distances = steps.windows(2).map(|pair| pair[1] - pair[0]);
+    let first = distances.next().filter(|&first| first > 1 && steps.len() > FEWEST)?;
+    distances.all(|distance| distance == first).then_some(first)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// From -0.5 to 0.5, and looks random.
+    fn scatter(at: usize) -> f32 {
+        ((at as u64).pow(3).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as f32 / (1 << 24) as f32
+            - 0.5
+    }
+
+    #[test]
+    fn a_distinct_minority_below_the_median_is_the_usual_one() {
+        let series = |hit: usize| {
+            let value = |at: usize| 10. + scatter(at) / 10. + if at % 10 < hit { 4. } else { 0. };
+            usual((0..300).map(value).collect(), 0.05).round()
+        };
+        assert_eq!([0, 4, 5, 8, 9].map(series), [10., 10., 10., 10., 14.]);
+    }
+
+    #[test]
+    fn steps_in_a_row_stand_out_from_a_scatter_that_would_hide_one() {
+        for hit in [0..0, 20..60, 84..207, 60..300] {
+            let value = |at| 1. + 0.3 * scatter(at) + if hit.contains(&at) { 0.2 } else { 0. };
+            let found = raised(&Vec::from_iter((0..300).map(value)), 0.1, 0.02).unwrap_or(0..0);
+            assert!(found.start.abs_diff(hit.start) + found.end.abs_diff(hit.end) < 8, "{found:?}");
+        }
+    }
+
+    #[test]
+    fn nearly_half_of_the_loads_can_stand_out_and_scatter_does_not() {
+        for slow in [0, 1, 45] {
+            let load = |at| 1. + 0.05 * scatter(at) + if at < slow { 0.2 } else { 0. };
+            let bar = outliers((0..100).map(load).collect(), 0.).map_or(2., |(bar, _)| bar);
+            assert_eq!((0..100).filter(|&at| load(at) >= bar).count(), slow);
+        }
+    }
+
+    #[test]
+    fn only_even_distances_make_a_period() {
+        let series = [&[5, 15, 25, 35][..], &[5, 15, 25], &[5, 15, 25, 36], &[5, 6, 7, 8]];
+        assert_eq!(series.map(period), [Some(10), None, None, None]);
+    }
+}
