@@ -3,6 +3,8 @@
 write_archives.py odd FOLDER     what tests/data/odd holds: one of every unusual thing
 write_archives.py eight FOLDER   what tests/data/eight holds: calls as Score-P 8.1 records them
 write_archives.py long FOLDER    files of many chunks, and a receive that stays open for long
+write_archives.py gaps FOLDER    Score-P 8.1's records of nothing, and calls that it has none for
+write_archives.py tau FOLDER     TAU's names, and calls for which TAU or EZTrace write no record
 """
 
 import importlib
@@ -40,7 +42,7 @@ class Job:
         return self.defs.group(str(ranks), group_type=kind, paradigm=MPI, members=ranks)
 
     def region(self, name: str) -> Any:
-        paradigm = MPI if name.startswith("MPI_") else otf2.Paradigm.USER
+        paradigm = MPI if "MPI" in name.upper() else otf2.Paradigm.USER
         return self.defs.region(name, paradigm=paradigm)
 
     @contextmanager
@@ -162,6 +164,53 @@ def eight(job: Job) -> None:
         helper.mpi_mrecv(31, 4, 8)
 
 
+def gaps(job: Job) -> None:
+    raw.Archive_SetCreator(job.trace.handle, "Score-P 8.1")
+    world, ops, rank = job.world, otf2.CollectiveOp, job.ranks[0]
+    ticks = iter(range(0, 100_000, 1000))
+
+    @contextmanager
+    def call(name: str, length: int = 1) -> Iterator[int]:
+        now = next(ticks)
+        with job.visit(rank, f"MPI_{name}", now, now + length):
+            yield now
+
+    with call("Cart_create"):
+        pass
+    for name, op, root, *sizes in (
+        ("Intercomm_create", ops.CREATE_HANDLE, NO_ROOT, 0, 0),
+        ("Gatherv", ops.GATHERV, 1, 0, 0),
+        ("Allgatherv", ops.ALLGATHERV, NO_ROOT, 0, 16),
+        ("Reduce_scatter", ops.REDUCE_SCATTER, NO_ROOT, 16, 0),
+        ("Allreduce", ops.ALLREDUCE, NO_ROOT, 2**64 - 1, 2**64 - 1),
+    ):
+        with call(name) as now:
+            rank.mpi_collective_begin(now)
+            raw.EvtWriter_MpiCollectiveEnd(rank.handle, None, now, op, world._ref, root, *sizes)
+    with call("Irecv") as now:
+        rank.mpi_irecv_request(now, 7)
+    with call("Send") as now:
+        rank.mpi_send(now, 1, world, 0, 8)
+    quick = ("Cancel", "Request_free", "Cart_sub", "Send", "Request_get_status", "Teleport")
+    for name, length in [(name, 1) for name in quick] + [("Sendrecv", 900)]:
+        with call(name, length):
+            pass
+    with job.visit(job.ranks[1], "work", 0, 1):
+        pass
+
+
+def tau(job: Job) -> None:
+    rank = job.ranks[0]
+    names = ("damping", "mpi_setup [{a.f90} {1,1}-{9,3}]", "MPI_Allreduce()  ", "MPI_Comm_rank()")
+    for now, name in enumerate((*names, "MPI_Sendrecv")):
+        with job.visit(rank, name, now, now + 1):
+            pass
+    with job.visit(rank, "MPI_Ibcast", 5, 6):
+        rank.mpi_collective_begin(5)
+    with job.visit(rank, "MPI_Isend() ", 6, 7):
+        rank.mpi_send(6, 0, job.world, 0, 1 << 20)
+
+
 def long(job: Job) -> None:
     rank, polls, test = job.ranks[0], 270_000, job.region("MPI_Test")
     with job.visit(rank, "MPI_Irecv", 0, 1):
@@ -176,7 +225,8 @@ def long(job: Job) -> None:
 
 
 def main() -> None:
-    write, ranks = {"odd": (odd, 4), "eight": (eight, 3), "long": (long, 2)}[sys.argv[1]]
+    archives = ((odd, 4), (eight, 3), (long, 2), (gaps, 2), (tau, 1))
+    write, ranks = next(one for one in archives if one[0].__name__ == sys.argv[1])
     with otf2.writer.open(sys.argv[2], archive_name="job", timer_resolution=10**6) as trace:
         write(Job(trace, ranks))
 

@@ -198,6 +198,11 @@ impl MpiCall {
             .or_else(|| persistent.map(|op| Self { op, quirk: Quirk::BlindInit }))
     }
 
+    pub fn makes_comm(self) -> bool {
+        matches!(self.quirk, Quirk::MakesComm | Quirk::JoinsGroups)
+            || matches!(self.op, Op::Named(_)) && self.family() == Unmodelled::Other
+    }
+
     /// What the call is taken for if the trace does not say whom it waits for.
     pub fn family(self) -> Unmodelled {
         match self.op {

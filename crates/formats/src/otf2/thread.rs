@@ -17,6 +17,8 @@ pub(super) const UNBALANCED: &str = "regions not entered and left in order";
 /// More than any call has, and few enough to fit in a chunk.
 const MAX_ACTS: usize = 1 << 16;
 const MAX_NESTED_CALLS: usize = 16;
+/// So many communicators can be made before a thread's first step or message as its set-up.
+const SET_UP_COMMS: u32 = 32;
 /// A call with `MPI_PROC_NULL` takes far less.
 const NULL_CALL_NS: i64 = 100_000;
 
@@ -78,6 +80,8 @@ pub(super) struct Thread<'a> {
     /// Whether it has made a request of which the tracer records neither start nor end.
     has_blind_requests: bool,
     has_persistent_messages: bool,
+    /// What is left of [`SET_UP_COMMS`].
+    set_up_comms: u32,
     /// Whether the previous call tested a request, left it open, and has no record of the outcome.
     has_peeked: bool,
     /// Whether only calls with `MPI_PROC_NULL` lack the records of their messages.
@@ -106,6 +110,7 @@ impl<'a> Thread<'a> {
             has_blind_requests: false,
             has_persistent_messages: false,
             has_peeked: false,
+            set_up_comms: SET_UP_COMMS,
             records_all_messages: archive.anchor.creator.starts_with("Score-P"),
         })
     }
@@ -159,7 +164,10 @@ impl<'a> Thread<'a> {
         let in_call = !self.open.is_empty();
         match record {
             Record::Enter(index) => match self.regions[index as usize] {
-                Region { function: None, .. } if !in_call => return Some(Item::Enter(index)),
+                Region { function: None, is_step, .. } if !in_call => {
+                    self.set_up_comms *= u32::from(!is_step);
+                    return Some(Item::Enter(index));
+                }
                 Region { function: Some(function), is_step, .. }
                     if self.open.len() < MAX_NESTED_CALLS =>
                 {
@@ -231,6 +239,7 @@ impl<'a> Thread<'a> {
             // Tracers write these two before the real call, and all others after it.
             flush.before_call = matches!(mpi, Mpi::Send(..) | Mpi::CollectiveBegin);
         }
+        self.set_up_comms *= u32::from(!matches!(mpi, Mpi::Send(..) | Mpi::Recv(..)));
         call.recorded = true;
         call.described |= !matches!(mpi, Mpi::CollectiveBegin);
         match self.translator.act(mpi, call.function, &self.records, counters) {
@@ -288,8 +297,14 @@ impl<'a> Thread<'a> {
             (_, Quirk::BlindInit) => {
                 "not modelled: persistent collectives and partitioned messages"
             }
-            // Its communicator is the rank's own, or its record has been counted.
+            // Its record has been counted, or its communicator is the rank's own.
+            (_, Quirk::JoinsGroups) if described => return BLIND,
             (Op::Named(_) | BLIND, _) if described => return Op::Other,
+            _ if self.set_up_comms > 0 && self.call.function.makes_comm() => {
+                self.set_up_comms -= 1;
+                counters.add("communicators made before any step or message, with no record");
+                return BLIND;
+            }
             (Op::Named(_) | Op::Unmodelled(_), _) => {
                 let op = calls::without_members(op);
                 calls::counter(op).into_iter().for_each(|counter| counters.add(counter));

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ripplecast_trace::{Collective, CommId, Part, PartKind, RankId};
+use ripplecast_trace::{Collective, CommId, Part, PartKind, RankId, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(super) const LEFT_OUT: &str =
@@ -183,7 +183,7 @@ fn lead(members: &[&Posts]) -> Vec<usize> {
     }
 }
 
-/// Whether some of these pairs of ranks lead round in a circle.
+/// Whether some of these pairs of ranks lead round in a circle, as wrong clocks cannot.
 fn has_circle(mut pairs: BTreeSet<(RankId, RankId)>) -> bool {
     loop {
         let (count, targets) = (pairs.len(), BTreeSet::from_iter(pairs.iter().map(|pair| pair.1)));
@@ -196,10 +196,8 @@ fn has_circle(mut pairs: BTreeSet<(RankId, RankId)>) -> bool {
 
 /// What the whole table shows about where it was cut from its run.
 pub(super) struct Ends {
-    /// Whether it has lost earlier steps for sure.
-    pub starts_late: bool,
-    /// Whether it has one step and nothing before it, so that no earlier end can be chosen.
-    pub is_one_step: bool,
+    /// Unless any row comes before it.
+    pub first_step: Option<Step>,
     pub last_step_is_whole: bool,
 }
 
@@ -222,7 +220,7 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
     }
     // Each line has its sides, with how many of their first parts are left out.
     let mut lines = Vec::new();
-    let (mut early, mut lacks_causes) = (BTreeSet::new(), false);
+    let (mut early, mut lacks_causes, mut has_one_clock) = (BTreeSet::new(), false, false);
     for (from, to, tag, comm) in channels {
         let sides = [(from, Side::Sends(to, tag, comm)), (to, Side::Receives(from, tag, comm))];
         let [Some(sends), Some(receives)] = sides.map(|(rank, side)| posts(rank, side)) else {
@@ -230,6 +228,7 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
         };
         let offset = offset(sends, receives, scans[&to].unopened);
         early.extend((offset < 0).then_some((from, to)));
+        has_one_clock |= offset < 0 && receives.completed > sends.count;
         lacks_causes |= receives.completed > sends.count;
         let own = sides.into_iter().zip([sends, receives]).zip([offset, -offset]);
         lines.push(Vec::from_iter(
@@ -239,16 +238,22 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
     for (comm, members) in comms {
         let leads = lead(&Vec::from_iter(members.iter().map(|member| member.1)));
         lacks_causes |= members.iter().any(|member| member.1.count != members[0].1.count);
+        let has_met = |member: &(_, &Posts)| member.1.first.iter().any(|it| it.end_ns.is_some());
+        has_one_clock |= members.len() == scans.len()
+            && members.iter().all(has_met)
+            && leads.iter().all(|&lead| lead == 0);
         let own = members.into_iter().zip(leads);
         lines.push(
             own.map(|((rank, posts), lead)| ((rank, Side::Collectives(comm)), posts, lead))
                 .collect(),
         );
     }
-    // Otherwise a call that ends too early has a wrong clock, which cannot go round in a circle.
-    let starts_late =
-        ends.starts_late || scans.values().any(|scan| scan.unopened > 0) || has_circle(early);
-    let ends_early = ends.last_step_is_whole && (starts_late || ends.is_one_step || !lacks_causes);
+    // In a table that may start with its run, a call that ends too early may have a wrong clock.
+    let starts_late = scans.values().any(|scan| scan.unopened > 0)
+        || ends
+            .first_step
+            .is_some_and(|first| first > Step(1) || has_one_clock || has_circle(early));
+    let ends_early = ends.last_step_is_whole && (ends.first_step.is_some() || !lacks_causes);
 
     let mut filters = FxHashMap::<RankId, Filter>::default();
     for line in lines {

@@ -207,8 +207,7 @@ impl Context<'_> {
         };
         let has_set_up = wholes.values().any(|whole| whole.has_set_up);
         let ends = Ends {
-            starts_late: first > Some(Step(1)) && !has_set_up,
-            is_one_step: first == last && !has_set_up,
+            first_step: first.filter(|_| !has_set_up),
             last_step_is_whole: last.is_some()
                 && !self.table.cut_off
                 && wholes.values().all(is_whole),

@@ -320,9 +320,9 @@ impl Parser<'_> {
                 parts.push(self.spelt_part(item)?);
             } else if matches!(op, Op::Wait | Op::Test) {
                 parts.extend(self.request(item)?.map(Part::complete));
-            } else if let Some(mention) = Mention::by(op, quirk) {
-                let request = self.request(item).ok().flatten();
-                parts.extend(request.map(|request| mention.part(request)));
+            } else if !is_spelt(item) && !item.to_ascii_lowercase().ends_with(b"request_null") {
+                let mention = Mention::by(op, quirk).zip(self.request(item)?);
+                parts.extend(mention.map(|(mention, request)| mention.part(request)));
             }
         }
         // The peers that it sends to show that it has a share, whatever its own size says.

@@ -65,6 +65,51 @@ fn the_calls_of_score_p_8_are_read_rightly_or_reported() {
     }
 }
 
+/// Rank 0's calls as their op and their last two cells, and the counts that bear on answers.
+fn calls_of(archive: &str) -> Option<(String, Vec<(String, u64)>)> {
+    let dir = TempDir::new().unwrap();
+    python("otf2", "write_archives.py", archive, &dir.path().join(archive))?;
+    let trace = read(&dir.path().join(archive), &ImportOptions::default()).unwrap();
+    let csv = trace.csv();
+    assert_eq!(table(&csv).unwrap().csv(), csv);
+    let rows = csv.lines().filter(|row| row.starts_with("0,") && !row.contains("compute,,"));
+    let call = |row: &str| {
+        let cells: Vec<_> = row.split(',').collect();
+        [cells[3], cells[cells.len() - 2], cells[cells.len() - 1]].join(" ").trim().to_owned()
+    };
+    let bearing = trace.counters().into_iter().filter_map(|(name, count)| {
+        let (_, what) = name.split_once(": ")?;
+        Some((what.split(' ').take(3).collect::<Vec<_>>().join(" "), count))
+    });
+    Some((rows.map(call).collect::<Vec<_>>().join(", "), bearing.collect()))
+}
+
+#[test]
+fn score_ps_sizes_of_nothing_late_cancels_and_calls_with_no_record() {
+    let Some((calls, counts)) = calls_of("gaps") else { return };
+    let expected = "unmodelled, unmodelled, gather 0, allgather 0, allreduce 0, allreduce, \
+        irecv  recv:tag=0:comm=0:bytes=0:request=0, send 8, other, other, unmodelled, \
+        send  no-message, test, unmodelled, unmodelled, other  freed:request=0";
+    assert_eq!(calls, expected);
+    let expected = [
+        ("receives or collectives", 1),
+        ("calls whose partners", 2),
+        ("communicators made by", 1),
+        ("polls of a", 1),
+        ("sends and receives", 1),
+    ];
+    assert_eq!(counts, expected.map(|(name, count)| (name.to_owned(), count)));
+}
+
+#[test]
+fn other_tracers_names_are_read_and_their_gaps_counted() {
+    let Some((calls, counts)) = calls_of("tau") else { return };
+    assert_eq!(calls, "compute, compute, unmodelled, other, unmodelled, unmodelled, send 1048576");
+    let expected =
+        [("collectives that the", 2), ("large or synchronous", 1), ("sends and receives", 1)];
+    assert_eq!(counts, expected.map(|(name, count)| (name.to_owned(), count)));
+}
+
 #[test]
 fn a_receive_that_stays_open_for_long_is_matched_at_its_end() {
     let dir = TempDir::new().unwrap();

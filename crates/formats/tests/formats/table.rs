@@ -266,3 +266,10 @@ fn a_table_of_almost_nothing_but_missing_ranks_is_refused_even_if_partial() {
     let text = "rank,op,start_ns,end_ns\n0,compute,0,100\n2000000,compute,0,100\n";
     assert_refused(table_with(text, &partial()), &["2000000", "at most 65,536 missing ranks"]);
 }
+
+#[test]
+fn a_request_cell_that_means_nothing_is_refused_on_any_row() {
+    let row = |item| table(format!("rank,op,start_ns,end_ns,request\n0,alltoall,0,90,{item}\n"));
+    assert_refused(row("sparse_alltoall"), &["line 2", "`request`", "sparse_alltoall"]);
+    assert!(row("MPI_REQUEST_NULL").is_ok() && row("NaN").is_ok() && row("3").is_ok());
+}

@@ -16,7 +16,7 @@ use super::ties::{Bans, Firmness, Tie};
 use super::track::{BLIND_WAIT_NS, Call, Half, NONE, Standing, Track};
 use super::wait::{Edges, Source, Wait, is_far_over};
 use crate::health::Tally;
-use crate::read::Role;
+use crate::read::{Role, SPARSE};
 use crate::table::Table;
 
 const PRICES: usize = 256;
@@ -318,6 +318,7 @@ impl Anchor<'_, '_> {
             let is_empty = |half: &Half| {
                 half.standing == Standing::Empty
                     && half.role != Role::Collective(Collective::Gather)
+                    || half.role.is_of_collective() && half.peer == SPARSE
             };
             if wait.closed().any(is_empty) {
                 self.drafter.draft.tally.held_for_nothing.add(suspect.explains_ns);

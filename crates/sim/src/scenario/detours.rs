@@ -12,6 +12,7 @@ pub(super) fn read(text: &str) -> Result<Vec<(i64, i64)>, ScenarioError> {
     let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n");
     let mut detours: Vec<(i64, i64)> = Vec::new();
     let (mut columns, mut width) = ((0, 1), 2);
+    let mut has_header_below = text.split(['\n', '\r']).any(|line| header(&cells(line)).is_some());
     for (number, line) in (1..).zip(text.split(['\n', '\r'])) {
         let cells = cells(line);
         // A spreadsheet's `#DIV/0!` is no comment.
@@ -19,9 +20,12 @@ pub(super) fn read(text: &str) -> Result<Vec<(i64, i64)>, ScenarioError> {
         if comment || cells.iter().all(|cell| cell.is_empty()) {
             continue;
         }
-        let place = |name| cells.iter().position(|cell| cell.eq_ignore_ascii_case(name));
-        if let Some(places) = place("start_ns").zip(place("length_ns")) {
-            (columns, width) = (places, cells.len());
+        if let Some(places) = header(&cells) {
+            (columns, width, has_header_below) = (places, cells.len(), false);
+            continue;
+        }
+        let is_title = has_header_below && detours.is_empty() && time_ns(cells[0]).is_err();
+        if is_title {
             continue;
         }
         // A number with thousands separators would make more cells than there are columns.
@@ -48,6 +52,13 @@ pub(super) fn read(text: &str) -> Result<Vec<(i64, i64)>, ScenarioError> {
     if detours.is_empty() { refuse("it lists no detour") } else { Ok(detours) }
 }
 
+/// The places of the two columns, whatever their names' case, spaces and punctuation.
+fn header(cells: &[&str]) -> Option<(usize, usize)> {
+    let letters = |cell: &str| cell.replace(|c: char| !c.is_alphanumeric(), "").to_lowercase();
+    let place = |name| cells.iter().position(|cell| letters(cell) == name);
+    place("startns").zip(place("lengthns"))
+}
+
 fn cells(line: &str) -> Vec<&str> {
     let cells: Vec<&str> = match [';', ',', '\t'].into_iter().find(|&mark| line.contains(mark)) {
         Some(separator) => line.split(separator).collect(),
@@ -64,4 +75,13 @@ fn time_ns(cell: &str) -> Result<i64, ScenarioError> {
         Some(ns @ 0..MAX_TIME_NS) => Ok(ns),
         _ => duration_ns(cell),
     }
+}
+
+#[test]
+fn a_header_may_follow_a_title_and_be_spelt_as_words() {
+    for top in ["sep=;\nLength (ns);Start Ns", "Noise on node 7\n\nValues;;\nlength_ns;start_ns"] {
+        assert_eq!(read(&format!("{top}\n40;0\n12;900\n")).unwrap(), [(0, 40), (900, 12)]);
+    }
+    assert!(read("start_us,length_us\n0,40\n").is_err());
+    assert!(read("start_ns,length_ns\nabout 0,40\n900,12\nstart_ns,length_ns\n").is_err());
 }

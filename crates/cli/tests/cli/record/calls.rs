@@ -86,6 +86,25 @@ fn every_family_of_calls_is_recorded_as_it_happened() {
 }
 
 #[test]
+fn a_share_of_nothing_is_marked() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if !build(&site, mpi, "nothing") {
+            continue;
+        }
+        record(&site, "t", &format!("{} ./nothing", launcher(mpi, 2)));
+        for (rank, expected) in [
+            (0, [false, false, false, false, true, false]),
+            (1, [true, true, true, true, true, false]),
+        ] {
+            let rank = Recorded::new(&site, "t", rank);
+            let parts = rank.parts("main").filter(|part| !part.kind.ends_request());
+            assert_eq!(parts.map(|part| part.is_empty()).collect::<Vec<_>>(), expected, "{mpi}");
+        }
+    }
+}
+
+#[test]
 fn each_fortran_binding_is_recorded_once_and_names_its_caller() {
     for mpi in MPIS {
         for binding in ["F08", "OLD_MODULE", "INCLUDE_FILE"] {
