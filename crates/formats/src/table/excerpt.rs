@@ -36,6 +36,8 @@ struct Posts {
     count: usize,
     /// One more than the place of the last that was complete.
     completed: usize,
+    /// Whether any of its collectives is one that members may leave early, though they seldom do.
+    is_unsure: bool,
 }
 
 /// The side on which a part takes a place. A receive whose peer comes later takes it then.
@@ -52,11 +54,11 @@ fn side(part: &Part, has_request: impl Fn(u64) -> bool) -> Option<Side> {
     }
 }
 
-/// Whether it cannot be complete before its other side, or all its members, have started.
+/// Whether it is not complete before its other side, or all its members, have started.
 fn binds(part: &Part) -> bool {
     match part.kind {
         PartKind::Collective(Collective::Allreduce | Collective::Allgather) => part.bytes > 0,
-        PartKind::Collective(kind) => kind == Collective::Barrier,
+        PartKind::Collective(kind) => matches!(kind, Collective::Barrier | Collective::Sync),
         kind => !matches!(kind, PartKind::Send | PartKind::BufferedSend | PartKind::SparseAlltoall),
     }
 }
@@ -75,9 +77,15 @@ pub(super) struct Scan {
     overflows: bool,
     /// Its waits for requests that no row starts.
     pub unopened: u64,
+    /// Of its first row.
+    start_ns: i64,
 }
 
 impl Scan {
+    pub fn starting_at(start_ns: i64) -> Self {
+        Self { start_ns, ..Self::default() }
+    }
+
     pub fn add(&mut self, part: &Part, (start_ns, end_ns): (i64, i64), ranks: usize) {
         let budget = (TIMED_PARTS.0 / ranks).max(TIMED_PARTS.1);
         self.parts += 1;
@@ -94,6 +102,7 @@ impl Scan {
             }
             post = Some((side, posts.count, self.parts, binds(part)));
             posts.count += 1;
+            posts.is_unsure |= part.kind == PartKind::Collective(Collective::Sync);
             ended = part.request.filter(|_| ended.is_none());
             if let Some((request, post)) = ended.zip(post) {
                 self.open.insert(request, post);
@@ -154,13 +163,27 @@ fn offset(sends: &Posts, receives: &Posts, unopened: u64) -> isize {
     causal.unwrap_or_else(|| -orphans(&sends.first, &receives.first))
 }
 
+/// Whether a receive ends before its send by more than `skew_ns` and a quarter of the time
+/// between two sends.
+fn is_a_turn_early(sends: &Posts, receives: &Posts, skew_ns: i64) -> bool {
+    let [first, .., last] = sends.first[..] else { return false };
+    let turn_ns = last.start_ns.saturating_sub(first.start_ns) / (sends.first.len() as i64 - 1);
+    sends.first.iter().zip(&receives.first).any(|(send, receive)| {
+        let early_ns = receive.end_ns.map(|end_ns| send.start_ns.saturating_sub(end_ns));
+        early_ns > Some(skew_ns.saturating_add(turn_ns / 4))
+    })
+}
+
 /// For each member of a communicator, how many of its first collectives the others lack.
 fn lead(members: &[&Posts]) -> Vec<usize> {
+    let is_even = members.iter().all(|posts| posts.count == members[0].count);
     let binding = |posts: &Posts, from: usize| {
         (from..posts.first.len()).find(|&place| posts.first[place].end_ns.is_some())
     };
-    let Some(mut places) =
-        members.iter().map(|posts| binding(posts, 0)).collect::<Option<Vec<_>>>()
+    let Some(mut places) = members
+        .iter()
+        .map(|posts| binding(posts, 0).filter(|_| !(is_even && posts.is_unsure)))
+        .collect::<Option<Vec<_>>>()
     else {
         return vec![0; members.len()];
     };
@@ -228,7 +251,10 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
         };
         let offset = offset(sends, receives, scans[&to].unopened);
         early.extend((offset < 0).then_some((from, to)));
-        has_one_clock |= offset < 0 && receives.completed > sends.count;
+        // Ranks that begin a run begin it together, so their first rows show how far clocks differ.
+        let skew_ns = scans[&from].start_ns.saturating_sub(scans[&to].start_ns).max(0);
+        has_one_clock |= offset < 0
+            && (receives.completed > sends.count || is_a_turn_early(sends, receives, skew_ns));
         lacks_causes |= receives.completed > sends.count;
         let own = sides.into_iter().zip([sends, receives]).zip([offset, -offset]);
         lines.push(Vec::from_iter(
@@ -240,7 +266,7 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
         lacks_causes |= members.iter().any(|member| member.1.count != members[0].1.count);
         let has_met = |member: &(_, &Posts)| member.1.first.iter().any(|it| it.end_ns.is_some());
         has_one_clock |= members.len() == scans.len()
-            && members.iter().all(has_met)
+            && members.iter().all(|member| has_met(member) && !member.1.is_unsure)
             && leads.iter().all(|&lead| lead == 0);
         let own = members.into_iter().zip(leads);
         lines.push(

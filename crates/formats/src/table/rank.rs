@@ -206,17 +206,21 @@ impl Context<'_> {
                 && Some(rows) >= fewest
         };
         let has_set_up = wholes.values().any(|whole| whole.has_set_up);
+        // Groups of ranks may have different steps, and trimming to the fewest would leave none.
+        let cannot_trim = first > Some(Step(1)) && steps().map(|own| own.1).min() == first;
         let ends = Ends {
             first_step: first.filter(|_| !has_set_up),
             last_step_is_whole: last.is_some()
                 && !self.table.cut_off
-                && wholes.values().all(is_whole),
+                && (wholes.values().all(is_whole) || cannot_trim && !has_set_up),
         };
         let scan = |bin| {
             let mut scans = BTreeMap::<RankId, Scan>::new();
             let add = |row: &Row, parts: &mut Vec<Part>, _: &Checker| {
-                let (scan, end_ns) =
-                    (scans.entry(row.rank).or_default(), row.start_ns + row.length_ns as i64);
+                let (scan, end_ns) = (
+                    scans.entry(row.rank).or_insert_with(|| Scan::starting_at(row.start_ns)),
+                    row.start_ns + row.length_ns as i64,
+                );
                 parts.iter().for_each(|part| scan.add(part, (row.start_ns, end_ns), wholes.len()));
                 Ok(())
             };
