@@ -27,6 +27,11 @@ synchronised. That fails for non-blocking forms, whose waits come late anyway, a
 A window also cannot tell whether a member that has yet to enter is empty. So a member that leaves early waits
 for the givers that had entered, whatever the sizes, where it used to lose its edge.
 
+Waits that were seen were first left to the rule for held calls, which wants the partner's entry in the last
+quarter of the excess. On FD4, whose `MPI_Allgatherv` has few givers and holds everybody, that added 18,000 calls and
+570 s to the unexplained time. So where all members usually wait for each other, a call that stays until the
+last member comes, over 4 us after its own data, keeps its edge to all of them.
+
 Three ranks under Open MPI 4.1.4, with the empty one delayed by 200 ms in one of 12 steps of 30 ms, one run each:
 
 | Call | Real delay, ms | Predicted |

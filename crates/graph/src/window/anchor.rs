@@ -311,6 +311,9 @@ impl Anchor<'_, '_> {
         let banned = self.drafter.bans.of(self.rank, index);
         let mut wait = Wait::new(self.drafter.window, self.rank, index, first_close, banned);
         wait.add_edges(self);
+        if wait.for_nothing_ns > 0 {
+            self.drafter.draft.tally.held_for_nothing.add(wait.for_nothing_ns);
+        }
         let off_cpu_ns = self.track.off_cpu_ns(index);
         if let Some((suspect, source)) = wait.suspect()
             && suspect.explains_ns >= off_cpu_ns / 2

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::track::{Half, Track};
 use super::wait::Source;
 use crate::read::{Role, SPARSE};
+use crate::survey::synchronises;
 use crate::table::Table;
 use crate::{BuildError, Recipe};
 
@@ -71,6 +72,23 @@ pub(super) struct Instance {
 impl Instance {
     pub fn is_whole(&self) -> bool {
         self.entered == self.group.members
+    }
+
+    /// Whether all wait for each other in its kind, and the last to enter gives nothing.
+    pub fn ends_empty(&self) -> bool {
+        let Group { kind, .. } = self.group;
+        synchronises(kind)
+            && self.is_whole()
+            && self.last_giver.is_none_or(|it| it.start_ns < self.last.start_ns)
+    }
+
+    /// Its last entry, if a library may hold `half` for that though no data calls for it.
+    pub fn needless_cause(&self, number: usize, half: &Half) -> Option<Source> {
+        match synchronises(self.group.kind) && self.is_whole() && half.peer != SPARSE {
+            true if half.gets_nothing() => Some(Source::Last(number)),
+            true if self.ends_empty() => Some(Source::Everyone(number)),
+            _ => None,
+        }
     }
 }
 

@@ -58,6 +58,8 @@ pub(super) struct Layout {
     prefixes: FxHashMap<(usize, u32), Slot>,
     /// By collective and count: the last entry of the first so many members that give data.
     entered: FxHashMap<(usize, u32), Slot>,
+    /// By collective that [ends empty](Instance::ends_empty): the last entry of all.
+    everyone: FxHashMap<usize, Slot>,
 }
 
 impl Layout {
@@ -80,8 +82,8 @@ impl Layout {
         let mut places: Vec<_> = window.tracks.iter().zip(places).map(place).collect();
         places.iter_mut().for_each(|place| place.first_entry += carried[place.shard as usize]);
         let joins = (0..shards).map(|_| Vec::new()).collect();
-        let (last_entries, prefixes, entered) = Default::default();
-        let mut layout = Self { places, carried, joins, last_entries, prefixes, entered };
+        let (last_entries, prefixes, entered, everyone) = Default::default();
+        let mut layout = Self { places, carried, joins, last_entries, prefixes, entered, everyone };
         for (number, instance) in window.collectives.all.iter().enumerate() {
             let (kind, wanted) = (instance.group.kind, instance.closing || cut == Some(number));
             let gathers =
@@ -91,6 +93,12 @@ impl Layout {
             layout.last_entries.push(last);
             if instance.closing && Role::Collective(kind).collects_shares() {
                 layout.early_joins(window, number, instance);
+            }
+            if instance.closing && instance.ends_empty() {
+                let members = window.collectives.members(instance);
+                let slots = layout.by_shard(window, members);
+                let slot = layout.latest(slots);
+                layout.everyone.insert(number, slot);
             }
             if wanted && kind == Collective::Scan {
                 layout.chain(window, number, instance);
@@ -121,6 +129,13 @@ impl Layout {
         if slots.len() == 1 { slots[0] } else { self.add_join(slots[0].shard, Join::Slots(slots)) }
     }
 
+    /// For each shard with any of these members, their last entry.
+    fn by_shard(&mut self, window: &Matched, members: impl Iterator<Item = Member>) -> Vec<Slot> {
+        let mut slots: Vec<_> = members.map(|member| self.member(window, member)).collect();
+        slots.sort_unstable();
+        slots.chunk_by(|a, b| a.shard == b.shard).map(|same| self.latest(same.to_vec())).collect()
+    }
+
     /// Adds what the members wait for that leave before all have entered. Each giver is in one join.
     fn early_joins(&mut self, window: &Matched, number: usize, instance: &Instance) {
         let Matched { tracks, collectives, .. } = *window;
@@ -140,11 +155,8 @@ impl Layout {
         let (mut first, mut before) = (0, None);
         for count in counts {
             let next = &collectives.givers(instance, i64::MAX, tracks)[first..count];
-            let mut slots: Vec<_> =
-                next.iter().map(|&member| self.member(window, member)).collect();
-            slots.sort_unstable();
-            let by_shard = slots.chunk_by(|a, b| a.shard == b.shard);
-            let joins = by_shard.map(|same| self.latest(same.to_vec())).chain(before).collect();
+            let mut joins = self.by_shard(window, next.iter().copied());
+            joins.extend(before);
             let slot = self.latest(joins);
             self.entered.insert((number, count as u32), slot);
             (first, before) = (count, Some(slot));
@@ -199,6 +211,7 @@ impl Layout {
             Source::Call(rank, index) => self.call(rank, index),
             Source::Last(collective) => self.last_entries[collective].expect("it is being closed"),
             Source::Entered(collective, count) => self.entered[&(collective, count)],
+            Source::Everyone(collective) => self.everyone[&collective],
             Source::Prefix(scan, rank) => self.prefixes[&(scan, rank)],
             Source::Suspect(rank) => {
                 let Place { shard, first_carried, .. } = self.places[rank as usize];

@@ -8,7 +8,7 @@ use std::ops::Range;
 use ripplecast_tile::{Group, Link, LinkKind};
 use ripplecast_trace::{Collective, Op, RankId};
 
-use super::collectives::Entry;
+use super::collectives::{Entry, Instance};
 use super::ties::Firmness;
 use super::track::{Call, Half, Track};
 use super::{Matched, Need};
@@ -36,6 +36,8 @@ pub(super) enum Source {
     Last(usize),
     /// The same of the first so many of them.
     Entered(usize, u32),
+    /// The last entry of all members, where that is of one with no share.
+    Everyone(usize),
     /// The last entry into a scan of the members before a rank.
     Prefix(usize, u32),
     /// The suspect that a rank carried into this window.
@@ -67,8 +69,10 @@ pub(super) struct Wait<'a> {
     pub hop_ns: i64,
     /// Causes that did not come before its end.
     pub dropped: u64,
-    /// Whether it left a collective without waiting for its cause.
+    /// Whether its times decided what it waits for in a collective.
     pub refused: bool,
+    /// How long it waited there for members that had no data for it.
+    pub for_nothing_ns: i64,
     /// Whether it closes a half that has no partner in the trace.
     pub lacks_partner: bool,
     /// What each of its messages lost to the others.
@@ -136,6 +140,7 @@ impl<'a> Wait<'a> {
             hop_ns,
             dropped,
             refused,
+            for_nothing_ns: 0,
             lacks_partner,
             queued_bytes,
         }
@@ -254,6 +259,15 @@ impl<'a> Wait<'a> {
         Some((Source::Entered(number, givers.len() as u32), givers.last()?.half(tracks).entry()))
     }
 
+    /// When the call could have left with its data, if it stayed on until the last member came.
+    fn waited_beyond(&self, instance: &Instance, half: &Half, link: Link) -> Option<i64> {
+        let giver = instance.last_giver.filter(|_| !half.gets_nothing());
+        let data_ns = giver.map(|it| it.start_ns + self.window.network.anchored_ns(&link));
+        let needed_ns = data_ns.map_or(self.call.start_ns, |ns| ns.max(self.call.start_ns));
+        let last_ns = instance.last.start_ns;
+        (is_far_over(last_ns - needed_ns, 0) && last_ns < self.call.end_ns).then_some(needed_ns)
+    }
+
     fn close_collective(&mut self, edges: &mut impl Edges, index: usize, kind: Collective) {
         let Matched { recipe, tracks, collectives, .. } = *self.window;
         let half = &self.track.halves[index];
@@ -270,6 +284,13 @@ impl<'a> Wait<'a> {
             return;
         };
         let (instance, is_root) = (&collectives.all[number], half.peer == self.rank);
+        if let Some(source) = instance.needless_cause(number, half)
+            && let Some(needed_ns) = self.waited_beyond(instance, half, link)
+        {
+            (self.refused, self.for_nothing_ns) = (true, instance.last.start_ns - needed_ns);
+            self.edge(edges, source, instance.last, link, Firmness::Usual);
+            return;
+        }
         let cause = match kind {
             _ if half.gets_nothing() => return,
             Collective::Scan => match collectives.prefix(instance, self.rank, tracks) {

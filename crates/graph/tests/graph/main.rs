@@ -9,6 +9,7 @@ mod meaning;
 mod random;
 mod real;
 mod replay;
+mod shares;
 mod steps;
 mod tables;
 mod waits;

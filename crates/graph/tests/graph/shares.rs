@@ -1,0 +1,60 @@
+//! Collectives in which some members have no share, and some leave early or late.
+
+use ripplecast_trace::{Collective, Op, Part, PartKind, RankBuilder, RankId, TraceBuilder};
+
+use crate::layout::{assert_same_in_any_windows, seeds};
+use crate::replay::{build, replay};
+
+const US: i64 = 1000;
+
+fn enter(rank: &mut RankBuilder, (kind, root): (Collective, RankId), bytes: u64, us: [i64; 2]) {
+    let part = Part { peer: root, ..Part::new(PartKind::Collective(kind)) }.with_size(bytes);
+    rank.compute_until(us[0] * US).call(Op::Collective(kind), &[part], us[1] * US);
+}
+
+/// The transfer takes as long as the wait before it, so no one entry is close to the call's end.
+#[test]
+fn members_that_stayed_until_an_empty_one_came_wait_for_all() {
+    for (kind, bytes) in [(Collective::Allgather, 8), (Collective::Allreduce, 0)] {
+        let mut trace = TraceBuilder::new(3);
+        for (rank, bytes, entry_us) in [(0, bytes, 10), (1, 0, 20), (2, 0, 500)] {
+            enter(trace.rank(rank), (kind, RankId::NONE), bytes, [entry_us, 1000]);
+        }
+        let graph = build(&trace.finish(), None);
+        let end_us = |late, us: i64| {
+            replay(&graph, &|rank, event| i64::from((rank, event) == (late, 0)) * us * US)[0][1].end
+                / US
+        };
+        assert_eq!([end_us(2, -400), end_us(2, 400), end_us(1, 880)], [600, 1400, 1400]);
+    }
+}
+
+#[test]
+fn empty_shares_and_early_leavers_give_one_graph_whatever_the_windows() {
+    use Collective::{Allgather, Alltoall, Barrier, Gather};
+    for seed in 0..seeds() / 2 {
+        let (mut random, mut trace) = (fastrand::Rng::with_seed(seed), TraceBuilder::new(6));
+        let mut now = [0; 6];
+        for _ in 0..25 {
+            let kind = [Gather, Allgather, Alltoall, Barrier][random.usize(..4)];
+            let root = if kind == Gather { RankId(random.u32(..6)) } else { RankId::NONE };
+            let sizes = [(); 6].map(|()| 8 * random.u64(..2));
+            let entries = now.map(|now| now + random.i64(0..4) * random.i64(0..30));
+            let holds_all = kind == Barrier || random.u8(..3) == 0;
+            let givers = (0..6).filter(|&rank| sizes[rank] > 0 || holds_all);
+            let last = givers.map(|rank| entries[rank]).max().unwrap_or(0);
+            for rank in 0..6 {
+                let is_leaf = kind == Gather && rank != root.index();
+                let waits = kind == Barrier || !is_leaf && random.u8(..8) > 0;
+                now[rank] = entries[rank].max(if waits { last } else { 0 }) + random.i64(0..3);
+                enter(
+                    trace.rank(rank as u32),
+                    (kind, root),
+                    sizes[rank],
+                    [entries[rank], now[rank]],
+                );
+            }
+        }
+        assert_same_in_any_windows(&trace.finish(), &[3, 11, 40], &format!("seed {seed}"));
+    }
+}
