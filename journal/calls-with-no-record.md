@@ -28,9 +28,12 @@ A window also cannot tell whether a member that has yet to enter is empty. So a 
 for the givers that had entered, whatever the sizes, where it used to lose its edge.
 
 Waits that were seen were first left to the rule for held calls, which wants the partner's entry in the last
-quarter of the excess. On FD4, whose `MPI_Allgatherv` has few givers and holds everybody, that added 18,000 calls and
-570 s to the unexplained time. So where all members usually wait for each other, a call that stays until the
-last member comes, over 4 us after its own data, keeps its edge to all of them.
+quarter of the excess, and so misses a library that holds everybody and then takes long. So where all members
+usually wait for each other, a call that stays until the last member comes, over 4 us after its own data, keeps
+its edge to all of them. That was meant to mend FD4, whose unexplained time went from 16,510 to 17,083 s once the zeros
+in its `MPI_Allgatherv` were believed. The guess was wrong: the figure did not move. In the turns looked at, about 20 of
+1,024 members give, and the others leave soon after the last giver, often before the last member has come, as the
+rule has it. Where the 570 s lie is not known.
 
 Three ranks under Open MPI 4.1.4, with the empty one delayed by 200 ms in one of 12 steps of 30 ms, one run each:
 

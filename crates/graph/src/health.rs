@@ -297,8 +297,8 @@ impl Findings {
         );
         self.add("calls_held", tally.held, false, text);
         let run_ns = plan.windows.last().map_or(0, |last| last.end.0) as u128;
-        let rest = "waited in a collective that brought no data. Each follows only the member that \
-                    it was seen to wait for, though the library may hold it for any.";
+        let rest = "waited in a collective for a member with no data for them. Only the waits that \
+                    were seen are replayed, though the library may hold any member for any other.";
         self.add_waits("held_for_no_data", tally.held_for_nothing, run_ns, ("call", rest));
         let rest = "completed no request that the trace has. That counts as a fixed cost.";
         self.add_waits("unlinked_waits", tally.blind_waits, run_ns, ("wait", rest));
