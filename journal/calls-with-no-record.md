@@ -12,7 +12,7 @@ showed one more way to vanish: its non-blocking collectives have a begin record 
 |---|---|
 | Take the last probe to have seen the next message received | Rejected untried: a probe that failed would end before its send, which moves clocks or makes a cycle |
 | End the polling loop in the blocking receive | Chosen. The receive's own edge is always causal, and tables gain too |
-| End loops of tests in the wait likewise | Rejected untried: work with a test after each piece, and a wait at the end, is the usual overlap |
+| End loops of tests in the wait likewise | Only after 100 us of tight polling: work with a test after each piece, and a wait at the end, is the usual overlap |
 
 Counting every communicator made with no record gave a warning to 8 of the 15 shared archives, for most of
 them from one call at start-up. Those before the first step or message are now only noted.

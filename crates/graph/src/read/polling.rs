@@ -144,6 +144,15 @@ impl Polling {
         self.pauses.last().map_or(0, |pause| pause.until)
     }
 
+    /// Whether the rank has polled for long, and with tight pauses only, right up to that time.
+    fn spins_until(&self, time_ns: i64) -> bool {
+        let first = self.pauses.iter().rfind(|pause| pause.length_ns > 0).map_or(0, |it| it.until);
+        let last = &self.held[self.last_poll()];
+        (first < self.last_poll() || last.kind.events > 1)
+            && last.end_ns - self.held[first].start_ns >= LONG_NS
+            && time_ns - last.end_ns <= TIGHT_NS
+    }
+
     fn push(&mut self, call: Call, out: &mut Vec<Call>) {
         let is_empty = call.kind.opens + call.kind.closes == 0;
         if polls(call.kind.op) && is_empty {
@@ -163,9 +172,12 @@ impl Polling {
             if goes_on && pauses {
                 return self.held.push(call);
             }
-            let receives = call.kind.op == Op::Recv
-                && !is_empty
-                && self.held[self.last_poll()].kind.op == Op::Probe;
+            let receives = match (self.held[self.last_poll()].kind.op, call.kind.op) {
+                (Op::Probe, Op::Recv) => !is_empty,
+                // Work with tests in it usually ends in a wait too, so only a spin is joined to it.
+                (_, Op::Wait) => !is_empty && self.spins_until(call.start_ns),
+                _ => false,
+            };
             if goes_on && (polls(call.kind.op) || receives) {
                 self.end_pause(&call);
                 self.held.push(call);

@@ -255,3 +255,19 @@ fn work_that_lasts_just_until_a_poll_succeeds_is_counted() {
         assert_eq!(found.map(|it| (it.count, it.affects_answers)), is_counted.then_some((1, true)));
     }
 }
+
+#[test]
+fn a_spin_of_tests_is_part_of_the_wait_after_it_and_work_with_tests_is_not() {
+    for (pause_us, moved) in [(1, -4), (100, 0)] {
+        let mut trace = TraceBuilder::new(2);
+        let poller = trace.rank(1).irecv(0, 0, 0);
+        while poller.now_ns() < 5 * MS {
+            let end_ns = poller.compute(pause_us * US).now_ns() + 100;
+            poller.test(&[], end_ns);
+        }
+        let sent_ns = poller.now_ns();
+        poller.wait(&[0], sent_ns + US);
+        trace.rank(0).compute(sent_ns).send(1, sent_ns + US);
+        assert_eq!(moved_ms(&trace, (0, 0), -4), [-4, moved]);
+    }
+}
