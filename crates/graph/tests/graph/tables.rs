@@ -107,7 +107,7 @@ fn a_member_that_leaves_before_an_empty_one_comes_still_waits_for_its_data() {
 fn waiting_that_was_seen_in_an_empty_collective_is_kept() {
     let rows = |entry| format!("compute {entry}; allreduce 9002 - 0");
     let trace = table(&[rows(50), rows(60), rows(9000)]);
-    assert_eq!((held_by(&trace, 2), held_by(&trace, 1)), (vec![0, 1], vec![]));
+    assert_eq!((held_by(&trace, 2), held_by(&trace, 1)), (vec![0, 1], vec![0]));
     assert!(bears(&build(&trace, None), "held_for_no_data"));
 }
 
