@@ -16,7 +16,7 @@ use ripplecast_trace::Nanos;
 use super::accounts::{Booked, Ledger};
 use super::baseline::Baseline;
 use super::levels::{Levels, Staged};
-use super::memory::Spares;
+use super::memory::{Spares, Workspace};
 use super::slots::Batch;
 use super::state::{STALE, ShardState, Wave};
 use super::tile_run::{Setting, TileRun};
@@ -252,6 +252,14 @@ impl Dense {
         Ok(true)
     }
 
+    fn end(self) -> (Output, Ledger) {
+        let Self { context, ends, traffic, .. } = self;
+        let goes_on = !ends[0].is_empty();
+        let end = goes_on.then(|| checkpoint(&context, WindowId(context.task.windows.end), ends));
+        let Context { tallies, ledger, baseline, detail, .. } = context;
+        (Output { tallies, traffic, end, baseline, detail, ..Output::default() }, ledger)
+    }
+
     fn open_window(&mut self, at: usize) -> Result<(), SimError> {
         let (stream, context) = (&mut self.streams[at], &mut self.context);
         let (turn, mut starts) = (stream.turn, std::mem::take(&mut stream.starts));
@@ -417,12 +425,17 @@ impl Partition for Dense {
         self.checkpoints.pop_front()
     }
 
+    fn swap_workspace(&mut self, other: &mut Workspace) {
+        std::mem::swap(&mut self.context.decoder, &mut other.decoder);
+        std::mem::swap(&mut self.context.spares, &mut other.spares);
+    }
+
     fn finish(self: Box<Self>) -> Output {
-        let Self { context, ends, traffic, .. } = *self;
-        let goes_on = !ends[0].is_empty();
-        let end = goes_on.then(|| checkpoint(&context, WindowId(context.task.windows.end), ends));
-        let Context { tallies, ledger, baseline, detail, .. } = context;
-        let totals = ledger.into_totals();
-        Output { tallies, totals, traffic, end, baseline, detail, ..Output::default() }
+        let (output, ledger) = self.end();
+        Output { totals: ledger.into_totals(), ..output }
+    }
+
+    fn finish_without_totals(self: Box<Self>) -> Output {
+        self.end().0
     }
 }

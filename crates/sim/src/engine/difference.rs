@@ -24,7 +24,7 @@ use super::awake::{Awake, Delivery, Stored, stages_of};
 use super::baseline::{Baseline, CutTops, Entries, Section};
 use super::budget::Budget;
 use super::dense::Turn;
-use super::memory::Spares;
+use super::memory::{Spares, Workspace};
 use super::state::Wave;
 use super::tile_run::Setting;
 use super::{Checkpoint, Frame, Output, Partition, Poll, Read, SimError, Task};
@@ -387,6 +387,21 @@ impl Difference {
         Ok(())
     }
 
+    fn end(self) -> (Output, [Ledger; 2]) {
+        let end = self.goes_on().then_some(Checkpoint::Waves(self.waves));
+        let Self { tallies, shifts, budget, events, ledgers, .. } = self;
+        (
+            Output {
+                tallies,
+                end,
+                shifts,
+                spared_events: budget.spared(events),
+                ..Output::default()
+            },
+            ledgers,
+        )
+    }
+
     /// Whether the segment of the window that it has just finished has more.
     fn goes_on(&self) -> bool {
         let next = self.turn.window.0;
@@ -445,17 +460,19 @@ impl Partition for Difference {
         self.checkpoint.take()
     }
 
+    fn swap_workspace(&mut self, other: &mut Workspace) {
+        std::mem::swap(&mut self.decoder, &mut other.decoder);
+        std::mem::swap(&mut self.spares, &mut other.spares);
+    }
+
     fn finish(self: Box<Self>) -> Output {
-        let end = self.goes_on().then_some(Checkpoint::Waves(self.waves));
-        let [was, is] = self.ledgers.map(Ledger::into_totals);
-        Output {
-            tallies: self.tallies,
-            end,
-            totals: Totals::sum([is, was.negated()]),
-            shifts: self.shifts,
-            spared_events: self.budget.spared(self.events),
-            ..Output::default()
-        }
+        let (output, ledgers) = self.end();
+        let [was, is] = ledgers.map(Ledger::into_totals);
+        Output { totals: Totals::sum([is, was.negated()]), ..output }
+    }
+
+    fn finish_without_totals(self: Box<Self>) -> Output {
+        self.end().0
     }
 }
 

@@ -1,8 +1,8 @@
 //! The part of a running tile that lies in lanes, of 32 bits while its times [fit](crate::span) and
 //! then of 64. Times here count from the slots' zero. The width never changes a result.
 
-use ripplecast_tile::WaitKind;
 use ripplecast_tile::program::Mask;
+use ripplecast_tile::{Decoder, WaitKind};
 
 use super::slots::{Origins, Slots};
 use crate::noise::Detours;
@@ -101,6 +101,13 @@ impl Width {
             by_kind: Box::default(),
         });
     }
+}
+
+/// What a finished partition leaves to the next, of any graph and model: buffers and decoded wiring.
+#[derive(Debug, Default)]
+pub struct Workspace {
+    pub(super) decoder: Decoder,
+    pub(super) spares: Spares,
 }
 
 /// The memory of tiles that are finished, for those to come. The last is likely still in the cache.

@@ -32,6 +32,7 @@ use serde::{Deserialize, Serialize};
 pub use baseline::Baseline;
 pub use budget::RARITY;
 pub use difference::{Shift, difference};
+pub use memory::Workspace;
 use slots::Batch;
 pub use state::{Checkpoint, ShardState};
 pub(crate) use tile_run::{Events, Setting};
@@ -276,7 +277,11 @@ pub trait Partition: Send {
     fn poll_frames(&mut self, nulls: bool) -> Vec<(u32, Frame)>;
     /// The first variant's state at the start of a window for which [`Task::is_checkpoint`] holds.
     fn poll_checkpoint(&mut self) -> Option<(WindowId, Checkpoint)>;
+    /// Trades its workspace for another: before its first step, and again once it is done.
+    fn swap_workspace(&mut self, other: &mut Workspace);
     fn finish(self: Box<Self>) -> Output;
+    /// The same with empty totals, which saves a pass over all ranks.
+    fn finish_without_totals(self: Box<Self>) -> Output;
 }
 
 /// Makes one partition of a task. `start` is needed unless the task begins a segment.
