@@ -90,6 +90,15 @@ impl WorkQueue {
         self.pieces[pieces.clone()].iter().map(|piece| piece.events).sum()
     }
 
+    /// The events of those of `pieces` that a task could take now.
+    pub fn ready_events(&self, pieces: &Range<usize>) -> u64 {
+        self.ready.range(pieces.clone()).map(|&at| self.pieces[at].events).sum()
+    }
+
+    pub fn has_ready_in(&self, pieces: &Range<usize>) -> bool {
+        self.ready.range(pieces.clone()).next().is_some()
+    }
+
     pub fn has_ready(&self) -> bool {
         !self.ready.is_empty()
     }
@@ -110,15 +119,11 @@ impl WorkQueue {
         Some(self.take(first..end))
     }
 
-    /// The last piece that is ready in the fullest of `homes`, or anywhere, with as many of those
-    /// before it as fit in `events`.
-    pub fn take_last(&mut self, homes: &[Range<usize>], events: u64) -> Option<Range<usize>> {
-        let anywhere = *self.ready.last()?;
-        let fullest = homes.iter().max_by_key(|&home| self.ready.range(home.clone()).count());
-        let last = fullest.and_then(|home| self.ready.range(home.clone()).next_back());
-        let last = last.copied().unwrap_or(anywhere);
+    /// The last piece of `part` that is ready, with as many of those before it as fit in `events`.
+    pub fn take_last(&mut self, part: Range<usize>, events: u64) -> Option<Range<usize>> {
+        let last = *self.ready.range(part.clone()).next_back()?;
         let (mut first, mut left) = (last, events.saturating_sub(self.pieces[last].events));
-        while first > 0 && self.joins(first, first - 1, &mut left) {
+        while first > part.start && self.joins(first, first - 1, &mut left) {
             first -= 1;
         }
         Some(self.take(first..last + 1))

@@ -2,7 +2,10 @@
 //!
 //! Every window is accepted from exactly one task, and is in at most two at once. A backup takes
 //! only a worker group that has nothing else to do, so it cannot add to a backlog.
+//!
+//! A group takes its own windows first, then those that it has copies of, and last any others.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -15,6 +18,11 @@ use crate::{Backoff, Limits, Sizes, Window};
 /// A task straggles once it has taken this many times the usual time.
 const STRAGGLER_FACTOR: f64 = 2.;
 const LEAST_STRAGGLE: Duration = Duration::from_millis(250);
+/// The same for a group that has the task's data, and so takes nobody else's time.
+const LEAST_STRAGGLE_NEARBY: Duration = Duration::from_millis(60);
+/// Sending data costs its holder much of what the task would. So windows that have two holders go
+/// to a third group only if theirs have this much left to do, or once it has long been idle.
+const LEAST_BACKLOG: Duration = Duration::from_millis(500);
 /// After so many failures, windows go to one server by itself.
 const SHARED_TRIES: u32 = 3;
 /// From the second failure on: a fault that lasts should not be tried against at full speed.
@@ -32,6 +40,8 @@ pub struct WorkerGroup {
     pub servers: Vec<ServerId>,
     /// The windows whose tiles they hold.
     pub home: Range<u32>,
+    /// Parts of other groups' homes whose tiles they hold too.
+    pub copies: Vec<Range<u32>>,
     /// How many tasks they take at once, so that one fills the pauses of another.
     pub slots: usize,
 }
@@ -66,6 +76,22 @@ pub enum Action {
     Cancel(u32),
 }
 
+/// What a group holds, in pieces.
+struct Held {
+    home: Range<usize>,
+    /// The home, divided by who has its copies. Empty if nobody has any.
+    parts: Vec<Range<usize>>,
+    copies: Vec<Range<usize>>,
+}
+
+/// Where a group looks for its next task.
+#[derive(Clone, Copy)]
+enum Source {
+    Home,
+    Copies,
+    Afar,
+}
+
 struct Running {
     pieces: Range<usize>,
     events: u64,
@@ -82,8 +108,12 @@ pub struct Scheduler {
     all_events: u64,
     most_events: u64,
     groups: Vec<WorkerGroup>,
-    /// Each group's home, in pieces.
-    homes: Vec<Range<usize>>,
+    /// By group.
+    held: Vec<Held>,
+    /// The pieces that are in no home and no copy, and those in a home that has no copies.
+    unshared: Vec<Range<usize>>,
+    /// By head: since when a group has had no task.
+    idle: BTreeMap<ServerId, Instant>,
     is_one_server: bool,
     crowded_until: Option<Instant>,
     recent_failures: VecDeque<Instant>,
@@ -97,7 +127,8 @@ pub struct Scheduler {
     actions: VecDeque<Action>,
     /// Whether anything has happened since the slots were last filled.
     has_news: bool,
-    next_straggler: Option<Instant>,
+    /// When a task will next straggle, or a group have been idle for long.
+    next_look: Option<Instant>,
 }
 
 impl Scheduler {
@@ -108,13 +139,20 @@ impl Scheduler {
         sizes: Sizes,
         groups: Vec<WorkerGroup>,
     ) -> Self {
-        let edges = groups.iter().map(|group| group.home.start).collect();
+        let events = |own: &Range<u32>| -> u64 {
+            windows[own.start as usize..own.end as usize].iter().map(|it| it.events).sum()
+        };
+        let copies = groups.iter().flat_map(|group| &group.copies);
+        let copies = copies.filter(|own| 2 * events(own) > sizes.least);
+        let edges = groups.iter().map(|it| &it.home).chain(copies).map(|own| own.start).collect();
         let mut scheduler = Self {
             queue: WorkQueue::new(windows, done, sizes, &edges),
             all_events: windows.iter().map(|window| window.events).sum(),
             most_events: sizes.most.max(1),
             groups: Vec::new(),
-            homes: Vec::new(),
+            held: Vec::new(),
+            unshared: Vec::new(),
+            idle: BTreeMap::new(),
             is_one_server: false,
             crowded_until: None,
             recent_failures: VecDeque::new(),
@@ -125,7 +163,7 @@ impl Scheduler {
             next_id: 0,
             actions: VecDeque::new(),
             has_news: true,
-            next_straggler: None,
+            next_look: None,
         };
         scheduler.handle_groups(groups);
         scheduler
@@ -137,7 +175,28 @@ impl Scheduler {
         assert!(!self.actions.iter().any(is_named), "a start still names one of the old groups");
         let first = groups[0].servers[0];
         self.is_one_server = groups.iter().flat_map(|group| &group.servers).all(|&it| it == first);
-        self.homes = groups.iter().map(|group| self.queue.within(&group.home)).collect();
+        let copies = |group: &WorkerGroup| -> Vec<_> {
+            let copies = group.copies.iter().map(|own| self.queue.within(own));
+            copies.filter(|own| !own.is_empty()).collect()
+        };
+        let mut shared = Vec::from_iter(groups.iter().flat_map(copies));
+        let edges = BTreeSet::from_iter(shared.iter().flat_map(|own| [own.start, own.end]));
+        let held = |group: &WorkerGroup| {
+            let home = self.queue.within(&group.home);
+            let mut bounds = Vec::from_iter(edges.range(home.start..=home.end).copied());
+            if !bounds.is_empty() {
+                bounds = [&[home.start], &bounds[..], &[home.end]].concat();
+                bounds.dedup();
+            }
+            let parts = bounds.windows(2).map(|pair| pair[0]..pair[1]).collect();
+            Held { home, parts, copies: copies(group) }
+        };
+        self.held = groups.iter().map(held).collect();
+        let (plain, copied): (Vec<_>, Vec<_>) =
+            self.held.iter().partition(|it| it.parts.is_empty());
+        self.unshared = plain.iter().map(|own| own.home.clone()).collect();
+        shared.extend(plain.iter().chain(&copied).map(|own| own.home.clone()));
+        self.unshared.extend(gaps(shared, self.queue.pieces.len()));
         (self.groups, self.has_news) = (groups, true);
     }
 
@@ -183,6 +242,7 @@ impl Scheduler {
                 self.resting.pop_first();
                 self.queue.put_back(first..end);
             }
+            self.next_look = None;
             self.fill_slots(now);
             self.back_up_stragglers(now);
         }
@@ -190,7 +250,7 @@ impl Scheduler {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.resting.first().map(|it| it.0).into_iter().chain(self.next_straggler).min()
+        self.resting.first().map(|it| it.0).into_iter().chain(self.next_look).min()
     }
 
     pub fn is_finished(&self) -> bool {
@@ -214,7 +274,6 @@ impl Scheduler {
         self.queue.pieces[pieces.clone()].iter().map(|piece| piece.failures).max().unwrap_or(0)
     }
 
-    /// Gives each group windows of its own home first, and then any.
     fn fill_slots(&mut self, now: Instant) {
         if !self.queue.has_ready() {
             return;
@@ -223,7 +282,9 @@ impl Scheduler {
         let has_room = |&group: &usize| self.tasks_of(group).len() < self.groups[group].slots;
         let free: Vec<usize> = (0..self.groups.len()).filter(has_room).collect();
         let most_slots = free.iter().map(|&group| self.groups[group].slots).max().unwrap_or(0);
-        for is_own in [true, false] {
+        // What no group may take from afar is the same for all of them.
+        let mut is_any_left = [true; 2];
+        for source in [Source::Home, Source::Copies, Source::Afar] {
             for (slot, &group) in
                 (0..most_slots).flat_map(|slot| free.iter().map(move |it| (slot, it)))
             {
@@ -231,18 +292,90 @@ impl Scheduler {
                     continue;
                 }
                 let events = self.portion(slots);
-                let pieces = if is_own {
-                    let parts = self.idle_parts(group).into_iter();
-                    let mut parts = parts.chain([self.homes[group].clone()]);
-                    parts.find_map(|part| self.queue.take_first(part, events))
-                } else {
-                    self.queue.take_last(&self.homes, events)
+                let pieces = match source {
+                    Source::Home => self.take_own(group, events),
+                    Source::Copies => self.take_copied(group, events),
+                    Source::Afar => {
+                        let is_bored = self.has_long_been_idle(now, group);
+                        let is_any_left = &mut is_any_left[usize::from(is_bored)];
+                        let pieces =
+                            is_any_left.then(|| self.take_afar(is_bored, events)).flatten();
+                        *is_any_left = pieces.is_some();
+                        pieces
+                    }
                 };
                 if let Some(pieces) = pieces {
                     self.start(now, group, pieces, None);
                 }
             }
         }
+    }
+
+    fn fullest<'a>(&self, of: impl IntoIterator<Item = &'a Range<usize>>) -> Option<Range<usize>> {
+        let sized = of.into_iter().map(|part| (self.queue.ready_events(part), part));
+        let ready = sized.filter(|(_, part)| self.queue.has_ready_in(part));
+        ready.max_by_key(|&(events, part)| (events, Reverse(part.start))).map(|it| it.1.clone())
+    }
+
+    /// Where others have copies, each is left something to take until the end.
+    fn take_own(&mut self, group: usize, events: u64) -> Option<Range<usize>> {
+        let Held { home, parts, .. } = &self.held[group];
+        if parts.is_empty() {
+            let mut parts = self.idle_parts(group).into_iter().chain([home.clone()]);
+            return parts.find_map(|part| self.queue.take_first(part, events));
+        }
+        let share = self.queue.ready_events(home) / (self.groups[group].slots as u64 + 1);
+        let part = self.fullest(parts)?;
+        let share = share.min(self.queue.ready_events(&part) * 2 / 3);
+        self.queue.take_first(part, share.min(self.most_events))
+    }
+
+    /// It takes from the home that is furthest behind, and only what it can start on soon.
+    fn take_copied(&mut self, group: usize, events: u64) -> Option<Range<usize>> {
+        if 2 * self.tasks_of(group).len() >= self.groups[group].slots {
+            return None;
+        }
+        let backlog = |copy: &&Range<usize>| {
+            let home = self.held.iter().map(|own| &own.home).find(|it| it.contains(&copy.start));
+            home.map_or(u64::MAX, |home| self.queue.ready_events(home))
+        };
+        let copies = self.held[group].copies.iter().filter(|copy| self.queue.has_ready_in(copy));
+        let part = copies.max_by_key(backlog)?.clone();
+        let events = events.max(self.queue.ready_events(&part) / 2).min(self.most_events);
+        self.queue.take_last(part, events)
+    }
+
+    fn take_afar(&mut self, is_bored: bool, events: u64) -> Option<Range<usize>> {
+        let pace = self.usual_pace().unwrap_or(0.);
+        let is_far_behind = |(held, group): &(&Held, &WorkerGroup)| {
+            let each = self.queue.ready_events(&held.home) / group.slots as u64;
+            is_bored || pace * each as f64 > LEAST_BACKLOG.as_secs_f64()
+        };
+        let behind = self.held.iter().zip(&self.groups).filter(is_far_behind);
+        let part = self.fullest(self.unshared.iter().chain(behind.map(|(held, _)| &held.home)));
+        let part = part.or(is_bored.then_some(0..self.queue.pieces.len()))?;
+        self.queue.take_last(part, events)
+    }
+
+    /// If it is idle, but not yet for long, the scheduler looks again when it is.
+    fn has_long_been_idle(&mut self, now: Instant, group: usize) -> bool {
+        if !self.tasks_of(group).is_empty() {
+            return false;
+        }
+        let due = *self.idle.entry(self.groups[group].servers[0]).or_insert(now) + LEAST_STRAGGLE;
+        self.is_due(now, due)
+    }
+
+    fn is_due(&mut self, now: Instant, due: Instant) -> bool {
+        if due > now {
+            self.next_look = Some(self.next_look.unwrap_or(due).min(due));
+        }
+        due <= now
+    }
+
+    /// Seconds for each event, from a task's start to its result.
+    fn usual_pace(&self) -> Option<f64> {
+        self.paces.get(self.paces.len() / 2).copied()
     }
 
     /// Of one part of a group's home for each slot, those where it has no task. Tasks far apart in
@@ -268,30 +401,28 @@ impl Scheduler {
     }
 
     fn back_up_stragglers(&mut self, now: Instant) {
-        self.next_straggler = None;
-        let Some(&pace) = self.paces.get(self.paces.len() / 2) else { return };
-        let mut late = Vec::new();
-        for (&id, task) in self.running.iter().filter(|(_, task)| task.twin.is_none()) {
-            let allowed = Duration::from_secs_f64(STRAGGLER_FACTOR * pace * task.events as f64);
-            match task.since + allowed.max(LEAST_STRAGGLE) {
-                due if due <= now => late.push(id),
-                due => self.next_straggler = Some(self.next_straggler.unwrap_or(due).min(due)),
-            }
-        }
-        if late.is_empty() {
-            return;
-        }
-        for group in 0..self.groups.len() {
-            if !self.tasks_of(group).is_empty() {
-                continue;
-            }
-            let servers = &self.groups[group].servers;
-            let is_apart =
-                |id: &u32| !self.running[id].servers.iter().any(|it| servers.contains(it));
-            if let Some(at) = late.iter().position(is_apart) {
-                let straggler = late.remove(at);
-                let pieces = self.running[&straggler].pieces.clone();
-                self.start(now, group, pieces, Some(straggler));
+        let is_idle = |&group: &usize| self.tasks_of(group).is_empty();
+        let idle = Vec::from_iter((0..self.groups.len()).filter(is_idle));
+        let Some(pace) = self.usual_pace().filter(|_| !idle.is_empty()) else { return };
+        let single = self.running.iter().filter(|(_, task)| task.twin.is_none());
+        let single = Vec::from_iter(single.map(|(&id, task)| (id, task.since, task.events)));
+        for (least, is_nearby) in [(LEAST_STRAGGLE_NEARBY, true), (LEAST_STRAGGLE, false)] {
+            for &(id, since, events) in &single {
+                let allowed = Duration::from_secs_f64(STRAGGLER_FACTOR * pace * events as f64);
+                if !self.is_due(now, since + allowed.max(least)) {
+                    continue;
+                }
+                let task = &self.running[&id];
+                let may_help = |&&group: &&usize| {
+                    let (Held { home, copies, .. }, own) = (&self.held[group], &self.groups[group]);
+                    let mut held = copies.iter().chain([home]);
+                    self.tasks_of(group).is_empty()
+                        && !task.servers.iter().any(|it| own.servers.contains(it))
+                        && (!is_nearby || held.any(|own| own.contains(&task.pieces.start)))
+                };
+                if let Some(&group) = idle.iter().find(may_help).filter(|_| task.twin.is_none()) {
+                    self.start(now, group, task.pieces.clone(), Some(id));
+                }
             }
         }
     }
@@ -321,6 +452,7 @@ impl Scheduler {
         self.actions.push_back(Action::Start(task));
         let head = self.groups[group].servers[0];
         self.by_head.entry(head).or_default().push(id);
+        self.idle.remove(&head);
         self.set_twin(twin, Some(id));
         self.running.insert(id, Running { pieces, events, head, servers, since: now, twin });
     }
@@ -338,4 +470,16 @@ impl Scheduler {
             task.twin = twin;
         }
     }
+}
+
+/// The parts of `0..end` that lie in none of `ranges`.
+fn gaps(mut ranges: Vec<Range<usize>>, end: usize) -> Vec<Range<usize>> {
+    ranges.retain(|range| !range.is_empty());
+    ranges.sort_by_key(|range| range.start);
+    let (mut gaps, mut next) = (Vec::new(), 0);
+    for range in ranges.into_iter().chain(std::iter::once(end..end)) {
+        gaps.extend((next < range.start).then_some(next..range.start));
+        next = next.max(range.end);
+    }
+    gaps
 }

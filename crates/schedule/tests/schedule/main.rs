@@ -42,6 +42,26 @@ fn one_fault_costs_a_run_at_most_two_seconds() {
 }
 
 #[test]
+fn second_holders_take_over_and_hardly_any_tiles_cross_the_network() {
+    for seed in seeds(200) {
+        let rng = &mut Rng::with_seed(seed);
+        let servers = servers(seed, rng).min(24);
+        let job = Job::draw(rng, servers).on_single_servers_with_copies();
+        let fault = Fault::draw(rng, servers);
+        let calm = World::new(&job, servers, Some(fault.victim())).run(seed);
+        let onset = calm.took.mul_f64(rng.f64());
+        let hit = World::new(&job, servers, None).with(onset, None, fault).run(seed);
+        let lost = hit.took.saturating_sub(calm.took);
+        assert!(lost <= Duration::from_secs(2), "seed {seed}: {lost:?} to {fault:?} of {servers}");
+        let whole = World::new(&job, servers, None).run(seed);
+        assert!(
+            !job.has_copies || whole.fetched_events * 20 <= job.events(),
+            "seed {seed}: {whole:?}"
+        );
+    }
+}
+
+#[test]
 fn every_window_is_done_once_whatever_fails() {
     let mut failures = 0;
     for seed in seeds(300) {

@@ -54,6 +54,10 @@ pub struct Job {
     done: Vec<Range<u32>>,
     /// Servers in a group.
     width: usize,
+    /// Whether each third of a home is also held by one of the next three groups.
+    pub has_copies: bool,
+    /// Added to a task's length if its group holds none of its tiles, as a share.
+    fetching: f64,
 }
 
 impl Job {
@@ -65,7 +69,22 @@ impl Job {
             events: rng.u64(5_000_000..15_000_000),
             starts_segment: at == 0 || has_cuts && (at % 3 == 0 || rng.bool()),
         };
-        Self { windows: (0..count).map(window).collect(), done: Vec::new(), width }
+        Self {
+            windows: (0..count).map(window).collect(),
+            done: Vec::new(),
+            width,
+            has_copies: false,
+            fetching: 0.,
+        }
+    }
+
+    /// As tiles lie where cuts abound.
+    pub fn on_single_servers_with_copies(self) -> Self {
+        let has_cuts = self.windows[1..].iter().any(|window| window.starts_segment);
+        match has_cuts {
+            true => Self { width: 1, has_copies: true, fetching: 1., ..self },
+            false => self,
+        }
     }
 
     /// As an earlier attempt leaves it: with the first windows of some segments done.
@@ -90,6 +109,8 @@ pub struct Outcome {
     pub failures: usize,
     pub slots: usize,
     pub started_events: u64,
+    /// Of those, the ones whose tiles came from another group.
+    pub fetched_events: u64,
     pub pings_after_the_end: usize,
 }
 
@@ -192,7 +213,16 @@ impl<'a> World<'a> {
         let together = workers.together.chunk_by(|a, b| row(a) == row(b));
         let together = together.map(|own| (own, bound(row(&own[0]))..bound(row(&own[0]) + 1)));
         let all = together.chain(workers.alone.chunks(1).map(|own| (own, 0..0)));
-        all.map(|(own, home)| WorkerGroup { servers: own.to_vec(), home, slots: SLOTS }).collect()
+        let copy = |own: &[ServerId], third: usize| {
+            let of = (row(&own[0]) + 3 * rows - third - 1) % rows;
+            let edge = |at: usize| bound(of) + (bound(of + 1) - bound(of)) * at as u32 / 3;
+            (self.job.has_copies && of != row(&own[0])).then(|| edge(third)..edge(third + 1))
+        };
+        let group = |(own, home): (&[ServerId], _)| {
+            let copies = (0..3).filter_map(|third| copy(own, third)).collect();
+            WorkerGroup { servers: own.to_vec(), home, copies, slots: SLOTS }
+        };
+        all.map(group).collect()
     }
 
     fn start(&mut self, task: Task, groups: &[WorkerGroup], seed: u64) {
@@ -207,7 +237,17 @@ impl<'a> World<'a> {
             Spread::Server(server) | Spread::Partition(server) => vec![server],
         };
         self.outcome.started_events += task.events;
-        let left_events = task.events as f64;
+        let holds = |group: &WorkerGroup| {
+            group.servers == servers
+                && group
+                    .copies
+                    .iter()
+                    .chain([&group.home])
+                    .any(|it| it.contains(&task.windows.start))
+        };
+        let fetched_events = if groups.iter().any(holds) { 0 } else { task.events };
+        self.outcome.fetched_events += fetched_events;
+        let left_events = task.events as f64 + fetched_events as f64 * self.job.fetching;
         self.running.insert(task.id, Running { task, servers, left_events, failure: None });
     }
 

@@ -156,7 +156,7 @@ impl GroupPlan {
     pub fn group(&self) -> WorkerGroup {
         let mut servers = self.servers.clone();
         servers.dedup();
-        WorkerGroup { servers, home: self.home.clone(), slots: self.slots }
+        WorkerGroup { servers, home: self.home.clone(), copies: Vec::new(), slots: self.slots }
     }
 }
 
