@@ -1,6 +1,6 @@
 //! Random programs under the judge's rules, without a cluster.
 //!
-//! `RIPPLECAST_JUDGED=0..1999,5217` scores those seeds instead of the usual block.
+//! `RIPPLECAST_JUDGED=0..1999,5217` scores those seeds instead of the usual blocks.
 
 use anyhow::Result;
 use ripplecast_judge::{Answers, Case, Counts, Outcome, Size, Table, examine, trial};
@@ -9,7 +9,7 @@ use serde_json::{Value, to_value};
 
 use crate::support::{Built, assert_near};
 
-const BLOCK: &str = "1000000..1000059";
+const BLOCKS: [&str; 2] = ["0..39", "1000000..1000059"];
 const ONCE_MISSED: &str = "517,765,1224,2786,4077,5217,5493,10203,13828,14871,14885,15152,25778,26773,\
      29493,30366,30720,31518,32556,100406,101478,101903,302426,304305,305055,305811,305984,1000231,\
      1000237,1000261";
@@ -76,7 +76,14 @@ fn seeds_that_were_once_missed_name_no_wrong_rank_and_call_no_loss_healthy() {
 /// Large and small faults are counted apart, so that the one cannot make up for the other.
 #[test]
 fn a_block_of_seeds_has_no_wrong_answer_and_few_undecided() {
-    let outcomes = outcomes(&std::env::var("RIPPLECAST_JUDGED").unwrap_or(BLOCK.into()));
+    match std::env::var("RIPPLECAST_JUDGED") {
+        Ok(seeds) => assert_meets_the_aim(&seeds),
+        Err(_) => BLOCKS.into_iter().for_each(assert_meets_the_aim),
+    }
+}
+
+fn assert_meets_the_aim(seeds: &str) {
+    let outcomes = outcomes(seeds);
     let counts = [Size::Large, Size::Small].map(|size| {
         let own = Counts::from_iter(outcomes.iter().filter(|it| it.0 == size).map(|it| it.1));
         println!("{size:?} faults, {own}");
