@@ -44,7 +44,7 @@ impl Control {
             let changed = |c: &Arc<Catalogue>| (c.members_version > epoch).then(|| c.clone());
             let catalogue = self.until(changed).await;
             epoch = catalogue.members_version;
-            store.set_members(epoch, &members(&catalogue));
+            store.set_members(epoch, &members(&catalogue), catalogue.eras.clone());
         }
     }
 

@@ -1,16 +1,17 @@
-//! Which servers should hold a group: rendezvous hashing over the machines that are up.
+//! Which servers should hold a group: its copyset, or else those that rendezvous hashing picks.
 //!
-//! A layout is a function of the membership alone, so Raft stores no placement, and the loss or
-//! arrival of a server moves only that server's share. A group's holders are on different machines.
+//! A layout is a function of the membership and its eras alone, and the loss of a server moves only
+//! that server's share. A group's holders are on different machines.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_trace::ServerId;
 use tokio::time::Instant;
 
-use crate::Owner;
 use crate::record::{Group, mix};
+use crate::{Era, Owner};
 
 /// How many machines hold each record, if there are that many.
 pub const COPIES: usize = 3;
@@ -43,14 +44,17 @@ pub struct Member {
     pub standing: Standing,
 }
 
+type Candidate = (ServerId, u64, usize);
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Layout {
     /// Servers with the same epoch have the same members.
     pub epoch: u64,
     /// Each member's machine, as a number, and its standing.
     members: BTreeMap<ServerId, (usize, Standing)>,
-    /// The members that are up: id, hashed id and machine.
-    candidates: Vec<(ServerId, u64, usize)>,
+    /// The members that are up, in order: id, hashed id and machine.
+    candidates: Vec<Candidate>,
+    eras: Arc<[Era]>,
     /// When this server heard of each member that is [`Standing::Down`].
     down_since: BTreeMap<ServerId, Instant>,
     /// How many copies a group ought to have. It stays 3 while the third machine is away.
@@ -58,9 +62,9 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    pub fn new(epoch: u64, list: &[Member], earlier: &Self) -> Self {
+    pub fn new(epoch: u64, list: &[Member], eras: Arc<[Era]>, earlier: &Self) -> Self {
         let mut machines = BTreeMap::new();
-        let mut layout = Self { epoch, ..Self::default() };
+        let mut layout = Self { epoch, eras, ..Self::default() };
         for Member { id, machine, standing } in list {
             let next = machines.len();
             let machine = *machines.entry(machine).or_insert(next);
@@ -72,6 +76,7 @@ impl Layout {
                 layout.down_since.insert(*id, since);
             }
         }
+        layout.candidates.sort_unstable();
         let staying = layout.machines(layout.with(|standing| standing != Standing::Draining));
         let shrinking = staying < machines.len();
         let floor = if shrinking { 0 } else { earlier.wanted_copies };
@@ -81,25 +86,40 @@ impl Layout {
 
     /// The servers that should hold `group`, best first. Fewer than three if machines are short.
     pub fn holders(&self, group: Group) -> Vec<ServerId> {
-        let seed = seed(group);
-        let mut best = Vec::<(u64, ServerId, usize)>::with_capacity(COPIES + 1);
-        for &(id, hashed, machine) in &self.candidates {
-            let score = mix(seed ^ hashed);
-            let beaten = best.get(COPIES - 1).is_some_and(|last| last.0 > score);
-            if beaten || best.iter().any(|other| other.2 == machine && other.0 > score) {
-                continue;
+        let (seed, mut holders) = (seed(group), Vec::<Candidate>::with_capacity(COPIES));
+        if let Some((set, stand_ins)) = self.era(group.owner).and_then(|era| era.place(group)) {
+            for member in set.into_iter().filter_map(|id| self.candidate(id)) {
+                fill(&mut holders, seed, [member]);
             }
-            best.retain(|other| other.2 != machine);
-            best.insert(best.partition_point(|other| other.0 > score), (score, id, machine));
-            best.truncate(COPIES);
+            fill(&mut holders, seed, stand_ins.filter_map(|id| self.candidate(id)));
         }
-        best.into_iter().map(|(_, id, _)| id).collect()
+        fill(&mut holders, seed, self.candidates.iter().copied());
+        holders.into_iter().map(|(id, ..)| id).collect()
+    }
+
+    fn era(&self, owner: Owner) -> Option<&Era> {
+        Era::of(owner, &self.eras).map(|index| &self.eras[index])
+    }
+
+    fn candidate(&self, server: ServerId) -> Option<Candidate> {
+        let found = self.candidates.binary_search_by_key(&server, |candidate| candidate.0);
+        found.ok().map(|index| self.candidates[index])
+    }
+
+    /// How many copysets an owner's groups go round. Zero if they are scattered.
+    pub fn copysets(&self, owner: Owner) -> usize {
+        self.era(owner).map_or(0, |era| era.sets.len())
     }
 
     /// All members, those first that are likeliest to have held `group` under other memberships.
     pub fn ranking(&self, group: Group) -> Vec<ServerId> {
         let (seed, mut all) = (seed(group), self.with(|_| true));
-        all.sort_by_cached_key(|id| std::cmp::Reverse(mix(seed ^ mix(id.0))));
+        let place = self.era(group.owner).and_then(|era| era.place(group));
+        let (set, stand_ins): (Vec<_>, Vec<_>) =
+            place.map(|(set, stand_ins)| (set.into(), stand_ins.collect())).unwrap_or_default();
+        all.sort_by_cached_key(|id| {
+            std::cmp::Reverse((set.contains(id), stand_ins.contains(id), mix(seed ^ mix(id.0))))
+        });
         all
     }
 
@@ -114,7 +134,10 @@ impl Layout {
     /// This layout as it would be with these servers up again.
     pub fn with_return_of(&self, servers: &[ServerId]) -> Self {
         let back = servers.iter().map(|id| (*id, mix(id.0), self.members[id].0));
-        Self { candidates: self.candidates.iter().copied().chain(back).collect(), ..self.clone() }
+        let mut layout = self.clone();
+        layout.candidates.extend(back);
+        layout.candidates.sort_unstable();
+        layout
     }
 
     pub fn with(&self, wanted: impl Fn(Standing) -> bool) -> Vec<ServerId> {
@@ -149,6 +172,25 @@ impl Layout {
     }
 }
 
+/// Makes up the number of holders with the candidates that score highest, one on each machine.
+fn fill(holders: &mut Vec<Candidate>, seed: u64, candidates: impl IntoIterator<Item = Candidate>) {
+    let Some(last) = (COPIES - holders.len()).checked_sub(1) else { return };
+    let mut best = Vec::<(u64, Candidate)>::with_capacity(COPIES + 1);
+    for candidate @ (_, hashed, machine) in candidates {
+        let score = mix(seed ^ hashed);
+        if best.get(last).is_some_and(|last| last.0 > score)
+            || holders.iter().any(|holder| holder.2 == machine)
+            || best.iter().any(|other| other.1.2 == machine && other.0 > score)
+        {
+            continue;
+        }
+        best.retain(|other| other.1.2 != machine);
+        best.insert(best.partition_point(|other| other.0 > score), (score, candidate));
+        best.truncate(last + 1);
+    }
+    holders.extend(best.into_iter().map(|(_, candidate)| candidate));
+}
+
 fn seed(group: Group) -> u64 {
     let owner = match group.owner {
         Owner::Trace(id) => id << 1,
@@ -161,10 +203,13 @@ fn seed(group: Group) -> u64 {
 mod tests {
     use super::*;
 
+    /// Traces from 2 on have 20 copysets.
     fn layout(servers: impl Iterator<Item = u64>) -> Layout {
+        let sets = (0..20).map(|first| [first, first + 20, first + 40].map(ServerId)).collect();
+        let eras = [Era { last_trace: 1, last_run: 0, sets }].into();
         let member =
             |id| Member { id: ServerId(id), machine: (id / 4).to_string(), standing: Standing::Up };
-        Layout::new(1, &servers.map(member).collect::<Vec<_>>(), &Layout::default())
+        Layout::new(1, &servers.map(member).collect::<Vec<_>>(), eras, &Layout::default())
     }
 
     #[test]
@@ -179,5 +224,24 @@ mod tests {
             old.iter().for_each(|id| load[id.0 as usize] += 1);
         }
         assert!(load.iter().all(|groups| (520..710).contains(groups)), "{load:?}");
+    }
+
+    #[test]
+    fn copysets_take_equal_shares_and_the_next_sets_stand_in_for_a_lost_one() {
+        let (before, grown, after) = (layout(0..60), layout(0..200), layout(1..60));
+        let (mut firsts, mut stand_ins) = ([0; 60], std::collections::BTreeSet::new());
+        for number in 0..6000 {
+            let group = Group { owner: Owner::Trace(2), number };
+            let (old, new) = (before.holders(group), after.holders(group));
+            assert!(old.iter().all(|id| id.0 % 20 == old[0].0 % 20));
+            assert_eq!(grown.holders(group), old);
+            assert_eq!(after.machines(new.clone()), 3);
+            assert!(old.iter().all(|id| id.0 == 0 || new.contains(id)));
+            firsts[old[0].0 as usize] += 1;
+            stand_ins.extend(new.into_iter().filter(|id| !old.contains(id)));
+        }
+        assert_eq!(firsts, [100; 60]);
+        // The other six are on the machines of the two that are left.
+        assert_eq!(Vec::from_iter(stand_ins), [1, 2, 3, 4, 24, 44].map(ServerId));
     }
 }

@@ -7,6 +7,7 @@
 mod blob;
 mod cache;
 mod census;
+mod copysets;
 pub mod disk;
 mod error;
 mod health;
@@ -28,6 +29,7 @@ mod vote;
 mod write;
 
 pub use cache::{Cache, CacheKey};
+pub use copysets::{Copyset, Era};
 pub use error::StoreError;
 pub use health::Health;
 pub use layout::{COPIES, Member, Standing};

@@ -11,7 +11,7 @@ use ripplecast_trace::{Chunk, ChunkHash, RankId, ServerId};
 use tokio::sync::OnceCell;
 
 use crate::read::Wanted;
-use crate::record::{GROUP_RANKS, Group, Id, Key, batches};
+use crate::record::{GROUP_RANKS, Id, Key, batches};
 use crate::write::declaration_record;
 use crate::{RankManifest, Seal, Store, StoreError, manifest};
 
@@ -43,8 +43,7 @@ impl SealedTrace {
 
     /// The servers where a rank can be read without the network, once any repair is done.
     pub fn holders(&self, rank: RankId) -> Vec<ServerId> {
-        let group = Group { owner: self.seal.root.owner, number: rank.0 / GROUP_RANKS };
-        self.store.layout().holders(group)
+        self.store.holders(self.seal.root.owner, rank)
     }
 
     pub async fn rank(&self, rank: RankId) -> Result<Arc<RankManifest>, StoreError> {

@@ -10,17 +10,18 @@ use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use ripplecast_net::{Coalescer, Lane, Net, Request};
 use ripplecast_schedule::Backoff;
-use ripplecast_trace::ServerId;
+use ripplecast_trace::{RankId, ServerId};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::disk::{Disk, offload};
 use crate::health::Doubt;
 use crate::layout::{Layout, Member};
 use crate::pack::Packs;
+use crate::record::{GROUP_RANKS, Group};
 use crate::seal::Progress;
 use crate::sweep::Leases;
 use crate::write::Gate;
-use crate::{Cache, Health, Owner, StoreError};
+use crate::{Cache, Era, Health, Owner, StoreError};
 
 /// How long a server may take over a question that needs no fsync.
 pub(crate) const ASK_PATIENCE: Duration = Duration::from_secs(5);
@@ -133,12 +134,12 @@ impl Store {
         Ok(store)
     }
 
-    /// Takes the membership. `epoch` is above 0, and grows with every change to `members`.
-    pub fn set_members(&self, epoch: u64, members: &[Member]) {
+    /// Takes the membership. `epoch` is above 0, and grows with every change to the other two.
+    pub fn set_members(&self, epoch: u64, members: &[Member], eras: Arc<[Era]>) {
         self.0.layout.send_if_modified(|layout| {
             let newer = epoch > layout.epoch;
             if newer {
-                *layout = Arc::new(Layout::new(epoch, members, layout));
+                *layout = Arc::new(Layout::new(epoch, members, eras, layout));
             }
             newer
         });
@@ -156,6 +157,16 @@ impl Store {
 
     pub(crate) fn is_importing(&self, owner: Owner) -> bool {
         self.0.is_importing.get().is_some_and(|is_importing| is_importing(owner))
+    }
+
+    /// The servers that should hold a rank's chunks.
+    pub fn holders(&self, owner: Owner, rank: RankId) -> Vec<ServerId> {
+        self.layout().holders(Group { owner, number: rank.0 / GROUP_RANKS })
+    }
+
+    /// Groups whose numbers differ by a multiple of this have the same holders. Zero if none need to.
+    pub fn copysets(&self, owner: Owner) -> u32 {
+        self.layout().copysets(owner) as u32
     }
 
     pub fn is_live(&self, server: ServerId) -> bool {

@@ -246,6 +246,9 @@ impl Catalogue {
         }
         check_size("the trace's description", header.source.len())?;
         self.check_catalogue_room(header.source.len())?;
+        if self.rules >= super::Rules::V3 {
+            self.renew_copysets();
+        }
         self.last_trace.0 += 1;
         let trace = Trace {
             id: self.last_trace,

@@ -7,6 +7,7 @@ mod apply;
 mod builds;
 mod caller;
 mod command;
+mod copysets;
 mod crashes;
 mod late;
 mod machines;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_common::{ApiError, RunId, RunState, TraceId, TraceState};
+use ripplecast_store::Era;
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
@@ -229,7 +231,9 @@ pub struct Catalogue {
     /// How many commands have been applied.
     pub version: u64,
     pub members: BTreeMap<ServerId, Arc<Member>>,
-    /// The version at which the members last changed in anything but their free disk.
+    /// Where the traces and runs are stored, oldest first.
+    pub eras: Arc<[Era]>,
+    /// The version at which the eras last changed, or the members in anything but their free disk.
     pub members_version: u64,
     /// The servers that hold the Raft log.
     pub voters: BTreeSet<ServerId>,

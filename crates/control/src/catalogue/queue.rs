@@ -20,6 +20,9 @@ pub const MAX_QUEUED_RUNS_PER_USER: u64 = 200;
 /// build does not hold up the runs of other traces.
 const LARGE_SLOTS: usize = 2;
 const SMALL_SLOTS: usize = 8;
+/// A large cluster has a slot for a small job on this many cores, up to [`JOB_LEADERS`] in all.
+const CORES_PER_SMALL_SLOT: u64 = 8;
+const JOB_LEADERS: usize = 24;
 /// A job is small up to about a second of one core, or a twentieth of a second of all of them.
 const SMALL_EVENTS: u64 = 32_000_000;
 const SMALL_EVENTS_PER_CORE: u64 = 1_600_000;
@@ -146,7 +149,7 @@ impl Catalogue {
             let reason = match *last {
                 Some((ahead, _)) => Some(Reason::Behind(ahead)),
                 None if self.workers().next().is_none() => Some(Reason::NoServer),
-                None => obstacle(job, &held, limit),
+                None => obstacle(job, &held, limit, self.small_slots(limit)),
             };
             if let Some(reason) = reason {
                 let position = last.map_or(1, |(_, position)| position + 1);
@@ -160,6 +163,14 @@ impl Catalogue {
         (starting, waiting)
     }
 
+    fn small_slots(&self, limit: Needs) -> usize {
+        let slots = limit.events / SMALL_EVENTS_PER_CORE / CORES_PER_SMALL_SLOT;
+        match self.rules {
+            Rules::V1 | Rules::V2 => SMALL_SLOTS,
+            Rules::V3 => (slots as usize).clamp(SMALL_SLOTS, JOB_LEADERS - LARGE_SLOTS),
+        }
+    }
+
     /// Starts an attempt at each job that has lost its leader or has been admitted.
     pub(super) fn schedule(&mut self) {
         if self.jobs.values().all(|job| job.leader.is_some()) {
@@ -168,7 +179,7 @@ impl Catalogue {
         let orphans = self.jobs.values().filter(|job| job.admitted && job.leader.is_none());
         let ready: Vec<JobId> = orphans.map(|job| job.id).chain(self.admit().0).collect();
         for id in ready {
-            let Some(leader) = self.choose_leader() else { return };
+            let Some(leader) = self.choose_leader(&self.jobs[&id]) else { return };
             let job = Arc::make_mut(self.jobs.get_mut(&id).expect("it was just listed"));
             job.admitted = true;
             job.attempt += 1;
@@ -182,25 +193,34 @@ impl Catalogue {
         }
     }
 
-    /// The least loaded worker. The choice rotates, so that a retry tends to land elsewhere.
-    fn choose_leader(&self) -> Option<ServerId> {
+    /// The workers that lead jobs. They are few and stay the same, so their connections are open,
+    /// and they hear of each commit first.
+    pub fn job_leaders(&self) -> impl Iterator<Item = ServerId> + Clone {
+        self.bulk_workers().take(JOB_LEADERS).map(|member| member.id)
+    }
+
+    /// One of the least loaded. A retry tends to land elsewhere.
+    fn choose_leader(&self, job: &Job) -> Option<ServerId> {
+        let (candidates, turn): (Vec<_>, _) = match self.rules {
+            Rules::V1 | Rules::V2 => (self.workers().map(|it| it.id).collect(), self.version),
+            Rules::V3 => (self.job_leaders().collect(), job.attempt.into()),
+        };
         let leaders: Vec<ServerId> = self.jobs.values().filter_map(|job| job.leader).collect();
         let load = |id: ServerId| leaders.iter().filter(|&&leader| leader == id).count();
-        let least = self.workers().map(|member| load(member.id)).min()?;
-        let idle: Vec<ServerId> =
-            self.workers().map(|m| m.id).filter(|&id| load(id) == least).collect();
-        Some(idle[(self.version % idle.len() as u64) as usize])
+        let least = candidates.iter().map(|&id| load(id)).min()?;
+        let idle: Vec<ServerId> = candidates.into_iter().filter(|&id| load(id) == least).collect();
+        Some(idle[(turn % idle.len() as u64) as usize])
     }
 }
 
-fn obstacle(job: &Job, held: &[&Arc<Job>], limit: Needs) -> Option<Reason> {
+fn obstacle(job: &Job, held: &[&Arc<Job>], limit: Needs, small_slots: usize) -> Option<Reason> {
     // Nothing would ever free more for it, so a job on its own starts even if servers were lost.
     if held.is_empty() {
         return None;
     }
     let small = job.needs.events <= limit.events;
     let running = held.iter().filter(|other| (other.needs.events <= limit.events) == small).count();
-    if running >= if small { SMALL_SLOTS } else { LARGE_SLOTS } {
+    if running >= if small { small_slots } else { LARGE_SLOTS } {
         return Some(Reason::Slots { small, running });
     }
     let short = |of: fn(Needs) -> u64| {

@@ -1,8 +1,9 @@
-//! The catalogue as release 0.2.0 wrote it into snapshots. Only its members have changed since.
+//! The catalogue as release 0.2.0 wrote it into snapshots. It has no eras, and other members.
 
 use std::collections::BTreeMap;
 use std::io;
 
+use ripplecast_store::Era;
 use ripplecast_trace::ServerId;
 use serde::Deserialize;
 
@@ -24,5 +25,5 @@ pub(super) fn convert(snapshot: &[u8]) -> io::Result<Vec<u8>> {
         (id, super::Member { covered, replaced, ..start.into() })
     };
     let members = BTreeMap::from_iter(members.into_iter().map(convert));
-    Ok([&records::encode(&(version, members)), rest].concat())
+    Ok([&records::encode(&(version, members, Vec::<Era>::new())), rest].concat())
 }

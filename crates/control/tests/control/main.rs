@@ -1,6 +1,7 @@
 //! The control plane, on a network and disks in memory and a virtual clock.
 
 mod catalogue;
+mod copysets;
 mod outages;
 mod scenarios;
 mod simulation;

@@ -300,7 +300,7 @@ fn servers_that_disagree_on_the_holders_do_not_all_let_go() {
                 standing: if half.contains(&id) { Standing::Draining } else { Standing::Up },
             };
             let members: Vec<_> = (1..=6).map(member).collect();
-            half.clone().for_each(|id| world.store(id).set_members(epoch, &members));
+            half.clone().for_each(|id| world.store(id).set_members(epoch, &members, [].into()));
         }
         world.network.set_max_delay_ms(50);
         pause_ms(30_000).await;
@@ -327,7 +327,7 @@ fn lone_store(disk: &SimDisk) -> Store {
     let settings = Settings { single_copy: true, ..Settings::default() };
     let store = Store::open(Arc::new(disk.clone()), Arc::new(SimDisk::new(0)), net, settings);
     let member = Member { id: ServerId(1), machine: "here".into(), standing: Standing::Up };
-    store.inspect(|store| store.set_members(1, &[member])).unwrap()
+    store.inspect(|store| store.set_members(1, &[member], [].into())).unwrap()
 }
 
 #[test]

@@ -166,10 +166,13 @@ async fn audit(clients: &Clients) {
     }
 }
 
-fn run(seed: u64) -> Told {
+fn run(seed: u64, copysets: &[[u64; 3]]) -> Told {
     simulate(async {
         let machines = &[0, 1, 2, 3, 0, 4][..3 + seed as usize % 4];
         let world = World::start(seed, machines).await;
+        if !copysets.is_empty() {
+            world.use_copysets(copysets);
+        }
         world.network.set_max_delay_ms([0, 5, 60][world.dice.below(3) as usize]);
         *world.max_lag_ms.lock() = [0, 100, MAX_LAG_MS][world.dice.below(3) as usize];
         let clients = Clients { world, told: Default::default(), raced: Default::default() };
@@ -183,8 +186,18 @@ fn run(seed: u64) -> Told {
 
 #[test]
 fn acknowledged_data_survives_and_work_finishes() {
+    run_seeds(200, &[]);
+}
+
+/// Some of their members join late or never, and some share a machine.
+#[test]
+fn the_same_holds_on_copysets() {
+    run_seeds(60, &[[1, 3, 5], [2, 4, 6]]);
+}
+
+fn run_seeds(count: u64, copysets: &[[u64; 3]]) {
     let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
-    let (first, seeds) = (setting("RIPPLECAST_SEED", 0), setting("RIPPLECAST_SEEDS", 200));
+    let (first, seeds) = (setting("RIPPLECAST_SEED", 0), setting("RIPPLECAST_SEEDS", count));
     let (next, retries, reads) = (AtomicU64::new(first), AtomicU64::new(0), AtomicU64::new(0));
     let failed = parking_lot::Mutex::new(BTreeSet::new());
     std::thread::scope(|scope| {
@@ -193,7 +206,7 @@ fn acknowledged_data_survives_and_work_finishes() {
                 while let seed = next.fetch_add(1, Relaxed)
                     && seed < first + seeds
                 {
-                    let Ok(told) = catch_unwind(|| run(seed)) else {
+                    let Ok(told) = catch_unwind(|| run(seed, copysets)) else {
                         failed.lock().insert(seed);
                         continue;
                     };
@@ -211,5 +224,5 @@ fn acknowledged_data_survives_and_work_finishes() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(run(7), run(7));
+    assert_eq!(run(7, &[]), run(7, &[]));
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use ripplecast_net::memory::{Dice, MemoryNetwork};
 use ripplecast_net::{Lane, Net};
 use ripplecast_store::disk::{Disk, SimDisk};
-use ripplecast_store::{Member, Owner, Settings, Standing, Store, StoreError, Upload};
+use ripplecast_store::{Era, Member, Owner, Settings, Standing, Store, StoreError, Upload};
 use ripplecast_trace::ServerId;
 use tokio::time::sleep;
 
@@ -27,6 +27,7 @@ pub struct World {
     pub slots: Mutex<BTreeMap<u64, Slot>>,
     pub deleted: Arc<Mutex<BTreeSet<Owner>>>,
     pub max_lag_ms: Mutex<u64>,
+    eras: Mutex<Arc<[Era]>>,
     counters: Mutex<(u64, u64)>,
 }
 
@@ -48,6 +49,7 @@ impl World {
             slots: Mutex::default(),
             deleted: Arc::default(),
             max_lag_ms: Mutex::new(0),
+            eras: Mutex::default(),
             counters: Mutex::default(),
         });
         machines.iter().for_each(|&machine| _ = world.join(machine));
@@ -110,6 +112,13 @@ impl World {
         self.announce();
     }
 
+    /// Puts all owners but the first trace and the first run on these copysets.
+    pub fn use_copysets(&self, sets: &[[u64; 3]]) {
+        let sets = sets.iter().map(|set| set.map(ServerId)).collect();
+        *self.eras.lock() = [Era { sets, ..Era::default() }].into();
+        self.announce();
+    }
+
     fn announce(&self) {
         let epoch = {
             let (_, epoch) = &mut *self.counters.lock();
@@ -125,9 +134,10 @@ impl World {
         let members: Arc<[_]> = slots.iter().map(member).collect();
         for (net, store) in slots.values().filter_map(|slot| slot.running.clone()) {
             let (members, lag_ms) = (members.clone(), self.dice.below(*self.max_lag_ms.lock() + 1));
+            let eras = self.eras.lock().clone();
             net.spawn(Lane::Fast, async move {
                 pause_ms(lag_ms).await;
-                store.set_members(epoch, &members);
+                store.set_members(epoch, &members, eras);
             });
         }
     }

@@ -1,0 +1,75 @@
+//! Which copysets a new trace gets, and which servers take bulk work.
+//!
+//! Sets are chosen only when a trace is created, and an owner's never change. So servers that join
+//! take their share of new data, and nothing is moved for them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ripplecast_store::{COPIES, Copyset, Era, Owner};
+
+use super::{Catalogue, Member};
+
+/// With fewer servers, each has few peers anyway, and scattered groups spread more evenly.
+const MIN_SERVERS: usize = 24;
+/// From this size on, the voters are a small part of the cluster, and have all of it to serve.
+const MIN_SERVERS_TO_SPARE_VOTERS: usize = 64;
+/// Servers that are in no set form new ones once they are this part of the cluster.
+const LOOSE_PART: usize = 20;
+/// A server gets no new trace while it has less than this part of the median free disk.
+const FREE_DISK_PART: u64 = 4;
+
+impl Catalogue {
+    /// The workers that should hold data and simulate. In a large cluster, those without a vote.
+    pub fn bulk_workers(&self) -> impl Iterator<Item = &Arc<Member>> + Clone {
+        let is_large = self.workers().nth(MIN_SERVERS_TO_SPARE_VOTERS - 1).is_some();
+        self.workers().filter(move |member| !is_large || !self.voters.contains(&member.id))
+    }
+
+    /// Begins an era, if the sets in use no longer suit the members.
+    pub(super) fn renew_copysets(&mut self) {
+        let current = self.eras.last().map_or(&[][..], |era| &era.sets);
+        let sets = self.choose_copysets(current);
+        if sets == current {
+            return;
+        }
+        let traces = self.traces.values().flat_map(|trace| [trace.id, trace.chunks_of]);
+        let owners = traces.map(|id| Owner::Trace(id.0));
+        let owners = owners.chain(self.runs.keys().map(|id| Owner::Run(id.0)));
+        let used: BTreeSet<_> = owners.filter_map(|owner| Era::of(owner, &self.eras)).collect();
+        let new = Era { last_trace: self.last_trace.0, last_run: self.last_run.0, sets };
+        self.eras = used.into_iter().map(|index| self.eras[index].clone()).chain([new]).collect();
+        self.members_version = self.version;
+    }
+
+    fn choose_copysets(&self, current: &[Copyset]) -> Vec<Copyset> {
+        let mut usable: Vec<_> = self.bulk_workers().collect();
+        if usable.len() < MIN_SERVERS {
+            return Vec::new();
+        }
+        usable.sort_by_key(|member| member.free_disk_bytes);
+        let least_bytes = usable[usable.len() / 2].free_disk_bytes / FREE_DISK_PART;
+        usable.retain(|member| member.free_disk_bytes >= least_bytes);
+
+        let ids: BTreeSet<_> = usable.iter().map(|member| member.id).collect();
+        let may_return = |member: &Arc<Member>| !member.alive && !member.covered;
+        let stays = |id| ids.contains(id) || self.members.get(id).is_some_and(may_return);
+        let mut sets: Vec<_> =
+            current.iter().filter(|set| set.iter().all(stays)).copied().collect();
+        let seated: BTreeSet<_> = sets.iter().flatten().copied().collect();
+        let mut loose: Vec<_> = usable.iter().filter(|it| !seated.contains(&it.id)).collect();
+        if sets.len() < current.len() || loose.len() * LOOSE_PART >= usable.len() {
+            // Machines with neighbouring names tend to share a rack, so a set takes distant ones.
+            loose.sort_by_key(|member| (member.machine.len(), &member.machine, member.id));
+            let stride = loose.len() / COPIES;
+            for first in 0..stride {
+                let set: [_; COPIES] = std::array::from_fn(|copy| loose[first + copy * stride]);
+                if BTreeSet::from_iter(set.map(|member| &member.machine)).len() == COPIES {
+                    sets.push(set.map(|member| member.id));
+                }
+            }
+        }
+        // Too few machines, or too uneven ones, would leave many servers without data.
+        if 4 * COPIES * sets.len() < 3 * usable.len() { Vec::new() } else { sets }
+    }
+}
