@@ -6,10 +6,10 @@ use std::error::Error;
 use std::sync::Arc;
 
 use ripplecast_sim::{InstructionSet, MemoryGraph, Model, Protocol, Scenario, Task};
-use ripplecast_sim::{partition, run_alone};
+use ripplecast_sim::{Source, Unpacker, partition, run_alone};
 use ripplecast_synth::Spec;
 use ripplecast_tile::program::Code;
-use ripplecast_tile::{Decoder, ShardId};
+use ripplecast_tile::{Decoder, ShardId, WindowId};
 use ripplecast_trace::MemoryTrace;
 
 /// As in the binary.
@@ -88,6 +88,34 @@ fn main() -> Result<(), Box<dyn Error>> {
             rates.push(format!("{:.0}", events / 1e6 / began.elapsed().as_secs_f64()));
         }
         println!("{flags}: {} M events per CPU second", rates.join(", "));
+        sweep(&model, &graph)?;
+    }
+    Ok(())
+}
+
+/// Times the sweep of the longest segment as one slab, if that has several windows.
+fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> {
+    let segment = model.segments().max_by_key(|windows| windows.len()).unwrap_or_default();
+    if segment.len() < 2 || !Unpacker::suits(model) {
+        return Ok(());
+    }
+    for _ in 0..REPEATS {
+        let (mut unpacker, mut events) = (Unpacker::new(model, WindowId(segment.start), None)?, 0.);
+        let began = cpu_time::ThreadTime::now();
+        for window in (segment.start..segment.end - 1).map(WindowId) {
+            let reads = Unpacker::reads(model, window);
+            let tiles = reads.iter().map(|read| graph.read(read)).collect::<Result<Vec<_>, _>>()?;
+            unpacker.add(&tiles.concat())?;
+            events += graph.plan.windows[window.index()].events as f64;
+        }
+        let (bytes, mut slab, unpacked) = (unpacker.bytes(), unpacker.finish(), began.elapsed());
+        slab.sweep(None)?;
+        let [unpack_ns, sweep_ns] =
+            [unpacked, began.elapsed() - unpacked].map(|took| took.as_nanos() as f64 / events);
+        println!(
+            "    an event takes {unpack_ns:.2} ns to unpack, {:.2} bytes, and {sweep_ns:.3} ns to sweep",
+            bytes as f64 / events
+        );
     }
     Ok(())
 }

@@ -32,7 +32,7 @@ fn row_of<W>(table: &[W], first: u32) -> &[W; LANES] {
 
 /// The entries of a table at the values of a pack.
 #[inline(always)]
-fn entries<V: Vector>(table: &[V::Word], pack: Short<'_>, mask: Mask) -> V {
+pub(super) fn entries<V: Vector>(table: &[V::Word], pack: Short<'_>, mask: Mask) -> V {
     if pack.width == 0 {
         return V::splat(row_of(table, pack.base)[0].into());
     }
@@ -40,10 +40,31 @@ fn entries<V: Vector>(table: &[V::Word], pack: Short<'_>, mask: Mask) -> V {
 }
 
 #[inline(always)]
-fn in_runs<V: Vector>(table: &[V::Word], Runs { starts, turn }: Runs, mask: Mask) -> V {
+pub(super) fn in_runs<V: Vector>(table: &[V::Word], Runs { starts, turn }: Runs, mask: Mask) -> V {
     let (first, second) = (Lanes(*row_of(table, starts[0])), Lanes(*row_of(table, starts[1])));
     let lanes = V::load(&Lanes::of(|lane| lane as i64), mask);
     V::load(&second, mask).with_where_less(V::load(&first, mask), lanes, V::splat(turn.into()))
+}
+
+/// When a wait ends, given one more of its edges.
+#[inline(always)]
+pub(super) fn after_edge<V: Vector>(ready: V, cause: V, cost_ns: V) -> V {
+    ready.max(cause + cost_ns)
+}
+
+/// Reads what an edge of a wait costs, given the dearest cost of each lane's link.
+#[inline(always)]
+pub(super) fn cost_ns<V: Vector, const PART: bool, const PLAIN: bool>(
+    tape: &mut Tape<'_, PART>,
+    prices: &Prices,
+    (bundle, wait, edge): (&Bundle<V::Word>, Instruction, Instruction),
+    link_ns: V,
+) -> V {
+    let cost_ns = (link_ns - tape.even_times(edge.mask)).max(V::splat(0));
+    if !PLAIN && prices.scales {
+        return prices.scaled_edge(bundle, (wait.operand, edge), cost_ns);
+    }
+    cost_ns
 }
 
 /// Reads the edges of a wait, given the times and origins of slots and the costs of links. If they are of several kinds, `by_kind` gets the latest of each. It
@@ -83,17 +104,14 @@ pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
             }
         };
         let link_ns = entries::<V>(link_ns, links, mask);
-        let mut cost_ns = (link_ns - tape.even_times(mask)).max(V::splat(0));
-        if !PLAIN && prices.scales {
-            cost_ns = prices.scaled_edge(bundle, (wait.operand, edge), cost_ns);
-        }
+        let cost_ns = cost_ns::<V, PART, PLAIN>(&mut tape, prices, (bundle, wait, edge), link_ns);
         if !PLAIN && prices.leaves_edges_out {
             mask &= !link_ns.less(V::splat(0), mask);
         }
         if mask != Mask::MAX {
             time = never.with(time, mask);
         }
-        ready = ready.max(time + cost_ns);
+        ready = after_edge(ready, time, cost_ns);
         let kind = 1 << edge.kind as u8;
         if kinds & !kind != 0 {
             if kinds.is_power_of_two() {

@@ -255,7 +255,8 @@ impl Dense {
     fn end(self) -> (Output, Ledger) {
         let Self { context, ends, traffic, .. } = self;
         let goes_on = !ends[0].is_empty();
-        let end = goes_on.then(|| checkpoint(&context, WindowId(context.task.windows.end), ends));
+        let (own, next) = ((&*context.model, context.shards.clone()), context.task.windows.end);
+        let end = goes_on.then(|| checkpoint(own, WindowId(next), ends));
         let Context { tallies, ledger, baseline, detail, .. } = context;
         (Output { tallies, traffic, end, baseline, detail, ..Output::default() }, ledger)
     }
@@ -293,7 +294,10 @@ impl Dense {
             && context.task.keeps != Keeps::Detail
             && Task::is_checkpoint(&context.model, next)
         {
-            self.checkpoints.push_back((next, checkpoint(context, next, vec![states.clone()])));
+            self.checkpoints.push_back((
+                next,
+                checkpoint((&context.model, context.shards.clone()), next, vec![states.clone()]),
+            ));
         }
         if next.0 == stream.end {
             self.ends[stream.turn.variant as usize] = states;
@@ -330,13 +334,17 @@ impl Stream {
 }
 
 /// `states` are by variant, then by place.
-fn checkpoint(context: &Context, window: WindowId, states: Vec<Vec<ShardState>>) -> Checkpoint {
-    if context.model.fresh_start(window) == window {
+pub(super) fn checkpoint(
+    (model, shards): (&Model, Range<u32>),
+    window: WindowId,
+    states: Vec<Vec<ShardState>>,
+) -> Checkpoint {
+    if model.fresh_start(window) == window {
         return Checkpoint::AfterCut(states.iter().map(|all| all[0].carried[0].time).collect());
     }
     let mut states: Vec<_> = states.into_iter().map(Vec::into_iter).collect();
     let of_shard = |shard| (ShardId(shard), states.iter_mut().filter_map(Iterator::next).collect());
-    Checkpoint::Shards(context.shards.clone().map(of_shard).collect())
+    Checkpoint::Shards(shards.map(of_shard).collect())
 }
 
 impl Partition for Dense {

@@ -18,6 +18,7 @@ mod memory;
 mod prices;
 mod slots;
 mod state;
+mod sweep;
 mod tape;
 mod tile_run;
 mod timestamps;
@@ -35,6 +36,7 @@ pub use difference::{Shift, difference};
 pub use memory::Workspace;
 use slots::Batch;
 pub use state::{Checkpoint, ShardState};
+pub use sweep::{Slab, Unpacker};
 pub(crate) use tile_run::{Events, Setting};
 
 use crate::detail::Log;

@@ -64,7 +64,7 @@ fn matches_the_oracle(pattern: Pattern) {
 }
 
 /// Each takes some of an ocean's tiles past what lanes of 32 bits hold, in another way.
-fn long_cases() -> Vec<Case> {
+pub fn long_cases() -> Vec<Case> {
     let none = Case::default;
     vec![
         Case { delay: Some((5, 0, 5_000_000_000)), jitter: vec!["share=2%"], ..none() },

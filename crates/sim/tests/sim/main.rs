@@ -10,3 +10,4 @@ mod oracle;
 mod range;
 mod scenarios;
 mod support;
+mod sweep;

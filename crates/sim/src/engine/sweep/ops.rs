@@ -1,0 +1,160 @@
+//! A window as the sweep reads it: one list of operations for all shards, in an order that satisfies
+//! every edge, with every length priced.
+//!
+//! The operations work on the clocks of one bundle. A post appends all its lanes to the window's
+//! *values*, after those that were carried in, and an edge names its causes by their places there.
+//! No value is read from further back than the window's `reach`, so a ring of that size holds them.
+
+use ripplecast_tile::packed::Short;
+use ripplecast_tile::program::{LANES, Mask};
+
+use crate::vector::{Lanes, Vector};
+
+/// The place of the first value. A run of places may begin up to a row before its first lane's.
+pub(super) const FIRST_PLACE: u32 = LANES as u32;
+/// In place of a width: the lengths are the next of the window's `exact` ones.
+pub(super) const EXACT: u8 = u8::MAX;
+/// The bytes that must follow any lengths, so that they can be read in vectors.
+const REACH: usize = 72;
+
+/// Each with a `width` has a length for the lanes of its `mask`: its `base`, plus so many of the
+/// window's `bits`.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Op {
+    /// Turns to a bundle, counted through all shards.
+    Row {
+        bundle: u32,
+    },
+    /// Turns to no bundle, with clocks that are earlier than any time.
+    Join,
+    /// Edges. A lane's cause lies at its own number plus the first of `starts`, or the second if
+    /// it is among `second`.
+    Runs {
+        width: u8,
+        mask: Mask,
+        base: u16,
+        second: Mask,
+        starts: [u32; 2],
+    },
+    /// Edges from one cause.
+    One {
+        width: u8,
+        mask: Mask,
+        base: u16,
+        place: u32,
+    },
+    /// Edges whose causes are the next of the window's `places`.
+    Any {
+        width: u8,
+        mask: Mask,
+        base: u16,
+    },
+    /// Work that the sources with the bits of `noise` interrupt, and then perhaps a post. Lanes
+    /// that have just `waited` cannot stay inside a detour, even if they have no work.
+    Work {
+        width: u8,
+        posts: bool,
+        mask: Mask,
+        waited: Mask,
+        base: u32,
+        noise: u32,
+    },
+    Post,
+    /// Posts the latest of the clocks in every lane.
+    PostLatest,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Window {
+    pub ops: Vec<Op>,
+    bits: Vec<u8>,
+    pub places: Vec<Lanes<i32>>,
+    /// Lengths that are too long to pack, or that the slab's start may yet change.
+    pub exact: Vec<Lanes>,
+    pub reach: u32,
+    /// The places of the values that the next window begins with.
+    pub carry: Vec<u32>,
+    /// Those of the values that decide where a carried one came from.
+    pub noted: Vec<u32>,
+}
+
+impl Window {
+    /// With room for a little more than another has.
+    pub fn like(other: &Self) -> Self {
+        let room = |count: usize| count + count / 8;
+        Self {
+            ops: Vec::with_capacity(room(other.ops.len())),
+            bits: Vec::with_capacity(room(other.bits.len())),
+            places: Vec::with_capacity(room(other.places.len())),
+            ..Self::default()
+        }
+    }
+
+    /// Appends some lanes' lengths, and gives their width and a base of at most `most_base`.
+    #[inline(always)]
+    pub fn push_lengths<V: Vector>(&mut self, ns: V, mask: Mask, most_base: u32) -> (u8, u32) {
+        let first = ns.get(mask.trailing_zeros() as usize);
+        if ns.equal(V::splat(first), mask) == mask && (0..=most_base.into()).contains(&first) {
+            return (0, first as u32);
+        }
+        let most = ns.greatest(mask);
+        if most > i32::MAX.into() {
+            return (self.push_exact(ns, mask), 0);
+        }
+        let base = (V::splat(0) - ns).greatest(mask).wrapping_neg().clamp(0, most_base.into());
+        let (mut offsets, first) = ([0; LANES], self.bits.len());
+        (ns - V::splat(base)).to_narrow().compress(&mut offsets, mask);
+        let width = match most.wrapping_sub(base) {
+            ..0x100 => (self.bits.extend_from_slice(&offsets.map(|ns| ns as u8)), 8).1,
+            0x100..0x1_0000 => {
+                let bytes = offsets.map(|ns| (ns as u16).to_le_bytes());
+                (self.bits.extend_from_slice(bytes.as_flattened()), 16).1
+            }
+            _ => (self.bits.extend_from_slice(offsets.map(i32::to_le_bytes).as_flattened()), 32).1,
+        };
+        self.bits.truncate(first + (mask.count_ones() * u32::from(width) / 8) as usize);
+        (width, base as u32)
+    }
+
+    #[inline(always)]
+    pub fn push_exact<V: Vector>(&mut self, ns: V, mask: Mask) -> u8 {
+        self.exact.push(ns.only(mask).lanes().map(|ns| ns));
+        EXACT
+    }
+
+    pub fn close(&mut self) {
+        self.bits.extend([0; REACH]);
+    }
+
+    pub fn lengths(&self) -> Lengths<'_> {
+        Lengths { bits: &self.bits, exact: &self.exact }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let Self { ops, bits, places, exact, carry, noted, .. } = self;
+        let lists = size_of_val(&**ops) + size_of_val(&**places) + size_of_val(&**exact);
+        (lists + bits.len() + 4 * (carry.len() + noted.len())) as u64
+    }
+}
+
+/// Those of a window that have yet to be read.
+#[derive(Clone, Copy)]
+pub(super) struct Lengths<'a> {
+    pub bits: &'a [u8],
+    exact: &'a [Lanes],
+}
+
+impl Lengths<'_> {
+    /// They are zero outside the mask.
+    #[inline(always)]
+    pub fn take<V: Vector>(&mut self, width: u8, base: u32, mask: Mask) -> V {
+        if width == EXACT {
+            std::hint::cold_path();
+            let own = self.exact.split_off_first().expect("each was pushed");
+            return V::load(&own.map(|ns| ns), mask);
+        }
+        let (width, bits) = (u32::from(width), self.bits.first_chunk().expect("it was closed"));
+        self.bits = &self.bits[(mask.count_ones() * width / 8) as usize..];
+        V::of_narrow(V::Narrow::unpack(Short { base, width, bits }, mask))
+    }
+}
