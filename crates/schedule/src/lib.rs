@@ -7,6 +7,7 @@ mod backoff;
 mod budget;
 mod health;
 mod queue;
+mod relay;
 mod scheduler;
 mod workers;
 
@@ -14,5 +15,6 @@ pub use backoff::Backoff;
 pub use budget::Budget;
 pub use health::{Health, Limits, Link, PING_TICK, Ping};
 pub use queue::{Sizes, Window};
+pub use relay::{Relay, RelayAction, Slab, Sweep};
 pub use scheduler::{Action, Scheduler, Spread, Task, WorkerGroup};
 pub use workers::Workers;

@@ -1,7 +1,7 @@
 //! The work queue: the windows that no task has, in the smallest pieces that a task may take.
 //!
-//! A piece can start at a segment's start, or once the piece before it is done and has left its
-//! checkpoint. Each piece is waiting, ready, taken or done, and is done once.
+//! A piece can start at a segment's start, or once its checkpoint has come of a relay or of the
+//! piece before it. Each piece is waiting, ready, taken or done, and is done once.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -28,7 +28,7 @@ pub(crate) struct Piece {
     windows: Range<u32>,
     events: u64,
     is_whole_segments: bool,
-    /// Whether it needs the checkpoint of the piece before it.
+    /// Whether it has yet to get the checkpoint at the end of the piece before it.
     follows: bool,
     is_done: bool,
     pub failures: u32,
@@ -43,12 +43,12 @@ pub(crate) struct WorkQueue {
 }
 
 impl WorkQueue {
-    /// Also cuts at each of `edges` that starts a segment.
+    /// Also cuts at each of `edges` that starts a segment, and at each of `relayed`.
     pub fn new(
         windows: &[Window],
         done: &[Range<u32>],
         sizes: Sizes,
-        edges: &BTreeSet<u32>,
+        [edges, relayed]: [&BTreeSet<u32>; 2],
     ) -> Self {
         let mut is_wanted = vec![true; windows.len()];
         done.iter().for_each(|done| is_wanted[done.start as usize..done.end as usize].fill(false));
@@ -65,7 +65,8 @@ impl WorkQueue {
             let is_full = events >= sizes.least || is_chained || edges.contains(&(next as u32));
             let is_at_cut = windows.get(next).is_none_or(|next| next.starts_segment);
             let is_last = is_wanted.get(next) != Some(&true);
-            if is_last || events >= sizes.longest_segment || is_full && is_at_cut {
+            let is_long = events >= sizes.longest_segment || relayed.contains(&(next as u32));
+            if is_last || is_long || is_full && is_at_cut {
                 pieces.push(Piece {
                     windows: first as u32..next as u32,
                     events,
@@ -161,8 +162,13 @@ impl WorkQueue {
             assert!(!std::mem::replace(&mut piece.is_done, true), "a piece was done twice");
         }
         self.undone -= pieces.len();
-        if self.pieces.get(pieces.end).is_some_and(|next| next.follows) {
-            self.ready.insert(pieces.end);
+        self.free(pieces.end);
+    }
+
+    /// The checkpoint that a piece follows is there.
+    pub fn free(&mut self, at: usize) {
+        if self.pieces.get_mut(at).is_some_and(|piece| std::mem::take(&mut piece.follows)) {
+            self.ready.insert(at);
         }
     }
 }

@@ -139,6 +139,16 @@ impl Scheduler {
         sizes: Sizes,
         groups: Vec<WorkerGroup>,
     ) -> Self {
+        Self::relayed((windows, &BTreeSet::new()), done, sizes, groups)
+    }
+
+    /// The same if a relay will find the states at some `starts`.
+    pub fn relayed(
+        (windows, starts): (&[Window], &BTreeSet<u32>),
+        done: &[Range<u32>],
+        sizes: Sizes,
+        groups: Vec<WorkerGroup>,
+    ) -> Self {
         let events = |own: &Range<u32>| -> u64 {
             windows[own.start as usize..own.end as usize].iter().map(|it| it.events).sum()
         };
@@ -146,7 +156,7 @@ impl Scheduler {
         let copies = copies.filter(|own| 2 * events(own) > sizes.least);
         let edges = groups.iter().map(|it| &it.home).chain(copies).map(|own| own.start).collect();
         let mut scheduler = Self {
-            queue: WorkQueue::new(windows, done, sizes, &edges),
+            queue: WorkQueue::new(windows, done, sizes, [&edges, starts]),
             all_events: windows.iter().map(|window| window.events).sum(),
             most_events: sizes.most.max(1),
             groups: Vec::new(),
@@ -198,6 +208,12 @@ impl Scheduler {
         shared.extend(plain.iter().chain(&copied).map(|own| own.home.clone()));
         self.unshared.extend(gaps(shared, self.queue.pieces.len()));
         (self.groups, self.has_news) = (groups, true);
+    }
+
+    /// The state at one of the relay's starts is known, so a task may begin there.
+    pub fn handle_start(&mut self, window: u32) {
+        self.queue.within(&(window..window + 1)).for_each(|at| self.queue.free(at));
+        self.has_news = true;
     }
 
     /// For a while, tasks put up with slow peers and with longer silences.
