@@ -5,6 +5,7 @@
 //! ends with, so the engine can then run all slabs side by side.
 
 mod clocks;
+mod kernel;
 mod ops;
 mod origins;
 mod rounding;

@@ -5,7 +5,7 @@
 //! *values*, after those that were carried in, and an edge names its causes by their places there.
 //! No value is read from further back than the window's `reach`, so a ring of that size holds them.
 
-use ripplecast_tile::packed::Short;
+use ripplecast_tile::packed::{SHORT_BITS, Short};
 use ripplecast_tile::program::{LANES, Mask};
 
 use crate::vector::{Lanes, Vector};
@@ -16,6 +16,7 @@ pub(super) const FIRST_PLACE: u32 = LANES as u32;
 pub(super) const EXACT: u8 = u8::MAX;
 /// The bytes that must follow any lengths, so that they can be read in vectors.
 const REACH: usize = 72;
+const GROWTH_BYTES: usize = 4096;
 
 /// Each with a `width` has a length for the lanes of its `mask`: its `base`, plus so many of the
 /// window's `bits`.
@@ -68,6 +69,7 @@ pub(super) enum Op {
 pub(super) struct Window {
     pub ops: Vec<Op>,
     bits: Vec<u8>,
+    used: usize,
     pub places: Vec<Lanes<i32>>,
     /// Lengths that are too long to pack, or that the slab's start may yet change.
     pub exact: Vec<Lanes>,
@@ -84,7 +86,7 @@ impl Window {
         let room = |count: usize| count + count / 8;
         Self {
             ops: Vec::with_capacity(room(other.ops.len())),
-            bits: Vec::with_capacity(room(other.bits.len())),
+            bits: Vec::with_capacity(room(other.used) + GROWTH_BYTES),
             places: Vec::with_capacity(room(other.places.len())),
             ..Self::default()
         }
@@ -102,18 +104,24 @@ impl Window {
             return (self.push_exact(ns, mask), 0);
         }
         let base = (V::splat(0) - ns).greatest(mask).wrapping_neg().clamp(0, most_base.into());
-        let (mut offsets, first) = ([0; LANES], self.bits.len());
+        let mut offsets = [0; LANES];
         (ns - V::splat(base)).to_narrow().compress(&mut offsets, mask);
+        if self.bits.len() < self.used + REACH {
+            self.grow();
+        }
+        let bytes = self.bits[self.used..].first_chunk_mut().expect("it has just grown");
         let width = match most.wrapping_sub(base) {
-            ..0x100 => (self.bits.extend_from_slice(&offsets.map(|ns| ns as u8)), 8).1,
-            0x100..0x1_0000 => {
-                let bytes = offsets.map(|ns| (ns as u16).to_le_bytes());
-                (self.bits.extend_from_slice(bytes.as_flattened()), 16).1
-            }
-            _ => (self.bits.extend_from_slice(offsets.map(i32::to_le_bytes).as_flattened()), 32).1,
+            ..0x100 => write::<1>(&offsets, bytes),
+            0x100..0x1_0000 => write::<2>(&offsets, bytes),
+            _ => write::<4>(&offsets, bytes),
         };
-        self.bits.truncate(first + (mask.count_ones() * u32::from(width) / 8) as usize);
+        self.used += (mask.count_ones() * u32::from(width) / 8) as usize;
         (width, base as u32)
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.bits.resize(self.used + GROWTH_BYTES, 0);
     }
 
     #[inline(always)]
@@ -123,7 +131,7 @@ impl Window {
     }
 
     pub fn close(&mut self) {
-        self.bits.extend([0; REACH]);
+        self.bits.resize(self.used + REACH, 0);
     }
 
     pub fn lengths(&self) -> Lengths<'_> {
@@ -137,6 +145,17 @@ impl Window {
     }
 }
 
+/// Writes the low `BYTES` of each value, and gives their width.
+#[inline(always)]
+fn write<const BYTES: usize>(values: &[i32; LANES], to: &mut [u8; 4 * LANES]) -> u8 {
+    for lane in 0..LANES {
+        for byte in 0..BYTES {
+            to[lane * BYTES + byte] = (values[lane] >> (8 * byte)) as u8;
+        }
+    }
+    8 * BYTES as u8
+}
+
 /// Those of a window that have yet to be read.
 #[derive(Clone, Copy)]
 pub(super) struct Lengths<'a> {
@@ -145,16 +164,20 @@ pub(super) struct Lengths<'a> {
 }
 
 impl Lengths<'_> {
-    /// They are zero outside the mask.
+    /// They are zero outside the mask. Only if it may do what is `RARE` does it give exact ones.
     #[inline(always)]
-    pub fn take<V: Vector>(&mut self, width: u8, base: u32, mask: Mask) -> V {
-        if width == EXACT {
-            std::hint::cold_path();
-            let own = self.exact.split_off_first().expect("each was pushed");
-            return V::load(&own.map(|ns| ns), mask);
+    pub fn take<V: Vector, const RARE: bool>(
+        &mut self,
+        (width, base): (u8, u32),
+        mask: Mask,
+    ) -> Option<V> {
+        let width = u32::from(width);
+        if width > SHORT_BITS {
+            let own = if RARE { self.exact.split_off_first()? } else { return None };
+            return Some(V::load(&own.map(|ns| ns), mask));
         }
-        let (width, bits) = (u32::from(width), self.bits.first_chunk().expect("it was closed"));
-        self.bits = &self.bits[(mask.count_ones() * width / 8) as usize..];
-        V::of_narrow(V::Narrow::unpack(Short { base, width, bits }, mask))
+        let bits = self.bits.first_chunk()?;
+        self.bits = &self.bits[((mask.count_ones() * width / 8) as usize).min(REACH)..];
+        Some(V::of_narrow(V::Narrow::unpack(Short { base, width, bits }, mask)))
     }
 }

@@ -3,9 +3,10 @@
 //! A post's rank and region are known beforehand. A join's are those of its latest input, so for the
 //! few joins that outlast their window the sweep notes the inputs' times.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_tile::program::LANES;
+use ripplecast_tile::program::{LANES, Mask, lanes_of};
 use ripplecast_tile::{Arrival, RegionId};
 use ripplecast_trace::{Nanos, RankId};
 
@@ -32,7 +33,8 @@ pub(super) enum Poster {
 #[derive(Debug, Default)]
 pub(super) struct Posters {
     pub rows: Vec<Poster>,
-    pub inputs: Vec<u32>,
+    /// Places, in the lanes of a mask.
+    pub inputs: Vec<([i32; LANES], Mask)>,
 }
 
 #[derive(Debug, Default)]
@@ -64,19 +66,21 @@ impl Origins {
     pub fn pass(&mut self, window: &mut Window, posters: &Posters, ranks: &[[RankId; LANES]]) {
         let first_post = self.first_post();
         let row_of = |place: u32| Some(place.checked_sub(first_post)? as usize / LANES);
-        let inputs_of = |row: usize| match posters.rows[row] {
-            Poster::Join(first, end) => Some(&posters.inputs[first as usize..end as usize]),
-            Poster::Bundle(..) => None,
+        let inputs_of = |row: usize| {
+            let own = match posters.rows[row] {
+                Poster::Join(first, end) => &posters.inputs[first as usize..end as usize],
+                Poster::Bundle(..) => &[],
+            };
+            own.iter().flat_map(|(places, mask)| lanes_of(*mask).map(|lane| places[lane] as u32))
         };
         let is_join = |&row: &usize| matches!(posters.rows.get(row), Some(Poster::Join(..)));
         // By row, the number of each join that is noted.
-        let mut noted = std::collections::BTreeMap::new();
+        let mut noted = BTreeMap::new();
         let mut unseen =
             Vec::from_iter(window.carry.iter().filter_map(|&it| row_of(it)).filter(is_join));
         while let Some(row) = unseen.pop() {
             if noted.insert(row, 0).is_none() {
-                let inputs = inputs_of(row).into_iter().flatten();
-                unseen.extend(inputs.filter_map(|&place| row_of(place)).filter(is_join));
+                unseen.extend(inputs_of(row).filter_map(row_of).filter(is_join));
             }
         }
         noted.values_mut().zip(self.joins.len() as u32..).for_each(|(own, number)| *own = number);
@@ -91,10 +95,11 @@ impl Origins {
                 own.copied().unwrap_or(Origin::Post(RankId::NONE, RegionId(0)))
             }
         };
-        for places in noted.keys().filter_map(|&row| inputs_of(row)) {
-            self.joins.push(self.inputs.len()..self.inputs.len() + places.len());
-            self.inputs.extend(places.iter().map(|&place| origin(place)));
-            window.noted.extend(places);
+        for &row in noted.keys() {
+            let first = self.inputs.len();
+            self.inputs.extend(inputs_of(row).map(origin));
+            self.joins.push(first..self.inputs.len());
+            window.noted.extend(inputs_of(row));
         }
         self.carried = window.carry.iter().map(|&place| origin(place)).collect();
     }

@@ -69,7 +69,10 @@ impl Writer<'_> {
     fn flush<V: Vector>(&mut self, work: &mut Pending<V>, posts: bool) {
         let Pending { ns, mask, waited, noise, unrounded, left } = *work;
         if mask == 0 {
-            return self.window.ops.extend(posts.then_some(Op::Post));
+            if posts {
+                self.window.ops.push(Op::Post);
+            }
+            return;
         }
         let (width, base) = if unrounded == 0 {
             self.window.push_lengths(ns, mask, i32::MAX as u32)
@@ -123,8 +126,7 @@ impl Writer<'_> {
             let mask = Mask::MAX >> (LANES - slots.len());
             let slots = N::load(&Lanes::of_first(slots, |&slot| slot.into()), mask);
             let own = N::look_up(places, slots, mask);
-            let inputs = own.lanes().0.map(|place| place as u32);
-            self.posters.inputs.extend_from_slice(&inputs[..mask.count_ones() as usize]);
+            self.posters.inputs.push((own.lanes().0, mask));
             self.edges(own, mask, (0, 0));
         }
         self.window.ops.push(Op::PostLatest);
