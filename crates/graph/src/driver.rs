@@ -313,9 +313,23 @@ async fn run_stretches(
     (recipe, network): (&Arc<Recipe>, &Network),
     stretches: Vec<Range<u32>>,
 ) -> Result<Vec<StretchReport>, BuildError> {
-    let mut specs: Vec<_> =
+    let first: Vec<_> =
         stretches.into_iter().map(|windows| StretchSpec::new(recipe, windows)).collect();
-    let mut reports = workers.stretch(recipe, network, specs.clone()).await?;
+    let done = workers.stretch(recipe, network, first.clone()).await?;
+    // Those that went on from each other made one guess, and are tried again as one.
+    let (mut specs, mut reports) = (Vec::<StretchSpec>::new(), Vec::<StretchReport>::new());
+    for (spec, report) in first.into_iter().zip(done) {
+        match specs.last_mut().zip(reports.last_mut()) {
+            Some((joined, before)) if report.continues(before) && spec.warm_up_from > 0 => {
+                joined.windows.end = spec.windows.end;
+                before.extend(report);
+            }
+            _ => {
+                specs.push(spec);
+                reports.push(report);
+            }
+        }
+    }
     for round in 0.. {
         let fits = |index: usize| {
             let (ended, began) = (reports[index - 1].seams.last(), reports[index].seams.first());

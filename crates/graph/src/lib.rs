@@ -37,6 +37,6 @@ pub use memory::{Effort, MemoryGraph, build_as};
 pub use memory::{build_in_memory, build_in_memory_with, build_with_effort, build_with_steps};
 pub use read::Chunks;
 pub use recipe::{BUILD_BYTES, Groups, Recipe};
-pub use slice::{BLOCK_WINDOWS, slice};
+pub use slice::{BLOCK_WINDOWS, slice, trim_block};
 pub use stretch::{Seam, Stretch, StretchReport, StretchSpec, WindowTiles};
 pub use survey::{Partners, Survey, SurveySpec, survey};

@@ -92,9 +92,23 @@ pub struct StretchReport {
     pub(crate) windows: Vec<(Window, Tally, ChunkHash)>,
     /// How many windows needed only their times.
     pub(crate) repeated: u32,
+    /// Whether it went on from the windows before, with no warm-up.
+    went_on: bool,
 }
 
 impl StretchReport {
+    /// Whether it went on, with no warm-up, from the state in which `before` ended.
+    pub fn continues(&self, before: &Self) -> bool {
+        self.went_on && self.seams.first().is_some_and(|seam| before.seams.last() == Some(seam))
+    }
+
+    /// Adds a report that [continues](Self::continues) it.
+    pub(crate) fn extend(&mut self, later: Self) {
+        self.seams.extend(&later.seams[1..]);
+        self.windows.extend(later.windows);
+        self.repeated += later.repeated;
+    }
+
     /// Takes a later try's windows in place of its own, as far as that try went.
     pub(crate) fn amend(&mut self, mut later: Self) {
         if !later.seams.is_empty() && later.seams.len() < self.seams.len() {
@@ -168,7 +182,28 @@ impl Stretch {
         }
     }
 
-    pub fn finish(self) -> StretchReport {
-        StretchReport { repeated: self.frontier.repeated, ..self.report }
+    /// The report of a stretch that is over.
+    pub fn finish(&mut self) -> StretchReport {
+        let repeated = std::mem::take(&mut self.frontier.repeated);
+        StretchReport { repeated, ..self.report.clone() }
+    }
+
+    /// Whether it has ended where `next` begins, and knows at least as much as that would.
+    pub fn can_go_on(&self, next: &StretchSpec) -> bool {
+        next.is_first_try()
+            && self.spec.windows.end == next.windows.start
+            && self.report.windows.len() == self.spec.windows.len()
+            && (self.spec.warm_up_from == 0 || next.warm_up_from > 0)
+    }
+
+    /// Takes on the next windows, with its state and its templates in place of a warm-up.
+    ///
+    /// # Panics
+    /// Unless it [can](Self::can_go_on).
+    pub fn go_on(&mut self, next: StretchSpec) {
+        assert!(self.can_go_on(&next), "a stretch goes on only from its own end");
+        self.next = next.windows.clone();
+        self.spec = StretchSpec { warm_up_from: self.spec.warm_up_from, ..next };
+        self.report = StretchReport { went_on: true, ..StretchReport::default() };
     }
 }

@@ -76,6 +76,19 @@ impl<'a> Slice<'a> {
     }
 }
 
+/// Appends to `out` a block that has only some `windows` of this one. The others read as damaged.
+pub fn trim_block(block: &[u8], windows: Range<u32>, out: &mut Vec<u8>) -> Result<(), BuildError> {
+    let mut trimmed = Block::default();
+    trimmed.bytes.reserve(block.len());
+    trimmed.patterns.resize((windows.start % BLOCK_WINDOWS) as usize, (0, 0..0));
+    for window in windows {
+        let Slice { hash, pattern, times } = Slice::of(block, window)?;
+        trimmed.push(hash, pattern, |out| out.extend_from_slice(times));
+    }
+    out.extend_from_slice(&trimmed.bytes);
+    Ok(())
+}
+
 /// A block being written.
 #[derive(Default)]
 pub(super) struct Block {
@@ -91,7 +104,7 @@ impl Block {
             self.bytes.resize(1 + BLOCK_WINDOWS as usize * ENTRY_BYTES, 0);
             self.bytes[0] = VERSION;
         }
-        let known = self.patterns.iter().find(|(known, _)| *known == hash);
+        let known = self.patterns.iter().find(|(known, at)| *known == hash && !at.is_empty());
         let place = known.map(|(_, place)| place.clone()).unwrap_or_else(|| {
             self.bytes.extend_from_slice(pattern);
             self.bytes.len() - pattern.len()..self.bytes.len()
@@ -195,6 +208,21 @@ mod tests {
             let expected = (0..200).map(|call| times_ns(window, call)).unzip();
             assert_eq!((lengths.gap_ns, lengths.took_ns), expected);
         }
+    }
+
+    #[test]
+    fn a_trimmed_block_has_the_same_slices_in_fewer_bytes() {
+        let (whole, mut trimmed) = (block(8), Vec::new());
+        trim_block(&whole, 11..13, &mut trimmed).unwrap();
+        assert!(trimmed.len() < block(3).len());
+        for window in 11..13 {
+            let [own, other] = [&trimmed, &whole].map(|block| Slice::of(block, window).unwrap());
+            assert_eq!(
+                (own.hash, own.pattern, own.times),
+                (other.hash, other.pattern, other.times)
+            );
+        }
+        assert!(Slice::of(&trimmed, 10).and_then(|slice| slice.decode(1)).is_err());
     }
 
     #[test]

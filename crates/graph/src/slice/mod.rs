@@ -16,8 +16,8 @@ use std::sync::Arc;
 use ripplecast_tile::Seen;
 use ripplecast_trace::{ChunkHash, Op};
 
-pub use self::block::BLOCK_WINDOWS;
 use self::block::Block;
+pub use self::block::{BLOCK_WINDOWS, trim_block};
 pub(crate) use self::block::{Decoded, Slice, damaged};
 use self::cursor::Cursor;
 pub(crate) use self::lengths::{Lengths, Order};

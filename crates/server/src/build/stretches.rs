@@ -81,7 +81,7 @@ where
             async { if let Some(delivery) = delivery { delivery.await } else { Ok(()) } };
         let Some(window) = stretch.next_window() else {
             delivery.await?;
-            return Ok(server.compute(|| stretch.finish()).await);
+            return Ok(server.compute(move || stretch.finish()).await);
         };
         let (block, room) = (window / BLOCK_WINDOWS, room.clone());
         let known = held.take().filter(|&(known, _)| known == block);
