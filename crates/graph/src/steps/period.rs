@@ -257,6 +257,8 @@ fn end_beyond_seam(mark: &Recurrences, usual: &[&Recurrences]) -> Option<u64> {
     let end = each_step().map(|call| call.last).max_by_key(|place| place.call)?;
     let (tail, (fewest, most)) = (end.call.saturating_sub(last), mark.gaps);
     let (fewest, most) = (u64::from(fewest), u64::from(most));
-    let is_seam = 2 * head.min(tail) >= fewest && 2 * (head + tail) >= 3 * fewest;
+    // Around a seam's marks lie two steps, and around others one and the set-up.
+    let mean = (last - first) / u64::from(mark.count - 1);
+    let is_seam = 2 * head.min(tail) >= fewest && 2 * (head + tail) >= 3 * mean;
     (is_seam && tail <= 2 * most && u64::from(mark.run) <= fewest).then_some(end.event)
 }
