@@ -15,7 +15,11 @@ const FS_PER_NS: i128 = 1_000_000;
 const MAX_COST_FS: i128 = MAX_COST_NS * FS_PER_NS;
 
 fn nearest_ns(fs: i128) -> i64 {
-    (fs + FS_PER_NS / 2).div_euclid(FS_PER_NS) as i64
+    // A wide division takes many times as long.
+    match i64::try_from(fs + FS_PER_NS / 2) {
+        Ok(fs) => fs.div_euclid(FS_PER_NS as i64),
+        Err(_) => (fs + FS_PER_NS / 2).div_euclid(FS_PER_NS) as i64,
+    }
 }
 
 /// The parameters of one kind of path between two ranks.

@@ -6,7 +6,7 @@ mod estimate;
 mod evidence;
 mod nodes;
 
-use ripplecast_trace::ClockSample;
+use ripplecast_trace::{ClockSample, Nanos};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::evidence::Evidence;
@@ -34,6 +34,25 @@ impl Line {
     #[inline]
     fn apply(&self, time_ns: i64) -> i64 {
         time_ns.saturating_add(self.offset_at(time_ns))
+    }
+
+    /// As [`Self::apply`], for ascending times. Over a short span, one wide product serves them all.
+    #[inline(always)]
+    fn apply_all(&self, times: &mut [Nanos]) {
+        let (Some(&Nanos(first_ns)), Some(&Nanos(last_ns))) = (times.first(), times.last()) else {
+            return;
+        };
+        let (drift, offset_ns) = (i128::from(self.drift), self.offset_at(first_ns));
+        let is_short = ((i128::from(last_ns) - i128::from(first_ns)) * drift).abs() < 1 << 62
+            && [first_ns, last_ns, offset_ns].iter().all(|ns| ns.unsigned_abs() < 1 << 61);
+        if !is_short {
+            return times.iter_mut().for_each(|time| time.0 = self.apply(time.0));
+        }
+        let rise = (i128::from(first_ns) - i128::from(self.pivot_ns)) * drift;
+        let fraction = rise as i64 & ((1 << DRIFT_BITS) - 1);
+        for time in times {
+            time.0 += offset_ns + ((fraction + (time.0 - first_ns) * self.drift) >> DRIFT_BITS);
+        }
     }
 
     fn between(from: &ClockSample, to: &ClockSample) -> Self {
@@ -65,23 +84,26 @@ impl Clock {
     }
 
     /// Converts ascending times. Past the first and last sample, it goes on at the mean drift.
-    pub fn reader(&self) -> impl FnMut(i64) -> i64 {
-        let (mut line, mut until_ns) = (Line::default(), i64::MIN);
-        move |time_ns| {
-            if time_ns >= until_ns {
-                let next = self.samples.partition_point(|sample| sample.local.0 <= time_ns);
-                until_ns = self.samples.get(next).map_or(i64::MAX, |sample| sample.local.0);
-                line = match self.samples.as_slice() {
-                    [] => Line::default(),
-                    all if next == 0 || next == all.len() => {
-                        let (first, last) = (&all[0], &all[all.len() - 1]);
-                        let end = if next == 0 { first } else { last };
-                        Line { drift: Line::between(first, last).drift, ..Line::between(end, end) }
-                    }
-                    all => Line::between(&all[next - 1], &all[next]),
-                };
+    #[inline(always)]
+    pub fn convert(&self, mut times: &mut [Nanos]) {
+        while let Some(&first) = times.first() {
+            let next = self.samples.partition_point(|sample| sample.local <= first);
+            let line = match self.samples.as_slice() {
+                [] => Line::default(),
+                all if next == 0 || next == all.len() => {
+                    let (first, last) = (&all[0], &all[all.len() - 1]);
+                    let end = if next == 0 { first } else { last };
+                    Line { drift: Line::between(first, last).drift, ..Line::between(end, end) }
+                }
+                all => Line::between(&all[next - 1], &all[next]),
+            };
+            let is_on_line =
+                |time: &Nanos| self.samples.get(next).is_none_or(|it| *time < it.local);
+            let own;
+            (own, times) = times.split_at_mut(times.partition_point(is_on_line));
+            for line in [line, self.estimated].iter().filter(|line| !line.is_zero()) {
+                line.apply_all(own);
             }
-            self.estimated.apply(line.apply(time_ns))
         }
     }
 }
@@ -93,5 +115,24 @@ pub(crate) fn thin(samples: &mut Vec<ClockSample>) {
     if samples.len() > MAX_SAMPLES {
         let last = samples.len() - 1;
         *samples = (0..MAX_SAMPLES).map(|kept| samples[kept * last / (MAX_SAMPLES - 1)]).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::table::mix;
+
+    #[test]
+    fn a_run_of_times_is_converted_as_each_would_be() {
+        for seed in 0..2000 {
+            let dice = |which: u64| mix(seed, which) as i64 >> (2 + mix(which, seed) % 60);
+            let line = Line { pivot_ns: dice(0), offset_ns: dice(1), drift: dice(2) >> 13 };
+            let mut times: Vec<_> = (4..12).map(|it| Nanos(dice(3) + dice(it) / 4096)).collect();
+            times.sort_unstable();
+            let expected: Vec<_> = times.iter().map(|time| Nanos(line.apply(time.0))).collect();
+            line.apply_all(&mut times);
+            assert_eq!(times, expected, "{line:?}");
+        }
     }
 }

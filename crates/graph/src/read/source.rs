@@ -3,7 +3,7 @@
 //! Times and steps that come out of here never go back.
 
 use bytes::Bytes;
-use ripplecast_trace::{ChunkBody, Nanos, RankId, Step};
+use ripplecast_trace::{ChunkBody, Nanos, RankId, Step, with_newer_instructions};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -138,18 +138,35 @@ impl<'a> Source<'a> {
                 return Err(self.refuse(&text));
             }
             None => self.last_end = last,
-            Some(clock) => {
-                let mut read = clock.reader();
-                for (start, end) in body.start.iter_mut().zip(&mut body.end) {
-                    for time in [start, end] {
-                        let repaired = Nanos(read(time.0).clamp(-MAX_TIME_NS, MAX_TIME_NS));
-                        self.last_end = self.last_end.max(repaired);
-                        *time = self.last_end;
-                    }
-                }
-            }
+            Some(clock) => with_newer_instructions(
+                #[inline(always)]
+                || {
+                    clock.convert(&mut body.start);
+                    clock.convert(&mut body.end);
+                    self.keep_order(body);
+                },
+            ),
         }
         Ok(())
+    }
+
+    /// Moves converted times forward where they would go back, and into their range.
+    #[inline(always)]
+    fn keep_order(&mut self, ChunkBody { start, end, .. }: &mut ChunkBody) {
+        let none_later =
+            |a: &[Nanos], b: &[Nanos]| a.iter().zip(b).fold(true, |all, (a, b)| all & (a <= b));
+        let (least, last) = (self.last_end.max(Nanos(-MAX_TIME_NS)), end[end.len() - 1]);
+        if least <= start[0]
+            && last.0 <= MAX_TIME_NS
+            && none_later(start, end)
+            && none_later(end, &start[1..])
+        {
+            return self.last_end = last;
+        }
+        for time in start.iter_mut().zip(end).flat_map(<[_; 2]>::from) {
+            self.last_end = self.last_end.max(Nanos(time.0.clamp(-MAX_TIME_NS, MAX_TIME_NS)));
+            *time = self.last_end;
+        }
     }
 
     pub fn refuse(&self, what: &str) -> BuildError {

@@ -5,13 +5,15 @@
 
 use std::collections::hash_map::Entry;
 
-use ripplecast_trace::{ChunkBody, Event, Nanos, Op, RegionKey};
+use ripplecast_trace::{ChunkBody, Nanos, Op, RegionKey, with_newer_instructions};
 use rustc_hash::FxHashMap;
 
-use super::marks::{KIND_COUNT, Marks, Sign, is_work, run_of};
+use super::marks::{KIND_COUNT, Marks, Sign, run_of};
 use super::period::{self, RankPattern};
 
 const MAX_MARKS: usize = 1 << 14;
+/// So many calls are counted at a time, kind after kind.
+const RUN_CALLS: usize = 128;
 /// A call with no partner that takes this long is start-up, such as `MPI_Init`.
 const START_UP: Nanos = Nanos(1_000_000);
 /// A longer pause between two calls is one event, such as a stall or reading input, and not activity.
@@ -164,6 +166,15 @@ impl Recurrences {
     }
 }
 
+/// A call whose marks are yet to be counted.
+#[derive(Clone, Copy, Debug)]
+struct Pending {
+    call: Debut,
+    marks: [u64; KIND_COUNT],
+    /// The work since the call before.
+    carried_ns: f64,
+}
+
 /// Takes one rank's events in order.
 #[derive(Debug, Default)]
 pub(crate) struct Finder {
@@ -183,78 +194,102 @@ pub(crate) struct Finder {
     /// For each kind, the index into `seen` of the latest call's mark; and the work done before it.
     latest: [Option<u32>; KIND_COUNT],
     latest_work_ns: f64,
+    pending: Vec<Pending>,
 }
 
 impl Finder {
     pub fn read(&mut self, body: &ChunkBody) {
-        let signs = Sign::all(body);
-        for (event, &shape) in body.events().zip(&body.shape) {
-            self.push(&event, &signs[shape as usize]);
-        }
+        with_newer_instructions(
+            #[inline(always)]
+            || self.read_events(body),
+        );
+        self.count_pending();
     }
 
-    #[inline]
-    fn push(&mut self, event: &Event<'_>, sign: &Sign) {
-        let index = self.events;
-        self.events += 1;
-        self.work_ns += (event.start - self.end.replace(event.end).unwrap_or(event.start)).0 as f64;
-        if event.op == Op::Other && event.end - event.start > START_UP {
-            self.after_start_up = self.events;
-        }
-        let own_ns = if is_work(event) { (event.end - event.start).0 as f64 } else { 0.0 };
-        if self.marks.push(sign) {
-            if let Some(call) = self.latest[0].and_then(|at| self.seen.get_mut(at as usize)) {
-                call.carried_ns += self.work_ns - self.latest_work_ns;
-            }
-            self.latest_work_ns = self.work_ns;
-            if self.known.len() >= MAX_MARKS {
-                self.forget();
-            }
-            let (call, work_ns) = (self.marks.calls(), self.work_ns + own_ns);
-            let active = |last: Place| last.active_ns + (event.end - last.end).min(PAUSE).0 as f64;
-            let active_ns = self.place.map_or(0.0, active);
-            let place = Place { event: index, call, end: event.end, work_ns, active_ns };
-            self.place = Some(place);
-            let (op, region, earliest_event) = (event.op, event.region, self.after_start_up);
-            self.count(&Debut { op, region, place, earliest_event });
-        }
-        self.work_ns += own_ns;
-    }
-
-    #[inline]
-    fn count(&mut self, call: &Debut) {
-        // Written out, each kind has its length as a constant and its own branch to predict.
-        let debuts: [bool; KIND_COUNT] = [
-            self.count_kind(0, call),
-            self.count_kind(1, call),
-            self.count_kind(2, call),
-            self.count_kind(3, call),
-            self.count_kind(4, call),
-            self.count_kind(5, call),
-            self.count_kind(6, call),
-        ];
-        if debuts != [false; KIND_COUNT] {
-            self.debuts.push(*call);
-        }
-    }
-
-    /// Counts the latest mark of one kind, and says whether it has this call as its debut.
     #[inline(always)]
-    fn count_kind(&mut self, kind: usize, call: &Debut) -> bool {
-        let (mark, before) = (self.marks.latest(kind), self.latest[kind]);
-        let guess = before.map(|at| self.seen[at as usize].next);
-        if let Some(seen) = guess.and_then(|at| self.seen.get_mut(at as usize))
-            && seen.mark == mark
-        {
-            seen.add(&call.place);
-            self.latest[kind] = guess;
-            return false;
+    fn read_events(&mut self, body: &ChunkBody) {
+        let (signs, Some(&first)) = (Sign::all(body), body.start.first()) else { return };
+        let (mut work_ns, mut before) = (self.work_ns, self.end.unwrap_or(first));
+        let Place { end: mut call_end, mut active_ns, .. } = self.place.unwrap_or_default();
+        let events = body.shape.iter().zip(body.start.iter().zip(&body.end));
+        for (event, (&shape, (&start, &end))) in (self.events..).zip(events) {
+            let sign @ &Sign { op, region, .. } = &signs[shape as usize];
+            work_ns += (start - std::mem::replace(&mut before, end)).0 as f64;
+            if matches!(op, Op::Other) && end - start > START_UP {
+                self.after_start_up = event + 1;
+            }
+            let until_start_ns = work_ns;
+            work_ns += ((end - start).0 * i64::from(sign.is_work)) as f64;
+            if !self.marks.push(sign) {
+                continue;
+            }
+            let carried_ns =
+                until_start_ns - std::mem::replace(&mut self.latest_work_ns, until_start_ns);
+            let most_known = self.known.len() + KIND_COUNT * self.pending.len();
+            if self.pending.len() == RUN_CALLS || most_known >= MAX_MARKS {
+                self.make_room(carried_ns);
+            }
+            let (call, pause) = (self.marks.calls(), end - std::mem::replace(&mut call_end, end));
+            active_ns += if call > 1 { pause.min(PAUSE).0 as f64 } else { 0.0 };
+            let place = Place { event, call, end, work_ns, active_ns };
+            let call = Debut { op, region, place, earliest_event: self.after_start_up };
+            self.pending.push(Pending { call, marks: self.marks.all_latest(), carried_ns });
         }
-        self.latest[kind] = self.look_up(mark, kind, call);
-        if let Some((before, at)) = before.zip(self.latest[kind]) {
-            self.seen[before as usize].next = at;
+        (self.work_ns, self.end) = (work_ns, Some(before));
+        self.events += body.len() as u64;
+    }
+
+    /// Comes before a call that follows so much work.
+    #[inline(never)]
+    fn make_room(&mut self, carried_ns: f64) {
+        self.count_pending();
+        if self.known.len() >= MAX_MARKS {
+            if let Some(call) = self.latest[0] {
+                self.seen[call as usize].carried_ns += carried_ns;
+            }
+            self.forget();
         }
-        self.latest[kind].is_none()
+    }
+
+    fn count_pending(&mut self) {
+        let mut pending = std::mem::take(&mut self.pending);
+        with_newer_instructions(
+            #[inline(always)]
+            || {
+                for kind in 0..KIND_COUNT {
+                    self.count_kind(kind, &pending);
+                }
+            },
+        );
+        self.place = pending.last().map(|last| last.call.place).or(self.place);
+        pending.clear();
+        self.pending = pending;
+    }
+
+    #[inline(always)]
+    fn count_kind(&mut self, kind: usize, calls: &[Pending]) {
+        let mut latest = self.latest[kind];
+        for Pending { call, marks, carried_ns } in calls {
+            if let Some(at) = latest {
+                let before = &mut self.seen[at as usize];
+                if kind == 0 {
+                    before.carried_ns += carried_ns;
+                }
+                let guess = before.next;
+                if let Some(seen) = self.seen.get_mut(guess as usize)
+                    && seen.mark == marks[kind]
+                {
+                    seen.add(&call.place);
+                    latest = Some(guess);
+                    continue;
+                }
+            }
+            let found = self.look_up(marks[kind], kind, call);
+            if let Some((before, at)) = std::mem::replace(&mut latest, found).zip(found) {
+                self.seen[before as usize].next = at;
+            }
+        }
+        self.latest[kind] = latest;
     }
 
     /// Counts one mark, and gives its index into `seen` if it has one.
@@ -279,6 +314,7 @@ impl Finder {
             }
             Entry::Vacant(place) => {
                 place.insert(Known::Debut(self.debuts.len() as u32));
+                self.debuts.push(*call);
                 return None;
             }
         }

@@ -1,6 +1,6 @@
 //! Names the runs of calls that end at each event, by rolling hashes of a few lengths.
 
-use ripplecast_trace::{ChunkBody, Event, Op, PartKind, RegionKey, Shape};
+use ripplecast_trace::{ChunkBody, Op, PartKind, RegionKey, Shape};
 
 /// The kinds of mark: how many calls each spans, and whether tags and sizes tell calls apart.
 /// They do in some programs, and in others they change with every step.
@@ -14,11 +14,6 @@ const BASE: u64 = 0x9e37_79b9_7f4a_7c15;
 fn mix(hash: u64, value: u64) -> u64 {
     let product = (hash ^ value).wrapping_add(1).wrapping_mul(BASE);
     product ^ product >> 29
-}
-
-/// Whether the event is the program's own work, and not time spent in MPI or in the tracer.
-pub(super) fn is_work(event: &Event<'_>) -> bool {
-    event.op == Op::Compute
 }
 
 pub(super) fn is_collective(op: Op) -> bool {
@@ -41,9 +36,11 @@ pub(super) fn run_of(kind: usize) -> u8 {
 pub(super) struct Sign {
     /// Without and with its details.
     hashes: [u64; 2],
-    region: RegionKey,
+    pub op: Op,
+    pub region: RegionKey,
     communicates: bool,
-    is_work: bool,
+    /// Whether it is the program's own work, and not time spent in MPI or in the tracer.
+    pub is_work: bool,
     /// How many requests it starts, and how many it ends.
     opens: u32,
     closes: u32,
@@ -52,6 +49,12 @@ pub(super) struct Sign {
 }
 
 impl Sign {
+    /// Equal for all calls at which one mark ends.
+    #[inline(always)]
+    pub fn hash(&self) -> u64 {
+        self.hashes[0]
+    }
+
     /// By shape.
     pub fn all(body: &ChunkBody) -> Vec<Self> {
         body.shapes.iter().map(Self::of).collect()
@@ -77,7 +80,16 @@ impl Sign {
             *if part.kind.ends_request() { &mut closes } else { &mut opens } += 1;
         }
         let (communicates, is_work) = (first.is_some(), op == Op::Compute);
-        Self { hashes, region, communicates, is_work, opens, closes, only_completes: class == 3 }
+        Self {
+            hashes,
+            op,
+            region,
+            communicates,
+            is_work,
+            opens,
+            closes,
+            only_completes: class == 3,
+        }
     }
 }
 
@@ -137,6 +149,16 @@ impl Marks {
         self.is_completing |= sign.closes > 0;
         self.open = self.open.saturating_add(sign.opens).saturating_sub(sign.closes);
         self.open == 0 || !sign.only_completes
+    }
+
+    /// That of each kind.
+    #[inline(always)]
+    pub fn all_latest(&self) -> [u64; KIND_COUNT] {
+        let mut all = [0; KIND_COUNT];
+        for (kind, mark) in all.iter_mut().enumerate() {
+            *mark = self.latest(kind);
+        }
+        all
     }
 
     /// The latest mark of a kind.

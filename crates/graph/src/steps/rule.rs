@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::finder::Finder;
 use super::groups::MAX_GROUPS;
 use super::level::{self, Level};
-use super::marks::{KIND_COUNT, Marks, Sign};
+use super::marks::{Marks, Sign};
 use super::period::{Cut, Period, RankPattern, Shape};
 use super::visits::Visits;
 use crate::BuildError;
@@ -326,8 +326,8 @@ pub(crate) struct Labeller {
     steps: u32,
     visits: Visits,
     marks: Marks,
-    /// That of the mark which ends periods, once it has been seen.
-    kind: Option<usize>,
+    /// That of the mark which ends periods, and the hash of its last call, once it has been seen.
+    kind: Option<(usize, u64)>,
     recurrences: u32,
     events: u64,
 }
@@ -357,27 +357,33 @@ impl Labeller {
             Way::Periods { cut, skipped, each } => {
                 let after =
                     |recurrences: u32| step(recurrences.checked_sub(skipped).map(|it| it / each));
-                let (signs, mut current) = (Sign::all(body), after(self.recurrences));
-                for ((index, own), &shape) in (first_event..).zip(&mut body.step).zip(&body.shape) {
-                    let is_within = (cut.start_event..=cut.last_event).contains(&index);
-                    *own = if is_within { current } else { Step::NONE };
-                    if self.marks.push(&signs[shape as usize])
-                        && self.is_at(cut.mark)
-                        && index >= cut.first_event
+                let (signs, mut first) = (Sign::all(body), 0);
+                for (index, &shape) in body.shape.iter().enumerate() {
+                    let sign = &signs[shape as usize];
+                    if self.marks.push(sign)
+                        && self.is_at(cut.mark, sign)
+                        && first_event + index as u64 >= cut.first_event
                     {
-                        self.recurrences += 1;
-                        current = after(self.recurrences);
+                        body.step[first..=index].fill(after(self.recurrences));
+                        (first, self.recurrences) = (index + 1, self.recurrences + 1);
                     }
                 }
+                body.step[first..].fill(after(self.recurrences));
+                let [start, end] = [cut.start_event, cut.last_event.saturating_add(1)]
+                    .map(|event| event.saturating_sub(first_event).min(body.len() as u64) as usize);
+                body.step[..start].fill(Step::NONE);
+                body.step[end..].fill(Step::NONE);
             }
         }
     }
 
     #[inline(always)]
-    fn is_at(&mut self, mark: u64) -> bool {
-        if self.kind.is_none() {
-            self.kind = (0..KIND_COUNT).find(|&kind| self.marks.latest(kind) == mark);
+    fn is_at(&mut self, mark: u64, sign: &Sign) -> bool {
+        if let Some((kind, hash)) = self.kind {
+            return sign.hash() == hash && self.marks.latest(kind) == mark;
         }
-        self.kind.is_some_and(|kind| self.marks.latest(kind) == mark)
+        let kind = self.marks.all_latest().iter().position(|&latest| latest == mark);
+        self.kind = kind.map(|kind| (kind, sign.hash()));
+        self.kind.is_some()
     }
 }
