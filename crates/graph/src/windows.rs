@@ -1,4 +1,4 @@
-//! Chooses where windows end: at a likely cut when one is near, and otherwise at a time.
+//! Chooses where windows end: at a likely cut when one is near, else in a lull, and else at any time.
 //!
 //! No window ends at a time inside a collective at which another window ends. Noise starts afresh
 //! at some cuts, so those are *fixed* by the trace alone, and every size of window ends at them.
@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::read::Role;
-use crate::survey::{Meeting, Sample, Survey};
+use crate::survey::{Lull, Meeting, Sample, Survey};
 
 const RANK_CALLS: u64 = 76;
 /// Bounds the memory that building one window takes. A half takes about twice as much as a call.
@@ -124,9 +124,21 @@ pub(crate) fn boundaries(survey: &Survey, mark_calls: u64, target: u64) -> (u64,
             (done, free_ns) = (meeting.calls_before, meeting.last_exit_ns);
             continue;
         }
-        let Some(&time_ns) = marks.get(mark) else { break };
+        let free = &survey.lulls[survey.lulls.partition_point(|lull| lull.start_ns <= free_ns)..];
+        let next_cut = meetings.iter().take(MEETINGS_AHEAD).find(|meeting| is_quiet(meeting));
+        let until_ns = next_cut.into_iter().chain(fixed.peek()).map(|it| it.first_entry_ns).min();
+        let fits = |lull: &&Lull| {
+            lull.calls_before <= done + target * 5 / 4
+                && until_ns.is_none_or(|until_ns| lull.start_ns < until_ns)
+        };
+        let lull = (free.iter().take_while(fits))
+            .filter(|lull| lull.calls_before >= done + target * 2 / 3)
+            .min_by_key(|lull| lull.calls_before.abs_diff(done + target));
+        let at_mark = marks.get(mark).map(|&time_ns| (time_ns, mark as u64 * mark_calls));
+        let end = lull.map(|lull| (lull.start_ns, lull.calls_before)).or(at_mark);
+        let Some((time_ns, calls_before)) = end else { break };
         boundaries.push(Boundary { time_ns, meeting: None, quiet: false, fixed: false });
-        (done, last_time_ns, free_ns) = (mark as u64 * mark_calls, time_ns, time_ns);
+        (done, last_time_ns, free_ns) = (calls_before, time_ns, time_ns);
     }
     (comm, boundaries)
 }

@@ -136,6 +136,12 @@ impl Pattern {
         &self.kind[first..][..self.parts[place].calls as usize]
     }
 
+    /// The same of the calls that begin a phase.
+    pub fn changes_of(&self, place: usize) -> &[u32] {
+        let first: usize = self.parts[..place].iter().map(|it| it.phase_changes as usize).sum();
+        &self.phase_changes[first..][..self.parts[place].phase_changes as usize]
+    }
+
     /// Takes what each rank has started within its phase.
     pub fn set_seen(&mut self, seen: &[Arc<[Seen]>]) {
         for (part, seen) in self.parts.iter_mut().zip(seen) {

@@ -3,6 +3,7 @@
 //! Surveys merge in any order to the same result. Their size depends on the ranks, and on the
 //! trace's length only through a few numbers for each window.
 
+mod lulls;
 mod partners;
 mod rank;
 mod samples;
@@ -13,6 +14,7 @@ use std::ops::Range;
 use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::lulls::Lull;
 pub use self::partners::Partners;
 pub(crate) use self::partners::Watcher;
 use self::rank::{Shared, Surveyor};
@@ -133,6 +135,8 @@ pub struct Survey {
     pub(crate) collectives: BTreeSet<(u64, Collective)>,
     /// For the communicators that hold every rank surveyed.
     pub(crate) meetings: BTreeMap<u64, Vec<Meeting>>,
+    /// Those of all ranks surveyed.
+    pub(crate) lulls: Vec<Lull>,
 }
 
 /// The limit on a hash that so many of all `events` meet.
@@ -152,6 +156,7 @@ pub fn survey(
     for rank in ranks {
         reader.restart(source(rank));
         let mut surveyor = Surveyor::new(spec, rank, &mut shared);
+        surveyor.turns.take_if(|_| all.lulls.is_empty() && !all.ranks.is_empty());
         while reader.advance(|body| surveyor.read_notes(body))? {
             surveyor.read_batch(&reader.batch);
         }
@@ -192,6 +197,7 @@ impl Survey {
         self.samples.extend(other.samples);
         self.fit_samples.extend(other.fit_samples);
         self.collectives.extend(other.collectives);
+        self.lulls = lulls::common(&self.lulls, &other.lulls);
         self.meetings.retain(|comm, ours| {
             let Some(theirs) = other.meetings.get(comm) else { return false };
             ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.merge(theirs));

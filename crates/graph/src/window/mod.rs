@@ -32,8 +32,8 @@ use self::cut::Cut;
 use self::deal::Dealer;
 use self::emit::Layout;
 use self::link::{Seeker, link_far, link_group};
-use self::matched::{Carry, Matched, Need};
-use self::template::{ShardTemplate, Template};
+use self::matched::{Carry, Live, Matched, Need};
+use self::template::{End, ShardTemplate, Start, Template};
 use self::ties::Bans;
 use self::track::Track;
 use crate::health::Tally;
@@ -92,6 +92,8 @@ enum State {
     /// What is open is in the tracks.
     #[default]
     Open,
+    /// The same, but nothing is open.
+    Rest,
     /// The tracks are empty.
     Cut(Cut),
 }
@@ -119,7 +121,7 @@ impl Frontier {
         let tracks = self.tracks.par_iter().enumerate().with_min_len(256);
         match &self.state {
             State::Fresh => 0,
-            State::Open => {
+            State::Open | State::Rest => {
                 tracks.map(|(rank, track)| track.hash(rank as u32)).reduce(|| 0, u64::wrapping_add)
             }
             State::Cut(cut) => cut.hash(),
@@ -139,19 +141,23 @@ impl Frontier {
         let slices = blocks.iter().map(|block| Slice::of(block, window));
         let slices = slices.collect::<Result<Vec<_>, _>>()?;
         let boundary = self.recipe.boundaries.get(window as usize);
+        let start = match &self.state {
+            State::Cut(cut) => Some(Start::Cut(cut)),
+            State::Rest => Some(Start::Rest(&self.tracks)),
+            State::Fresh | State::Open => None,
+        };
         let mut key = None;
-        if let (State::Cut(cut), Some(&Boundary { meeting: Some(_), fixed, .. }), true) =
-            (&self.state, boundary, with_tiles)
-        {
-            let own = template::key(cut, &slices);
+        if let (Some(start), Some(boundary), true) = (start, boundary, with_tiles) {
+            let own = template::key(start, &slices, boundary);
             if let Some(known) = self.templates.iter().position(|template| template.key == own) {
                 self.templates[..=known].rotate_right(1);
-                if let Some((tiles, about, cut)) =
-                    self.templates[0].build(&self.recipe, cut, &slices)?
+                if let Some((tiles, about, end)) =
+                    self.templates[0].build(&self.recipe, start, &slices, boundary)?
                 {
-                    (self.state, self.repeated) = (State::Cut(cut), self.repeated + 1);
-                    self.misses = 0;
-                    return Ok(Outcome::Built(tiles, Window { fixed, ..about }, Tally::default()));
+                    self.end_at(end);
+                    (self.misses, self.repeated) = (0, self.repeated + 1);
+                    self.templates[0].uses += 1;
+                    return Ok(Outcome::Built(tiles, about, Tally::default()));
                 }
             } else {
                 key = Some(own)
@@ -162,6 +168,19 @@ impl Frontier {
         }
         self.misses += 1;
         self.match_window(window, &slices, (trust, with_tiles), key)
+    }
+
+    fn end_at(&mut self, end: End) {
+        self.state = match end {
+            End::Cut(cut) => State::Cut(cut),
+            End::Rest(rests) => {
+                let tracks = self.tracks.par_iter_mut().zip(&self.places).with_min_len(1024);
+                tracks.for_each(|(track, &(shard, place))| {
+                    track.rest_at(&rests[shard.index()][place as usize]);
+                });
+                State::Rest
+            }
+        };
     }
 
     /// Builds a window from all of its slices. If it can serve as a template, that is kept under `key`.
@@ -236,7 +255,11 @@ impl Frontier {
             seekers = tracks.map(link).collect::<Result<_, BuildError>>()?;
         };
         let is_usual = !repaired && tally.dropped + tally.held + tally.unexplained == 0;
-        let key = key.filter(|_| is_usual && carry.cut.is_some());
+        let rests = |(track, live): (&Track, &Live)| {
+            live.0.is_empty() && track.done as usize == track.calls.len()
+        };
+        let is_closed = || carry.cut.is_some() || self.tracks.iter().zip(&carry.ranks).all(rests);
+        let key = key.filter(|_| is_usual && is_closed());
         let Some((tiles, about)) = built else {
             self.carry_over(carry, &collectives);
             return Ok(Outcome::WarmedUp);
@@ -258,29 +281,27 @@ impl Frontier {
         self.carry_over(carry, &collectives);
         let (tiles, encoded) = encode_window(tiles, about.cut, shards.is_some())
             .map_err(|error| BuildError::Failed(error.to_string()))?;
-        if let (Some(key), Some((shards, orders)), Some(tiles), State::Cut(cut)) =
-            (key, shards, encoded, &self.state)
-        {
-            self.remember(Template {
-                key,
-                tiles,
-                shards,
-                orders,
-                calls: cut.calls.clone(),
-                events: about.events,
-            });
+        if let (Some(key), Some((shards, orders)), Some(tiles)) = (key, shards, encoded) {
+            let calls =
+                if let State::Cut(cut) = &self.state { Some(cut.calls.clone()) } else { None };
+            let events = about.events;
+            self.remember(Template { key, tiles, shards, orders, calls, events, uses: 0 });
         }
         Ok(Outcome::Built(tiles, about, tally))
     }
 
+    /// Makes room by dropping the templates that have served least. Their counts fade as others come.
     fn remember(&mut self, template: Template) {
+        let room = self.recipe.template_bytes().saturating_sub(template.bytes() as u64);
+        let mut bytes: u64 = self.templates.iter().map(|template| template.bytes() as u64).sum();
+        while (bytes > room || self.templates.len() >= MAX_TEMPLATES)
+            && let Some(at) =
+                (0..self.templates.len()).rev().min_by_key(|&at| self.templates[at].uses)
+        {
+            bytes -= self.templates.remove(at).bytes() as u64;
+            self.templates.iter_mut().for_each(|template| template.uses = template.uses * 3 / 4);
+        }
         self.templates.insert(0, template);
-        let sums = self.templates.iter().scan(0, |bytes, template| {
-            *bytes += template.bytes() as u64;
-            Some(*bytes)
-        });
-        let fitting = sums.take_while(|&bytes| bytes <= self.recipe.template_bytes()).count();
-        self.templates.truncate(fitting.clamp(1, MAX_TEMPLATES));
     }
 
     /// Drops all of the window that later ones do not need.
@@ -301,6 +322,8 @@ impl Frontier {
         if let Some(cut) = carry.cut {
             let last_entry_ns = collectives.all[cut].last.start_ns;
             self.state = State::Cut(Cut::take(&mut self.tracks, &plan.shards, last_entry_ns));
+        } else if self.tracks.iter().all(Track::is_at_rest) {
+            self.state = State::Rest;
         }
     }
 
@@ -329,7 +352,7 @@ impl Frontier {
                 let (shard, place) = self.places[rank as usize];
                 match &state {
                     State::Fresh => dealer.begin(rank, track)?,
-                    State::Open => {}
+                    State::Open | State::Rest => {}
                     State::Cut(cut) => {
                         cut.resume(rank, (shard.index(), place as usize), dealer.head(), track)
                     }

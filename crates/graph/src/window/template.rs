@@ -1,4 +1,5 @@
-//! Builds a window from its times alone, if an earlier one had the same patterns between two cuts.
+//! Builds a window from its times alone, if an earlier one had the same patterns. Both must
+//! begin and end at a cut or at *rest*, where no rank is in a call or has anything open.
 //!
 //! Times bear on a graph's structure only where a cause comes no earlier than its call's end, or a
 //! call is far over its cost. A template is made only from a window without either, and gives up on
@@ -17,10 +18,13 @@ use rustc_hash::FxHashMap;
 use super::collectives::Entry;
 use super::cut::{Cut, CutCalls};
 use super::ties::Firmness;
+use super::track::{Rest, Track};
 use super::wait::{Edges, FAR_OVER_NS, Source, Wait};
 use super::{Matched, emit};
+use crate::read::is_mpi;
 use crate::slice::{self, Head, Order, Pattern, Slice, Times, damaged};
 use crate::table::{Keyed, Table, mix};
+use crate::windows::Boundary;
 use crate::{BuildError, Groups, Recipe};
 
 pub(super) struct Template {
@@ -29,9 +33,25 @@ pub(super) struct Template {
     pub shards: Vec<ShardTemplate>,
     /// By group.
     pub orders: Vec<Arc<Order>>,
-    /// Those of the cut that the window ends at.
-    pub calls: Arc<CutCalls>,
+    /// Those of the cut that the window ends at, if it does.
+    pub calls: Option<Arc<CutCalls>>,
     pub events: u64,
+    /// About how many windows it has served of late.
+    pub uses: u32,
+}
+
+/// Where a window begins.
+#[derive(Clone, Copy)]
+pub(super) enum Start<'a> {
+    Cut(&'a Cut),
+    /// By rank.
+    Rest(&'a [Track]),
+}
+
+pub(super) enum End {
+    Cut(Cut),
+    /// By shard and track.
+    Rest(Vec<Vec<Rest>>),
 }
 
 pub(super) struct ShardTemplate {
@@ -41,18 +61,25 @@ pub(super) struct ShardTemplate {
     edge_slot: Vec<u32>,
     /// For each link, its cost in the model.
     link_ns: Vec<i64>,
-    /// The slot with the last entry into the cut.
-    last_entry: u32,
+    /// The slot with the last entry into the cut that ends it.
+    last_entry: Option<u32>,
 }
 
-/// What tracks have in common. A track's first entry is the call that it resumes, and its last
-/// enters the cut.
+/// What tracks have in common. Entry 0 is the call that a track resumes after a cut, if it does.
 #[derive(Default, PartialEq, Eq, Hash)]
 struct Rules {
     /// The entries whose starts fill slots, each with its origin.
     posts: Vec<(u32, RegionId)>,
-    /// Any other entry is only work, however long it takes. The last entry comes last.
+    /// Any other entry is only work, however long it takes.
     checks: Vec<Check>,
+    /// The longest that it may take to leave the cut that its last entry enters.
+    leaving_ns: i64,
+    /// Whether its first entry begins a phase.
+    changes_at_once: bool,
+    /// Of the calls that it starts: their events, their halves, and the last in MPI.
+    events: u64,
+    halves: u32,
+    last_in_mpi: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -82,9 +109,10 @@ pub(super) fn orders(slices: &[Slice], patterns: &[Pattern]) -> Vec<Arc<Order>> 
     hashes.map(|hash| orders[&hash].clone()).collect()
 }
 
-/// Names the structure of the window that begins at `cut`.
-pub(super) fn key(cut: &Cut, slices: &[Slice]) -> u64 {
-    slices.iter().fold(cut.calls.hash, |key, slice| mix(slice.hash, key))
+/// Names the structure of a window.
+pub(super) fn key(start: Start, slices: &[Slice], end: &Boundary) -> u64 {
+    let start = if let Start::Cut(cut) = start { cut.calls.hash } else { 0 };
+    slices.iter().fold(mix(start, end.meeting.is_some().into()), |key, slice| mix(slice.hash, key))
 }
 
 /// Counts a call's edges, and keeps the cost of the last.
@@ -105,15 +133,26 @@ impl ShardTemplate {
         for (&RankId(rank), (spans, entries)) in shard.ranks.iter().zip(tile.track_spans()) {
             let (group, place) = window.recipe.groups().place(rank);
             let (pattern, track) = (&patterns[group], &window.tracks[rank as usize]);
-            let (kinds, mut close, mut own) = (pattern.kinds_of(place), 0, Rules::default());
-            let changes = pattern.parts[place].phase_changes as usize;
-            (spans.len() == changes + 1 && entries.len() == kinds.len() + 1).then_some(())?;
+            let (kinds, mut close) = (pattern.kinds_of(place), 0);
+            let (resumed, changes) = (usize::from(track.resumed), pattern.changes_of(place));
+            let started = &track.calls[resumed..];
+            let mut own = Rules {
+                changes_at_once: !track.resumed && changes.first() == Some(&0),
+                events: started.iter().map(|call| u64::from(call.events)).sum(),
+                halves: pattern.parts[place].halves,
+                last_in_mpi: started.iter().rposition(|call| is_mpi(call.op))? as u32 + 1,
+                ..Rules::default()
+            };
+            (spans.len() + usize::from(own.changes_at_once) == changes.len() + 1
+                && entries.len() == kinds.len() + resumed)
+                .then_some(())?;
             for ((index, call), entry) in track.calls.iter().enumerate().zip(entries) {
                 let (action, kind) =
-                    (tile.action_of(entry), index.checked_sub(1).map(|at| kinds[at]));
+                    (tile.action_of(entry), index.checked_sub(resumed).map(|at| kinds[at]));
+                let enters_cut = index == track.done as usize;
                 let has_gap = kind.is_some_and(|kind| pattern.kinds[kind as usize].has_gap);
                 (call.off_cpu_us == 0
-                    && (index > 0 || call.events == 1)
+                    && (kind.is_some() || call.events == 1)
                     && has_gap == (tile.gap.get_ns(entry) > 0))
                     .then_some(())?;
                 let mut usual_ns = call.usual_ns();
@@ -121,7 +160,6 @@ impl ShardTemplate {
                     let (mut wait, mut edges) =
                         (Wait::new(window, rank, index, close, None), Count(window, 0, 0));
                     wait.add_edges(&mut edges);
-                    let enters_cut = index == track.done as usize;
                     let is_alike = edges.1 == action.edges && action.unlinked == wait.lacks_partner;
                     ((is_alike || enters_cut) && !wait.refused && !wait.is_far_over())
                         .then_some(())?;
@@ -129,9 +167,11 @@ impl ShardTemplate {
                 } else if call.end_ns - call.start_ns > usual_ns {
                     return None;
                 }
-                let (entry, closes) = (index as u32, call.closes > 0);
+                let (entry, closes) = ((index + 1 - resumed) as u32, call.closes > 0);
                 own.posts.extend(action.posts.then_some((entry, call.origin)));
-                if usual_ns < i64::MAX {
+                if enters_cut {
+                    own.leaving_ns = usual_ns;
+                } else if usual_ns < i64::MAX {
                     own.checks.push(Check { entry, edges: action.edges, closes, usual_ns });
                 }
                 close += call.closes as usize;
@@ -140,21 +180,24 @@ impl ShardTemplate {
         }
         let network = window.network;
         let link_ns = tile.links.iter().map(|link| network.anchored_ns(link)).collect();
-        let (rules, last_entry) = (rules.items, tile.carry[0]);
+        let (rules, last_entry) = (rules.items, tile.carry.first().copied());
         Some(Self { rules, tracks, edge_slot: tile.edge_slot.clone(), link_ns, last_entry })
     }
 
-    fn recorded(&self, shard: &Shard, reader: &mut Reader, cut_ns: i64) -> Option<Recorded> {
+    fn recorded(&self, shard: &Shard, reader: &mut Reader, start: Start) -> Option<Recorded> {
         let posts = self.tracks.iter().map(|&rules| self.rules[rules as usize].posts.len());
         let mut slots = Vec::with_capacity(1 + posts.sum::<usize>());
-        slots.push(Arrival { time: Nanos(cut_ns), rank: RankId::NONE, region: RegionId(0) });
+        let cut = if let Start::Cut(cut) = start { Some(Nanos(cut.last_entry_ns)) } else { None };
+        slots.extend(cut.map(|time| Arrival { time, rank: RankId::NONE, region: RegionId(0) }));
+        let mut began = Vec::with_capacity(shard.ranks.len());
         for (&rank, &rules) in shard.ranks.iter().zip(&self.tracks) {
-            let starts_ns = reader.read(rank)?.starts_ns;
+            let Read { head, starts_ns, .. } = reader.read(rank)?;
+            began.push(cut.unwrap_or(Nanos(head.previous_end_ns)));
             slots.extend(self.rules[rules as usize].posts.iter().map(move |&(entry, region)| {
                 Arrival { time: Nanos(starts_ns[entry as usize]), rank, region }
             }));
         }
-        Some(Recorded { began: vec![Nanos(cut_ns); shard.ranks.len()], slots })
+        Some(Recorded { began, slots })
     }
 }
 
@@ -215,27 +258,31 @@ impl Reader<'_> {
 struct Made {
     tile: Bytes,
     phases: Vec<Phase>,
-    last_entry_ns: i64,
+    /// Where it ends: at a cut, or else at rest.
+    last_entry_ns: Option<i64>,
     times_ns: Vec<(i64, i64)>,
+    rests: Vec<Rest>,
 }
 
 /// A window being built from a template.
 struct Filling<'a> {
     recipe: &'a Recipe,
-    cut: &'a Cut,
+    start: Start<'a>,
+    /// For a window that ends at rest, when.
+    end_ns: i64,
     recorded: &'a [Recorded],
     filled: Filled<'a>,
 }
 
 impl Template {
-    /// The tiles of the window that begins at `cut`, and the cut that ends it. `None` if its times
-    /// call for another structure.
+    /// A window's tiles, and where it ends. `None` if its times call for another structure.
     pub fn build(
         &self,
         recipe: &Recipe,
-        cut: &Cut,
+        start: Start,
         slices: &[Slice],
-    ) -> Result<Option<(Vec<Bytes>, Window, Cut)>, BuildError> {
+        &Boundary { time_ns: end_ns, fixed, .. }: &Boundary,
+    ) -> Result<Option<(Vec<Bytes>, Window, End)>, BuildError> {
         let groups = recipe.groups();
         let times = slices.par_iter().enumerate().with_min_len(64);
         let times = times.map(|(group, slice)| slice.times(groups.ranks(group as u32).len()));
@@ -255,11 +302,10 @@ impl Template {
             Reader { groups, times, orders, all, group: usize::MAX, lengths, starts_ns }
         };
         let own = self.shards.par_iter().zip(&recipe.plan.shards);
-        let recorded = own.map_init(reader, |reader, (own, shard)| {
-            own.recorded(shard, reader, cut.last_entry_ns)
-        });
+        let recorded =
+            own.map_init(reader, |reader, (own, shard)| own.recorded(shard, reader, start));
         let recorded = &recorded.collect::<Option<Vec<_>>>().ok_or_else(damaged)?;
-        let window = Filling { recipe, cut, recorded, filled: self.tiles.fill(recorded) };
+        let window = Filling { recipe, start, end_ns, recorded, filled: self.tiles.fill(recorded) };
         let shards = self.shards.par_iter().zip(&self.tiles.tiles).enumerate();
         let made = shards.map_init(
             || (reader(), Lengths::default()),
@@ -267,17 +313,22 @@ impl Template {
         );
         let Some(made) = made.collect::<Option<Vec<_>>>() else { return Ok(None) };
 
-        let last_entry_ns = made[0].last_entry_ns;
+        let cut = made[0].last_entry_ns.zip(self.calls.clone());
         let phases = made.iter().flat_map(|made| made.phases.iter().copied());
         let about = Window {
-            end: Nanos(last_entry_ns),
-            cut: true,
-            fixed: false,
+            end: Nanos(made[0].last_entry_ns.unwrap_or(end_ns)),
+            cut: cut.is_some(),
+            fixed,
             phases: emit::phase_ranges(&recipe.plan, phases),
             events: self.events,
         };
-        let (tiles, times_ns) = made.into_iter().map(|made| (made.tile, made.times_ns)).unzip();
-        Ok(Some((tiles, about, Cut { last_entry_ns, times_ns, calls: self.calls.clone() })))
+        let (tiles, (times_ns, rests)) =
+            made.into_iter().map(|made| (made.tile, (made.times_ns, made.rests))).unzip();
+        let end = match cut {
+            Some((last_entry_ns, calls)) => End::Cut(Cut { last_entry_ns, times_ns, calls }),
+            None => End::Rest(rests),
+        };
+        Ok(Some((tiles, about, end)))
     }
 
     /// About the memory that it holds.
@@ -302,33 +353,40 @@ impl Filling<'_> {
         lengths: &mut Lengths,
     ) -> Option<Made> {
         let (shard, slots) = (&self.recipe.plan.shards[id], &self.filled.slots(id));
-        let last_entry_ns = slots[own.last_entry as usize].time.0;
+        let last_entry_ns = own.last_entry.map(|slot| slots[slot as usize].time.0);
         lengths.gap_ns.clear();
         lengths.residual_ns.clear();
         lengths.cost_ns.resize(own.edge_slot.len(), 0);
         let mut edges = own.edge_slot.iter().zip(&tile.edge_link).zip(&mut lengths.cost_ns);
-        let (mut phases, mut first_events, mut times_ns) = (Vec::new(), Vec::new(), Vec::new());
-        let tracks = shard.ranks.iter().zip(&own.tracks).zip(&self.cut.times_ns[id]);
-        for ((&rank, &rules), &resumed_ns) in tracks {
-            let (Read { head, phases: begun, gap_ns, took_ns, starts_ns }, first_phase) =
-                (reader.read(rank)?, phases.len());
-            phases.push(head.phase);
+        let (mut phases, mut first_events) = (Vec::new(), Vec::with_capacity(shard.ranks.len()));
+        let (mut times_ns, mut rests) = (Vec::new(), Vec::new());
+        for (place, (&rank, &rules)) in shard.ranks.iter().zip(&own.tracks).enumerate() {
+            let Read { head, phases: begun, gap_ns, took_ns, starts_ns } = reader.read(rank)?;
+            let (rules, first) = (&own.rules[rules as usize], lengths.gap_ns.len());
+            phases.extend((!rules.changes_at_once).then_some(head.phase));
             phases.extend_from_slice(begun);
-            first_events.push(head.first_event as i64 - 1);
-            let mut is_usual = resumed_ns.1 == head.previous_end_ns
-                && phases[first_phase..].windows(2).all(|pair| pair[0] != pair[1]);
-            let first = lengths.gap_ns.len();
-            starts_ns[0] = resumed_ns.0;
-            lengths.gap_ns.push(0);
+            let (resumed, previous_end_ns) = match self.start {
+                Start::Cut(cut) => {
+                    let (start_ns, end_ns) = cut.times_ns[id][place];
+                    starts_ns[0] = start_ns;
+                    lengths.gap_ns.push(0);
+                    lengths.residual_ns.push(end_ns - start_ns);
+                    (1, end_ns)
+                }
+                Start::Rest(tracks) => (0, tracks[rank.index()].previous_end_ns),
+            };
+            first_events.push(head.first_event as i64 - resumed as i64);
+            let mut is_usual = previous_end_ns == head.previous_end_ns
+                && begun.first() != Some(&head.phase)
+                && begun.windows(2).all(|pair| pair[0] != pair[1]);
             lengths.gap_ns.extend_from_slice(gap_ns);
-            lengths.residual_ns.push(resumed_ns.1 - resumed_ns.0);
             lengths.residual_ns.extend_from_slice(took_ns);
 
-            let residuals_ns = &mut lengths.residual_ns[first..][..starts_ns.len()];
-            let (last, checks) = own.rules[rules as usize].checks.split_last()?;
-            for check in checks {
+            let residuals_ns = &mut lengths.residual_ns[first..];
+            for check in &rules.checks {
+                let entry = check.entry as usize;
                 let (mut ready_ns, residual_ns) =
-                    (starts_ns[check.entry as usize], &mut residuals_ns[check.entry as usize]);
+                    (starts_ns[entry], &mut residuals_ns[entry + resumed - 1]);
                 if check.closes {
                     let end_ns = ready_ns + *residual_ns;
                     is_usual &= ready_ns < end_ns;
@@ -342,16 +400,28 @@ impl Filling<'_> {
                 }
                 is_usual &= *residual_ns <= check.usual_ns;
             }
-            let start_ns = starts_ns[last.entry as usize];
-            let end_ns = start_ns + std::mem::take(&mut residuals_ns[last.entry as usize]);
-            (is_usual && (1..=last.usual_ns).contains(&(end_ns - last_entry_ns))).then_some(())?;
-            times_ns.push((start_ns, end_ns));
+            let end_of = |entry: usize| starts_ns[entry] + took_ns[entry - 1];
+            let end_ns = end_of(took_ns.len());
+            if let Some(last_entry_ns) = last_entry_ns {
+                is_usual &= (1..=rules.leaving_ns).contains(&(end_ns - last_entry_ns));
+                *residuals_ns.last_mut()? = 0;
+                times_ns.push((starts_ns[took_ns.len()], end_ns));
+            } else {
+                is_usual &= end_ns <= self.end_ns;
+                rests.push(Rest {
+                    first_event: head.first_event + rules.events,
+                    first_ordinal: head.first_ordinal + rules.halves,
+                    previous_end_ns: end_ns,
+                    left_mpi_ns: end_of(rules.last_in_mpi as usize),
+                });
+            }
+            is_usual.then_some(())?;
         }
         let (first_events, began) = (&first_events, &self.recorded[id].began);
         let numbers = phases.iter().map(|phase| phase.0.into()).collect();
         let tile = tile.encode(TileTimes { lengths, phases: numbers, first_events, began, slots });
         phases.sort_unstable();
         phases.dedup();
-        Some(Made { tile, phases, last_entry_ns, times_ns })
+        Some(Made { tile, phases, last_entry_ns, times_ns, rests })
     }
 }

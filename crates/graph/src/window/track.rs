@@ -174,6 +174,15 @@ pub(super) struct Backlog {
     pub closes: Vec<u32>,
 }
 
+/// Where a rank stands that has nothing open.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Rest {
+    pub first_event: u64,
+    pub first_ordinal: u32,
+    pub previous_end_ns: i64,
+    pub left_mpi_ns: i64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Track {
     pub calls: Vec<Call>,
@@ -331,6 +340,17 @@ impl Track {
     /// How many events end in this window.
     pub fn ended_events(&self) -> u64 {
         self.events - self.calls.get(self.done as usize).map_or(0, |call| u64::from(call.events))
+    }
+
+    /// Whether it has carried nothing over but where it stands.
+    pub fn is_at_rest(&self) -> bool {
+        self.calls.is_empty() && self.halves.is_empty() && !self.has_backlog()
+    }
+
+    /// Leaves a track that is at rest as [`Self::carry_over`] would after another such window.
+    pub fn rest_at(&mut self, rest: &Rest) {
+        (self.first_event, self.first_ordinal) = (rest.first_event, rest.first_ordinal);
+        (self.previous_end_ns, self.left_mpi_ns) = (rest.previous_end_ns, rest.left_mpi_ns);
     }
 
     pub fn has_backlog(&self) -> bool {

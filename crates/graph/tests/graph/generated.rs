@@ -4,6 +4,7 @@ use ripplecast_graph::{Tuning, build_with_effort};
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{ChunkBody, ChunkSink, MemoryTrace, RankId, RankWriter};
 
+use crate::layout::assert_same_in_any_windows;
 use crate::replay::{as_recorded, assert_gives_back, build, end_of, recorded, replay};
 
 fn steps(pattern: Pattern) -> u32 {
@@ -76,15 +77,43 @@ fn a_loop_is_matched_once_and_gives_the_same_bytes() {
     }
 }
 
-/// Changes one event of a loop, in each way that could call for another edge or mark.
+#[test]
+fn a_loop_without_cuts_is_matched_once_between_its_lulls() {
+    let split =
+        |ranks, steps| Spec { ranks_per_node: 4, ..Spec::new(Pattern::Split, ranks, steps, 5) };
+    // One of these steps ends at a cut, so some windows have one at only one end.
+    for spec in [split(12, 21), split(24, 6).with_stall(7, 2, 300_000_000)] {
+        let (trace, window_events) = (spec.in_memory(), u64::from(spec.ranks) * 76);
+        let (repeated, all) = repeated_windows(&trace, Some(window_events));
+        assert!(repeated > all / 2, "{repeated} of {all}");
+        assert_same_in_any_windows(&trace, &[window_events], "split");
+    }
+}
+
 #[test]
 fn a_round_with_unusual_times_is_matched_by_itself() {
     const STEPS: u32 = 16;
     let trace = Spec { ranks_per_node: 2, ..Spec::new(Pattern::Ocean, 6, STEPS, 5) }.in_memory();
+    let repeated = repeated_after_changes(&trace, STEPS as usize, None);
+    // Some changes leave the template fit for the round, and some do not.
+    assert!(repeated.contains(&(STEPS - 3)) && repeated.contains(&(STEPS - 4)), "{repeated:?}");
+
+    let trace = Spec { ranks_per_node: 2, ..Spec::new(Pattern::Split, 6, 1, 5) }.in_memory();
+    let (usual, repeated) =
+        (repeated_windows(&trace, Some(200)).0, repeated_after_changes(&trace, 30, Some(200)));
+    assert!(repeated.contains(&usual) && repeated.contains(&(usual - 1)), "{usual}: {repeated:?}");
+}
+
+/// Changes one event in one of so many `rounds`, in each way that could call for another edge or mark.
+fn repeated_after_changes(
+    trace: &MemoryTrace,
+    rounds: usize,
+    window_events: Option<u64>,
+) -> Vec<u32> {
     let bodies: Vec<_> = (0..6)
         .map(|rank| ChunkBody::decode(&trace.chunks(RankId(rank))[0].bytes).unwrap())
         .collect();
-    let (step_events, mut repeated) = (bodies[2].len() / STEPS as usize, Vec::new());
+    let (step_events, mut repeated) = (bodies[2].len() / rounds, Vec::new());
     let changes: [fn(&mut ChunkBody, usize); 4] = [
         |body, at| body.end[at] = body.start[at],
         |body, at| body.start[at] = body.end[at],
@@ -104,8 +133,7 @@ fn a_round_with_unusual_times_is_matched_by_itself() {
             body.events().for_each(|event| writer.push(event, &changed).unwrap());
             writer.finish(&changed).unwrap();
         }
-        repeated.push(repeated_windows(&changed, None).0);
+        repeated.push(repeated_windows(&changed, window_events).0);
     }
-    // Some changes leave the template fit for the round, and some do not.
-    assert!(repeated.contains(&(STEPS - 3)) && repeated.contains(&(STEPS - 4)), "{repeated:?}");
+    repeated
 }
