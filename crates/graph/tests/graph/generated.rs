@@ -101,7 +101,8 @@ fn a_round_with_unusual_times_is_matched_by_itself() {
     let trace = Spec { ranks_per_node: 2, ..Spec::new(Pattern::Split, 6, 1, 5) }.in_memory();
     let (usual, repeated) =
         (repeated_windows(&trace, Some(200)).0, repeated_after_changes(&trace, 30, Some(200)));
-    assert!(repeated.contains(&usual) && repeated.contains(&(usual - 1)), "{usual}: {repeated:?}");
+    // Every call here blocks, so each change costs its window the template.
+    assert_eq!(repeated.iter().max(), Some(&(usual - 1)), "{repeated:?}");
 }
 
 /// Changes one event in one of so many `rounds`, in each way that could call for another edge or mark.
