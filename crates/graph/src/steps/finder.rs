@@ -5,7 +5,7 @@
 
 use std::collections::hash_map::Entry;
 
-use ripplecast_trace::{ChunkBody, Nanos, Op, RegionKey, with_newer_instructions};
+use ripplecast_trace::{ChunkBody, Nanos, Op, RegionKey, Unmodelled, with_newer_instructions};
 use rustc_hash::FxHashMap;
 
 use super::marks::{KIND_COUNT, Marks, Sign, run_of};
@@ -215,7 +215,8 @@ impl Finder {
         for (event, (&shape, (&start, &end))) in (self.events..).zip(events) {
             let sign @ &Sign { op, region, .. } = &signs[shape as usize];
             work_ns += (start - std::mem::replace(&mut before, end)).0 as f64;
-            if matches!(op, Op::Other) && end - start > START_UP {
+            if matches!(op, Op::Other | Op::Unmodelled(Unmodelled::Other)) && end - start > START_UP
+            {
                 self.after_start_up = event + 1;
             }
             let until_start_ns = work_ns;
