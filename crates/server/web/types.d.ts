@@ -20,7 +20,7 @@ interface ClauseKind { kind: string; title: string; example: Clause; settings: C
 /** Any other field is a list of clauses of one kind. */
 interface Scenario {
   [kind: string]: unknown;
-  costs?: string; seed?: Seed; seeds?: number; sweep?: { setting: string; values: string[] };
+  costs?: string; noise_clock?: string; seed?: Seed; seeds?: number; sweep?: { setting: string; values: string[] };
 }
 type Seed = number | { rawJSON: string };
 interface JSON { rawJSON(text: string): Seed }

@@ -64,11 +64,12 @@ export const clausesOf = (scenario) =>
 
 /** The flags that would make a scenario. Empty for the recording. @param {Scenario} scenario */
 export function flags(scenario) {
-  const { costs, seed, seeds, sweep } = scenario;
+  const { costs, noise_clock: clock, seed, seeds, sweep } = scenario;
   const setting = (/** @type {[string, string]} */ [key, value]) => (key === 'detours' ? 'file=DETOURS' : `${key}=${value}`);
   const pairs = [
     ...clausesOf(scenario).map(([kind, clause]) => [kind, Object.entries(clause).map(setting).join(',')]),
     ['costs', costs === 'model' ? costs : undefined],
+    ['noise-clock', clock === 'exact' ? clock : undefined],
     ['seed', JSON.stringify(seed)],
     ['seeds', seeds?.toString()],
     ['sweep', sweep && `${sweep.setting}=${sweep.values.join(',')}`],

@@ -1,36 +1,22 @@
 //! Times the engine alone, on one thread, with the graph in memory:
-//! `run_speed PATTERN RANKS STEPS FLAGS...`, or a table's path in place of the first three.
+//! `run_speed PATTERN RANKS STEPS FLAGS...`, or a trace's path in place of the first three.
 //! Each of the flags is a scenario, such as `"--jitter share=2%"`.
+
+mod common;
 
 use std::error::Error;
 use std::sync::Arc;
 
 use ripplecast_sim::{InstructionSet, MemoryGraph, Model, Protocol, Scenario, Task};
 use ripplecast_sim::{Source, Unpacker, partition, run_alone};
-use ripplecast_synth::Spec;
 use ripplecast_tile::program::Code;
 use ripplecast_tile::{Decoder, ShardId, WindowId};
-use ripplecast_trace::MemoryTrace;
-
-/// As in the binary.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const REPEATS: usize = 3;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let (trace, scenarios) = match arguments.as_slice() {
-        [table, rest @ ..] if table.ends_with(".csv") => {
-            let trace = MemoryTrace::default();
-            ripplecast_formats::import(table.as_ref(), &Default::default(), &trace, &|_| {})?;
-            (trace, rest)
-        }
-        [pattern, ranks, steps, rest @ ..] => {
-            (Spec::new(pattern.parse()?, ranks.parse()?, steps.parse()?, 1).in_memory(), rest)
-        }
-        _ => return Err("usage: run_speed PATTERN RANKS STEPS FLAGS...".into()),
-    };
+    let (trace, scenarios) = common::trace(&arguments)?;
     let built = ripplecast_graph::build_in_memory(&trace)?;
     let events = built.plan.events() as f64;
     let tiles = || built.tiles.iter().flatten();

@@ -45,8 +45,8 @@ pub use replay::{Replayer, Source, Walk, Walked};
 pub use rerun::{Probe, Rerun, Wait};
 pub use ripplecast_tile::{Arrival, WaitKind};
 pub use scenario::{
-    Clause, ClauseKind, Costs, Scenario, ScenarioError, Shorten, Sweep, Variant, duration_ns,
-    percent,
+    Clause, ClauseKind, Costs, NoiseClock, Scenario, ScenarioError, Shorten, Sweep, Variant,
+    duration_ns, percent,
 };
 pub use tolerance::LatencySearch;
 pub use totals::{RankTotals, RegionTotals, Totals, TotalsPlan};

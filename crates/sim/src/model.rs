@@ -16,12 +16,13 @@ use crate::amend::Amendments;
 use crate::balance::Balance;
 use crate::digest::{draw, mix};
 use crate::effects::MAX_KERNEL_FACTOR;
+use crate::noise::restart::{self, Restart, Span};
 use crate::noise::{self, Pattern, Sharing};
 use crate::rerun::Probe;
 use crate::scenario::changes::{Change, Changes, Times};
 use crate::scenario::limits;
 use crate::scenario::select::Selection;
-use crate::scenario::{Costs, Scenario, ScenarioError, Variant};
+use crate::scenario::{Costs, NoiseClock, Scenario, ScenarioError, Variant};
 use crate::vector::{InstructionSet, Lanes, Narrow, Single};
 
 /// The most variants that share one pass over the graph.
@@ -135,9 +136,16 @@ impl Rules {
             && self.amendments_in(plan, window, shard).is_some()
     }
 
-    /// What one source's draws share in the segment that was recorded from `segment` on.
-    pub fn source_key(&self, source: usize, segment: Nanos) -> i64 {
-        [self.seed as i64, source as i64, segment.0].into_iter().fold(0, draw)
+    /// What one source's draws share in the segment that was recorded from `segment` on, and
+    /// what is added to each rank's key. So ranks keep their phases among themselves.
+    pub fn source_key(&self, source: usize, segment: Nanos) -> [i64; 2] {
+        let key = draw(draw(0, self.seed as i64), source as i64);
+        match &self.patterns[source] {
+            Pattern::Random { .. } => [draw(key, segment.0), 0],
+            Pattern::Cycle(cycle) => {
+                [key, cycle.phase(restart::place_ns(&self.patterns, segment.0))]
+            }
+        }
     }
 
     /// That source's key for each of a bundle's ranks, and the lanes of those that have its noise.
@@ -145,7 +153,7 @@ impl Rules {
     pub fn noise_keys<N: Narrow>(
         &self,
         (plan, ranks): (&GraphPlan, &[RankId]),
-        (source, key): (usize, i64),
+        (source, [key, phase]): (usize, [i64; 2]),
     ) -> (Lanes<i32>, Mask) {
         let Rule { selection, change: Change::Jitter { sharing, .. }, .. } = &self.rules[source]
         else {
@@ -161,7 +169,8 @@ impl Rules {
             Sharing::Node => Lanes::of_first(ranks, |&rank| plan.node_of(rank).id.0.into()),
             Sharing::All => Lanes::splat(0),
         };
-        ((mix(N::load(&owners, 1) + N::splat(key)) ^ N::splat(key >> 32)).lanes(), noisy)
+        let keys = mix(N::load(&owners, 1) + N::splat(key)) ^ N::splat(key >> 32);
+        ((keys + N::splat(phase)).lanes(), noisy)
     }
 }
 
@@ -248,14 +257,16 @@ impl Model {
         let changes = Changes::read(scenario)?;
         let network_note = changes.check_network(plan.network)?;
         let mut rules = Vec::new();
-        let mut patterns = Vec::new();
+        let (mut patterns, mut restarts) = (Vec::new(), Vec::new());
         for (selector, change, times) in &changes.rules {
             let selection = selector.select(&plan)?;
             let has_compute = (0..)
                 .zip(&plan.regions)
                 .any(|(id, region)| region.has_compute && selection.has_region(RegionId(id)));
-            if let Change::Jitter { pattern, .. } = change {
-                patterns.push(pattern.clone());
+            if let Change::Jitter { pattern, sharing } = change {
+                let mut pattern = pattern.clone();
+                restarts.push(pattern.restart_among(sharing.owners(&plan, &selection)));
+                patterns.push(pattern);
             }
             if *change == Change::Balance {
                 Balance::check(&plan, &selection)?;
@@ -283,7 +294,10 @@ impl Model {
             ));
         }
         let (costs, network) = (changes.costs, changes.network(plan.network));
-        let starts = segment_starts(&plan, &patterns, costs);
+        let starts = match changes.noise_clock {
+            NoiseClock::Restarted => segment_starts(&plan, &restarts, costs),
+            NoiseClock::Exact => vec![0],
+        };
         let (fresh_starts, straddled) = match costs {
             Costs::Anchored => (segment_starts(&plan, &[], costs), Vec::new()),
             Costs::Model => (starts.clone(), straddled(&plan)),
@@ -467,15 +481,18 @@ fn fit_notes(plan: &GraphPlan, changes: &Changes) -> impl Iterator<Item = String
 }
 
 /// Noise and NICs start afresh with a segment, so then only cuts that the trace alone fixes may end one.
-fn segment_starts(plan: &GraphPlan, patterns: &[Pattern], costs: Costs) -> Vec<u32> {
-    let least_ns = patterns.iter().try_fold(0, |most, p| Some(p.least_segment_ns()?.max(most)));
-    let has_memory = !patterns.is_empty() || costs == Costs::Model;
-    let (mut starts, mut started) = (vec![0], Nanos::ZERO);
+fn segment_starts(plan: &GraphPlan, restarts: &[Restart], costs: Costs) -> Vec<u32> {
+    let has_memory = !restarts.is_empty() || costs == Costs::Model;
+    let (mut starts, mut started, mut cuts) = (vec![0], (Nanos::ZERO, 0), 0);
     for (next, window) in (1..plan.windows.len() as u32).zip(&plan.windows) {
         let may_end = window.cut && (window.fixed || !has_memory);
-        if may_end && least_ns.is_some_and(|least_ns| (window.end - started).0 >= least_ns) {
+        cuts += u32::from(may_end);
+        let phase = window.phases.first().map_or(0, |phases| phases.end().0);
+        let span =
+            Span { ns: (window.end - started.0).0, cuts, steps: phase.saturating_sub(started.1) };
+        if may_end && restarts.iter().all(|restart| restart.may_follow(span)) {
             starts.push(next);
-            started = window.end;
+            (started, cuts) = ((window.end, phase), 0);
         }
     }
     starts

@@ -50,6 +50,9 @@ pub struct ScenarioFlags {
     /// Parameters for --costs model: L=2500ns,o=1500ns,g=1000ns,G=6ns,S=65535
     #[arg(long, value_name = "SETTINGS")]
     loggp: Vec<String>,
+    /// Whether noise may restart at cuts, or keeps one clock, which is slower [default: restarted]
+    #[arg(long, value_name = "CLOCK", value_parser = ["restarted", "exact"])]
+    noise_clock: Option<String>,
     /// Which draw of the noise [default: 0]
     #[arg(long, value_name = "N")]
     seed: Option<String>,
@@ -72,7 +75,7 @@ impl ScenarioFlags {
                 .with_context(|| path.display().to_string())?;
             scenario.inline_files(|file| read_text(&path.with_file_name("").join(file)))?;
         }
-        let flags: [(&str, &[String]); 13] = [
+        let flags: [(&str, &[String]); 14] = [
             ("jitter", &self.jitter),
             ("slow-comm", &self.slow_comm),
             ("slow-compute", &self.slow_compute),
@@ -83,6 +86,7 @@ impl ScenarioFlags {
             ("network", &self.network),
             ("loggp", &self.loggp),
             ("costs", self.costs.as_slice()),
+            ("noise-clock", self.noise_clock.as_slice()),
             ("seed", self.seed.as_slice()),
             ("seeds", self.seeds.as_slice()),
             ("sweep", self.sweep.as_slice()),

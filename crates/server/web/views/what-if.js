@@ -127,7 +127,7 @@ function scenarioForm(visit, names, kinds) {
 
   const read = () => {
     /** @type {Scenario} */
-    const scenario = { seed: own.seed, costs: costs.value || undefined };
+    const scenario = { seed: own.seed, noise_clock: own.noise_clock, costs: costs.value || undefined };
     for (const fieldset of clauses.querySelectorAll('fieldset')) {
       /** @type {Clause[]} */ (scenario[fieldset.name] ??= []).push(readClause(fieldset));
     }

@@ -52,6 +52,16 @@ impl Cycle {
         })
     }
 
+    /// How far into its period it is at a time, in 2^32 parts.
+    pub fn phase(&self, ns: i64) -> i64 {
+        ((i128::from(ns % self.period_ns) << 32) / i128::from(self.period_ns)) as i64
+    }
+
+    #[inline(always)]
+    pub(super) fn offset_ns(&self, phase: u32) -> i64 {
+        ((i128::from(phase) * i128::from(self.period_ns)) >> 32) as i64
+    }
+
     /// Takes all the detours that are due but the last, from the one at `place` on. Gives the last's place.
     pub(super) fn leap(&self, lane: &mut Lane, place: usize) -> usize {
         if lane.now_ns > lane.start_ns {

@@ -7,6 +7,7 @@
 mod cycle;
 mod leap;
 mod mix;
+pub(crate) mod restart;
 #[cfg(test)]
 mod tests;
 
@@ -18,7 +19,7 @@ use ripplecast_tile::program::{Mask, lanes_of};
 
 use self::cycle::Cycle;
 use self::leap::{Lane, OWN_BITS, Reel};
-use crate::digest::{draw, mix};
+use crate::digest::mix;
 use crate::scenario::ScenarioError;
 use crate::span::{EDGE_NS, LATEST_NS, WORK_NS, latest_ns};
 use crate::stop;
@@ -26,8 +27,6 @@ use crate::vector::{Lanes, Narrow, Single, Vector, Word};
 
 /// Later than any time, with room to add to it.
 pub(crate) const NEVER_NS: i64 = i64::MAX / 2;
-/// Restarting random noise more often than this many detour lengths would change its effect.
-const SEGMENT_DETOURS: i64 = 50;
 /// About how many detours a cell holds. Finding a time costs half as many draws.
 const CELL_DETOURS: i64 = 64;
 /// From one draw's counter to the next.
@@ -68,8 +67,15 @@ pub(crate) enum Sharing {
 pub(crate) enum Pattern {
     /// Starts are a Poisson process, and detours that overlap merge. It has no memory, so each
     /// cell of `1 << cell_bits` nanoseconds is drawn by itself. Only fine noise has a reel.
-    Random { detour_ns: i64, mean_gap_ns: i64, cell_bits: u32, reel: Option<Arc<Reel>> },
-    /// Detours that repeat, from an offset that the key picks.
+    /// It begins `lead_ns` before each segment.
+    Random {
+        detour_ns: i64,
+        mean_gap_ns: i64,
+        cell_bits: u32,
+        lead_ns: i64,
+        reel: Option<Arc<Reel>>,
+    },
+    /// Detours that repeat. The key is how far into the period a segment starts, in 2^32 parts.
     Cycle(Arc<Cycle>),
 }
 
@@ -79,7 +85,7 @@ impl Pattern {
         let cell_bits = (mean_gap_ns * CELL_DETOURS).min(WORK_NS).ilog2();
         let is_fine = mean_gap_ns * CELL_DETOURS <= WORK_NS;
         let reel = is_fine.then(|| Reel::shared((detour_ns, mean_gap_ns, cell_bits)));
-        Self::Random { detour_ns, mean_gap_ns, cell_bits, reel }
+        Self::Random { detour_ns, mean_gap_ns, cell_bits, lead_ns: 0, reel }
     }
 
     pub fn cycle(detours: Vec<(i64, i64)>, period_ns: i64) -> Result<Self, ScenarioError> {
@@ -91,14 +97,6 @@ impl Pattern {
         match self {
             &Self::Random { detour_ns, .. } => detour_ns < EDGE_NS,
             Self::Cycle(cycle) => cycle.is_narrow,
-        }
-    }
-
-    /// The shortest segment, in recorded time. `None` if the noise needs one unbroken clock.
-    pub fn least_segment_ns(&self) -> Option<i64> {
-        match self {
-            Self::Random { detour_ns, .. } => Some(detour_ns * SEGMENT_DETOURS),
-            Self::Cycle(_) => None,
         }
     }
 }
@@ -227,14 +225,15 @@ impl<V: Vector> Cursor<'_, V> {
     fn take(&mut self, pattern: &Pattern, work: &mut [V; 2], until_ns: V, mask: Mask) {
         let until_ns = V::splat(V::Word::MIN).with(until_ns, mask);
         match pattern {
-            &Pattern::Random { detour_ns, mean_gap_ns, cell_bits, ref reel } => {
-                let cells = Cells::new(mean_gap_ns, cell_bits, self.zero_ns);
+            &Pattern::Random { detour_ns, mean_gap_ns, cell_bits, lead_ns, ref reel } => {
+                let zero_ns = self.zero_ns + lead_ns;
+                let cells = Cells::new(mean_gap_ns, cell_bits, zero_ns);
                 let cells = Cells { has_reel: reel.is_some(), ..cells };
                 let size_ns = V::splat(1 << cell_bits);
                 let mut end_ns = cells.start_ns(self.start_ns - V::splat(1)) + size_ns;
                 if self.start_ns.is_ever_less((work[0] - size_ns).min(until_ns)) {
                     cold_path();
-                    let begin_ns = V::splat((-self.zero_ns).max(V::Word::MIN));
+                    let begin_ns = V::splat((-zero_ns).max(V::Word::MIN));
                     let first_ns = cells.start_ns((work[0] - V::splat(detour_ns)).max(begin_ns));
                     self.start_ns = self.start_ns.with(self.start_ns.max(first_ns), mask);
                     end_ns = self.enter_cell(cells, self.start_ns.less(until_ns, mask));
@@ -356,7 +355,7 @@ impl<V: Vector> Cursor<'_, V> {
         mask: Mask,
     ) {
         let Some(reel) = reel else { return stop::check() };
-        let (key, zero_ns) = (self.key, self.zero_ns);
+        let (key, zero_ns) = (self.key, (cells.first << cells.bits) + cells.before_ns);
         let mask = self.start_ns.equal(cells.start_ns(self.start_ns), mask);
         self.leap((work, until_ns, mask), |at, lane| {
             reel.leap(lane, key.get(at) as i32, ((zero_ns + lane.start_ns) >> cells.bits) as u32)
@@ -399,7 +398,7 @@ impl<V: Vector> Cursor<'_, V> {
     fn seek(&mut self, cycle: &Cycle, now_ns: V, mask: Mask) {
         for lane in lanes_of(mask) {
             let (now_ns, period_ns) = ((self.zero_ns + now_ns.get(lane)).max(0), cycle.period_ns);
-            let offset_ns = (draw(self.key.get(lane), 0) as u64 % period_ns as u64) as i64;
+            let offset_ns = cycle.offset_ns(self.key.get(lane) as u32);
             let into_ns = (now_ns + offset_ns) % period_ns;
             let after = cycle.ends_ns.partition_point(|&end_ns| end_ns <= into_ns);
             let (laps, place) = (after / cycle.ends_ns.len(), after % cycle.ends_ns.len());

@@ -1,6 +1,7 @@
 //! Draws, shares, and that cursors and leaps change no time.
 
 use super::*;
+use crate::digest::draw;
 
 fn end_ns(pattern: &Pattern, detours: &mut Detours, now_ns: i64, work_ns: i64) -> i64 {
     let sources = (std::slice::from_ref(pattern), std::slice::from_mut(detours), 0);

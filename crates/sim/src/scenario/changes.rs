@@ -5,7 +5,7 @@ use ripplecast_tile::{LogGps, Network};
 use super::clause::{Reader, missing};
 use super::select::Selector;
 use super::units::{self, duration_ns, length_ns, percent, whole};
-use super::{Costs, Scenario, ScenarioError, detours, refuse};
+use super::{Costs, NoiseClock, Scenario, ScenarioError, detours, refuse};
 use crate::noise::{Pattern, Sharing};
 
 const DEFAULT_DETOUR_NS: i64 = 1_000_000;
@@ -94,6 +94,7 @@ pub(crate) struct Changes {
     pub rules: Vec<(Selector, Change, Times)>,
     pub costs: Costs,
     pub seed: u64,
+    pub noise_clock: NoiseClock,
     both_paths: Vec<PathChange>,
     off_node: Vec<PathChange>,
 }
@@ -170,8 +171,10 @@ impl Changes {
             ));
         }
         let seed = if scenario.jitter.is_empty() { 0 } else { scenario.seed.unwrap_or(0) };
+        let noise_clock =
+            scenario.noise_clock.filter(|_| !scenario.jitter.is_empty()).unwrap_or_default();
         let (rules, both_paths, off_node) = Default::default();
-        let mut changes = Self { rules, costs, seed, both_paths, off_node };
+        let mut changes = Self { rules, costs, seed, noise_clock, both_paths, off_node };
         for (kind, (flag, clauses)) in KINDS.iter().zip(scenario.clause_lists()) {
             for clause in clauses {
                 match Reader::read(flag, clause, |reader| kind.read(reader))? {

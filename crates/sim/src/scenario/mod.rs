@@ -45,6 +45,16 @@ pub enum Costs {
     Model,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NoiseClock {
+    /// Noise restarts at cuts, as seldom as keeps the time that it adds within 1%.
+    #[default]
+    Restarted,
+    /// One unbroken clock for the whole run. It is slower, and is there to check the other.
+    Exact,
+}
+
 /// Several values for one setting.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -90,6 +100,8 @@ pub struct Scenario {
     pub loggp: Vec<Clause>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub costs: Option<Costs>,
+    #[serde(skip_serializing_if = "Option::is_none", alias = "noise-clock")]
+    pub noise_clock: Option<NoiseClock>,
     /// The first draw of the noise. Left out, it is 0.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub seed: Option<u64>,
@@ -180,6 +192,13 @@ impl Scenario {
                     _ => return refuse("use anchored or model").map_err(named),
                 });
             }
+            "noise-clock" => {
+                self.noise_clock = Some(match text {
+                    "restarted" => NoiseClock::Restarted,
+                    "exact" => NoiseClock::Exact,
+                    _ => return refuse("use restarted or exact").map_err(named),
+                });
+            }
             "seed" => self.seed = Some(units::whole(text).map_err(named)?),
             "seeds" => self.seeds = Some(units::whole(text).map_err(named)?),
             "sweep" => {
@@ -231,6 +250,8 @@ impl Scenario {
             .flat_map(|(flag, list)| list.iter().map(move |clause| (flag, clause.to_string())));
         let others = [
             (self.costs == Some(Costs::Model)).then(|| ("costs", "model".to_owned())),
+            (self.noise_clock == Some(NoiseClock::Exact))
+                .then(|| ("noise-clock", "exact".to_owned())),
             self.seed.map(|seed| ("seed", seed.to_string())),
             self.seeds.map(|seeds| ("seeds", seeds.to_string())),
             self.sweep.as_ref().map(|s| ("sweep", format!("{}={}", s.setting, s.values.join(",")))),

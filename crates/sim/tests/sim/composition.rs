@@ -155,9 +155,9 @@ fn what_if(rng: &mut Rng) -> Vec<String> {
         format!("--slow-comm by={}%", rng.i32(-100..900)),
         format!("--delay rank={rank},step={step},for={}ms", rng.i32(1..50)),
         format!("--network latency=+{}us", rng.i32(1..500)),
-        "--jitter share=10%,detour=100us,pattern=periodic".into(),
-        // Alone, random noise is drawn by segment, and the twin has other segments.
-        "--jitter node=1,share=10%,detour=100us --jitter rank=0,detour=50us,period=1ms".into(),
+        "--jitter share=10%,detour=100us,pattern=periodic --noise-clock exact".into(),
+        // Noise restarts by segment, and the twin has other segments.
+        "--jitter node=1,share=10%,detour=100us --jitter rank=0,detour=50us,period=1ms --noise-clock exact".into(),
         "--costs model --loggp L=25us,o=15us,g=10us,G=6ns,S=65535".into(),
     ];
     all.into_iter().filter(|_| rng.u8(..3) == 0).collect()

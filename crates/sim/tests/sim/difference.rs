@@ -63,7 +63,8 @@ fn compare(graph: &MemoryGraph, recorded: &Output, flags: &str, rarity: u32) -> 
     Some(source.1.into_inner())
 }
 
-const CHANGES: [&str; 7] = [
+const CHANGES: [&str; 8] = [
+    "--jitter rank=1..3,detour=200us,period=9ms --seeds 2",
     "--jitter rank=1,share=5%,detour=200us --seeds 2",
     "--jitter rank=2..3,detour=30us,period=1ms",
     "--slow-compute rank=3,by=7%",

@@ -354,7 +354,7 @@ fn the_model_gives_the_digests_of_its_version() {
         ("--jitter share=2% --seed 3", "a7301063a6f59e1c774cdb54cdf2d1ec"),
         (
             "--jitter node=1,detour=50us,period=1ms --slow-compute rank=2,by=7%",
-            "1ed0bd688c25bcbaf507de8acd7e5436",
+            "ac1061e2622cdac1326bbc3f7854c00d",
         ),
         (
             "--slow-comm by=20% --network latency=+1us,bandwidth=50% --delay rank=1,step=9,for=1ms",

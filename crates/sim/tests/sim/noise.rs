@@ -1,12 +1,16 @@
-//! Fine noise on long pieces, which the engine leaps over and the oracle steps through.
+//! Fine noise, which the engine leaps over and the oracle steps through; and restarts of noise.
 
 use std::sync::Arc;
 
-use ripplecast_sim::{InstructionSet, Model, Outline, Protocol, Task, run_task};
+use ripplecast_sim::{
+    InstructionSet, MemoryGraph, Model, Outline, Protocol, Scenario, Task, run_task,
+};
 use ripplecast_synth::{Pattern, Spec};
+use ripplecast_tile::WindowId;
+use ripplecast_trace::{RankId, TraceBuilder};
 
 use crate::oracle::{self, Case};
-use crate::support::{graph, timeline};
+use crate::support::{graph, laid_out, scenario, timeline};
 
 #[test]
 fn leaps_give_the_oracles_timeline_in_narrow_and_wide_lanes_of_every_instruction_set() {
@@ -35,4 +39,111 @@ fn leaps_give_the_oracles_timeline_in_narrow_and_wide_lanes_of_every_instruction
             assert_eq!(digest, expected.digest, "{case:?}");
         }
     }
+}
+
+fn model(graph: &MemoryGraph, flags: &str) -> Model {
+    Model::new(graph.plan.clone(), &scenario(flags)).unwrap()
+}
+
+/// Even steps, in which every rank but the first has 0.7 ms to spare.
+fn lockstep(ranks: u32, steps: u32, step_ns: i64) -> MemoryGraph {
+    let mut trace = TraceBuilder::new(ranks);
+    for (step, rank) in (0..steps).flat_map(|step| (0..ranks).map(move |rank| (step, rank))) {
+        let work_ns = step_ns - 5_000 - if rank == 0 { 0 } else { 700_000 };
+        trace.rank(rank).step(step).compute(work_ns).allreduce(i64::from(step + 1) * step_ns);
+    }
+    laid_out(&trace.finish(), None, 1)
+}
+
+#[test]
+fn restarted_noise_gives_the_oracles_timeline_in_any_windows_and_partitions() {
+    let trace = Spec { ranks_per_node: 8, ..Spec::new(Pattern::Ocean, 64, 12, 5) }.in_memory();
+    let graphs = [laid_out(&trace, None, 4), laid_out(&trace, Some(700), 9)];
+    for jitter in [
+        vec!["node=1,share=2%,pattern=periodic"],
+        vec!["share=2%,pattern=coscheduled", "rank=3,share=5%"],
+        vec!["share=20%,pattern=periodic"],
+        vec!["share=20%,detour=3ms"],
+        vec!["share=20%,detour=20us"],
+    ] {
+        let mut digests = Vec::new();
+        for exact_clock in [false, true] {
+            let case = Case { jitter: jitter.clone(), exact_clock, ..Case::default() };
+            let expected = oracle::replay(&graphs[0], &case);
+            for (graph, protocol) in graphs.iter().zip([Protocol::Ordered, Protocol::Ahead]) {
+                let run = graph.run(&case.scenario(), 3, protocol).unwrap();
+                let segments = run.replayer.model().segments().len();
+                assert!(if exact_clock { segments == 1 } else { segments > 3 }, "{case:?}");
+                assert_eq!(run.outlines[0].digest(), expected.digest, "{case:?}");
+                assert!(timeline(&run) == expected.timeline, "{case:?}");
+            }
+            digests.push(expected.digest);
+        }
+        assert_ne!(digests[0], digests[1]);
+    }
+}
+
+#[test]
+fn a_restart_keeps_the_phases_of_ranks_and_goes_on_from_the_stretched_recorded_time() {
+    let graph = lockstep(4, 400, 420_000_000);
+    let model = model(&graph, "--jitter detour=1ms,period=50ms");
+    assert_eq!(model.segments().len(), 13);
+    for (segment, rank) in model.segments().zip((0..4).cycle().map(RankId)) {
+        let first_ns = |window| model.detours(0, rank, window).next().unwrap().start.0;
+        let window = WindowId(segment.start);
+        let place_ns = graph.plan.window_start(window).0 * 50 / 49;
+        let off_ns = (first_ns(window) + place_ns - first_ns(WindowId(0)) + 1) % 50_000_000;
+        assert!((0..=2).contains(&off_ns), "{off_ns}");
+    }
+}
+
+#[test]
+fn repeating_noise_keeps_one_clock_where_steps_could_lock_on_to_it() {
+    let (short, long) = (lockstep(2, 2_000, 45_000_000), lockstep(2, 2_000, 110_000_000));
+    let segments = |graph, flags: &str| model(graph, &format!("--jitter {flags}")).segments().len();
+    assert_eq!(segments(&short, "rank=1,detour=1ms,period=57ms"), 1);
+    assert_eq!(segments(&short, "rank=1,share=2%"), 16);
+    assert_eq!(segments(&long, "rank=1,detour=1ms,period=220100us"), 1);
+    assert_eq!(segments(&long, "rank=1,detour=1ms,period=275100us"), 1);
+    assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms"), 16);
+    // Each detour then costs the 0.1 ms by which the period is over two steps, and not 0.3.
+    let run = long.run(&scenario("--jitter rank=1,detour=1ms,period=220100us"), 1, Protocol::Ahead);
+    let added_ns = run.unwrap().outlines[0].total().0 - 220_000_000_000;
+    assert!((99_000_000..215_000_000).contains(&added_ns), "{added_ns}");
+}
+
+#[test]
+fn restarts_move_the_time_that_noise_adds_by_under_a_hundredth() {
+    let (few, crowd) = (lockstep(4, 600, 105_000_000), lockstep(256, 384, 720_000));
+    for (graph, jitter, seeds) in [
+        (&few, "rank=1,detour=1ms,period=57ms", 32),
+        (&few, "share=2%,pattern=coscheduled", 8),
+        (&few, "share=2%", 256),
+        (&crowd, "share=4%,detour=100us", 32),
+        (&crowd, "share=4%,detour=100us,pattern=periodic", 16),
+    ] {
+        let flags = format!("--jitter {jitter} --seeds {seeds}");
+        assert!(model(graph, &flags).segments().len() > 4, "{jitter}");
+        let [restarted, exact] = ["restarted", "exact"].map(|clock| {
+            let scenario = scenario(&format!("{flags} --noise-clock {clock}"));
+            let outlines = graph.run(&scenario, 1, Protocol::Ahead).unwrap().outlines;
+            let recorded = graph.plan.windows.last().unwrap().end;
+            outlines.iter().map(|own| (own.total() - recorded).0).sum::<i64>() as f64
+        });
+        assert!((restarted / exact - 1.).abs() < 0.01, "{jitter}: {restarted} for {exact}");
+    }
+}
+
+#[test]
+fn the_exact_clock_is_one_setting_in_flags_and_files_and_means_nothing_without_noise() {
+    let exact = scenario("--jitter share=2% --noise-clock exact");
+    assert_eq!(exact.to_string(), "--jitter share=2% --noise-clock exact");
+    for name in ["noise-clock", "noise_clock"] {
+        let text = format!("jitter = 'share=2%'\n{name} = 'exact'");
+        assert_eq!(Scenario::from_toml(&text).as_ref(), Ok(&exact));
+    }
+    assert_ne!(exact.identity(), scenario("--jitter share=2%").identity());
+    assert_eq!(scenario("--noise-clock exact").identity(), Scenario::default().identity());
+    let refusal = Scenario::default().add_flag("noise-clock", "one").unwrap_err();
+    assert_eq!(refusal.0, "--noise-clock one: use restarted or exact");
 }

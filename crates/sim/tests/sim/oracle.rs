@@ -19,6 +19,7 @@ pub struct Case {
     /// A region, to which the first of them is limited.
     pub jitter_in: Option<&'static str>,
     pub seed: u64,
+    pub exact_clock: bool,
     /// A region, and a percentage.
     pub slow_comm: Option<(&'static str, i64)>,
     /// A rank, and a percentage.
@@ -97,6 +98,7 @@ impl Case {
         );
         flags.extend(self.trim.map(|(over, to)| ("trim", format!("over={over}ns,to={to}ns"))));
         flags.extend(self.balance_from.map(|rank| ("balance", format!("rank={rank}.."))));
+        flags.extend(self.exact_clock.then(|| ("noise-clock", "exact".into())));
         if self.more_latency_ns > 0 {
             flags.push(("network", format!("latency=+{}ns", self.more_latency_ns)));
         }

@@ -1,0 +1,132 @@
+//! How often a source of noise may restart, and where on its clock it then goes on.
+//!
+//! A restart forgets where the job stood among the detours, which moves the run by up to about one
+//! detour. The rule keeps that within 1% of the time that the noise adds, as `benches/restarts.py`
+//! measures it. It reads the trace's fixed cuts and steps and the scenario, and nothing else.
+
+use std::sync::Arc;
+
+use ripplecast_tile::GraphPlan;
+use ripplecast_trace::RankId;
+
+use super::{Cycle, Pattern, Sharing};
+use crate::scenario::select::Selection;
+
+/// Noise is *crowded* if about so many ranks or nodes are in a long detour at any time. Then every
+/// cut meets one, and no one phase matters.
+const CROWD: f64 = 8.;
+/// So many fixed cuts of crowded noise make a segment, however short they were in the recording.
+const CROWDED_CUTS: u32 = 16;
+/// The recorded length of a segment, in longest detours.
+const RANDOM_DETOURS: i64 = 50;
+const CROWDED_DETOURS: i64 = 100;
+const REPEATING_DETOURS: i64 = 400;
+/// At almost any period, even steps can keep detours out of a wait. That matters in shorter steps than this.
+const STEP_DETOURS: i64 = 100;
+/// A lock is weak if it takes more periods to repeat, or a period has more detours to hide.
+const LOCK_PERIODS: i64 = 2;
+const LOCK_DETOURS: i64 = 4;
+
+/// A segment as far as one of its fixed cuts, in the recording.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Span {
+    pub ns: i64,
+    pub cuts: u32,
+    pub steps: u32,
+}
+
+/// When one source may restart.
+#[derive(Clone, Debug)]
+pub(crate) enum Restart {
+    Crowded { detour_ns: i64 },
+    Random { detour_ns: i64 },
+    Repeating { detour_ns: i64, cycle: Arc<Cycle> },
+}
+
+impl Restart {
+    pub fn may_follow(&self, span: Span) -> bool {
+        match self {
+            Self::Crowded { detour_ns } => {
+                span.cuts >= CROWDED_CUTS || span.ns / CROWDED_DETOURS >= *detour_ns
+            }
+            Self::Random { detour_ns } => span.ns / RANDOM_DETOURS >= *detour_ns,
+            Self::Repeating { detour_ns, cycle } => {
+                let step_ns = span.ns / i64::from(span.steps.max(span.cuts));
+                span.ns / REPEATING_DETOURS >= *detour_ns
+                    && step_ns / STEP_DETOURS >= *detour_ns
+                    && !may_lock(cycle, *detour_ns, step_ns)
+            }
+        }
+    }
+}
+
+/// Whether detours can delay whole steps until they last whole periods. They then keep falling into
+/// the same wait, which takes hundreds of steps to come about, and which every restart would undo.
+fn may_lock(cycle: &Cycle, detour_ns: i64, step_ns: i64) -> bool {
+    cycle.busy_ns / LOCK_DETOURS <= detour_ns
+        && (1..=LOCK_PERIODS).any(|periods| {
+            (periods * cycle.period_ns + detour_ns) % step_ns <= periods * cycle.busy_ns + detour_ns
+        })
+}
+
+impl Sharing {
+    /// How many of the selected ranks, or of their nodes, have detours of their own.
+    pub fn owners(self, plan: &GraphPlan, selection: &Selection) -> usize {
+        let ranks = (0..plan.ranks()).map(RankId).filter(|&rank| selection.has_rank(rank));
+        match self {
+            Self::Rank => ranks.count(),
+            Self::Node => {
+                let mut is_noisy = vec![false; plan.nodes.len()];
+                ranks.for_each(|rank| is_noisy[plan.rank_node[rank.index()] as usize] = true);
+                is_noisy.into_iter().filter(|&own| own).count()
+            }
+            Self::All => 1,
+        }
+    }
+}
+
+impl Pattern {
+    /// Fits it to the number of ranks or nodes that have detours of their own.
+    pub fn restart_among(&mut self, owners: usize) -> Restart {
+        let (detour_ns, share) = self.longest();
+        let is_crowded = owners as f64 * share >= CROWD;
+        match self {
+            // In a crowd some detours are under way at every cut. Otherwise a cut shows that none is.
+            Self::Random { lead_ns, .. } if is_crowded => {
+                *lead_ns = detour_ns;
+                Restart::Crowded { detour_ns }
+            }
+            Self::Random { .. } => Restart::Random { detour_ns },
+            Self::Cycle(_) if is_crowded => Restart::Crowded { detour_ns },
+            Self::Cycle(cycle) => Restart::Repeating { detour_ns, cycle: cycle.clone() },
+        }
+    }
+
+    /// Its longest detour, and the share of the time in detours, each weighted by its length against that.
+    fn longest(&self) -> (i64, f64) {
+        match self {
+            &Self::Random { detour_ns, mean_gap_ns, .. } => {
+                (detour_ns, 1. - libm::exp(-detour_ns as f64 / mean_gap_ns as f64))
+            }
+            Self::Cycle(cycle) => {
+                let longest_ns = cycle.lengths_ns.iter().copied().fold(1, i64::max);
+                let squares: f64 = cycle.lengths_ns.iter().map(|&ns| ns as f64 * ns as f64).sum();
+                (longest_ns, squares / longest_ns as f64 / cycle.period_ns as f64)
+            }
+        }
+    }
+}
+
+/// Where repeating noise stands at the start of a segment: at its recorded time, stretched by the
+/// largest share that any source takes. So a rare detour is seldom met twice, or missed.
+pub(crate) fn place_ns(patterns: &[Pattern], recorded_ns: i64) -> i64 {
+    let stretched = |pattern: &Pattern| match pattern {
+        Pattern::Random { .. } => 0,
+        Pattern::Cycle(cycle) => {
+            let free_ns = cycle.period_ns - cycle.busy_ns;
+            let ns = i128::from(recorded_ns) * i128::from(cycle.period_ns) / i128::from(free_ns);
+            ns.min(i64::MAX.into()) as i64
+        }
+    };
+    patterns.iter().map(stretched).fold(recorded_ns, i64::max)
+}
