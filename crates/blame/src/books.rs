@@ -4,30 +4,26 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rayon::prelude::*;
-use ripplecast_sim::{Activity, Amendment, Amendments, Shortening, Tally};
+use ripplecast_sim::{Activity, Amendment, Amendments, Shortening};
 use ripplecast_tile::{Phase, RegionId, ShardId};
 use ripplecast_trace::RankId;
 
-use crate::account::{Account, Accountant};
+use crate::account::Account;
 use crate::excess::{Epoch, Excess, Heavier, Overrun};
 use crate::path::Piece;
 use crate::rhythm::{least_ns, notable_ns};
 use crate::stats::median;
 use crate::thresholds::HICCUPS;
 use crate::waits::DETAIL_COST;
-use crate::{BlameError, Result, Run};
+use crate::{Result, Run};
 
 /// Up to so many events, a question about some steps reads the books of the whole run.
 pub const WHOLE_EVENTS: u64 = 250_000_000;
 /// Beyond that, it reads those of the peers' sample and of so many more shards, around its steps.
 const FOCUS_SHARDS: usize = 12;
-/// Fewer events do not pay for a task's start, and more would leave threads idle.
-const TASK_EVENTS: Range<u64> = 250_000..40_000_000;
 
 /// The part of a run that some books cover: epochs by their numbers, and shards beside the peers'.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -78,6 +74,13 @@ impl Books {
         };
         let usual_ns = (middle(|own| own.0), middle(|own| own.1));
         Self { excess, is_whole, ranks_ns, usual_ns, without_incidents: Mutex::default() }
+    }
+
+    /// Books that only say in which regions these lie.
+    pub fn of_overruns(run: &Run, overruns: Vec<Overrun>) -> Self {
+        let mut excess = Excess::default();
+        excess.overruns = overruns;
+        Self::new(run, excess, false)
     }
 
     /// The least loss that makes an origin in a step of this usual length.
@@ -143,12 +146,15 @@ impl Run {
 
     pub(crate) fn books(&self, scope: &Scope) -> Result<Arc<Books>> {
         self.kept_books(scope, || {
+            if *scope == Scope::default() {
+                return Ok(Books::new(self, Excess::whole(self)?, true));
+            }
             let mut epochs = Epoch::all(&self.summary);
             if let Some(wanted) = &scope.epochs {
                 epochs = wanted.iter().map(|&at| epochs[at].clone()).collect();
             }
             let excess = Excess::read(self, &epochs, scope.shards.as_deref())?;
-            Ok(Books::new(self, excess, *scope == Scope::default()))
+            Ok(Books::new(self, excess, false))
         })
     }
 
@@ -226,56 +232,6 @@ impl Run {
         let replay = self
             .replay(all.filter(|own| books.excess.farm_of(own.rank).is_none()).collect(), false)?;
         Ok(kept.insert(Arc::new(replay)).clone())
-    }
-
-    /// Joins consecutive ranges of windows into tasks.
-    fn tasks(&self, parts: Vec<Range<u32>>) -> Vec<Range<u32>> {
-        let events = |windows: &Range<u32>| self.summary.events_in(windows.clone());
-        let all: u64 = parts.iter().map(events).sum();
-        let size = (all / (2 * rayon::current_num_threads() as u64))
-            .clamp(TASK_EVENTS.start, TASK_EVENTS.end);
-        let (mut tasks, mut last_events) = (Vec::<Range<u32>>::new(), 0);
-        for part in parts {
-            match tasks.last_mut().filter(|last| last.end == part.start && last_events < size) {
-                Some(last) => last.end = part.end,
-                None => {
-                    tasks.push(part.clone());
-                    last_events = 0;
-                }
-            }
-            last_events += events(&part);
-        }
-        tasks
-    }
-
-    /// Replays some ascending ranges of windows side by side. It keeps the account of the waits in
-    /// some phases, if they are given.
-    pub(crate) fn account_of(
-        &self,
-        (parts, amendments): (Vec<Range<u32>>, &Arc<Amendments>),
-        phases: Option<RangeInclusive<Phase>>,
-        books: Option<&Books>,
-    ) -> Result<(Tally, Account)> {
-        let tasks = self.tasks(parts);
-        let threads = rayon::current_num_threads() / tasks.len().max(1);
-        let region_of = |rank, phase, ns| books.and_then(|books| books.region_of(rank, phase, ns));
-        let replay = |windows: Range<u32>| {
-            let mut accountant =
-                phases.clone().map(|own| Accountant::new(self.replayer.model(), own, &region_of));
-            let mut take = accountant.as_mut().map(|own| |batch| own.take(batch));
-            let watch = take.as_mut().map(|own| own as &mut dyn FnMut(_));
-            let tally =
-                self.replayer.amended(amendments, (windows, threads), watch, || self.go_on())?;
-            Ok::<_, BlameError>((tally, accountant.map(|own| own.account).unwrap_or_default()))
-        };
-        tasks.into_par_iter().with_max_len(1).map(replay).try_reduce(
-            Default::default,
-            |mut all, own| {
-                all.0.merge(&own.0);
-                all.1.merge(own.1);
-                Ok(all)
-            },
-        )
     }
 
     /// The whole run with amendments. Without its account, only the segments that they touch are simulated.

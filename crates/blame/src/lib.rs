@@ -13,6 +13,7 @@ mod heat;
 mod memo;
 mod mend;
 mod path;
+mod read_ahead;
 mod removal;
 mod retime;
 mod rhythm;
@@ -21,6 +22,7 @@ mod stalls;
 mod stats;
 mod steps;
 mod summary;
+mod tasks;
 mod thresholds;
 mod timelines;
 mod view;
@@ -38,6 +40,7 @@ pub use ripplecast_sim::DETAIL_BYTES_PER_EVENT;
 use ripplecast_sim::SimError;
 pub use run::{Cache, Run};
 pub use summary::Summary;
+pub use tasks::{Cluster, Outcome, PART_EVENTS, Task};
 pub use waits::Stored;
 
 #[derive(Clone, Debug, thiserror::Error)]

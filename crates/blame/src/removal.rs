@@ -5,8 +5,9 @@
 
 use ripplecast_sim::{Scenario, Shorten};
 use ripplecast_trace::{Nanos, RankId};
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Removal {
     /// Takes time out of one event, or out of the gap before it.
     Event { rank: RankId, event: u64, gap: bool, by: Nanos },

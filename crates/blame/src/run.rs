@@ -14,8 +14,9 @@ use ripplecast_sim::{
 use ripplecast_tile::{ShardId, Tile, WindowId};
 
 use crate::books::{Books, Scope};
+use crate::read_ahead::ReadAhead;
 use crate::view::View;
-use crate::{BlameError, Excess, Memo, Removal, Result, Summary};
+use crate::{BlameError, Cluster, Excess, Memo, Removal, Result, Summary};
 
 const SHEET_BYTES_PER_ENTRY: usize = 36;
 /// A path may well pass through all of so few shards.
@@ -62,12 +63,13 @@ pub struct Run {
     /// The state before recently passed windows, so that going backwards is not quadratic.
     places: Memo<WindowId, Walk>,
     abandoned: Arc<AtomicBool>,
+    pub(crate) cluster: Option<Arc<dyn Cluster>>,
 }
 
 impl Run {
     pub fn new(summary: Arc<Summary>, replayer: Replayer, cache: Arc<Cache>, key: u64) -> Self {
         let (places, abandoned) = (Memo::new(PLACES_BYTES), Arc::default());
-        Self { summary, replayer, cache, key, places, abandoned }
+        Self { summary, replayer, cache, key, places, abandoned, cluster: None }
     }
 
     /// A run with a cache of its own.
@@ -79,7 +81,24 @@ impl Run {
     /// The same run, by the steps of the group at an index into the plan's.
     pub fn of_group(&self, index: usize) -> Self {
         let (summary, replayer) = (self.summary.of_group(index).clone(), self.replayer.clone());
-        Self::new(summary, replayer, self.cache.clone(), self.key).until(self.abandoned.clone())
+        self.with(summary, replayer)
+    }
+
+    /// The same run, for one who reads the programs of some windows shard by shard.
+    pub(crate) fn reading_ahead(&self, windows: Range<u32>) -> Self {
+        let ahead = |source| Arc::new(ReadAhead::new(source, &self.summary.plan, windows)) as _;
+        self.with(self.summary.clone(), self.replayer.through(ahead))
+    }
+
+    fn with(&self, summary: Arc<Summary>, replayer: Replayer) -> Self {
+        let run = Self::new(summary, replayer, self.cache.clone(), self.key);
+        run.until(self.abandoned.clone()).on(self.cluster.clone())
+    }
+
+    /// Leaves work on much of the run to a cluster, if there is one.
+    #[must_use]
+    pub fn on(self, cluster: Option<Arc<dyn Cluster>>) -> Self {
+        Self { cluster, ..self }
     }
 
     /// Makes work stop at the next window once the flag is set.

@@ -56,20 +56,28 @@ fn limit(query: &StallsQuery) -> Result<usize> {
     }
 }
 
+/// Ranks the entries, and gives those that were asked for.
+fn page<'a>(
+    entries: &'a mut [Entry],
+    query: &StallsQuery,
+) -> Result<impl Iterator<Item = &'a Entry> + use<'a>> {
+    entries.sort_by_key(|own| (own.is_last, own.rank.is_some(), Reverse(own.excess_ns)));
+    Ok(entries.iter().skip(query.offset.unwrap_or(0) as usize).take(limit(query)?))
+}
+
 impl Summary {
     fn long_step(&self, step: usize) -> Entry {
         Entry { step, excess_ns: self.lengths.excess_ns(step), ..Entry::default() }
     }
 
-    /// Ranks the entries, and gives the page that was asked for with what `explain` says of each.
+    /// Gives the page that was asked for with what `explain` says of each entry.
     fn list(
         &self,
         query: &StallsQuery,
         mut entries: Vec<Entry>,
         mut explain: impl FnMut(&Entry) -> Result<Why>,
     ) -> Result<Stalls> {
-        entries.sort_by_key(|own| (own.is_last, own.rank.is_some(), Reverse(own.excess_ns)));
-        let page = entries.iter().skip(query.offset.unwrap_or(0) as usize);
+        let (found, page) = (entries.len() as u32, page(&mut entries, query)?);
         let stall = |entry: &Entry| {
             let Why { verdict, origin, candidates, answer, duration_ns, .. } = explain(entry)?;
             let (kind, duration_ns) = match (&entry.work, entry.rank) {
@@ -95,8 +103,8 @@ impl Summary {
         };
         let lengths = self.step_indices(query.steps)?.map(|step| self.lengths.value_ns(step));
         Ok(Stalls {
-            stalls: page.take(limit(query)?).map(stall).collect::<Result<_>>()?,
-            found: entries.len() as u32,
+            stalls: page.map(stall).collect::<Result<_>>()?,
+            found,
             median_step_ns: Nanos(median_ns(lengths)),
             slow_ranks: Vec::new(),
             notes: Vec::new(),
@@ -118,7 +126,8 @@ impl Run {
         let books = self.books_at_large()?;
         let mut listing = self.listing(&books, steps.clone())?;
         self.add_overruns(&books, &mut listing, steps)?;
-        let entries = std::mem::take(&mut listing.entries);
+        let mut entries = std::mem::take(&mut listing.entries);
+        listing.explain_ahead(self, page(&mut entries, query)?)?;
         let found = summary.list(query, entries, |entry| listing.explain(self, entry))?;
         let slow_ranks = summary.always_slow(&books);
         let slow =
@@ -227,7 +236,9 @@ impl Run {
         let mut worst = listing.entries.clone();
         worst.sort_by_key(|own| Reverse(own.excess_ns));
         let mut known = Vec::new();
-        for entry in worst.iter().take(if long.is_empty() { 0 } else { DEFAULT_STALLS as usize }) {
+        let first = worst.iter().take(if long.is_empty() { 0 } else { DEFAULT_STALLS as usize });
+        listing.explain_ahead(self, first.clone())?;
+        for entry in first {
             known.push(listing.explain(self, entry)?);
         }
         let is_cut_short = worst.len() > known.len();
@@ -263,11 +274,26 @@ impl Run {
 
 impl Listing {
     fn explain(&mut self, run: &Run, entry: &Entry) -> Result<Why> {
-        if let Some(known) = entry.work.as_deref().or(self.answers.get(&(entry.step, entry.rank))) {
-            return Ok(known.clone());
-        }
-        let why = run.explain(run.summary.group().steps[entry.step], entry.rank, false)?;
-        Ok(self.answers.entry((entry.step, entry.rank)).or_insert(why).clone())
+        self.explain_ahead(run, [entry].into_iter())?;
+        Ok(entry
+            .work
+            .as_deref()
+            .unwrap_or_else(|| &self.answers[&(entry.step, entry.rank)])
+            .clone())
+    }
+
+    /// Finds the answers of some entries side by side.
+    fn explain_ahead<'a>(
+        &mut self,
+        run: &Run,
+        entries: impl Iterator<Item = &'a Entry>,
+    ) -> Result<()> {
+        let asked = entries.filter(|own| own.work.is_none()).map(|own| (own.step, own.rank));
+        let asked = BTreeSet::from_iter(asked.filter(|own| !self.answers.contains_key(own)));
+        let asked = Vec::from_iter(asked);
+        let answers = run.explain_all(&asked)?;
+        self.answers.extend(asked.into_iter().zip(answers));
+        Ok(())
     }
 
     /// Judges steps of one sort by a typical one. `is_known` if the books have all their incidents.

@@ -34,6 +34,7 @@ fn register(server: &Arc<Server>) {
     collect::register(server);
     build::register(server);
     run::register(server);
+    query::register(server);
     upgrade::register(server);
     http::arrival::register(server);
     memory::crashes::register(server);

@@ -97,6 +97,10 @@ impl Amendments {
         Self { all: all.into_iter().map(|(last, own)| (own, last)).collect(), reach }
     }
 
+    pub fn list(&self) -> Vec<Amendment> {
+        self.all.iter().map(|(own, _)| own.clone()).collect()
+    }
+
     /// Those of a rank in a phase, in the order in which they apply.
     pub fn of(&self, rank: RankId, phase: Phase) -> Vec<&Amendment> {
         let end =

@@ -112,12 +112,28 @@ impl Loads {
     fn read(
         plan: &GraphPlan,
         (rules, index): (&[Rule], usize),
+        only: Option<&[RangeInclusive<Phase>]>,
         read: ReadTiles<'_>,
     ) -> Result<Self, SimError> {
         let rule = &rules[index];
-        let (selection, spans) = (&rule.selection, spans(plan, &rule.selection));
+        let (selection, mut spans) = (&rule.selection, spans(plan, &rule.selection));
+        for (group, span) in spans.iter_mut().enumerate() {
+            let Some(only) = only else { break };
+            let own = only.iter().find(|own| plan.group_at(*own.start()) == group);
+            let own = own.map_or(0..0, |own| own.start().index()..own.end().index() + 1);
+            let start = span.start.max(own.start);
+            *span = start..span.end.min(own.end).max(start);
+        }
+        let is_needed = |at: WindowId| {
+            let meets = |own: &RangeInclusive<Phase>| {
+                spans
+                    .iter()
+                    .any(|it| it.start.max(own.start().index()) < it.end.min(own.end().index() + 1))
+            };
+            rule.reaches(plan, at) && plan.windows[at.index()].phases.iter().any(meets)
+        };
         let windows = (0..plan.windows.len() as u32).map(WindowId);
-        let windows = Vec::from_iter(windows.filter(|&at| rule.reaches(plan, at)));
+        let windows = Vec::from_iter(windows.filter(|&at| is_needed(at)));
         let of_shard = |shard: ShardId| {
             let ranks = &plan.shards[shard.index()].ranks;
             let empty = |&rank: &RankId| {
@@ -196,6 +212,15 @@ impl Model {
     /// Reads what its `--balance` clauses need, once, on rayon's current pool. That must come before
     /// any partition is made.
     pub fn measure(&self, read: ReadTiles<'_>) -> Result<(), SimError> {
+        self.measure_in(None, read)
+    }
+
+    /// The same for a model that will simulate `only` some phases: one range in each step group.
+    pub(crate) fn measure_in(
+        &self,
+        only: Option<&[RangeInclusive<Phase>]>,
+        read: ReadTiles<'_>,
+    ) -> Result<(), SimError> {
         for variant in &self.variants {
             let mut moved_ns = 0.;
             for (index, rule) in variant.rules.iter().enumerate().filter(|own| own.1.balances()) {
@@ -203,7 +228,7 @@ impl Model {
                     moved_ns += loads.total_ns;
                     continue;
                 }
-                let loads = Loads::read(self.plan(), (&variant.rules, index), read)?;
+                let loads = Loads::read(self.plan(), (&variant.rules, index), only, read)?;
                 moved_ns += loads.total_ns;
                 limits::check_work(self.plan(), variant, moved_ns)?;
                 _ = rule.balance.0.set(loads);

@@ -22,6 +22,10 @@ const OTHER_DIGEST: SimError = SimError::Inconsistent("a window came back with a
 pub trait Source: Send + Sync {
     /// One encoded tile for each shard.
     fn read(&self, read: &Read) -> Result<Vec<Bytes>, SimError>;
+    /// The same for several reads, which need not wait for each other.
+    fn read_many(&self, reads: &[Read]) -> Result<Vec<Vec<Bytes>>, SimError> {
+        reads.iter().map(|read| self.read(read)).collect()
+    }
     /// The state at the start of a window, if it was kept and can still be had.
     fn checkpoint(&self, window: WindowId) -> Option<Checkpoint>;
 }
@@ -44,6 +48,12 @@ impl Replayer {
     ) -> Result<Self, SimError> {
         let scenario = scenario.variants()?.swap_remove(0).scenario;
         Ok(Self { model: Arc::new(Model::new(plan, &scenario)?), scenario, outline, source })
+    }
+
+    /// The same run, read through another source that stands in front of its own.
+    #[must_use]
+    pub fn through(&self, wrap: impl FnOnce(Arc<dyn Source>) -> Arc<dyn Source>) -> Self {
+        Self { source: wrap(self.source.clone()), ..self.clone() }
     }
 
     pub fn plan(&self) -> &Arc<GraphPlan> {

@@ -16,22 +16,29 @@ use crate::{Model, Replayer, Scenario, SimError, run_task};
 const TASK_EVENTS: Range<u64> = 250_000..40_000_000;
 
 impl Replayer {
-    /// The time that `changes`, which have no noise, take off the run when they join its scenario.
+    /// The segments that `changes` may lengthen or shorten when they join the run's scenario.
+    pub fn touched(&self, changes: &Scenario) -> Result<Vec<Range<u32>>, SimError> {
+        let model = |scenario: &Scenario| Model::new(self.plan().clone(), scenario);
+        let (alone, model) = (model(changes)?, model(&self.scenario().then(changes))?);
+        Ok(model.segments().filter(|own| alone.touches(own.clone())).collect())
+    }
+
+    /// The time that `changes`, which have no noise, take off some of the segments that they touch.
     /// It gives up at the first failure of `go_on`.
-    pub fn gain<E: From<SimError> + Send>(
+    pub fn gain_in<E: From<SimError> + Send>(
         &self,
         changes: &Scenario,
+        touched: Vec<Range<u32>>,
         go_on: impl Fn() -> Result<(), E> + Sync,
     ) -> Result<Nanos, E> {
         let plan = self.plan();
-        let model =
-            |scenario: &Scenario| Model::new(plan.clone(), scenario).map_err(SimError::from);
-        let (alone, model) = (model(changes)?, Arc::new(model(&self.scenario().then(changes))?));
-        self.measure(&model)?;
+        let model = Model::new(plan.clone(), &self.scenario().then(changes));
+        let model = Arc::new(model.map_err(SimError::from)?);
+        let phases = plan.phases_in(touched.iter().cloned().flatten());
+        model.measure_in(Some(&phases), &|read| self.source.read(read))?;
         let events = |windows: &Range<u32>| -> u64 {
             windows.clone().map(|window| plan.windows[window as usize].events).sum()
         };
-        let touched: Vec<_> = model.segments().filter(|own| alone.touches(own.clone())).collect();
         let threads = rayon::current_num_threads();
         let all: u64 = touched.iter().map(events).sum();
         let size = (all / (2 * threads as u64)).clamp(TASK_EVENTS.start, TASK_EVENTS.end);

@@ -225,6 +225,16 @@ impl GraphPlan {
         self.groups.iter().filter_map(|group| group.phases_of(first, last)).collect()
     }
 
+    /// For each step group that has entries in some windows, their lowest and highest phase.
+    pub fn phases_in(&self, windows: impl Iterator<Item = u32>) -> Vec<RangeInclusive<Phase>> {
+        let mut groups = vec![None::<RangeInclusive<Phase>>; self.groups.len()];
+        for own in windows.flat_map(|at| &self.windows[at as usize].phases) {
+            let all = groups[self.group_at(*own.start())].get_or_insert(own.clone());
+            *all = *all.start().min(own.start())..=*all.end().max(own.end());
+        }
+        groups.into_iter().flatten().collect()
+    }
+
     /// `None` for start-up and shut-down.
     pub fn step_of(&self, phase: Phase) -> Option<Step> {
         let group = &self.groups[self.group_at(phase)];

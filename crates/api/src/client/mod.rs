@@ -163,7 +163,7 @@ impl Client {
         let mut written = 0;
         loop {
             let (before, mut broke) = (written, false);
-            let outcome = self.retry(|server, _| {
+            let outcome = self.retry(0, |server, _| {
                 let mut seen = 0;
                 let outcome = self.transport.attempt(server, None, &call, &mut |piece| {
                     let repeated = (written - seen).min(piece.len() as u64) as usize;
@@ -193,7 +193,11 @@ impl Client {
         let mut reply = Vec::new();
         // An upload sent twice at once would only add to a jam, and other changes are rare.
         let may_overlap = call.method == Method::GET || call.path == "/v1/runs";
-        self.retry(|server, backup| {
+        // Everyone has the same list, so a client's questions begin anywhere in it.
+        let is_question = call.method == Method::GET
+            && call.path.strip_prefix("/v1/runs/").is_some_and(|rest| rest.contains('/'));
+        let start = if is_question { getrandom::u32().unwrap_or(0) as usize } else { 0 };
+        self.retry(start, |server, backup| {
             reply.clear();
             self.transport.attempt(server, backup.filter(|_| may_overlap), &call, &mut |piece| {
                 reply.write_all(piece)
@@ -206,8 +210,10 @@ impl Client {
         self.silent.lock().get(server).is_some_and(|since| since.elapsed() < SHUNNED_FOR)
     }
 
+    /// Until a server has answered, it begins so many places down the list.
     fn retry(
         &self,
+        start: usize,
         mut attempt: impl FnMut(&str, Option<&mut Backup<'_>>) -> Result<(), Failure>,
     ) -> Result<(), ApiError> {
         let mut first_failure = None;
@@ -218,7 +224,7 @@ impl Client {
             let answered = self.answered.load(Ordering::Relaxed);
             let mut nobody_listens = answered == usize::MAX;
             let servers = self.servers();
-            let first = if answered < servers.len() { answered } else { 0 };
+            let first = if answered < servers.len() { answered } else { start % servers.len() };
             let (mut silences, mut all_are_alone) = (Vec::new(), true);
             let mut asked_pause = Duration::MAX;
             let mut order: Vec<usize> = (first..servers.len()).chain(0..first).collect();

@@ -29,9 +29,9 @@ impl<'a> Pricer<'a> {
         if let Some((_, ns)) = self.known.iter().find(|(own, _)| own == mend) {
             return Ok(*ns);
         }
-        let gain = self.run.replayer.gain(mend, || self.run.go_on())?;
-        self.known.push((mend.clone(), gain.0));
-        Ok(gain.0)
+        let gain_ns = self.run.gain_ns(mend)?;
+        self.known.push((mend.clone(), gain_ns));
+        Ok(gain_ns)
     }
 
     fn price(&mut self, suspect: Suspect) -> Result<Priced> {

@@ -245,13 +245,15 @@ impl Excess {
             .for_each(|(key, ns)| *self.uneven_ns.entry(key).or_default() += ns);
     }
 
-    /// The table of some epochs. With a `focus`, it has only those shards and the peers' sample.
-    pub(crate) fn read(run: &Run, epochs: &[Epoch], focus: Option<&[ShardId]>) -> Result<Self> {
-        let mut all = Self::of_epochs(run, epochs, focus)?;
+    /// The table of the whole run.
+    pub(crate) fn whole(run: &Run) -> Result<Self> {
+        let mut all = run.table(true)?.sorted();
         // The steps that were found in a farm are each worker's own tasks, and say nothing of the others'.
-        if focus.is_none() && all.find_farm().is_some() {
-            if run.summary.plan.steps_are_found && epochs.iter().any(Epoch::has_rows) {
-                all = Self::of_epochs(run, &Epoch::without_steps(&run.summary), None)?;
+        if all.find_farm().is_some() {
+            if run.summary.plan.steps_are_found
+                && Epoch::all(&run.summary).iter().any(Epoch::has_rows)
+            {
+                all = run.table(false)?.sorted();
             }
             all.farm = all.find_farm();
         }
@@ -259,23 +261,21 @@ impl Excess {
         Ok(all)
     }
 
-    fn of_epochs(run: &Run, epochs: &[Epoch], focus: Option<&[ShardId]>) -> Result<Self> {
-        let mut all = Self::default();
-        // Many shards keep the threads busy by themselves, and each open epoch holds its peers.
-        let together = (rayon::current_num_threads() / run.summary.plan.shards.len()).clamp(1, 4);
-        for epochs in epochs.chunks(together) {
-            let parts = epochs.par_iter().map(|epoch| Self::of_epoch(run, epoch, focus));
-            parts.collect::<Result<Vec<_>>>()?.into_iter().for_each(|part| all.merge(part));
-        }
-        all.overruns.sort_by_key(|own| {
-            (*own.phases.start(), own.rank, own.activity, own.region, own.window)
-        });
-        all.slowdowns.sort_by_key(|own| (own.rank, own.activity, *own.phases.start()));
-        all.heavier.sort_by_key(|own| (*own.phases.start(), own.region));
-        Ok(all)
+    /// The table of some epochs. With a `focus`, it has only those shards and the peers' sample.
+    pub(crate) fn read(run: &Run, epochs: &[Epoch], focus: Option<&[ShardId]>) -> Result<Self> {
+        Ok(Self { totals: BTreeMap::new(), ..run.table_of(epochs, focus)?.sorted() })
     }
 
-    fn of_epoch(run: &Run, epoch: &Epoch, focus: Option<&[ShardId]>) -> Result<Self> {
+    fn sorted(mut self) -> Self {
+        self.overruns.sort_by_key(|own| {
+            (*own.phases.start(), own.rank, own.activity, own.region, own.window)
+        });
+        self.slowdowns.sort_by_key(|own| (own.rank, own.activity, *own.phases.start()));
+        self.heavier.sort_by_key(|own| (*own.phases.start(), own.region));
+        self
+    }
+
+    pub(crate) fn of_epoch(run: &Run, epoch: &Epoch, focus: Option<&[ShardId]>) -> Result<Self> {
         let plan = &run.summary.plan;
         let tracks = plan.shards[epoch.shards[0].index()].ranks.len();
         let sample =

@@ -10,11 +10,12 @@ use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
 
 use parking_lot::Mutex;
-use ripplecast_sim::{Probe, RankTotals, RegionTotals, Rerun, Totals, TotalsPlan, WaitKind};
+use ripplecast_sim::{RankTotals, RegionTotals, Totals, TotalsPlan, WaitKind};
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::{NodeWaits, RankWaits, RegionWaits, Waiting, Waits, WaitsQuery};
+use crate::tasks::Sum;
 use crate::{BlameError, Result, Run, Summary};
 
 /// A window in detail takes at least this many times as long as its totals alone.
@@ -66,18 +67,19 @@ impl Summary {
         &self,
         phases: &RangeInclusive<Phase>,
         stored: &dyn Stored,
-    ) -> (Vec<Vec<usize>>, Vec<Rerun>) {
+    ) -> (Vec<Vec<usize>>, Vec<Sum>) {
         let (held, stretches) = (self.windows_of(phases), stored.stretches());
         let all = 0..self.plan.windows.len() as u32;
         let (within, mut rest): (Vec<_>, Vec<_>) =
             all.partition(|&at| self.lies_within(at, phases));
         rest.retain(|window| held.contains(window));
-        let part = |windows| Rerun::probed(windows, Probe::of_phases(phases.clone()));
+        let part = |windows| Sum { windows, phases: Some(phases.clone()), is_negated: false };
         let (mut loads, mut reruns) =
             (Vec::new(), Vec::from_iter(runs(&rest).into_iter().map(part)));
         for plan in runs(&within).into_iter().map(|run| TotalsPlan::new(run, stretches.clone())) {
             loads.push(plan.stored);
-            reruns.extend(plan.replayed.into_iter().map(Rerun::whole));
+            let whole = |(windows, is_negated)| Sum { windows, phases: None, is_negated };
+            reruns.extend(plan.replayed.into_iter().map(whole));
         }
         (loads, reruns)
     }
@@ -115,7 +117,7 @@ impl Summary {
         let ((loads, reruns), add) =
             (self.split(&phases, stored), |own: Totals| sums.lock().add(&own));
         if !reruns.is_empty() {
-            run.ok_or(BlameError::NeedsDetail)?.rerun(&reruns, add)?;
+            add(run.ok_or(BlameError::NeedsDetail)?.totals_of(&reruns)?);
         }
         loads.iter().try_for_each(|stretches| stored.totals(stretches, false, &add))?;
         let (mut sums, mut notes) = (sums.into_inner(), Vec::new());

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::support::{Site, int};
@@ -23,6 +24,37 @@ fn many_questions_at_once_get_the_answers_that_they_get_alone() {
         }
     });
     assert_eq!(alone[0]["origin"]["rank"], 9);
+}
+
+#[test]
+fn answers_are_the_same_on_one_server_as_on_many_with_some_silent_or_dead() {
+    // So many holders are divided into teams.
+    let (cluster, alone) = (Site::cluster(10), Site::embedded());
+    let faults = "--stall rank=9,step=26,for=300ms --stall rank=300,step=51,for=90ms";
+    let asked = |site: &Site, flags: &str| {
+        let run = site.json(&format!("run sea {flags}"))["run"].as_str().unwrap().to_owned();
+        move |site: &Site| {
+            ["diagnose", "stalls", "why --step 26", "why --step 70", "waits --steps 9..61"].map(
+                |it| {
+                    let mut answer = site.json(&format!("{it} {run}"));
+                    answer["run"].take();
+                    answer
+                },
+            )
+        }
+    };
+    let [on_cluster, on_one] = [&cluster, &alone].map(|site| {
+        site.json(&format!("generate ocean --name sea --ranks 1024 --steps 80 {faults}"));
+        ["", "--slow-compute rank=700,by=40%", "--jitter share=1%"].map(|flags| asked(site, flags))
+    });
+    let expected = on_one.map(|ask| ask(&alone));
+    assert_eq!(expected[0][2]["origin"]["rank"], 9);
+    assert_eq!(on_cluster[0](&cluster), expected[0]);
+    cluster.signal(9, Signal::STOP);
+    assert_eq!(on_cluster[1](&cluster), expected[1]);
+    cluster.signal(9, Signal::CONT);
+    cluster.signal(5, Signal::KILL);
+    assert_eq!(on_cluster[2](&cluster), expected[2]);
 }
 
 #[test]

@@ -43,8 +43,17 @@ pub(crate) async fn named_run(
     find_run(&*upgrade::catalogue_for(server, name).await?, name)
 }
 
+pub(crate) async fn answer(
+    server: &Arc<Server>,
+    run: RunId,
+    query: query::Query,
+) -> Result<Response, Failure> {
+    let json = query::answer(server, run, query).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
+}
+
 macro_rules! question {
-    ($doc:literal, $name:ident, $path:literal, $query:ident, $answer:ident) => {
+    ($doc:literal, $name:ident, $path:literal, $query:ident, $answer:ident, $ask:expr) => {
         #[doc = $doc]
         #[utoipa::path(
             get, path = $path, tag = "questions",
@@ -56,9 +65,9 @@ macro_rules! question {
             Auth(caller): Auth,
             Path(name): Path<String>,
             Query(query): Query<$query>,
-        ) -> Answer<Reply<$answer>> {
+        ) -> Result<Response, Failure> {
             let run = named_run(&server, &caller, &name).await?;
-            Ok(Json(query::$name(&server, run, query).await?))
+            answer(&server, run, $ask(query)).await
         }
     };
 }
@@ -68,31 +77,56 @@ question!(
     diagnose,
     "/v1/runs/{run}/diagnose",
     DiagnosisQuery,
-    Diagnosis
+    Diagnosis,
+    query::Query::Diagnose
 );
-question!("How long each step took.", steps, "/v1/runs/{run}/steps", StepsQuery, Steps);
+question!(
+    "How long each step took.",
+    steps,
+    "/v1/runs/{run}/steps",
+    StepsQuery,
+    Steps,
+    query::Query::Steps
+);
 question!(
     "Unusual steps and waits, worst first.",
     stalls,
     "/v1/runs/{run}/stalls",
     StallsQuery,
-    Stalls
+    Stalls,
+    query::Query::Stalls
 );
-question!("The origin of a slow step or a long wait.", why, "/v1/runs/{run}/why", WhyQuery, Why);
-question!("Who waited, and who made them.", waits, "/v1/runs/{run}/waits", WaitsQuery, Waits);
+question!(
+    "The origin of a slow step or a long wait.",
+    why,
+    "/v1/runs/{run}/why",
+    WhyQuery,
+    Why,
+    query::Query::Why
+);
+question!(
+    "Who waited, and who made them.",
+    waits,
+    "/v1/runs/{run}/waits",
+    WaitsQuery,
+    Waits,
+    query::Query::Waits
+);
 question!(
     "Waiting by node or rank over time.",
     heat_map,
     "/v1/runs/{run}/heat-map",
     HeatMapQuery,
-    HeatMap
+    HeatMap,
+    query::Query::HeatMap
 );
 question!(
     "What some ranks did over time.",
     timelines,
     "/v1/runs/{run}/timelines",
     TimelinesQuery,
-    Timelines
+    Timelines,
+    query::Query::Timelines
 );
 
 /// How a run differs from another of the same trace.

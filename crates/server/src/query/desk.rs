@@ -23,6 +23,7 @@ use tokio::time::timeout;
 
 use super::opened::Opened;
 use super::queue::{Queue, RETRY_AFTER_MS, Ticket};
+use super::spread::Holders;
 use crate::Server;
 use crate::memory::{self, User};
 use crate::run::stopping;
@@ -39,6 +40,10 @@ const MOST_SWEEP_THREADS: u64 = 16;
 const CACHE_BYTES: u64 = 672 * MIB;
 /// How long a question waits for other work's memory, before its client is sent elsewhere.
 const MEMORY_WAIT: Duration = Duration::from_secs(10);
+/// The same for a share, before it goes to another holder.
+const TASK_MEMORY_WAIT: Duration = Duration::from_secs(1);
+/// Large shares run behind questions, and ahead of runs.
+const BACKGROUND_PRIORITY: i32 = 6;
 const ANSWER_BYTES: usize = 64 << 20;
 const SUMMARY_BYTES: usize = 64 << 20;
 
@@ -52,6 +57,8 @@ pub(super) enum Question {
     Waits(WaitsQuery),
     HeatMap(HeatMapQuery),
     Timelines(TimelinesQuery),
+    /// A share of a question, by the hash of its encoding.
+    Task(blake3::Hash),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +71,8 @@ pub(super) enum Work {
     Detail { events: u64 },
     /// Reads the programs of so many events, and simulates them a few times without their detail.
     Sweep { events: u64 },
+    /// A share of a question, which waits for no other work once it has begun.
+    Task { events: u64, bytes: u64 },
     /// Lasts as long as its client takes to read, and holds this much beside its windows.
     Stream { bytes: u64 },
 }
@@ -80,6 +89,7 @@ pub(super) struct Desk {
     asked: Mutex<FxHashMap<Key, Weak<OnceCell<Kept>>>>,
     quick: Queue,
     wide: Queue,
+    tasks: Queue,
     pub exports: Queue,
 }
 
@@ -107,6 +117,7 @@ impl Desk {
                 asked: Mutex::default(),
                 quick: Queue::new("places for questions", share(8, 256)),
                 wide: Queue::new("places for questions over many steps", share(16, 256)),
+                tasks: Queue::new("places for shares of questions", share(4, 256)),
                 exports: Queue::new("places for exports", share(16, 256)),
             })
         };
@@ -141,23 +152,38 @@ impl Opened {
         work: Work,
         answer: impl FnOnce(&Self, MaybeRun) -> Result<T, BlameError> + Send + 'static,
     ) -> Result<Reply<T>, ApiError> {
-        let (key, opened) = ((self.run.id, question), Arc::new(self));
-        let (desk, cell) = (&opened.desk, opened.desk.cell(&key));
+        let sized = move |opened: &Self, run: MaybeRun| {
+            let answer = answer(opened, run)?;
+            // An answer takes about as much room as its JSON.
+            let bytes = serde_json::to_vec(&answer).map_or(0, |json| json.len());
+            Ok((answer, bytes))
+        };
+        let opened = Arc::new(self);
+        Ok(opened.reply(opened.once(question, work, sized).await?))
+    }
+
+    /// What `make` gives with its size in bytes, unless that is kept or being made already.
+    pub async fn once<T: Clone + Send + Sync + 'static>(
+        self: &Arc<Self>,
+        question: Question,
+        work: Work,
+        make: impl FnOnce(&Self, MaybeRun) -> Result<(T, usize), BlameError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let key = (self.run.id, question);
+        let cell = self.desk.cell(&key);
         let compute = async || {
-            if let Some(kept) = desk.answers.peek(&key) {
+            if let Some(kept) = self.desk.answers.peek(&key) {
                 return Ok(Kept::clone(&kept));
             }
-            let (ticket, key) = (opened.admit(work).await?, key.clone());
-            let (done, _leaving) = opened.clone().start(ticket, move |opened, run| {
-                let answer = answer(opened, run).map_err(opened.failure())?;
-                // An answer takes about as much room as its JSON.
-                let bytes = serde_json::to_vec(&answer).map_err(ApiError::internal)?.len();
-                opened.desk.answers.get(&key, || Ok((Arc::new(answer) as Kept, bytes)))
+            let (ticket, key) = (self.admit(work).await?, key.clone());
+            let (done, _leaving) = self.clone().start(ticket, move |opened, run| {
+                let (made, bytes) = make(opened, run).map_err(opened.failure())?;
+                opened.desk.answers.get(&key, || Ok((Arc::new(made) as Kept, bytes)))
             });
             Ok::<_, ApiError>(Kept::clone(&*done.await?))
         };
-        let answer = cell.get_or_try_init(compute).await?.downcast_ref::<T>();
-        Ok(opened.reply(answer.expect("a question has one type of answer").clone()))
+        let kept = cell.get_or_try_init(compute).await?.downcast_ref::<T>();
+        Ok(kept.expect("a question has one type of answer").clone())
     }
 
     pub async fn admit(&self, work: Work) -> Result<Ticket, ApiError> {
@@ -169,7 +195,7 @@ impl Opened {
             |most: usize| ((window_events / THREAD_EVENTS) as usize).max(sweeping).min(most).max(1);
         let (all, half) =
             (threads(self.server.config.threads), threads(self.server.config.threads / 2));
-        let Desk { quick, wide, exports, .. } = &*self.desk;
+        let Desk { quick, wide, tasks, exports, .. } = &*self.desk;
         let (queue, bytes, threads) = match work {
             Work::Totals => (quick, 0, all),
             Work::Sample => (quick, window_bytes / 4, all),
@@ -178,6 +204,7 @@ impl Opened {
             Work::Detail { .. } => (wide, 2 * window_bytes, half),
             Work::Sweep { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),
             Work::Sweep { .. } => (wide, 2 * window_bytes, all),
+            Work::Task { bytes, .. } => (tasks, bytes, all),
             Work::Stream { bytes } => (exports, window_bytes + window_bytes.max(bytes), half),
         };
         let room_bytes = memory::room_bytes(self.server.config.memory_bytes);
@@ -185,7 +212,9 @@ impl Opened {
             return Err(memory::refusal("this question", bytes, room_bytes));
         }
         let mut ticket = queue.admit(bytes, threads).await?;
-        let reserved = timeout(MEMORY_WAIT, memory::reserve(&self.server, User::Other, bytes));
+        ticket.is_background = matches!(work, Work::Task { events, .. } if events > QUICK_EVENTS);
+        let wait = if matches!(work, Work::Task { .. }) { TASK_MEMORY_WAIT } else { MEMORY_WAIT };
+        let reserved = timeout(wait, memory::reserve(&self.server, User::Other, bytes));
         ticket.memory = Some(reserved.await.map_err(|_| {
             ApiError::full(Refusal {
                 resource: "bytes of this server's memory".into(),
@@ -212,6 +241,9 @@ impl Opened {
         let task = tokio::task::spawn_blocking(move || {
             let has_left = abandoned.clone();
             let has_left = move || has_left.load(Ordering::Relaxed);
+            let rows = &self.run.graph.placement.rows;
+            let mut holders = rows.iter().flat_map(|row| &row.cells).flat_map(|cell| &cell.holders);
+            let is_spread = holders.any(|&holder| holder != self.server.id);
             let run = self.replayer.as_ref().ok().map(|replayer| {
                 Run::new(
                     self.summary.clone(),
@@ -220,9 +252,13 @@ impl Opened {
                     self.run.id.0,
                 )
                 .until(abandoned)
+                .on(is_spread.then(|| Arc::new(Holders(self.clone())) as _))
             });
             let result = stopping::on_own_threads(("query", ticket.threads), has_left, || {
                 let _runtime = self.runtime.enter();
+                if ticket.is_background {
+                    rayon::broadcast(|_| crate::start::lower_priority(BACKGROUND_PRIORITY));
+                }
                 work(&self, run.as_ref().ok_or(BlameError::NeedsDetail))
             });
             drop(ticket);

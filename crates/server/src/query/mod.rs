@@ -1,13 +1,17 @@
 //! Answers questions about a published run.
 //!
 //! A question opens its run once and pins its data, so the answer comes from that run alone, even
-//! if the run is deleted meanwhile. Answers never change, so they are kept and shared.
+//! if the run is deleted meanwhile. Answers never change, so they are kept and shared. A question goes
+//! to a server that holds its steps ([`route`]), and its wide work to those that hold the rest ([`spread`]).
 
 mod desk;
 mod export;
 mod opened;
 mod pipe;
 mod queue;
+mod route;
+mod shares;
+mod spread;
 
 use std::sync::Arc;
 
@@ -23,9 +27,15 @@ pub(crate) use self::desk::drop_cache;
 use self::desk::{Question, Work};
 pub use self::export::export;
 use self::opened::Opened;
+pub use self::route::{Query, answer};
 use crate::Server;
 
 type Answered<T> = Result<Reply<T>, ApiError>;
+
+pub(crate) fn register(server: &Arc<Server>) {
+    route::register(server);
+    spread::register(server);
+}
 
 pub async fn steps(server: &Arc<Server>, run: RunId, query: StepsQuery) -> Answered<Steps> {
     let opened = Opened::new(server, run).await?;

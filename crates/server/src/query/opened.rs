@@ -48,6 +48,16 @@ impl Opened {
         Ok(Self { server, desk, trace, run, summary, replayer, runtime, _pins: pins })
     }
 
+    /// The same for a server that saw the run published in this `version` of the catalogue.
+    pub async fn for_peer(server: &Arc<Server>, id: RunId, version: u64) -> Result<Self, ApiError> {
+        if !server.control.catalogue().run(id).is_ok_and(|run| run.state.is_final()) {
+            server.control.reach(version).await?;
+        }
+        let opened = Self::new(server, id).await?;
+        opened.replayer.as_ref().map_err(Clone::clone)?;
+        Ok(opened)
+    }
+
     /// Turns to the step group that was asked for, or else to that of most of `ranks`.
     pub fn of_group(self, group: Option<u32>, ranks: Range<u32>) -> Result<Self, ApiError> {
         let summary = self.summary.select(group, ranks).map_err(self.failure())?;

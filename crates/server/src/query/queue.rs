@@ -28,6 +28,7 @@ pub(super) struct Ticket {
     _permits: [OwnedSemaphorePermit; 2],
     running: Arc<AtomicUsize>,
     pub threads: usize,
+    pub is_background: bool,
     pub memory: Option<Reservation>,
 }
 
@@ -51,7 +52,13 @@ impl Queue {
         let memory = self.memory.clone().acquire_many_owned(mib as u32).await;
         self.running.fetch_add(1, Relaxed);
         let permits = [place, memory.expect("a queue never closes")];
-        Ok(Ticket { _permits: permits, running: self.running.clone(), threads, memory: None })
+        Ok(Ticket {
+            _permits: permits,
+            running: self.running.clone(),
+            threads,
+            is_background: false,
+            memory: None,
+        })
     }
 
     pub fn has_waiting(&self) -> bool {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use ripplecast_api::ApiError;
+use axum::response::Response;
 use ripplecast_api::queries::{Reply, StepsQuery, Waits, WaitsQuery};
+use ripplecast_api::{ApiError, RunId};
 use ripplecast_sim::{ClauseKind, Scenario};
 use ripplecast_trace::NodeId;
 use serde::Serialize;
@@ -15,7 +16,7 @@ use utoipa_axum::routes;
 
 use super::step_chart::{self, DEFAULT_COLUMNS, MAX_COLUMNS, StepChart, StepChartQuery};
 use crate::auth::Auth;
-use crate::http::{Answer, Routes, named_run};
+use crate::http::{Answer, Failure, Routes, answer, named_run};
 use crate::{Server, build, query, run};
 
 /// How many ranks, nodes and regions the top of a list has.
@@ -74,9 +75,17 @@ async fn top_waits(
     Auth(caller): Auth,
     Path(name): Path<String>,
     Query(query): Query<WaitsQuery>,
-) -> Answer<Reply<Waits>> {
+) -> Result<Response, Failure> {
     let id = named_run(&server, &caller, &name).await?;
-    let mut reply = query::waits(&server, id, query).await?;
+    answer(&server, id, query::Query::TopWaits(query)).await
+}
+
+pub(crate) async fn largest_waits(
+    server: &Arc<Server>,
+    run: RunId,
+    query: WaitsQuery,
+) -> Result<Reply<Waits>, ApiError> {
+    let mut reply = query::waits(server, run, query).await?;
     let waits = &mut reply.body;
     keep_top(&mut waits.ranks, |rank| [rank.waiting.waiting_ns, rank.waiting.caused_ns]);
     keep_top(&mut waits.nodes, |node| [node.waiting.waiting_ns, node.waiting.caused_ns]);
@@ -85,7 +94,7 @@ async fn top_waits(
         path.ranks.truncate(TOP);
         path.regions.truncate(TOP);
     }
-    Ok(Json(reply))
+    Ok(reply)
 }
 
 /// Keeps, in their order, the items that are among the largest by either measure.

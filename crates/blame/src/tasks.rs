@@ -1,0 +1,330 @@
+//! The work of a question that reads or simulates much of a run, in parts that any server can do.
+//!
+//! The parts follow from the plan and the question alone, and their outcomes merge in their order
+//! but in any grouping. So no answer depends on how many servers or threads there are.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use ripplecast_sim::{
+    Amendment, Amendments, DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SimError, Tally, Totals,
+};
+use ripplecast_tile::{GraphPlan, Phase, ShardId};
+use ripplecast_trace::{RankId, Step};
+use serde::{Deserialize, Serialize};
+
+use crate::account::{Account, Accountant};
+use crate::answer::Why;
+use crate::books::Books;
+use crate::excess::{Epoch, Excess, Overrun};
+use crate::{BlameError, Removal, Result, Run};
+
+/// Fewer events do not pay for a part's start, and more would leave threads idle.
+pub const PART_EVENTS: Range<u64> = 250_000..4_000_000;
+const PLENTY_OF_PARTS: u64 = 64;
+/// What reading an epoch takes.
+const TABLE_BYTES_PER_EVENT: u64 = 16;
+const MOST_TABLE_BYTES: u64 = 256 << 20;
+
+/// The servers that hold a run's tiles.
+pub trait Cluster: Send + Sync {
+    /// What [`Run::perform`] gives for the task. It blocks.
+    fn gather(&self, task: Task) -> Result<Outcome>;
+}
+
+/// One job on some parts of a run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task {
+    job: Job,
+    /// The windows that each part reads.
+    parts: Vec<Range<u32>>,
+}
+
+/// Where a job has a plain list, it has one item for each part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Job {
+    /// Epochs by their numbers, which go by the steps or not.
+    Table {
+        by_steps: bool,
+        epochs: Vec<usize>,
+    },
+    /// With `phases`, it keeps the account of their waits, and `overruns` say where delays lie.
+    Replay {
+        amendments: Vec<Amendment>,
+        phases: Option<Phases>,
+        overruns: Vec<Overrun>,
+    },
+    /// A scenario as JSON, which is its only encoding.
+    Gain(String),
+    Totals(Vec<Sum>),
+    /// By step group, step and rank.
+    Explain(Vec<(usize, Step, Option<RankId>)>),
+}
+
+type Phases = RangeInclusive<Phase>;
+
+/// Some windows whose totals are wanted, without their heat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sum {
+    pub windows: Range<u32>,
+    /// `None` counts all.
+    pub phases: Option<Phases>,
+    /// Whether they are to be taken off others.
+    pub is_negated: bool,
+}
+
+/// A job fills only its own fields.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Outcome {
+    excess: Excess,
+    tally: Tally,
+    account: Account,
+    gain_ns: i64,
+    totals: Totals,
+    answers: Vec<(Why, Vec<Removal>)>,
+}
+
+impl Outcome {
+    /// Takes in that of the parts that follow.
+    pub fn merge(&mut self, later: Self) {
+        self.excess.merge(later.excess);
+        self.tally.merge(&later.tally);
+        self.account.merge(later.account);
+        self.gain_ns += later.gain_ns;
+        self.totals = Totals::sum([std::mem::take(&mut self.totals), later.totals]);
+        self.answers.extend(later.answers);
+    }
+}
+
+impl Task {
+    pub fn parts(&self) -> &[Range<u32>] {
+        &self.parts
+    }
+
+    /// Whether an outcome has a line for every rank, so that each one more is dear to merge.
+    pub fn has_large_outcomes(&self) -> bool {
+        matches!(self.job, Job::Table { .. } | Job::Totals(_) | Job::Replay { phases: Some(_), .. })
+    }
+
+    /// The task of some of its parts, without what only the others need.
+    #[must_use]
+    pub fn only(&self, plan: &GraphPlan, wanted: Range<usize>) -> Self {
+        let parts = self.parts[wanted.clone()].to_vec();
+        let job = match &self.job {
+            &Job::Table { by_steps, ref epochs } => {
+                Job::Table { by_steps, epochs: epochs[wanted].to_vec() }
+            }
+            Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
+            Job::Explain(asked) => Job::Explain(asked[wanted].to_vec()),
+            Job::Gain(mend) => Job::Gain(mend.clone()),
+            Job::Replay { amendments, phases, overruns } => {
+                let held = plan.phases_in(parts.iter().cloned().flatten());
+                let meets = |own: &Phases| {
+                    held.iter().any(|it| it.start() <= own.end() && own.start() <= it.end())
+                };
+                Job::Replay {
+                    amendments: amendments.iter().filter(|it| meets(&it.phases)).cloned().collect(),
+                    phases: phases.clone(),
+                    overruns: overruns.iter().filter(|it| meets(&it.phases)).cloned().collect(),
+                }
+            }
+        };
+        Self { job, parts }
+    }
+
+    /// About the most memory that doing it takes.
+    pub fn bytes(&self, plan: &GraphPlan, threads: usize) -> u64 {
+        let events =
+            || self.parts.iter().cloned().flatten().map(|at| plan.windows[at as usize].events);
+        let window_bytes = events().max().unwrap_or(0) * DETAIL_BYTES_PER_EVENT;
+        match self.job {
+            Job::Table { .. } => {
+                (events().sum::<u64>() * TABLE_BYTES_PER_EVENT).min(MOST_TABLE_BYTES)
+            }
+            Job::Explain(_) => 2 * window_bytes,
+            _ => window_bytes / 2 * threads.min(self.parts.len()).min(4) as u64,
+        }
+    }
+}
+
+impl Run {
+    fn gather(&self, job: Job, parts: Vec<Range<u32>>) -> Result<Outcome> {
+        let events: u64 = parts.iter().map(|own| self.summary.events_in(own.clone())).sum();
+        let task = Task { job, parts };
+        match &self.cluster {
+            Some(cluster) if events > PART_EVENTS.start => cluster.gather(task),
+            _ => self.perform(task),
+        }
+    }
+
+    /// Does a whole task here. It waits for no other task.
+    pub fn perform(&self, Task { job, parts }: Task) -> Result<Outcome> {
+        let mut outcome = Outcome::default();
+        match job {
+            Job::Table { by_steps, epochs } => {
+                let all = self.epochs(by_steps);
+                let own = Vec::from_iter(epochs.into_iter().map(|at| all[at].clone()));
+                outcome.excess = self.table_of(&own, None)?;
+            }
+            Job::Replay { amendments, phases, overruns } => {
+                let amendments = Arc::new(Amendments::new(&self.summary.plan, amendments));
+                let books = (!overruns.is_empty()).then(|| Books::of_overruns(self, overruns));
+                (outcome.tally, outcome.account) =
+                    self.account_here((parts, &amendments), phases, books.as_ref())?;
+            }
+            Job::Gain(mend) => {
+                let mend = serde_json::from_str(&mend)
+                    .map_err(|_| SimError::Inconsistent("a task's scenario is damaged"))?;
+                outcome.gain_ns = self.replayer.gain_in(&mend, parts, || self.go_on())?.0;
+            }
+            Job::Totals(sums) => outcome.totals = self.totals_here(sums)?,
+            Job::Explain(asked) => {
+                for (group, step, rank) in asked {
+                    let why = self.of_group(group).explain(step, rank, false)?;
+                    outcome.answers.push((why.clone(), why.removal));
+                }
+            }
+        }
+        Ok(outcome)
+    }
+
+    fn epochs(&self, by_steps: bool) -> Vec<Epoch> {
+        if by_steps { Epoch::all(&self.summary) } else { Epoch::without_steps(&self.summary) }
+    }
+
+    /// The unsorted table of the whole run.
+    pub(crate) fn table(&self, by_steps: bool) -> Result<Excess> {
+        let parts = Vec::from_iter(self.epochs(by_steps).into_iter().map(|own| own.windows));
+        let epochs = (0..parts.len()).collect();
+        Ok(self.gather(Job::Table { by_steps, epochs }, parts)?.excess)
+    }
+
+    /// That of some epochs, read here.
+    pub(crate) fn table_of(&self, epochs: &[Epoch], focus: Option<&[ShardId]>) -> Result<Excess> {
+        let mut all = Excess::default();
+        // Many shards keep the threads busy by themselves, and each open epoch holds its peers.
+        let together = (rayon::current_num_threads() / self.summary.plan.shards.len()).clamp(1, 4);
+        let read = |epoch: &Epoch| {
+            Excess::of_epoch(&self.reading_ahead(epoch.windows.clone()), epoch, focus)
+        };
+        for epochs in epochs.chunks(together) {
+            let parts = epochs.par_iter().map(read).collect::<Result<Vec<_>>>()?;
+            parts.into_iter().for_each(|part| all.merge(part));
+        }
+        Ok(all)
+    }
+
+    /// Replays some ascending ranges of windows side by side. It keeps the account of the waits in
+    /// some phases, if they are given.
+    pub(crate) fn account_of(
+        &self,
+        (ranges, amendments): (Vec<Range<u32>>, &Arc<Amendments>),
+        phases: Option<Phases>,
+        books: Option<&Books>,
+    ) -> Result<(Tally, Account)> {
+        let overruns = books.map(|own| own.excess.overruns.clone()).unwrap_or_default();
+        let job = Job::Replay { amendments: amendments.list(), phases, overruns };
+        let Outcome { tally, account, .. } = self.gather(job, self.joined(ranges))?;
+        Ok((tally, account))
+    }
+
+    /// Joins consecutive ranges of windows into parts.
+    fn joined(&self, ranges: Vec<Range<u32>>) -> Vec<Range<u32>> {
+        let events = |windows: &Range<u32>| self.summary.events_in(windows.clone());
+        let all: u64 = ranges.iter().map(events).sum();
+        let size = (all / PLENTY_OF_PARTS).clamp(PART_EVENTS.start, PART_EVENTS.end);
+        let (mut parts, mut last_events) = (Vec::<Range<u32>>::new(), 0);
+        for range in ranges {
+            match parts.last_mut().filter(|last| last.end == range.start && last_events < size) {
+                Some(last) => last.end = range.end,
+                None => {
+                    parts.push(range.clone());
+                    last_events = 0;
+                }
+            }
+            last_events += events(&range);
+        }
+        parts
+    }
+
+    fn account_here(
+        &self,
+        (parts, amendments): (Vec<Range<u32>>, &Arc<Amendments>),
+        phases: Option<Phases>,
+        books: Option<&Books>,
+    ) -> Result<(Tally, Account)> {
+        let threads = rayon::current_num_threads() / parts.len().max(1);
+        let region_of = |rank, phase, ns| books.and_then(|books| books.region_of(rank, phase, ns));
+        let replay = |windows: Range<u32>| {
+            let mut accountant =
+                phases.clone().map(|own| Accountant::new(self.replayer.model(), own, &region_of));
+            let mut take = accountant.as_mut().map(|own| |batch| own.take(batch));
+            let watch = take.as_mut().map(|own| own as &mut dyn FnMut(_));
+            let tally =
+                self.replayer.amended(amendments, (windows, threads), watch, || self.go_on())?;
+            Ok::<_, BlameError>((tally, accountant.map(|own| own.account).unwrap_or_default()))
+        };
+        let merge = |mut all: (Tally, Account), own: (Tally, Account)| {
+            all.0.merge(&own.0);
+            all.1.merge(own.1);
+            Ok(all)
+        };
+        parts.into_par_iter().with_max_len(1).map(replay).try_reduce(Default::default, merge)
+    }
+
+    /// The time that a mend, which has no noise, takes off the run when it joins its scenario.
+    pub(crate) fn gain_ns(&self, mend: &Scenario) -> Result<i64> {
+        let job = Job::Gain(serde_json::to_string(mend).expect("a scenario is plain data"));
+        Ok(self.gather(job, self.replayer.touched(mend)?)?.gain_ns)
+    }
+
+    /// Simulates windows again without their detail.
+    pub(crate) fn totals_of(&self, sums: &[Sum]) -> Result<Totals> {
+        let mut pieces = Vec::new();
+        for sum in sums {
+            let own = self.replayer.pieces(sum.windows.clone(), PART_EVENTS.start);
+            pieces.extend(own.into_iter().map(|windows| Sum { windows, ..sum.clone() }));
+        }
+        pieces.sort_by_key(|own| own.windows.start);
+        let parts = pieces.iter().map(|own| own.windows.clone()).collect();
+        Ok(self.gather(Job::Totals(pieces), parts)?.totals)
+    }
+
+    fn totals_here(&self, mut sums: Vec<Sum>) -> Result<Totals> {
+        sums.dedup_by(|next, own| {
+            let goes_on = (own.windows.end, &own.phases, own.is_negated)
+                == (next.windows.start, &next.phases, next.is_negated);
+            own.windows.end = if goes_on { next.windows.end } else { own.windows.end };
+            goes_on
+        });
+        let rerun = |Sum { windows, phases, is_negated }| Rerun {
+            windows,
+            probe: phases.map(Probe::of_phases),
+            is_negated,
+        };
+        let all = Mutex::new(Totals::default());
+        self.rerun(&Vec::from_iter(sums.into_iter().map(rerun)), |mut own| {
+            own.heat.clear();
+            let all = &mut *all.lock();
+            *all = Totals::sum([std::mem::take(all), own]);
+        })?;
+        Ok(all.into_inner())
+    }
+
+    /// What `why` says, short of the chain and the reach, of some steps by their indices.
+    pub(crate) fn explain_all(&self, asked: &[(usize, Option<RankId>)]) -> Result<Vec<Why>> {
+        let (summary, group) = (&*self.summary, self.summary.group());
+        // Each would wait for the books of the whole run, which are here already.
+        if self.is_affordable() {
+            let explain = |&(step, rank): &(usize, _)| self.explain(group.steps[step], rank, false);
+            return asked.iter().map(explain).collect();
+        }
+        let windows = |step| summary.windows_of(&(group.phase_at(step)..=group.phase_at(step)));
+        let each = asked.iter().map(|&(step, rank)| (summary.group_index, group.steps[step], rank));
+        let parts = asked.iter().map(|own| windows(own.0)).collect();
+        let answers = self.gather(Job::Explain(each.collect()), parts)?.answers;
+        Ok(answers.into_iter().map(|(why, removal)| Why { removal, ..why }).collect())
+    }
+}

@@ -1,0 +1,194 @@
+//! Forwards a question to a server that holds the tiles it needs most.
+//!
+//! Every server chooses the same one, so an answer is computed and kept once. Any other gives the
+//! same answer more slowly: the second holder is next, and the server that was asked is last.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use ripplecast_api::queries::{
+    DiagnosisQuery, HeatMapQuery, Interval, StallsQuery, StepsQuery, TimelinesQuery, WaitsQuery,
+    WhyQuery,
+};
+use ripplecast_api::{ApiError, ErrorKind, RunId};
+use ripplecast_blame::WHOLE_EVENTS;
+use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_schedule::Link;
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::opened::Opened;
+use super::shares;
+use crate::Server;
+
+/// A question may take this long. The death of its server is noticed much sooner.
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+/// After this long the second holder is asked too, in case the first has a slow disk.
+const HEDGE_DELAY: Duration = Duration::from_millis(1_500);
+
+/// A question as its client put it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    Diagnose(DiagnosisQuery),
+    Steps(StepsQuery),
+    Stalls(StallsQuery),
+    Why(WhyQuery),
+    Waits(WaitsQuery),
+    /// As `Waits`, with only the largest entries.
+    TopWaits(WaitsQuery),
+    HeatMap(HeatMapQuery),
+    Timelines(TimelinesQuery),
+}
+
+/// Asks for a reply in JSON.
+#[derive(Serialize, Deserialize)]
+struct Forward {
+    run: RunId,
+    /// Of a catalogue in which the run is published.
+    version: u64,
+    query: Query,
+}
+
+impl Request for Forward {
+    const NAME: &'static str = "query.forward";
+    const LANE: Lane = Lane::Bulk;
+    const CANCELLABLE: bool = true;
+    type Reply = Result<Payload, ApiError>;
+}
+
+pub(super) fn register(server: &Arc<Server>) {
+    server.handle(|server, _, Forward { run, version, query }| async move {
+        Opened::for_peer(&server, run, version).await?;
+        query.answer_here(&server, run).await.map(Payload)
+    });
+}
+
+impl Query {
+    async fn answer_here(self, server: &Arc<Server>, run: RunId) -> Result<Bytes, ApiError> {
+        match self {
+            Self::Diagnose(query) => json(super::diagnose(server, run, query).await?).await,
+            Self::Steps(query) => json(super::steps(server, run, query).await?).await,
+            Self::Stalls(query) => json(super::stalls(server, run, query).await?).await,
+            Self::Why(query) => json(super::why(server, run, query).await?).await,
+            Self::Waits(query) => json(super::waits(server, run, query).await?).await,
+            Self::TopWaits(query) => {
+                json(crate::web::largest_waits(server, run, query).await?).await
+            }
+            Self::HeatMap(query) => json(super::heat_map(server, run, query).await?).await,
+            Self::Timelines(query) => json(super::timelines(server, run, query).await?).await,
+        }
+    }
+
+    /// The windows in whose middle it needs detail. None if it does not fit the trace.
+    fn windows(&self, opened: &Opened) -> Option<Range<u32>> {
+        let summary = &opened.summary;
+        let of_steps = |group, ranks, steps| {
+            let summary = summary.select(group, ranks).ok()?;
+            Some(summary.windows_of(&summary.phases(steps).ok()?))
+        };
+        let one = |own| Some(Interval { first: own, last: own });
+        match *self {
+            // It needs none, so it stays clear of the server that `stalls` and `waits` go to.
+            Self::Diagnose(_) => Some(0..1),
+            Self::Stalls(_) => of_steps(None, 0..0, None),
+            // Those of a large run come from its outline, which is here.
+            Self::Steps(StepsQuery { ranks: None, .. }) if summary.plan.events() > WHOLE_EVENTS => {
+                None
+            }
+            Self::Steps(StepsQuery { steps, ranks, group }) => {
+                of_steps(group, summary.ranks(ranks).ok()?, steps)
+            }
+            Self::Why(WhyQuery { step, rank, group, .. }) => {
+                let ranks = rank.map_or(Ok(0..0), |rank| summary.ranks(one(rank.0))).ok()?;
+                of_steps(group, ranks, one(step.0))
+            }
+            Self::Waits(WaitsQuery { steps, group, .. })
+            | Self::TopWaits(WaitsQuery { steps, group, .. })
+            | Self::HeatMap(HeatMapQuery { steps, group, .. }) => of_steps(group, 0..0, steps),
+            Self::Timelines(TimelinesQuery { from_ns, to_ns, .. }) => {
+                Some(summary.windows_during(&(from_ns.0..to_ns.0)))
+            }
+        }
+    }
+}
+
+async fn json(reply: impl Serialize + Send + 'static) -> Result<Bytes, ApiError> {
+    let text = tokio::task::spawn_blocking(move || serde_json::to_vec(&reply)).await;
+    Ok(text.map_err(ApiError::internal)?.map_err(ApiError::internal)?.into())
+}
+
+/// The reply to a question, in JSON.
+pub async fn answer(server: &Arc<Server>, run: RunId, query: Query) -> Result<Bytes, ApiError> {
+    let opened = Opened::new(server, run).await?;
+    let windows = query.windows(&opened).filter(|own| !own.is_empty() && opened.replayer.is_ok());
+    let mut holders = windows.map_or(Vec::new(), |own| shares::holders(&opened.run.graph, &own));
+    holders.retain(|&id| is_fit(server, id));
+    holders.sort_by_key(|&id| link(server, id) >= Link::Slow);
+    let may_hedge = !matches!(query, Query::Diagnose(_));
+    let request = Forward { run, version: server.control.catalogue().version, query };
+    let ask = |id: ServerId| {
+        let request = &request;
+        async move {
+            match id == server.id {
+                true => request.query.clone().answer_here(server, run).await,
+                false => Ok(server.net.call(id, request, CALL_TIMEOUT).await??.0),
+            }
+        }
+        .map(move |reply| (id, reply))
+    };
+    let (mut asked, count) = (FuturesUnordered::new(), holders.len());
+    holders.extend((!holders.contains(&server.id)).then_some(server.id));
+    for (at, &id) in holders.iter().enumerate() {
+        asked.push(ask(id));
+        let has_next = at + 1 < holders.len();
+        let late = async {
+            let is_hedged = may_hedge && at + 1 < count;
+            tokio::select! {
+                () = silence(server, id) => {}
+                () = tokio::time::sleep(HEDGE_DELAY), if is_hedged => {}
+            }
+        };
+        let mut late = std::pin::pin!(late);
+        loop {
+            tokio::select! {
+                Some((from, reply)) = asked.next() => match reply {
+                    Err(error) if from != server.id && error.kind != ErrorKind::Invalid => {
+                        tracing::info!(server = %from, %error, "a question goes elsewhere");
+                        if from == id && has_next {
+                            break;
+                        }
+                    }
+                    // A holder that is busy passes the question on, like any other.
+                    Err(error) if error.is_transient() && from == id && has_next => break,
+                    reply => return reply,
+                },
+                () = &mut late, if has_next => break,
+                else => return Err(ApiError::unavailable("no server that holds the steps answered")),
+            }
+        }
+    }
+    unreachable!("the last server is waited for")
+}
+
+fn link(server: &Server, id: ServerId) -> Link {
+    server.net.health(|health, now| health.link(now, id))
+}
+
+pub(super) fn is_fit(server: &Server, id: ServerId) -> bool {
+    id == server.id || server.control.catalogue().is_alive(id) && link(server, id) < Link::Silent
+}
+
+/// Resolves once another server no longer answers pings.
+pub(super) async fn silence(server: &Server, id: ServerId) {
+    if id == server.id {
+        return std::future::pending().await;
+    }
+    let is_silent = |health: &ripplecast_schedule::Health, now| {
+        (health.link(now, id) == Link::Silent).then_some(())
+    };
+    server.net.watch(&[id], is_silent).await;
+}

@@ -1,0 +1,244 @@
+//! Has a question's task done by the servers that hold its tiles, and merges what they send back.
+//!
+//! The scheduler that hands out runs hands out its [shares](super::shares), with backups. Many go
+//! through the leaders of teams. What nobody else will do, the server that was asked does with the
+//! memory that it holds already, so servers never wait for each other in a circle.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, abortable};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use ripplecast_api::{ApiError, ErrorKind, RunId};
+use ripplecast_blame::{BlameError, Cluster, Outcome, Task};
+use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_schedule::{Action, Scheduler, Sizes, Spread, Window, WorkerGroup};
+use ripplecast_trace::ServerId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::desk::{Question, Work};
+use super::opened::Opened;
+use super::route::{self, CALL_TIMEOUT};
+use super::shares::{self, Share};
+use crate::Server;
+use crate::run::{source_failure, stopping};
+
+/// Each of the scheduler's tasks is one share.
+const ONE_SHARE: Sizes = Sizes { least: 1, most: 1, longest_segment: u64::MAX };
+const IDLE_LOOK: Duration = Duration::from_secs(1);
+
+/// Asks for the encoded [`Outcome`] of an encoded [`Task`].
+#[derive(Serialize, Deserialize)]
+struct Perform {
+    run: RunId,
+    /// Of a catalogue in which the run is published.
+    version: u64,
+    task: Payload,
+    /// Whether to hand it out to a team.
+    as_leader: bool,
+}
+
+impl Request for Perform {
+    const NAME: &'static str = "query.perform";
+    const LANE: Lane = Lane::Bulk;
+    const CANCELLABLE: bool = true;
+    type Reply = Result<Payload, ApiError>;
+}
+
+pub(super) fn register(server: &Arc<Server>) {
+    server.handle(|server, _, Perform { run, version, task, as_leader }| async move {
+        let opened = Opened::for_peer(&server, run, version).await?;
+        let gathering = Gathering { opened: Arc::new(opened), has_memory: false };
+        if !as_leader {
+            return gathering.here(task.0).await.map(Payload);
+        }
+        let task = blocking(move || decode(&task.0)).await?;
+        let shares = shares::of_holders(&gathering.opened.run.graph, &task);
+        let outcome = gathering.hand_out(&task, shares, false).await?;
+        blocking(move || Ok(Payload(encode(&outcome)))).await
+    });
+}
+
+/// The cluster, as the work of an admitted question sees it.
+pub(super) struct Holders(pub Arc<Opened>);
+
+impl Cluster for Holders {
+    fn gather(&self, task: Task) -> Result<Outcome, BlameError> {
+        let opened = self.0.clone();
+        let (runtime, shares) =
+            (opened.runtime.clone(), shares::of_holders(&opened.run.graph, &task));
+        let (gathering, teams) =
+            (Gathering { opened, has_memory: true }, shares::of_teams(&shares));
+        let has_teams = teams.is_some();
+        stopping::wait(&runtime, gathering.hand_out(&task, teams.unwrap_or(shares), has_teams))
+            .map_err(|error| source_failure(error).into())
+    }
+}
+
+struct Gathering {
+    opened: Arc<Opened>,
+    /// Whether this server has admitted the question, and so has room for one share at a time.
+    has_memory: bool,
+}
+
+/// What became of one try at a share.
+enum News {
+    Ended(Result<Bytes, ApiError>),
+    /// Its server has fallen silent. It may still answer.
+    Silence,
+}
+
+impl Gathering {
+    /// Does an encoded task, unless it is known or under way already.
+    async fn here(&self, task: Bytes) -> Result<Bytes, ApiError> {
+        let question = Question::Task(blake3::hash(&task));
+        let task: Task = blocking(move || decode(&task)).await?;
+        let plan = &self.opened.summary.plan;
+        let events =
+            task.parts().iter().map(|own| self.opened.summary.events_in(own.clone())).sum();
+        let bytes =
+            if self.has_memory { 0 } else { task.bytes(plan, self.opened.server.config.threads) };
+        let perform = move |_: &Opened, run: super::desk::MaybeRun| {
+            let outcome = encode(&run?.perform(task)?);
+            Ok((outcome.clone(), outcome.len()))
+        };
+        self.opened.once(question, Work::Task { events, bytes }, perform).await
+    }
+
+    fn try_on(
+        &self,
+        to: ServerId,
+        task: Task,
+        is_team: bool,
+    ) -> BoxFuture<'_, Result<Bytes, ApiError>> {
+        let (server, run) = (&self.opened.server, self.opened.run.id);
+        Box::pin(async move {
+            match (to == server.id, is_team) {
+                (true, false) => self.here(encode(&task)).await,
+                (true, true) => {
+                    let shares = shares::of_holders(&self.opened.run.graph, &task);
+                    Ok(encode(&self.hand_out(&task, shares, false).await?))
+                }
+                (false, as_leader) => {
+                    let (version, task) =
+                        (server.control.catalogue().version, Payload(encode(&task)));
+                    let request = Perform { run, version, task, as_leader };
+                    Ok(server.net.call(to, &request, CALL_TIMEOUT).await??.0)
+                }
+            }
+        })
+    }
+
+    /// The merged outcomes of the task's shares, which may be those of teams.
+    async fn hand_out(
+        &self,
+        task: &Task,
+        shares: Vec<Share>,
+        are_teams: bool,
+    ) -> Result<Outcome, ApiError> {
+        let (server, plan) = (&self.opened.server, &self.opened.summary.plan);
+        let mut order = Vec::from_iter(0..shares.len());
+        order.sort_by_key(|&at| shares[at].servers[0]);
+        let sorted = Vec::from_iter(order.iter().map(|&at| &shares[at]));
+        let groups = |failed: &BTreeSet<ServerId>| {
+            let fit =
+                shares::groups(&sorted, |id| !failed.contains(&id) && route::is_fit(server, id));
+            let alone =
+                WorkerGroup { servers: vec![server.id], home: 0..0, copies: vec![], slots: 1 };
+            if fit.is_empty() { vec![alone] } else { fit }
+        };
+        let window = |own: &&Share| Window { events: own.events.max(1), starts_segment: true };
+        let windows = Vec::from_iter(sorted.iter().map(window));
+        let mut failed = BTreeSet::new();
+        let mut workers = groups(&failed);
+        let mut scheduler = Scheduler::new(&windows, &[], ONE_SHARE, workers.clone());
+        // The scheduler's tasks that have not ended, each with what stops it.
+        let (mut news, mut stops) = (FuturesUnordered::new(), BTreeMap::<u32, [_; 2]>::new());
+        let (mut all, mut merged, mut early) = (Outcome::default(), 0, BTreeMap::new());
+        while merged < shares.len() {
+            while let Some(action) = scheduler.poll_action(Instant::now()) {
+                let own = match action {
+                    Action::Start(own) => own,
+                    Action::Cancel(id) => {
+                        stops
+                            .remove(&id)
+                            .iter()
+                            .flatten()
+                            .for_each(futures::future::AbortHandle::abort);
+                        continue;
+                    }
+                };
+                let (id, at) = (own.id, order[own.windows.start as usize]);
+                if at < merged || early.contains_key(&at) {
+                    scheduler.handle_success(Instant::now(), id);
+                    continue;
+                }
+                let to = match own.spread {
+                    Spread::Group(group) => workers[group].servers[0],
+                    Spread::Server(_) | Spread::Partition(_) => server.id,
+                };
+                let ended = self.try_on(to, task.only(plan, shares[at].parts.clone()), are_teams);
+                let silence = route::silence(server, to).map(|()| News::Silence);
+                stops.insert(
+                    id,
+                    [ended.map(News::Ended).boxed(), silence.boxed()].map(|own| {
+                        let (own, stop) = abortable(own);
+                        news.push(own.map(move |own| own.ok().map(|own| (id, at, to, own))));
+                        stop
+                    }),
+                );
+            }
+            let due = scheduler.poll_timeout().unwrap_or_else(|| Instant::now() + IDLE_LOOK);
+            let (id, at, from, what) = tokio::select! {
+                Some(own) = news.next() => match own { Some(own) => own, None => continue },
+                () = tokio::time::sleep_until(due.into()) => continue,
+            };
+            stops.remove(&id).inspect(|[_, silence]| silence.abort());
+            match what {
+                News::Ended(Ok(outcome)) => {
+                    scheduler.handle_success(Instant::now(), id);
+                    early.extend((at >= merged).then_some((at, outcome)));
+                    while let Some(next) = early.remove(&merged) {
+                        let merge = move || decode(&next).map(|next| (all.merge(next), all).1);
+                        (all, merged) = (blocking(merge).await?, merged + 1);
+                    }
+                }
+                News::Ended(Err(error)) if error.kind == ErrorKind::Invalid => return Err(error),
+                // This server is the last resort, once it has the memory or has no more choice.
+                News::Ended(Err(error))
+                    if from == server.id && (self.has_memory || failed.contains(&from)) =>
+                {
+                    return Err(error);
+                }
+                failure => {
+                    let error =
+                        if let News::Ended(Err(error)) = failure { Some(error) } else { None };
+                    tracing::info!(server = %from, ?error, "a share of a question goes elsewhere");
+                    failed.extend(error.map(|_| from));
+                    workers = groups(&failed);
+                    scheduler.handle_groups(workers.clone());
+                    scheduler.handle_failure(Instant::now(), id);
+                }
+            }
+        }
+        Ok(all)
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
+    tokio::task::spawn_blocking(work).await.map_err(ApiError::internal)?
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("tasks and outcomes serialise").into()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
+    postcard::from_bytes(bytes).map_err(ApiError::internal)
+}
