@@ -22,12 +22,13 @@ use crate::identity::{Contact, Identity};
 use crate::leader::{self, Ask, Suspect};
 use crate::raft::{self, Log, LogId, Raft};
 use crate::replica::Replica;
-use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, life};
+use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, follow, life};
 
 /// How long a read or a proposal looks for a leader. It outlasts an election or two.
 const LEADER_PATIENCE: Duration = Duration::from_secs(8);
 const PROMPT: Duration = Duration::from_millis(250);
 const UNPACED_MEMBERS: usize = 16;
+const PACE_PER_MEMBER: Duration = Duration::from_micros(250);
 
 /// What a server does if its disk is empty and it has no address to join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -210,6 +211,7 @@ impl Control {
         raft::register(&node);
         discovery::register(&node);
         leader::register(&node);
+        follow::register(&node);
         life::start(&node);
         Ok(Self(node))
     }
@@ -267,15 +269,15 @@ impl Control {
     }
 
     /// As [`Self::read`], for what every server does all the time. Calls share their questions to
-    /// the leader, which gets about a thousand a second from a large cluster.
+    /// the leader, which gets at most four thousand a second from a large cluster.
     pub async fn read_paced(&self) -> Result<Arc<Catalogue>, ApiError> {
         let read = async {
             let due = *self.0.next_read.lock();
             if due > Instant::now() {
                 sleep_until(due).await;
             }
-            let pause_ms = self.catalogue().members.len().saturating_sub(UNPACED_MEMBERS);
-            *self.0.next_read.lock() = Instant::now() + Duration::from_millis(pause_ms as u64);
+            let paced = self.catalogue().members.len().saturating_sub(UNPACED_MEMBERS);
+            *self.0.next_read.lock() = Instant::now() + PACE_PER_MEMBER * paced as u32;
             self.0.ask_leader(None).await.map(drop)
         };
         timeout(LEADER_PATIENCE, self.0.reads.run(read)).await.map_err(|_| no_majority())??;

@@ -7,6 +7,7 @@
 mod catalogue;
 mod control;
 mod discovery;
+mod follow;
 mod identity;
 mod jobs;
 mod leader;

@@ -6,45 +6,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_common::ApiError;
-use ripplecast_net::{Lane, Request};
+use ripplecast_net::Lane;
 use ripplecast_schedule::Backoff;
 use ripplecast_store::disk::offload;
 use ripplecast_trace::ServerId;
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::control::{Node, until};
-use crate::discovery::{CLAIM_WAIT, Lead, TWIN};
+use crate::discovery::{CLAIM_WAIT, TWIN};
 use crate::identity::{Contact, Identity};
-use crate::replica::Delta;
-use crate::{Catalogue, Command, Ended, Founding, leader, raft};
+use crate::{Catalogue, Command, Ended, Founding, follow, leader, raft};
 
 const DISK_REPORT_PERIOD: Duration = Duration::from_secs(10);
 /// How long a server that joins waits for the Raft log to be on as many machines as it can be.
 const VOTER_WAIT: Duration = Duration::from_secs(3);
 
-/// Asks for what came after a version, waiting a while for there to be something.
-#[derive(Serialize, Deserialize)]
-struct Follow {
-    cluster: Option<ServerId>,
-    have: u64,
-    wait_ms: u64,
-}
-
-impl Request for Follow {
-    const NAME: &'static str = "control.follow";
-    const LANE: Lane = Lane::Control;
-    /// None from a server that has left that cluster for another.
-    type Reply = Option<(Delta, Option<Lead>)>;
-}
-
 pub(crate) fn start(node: &Arc<Node>) {
-    node.handle(|node, Follow { cluster, have, wait_ms }| async move {
-        let news = until(node.replica.catalogue.subscribe(), |c| (c.version > have).then_some(()));
-        timeout(Duration::from_millis(wait_ms), news).await.ok();
-        let news = (node.replica.since(have), node.leader.borrow().clone());
-        (node.cluster() == cluster).then_some(news)
-    });
     node.net.spawn(Lane::Control, node.log.clone().write_to(node.disk.clone()));
     node.net.spawn(Lane::Control, node.clone().ask_around());
     let living = node.clone();
@@ -181,46 +158,7 @@ async fn take_part(node: &Node) {
     tokio::select! {
         biased;
         () = stay => {}
-        _ = futures::future::join3(follow(node), remember_voters(node), report_disk(node)) => {}
-    }
-}
-
-/// Pulls changes from one voter after another, so that the leader need not reach everyone.
-async fn follow(node: &Node) {
-    let me = node.contact.id;
-    let mut turn = node.dice.roll() as usize / 2;
-    loop {
-        let pick = |catalogue: &Arc<Catalogue>| {
-            let mut sources: Vec<_> =
-                catalogue.voters.iter().copied().filter(|&id| id != me).collect();
-            if sources.iter().any(|&id| catalogue.is_alive(id)) {
-                sources.retain(|&id| catalogue.is_alive(id));
-            }
-            Some((*sources.get(turn % sources.len().max(1))?, catalogue.members.len() as u64))
-        };
-        let (source, members) = until(node.replica.catalogue.subscribe(), pick).await;
-        // Longer in a large cluster, which keeps the idle load on each voter level.
-        let (cluster, have) = (node.cluster(), node.replica.version());
-        let request = Follow { cluster, have, wait_ms: 500 + 2 * members };
-        let patience = Duration::from_millis(request.wait_ms + 1000);
-        match node.net.call(source, &request, patience).await {
-            Ok(Some((delta, lead))) => {
-                node.replica.absorb(delta);
-                lead.into_iter().for_each(|lead| node.hear_of_leader(lead));
-                // A source with no news may be cut off from the leader.
-                if node.replica.version() == request.have {
-                    turn += 1;
-                } else if members > 64 {
-                    // In a burst, fewer and larger replies cost the voters less.
-                    sleep(Duration::from_micros(20 * members)).await;
-                }
-            }
-            Ok(None) | Err(_) => {
-                turn += 1;
-                node.lost_touch.notify_one();
-                sleep(Duration::from_millis(20 + members / 4)).await;
-            }
-        }
+        _ = futures::future::join3(follow::run(node), remember_voters(node), report_disk(node)) => {}
     }
 }
 

@@ -63,6 +63,7 @@ pub(crate) struct Connection {
     calls: Mutex<std::collections::BTreeMap<u64, Waiter>>,
     /// When the peer was last heard. None while the connection is being opened.
     heard: Mutex<Option<Instant>>,
+    last_sent: Mutex<Instant>,
     failure: OnceLock<NetError>,
     pub closed: CancellationToken,
 }
@@ -76,6 +77,7 @@ impl Connection {
             next_call: AtomicU64::new(0),
             calls: Mutex::default(),
             heard: Mutex::default(),
+            last_sent: Mutex::new(Instant::now()),
             failure: OnceLock::new(),
             closed,
         };
@@ -98,6 +100,14 @@ impl Connection {
     /// For how long an open connection has brought nothing.
     pub fn silence(&self) -> Duration {
         self.heard.lock().map_or(Duration::ZERO, |heard| heard.elapsed())
+    }
+
+    /// For how long nothing has been sent, or waiting to be.
+    pub fn idle_time(&self) -> Duration {
+        match self.queued_bytes.load(Relaxed) {
+            0 => self.last_sent.lock().elapsed(),
+            _ => Duration::ZERO,
+        }
     }
 
     pub fn send(&self, packet: Packet) -> Result<(), NetError> {
@@ -168,6 +178,7 @@ impl Connection {
                 tokio::task::spawn_blocking(wait).await?;
             }
             packet.write(&mut to).await?;
+            *self.last_sent.lock() = Instant::now();
             self.queued_bytes.fetch_sub(packet.size_bytes(), Relaxed);
             sent(packet.size_bytes());
             if queue.is_empty() {

@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::read::Wanted;
 use crate::record::{Entry, GROUP_RANKS, Group, Id, Key};
+use crate::spread::Spread;
 use crate::store::ASK_PATIENCE;
 use crate::{Owner, Store, StoreError};
 
@@ -24,7 +25,7 @@ use crate::{Owner, Store, StoreError};
 const STRAGGLER_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Asks which of an owner's groups a server has records of.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Holdings(Owner);
 
 #[derive(Serialize, Deserialize)]
@@ -32,6 +33,10 @@ struct Held {
     epoch: u64,
     in_doubt: bool,
     groups: Vec<u32>,
+}
+
+impl Spread for Holdings {
+    const RELAYED: &'static str = "store.holdings.relayed";
 }
 
 impl Request for Holdings {
@@ -95,6 +100,7 @@ pub(crate) fn changing() -> StoreError {
 
 impl Store {
     pub(crate) fn serve_census(&self) {
+        self.serve_relay::<Holdings>();
         self.handle(|store, Holdings(owner)| async move {
             let groups = store.0.packs.log(owner).map(|log| log.index.read().groups());
             let (epoch, in_doubt) = (store.layout().epoch, store.doubt().is_some());

@@ -15,11 +15,14 @@ use tokio::time::{Instant, sleep};
 
 use crate::record::{Group, Id, mix};
 use crate::repair::Difference;
+use crate::spread::Spread;
 use crate::store::ASK_PATIENCE;
 use crate::{Owner, Standing, Store};
 
 const COMPARE_PATIENCE: Duration = Duration::from_millis(1500);
 const SURVEY_PATIENCE: Duration = Duration::from_millis(2500);
+/// While many servers join, no count may find them all at one epoch.
+const RECOUNT_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Health {
@@ -49,17 +52,21 @@ impl Doubt {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Survey;
 
-#[derive(Serialize, Deserialize)]
-struct Findings {
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Findings {
     epoch: u64,
     doubt_age: Option<Duration>,
     /// The records that a holder lacks. No holder stands for the copies that have no machine.
     missing: Vec<((Group, Option<ServerId>), u64)>,
     /// Empty unless a server is down.
     chunks: Vec<(Group, u64)>,
+}
+
+impl Spread for Survey {
+    const RELAYED: &'static str = "store.survey.relayed";
 }
 
 impl Request for Survey {
@@ -69,8 +76,16 @@ impl Request for Survey {
 }
 
 /// Ends a doubt of at least this age. One that began since is younger, if the message is prompt.
-#[derive(Serialize, Deserialize)]
-struct Settle(Duration);
+/// A relay may pass it on to a server that has restarted, which then has another epoch.
+#[derive(Clone, Serialize, Deserialize)]
+struct Settle {
+    epoch: u64,
+    age: Duration,
+}
+
+impl Spread for Settle {
+    const RELAYED: &'static str = "store.settle.relayed";
+}
 
 impl Request for Settle {
     const NAME: &'static str = "store.settle";
@@ -87,9 +102,11 @@ impl Store {
     }
 
     pub(crate) fn serve_health(&self) {
-        self.handle(|store, Survey| async move { store.survey().await });
-        self.handle(|store, Settle(age)| async move {
-            if store.doubt().is_some_and(|own| own >= age) {
+        self.serve_relay::<Survey>();
+        self.serve_relay::<Settle>();
+        self.handle(|store, Survey| async move { store.0.surveys.run(store.survey()).await });
+        self.handle(|store, Settle { epoch, age }| async move {
+            if store.layout().epoch == epoch && store.doubt().is_some_and(|own| own >= age) {
                 *store.0.doubt.lock() = Doubt { since_start: None, damaged: Vec::new() };
             }
         });
@@ -137,9 +154,10 @@ impl Store {
 
     async fn count_at_one_epoch(&self) -> Health {
         // A change of membership takes a moment to reach every server.
+        let begun = Instant::now();
         for pause_ms in [20, 100, 400] {
             match self.count().await {
-                (health, true) => return health,
+                (health, agreed) if agreed || begun.elapsed() > RECOUNT_WITHIN => return health,
                 _ => sleep(Duration::from_millis(pause_ms)).await,
             }
         }
@@ -186,11 +204,13 @@ impl Store {
             owners
         });
         if complete && layout.down().is_empty() {
-            for (server, age) in doubters.into_iter().filter(|(_, age)| *age > took) {
-                let store = self.clone();
-                // If this is lost, the server stays in doubt and counts for itself.
-                tokio::spawn(async move { store.call(server, &Settle(age), ASK_PATIENCE).await });
-            }
+            let settled = doubters.into_iter().filter(|(_, age)| *age > took);
+            let (store, requests) = (
+                self.clone(),
+                settled.map(|(id, age)| (id, Settle { epoch: layout.epoch, age })).collect(),
+            );
+            // If one is lost, that server stays in doubt and counts for itself.
+            tokio::spawn(async move { store.ask_each(requests, ASK_PATIENCE).await });
         }
         let epoch = layout.epoch;
         (Health { under_replicated, silent, epoch, complete, in_doubt, reachable_chunks }, agreed)

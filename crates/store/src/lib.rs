@@ -23,6 +23,7 @@ mod record;
 mod repair;
 mod seal;
 mod sealed;
+mod spread;
 mod store;
 mod sweep;
 mod vote;

@@ -1,13 +1,14 @@
 //! Sealing: checking every rank against its declaration, and fixing the result in manifests.
 //!
-//! One server, the trace's steward, asks a holder of each group to check that group. Only lists
-//! of hashes travel. A seal exists only once all that it names is durable on two machines.
+//! One server, the trace's steward, asks a holder of each group to check that group, through a few
+//! others if the cluster is large. Only lists of hashes travel.
+//! A seal exists only once all that it names is durable on two machines.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures::stream::{self, StreamExt, TryStreamExt};
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use ripplecast_net::{Payload, Request};
 use ripplecast_trace::{RankDeclaration, RankId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -16,11 +17,14 @@ use crate::census::Sources;
 use crate::manifest::{self, GroupSeal, Verdict};
 use crate::read::{Wanted, hedge};
 use crate::record::{GROUP_RANKS, Group, Id, Key, Record, batches};
+use crate::spread::MAX_DIRECT;
 use crate::store::BULK_PATIENCE;
 use crate::vote::Ballot;
 use crate::{Owner, Seal, Store, StoreError};
 
 const GROUPS_AT_ONCE: usize = 128;
+/// In a large cluster, the steward hands the groups out in this many shares.
+const SHARES: usize = 32;
 
 /// The outcome of an attempt to seal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,7 +46,7 @@ impl Request for SealTrace {
     type Reply = Result<Sealing, StoreError>;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct SealGroup {
     group: Group,
     ranks: u32,
@@ -53,6 +57,23 @@ struct SealGroup {
 impl Request for SealGroup {
     const NAME: &'static str = "store.seal.group";
     type Reply = Result<Sealing<GroupSeal>, StoreError>;
+}
+
+/// Asks a server to have these groups checked by their holders.
+#[derive(Serialize, Deserialize)]
+struct SealShare(Vec<SealGroup>);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Checked {
+    whole: BTreeMap<u32, GroupSeal>,
+    /// Why the check ended early.
+    waiting: Option<String>,
+}
+
+impl Request for SealShare {
+    const NAME: &'static str = "store.seal.share";
+    const CANCELLABLE: bool = true;
+    type Reply = Result<Checked, StoreError>;
 }
 
 /// What a steward remembers, so that thousands of clients that ask to seal cost little.
@@ -101,6 +122,11 @@ impl Store {
 
     pub(crate) fn serve_seals(&self) {
         self.handle(|store, request: SealGroup| async move { store.seal_group(request).await });
+        self.handle(|store, SealShare(requests)| async move {
+            let mut whole = BTreeMap::new();
+            let waiting = store.check_directly(requests, &mut whole).await?;
+            Ok(Checked { whole, waiting })
+        });
         self.handle(|store, request: SealTrace| async move {
             let progress = store.0.seals.lock().entry(request.owner).or_default().clone();
             let begun_before = progress.attempts.load(SeqCst);
@@ -130,14 +156,7 @@ impl Store {
         SealTrace { owner, ranks, cut }: SealTrace,
         whole: &mut BTreeMap<u32, GroupSeal>,
     ) -> Result<Sealing, StoreError> {
-        let check = |number, cut| async move {
-            let group = Group { owner, number };
-            let (holders, request) =
-                (self.layout().holders(group), SealGroup { group, ranks, cut });
-            self.ask_any(holders, Duration::from_secs(1), &request)
-                .await
-                .map(|found| (number, found))
-        };
+        let check = |number, cut| SealGroup { group: Group { owner, number }, ranks, cut };
         let remaining = |done: &BTreeMap<u32, GroupSeal>| -> Vec<u32> {
             (0..ranks.div_ceil(GROUP_RANKS)).filter(|number| !done.contains_key(number)).collect()
         };
@@ -146,17 +165,10 @@ impl Store {
         let mut first = remaining(whole);
         let rest = first.split_off(first.len().min(1));
         let mut waiting = None;
-        'waves: for wave in [first, rest] {
-            let checks = stream::iter(wave).map(|number| check(number, None));
-            let mut checks = checks.buffer_unordered(GROUPS_AT_ONCE);
-            while let Some((number, found)) = checks.try_next().await? {
-                match found {
-                    Sealing::Sealed(group) => whole.insert(number, group),
-                    Sealing::Waiting(reason) => {
-                        waiting = Some(reason);
-                        break 'waves;
-                    }
-                };
+        for wave in [first, rest] {
+            if waiting.is_none() {
+                let requests = wave.into_iter().map(|number| check(number, None)).collect();
+                waiting = self.check(requests, whole).await?;
             }
         }
         let mut groups = match waiting {
@@ -165,13 +177,9 @@ impl Store {
         };
         if waiting.is_some() {
             let sources = self.census(owner, remaining(whole)).await?;
-            let checks = stream::iter(sources).map(|(number, from)| check(number, Some(from)));
-            let mut checks = checks.buffer_unordered(GROUPS_AT_ONCE);
-            while let Some((number, found)) = checks.try_next().await? {
-                match found {
-                    Sealing::Sealed(group) => groups.insert(number, group),
-                    Sealing::Waiting(reason) => return Ok(Sealing::Waiting(reason)),
-                };
+            let requests = sources.into_iter().map(|(number, from)| check(number, Some(from)));
+            if let Some(reason) = self.check(requests.collect(), &mut groups).await? {
+                return Ok(Sealing::Waiting(reason));
             }
         }
 
@@ -187,6 +195,53 @@ impl Store {
             events: sum(|group| group.events),
             bytes: sum(|group| group.bytes),
         }))
+    }
+
+    /// Adds groups to `whole` until one is not, and gives the reason for that.
+    async fn check(
+        &self,
+        mut requests: Vec<SealGroup>,
+        whole: &mut BTreeMap<u32, GroupSeal>,
+    ) -> Result<Option<String>, StoreError> {
+        let layout = self.layout();
+        if requests.len() <= MAX_DIRECT || layout.live().len() <= MAX_DIRECT {
+            return self.check_directly(requests, whole).await;
+        }
+        // Groups with the same holders go into the same share.
+        requests.sort_by_cached_key(|request| layout.holders(request.group).into_iter().min());
+        let ask = |share: &[SealGroup]| {
+            let (holders, request) = (layout.holders(share[0].group), SealShare(share.to_vec()));
+            async move { self.ask_any(holders, Duration::from_millis(1500), &request).await }
+        };
+        let mut checks: FuturesUnordered<_> =
+            requests.chunks(requests.len().div_ceil(SHARES)).map(ask).collect();
+        while let Some(checked) = checks.try_next().await? {
+            whole.extend(checked.whole);
+            if checked.waiting.is_some() {
+                return Ok(checked.waiting);
+            }
+        }
+        Ok(None)
+    }
+
+    async fn check_directly(
+        &self,
+        requests: Vec<SealGroup>,
+        whole: &mut BTreeMap<u32, GroupSeal>,
+    ) -> Result<Option<String>, StoreError> {
+        let checks = stream::iter(requests).map(|request| async move {
+            let holders = self.layout().holders(request.group);
+            let found = self.ask_any(holders, Duration::from_secs(1), &request).await;
+            found.map(|found| (request.group.number, found))
+        });
+        let mut checks = checks.buffer_unordered(GROUPS_AT_ONCE);
+        while let Some((number, found)) = checks.try_next().await? {
+            match found {
+                Sealing::Sealed(group) => whole.insert(number, group),
+                Sealing::Waiting(reason) => return Ok(Some(reason)),
+            };
+        }
+        Ok(None)
     }
 
     async fn seal_group(

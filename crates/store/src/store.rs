@@ -6,7 +6,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use ripplecast_net::{Coalescer, Lane, Net, Request};
 use ripplecast_schedule::Backoff;
@@ -14,7 +13,7 @@ use ripplecast_trace::{RankId, ServerId};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::disk::{Disk, offload};
-use crate::health::Doubt;
+use crate::health::{Doubt, Findings};
 use crate::layout::{Layout, Member};
 use crate::pack::Packs;
 use crate::record::{GROUP_RANKS, Group};
@@ -82,6 +81,7 @@ pub(crate) struct Shared {
     pub wide_searches: Semaphore,
     pub doubt: Mutex<Doubt>,
     pub counts: Coalescer<Health>,
+    pub surveys: Coalescer<Findings>,
     pub seals: Mutex<BTreeMap<Owner, Arc<Progress>>>,
     pub leases: Mutex<Leases>,
 }
@@ -111,6 +111,7 @@ impl Store {
             wide_searches: Semaphore::new(crate::read::WIDE_SEARCHES),
             doubt: Mutex::new(Doubt::new()),
             counts: Coalescer::default(),
+            surveys: Coalescer::default(),
             seals: Mutex::default(),
             leases: Mutex::default(),
             net,
@@ -157,6 +158,11 @@ impl Store {
 
     pub(crate) fn is_importing(&self, owner: Owner) -> bool {
         self.0.is_importing.get().is_some_and(|is_importing| is_importing(owner))
+    }
+
+    /// Waits until it has been told of the membership at this epoch, or of a later one.
+    pub async fn reach(&self, epoch: u64) {
+        self.0.layout.subscribe().wait_for(|layout| layout.epoch >= epoch).await.ok();
     }
 
     /// The servers that should hold a rank's chunks.
@@ -242,17 +248,6 @@ impl Store {
         self.0.net.call(to, request, patience).await.map_err(|error| {
             StoreError::Unavailable(format!("server {to} cannot be reached ({error})"))
         })
-    }
-
-    /// Puts one question to many servers.
-    pub(crate) async fn ask_all<R: Request>(
-        &self,
-        servers: Vec<ServerId>,
-        request: &R,
-        patience: Duration,
-    ) -> Vec<(ServerId, Result<R::Reply, StoreError>)> {
-        let ask = |server| async move { (server, self.call(server, request, patience).await) };
-        stream::iter(servers).map(ask).buffer_unordered(256).collect().await
     }
 }
 

@@ -9,6 +9,7 @@ use ripplecast_net::{Lane, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::spread::Spread;
 use crate::{Owner, Store};
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
@@ -27,8 +28,12 @@ pub(crate) struct Leases {
 }
 
 /// Says that these deleted owners are still being read.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Hold(Vec<Owner>);
+
+impl Spread for Hold {
+    const RELAYED: &'static str = "store.hold.relayed";
+}
 
 impl Request for Hold {
     const NAME: &'static str = "store.hold";
@@ -55,6 +60,7 @@ impl Store {
     }
 
     pub(crate) fn serve_holds(&self) {
+        self.serve_relay::<Hold>();
         self.handle(|store, Hold(owners)| async move {
             let until = Instant::now() + GRACE;
             store.0.leases.lock().expiries.extend(owners.into_iter().map(|owner| (owner, until)));

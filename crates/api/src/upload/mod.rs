@@ -32,6 +32,9 @@ pub struct UploadInfo {
     pub server: String,
     /// A random few of the cluster's servers, to spread the upload over.
     pub collectors: Vec<String>,
+    /// If above 0, ranks with the same `rank / group_ranks % copysets` have the same holders.
+    pub copysets: u32,
+    pub group_ranks: u32,
 }
 
 /// Says that a whole batch is saved.

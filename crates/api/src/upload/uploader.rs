@@ -1,28 +1,34 @@
 //! A [`ChunkSink`] that uploads, in batches, to several servers at once.
 //!
-//! It holds one open batch and those in flight; producers wait when all are full. A batch is sent
-//! until it is acknowledged, so after the first final error every call gives that error.
+//! It holds open batches and those in flight; producers wait when all are full. On a cluster with
+//! copysets, each set has its own batch, which goes to one of its members. A batch is sent until it
+//! is acknowledged, so after the first final error every call gives that error.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use ripplecast_trace::{Chunk, ChunkSink, RankDeclaration, SinkError, StepChoice, TraceHeader};
+use ripplecast_trace::{
+    Chunk, ChunkSink, RankDeclaration, RankId, SinkError, StepChoice, TraceHeader,
+};
 
 use super::{BatchWriter, MAX_BATCH_ITEMS, SealReply, SealRequest, UploadInfo, UploadRequest};
-use crate::{ApiError, Client};
+use crate::{ApiError, Client, TraceId};
 
 /// A cluster that is only busy is waited for this many times as long as one that is silent.
 const BUSY_ROUNDS: usize = 10;
 /// How long a trace that should be whole may seem not to be, while copies move between servers.
 const SEAL_PATIENCE: Duration = Duration::from_secs(5);
+/// Batches for many copysets are small, so a lane's bytes may be in this many of them.
+const BATCHES_PER_LANE: usize = 8;
 
-/// An uploader holds about `batch_bytes` for each lane, and once more.
+/// An uploader holds about `batch_bytes` for each lane, and with copysets twice that.
 #[derive(Clone, Copy, Debug)]
 pub struct UploadLimits {
     /// At most 8 MiB, which leaves room in a request for one chunk of the largest size.
     pub batch_bytes: u64,
-    /// How many batches may be in flight.
+    /// How many full batches may be in flight.
     pub lanes: usize,
 }
 
@@ -34,12 +40,24 @@ impl Default for UploadLimits {
 
 #[derive(Default)]
 struct State {
-    open: BatchWriter,
-    /// A client for each lane that is free. Each prefers another server.
+    /// By copyset, with one of its ranks. Without copysets, all ranks count as of set 0.
+    open: BTreeMap<u32, (RankId, BatchWriter)>,
+    open_bytes: u64,
+    /// A client for each batch that may yet be put in flight. Each lane prefers another server.
     idle: Vec<Client>,
+    /// A client that prefers a copyset's members, once they have been looked up.
+    holders: BTreeMap<u32, Client>,
     in_flight: usize,
+    in_flight_bytes: u64,
     acknowledged_bytes: u64,
     error: Option<ApiError>,
+}
+
+struct Begun {
+    info: UploadInfo,
+    partial: bool,
+    /// Zero if the trace has none, or if this client cannot reach their members.
+    copysets: u32,
 }
 
 pub struct Uploader {
@@ -47,8 +65,7 @@ pub struct Uploader {
     name: String,
     limits: UploadLimits,
     steps: Option<StepChoice>,
-    /// The server's answer to `begin`, and whether the header said `partial`.
-    begun: OnceLock<(UploadInfo, bool)>,
+    begun: OnceLock<Begun>,
     shared: Arc<(Mutex<State>, Condvar)>,
 }
 
@@ -74,7 +91,7 @@ impl Uploader {
 
     /// What the server said to `begin`.
     pub fn info(&self) -> Option<&UploadInfo> {
-        self.begun.get().map(|(info, _)| info)
+        self.begun.get().map(|begun| &begun.info)
     }
 
     /// The size of the chunks that are saved so far.
@@ -90,7 +107,9 @@ impl Uploader {
     /// Returns once all that was given before this call is acknowledged.
     pub fn flush(&self) -> Result<(), ApiError> {
         let mut state = self.shared.0.lock();
-        self.send_while(&mut state, |open| open.items() > 0)?;
+        for set in Vec::from_iter(state.open.keys().copied()) {
+            self.send_while(&mut state, |state| state.open.contains_key(&set).then_some(set))?;
+        }
         self.shared.1.wait_while(&mut state, |state| state.in_flight > 0 && state.error.is_none());
         state.error.clone().map_or(Ok(()), Err)
     }
@@ -104,7 +123,7 @@ impl Uploader {
     /// chunks up to the first that is missing. Otherwise they are an error.
     pub fn finish(&self) -> Result<(), ApiError> {
         self.flush()?;
-        let (cut, deadline) = (self.begun()?.1, Instant::now() + SEAL_PATIENCE);
+        let (cut, deadline) = (self.begun()?.partial, Instant::now() + SEAL_PATIENCE);
         while let Some(reason) = self.seal(cut)?.waiting {
             if Instant::now() > deadline {
                 return Err(ApiError::invalid(format!("the trace cannot be sealed: {reason}"))
@@ -117,12 +136,12 @@ impl Uploader {
 
     fn seal(&self, cut: bool) -> Result<SealReply, ApiError> {
         self.flush()?;
-        let UploadInfo { id, sealed, .. } = self.begun()?.0;
+        let UploadInfo { id, sealed, .. } = self.begun()?.info;
         let request = SealRequest { cut, keep_failure: !sealed };
         self.client.post(&format!("/v1/uploads/{id}/seal"), &request)
     }
 
-    fn begun(&self) -> Result<&(UploadInfo, bool), ApiError> {
+    fn begun(&self) -> Result<&Begun, ApiError> {
         self.begun.get().ok_or_else(|| ApiError::invalid("the trace's header was never given"))
     }
 
@@ -148,38 +167,87 @@ impl Uploader {
             urls[..spread].rotate_left(lane % spread);
             self.client.at(urls)
         };
-        let lanes = (0..self.limits.lanes).map(lane).collect::<Result<_, _>>()?;
-        if self.begun.set((info, header.partial)).is_ok() {
+        let copysets = if direct { info.copysets } else { 0 };
+        let batches = self.limits.lanes * if copysets > 0 { BATCHES_PER_LANE } else { 1 };
+        let lanes = (0..batches).map(lane).collect::<Result<_, _>>()?;
+        if self.begun.set(Begun { info, partial: header.partial, copysets }).is_ok() {
             self.shared.0.lock().idle = lanes;
         }
         Ok(())
     }
 
-    fn add(&self, write: impl FnOnce(&mut BatchWriter)) -> Result<(), SinkError> {
-        let is_full = |open: &BatchWriter| {
-            open.chunk_bytes() >= self.limits.batch_bytes || open.items() >= MAX_BATCH_ITEMS
-        };
-        let mut state = self.shared.0.lock();
-        let added = self.send_while(&mut state, is_full).map(|()| write(&mut state.open));
-        added.map_err(|error| SinkError(error.to_string()))
+    /// What may be in flight, and what may be open.
+    fn limit_bytes(&self) -> u64 {
+        self.limits.batch_bytes * self.limits.lanes as u64
     }
 
-    /// Sends the open batch if it is `due`, waiting for a lane.
+    fn add(&self, rank: RankId, write: impl FnOnce(&mut BatchWriter)) -> Result<(), SinkError> {
+        let set = self.begun.get().and_then(|Begun { info, copysets, .. }| {
+            rank.0.checked_div(info.group_ranks)?.checked_rem(*copysets)
+        });
+        let set = set.unwrap_or(0);
+        let due = |state: &State| {
+            let is_full = |(_, open): &(_, BatchWriter)| {
+                open.chunk_bytes() >= self.limits.batch_bytes || open.items() >= MAX_BATCH_ITEMS
+            };
+            if state.open.get(&set).is_some_and(is_full) {
+                return Some(set);
+            }
+            let open = (state.open_bytes >= self.limit_bytes()).then_some(&state.open)?;
+            open.iter().max_by_key(|(_, (_, batch))| batch.chunk_bytes()).map(|(set, _)| *set)
+        };
+        let mut state = self.shared.0.lock();
+        self.send_while(&mut state, due).map_err(|error| SinkError(error.to_string()))?;
+        let State { open, open_bytes, .. } = &mut *state;
+        let (_, batch) = open.entry(set).or_insert_with(|| (rank, BatchWriter::default()));
+        *open_bytes -= batch.chunk_bytes();
+        write(batch);
+        *open_bytes += batch.chunk_bytes();
+        Ok(())
+    }
+
+    /// Sends the open batch of the copyset that is `due`, while any is, waiting for a lane.
     fn send_while(
         &self,
         state: &mut MutexGuard<'_, State>,
-        due: impl Fn(&BatchWriter) -> bool,
+        due: impl Fn(&State) -> Option<u32>,
     ) -> Result<(), ApiError> {
-        while state.error.is_none() && due(&state.open) {
-            let path = format!("/v1/uploads/{}/chunks", self.begun()?.0.id);
-            let Some(client) = state.idle.pop() else {
+        while state.error.is_none()
+            && let Some(set) = due(state)
+        {
+            let Begun { info, copysets, .. } = self.begun()?;
+            let has_room =
+                state.in_flight < self.limits.lanes || state.in_flight_bytes < self.limit_bytes();
+            let Some(lane) = state.idle.pop_if(|_| has_room) else {
                 self.shared.1.wait(state);
                 continue;
             };
-            let (batch, shared) = (std::mem::take(&mut state.open), self.shared.clone());
+            let (rank, batch) = state.open.remove(&set).expect("a batch that is due is open");
+            state.open_bytes -= batch.chunk_bytes();
+            state.in_flight_bytes += batch.chunk_bytes();
             state.in_flight += 1;
+            let (id, shared) = (info.id, self.shared.clone());
+            let contact = (*copysets > 0).then(|| self.client.with_patience(Duration::ZERO));
+            let work = move || {
+                let known = shared.0.lock().holders.get(&set).cloned();
+                let holders = known.or_else(|| {
+                    let found = holders_of(&contact?, id, rank, &lane)?;
+                    Some(shared.0.lock().holders.entry(set).or_insert(found).clone())
+                });
+                let chunk_bytes = batch.chunk_bytes();
+                let outcome = send(holders.as_ref().unwrap_or(&lane), id, batch);
+                let mut state = shared.0.lock();
+                match outcome {
+                    Ok(()) => state.acknowledged_bytes += chunk_bytes,
+                    Err(error) => state.error = state.error.take().or(Some(error)),
+                }
+                state.in_flight -= 1;
+                state.in_flight_bytes -= chunk_bytes;
+                state.idle.push(lane);
+                shared.1.notify_all();
+            };
             let thread = std::thread::Builder::new().name("ripplecast-upload".into());
-            if let Err(error) = thread.spawn(move || send(client, &path, batch, &shared)) {
+            if let Err(error) = thread.spawn(work) {
                 state.error = Some(ApiError::internal(format!("cannot start a thread: {error}")));
                 self.shared.1.notify_all();
             }
@@ -188,22 +256,24 @@ impl Uploader {
     }
 }
 
-fn send(client: Client, path: &str, batch: BatchWriter, shared: &(Mutex<State>, Condvar)) {
-    let (chunk_bytes, body) = (batch.chunk_bytes(), batch.finish());
-    let mut outcome = client.post_bytes(path, body.clone());
+/// A client that tries a rank's holders before the lane's servers. Any server takes any batch, so
+/// it does not matter if they cannot be looked up.
+fn holders_of(contact: &Client, id: TraceId, rank: RankId, lane: &Client) -> Option<Client> {
+    let path = format!("/v1/uploads/{id}/holders/{}", rank.0);
+    let mut urls: Vec<String> = contact.get(&path, &()).ok()?;
+    urls.extend(Vec::from_iter(lane.servers().iter().filter(|url| !urls.contains(url)).cloned()));
+    lane.at(urls).ok()
+}
+
+fn send(client: &Client, id: TraceId, batch: BatchWriter) -> Result<(), ApiError> {
+    let (path, body) = (format!("/v1/uploads/{id}/chunks"), batch.finish());
+    let mut outcome = client.post_bytes(&path, body.clone());
     for _ in 1..BUSY_ROUNDS {
         if outcome.as_ref().is_err_and(|error| error.retry_after_ms().is_some()) {
-            outcome = client.post_bytes(path, body.clone());
+            outcome = client.post_bytes(&path, body.clone());
         }
     }
-    let mut state = shared.0.lock();
-    match outcome {
-        Ok(_) => state.acknowledged_bytes += chunk_bytes,
-        Err(error) => state.error = state.error.take().or(Some(error)),
-    }
-    state.in_flight -= 1;
-    state.idle.push(client);
-    shared.1.notify_all();
+    outcome.map(drop)
 }
 
 impl ChunkSink for Uploader {
@@ -213,10 +283,10 @@ impl ChunkSink for Uploader {
     }
 
     fn chunk(&self, chunk: Chunk) -> Result<(), SinkError> {
-        self.add(|open| open.chunk(&chunk))
+        self.add(chunk.rank, |open| open.chunk(&chunk))
     }
 
     fn declare(&self, declaration: RankDeclaration) -> Result<(), SinkError> {
-        self.add(|open| open.declaration(&declaration))
+        self.add(declaration.rank, |open| open.declaration(&declaration))
     }
 }

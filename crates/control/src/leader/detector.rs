@@ -86,6 +86,7 @@ pub(super) fn register(node: &Arc<Node>) {
 #[derive(Default)]
 struct History {
     down_since: Option<Instant>,
+    has_answered: bool,
     slack_s: u64,
     last_false_alarm: Option<Instant>,
 }
@@ -193,7 +194,14 @@ impl Prober<'_> {
     }
 
     /// Resolves, while another probe is out, if a server that leads a run is silent, and few others are.
-    async fn holds_up_a_run(&self, member: &Member, is_ousted: bool, slack: Duration) {
+    /// One that `has_answered` has a connection, so the leader need not doubt itself as soon.
+    async fn holds_up_a_run(
+        &self,
+        member: &Member,
+        is_ousted: bool,
+        slack: Duration,
+        has_answered: bool,
+    ) {
         let [first, second] = RUN_LEADER_TIMEOUTS;
         sleep(if is_ousted { Duration::ZERO } else { first + slack }).await;
         let leads_a_run = || {
@@ -204,9 +212,10 @@ impl Prober<'_> {
         while !leads_a_run() {
             sleep(TICK / 4).await;
         }
+        let machines = if has_answered { self.node.replica.get().machines_up() } else { 0 };
         let is_lost = confirm(self.node, self.raft).await
             && self.probe(member, second + slack).await == Reply::Silent
-            && self.suspicion.lock().delay(Instant::now()).is_zero();
+            && self.suspicion.lock().is_minor(Instant::now(), machines);
         if !is_lost {
             std::future::pending().await
         }
@@ -225,8 +234,9 @@ impl Prober<'_> {
             let has_failed = tokio::select! {
                 biased;
                 has_failed = self.has_failed(member, is_ousted, slack) => has_failed,
-                () = self.holds_up_a_run(member, is_ousted, slack) => true,
+                () = self.holds_up_a_run(member, is_ousted, slack, history.has_answered) => true,
             };
+            history.has_answered = !has_failed;
             if !has_failed {
                 return;
             }

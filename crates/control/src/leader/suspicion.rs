@@ -22,6 +22,11 @@ impl Suspicion {
         self.0.insert(machine.to_owned(), now);
     }
 
+    /// Whether so few of `machines` are silent that the leader's own core and link must be well.
+    pub fn is_minor(&mut self, now: Instant, machines: usize) -> bool {
+        self.delay(now).is_zero() || self.0.len() <= machines / 4
+    }
+
     /// How much longer than usual a server must stay silent to be marked down.
     pub fn delay(&mut self, now: Instant) -> Duration {
         self.0.retain(|_, missed| now - *missed < MAX_DELAY);

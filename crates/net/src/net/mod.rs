@@ -4,6 +4,7 @@
 //! answers nothing else.
 
 mod health;
+mod idle;
 mod serve;
 
 use std::collections::BTreeMap;
@@ -101,6 +102,7 @@ impl Net {
             closed: CancellationToken::new(),
         }));
         net.handle(|_, health::Echo| async {});
+        net.spawn(Lane::Control, net.clone().close_idle_connections());
         net
     }
 

@@ -17,7 +17,7 @@ use ripplecast_api::upload::{
 };
 use ripplecast_api::{ApiError, ErrorKind, TraceId, TraceState};
 use ripplecast_control::{Command, Trace};
-use ripplecast_store::{Admission, Owner, Upload};
+use ripplecast_store::{Admission, GROUP_RANKS, Owner, Upload};
 use ripplecast_trace::{ChunkHash, RankId};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -40,6 +40,7 @@ const ITEM_BODY_BYTES: usize = 13;
 pub fn routes() -> Routes {
     Routes::new()
         .routes(routes!(create_upload))
+        .routes(routes!(find_holders))
         .routes(routes!(upload_chunks))
         .routes(routes!(read_chunk))
         .routes(routes!(seal_trace))
@@ -69,7 +70,8 @@ async fn create_upload(
     if let Some(steps) = steps.filter(|steps| trace.steps.as_ref() != Some(steps)) {
         server.control.propose(Command::ChooseSteps { by, trace: trace.id, steps }).await?;
     }
-    let mut chosen = fastrand::choose_multiple(catalogue.workers(), COLLECTORS);
+    server.store.reach(server.control.catalogue().members_version).await;
+    let mut chosen = fastrand::choose_multiple(catalogue.bulk_workers(), COLLECTORS);
     fastrand::shuffle(&mut chosen);
     Ok(Json(UploadInfo {
         id: trace.id,
@@ -77,7 +79,27 @@ async fn create_upload(
         copies: if server.config.embedded { 1 } else { 3 },
         server: server.url(),
         collectors: chosen.iter().map(|member| server.url_of(&member.address)).collect(),
+        copysets: server.store.copysets(Owner::Trace(trace.id.0)),
+        group_ranks: GROUP_RANKS,
     }))
+}
+
+/// Lists the URLs of a rank's holders, in random order. A batch costs least if it is sent to one.
+#[utoipa::path(get, path = "/v1/uploads/{id}/holders/{rank}", tag = "uploads",
+    params(("id" = u64, Path, description = "The trace's id"), ("rank" = u32, Path)),
+    responses((status = 200, body = Vec<String>)))]
+async fn find_holders(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    Path((id, rank)): Path<(u64, u32)>,
+) -> Answer<Vec<String>> {
+    let trace = uploadable(&server, &by, id).await?;
+    let catalogue = server.control.catalogue();
+    server.store.reach(catalogue.members_version).await;
+    let mut holders = server.store.holders(Owner::Trace(trace.chunks_of.0), RankId(rank));
+    fastrand::shuffle(&mut holders);
+    let members = holders.iter().filter_map(|holder| catalogue.members.get(holder));
+    Ok(Json(members.map(|member| server.url_of(&member.address)).collect()))
 }
 
 /// Saves a batch of chunks and declarations. A reply of 200 is the acknowledgement of all of it.

@@ -1,0 +1,47 @@
+//! Closes the connections that this server opened and no longer uses.
+//!
+//! One that a call or an outlet holds is never closed here, so closing loses nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{Net, NetError};
+
+const PERIOD: Duration = Duration::from_secs(5);
+/// Opening a connection costs more than many calls, so one outlasts a user's pause for thought.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Beyond this many, the least lately used go after one period.
+const MAX_KEPT: usize = 256;
+/// The table of connections and the task that drives one.
+const OWN_REFERENCES: usize = 2;
+
+impl Net {
+    pub(super) async fn close_idle_connections(self) {
+        loop {
+            tokio::time::sleep(PERIOD).await;
+            let mut connections = self.0.connections.lock();
+            connections.retain(|_, connection| !connection.closed.is_cancelled());
+            let mut idle_times: Vec<_> = connections.values().map(|it| it.idle_time()).collect();
+            idle_times.sort_unstable();
+            let limit = idle_times.get(MAX_KEPT).map_or(IDLE_TIMEOUT, |time| *time);
+            // New references are made only under this lock.
+            connections.retain(|_, connection| {
+                let is_idle = Arc::strong_count(connection) <= OWN_REFERENCES
+                    && connection.idle_time() >= limit.clamp(PERIOD, IDLE_TIMEOUT);
+                if is_idle {
+                    connection.fail(NetError::TimedOut);
+                }
+                !is_idle
+            });
+        }
+    }
+
+    /// How many servers this one has opened connections to.
+    pub fn peers(&self) -> usize {
+        let connections = self.0.connections.lock();
+        let open = connections.iter().filter(|(_, connection)| !connection.closed.is_cancelled());
+        let mut targets: Vec<_> = open.map(|((target, _), _)| target).collect();
+        targets.dedup();
+        targets.len()
+    }
+}
