@@ -14,7 +14,7 @@ use ripplecast_net::{Coalescer, Lane, Net, NetError, Request};
 use ripplecast_schedule::Backoff;
 use ripplecast_store::disk::Disk;
 use ripplecast_trace::ServerId;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::discovery::{self, Known, Lead};
@@ -27,6 +27,7 @@ use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, follow, life};
 /// How long a read or a proposal looks for a leader. It outlasts an election or two.
 const LEADER_PATIENCE: Duration = Duration::from_secs(8);
 const PROMPT: Duration = Duration::from_millis(250);
+const NEWCOMERS_AT_ONCE: usize = 32;
 const UNPACED_MEMBERS: usize = 16;
 const PACE_PER_MEMBER: Duration = Duration::from_micros(250);
 
@@ -91,6 +92,8 @@ pub(crate) struct Node {
     pub suspects: Mutex<Vec<ServerId>>,
     pub suspected: Notify,
     pub confirmations: Coalescer<bool>,
+    /// One permit for each server without a catalogue whose call the leader is working on.
+    pub newcomers: Semaphore,
     pub touches: Coalescer<bool>,
     pub reads: Coalescer<Result<(), ApiError>>,
     /// When the next of those may begin.
@@ -195,6 +198,7 @@ impl Control {
             suspects: Mutex::default(),
             suspected: Notify::new(),
             confirmations: Coalescer::default(),
+            newcomers: Semaphore::new(NEWCOMERS_AT_ONCE),
             touches: Coalescer::default(),
             reads: Coalescer::default(),
             next_read: Mutex::new(Instant::now()),

@@ -114,8 +114,10 @@ fn voters(node: &Node, catalogue: &Catalogue) -> Vec<ServerId> {
     let mut voters = Vec::from_iter(catalogue.voters.iter().copied());
     voters.retain(|&id| id != node.contact.id);
     let leader = node.leader.borrow().as_ref().map(|lead| lead.contact.id);
-    let spared = leader.filter(|_| catalogue.members.len() > MAX_MEMBERS_WITHOUT_RELAYS);
-    let is_good = |&id: &ServerId| catalogue.is_alive(id) && Some(id) != spared;
+    let is_large = catalogue.members.len() > MAX_MEMBERS_WITHOUT_RELAYS;
+    // The last leader counts as up for a while after the election.
+    let avoided = if is_large { [leader, *node.ousted.lock()] } else { [None; 2] };
+    let is_good = |&id: &ServerId| catalogue.is_alive(id) && !avoided.contains(&Some(id));
     if voters.iter().any(is_good) {
         voters.retain(is_good);
     }

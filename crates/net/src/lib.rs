@@ -5,6 +5,7 @@
 //! [`memory`] for seeded simulation. A message addressed to a [`ServerId`] reaches that server or
 //! none, even when another has taken over its address.
 
+mod buffer;
 mod coalesce;
 mod connection;
 pub mod memory;
@@ -21,6 +22,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use buffer::Buffer;
 pub use coalesce::Coalescer;
 pub use net::{Net, NetOptions, Outlet, Traffic};
 pub use wire::{MAX_FRAME_BYTES, Payload};

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
@@ -26,6 +27,8 @@ const FIRST_LANE_BYTE: u8 = 0xF0;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a peer's machine may stay silent before its connections count as broken.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Handshakes of the control lane share a thread with heartbeats, which a rush of them would delay.
+const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
 pub struct Tls {
@@ -97,7 +100,12 @@ impl Tcp {
         listener: std::net::TcpListener,
         client: impl Fn(Stream, bool) + Send + Sync + 'static,
     ) {
-        let door = Arc::new(Door { tcp: self.clone(), net: net.clone(), client: Box::new(client) });
+        let door = Arc::new(Door {
+            tcp: self.clone(),
+            net: net.clone(),
+            client: Box::new(client),
+            next_handshake: Mutex::new(Instant::now()),
+        });
         net.spawn(Lane::Control, async move {
             let listener =
                 listener.set_nonblocking(true).and_then(|()| TcpListener::from_std(listener));
@@ -128,6 +136,7 @@ struct Door {
     tcp: Tcp,
     net: Net,
     client: Box<dyn Fn(Stream, bool) + Send + Sync>,
+    next_handshake: Mutex<Instant>,
 }
 
 impl Door {
@@ -139,6 +148,17 @@ impl Door {
         let lane = Lane::ALL.get(usize::from(first[0].wrapping_sub(FIRST_LANE_BYTE))).copied();
         if lane.is_some() {
             socket.read_u8().await?;
+        }
+        if lane == Some(Lane::Control) && self.tcp.tls.is_some() {
+            let turn = {
+                let mut next = self.next_handshake.lock();
+                let turn = Instant::now().max(*next);
+                *next = turn + HANDSHAKE_GAP;
+                turn
+            };
+            if turn > Instant::now() {
+                sleep_until(turn).await;
+            }
         }
         let (socket, net) = (socket.into_std()?, self.net.clone());
         net.spawn(lane.unwrap_or(Lane::Bulk), logged(self.admit(socket, lane)));

@@ -5,12 +5,12 @@
 use std::cell::RefCell;
 use std::io;
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::NetError;
+use crate::{Buffer, NetError};
 
 /// The most that one request, reply or frame may hold, payloads included.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -163,10 +163,10 @@ impl Packet {
         let Some(&kind) = kind.filter(|_| body_size <= size && size <= limit_bytes) else {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame's header is invalid"));
         };
-        let mut bytes = BytesMut::with_capacity(size);
+        let mut bytes = Buffer::new(size);
         while bytes.len() < size {
             let missing = size - bytes.len();
-            if from.read_buf(&mut (&mut bytes).limit(missing)).await? == 0 {
+            if from.read_buf(&mut (&mut *bytes).limit(missing)).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }

@@ -140,3 +140,23 @@ async fn impatient_calls_still_open_a_connection_that_is_slow_to_open() {
     }
     assert_eq!(replies, [false, false, false, true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn idle_connections_close_unless_an_outlet_holds_them() {
+    let network = MemoryNetwork::new(1);
+    let a = network.attach(ServerId(0), "0");
+    for id in (1..=300).map(ServerId) {
+        network.attach(id, &id.to_string()).open();
+        a.set_address(id, &id.to_string());
+        assert!(a.ping(id, PATIENCE).await);
+        sleep(Duration::from_millis(1)).await;
+    }
+    let outlet = a.outlet(A).unwrap();
+    assert_eq!(a.peers(), 300);
+    sleep(Duration::from_secs(11)).await;
+    assert_eq!(a.peers(), 257);
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(a.peers(), 1);
+    assert!(outlet.broken().now_or_never().is_none());
+    assert!(a.ping(B, PATIENCE).await);
+}

@@ -33,7 +33,7 @@ impl Drop for Room {
 }
 
 impl Store {
-    /// Returns once the records are durable here.
+    /// Returns once the records, whose bytes must have been checked, are durable here.
     pub(crate) async fn keep(
         &self,
         owner: Owner,
@@ -42,11 +42,8 @@ impl Store {
     ) -> Result<Votes, StoreError> {
         let store = self.clone();
         let check = move || {
-            if !records.iter().all(|record| record.id.names(record.bytes())) {
-                return Err(StoreError::Unavailable("data was damaged between two servers".into()));
-            }
             let new = store.0.packs.lacking(owner, records.iter().map(Record::entry).collect());
-            Ok((store.find_room(owner, &new, Purpose::Write)?, records))
+            store.find_room(owner, &new, Purpose::Write).map(|room| (room, records))
         };
         let (_room, records) = self.offload(check).await?;
         // Taking nothing new lets a draining server come to hold nothing.

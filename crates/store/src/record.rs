@@ -110,6 +110,11 @@ impl Record {
         &self.payload.0
     }
 
+    /// Guards its way between two servers, at a fraction of the cost of hashing it again.
+    pub fn checksum(&self) -> u32 {
+        crc32c::crc32c_append(self.id.fingerprint() as u32, self.bytes())
+    }
+
     pub fn entry(&self) -> Entry {
         Entry { id: self.id, bytes: self.bytes().len() as u32, voteless: self.voteless }
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
-use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use futures::stream::{self, FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use ripplecast_net::{Payload, Request};
 use ripplecast_trace::{RankDeclaration, RankId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -66,7 +66,7 @@ struct SealShare(Vec<SealGroup>);
 #[derive(Default, Serialize, Deserialize)]
 struct Checked {
     whole: BTreeMap<u32, GroupSeal>,
-    /// Why the check ended early.
+    /// Why one of the others is not.
     waiting: Option<String>,
 }
 
@@ -123,9 +123,14 @@ impl Store {
     pub(crate) fn serve_seals(&self) {
         self.handle(|store, request: SealGroup| async move { store.seal_group(request).await });
         self.handle(|store, SealShare(requests)| async move {
-            let mut whole = BTreeMap::new();
-            let waiting = store.check_directly(requests, &mut whole).await?;
-            Ok(Checked { whole, waiting })
+            let (mut checked, mut checks) = (Checked::default(), store.check_each(requests));
+            while let Some((number, found)) = checks.try_next().await? {
+                match found {
+                    Sealing::Sealed(group) => _ = checked.whole.insert(number, group),
+                    Sealing::Waiting(reason) => checked.waiting = Some(reason),
+                }
+            }
+            Ok(checked)
         });
         self.handle(|store, request: SealTrace| async move {
             let progress = store.0.seals.lock().entry(request.owner).or_default().clone();
@@ -197,7 +202,8 @@ impl Store {
         }))
     }
 
-    /// Adds groups to `whole` until one is not, and gives the reason for that.
+    /// Adds groups to `whole`, and if one is not whole gives the reason. The next check then begins
+    /// with one that was not.
     async fn check(
         &self,
         mut requests: Vec<SealGroup>,
@@ -205,7 +211,14 @@ impl Store {
     ) -> Result<Option<String>, StoreError> {
         let layout = self.layout();
         if requests.len() <= MAX_DIRECT || layout.live().len() <= MAX_DIRECT {
-            return self.check_directly(requests, whole).await;
+            let mut checks = self.check_each(requests);
+            while let Some((number, found)) = checks.try_next().await? {
+                match found {
+                    Sealing::Sealed(group) => whole.insert(number, group),
+                    Sealing::Waiting(reason) => return Ok(Some(reason)),
+                };
+            }
+            return Ok(None);
         }
         // Groups with the same holders go into the same share.
         requests.sort_by_cached_key(|request| layout.holders(request.group).into_iter().min());
@@ -215,33 +228,24 @@ impl Store {
         };
         let mut checks: FuturesUnordered<_> =
             requests.chunks(requests.len().div_ceil(SHARES)).map(ask).collect();
+        let mut waiting = None;
         while let Some(checked) = checks.try_next().await? {
             whole.extend(checked.whole);
-            if checked.waiting.is_some() {
-                return Ok(checked.waiting);
-            }
+            waiting = waiting.or(checked.waiting);
         }
-        Ok(None)
+        Ok(waiting)
     }
 
-    async fn check_directly(
+    fn check_each(
         &self,
         requests: Vec<SealGroup>,
-        whole: &mut BTreeMap<u32, GroupSeal>,
-    ) -> Result<Option<String>, StoreError> {
-        let checks = stream::iter(requests).map(|request| async move {
+    ) -> impl Stream<Item = Result<(u32, Sealing<GroupSeal>), StoreError>> {
+        let checks = stream::iter(requests).map(move |request| async move {
             let holders = self.layout().holders(request.group);
             let found = self.ask_any(holders, Duration::from_secs(1), &request).await;
             found.map(|found| (request.group.number, found))
         });
-        let mut checks = checks.buffer_unordered(GROUPS_AT_ONCE);
-        while let Some((number, found)) = checks.try_next().await? {
-            match found {
-                Sealing::Sealed(group) => whole.insert(number, group),
-                Sealing::Waiting(reason) => return Ok(Some(reason)),
-            };
-        }
-        Ok(None)
+        checks.buffer_unordered(GROUPS_AT_ONCE)
     }
 
     async fn seal_group(
@@ -249,11 +253,21 @@ impl Store {
         SealGroup { group, ranks, cut }: SealGroup,
     ) -> Result<Sealing<GroupSeal>, StoreError> {
         let Group { owner, number } = group;
+        let members = (number * GROUP_RANKS..ranks).take(GROUP_RANKS as usize).map(RankId);
+        // While ranks are still uploading, one key's listing is enough to tell.
+        let key = |rank| Some(Key::Declaration { rank });
+        let is_undeclared = |&rank: &_| self.0.packs.entries(group, key(rank)).is_empty();
+        if let Some(rank) = members.clone().find(is_undeclared).filter(|_| cut.is_none())
+            && let seen = self.list_holders(group, key(rank)).await?
+            && seen.0.is_empty()
+            && let Verdict::Short { reason, .. } = manifest::check_rank(rank, &[], &seen)
+        {
+            return Ok(Sealing::Waiting(reason));
+        }
         let sightings = match &cut {
             Some(sources) => self.list_all(group, None, sources).await?,
             None => self.list_holders(group, None).await?,
         };
-        let members = (number * GROUP_RANKS..ranks).take(GROUP_RANKS as usize).map(RankId);
         let declared =
             members.clone().flat_map(|rank| sightings.variants(Key::Declaration { rank }));
         let ids: Vec<_> = declared.map(|(id, _)| id).collect();

@@ -33,8 +33,20 @@ const THIRD_COPY_PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Serialize, Deserialize)]
 struct Write<const SMALL: bool> {
     owner: Owner,
-    records: Vec<Record>,
+    /// Each with its checksum.
+    records: Vec<(Record, u32)>,
     ballot: Ballot,
+}
+
+impl<const SMALL: bool> Write<SMALL> {
+    async fn carry_out(self, store: &Store, from: ServerId) -> Result<Votes, StoreError> {
+        let is_whole = |(record, checksum): &(Record, u32)| record.checksum() == *checksum;
+        if from != store.id() && !self.records.iter().all(is_whole) {
+            return Err(StoreError::Unavailable("data was damaged between two servers".into()));
+        }
+        let records = self.records.into_iter().map(|(record, _)| record).collect();
+        store.keep(self.owner, records, self.ballot).await
+    }
 }
 
 impl<const SMALL: bool> Request for Write<SMALL> {
@@ -185,11 +197,13 @@ impl Store {
 
         // Any share keeps the whole request's buffer alive, so each is charged for all of it.
         let charge_bytes = records.iter().map(Record::weight_bytes).sum();
+        let checksums: Vec<_> = records.iter().map(Record::checksum).collect();
         let decided = CancellationToken::new();
         let _decide = decided.clone().drop_guard();
         let mut replies = FuturesUnordered::new();
         for (holder, positions) in shares {
-            let records: Vec<_> = positions.iter().map(|&at| records[at].clone()).collect();
+            let records =
+                positions.iter().map(|&at| (records[at].clone(), checksums[at])).collect();
             let (store, admission, decided) = (self.clone(), admission.clone(), decided.clone());
             let write = Write { owner, records, ballot };
             // A task of its own, since the third copy outlives this call.
@@ -340,16 +354,22 @@ impl Store {
             let Some(log) = store.0.packs.log(owner) else { return };
             store.offload(move || log.withdraw(&ids, lost)).await;
         });
-        self.handle(|store, Write::<true> { owner, records, ballot }| async move {
-            store.keep(owner, records, ballot).await
+        let store = self.clone();
+        self.0.net.handle(move |from, write: Write<true>| {
+            let store = store.clone();
+            async move { write.carry_out(&store, from).await }
         });
-        self.handle(|store, Write::<false> { owner, records, ballot }| async move {
-            let bytes: usize = records.iter().map(Record::weight_bytes).sum();
-            // The records are already in memory, so waiting for room would bound nothing.
-            let (budget, limit_bytes) = (&store.0.arrivals, store.0.settings.admitted_bytes);
-            let memory = budget.try_acquire_many(limit_bytes.min(bytes as u32));
-            let _memory = memory.map_err(|_| store.busy(budget, bytes as u64))?;
-            store.keep(owner, records, ballot).await
+        let store = self.clone();
+        self.0.net.handle(move |from, write: Write<false>| {
+            let store = store.clone();
+            async move {
+                let bytes: usize = write.records.iter().map(|it| it.0.weight_bytes()).sum();
+                // The records are already in memory, so waiting for room would bound nothing.
+                let (budget, limit_bytes) = (&store.0.arrivals, store.0.settings.admitted_bytes);
+                let memory = budget.try_acquire_many(limit_bytes.min(bytes as u32));
+                let _memory = memory.map_err(|_| store.busy(budget, bytes as u64))?;
+                write.carry_out(&store, from).await
+            }
         });
     }
 }

@@ -42,6 +42,11 @@ impl Request for Ask {
 pub(crate) fn register(node: &Arc<Node>) {
     node.handle(|node, ask: Ask| async move {
         let raft = node.raft().filter(|_| ask.cluster == node.cluster())?;
+        // Each of these gets the whole catalogue, and a rush of them would delay heartbeats.
+        let _turn = match ask.have {
+            0 => Some(node.newcomers.acquire().await),
+            _ => None,
+        };
         let outcome = match ask.command {
             Some(command) => commit(&node, &raft, ask.id, command).await?,
             None => confirm(&node, &raft).await.then_some(Ok(Outcome::Done))?,

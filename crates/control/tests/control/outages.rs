@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -217,5 +218,54 @@ fn three_hundred_servers_outlast_their_leader_and_a_cut_through_the_middle() {
         cluster.repaired().await;
         println!("whole {:?} after the cut", healed.elapsed());
         assert!(healed.elapsed() < ms(30_000) && cluster.records() == whole);
+    });
+}
+
+/// `RIPPLECAST_SERVERS=1000` tries it at full size.
+#[test]
+fn a_large_cluster_grows_without_moving_data_and_outlasts_its_leader() {
+    let size = std::env::var("RIPPLECAST_SERVERS").map_or(240, |text| text.parse().unwrap());
+    on_virtual_clock(4, async {
+        let cluster = Loaded::new(4, size * 3 / 10, 512).await;
+        let (world, witness) = (&cluster.world, cluster.workers()[0]);
+        let records = |index| world.store(index).unwrap().usage().records;
+        let (before, control) =
+            (Vec::from_iter((0..world.size()).map(records)), world.get(witness).unwrap());
+        let term = control.leader().unwrap().1;
+        world.grow(size);
+        while !world.is_settled().await {
+            let asked = Instant::now();
+            world.store(witness).unwrap().health().await;
+            assert!(asked.elapsed() < ms(2000));
+            sleep(ms(200)).await;
+        }
+        sleep(ms(12 * size as u64 + 2000)).await;
+        assert_eq!(world.store(witness).unwrap().health().await.under_replicated, 0);
+        assert_eq!(control.leader().unwrap().1, term);
+        assert!((0..size).all(|index| records(index) == before.get(index).copied().unwrap_or(0)));
+        assert_eq!(cluster.cut().await, Ok(512));
+
+        let sent = |index| world.net(index).traffic().sent_frames.load(Relaxed);
+        let all_hear = async |name: &str| {
+            let (asked, before) = (Instant::now(), Vec::from_iter((0..size).map(sent)));
+            control.propose(create(name)).await.unwrap();
+            let committed = asked.elapsed();
+            for other in
+                (0..size).filter(|&it| it != cluster.leader()).filter_map(|it| world.get(it))
+            {
+                let is_ousted = || !control.catalogue().is_alive(other.id());
+                while other.catalogue().trace_named(name).is_none() && !is_ousted() {
+                    sleep(ms(1)).await;
+                }
+            }
+            let most = (0..size).map(|index| sent(index) - before[index]).max().unwrap();
+            println!("committed in {committed:?}, heard in {:?}, {most} messages", asked.elapsed());
+            (committed, asked.elapsed(), most)
+        };
+        let (_, heard, most_messages) = all_hear("first").await;
+        assert!(heard < ms(60) && most_messages < 100);
+        world.isolate(cluster.leader());
+        let (committed, heard, _) = all_hear("second").await;
+        assert!(committed < ms(1600) && heard < ms(1700));
     });
 }

@@ -273,6 +273,27 @@ impl World {
         slots.len() - 1
     }
 
+    /// Starts more servers with stores, each on a machine of its own.
+    pub fn grow(self: &Arc<Self>, size: usize) {
+        for index in self.size()..size {
+            let [disk, packs] = [(); 2].map(|()| SimDisk::new(self.dice.roll()));
+            let (machine, folder, packs) = (index, index, Some(packs));
+            self.slots.lock().push(Slot {
+                machine,
+                folder,
+                disk,
+                running: None,
+                packs,
+                store: None,
+            });
+        }
+        self.start_all();
+    }
+
+    pub fn net(&self, index: usize) -> Net {
+        self.slots.lock()[index].running.as_ref().expect("it runs").1.clone()
+    }
+
     pub fn store(&self, index: usize) -> Option<Store> {
         self.slots.lock()[index].store.clone()
     }

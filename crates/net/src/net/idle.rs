@@ -19,6 +19,7 @@ impl Net {
     pub(super) async fn close_idle_connections(self) {
         loop {
             tokio::time::sleep(PERIOD).await;
+            crate::buffer::trim();
             let mut connections = self.0.connections.lock();
             connections.retain(|_, connection| !connection.closed.is_cancelled());
             let mut idle_times: Vec<_> = connections.values().map(|it| it.idle_time()).collect();

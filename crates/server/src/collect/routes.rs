@@ -17,6 +17,7 @@ use ripplecast_api::upload::{
 };
 use ripplecast_api::{ApiError, ErrorKind, TraceId, TraceState};
 use ripplecast_control::{Command, Trace};
+use ripplecast_net::Buffer;
 use ripplecast_store::{Admission, GROUP_RANKS, Owner, Upload};
 use ripplecast_trace::{ChunkHash, RankId};
 use serde::Deserialize;
@@ -130,9 +131,9 @@ async fn upload_chunks(
             return Err(error.into());
         }
     };
-    let mut bytes = Vec::with_capacity(size_bytes);
+    let mut bytes = Buffer::new(size_bytes);
     read_body(body, |piece| bytes.extend_from_slice(piece)).await?;
-    let Batch { chunks, declarations } = Batch::decode(bytes.into())?;
+    let Batch { chunks, declarations } = Batch::decode(bytes.freeze())?;
     let reply =
         Acknowledgement { chunks: chunks.len() as u32, declarations: declarations.len() as u32 };
     let ranks = chunks.iter().map(|it| it.rank).chain(declarations.iter().map(|it| it.rank));
