@@ -246,17 +246,13 @@ fn a_large_cluster_grows_without_moving_data_and_outlasts_its_leader() {
         assert_eq!(cluster.cut().await, Ok(512));
 
         let sent = |index| world.net(index).traffic().sent_frames.load(Relaxed);
+        let leader = cluster.leader();
         let all_hear = async |name: &str| {
             let (asked, before) = (Instant::now(), Vec::from_iter((0..size).map(sent)));
             control.propose(create(name)).await.unwrap();
             let committed = asked.elapsed();
-            for other in
-                (0..size).filter(|&it| it != cluster.leader()).filter_map(|it| world.get(it))
-            {
-                let is_ousted = || !control.catalogue().is_alive(other.id());
-                while other.catalogue().trace_named(name).is_none() && !is_ousted() {
-                    sleep(ms(1)).await;
-                }
+            for other in (0..size).filter(|&it| it != leader).filter_map(|it| world.get(it)) {
+                other.until(|catalogue| catalogue.trace_named(name).map(drop)).await;
             }
             let most = (0..size).map(|index| sent(index) - before[index]).max().unwrap();
             println!("committed in {committed:?}, heard in {:?}, {most} messages", asked.elapsed());
@@ -264,7 +260,7 @@ fn a_large_cluster_grows_without_moving_data_and_outlasts_its_leader() {
         };
         let (_, heard, most_messages) = all_hear("first").await;
         assert!(heard < ms(60) && most_messages < 100);
-        world.isolate(cluster.leader());
+        world.isolate(leader);
         let (committed, heard, _) = all_hear("second").await;
         assert!(committed < ms(1600) && heard < ms(1700));
     });

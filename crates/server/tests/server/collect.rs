@@ -9,6 +9,7 @@ use ripplecast_api::upload::{MAX_BATCH_BYTES, UploadLimits, Uploader};
 use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind, TraceId, TraceState};
 use ripplecast_control::{Caller, Command};
 use ripplecast_server::{Config, Server};
+use ripplecast_store::Owner;
 use ripplecast_trace::{
     Chunk, ChunkHash, ChunkSink, RankDeclaration, RankHasher, RankId, TraceHeader,
 };
@@ -188,4 +189,31 @@ async fn an_embedded_server_resumes_and_cuts_a_killed_job() {
     });
     let kept = [chunk(0, 0), chunk(0, 1), chunk(0, 2), chunk(50, 0), chunk(50, 1)];
     assert_eq!(sealed_chunks(&server).await, kept);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trace_on_copysets_names_its_holders_and_is_sealed_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = cluster(folder.path(), 24).await;
+    let client = client(&servers[..1]);
+    let uploader = block_in_place(|| begin(&client, false));
+    assert_eq!(uploader.info().unwrap().copysets, 8);
+    block_in_place(|| send(&uploader, 0..RANKS));
+
+    let owner = Owner::Trace(uploader.info().unwrap().id.0);
+    let holders = (0..RANKS).flat_map(|rank| servers[0].store.holders(owner, RankId(rank)));
+    let holders: Vec<_> = holders.collect();
+    assert_eq!(std::collections::BTreeSet::from_iter(holders).len(), 21);
+    let path = format!("/v1/uploads/{}/holders/99", uploader.info().unwrap().id);
+    let mut urls: Vec<String> = block_in_place(|| client.get(&path, &())).unwrap();
+    let holders = servers[0].store.holders(owner, RankId(99));
+    let mut expected: Vec<_> =
+        servers.iter().filter(|it| holders.contains(&it.id)).map(|it| it.url()).collect();
+    urls.sort();
+    expected.sort();
+    assert_eq!(urls, expected);
+
+    block_in_place(|| uploader.finish()).unwrap();
+    assert_eq!(sealed_chunks(&servers[23]).await, all_chunks());
+    futures::future::join_all(servers.iter().map(|server| server.stop())).await;
 }
