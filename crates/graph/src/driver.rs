@@ -218,17 +218,14 @@ async fn settle_reading(
         let clock = |rank: &RankSurvey| Clock { samples: rank.clock.clone(), ..Clock::default() };
         spec.reading.clocks = survey.ranks.iter().map(clock).collect();
     }
-    if survey.steps.is_empty() {
-        let clues: Vec<_> =
-            survey.ranks.iter_mut().filter_map(|rank| Some(*rank.clues.take()?)).collect();
-        let paths = survey.paths.values().map(String::as_str);
-        let ragged = defects::may_be_cut_off(&survey, input);
-        let rule = steps::Rule::choose(choice, clues, paths, input.header.first_step, ragged)?;
-        findings.steps_from = Some(rule.description.clone());
-        spec.reading.rule = Some(rule);
-    }
     spec.seek_steps = None;
-    let is_stale = spec.reading.rule.is_some() || !spec.reading.clocks.iter().all(Clock::is_exact);
+    let mut is_stale = !spec.reading.clocks.iter().all(Clock::is_exact);
+    if survey.steps.is_empty() {
+        (survey, is_stale) = settle_steps(workers, &mut spec, survey, (input, choice)).await?;
+        findings.steps_from = spec.reading.rule.as_ref().map(|rule| rule.description.clone());
+    } else if survey.is_glance {
+        (survey, is_stale) = (look(workers, &spec).await?, false);
+    }
     survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
     spec.reading.fates = Fates::of(&survey);
     if let Fates { settled: settled @ 1.., guessed, .. } = spec.reading.fates {
@@ -277,6 +274,32 @@ async fn settle_reading(
         survey = look(workers, &spec).await?;
     }
     Ok((spec, survey, findings))
+}
+
+/// Gives `spec` the steps that a glance calls for. Only the survey that follows can tell for sure
+/// whether ranks are cut off, so this also says whether that one is stale.
+async fn settle_steps(
+    workers: &mut impl Workers,
+    spec: &mut SurveySpec,
+    mut glance: Survey,
+    (input, choice): (&Input, &StepChoice),
+) -> Result<(Survey, bool), BuildError> {
+    let mut clues: Vec<_> =
+        glance.ranks.iter_mut().filter_map(|rank| Some(*rank.clues.take()?)).collect();
+    let (seems_ragged, paths) = (defects::may_be_cut_off(&glance, input), glance.paths);
+    drop(glance.ranks);
+    let mut choose = |ragged| {
+        let paths = paths.values().map(String::as_str);
+        steps::Rule::choose(choice, &mut clues, paths, input.header.first_step, ragged)
+    };
+    let guess = choose(seems_ragged);
+    spec.reading.rule = Some(guess.as_ref().cloned().unwrap_or_default());
+    let survey = look(workers, spec).await?;
+    let ragged = defects::may_be_cut_off(&survey, input);
+    let rule = Some(if ragged == seems_ragged { guess } else { choose(ragged) }?);
+    let is_stale = spec.reading.rule != rule;
+    spec.reading.rule = rule;
+    Ok((survey, is_stale))
 }
 
 /// Surveys until all uneven channels are listed, and at least once if `survey` is stale.

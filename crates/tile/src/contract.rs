@@ -20,12 +20,14 @@ struct Unit {
 }
 
 /// Also gives the program's number for each of the tile's slots, and the order of its values.
+#[inline(always)]
 pub(crate) fn contract(
     tile: &Tile,
     tracks: &Tracks,
     schedule: &Schedule,
 ) -> (Wiring, Vec<u32>, Order) {
-    let (mut unordered, mut units) = (Vec::new(), Vec::new());
+    let rows = tracks.parts.len() / 4;
+    let (mut unordered, mut units) = (Vec::with_capacity(8 * rows), Vec::with_capacity(rows));
     let mut levels = schedule.wait_level.as_slice();
     for bundle in 0..tile.tracks.len().div_ceil(LANES) {
         add_rows(bundle, tracks, &mut levels, &mut unordered, &mut units);
@@ -91,6 +93,7 @@ impl Lane<'_> {
     }
 }
 
+#[inline(always)]
 fn add_rows<'a>(
     bundle: usize,
     tracks: &'a Tracks,
@@ -162,6 +165,7 @@ fn align(lanes: &mut [&[Item]; LANES], mask: Mask, out: &mut Vec<Instruction>) {
 }
 
 /// Numbers posts and joins in the order of the instructions, and each channel's values by level.
+#[inline(always)]
 fn number_slots(
     wiring: &mut Wiring,
     tile: &Tile,
@@ -197,21 +201,30 @@ fn number_slots(
             wiring.join_slot.extend(&tile.join_slot[end - operand as usize..end]);
             joins.push(unit.slot);
         }
-        each_lane(instructions, &mut next, |instruction, indices| {
-            values.push(instruction, indices);
-            match instruction.code {
-                Code::Post => order.extend(indices.iter().map(|post| tile.carried + post)),
-                Code::Edge => {
-                    edges.slots.extend(indices.iter().map(|&edge| tile.edge_slot[edge as usize]));
-                    edges.links.extend(indices.iter().map(|&edge| tile.edge_link[edge as usize]));
+        each_lane(
+            instructions,
+            &mut next,
+            #[inline(always)]
+            |instruction, indices| {
+                values.push(instruction, indices);
+                match instruction.code {
+                    Code::Post => order.extend(indices.iter().map(|post| tile.carried + post)),
+                    Code::Edge => {
+                        edges
+                            .slots
+                            .extend(indices.iter().map(|&edge| tile.edge_slot[edge as usize]));
+                        edges
+                            .links
+                            .extend(indices.iter().map(|&edge| tile.edge_link[edge as usize]));
+                    }
+                    Code::Cut => {
+                        edges.slots.push(unit.slot);
+                        edges.links.push(0);
+                    }
+                    _ => {}
                 }
-                Code::Cut => {
-                    edges.slots.push(unit.slot);
-                    edges.links.push(0);
-                }
-                _ => {}
-            }
-        });
+            },
+        );
     }
     for inlet in &tile.inlets {
         let first = order.len();
@@ -241,6 +254,7 @@ fn number_slots(
 }
 
 /// A stage begins wherever more inlet values are needed, and at each part of a cut.
+#[inline(always)]
 fn add_stages(
     wiring: &mut Wiring,
     (units, mut edges): (&[Unit], &[u32]),

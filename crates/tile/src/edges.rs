@@ -111,19 +111,24 @@ pub fn count_of(instruction: &Instruction) -> usize {
     }
 }
 
+/// Also gives the least and the greatest.
+#[inline(always)]
+fn widen(values: &[u32], wide: &mut [i64; LANES]) -> (i64, i64) {
+    wide.iter_mut().zip(values).fold((i64::MAX, 0), |(least, most), (wide, &value)| {
+        *wide = value.into();
+        (least.min(*wide), most.max(*wide))
+    })
+}
+
 impl Edges {
+    #[inline(always)]
     pub(crate) fn to_stream(&self, instructions: &[Instruction]) -> Vec<u8> {
         let (mut stream, mut before, mut done) = (Vec::with_capacity(3 * self.slots.len()), 0, 0);
         for instruction in instructions.iter().filter(|instruction| count_of(instruction) > 0) {
             let count = count_of(instruction);
-            let [(slots, lowest, highest), (links, least, most)] =
-                [&self.slots, &self.links].map(|all| {
-                    let (mut values, own) = ([0; LANES], &all[done..done + count]);
-                    values.iter_mut().zip(own).for_each(|(value, &own)| *value = own.into());
-                    let bounds = |(least, most): (u32, u32), &own| (least.min(own), most.max(own));
-                    let (least, most) = own.iter().fold((u32::MAX, 0), bounds);
-                    (values, i64::from(least), i64::from(most))
-                });
+            let (mut slots, mut links) = ([0; LANES], [0; LANES]);
+            let (lowest, highest) = widen(&self.slots[done..done + count], &mut slots);
+            let (least, most) = widen(&self.links[done..done + count], &mut links);
             let runs = Runs::of(&self.slots[done..done + count], instruction.mask);
             let (lowest, slot_bits) = match runs {
                 Some(runs) => (runs.starts[0].into(), runs.turn),

@@ -54,6 +54,9 @@ impl Vertices {
         all.slot_vertex.reserve(tile.slots() as usize);
         all.leaves_after.reserve(tile.posts as usize);
         all.causes.reserve(tile.edge_slot.len() + tile.tracks.len() + tile.join_slot.len());
+        let most = tile.edge_slot.len() + tile.tracks.len();
+        all.follows.reserve(most);
+        all.ends.reserve(most + tile.join_inputs.len());
         let actions: Vec<_> =
             tile.actions.iter().map(|action| (action.edges, action.posts)).collect();
         let mut edges = tile.edge_slot.as_slice();
@@ -330,9 +333,14 @@ impl<'a> Window<'a> {
         let root =
             |(_, slots): &(u32, Vec<[u32; 2]>)| self.vertices[0].slot_vertex[slots[0][1] as usize];
         let roots: Vec<_> = meetings.iter().map(root).collect();
+        let mut below = Vec::new();
+        for (count, &level) in (0..).zip(&levels) {
+            below.resize(level as usize + 1, count);
+        }
+        let meetings_at = (&levels[..], &below[..], &roots[..]);
         let crossed = (0..self.tiles.len())
             .into_par_iter()
-            .map(|shard| self.crossed(shard, &schedules[shard], (&levels, &roots), ends_at_cut))
+            .map(|shard| self.crossed(shard, &schedules[shard], meetings_at, ends_at_cut))
             .reduce_with(|a, b| a.iter().zip(b).map(|(a, b)| a | b).collect());
         let cuts = meetings.iter().zip(crossed.unwrap_or_default()).filter(|(_, crossed)| !crossed);
         for ((level, slots), _) in cuts {
@@ -350,28 +358,31 @@ impl<'a> Window<'a> {
     }
 
     /// For each of the meetings at `levels`, whether the shard uses a value from before it after it.
-    /// `roots` are their vertices. Another join at the same level comes of values from before.
+    /// `below` has how many lie below each level, and `roots` are their vertices. Another join at the
+    /// same level comes of values from before.
     fn crossed(
         &self,
         shard: usize,
         own: &Schedule,
-        (levels, roots): (&[u32], &[u32]),
+        (levels, below, roots): (&[u32], &[u32], &[u32]),
         ends_at_cut: bool,
     ) -> Vec<bool> {
         let (vertices, tile) = (&self.vertices[shard], &self.tiles[shard].0);
         // How many more values are open at each meeting than at the one before.
         let mut opened = vec![0i64; levels.len() + 1];
+        let below = |level: u32| below.get(level as usize).map_or(levels.len(), |&it| it as usize);
         let mut cross = |filled: u32, used: u32| {
-            let after = levels.partition_point(|&level| level < used);
-            if after > 0 && filled < levels[after - 1] {
-                opened[levels.partition_point(|&level| level <= filled)] += 1;
+            let (first, after) = (below(filled + 1), below(used));
+            if first < after {
+                opened[first] += 1;
                 opened[after] -= 1;
             }
         };
         for index in 0..vertices.ends.len() {
             let causes = vertices.causes_of(index).iter();
             let mut filled = causes.clone().map(|&cause| self.level(cause)).min().unwrap_or(0);
-            if let Ok(at) = levels.binary_search(&filled) {
+            let at = below(filled);
+            if levels.get(at) == Some(&filled) {
                 let is_other = |&cause: &u32| cause != roots[at] && self.level(cause) == filled;
                 filled -= u32::from({ causes }.any(is_other));
             }

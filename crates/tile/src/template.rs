@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_trace::Nanos;
+use ripplecast_trace::{Nanos, with_newer_instructions};
 
 use crate::codec::{Part, begin_program};
 use crate::contract::contract;
@@ -104,10 +104,13 @@ impl TileTemplate {
         ends_at_cut: bool,
     ) -> (Self, Vec<i64>) {
         let origins = slots[tile.carried as usize..].iter().map(|post| post.region.0);
-        let mut cuts: Vec<_> = schedule.cuts.iter().map(|cut| cut.last).collect();
-        cuts.sort_unstable();
+        let mut cuts = vec![false; slots.len()];
+        schedule.cuts.iter().for_each(|cut| cuts[cut.last as usize] = true);
         let mut tracks = Tracks::of(tile, origins, (&cuts, ends_at_cut));
-        let (wiring, slot_of, order) = contract(tile, &tracks, schedule);
+        let (wiring, slot_of, order) = with_newer_instructions(
+            #[inline(always)]
+            || contract(tile, &tracks, schedule),
+        );
         let mut inputs: Vec<_> = (0..tile.carried).map(|slot| (slot, false)).collect();
         inputs.resize((tile.first_join_slot() - tile.posts) as usize, (0, false));
         for (slot, is_join) in (tile.first_inlet_slot()..).zip(brings_join) {

@@ -87,12 +87,12 @@ pub(crate) struct Tracks {
 }
 
 impl Tracks {
-    /// `origins` has each post's region. A call whose only edge is from one of the ascending `cuts` first waits
+    /// `origins` has each post's region. A call whose only edge is from a slot that is in `cuts` first waits
     /// for that cut, and so do the tracks at their ends if `ends_at_cut`.
     pub fn of(
         tile: &Tile,
         mut origins: impl Iterator<Item = u32>,
-        (cuts, ends_at_cut): (&[u32], bool),
+        (cuts, ends_at_cut): (&[bool], bool),
     ) -> Self {
         let mut all = Self::default();
         let brief = |(action, [gap_class, class]): (&Action, [u32; 2])| {
@@ -107,9 +107,11 @@ impl Tracks {
             Item::of_kind(Code::Edge, WaitKind::of(link.kind), link.is_collective().into())
         };
         let edges: Vec<_> = tile.links.iter().map(edge_of).collect();
+        let most_parts = tile.edge_slot.len() + 2 * tile.tracks.len() + 1;
         let mut items =
-            Vec::with_capacity(tile.entries() + tile.edge_slot.len() + tile.posts as usize);
-        let (mut parts, mut waits) = (Vec::new(), Vec::new());
+            Vec::with_capacity(tile.entries() + 2 * most_parts + 2 * tile.posts as usize);
+        let (mut parts, mut waits) =
+            (Vec::with_capacity(most_parts), Vec::with_capacity(most_parts));
         all.flags = vec![0; tile.entries()];
         // For each class of gap, the last span that had an entry in its region.
         let mut seen_in = vec![0; all.classes.len()];
@@ -166,8 +168,7 @@ impl Tracks {
                             waits.push(std::mem::take(&mut since_wait).into());
                         };
                         if entry == entering
-                            || action.edges == 1
-                                && cuts.binary_search(&tile.edge_slot[edge]).is_ok()
+                            || action.edges == 1 && cuts[tile.edge_slot[edge] as usize]
                         {
                             begin(
                                 &mut items,
@@ -242,7 +243,7 @@ pub(crate) fn starts_of(instructions: &[Instruction], tracks: usize) -> Vec<Star
 
 /// Gives each instruction within a row, and for each of its lanes the index of that lane's item in
 /// the list of its code.
-#[inline]
+#[inline(always)]
 pub(crate) fn each_lane(
     instructions: &[Instruction],
     next: &mut [Start],

@@ -145,9 +145,13 @@ impl Waits {
     }
 
     pub fn fit(&self) -> Fit {
-        let [handshake, acknowledged, direct] =
-            [Protocol::Handshake, Protocol::Acknowledged, Protocol::Direct]
-                .map(|protocol| self.fit_under(protocol));
+        let handshake = self.fit_under(Protocol::Handshake);
+        let mut causes = self.all.iter().flat_map(|wait| &wait.causes);
+        if causes.all(|cause| cause.crossings == 1 && !cause.is_of_send) {
+            return handshake;
+        }
+        let [acknowledged, direct] =
+            [Protocol::Acknowledged, Protocol::Direct].map(|protocol| self.fit_under(protocol));
         if !acknowledged.beats(&handshake) && !direct.beats(&handshake) {
             return handshake;
         }
@@ -215,7 +219,10 @@ impl Waits {
         let [from_bytes, from_defaults] = starts.map(|mut lines| {
             for _ in 0..ROUNDS {
                 let points = self.points_under(&lines, protocol);
-                lines = [0, 1].map(|path| lines[path].refit(&points[path], defaults[path]));
+                let next = [0, 1].map(|path| lines[path].refit(&points[path], defaults[path]));
+                if std::mem::replace(&mut lines, next) == next {
+                    break;
+                }
             }
             let error = self.mean_error(&lines, protocol);
             Fit { lines, skips_handshake: false, protocol, error }

@@ -3,11 +3,10 @@
 //! Both are fitted only if two sizes differ by more than their scatter. One size tells one of them,
 //! given the other's default.
 
-use std::collections::BTreeMap;
-
 use ripplecast_tile::LogGps;
+use rustc_hash::FxHashMap;
 
-use super::{ENOUGH, misfit, quantile};
+use super::{ENOUGH, misfit};
 
 /// A message that takes longer to start arriving was waiting for something else.
 const MAX_LATENCY_NS: f64 = 1e8;
@@ -29,7 +28,7 @@ impl Point {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Line {
     pub overhead_ns: f64,
     /// Below zero if a message can arrive before the call that sends it has returned.
@@ -111,19 +110,23 @@ impl Line {
     }
 
     fn classes(&self, points: &[Point]) -> Vec<Class> {
-        let mut classes = BTreeMap::<_, Vec<(f64, Point)>>::new();
-        for point in points {
+        let mut classes = FxHashMap::<_, Vec<(f64, usize)>>::default();
+        for (index, point) in points.iter().enumerate() {
             let excess_ns = point.flight_ns - self.cost_ns(point);
-            classes.entry(point.class()).or_default().push((excess_ns, *point));
+            classes.entry(point.class()).or_default().push((excess_ns, index));
         }
-        let class = |mut members: Vec<(f64, Point)>| {
-            members.sort_by(|a, b| a.0.total_cmp(&b.0));
-            let (excess_ns, usual) = members[members.len() / 4];
-            let mut excesses: Vec<_> = members.iter().map(|member| member.0).collect();
-            let scatter_ns = excess_ns - quantile(&mut excesses, 0.05)?;
-            Some(Class { usual, scatter_ns, weight: (members.len() as f64).sqrt() })
+        let mut classes: Vec<_> = classes.into_iter().filter(|it| it.1.len() >= ENOUGH).collect();
+        classes.sort_unstable_by_key(|&(class, _)| class);
+        let class = |(_, mut members): (_, Vec<(f64, usize)>)| {
+            let order =
+                |a: &(f64, usize), b: &(f64, usize)| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1));
+            let count = members.len();
+            let (lower, &mut (excess_ns, usual), _) =
+                members.select_nth_unstable_by(count / 4, order);
+            let scatter_ns = excess_ns - lower.select_nth_unstable_by(count / 20, order).1.0;
+            Class { usual: points[usual], scatter_ns, weight: (count as f64).sqrt() }
         };
-        classes.into_values().filter(|members| members.len() >= ENOUGH).filter_map(class).collect()
+        classes.into_iter().map(class).collect()
     }
 
     fn through_both(self, small: &Class, large: &Class) -> Option<Self> {

@@ -109,6 +109,28 @@ impl Batch {
         self.step.push(call.step);
     }
 
+    /// Leaves room for as many. What it gives has nothing but the calls' columns.
+    pub(super) fn take_calls(&mut self) -> Self {
+        fn take<T>(column: &mut Vec<T>) -> Vec<T> {
+            std::mem::replace(column, Vec::with_capacity(column.len()))
+        }
+        let (kind, step) = (take(&mut self.kind), take(&mut self.step));
+        Self {
+            kind,
+            step,
+            start: take(&mut self.start),
+            end: take(&mut self.end),
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn copy_calls(&mut self, from: &Self, calls: Range<usize>) {
+        self.kind.extend_from_slice(&from.kind[calls.clone()]);
+        self.start.extend_from_slice(&from.start[calls.clone()]);
+        self.end.extend_from_slice(&from.end[calls.clone()]);
+        self.step.extend_from_slice(&from.step[calls]);
+    }
+
     pub(super) fn clear_calls(&mut self) {
         self.kind.clear();
         self.start.clear();

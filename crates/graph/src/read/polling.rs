@@ -103,10 +103,22 @@ impl Polling {
         if !self.is_holding() && !batch.kind.iter().any(begins_loop) {
             return;
         }
-        let mut calls = Vec::with_capacity(batch.kind.len());
-        (0..batch.kind.len()).for_each(|index| self.push(batch.call(index), &mut calls));
-        batch.clear_calls();
-        calls.iter().for_each(|call| batch.push(call));
+        let begins: Vec<_> = batch.kinds.items.iter().map(empty_poll).collect();
+        let (read, mut calls, mut next) = (batch.take_calls(), Vec::new(), 0);
+        loop {
+            if !self.is_holding() {
+                let rest = read.kind[next..].iter();
+                let plain = rest.take_while(|&&kind| !begins[kind as usize]).count();
+                batch.copy_calls(&read, next..next + plain);
+                next += plain;
+            }
+            let Some(&kind) = read.kind.get(next) else { break };
+            let (start_ns, end_ns, step) = (read.start[next].0, read.end[next].0, read.step[next]);
+            let kind = batch.kinds.items[kind as usize];
+            self.push(Call { start_ns, end_ns, step, kind }, &mut calls);
+            calls.drain(..).for_each(|call| batch.push(&call));
+            next += 1;
+        }
     }
 
     /// Adds what is held back when the rank ends.

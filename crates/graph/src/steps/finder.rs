@@ -37,24 +37,15 @@ pub(super) struct Place {
     pub active_ns: f64,
 }
 
-/// What is known of one mark.
+/// What is known of one mark. All that a recurrence changes lies in two lines of the cache.
 #[derive(Clone, Copy, Debug)]
+#[repr(C, align(64))]
 pub(super) struct Recurrences {
     pub mark: u64,
     /// The index of the mark of its kind that last came next. It is a guess, which saves a look-up.
     next: u32,
-    /// The call that ends it.
-    pub op: Op,
-    pub region: RegionKey,
-    /// How many calls it spans.
-    pub run: u8,
-    /// Whether the mark is one call, without its details.
-    pub is_call: bool,
     pub count: u32,
-    pub first: Place,
     pub last: Place,
-    /// The end of start-up, as it was known at the first recurrence.
-    pub earliest_event: u64,
     /// The fewest and the most calls between two recurrences, other than the first two.
     pub gaps: (u32, u32),
     /// The calls between the last two, and the sum of the lesser of every two such gaps in a row.
@@ -66,6 +57,16 @@ pub(super) struct Recurrences {
     pub longest_ns: f64,
     /// For one call, the work that directly follows it.
     pub carried_ns: f64,
+    /// The call that ends it.
+    pub op: Op,
+    pub region: RegionKey,
+    /// How many calls it spans.
+    pub run: u8,
+    /// Whether the mark is one call, without its details.
+    pub is_call: bool,
+    pub first: Place,
+    /// The end of start-up, as it was known at the first recurrence.
+    pub earliest_event: u64,
 }
 
 impl Recurrences {
@@ -161,7 +162,7 @@ impl Recurrences {
         self.count = self.count.saturating_add(1);
         self.roots += root(period_ns);
         self.squares += period_ns * period_ns;
-        self.longest_ns = self.longest_ns.max(period_ns);
+        self.longest_ns = if period_ns > self.longest_ns { period_ns } else { self.longest_ns };
         self.last = *place;
     }
 }

@@ -93,7 +93,7 @@ impl Rule {
     /// If the ranks may be `ragged`, cut off at different points, a step is known by its length.
     pub fn choose<'a>(
         choice: &StepChoice,
-        mut clues: Vec<Clues>,
+        clues: &mut [Clues],
         paths: impl Iterator<Item = &'a str>,
         first_step: Option<u32>,
         ragged: bool,
@@ -105,7 +105,7 @@ impl Rule {
         let rule = match choice {
             StepChoice::Pattern => Self::by_pattern(&patterns, None, ragged)?,
             StepChoice::Count(count) => Self::by_pattern(&patterns, Some(*count), ragged)?,
-            StepChoice::Region(name) => Self::by_region(name, &clues, paths)?,
+            StepChoice::Region(name) => Self::by_region(name, clues, paths)?,
         };
         let (first, most) =
             (first_step.unwrap_or(1), rule.ways.iter().flatten().map(|way| way.1).max());

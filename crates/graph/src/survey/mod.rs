@@ -137,6 +137,8 @@ pub struct Survey {
     pub(crate) meetings: BTreeMap<u64, Vec<Meeting>>,
     /// Those of all ranks surveyed.
     pub(crate) lulls: Vec<Lull>,
+    /// Whether some ranks mark no steps, and so gave only their notes, their events and their clues.
+    pub(crate) is_glance: bool,
 }
 
 /// The limit on a hash that so many of all `events` meet.
@@ -153,11 +155,19 @@ pub fn survey(
     let (mut all, mut shared) = (Survey::default(), Shared::default());
     let source = |rank| Source::new(RankId(rank), &spec.reading, chunks);
     let mut reader = Reader::new(source(ranks.start));
+    let mut may_glance = spec.seek_steps.is_some();
     for rank in ranks {
+        if may_glance
+            && let Some(glance) = Surveyor::new(spec, rank, &mut shared).glance(source(rank))?
+        {
+            all.merge(glance);
+            continue;
+        }
+        may_glance = false;
         reader.restart(source(rank));
         let mut surveyor = Surveyor::new(spec, rank, &mut shared);
         surveyor.turns.take_if(|_| all.lulls.is_empty() && !all.ranks.is_empty());
-        while reader.advance(|body| surveyor.read_notes(body))? {
+        while reader.advance(|body| surveyor.read_chunk(body))? {
             surveyor.read_batch(&reader.batch);
         }
         all.merge(surveyor.finish(&reader));
@@ -186,6 +196,7 @@ impl Survey {
             joins
         });
         other.counters.into_iter().for_each(|(name, amount)| self.count(name, amount));
+        self.is_glance |= other.is_glance;
         self.sends += other.sends;
         self.polling_loops += other.polling_loops;
         self.long_pauses += other.long_pauses;

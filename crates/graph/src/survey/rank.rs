@@ -9,9 +9,9 @@ use super::lulls::Turns;
 use super::samples::{Ends, Samples};
 use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
 use crate::census::{Channel, Counts};
-use crate::clock;
-use crate::read::{Batch, Counter, Keys, Kind, Reader, Role, Route, SPARSE};
+use crate::read::{Batch, Counter, Keys, Kind, Reader, Role, Route, SPARSE, Source};
 use crate::steps::{PaceMeter, Seeker};
+use crate::{BuildError, clock};
 
 /// Only a rank's busiest peers guide the shards.
 const MAX_PEERS: usize = 32;
@@ -72,7 +72,6 @@ pub(super) struct Surveyor<'a> {
     meter: PaceMeter,
     /// When the latest call ended.
     end_ns: i64,
-    seeker: Option<Seeker>,
     next_mark: u64,
     open_requests: u64,
     /// For the channels that are listed, by whether the rank sends on them.
@@ -90,12 +89,10 @@ impl<'a> Surveyor<'a> {
         let next_mark = ((turn * u128::from(spec.mark_calls)) >> 32) as u64;
         let (found, meter, end_ns, open_requests, samples) = Default::default();
         let rank = RankSurvey { rank, ..RankSurvey::default() };
-        let seeker = spec.seek_steps.as_ref().map(Seeker::new);
         Self {
             shared,
             weights: Vec::new(),
             spec,
-            seeker,
             found,
             step: Step::NONE,
             meter,
@@ -110,11 +107,24 @@ impl<'a> Surveyor<'a> {
         }
     }
 
-    pub fn read_notes(&mut self, body: &mut ChunkBody) {
-        self.seeker.take_if(|_| body.step.iter().any(|&step| step != Step::NONE));
-        if let Some(seeker) = &mut self.seeker {
-            seeker.read(body);
+    /// Seeks the steps of a rank, unless it marks them. The rest is left until they are settled.
+    pub fn glance(mut self, mut source: Source) -> Result<Option<Survey>, BuildError> {
+        let Some(choice) = &self.spec.seek_steps else { return Ok(None) };
+        let (mut seeker, mut body) = (Seeker::new(choice), ChunkBody::default());
+        while source.next(&mut body)? {
+            if body.step.iter().fold(false, |any, &step| any | (step != Step::NONE)) {
+                return Ok(None);
+            }
+            seeker.read(&body);
+            self.read_notes(&mut body);
+            self.rank.events += body.len() as u64;
         }
+        self.rank.clues = Some(Box::new(seeker.finish()));
+        clock::thin(&mut self.rank.clock);
+        Ok(Some(Survey { ranks: vec![self.rank], is_glance: true, ..self.found }))
+    }
+
+    fn read_notes(&mut self, body: &mut ChunkBody) {
         let notes = std::mem::take(&mut body.notes);
         self.rank.host = self.rank.host.take().or(notes.host);
         self.rank.clock.extend(notes.clock);
@@ -123,6 +133,10 @@ impl<'a> Surveyor<'a> {
             self.rank.cut_off |= name == "defect: ranks cut off" && amount > 0;
             self.found.count(name, amount);
         }
+    }
+
+    pub fn read_chunk(&mut self, body: &mut ChunkBody) {
+        self.read_notes(body);
         for shape in &body.shapes {
             *self.shared.regions.entry(shape.region).or_default() |= shape.op == Op::Compute;
         }
@@ -288,7 +302,6 @@ impl<'a> Surveyor<'a> {
         self.rank.peers.shrink_to_fit();
         self.rank.pace =
             self.meter.finish(self.end_ns, &self.found.steps, &mut self.found.step_lists);
-        self.rank.clues = self.seeker.map(|seeker| Box::new(seeker.finish()));
         clock::thin(&mut self.rank.clock);
         for meetings in self.found.meetings.values_mut() {
             // An odd stride visits both collectives of a loop that has two.

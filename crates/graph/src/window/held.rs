@@ -10,7 +10,7 @@ use ripplecast_trace::Op;
 
 use super::collectives::{Entry, Instance};
 use super::ties::Firmness;
-use super::track::{Half, Track};
+use super::track::{Call, Half, Track};
 use super::wait::{Edges, Source, Wait};
 use super::{Matched, Need};
 use crate::read::{Role, is_mpi};
@@ -29,26 +29,33 @@ pub(super) struct Suspect {
 /// A rank's entry into MPI.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Return {
-    call: usize,
+    call: u32,
+    start_ns: i64,
     absence_ns: i64,
     /// The latest return before this one that ends a longer absence.
-    longer: Option<usize>,
+    longer: Option<u32>,
 }
 
 impl Track {
     fn returns(&self) -> &[Return] {
         self.returns.get_or_init(|| {
-            let (mut returns, mut left_ns) = (Vec::<Return>::new(), self.left_mpi_ns);
+            let (mut returns, mut left_ns) =
+                (Vec::<Return>::with_capacity(self.calls.len()), self.left_mpi_ns);
             for (index, call) in self.calls.iter().enumerate().filter(|(_, call)| is_mpi(call.op)) {
                 if index > 0 || !self.resumed {
                     let absence_ns = call.start_ns - left_ns;
-                    let mut longer = returns.len().checked_sub(1);
+                    let mut longer = (returns.len() as u32).checked_sub(1);
                     while let Some(shorter) =
-                        longer.filter(|&at| returns[at].absence_ns <= absence_ns)
+                        longer.filter(|&at| returns[at as usize].absence_ns <= absence_ns)
                     {
-                        longer = returns[shorter].longer;
+                        longer = returns[shorter as usize].longer;
                     }
-                    returns.push(Return { call: index, absence_ns, longer });
+                    returns.push(Return {
+                        call: index as u32,
+                        start_ns: call.start_ns,
+                        absence_ns,
+                        longer,
+                    });
                 }
                 left_ns = call.end_ns - self.off_cpu_ns(index);
             }
@@ -133,22 +140,26 @@ impl<'a> Wait<'a> {
         let buffered =
             half.role.sends() && half.role != Role::SyncSend && self.window.is_eager(half);
         let link = half.link(if buffered { LinkKind::Buffers } else { LinkKind::Progress });
-        let (earliest_ns, returns) = (self.earliest_ns(&link), peer.returns());
-        let admits = |call| {
-            self.admits(Source::Call(rank, call), peer.calls[call].start_ns, Firmness::Guessed)
-        };
-        let before = returns.partition_point(|r| r.call < open_calls && admits(r.call));
-        let longer = std::iter::successors(before.checked_sub(1), |&at| returns[at].longer);
-        let suspects = longer.map_while(|at| {
-            let Return { call, absence_ns, .. } = returns[at];
-            let entry =
-                Entry { start_ns: peer.calls[call].start_ns, tight: peer.calls[call].tight };
-            let explains_ns = absence_ns.min(entry.start_ns - self.latest_ns);
-            let suspect =
-                Suspect { explains_ns, entry, rank, origin: peer.calls[call].origin, link };
-            (entry.start_ns >= earliest_ns).then_some((suspect, Source::Call(rank, call)))
+        let earliest_ns = self.earliest_ns(&link);
+        // Most partners had done their side by then.
+        if peer.calls.get(open_calls - 1).is_some_and(|last| last.start_ns < earliest_ns) {
+            return None;
+        }
+        let returns = peer.returns();
+        let before = returns.partition_point(|&Return { call, start_ns, .. }| {
+            (call as usize) < open_calls
+                && self.admits(Source::Call(rank, call as usize), start_ns, Firmness::Guessed)
         });
-        suspects.max_by_key(|(suspect, _)| (suspect.explains_ns, suspect.entry.start_ns))
+        let longer = std::iter::successors(returns[..before].last(), |later| {
+            later.longer.map(|at| &returns[at as usize])
+        });
+        let explains_ns = |it: &Return| it.absence_ns.min(it.start_ns - self.latest_ns);
+        let best = (longer.take_while(|it| it.start_ns >= earliest_ns))
+            .max_by_key(|it| (explains_ns(it), it.start_ns))?;
+        let Call { start_ns, tight, origin, .. } = peer.calls[best.call as usize];
+        let (explains_ns, entry) = (explains_ns(best), Entry { start_ns, tight });
+        let suspect = Suspect { explains_ns, entry, rank, origin, link };
+        Some((suspect, Source::Call(rank, best.call as usize)))
     }
 
     /// The trace does not say who is whose parent in a tree, so any member may be the inner rank.
