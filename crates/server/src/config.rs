@@ -28,14 +28,18 @@ pub struct Config {
     pub access: Option<PathBuf>,
     /// Whether it serves one user from inside a command, with one copy of everything.
     pub embedded: bool,
+    /// The most servers in a team, which has one head in a run. Tests lower it to get several.
+    pub team_size: usize,
     /// For measurements: added to everything that it sends to a peer.
     pub delay: Duration,
 }
 
 impl Config {
     pub fn new(data: impl Into<PathBuf>, listen: impl Into<String>) -> Self {
-        let delay_us =
-            std::env::var("RIPPLECAST_TEST_DELAY_US").ok().and_then(|us| us.parse().ok());
+        let for_tests = |name| std::env::var(name).ok().and_then(|value| value.parse().ok());
+        let delay_us = for_tests("RIPPLECAST_TEST_DELAY_US");
+        let team_size =
+            for_tests("RIPPLECAST_TEST_TEAM_SIZE").map(|size: u64| size.max(1) as usize);
         Self {
             data: data.into(),
             listen: listen.into(),
@@ -48,6 +52,7 @@ impl Config {
             memory_bytes: machine_memory_bytes() / 4 * 3,
             access: None,
             embedded: false,
+            team_size: team_size.unwrap_or(crate::build::Placement::TEAM_SERVERS),
             delay: Duration::from_micros(delay_us.unwrap_or(0)),
         }
     }

@@ -1,7 +1,8 @@
 //! Where tiles are kept: a grid that matches how a run divides its work.
 //!
-//! A row is a range of windows between cuts, for one crew. A cell is a range of shards, for one
-//! server of that crew, with a second copy on another machine.
+//! A row is a range of windows between cuts. A cell is a range of its shards, for one server, with a
+//! second copy on another machine. Where cuts abound a row has one cell, and a server has a few rows
+//! side by side, each with its copy on another server of its team. Otherwise servers share a row.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,6 +16,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) const CREW_SERVERS: usize = 4;
 /// A crew has one server for this many ranks.
 pub(crate) const SERVER_RANKS: usize = 2048;
+/// With this many cuts for each server, whole windows can be shared out evenly enough.
+const SERVER_CUTS: usize = 4;
+/// So many others can each take over a part of a server's work, if that has some windows.
+const SERVER_ROWS: usize = 3;
+const ROW_WINDOWS: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cell {
@@ -41,11 +47,64 @@ pub(super) fn share(total: u32, parts: usize, index: usize) -> Range<u32> {
 }
 
 impl Placement {
+    /// A team's head talks to all of it, and a run's leader to every head.
+    pub(crate) const TEAM_SERVERS: usize = 24;
+
     /// Gives the tiles to the first `count` of `servers`, and their copies to any.
     pub(super) fn new(recipe: &Recipe, servers: &[Arc<Member>], count: usize) -> Self {
+        let windows = recipe.windows();
+        let starts: Vec<_> = (1..windows).filter(|&window| recipe.likely_cut(window - 1)).collect();
+        let machines = Vec::from_iter(servers.iter().map(|it| (it.id, &*it.machine)));
+        let shards = 0..recipe.shard_bounds(1)[1];
+        Self::of_whole_windows((windows, &starts), shards, &machines, count)
+            .unwrap_or_else(|| Self::of_crews(recipe, &starts, servers, count))
+    }
+
+    /// None if the windows that follow cuts, `starts`, are too few or lie too unevenly.
+    fn of_whole_windows(
+        (windows, starts): (u32, &[u32]),
+        shards: Range<u32>,
+        servers: &[(ServerId, &str)],
+        count: usize,
+    ) -> Option<Self> {
+        if count < 2 || starts.len() < SERVER_CUTS * count {
+            return None;
+        }
+        let each = (windows as usize / count / ROW_WINDOWS).clamp(1, SERVER_ROWS);
+        let bound = |row: usize| {
+            let ideal = share(windows, count * each, row).start;
+            let next = starts.partition_point(|&start| start < ideal);
+            let near = starts[next.saturating_sub(1)..].iter().take(2).chain([&0, &windows]);
+            *near.min_by_key(|start| start.abs_diff(ideal)).expect("there are always two")
+        };
+        let (teams, mut rows) = (count.div_ceil(Self::TEAM_SERVERS), Vec::new());
+        for team in (0..teams).map(|team| share(count as u32, teams, team)) {
+            let team = team.start as usize..team.end as usize;
+            for index in team.clone() {
+                let own = bound(index * each)..bound((index + 1) * each);
+                if own.is_empty() || own.len() * count > 2 * windows as usize {
+                    return None;
+                }
+                let is_apart = |other: &&(ServerId, &str)| other.1 != servers[index].1;
+                let ring = servers[index..team.end].iter().chain(&servers[team.start..index]);
+                let mut others = Vec::from_iter(ring.filter(is_apart).take(each));
+                others.extend(servers.iter().filter(is_apart).take(usize::from(others.is_empty())));
+                for (at, row) in (index * each..(index + 1) * each).enumerate() {
+                    let copy = others.get(at % others.len().max(1)).copied();
+                    let holders =
+                        [&servers[index]].into_iter().chain(copy).map(|it| it.0).collect();
+                    let cells = vec![Cell { shards: shards.clone(), holders }];
+                    rows.push(Row { windows: bound(row)..bound(row + 1), cells });
+                }
+            }
+        }
+        rows.retain(|row| !row.windows.is_empty());
+        Some(Self { rows })
+    }
+
+    fn of_crews(recipe: &Recipe, starts: &[u32], servers: &[Arc<Member>], count: usize) -> Self {
         let width = (recipe.plan().ranks() as usize / SERVER_RANKS).clamp(1, CREW_SERVERS);
         let (windows, crews) = (recipe.windows(), (count / width).max(1));
-        let starts: Vec<_> = (1..windows).filter(|&window| recipe.likely_cut(window - 1)).collect();
         let nearest = |crew| {
             let ideal = share(windows, crews, crew).start;
             starts.iter().copied().min_by_key(|start| start.abs_diff(ideal))
@@ -80,9 +139,81 @@ impl Placement {
         &self.rows[self.rows.partition_point(|row| row.windows.end <= window.0)]
     }
 
-    /// Only the rows that hold any of `windows`.
+    /// The rows that hold any of `windows`.
+    pub fn rows_in(&self, windows: &Range<u32>) -> &[Row] {
+        let rows = &self.rows[self.rows.partition_point(|row| row.windows.end <= windows.start)..];
+        &rows[..rows.partition_point(|row| row.windows.start < windows.end)]
+    }
+
+    /// Only those rows.
     pub(super) fn around(&self, windows: &Range<u32>) -> Self {
-        let meets = |row: &&Row| row.windows.start < windows.end && windows.start < row.windows.end;
-        Self { rows: self.rows.iter().filter(meets).cloned().collect() }
+        Self { rows: self.rows_in(windows).to_vec() }
+    }
+
+    /// The first holders in even teams of about `size`, each with the windows that it holds.
+    pub(crate) fn teams(&self, size: usize) -> Vec<(Range<u32>, Vec<ServerId>)> {
+        let homes = Vec::from_iter(self.rows.chunk_by(Row::has_same_servers));
+        let servers: usize = homes.iter().map(|rows| rows[0].cells.len()).sum();
+        let count = servers.div_ceil(size).min(homes.len());
+        let team = |at| {
+            let own = share(homes.len() as u32, count, at);
+            let own = &homes[own.start as usize..own.end as usize];
+            let last = own[own.len() - 1];
+            let servers = own.iter().flat_map(|rows| rows[0].servers()).collect();
+            (own[0][0].windows.start..last[last.len() - 1].windows.end, servers)
+        };
+        (0..count).map(team).collect()
+    }
+}
+
+impl Row {
+    /// Each cell's first holder.
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> {
+        self.cells.iter().filter_map(|cell| cell.holders.first().copied())
+    }
+
+    pub fn has_same_servers(&self, other: &Self) -> bool {
+        self.servers().eq(other.servers())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn placed(windows: u32, starts: &[u32], count: usize) -> Option<Placement> {
+        let names = Vec::from_iter((0..count).map(|at| (at / 2).to_string()));
+        let servers = Vec::from_iter((0..).map(ServerId).zip(names.iter().map(|it| &**it)));
+        Placement::of_whole_windows((windows, starts), 0..256, &servers, count)
+    }
+
+    #[test]
+    fn servers_get_even_shares_with_copies_on_other_machines_of_their_team() {
+        for (count, others) in [(16, 3), (300, 3), (1000, 2)] {
+            let placement = placed(8500, &Vec::from_iter(1..8500), count).unwrap();
+            let windows = placement.rows.iter().flat_map(|row| row.windows.clone());
+            assert!(windows.eq(0..8500));
+            let teams = placement.teams(Placement::TEAM_SERVERS);
+            assert_eq!(teams.len(), count.div_ceil(Placement::TEAM_SERVERS));
+            for (windows, team) in teams {
+                for home in placement.rows_in(&windows).chunk_by(Row::has_same_servers) {
+                    let held: usize = home.iter().map(|row| row.windows.len()).sum();
+                    assert!(held.abs_diff(8500 / count) <= 1);
+                    let own = home[0].cells[0].holders[0];
+                    let copies =
+                        BTreeSet::from_iter(home.iter().map(|row| row.cells[0].holders[1]));
+                    assert_eq!(copies.len(), others);
+                    assert!(copies.iter().all(|it| team.contains(it) && it.0 / 2 != own.0 / 2));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn cuts_that_are_few_or_all_in_one_half_leave_the_ranks_to_be_split() {
+        assert_eq!(placed(800, &[200, 400, 600], 8), None);
+        assert_eq!(placed(800, &Vec::from_iter(1..400), 8), None);
     }
 }

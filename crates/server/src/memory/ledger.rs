@@ -68,6 +68,9 @@ pub(crate) async fn reserve(server: &Server, user: User, bytes: u64) -> Reservat
     let reservation = server.state::<Ledger>().reserve(user, bytes, room_bytes).await;
     if reservation.bytes > 0 && held_bytes(server) > room_bytes / 2 {
         crate::query::drop_cache(server);
+        if user == User::Other {
+            crate::run::drop_kept(server);
+        }
     }
     reservation
 }

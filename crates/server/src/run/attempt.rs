@@ -1,21 +1,25 @@
 //! One attempt at a run: starts its passes, saves what is finished, and joins it all into one result.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunState};
 use ripplecast_control::{Attempt, Finished, JobId, Run};
-use ripplecast_sim::Keeps;
+use ripplecast_sim::{Keeps, MODEL_VERSION};
 use ripplecast_store::Owner;
 
-use super::leader::{Leader, Shared};
-use super::pass::Pass;
+use super::leader::{Leader, Role, Shared};
+use super::messages::Terms;
+use super::pass::Work;
 use super::planner::Shape;
-use super::record::Stretch;
 use super::results::Results;
-use super::{Spec, resume};
+use super::{Spec, resume, teams};
 use crate::{Server, build};
+
+/// A spec up to this size goes with every task.
+const BRIEF_BYTES: usize = 2048;
 
 /// The queue starts no run before the as-recorded one has ended, but that may have failed.
 fn check_published(recorded: &Run) -> Result<(), ApiError> {
@@ -31,7 +35,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     if server.control.catalogue().machines_up() < 2 {
         resume::until_saving_works(&server, &attempt).await;
     }
-    let mut results = Results::new();
+    let since = Instant::now();
     let catalogue = server.control.catalogue();
     let JobId::Run(run) = attempt.job.id else { unreachable!("only runs are led here") };
     let run = catalogue.run(run)?;
@@ -48,60 +52,58 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let is_recorded = recorded == Some(run.id);
     let recorded = resume::recorded(&server, recorded, &spec, &passes).await;
     let mut done = resume::saved(&server, &attempt).await?;
-    if attempt.job.saved.is_empty() {
-        done.extend(resume::untouched(&recorded, &passes));
+    if let Some(recorded) = recorded.as_ref().filter(|_| done.is_empty()) {
+        done = resume::untouched(&server, recorded, &passes).await?;
     }
-    results.load(&server, &done).await?;
-
-    let events = |stretch: &Stretch| -> u64 {
-        stretch.windows.clone().map(|at| graph.plan.windows[at as usize].events).sum()
-    };
+    let is_worth_a_baseline = is_recorded && passes[0].is_worth_a_baseline();
+    let (text, generation) = (&run.submission.spec, catalogue.trace(run.trace)?.generation());
     let mut leader = Leader {
         server: &server,
-        attempt: &attempt,
-        run: run.id,
+        role: Role::Run(&attempt, graph.plan.events() * passes.len() as u64),
+        terms: Terms {
+            run: run.id,
+            attempt: attempt.fence.attempt,
+            version: catalogue.version,
+            brief: (text.len() <= BRIEF_BYTES)
+                .then(|| (run.trace, generation, text.as_str().into())),
+            model_version: MODEL_VERSION,
+            owner,
+            keeps: if is_worth_a_baseline { Keeps::Baseline } else { Keeps::Summaries },
+            is_small: catalogue.is_small(&attempt.job),
+        },
         spec: &spec,
         graph: &graph,
-        owner,
-        keeps: if is_recorded && passes[0].is_worth_a_baseline() {
-            Keeps::Baseline
-        } else {
-            Keeps::Summaries
-        },
-        is_small: catalogue.is_small(&attempt.job),
-        all_events: graph.plan.events() * passes.len() as u64,
         passes_at_once: 1,
-        shared: Mutex::new(Shared {
-            results,
-            finished: done.clone(),
-            tasks: 0,
-            done_events: done.iter().map(events).sum(),
-            speeds: Default::default(),
-        }),
+        shared: Mutex::default(),
     };
-    let shape = Shape::of(&passes[0], &spec, false);
-    leader.passes_at_once = leader
-        .planning(&passes[0], &shape, &leader.workers(&shape)?, |planner| planner.passes_at_once())?
-        .min(passes.len());
-    let has_baselines = !recorded.is_empty() && recorded.iter().all(|own| own.baseline.is_some());
+    let events = done.iter().map(|(stretch, _)| leader.events(stretch.windows.clone())).sum();
+    let results = Results::known(done, events);
+    let done = Vec::from_iter(results.stretches().cloned());
+    leader.shared = Mutex::new(Shared { results, ..Shared::default() });
+    let windows = 0..graph.plan.windows.len() as u32;
+    if passes.len() > 1 {
+        let shape = Shape::of(&passes[0], &spec, &windows, false);
+        let at_once = |planner: &super::planner::Planner<'_>| planner.passes_at_once();
+        let at_once = leader.planning(&passes[0], &shape, &leader.workers(&shape)?, at_once)?;
+        leader.passes_at_once = at_once.min(passes.len());
+    }
+    let recorded = recorded.as_ref().map_or(&[][..], |recorded| &recorded.stretches);
+    let has_baselines = recorded.iter().all(|own| own.baseline.is_some());
     let simulate = |pass: u32| {
-        let (leader, model, recorded) = (&leader, &passes[pass as usize], &recorded);
-        let mut own = Vec::from_iter(done.iter().filter(|stretch| stretch.pass == pass).cloned());
-        async move {
-            if has_baselines && model.is_local() {
-                own = Pass::new(leader, pass, (model, recorded), own)?.run().await?;
-            }
-            Pass::new(leader, pass, (model, &[]), own)?.run().await.map(drop)
-        }
+        let model = &passes[pass as usize];
+        let done = done.iter().filter(|stretch| stretch.pass == pass).cloned().collect();
+        let recorded =
+            if has_baselines && model.is_local() { recorded.to_vec() } else { Vec::new() };
+        teams::simulate(&leader, model, Work { pass, windows: windows.clone(), done, recorded })
     };
+    leader.report("simulating".into());
     let simulating =
         stream::iter(0..passes.len() as u32).map(simulate).buffer_unordered(leader.passes_at_once);
     tokio::select! {
         outcome = simulating.try_collect::<()>() => outcome?,
-        error = resume::keep_saving(&leader, done.len()) => return Err(error),
+        error = resume::keep_saving(&leader, &attempt, done.len()) => return Err(error),
     }
     let results = leader.shared.into_inner().results;
-    let result =
-        results.publish(&server, owner, (&spec, base.as_ref()), (passes, &recorded)).await?;
+    let result = results.publish(&server, (owner, since), (&spec, base.as_ref()), &passes).await?;
     Ok(Finished { result, then: None })
 }

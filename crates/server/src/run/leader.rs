@@ -1,18 +1,20 @@
-//! What the passes of one attempt at a run share: their workers, and their results.
+//! What the passes of one attempt at a run share, on its leader or on the head of a team: their
+//! workers, and their results.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ripplecast_api::{ApiError, RunId};
+use ripplecast_api::{ApiError, Progress};
 use ripplecast_control::{Attempt, Job, JobId, Member};
 use ripplecast_schedule::Workers;
-use ripplecast_sim::{Keeps, Model};
-use ripplecast_store::Owner;
+use ripplecast_sim::Model;
 use ripplecast_trace::ServerId;
 
 use super::Spec;
+use super::messages::Terms;
 use super::planner::{Planner, Shape, check_room};
-use super::record::Stretch;
+use super::record::TaskId;
 use super::results::Results;
 use super::speeds::Speeds;
 use crate::Server;
@@ -21,27 +23,27 @@ use crate::memory::room_bytes;
 
 pub(super) struct Leader<'a> {
     pub server: &'a Arc<Server>,
-    pub attempt: &'a Attempt,
-    pub run: RunId,
+    pub role: Role<'a>,
+    pub terms: Terms,
     pub spec: &'a Spec,
     pub graph: &'a Graph,
-    pub owner: Owner,
-    pub keeps: Keeps,
-    /// Whether the queue counts the run as small.
-    pub is_small: bool,
-    /// Over all passes.
-    pub all_events: u64,
     pub passes_at_once: usize,
     pub shared: Mutex<Shared>,
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum Role<'a> {
+    /// With the events of all passes.
+    Run(&'a Attempt, u64),
+    /// With the number under which the run's leader knows the team's work.
+    Team(u32, &'a [ServerId]),
+}
+
 /// What all passes add to.
+#[derive(Default)]
 pub(super) struct Shared {
     pub results: Results,
-    /// In the order in which they were finished, those of earlier attempts first.
-    pub finished: Vec<Stretch>,
     pub tasks: u32,
-    pub done_events: u64,
     pub speeds: Speeds,
 }
 
@@ -50,21 +52,41 @@ fn no_server() -> ApiError {
 }
 
 impl Leader<'_> {
-    pub fn next_task(&self) -> u32 {
+    pub fn next_task(&self) -> TaskId {
         let tasks = &mut self.shared.lock().tasks;
         *tasks += 1;
-        *tasks
+        let team = if let Role::Team(number, _) = self.role { number } else { 0 };
+        TaskId { attempt: self.terms.attempt, team, number: *tasks }
     }
 
-    /// The servers that should work now.
-    pub fn workers(&self, shape: &Shape) -> Result<Workers, ApiError> {
+    pub fn events(&self, windows: Range<u32>) -> u64 {
+        windows.map(|at| self.graph.plan.windows[at as usize].events).sum()
+    }
+
+    pub fn report(&self, doing: String) {
+        if let Role::Run(attempt, total) = self.role {
+            attempt.report(Progress { doing, done: self.shared.lock().results.events, total });
+        }
+    }
+
+    /// The servers that are up and have room for the run, whatever their health.
+    pub fn fit(&self, shape: &Shape) -> Result<Vec<ServerId>, ApiError> {
         let catalogue = self.server.control.catalogue();
         let fit = catalogue.workers().filter(|it| room_bytes(it.memory_bytes) >= shape.least_bytes);
-        let up: Vec<ServerId> = fit.map(|member| member.id).collect();
+        let mut up: Vec<ServerId> = fit.map(|member| member.id).collect();
+        if let Role::Team(_, team) = self.role {
+            up.retain(|id| team.contains(id));
+        }
         if up.is_empty() {
             check_room(&catalogue, shape.least_bytes)?;
             return Err(no_server());
         }
+        Ok(up)
+    }
+
+    /// The servers that should work now.
+    pub fn workers(&self, shape: &Shape) -> Result<Workers, ApiError> {
+        let up = self.fit(shape)?;
         let workers = self.server.net.health(|health, now| health.workers(now, &up));
         workers.out.iter().for_each(|&server| self.server.net.check_on(server));
         Ok(workers)
@@ -89,7 +111,7 @@ impl Leader<'_> {
         Ok(plan(&Planner {
             model,
             shape,
-            placement: &self.graph.placement,
+            rows: self.graph.placement.rows_in(&shape.scope),
             speeds: &shared.speeds,
             workers: &together,
             apart: &apart,

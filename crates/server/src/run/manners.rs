@@ -41,9 +41,14 @@ impl Manners {
 
     /// Puts a busy thread below the compute pool, so that queries stay quick while a run is going.
     pub fn step_back_if_busy(&mut self, effort: &Effort) {
-        if !self.has_stepped_back && effort.work_ns.0 > BUSY_NS.max(effort.waiting_ns.0 / 4) {
+        if effort.work_ns.0 > BUSY_NS.max(effort.waiting_ns.0 / 4) {
+            self.step_back();
+        }
+    }
+
+    pub fn step_back(&mut self) {
+        if !std::mem::replace(&mut self.has_stepped_back, true) {
             crate::start::lower_priority(8);
-            self.has_stepped_back = true;
         }
     }
 }

@@ -1,9 +1,10 @@
-//! A server's part in a worker group: it runs its partitions of a task and, as head, saves the result.
+//! A server's part in a worker group: it runs its partitions of a task and, as head, reports the result.
 //!
 //! A task ends at the first sign that a frame may have been lost, or that a peer is beyond its
 //! limits. It leaves nothing behind but checkpoints and blobs that no manifest names.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,13 +18,14 @@ use ripplecast_net::{NetError, Outlet, Payload};
 use ripplecast_schedule::Health;
 use ripplecast_sim::{Baseline, Checkpoint, Frame, Keeps, MODEL_VERSION, Model, Output};
 use ripplecast_sim::{Tally, Task, stop};
-use ripplecast_store::BlobRef;
+use ripplecast_store::{BlobRef, CacheKey};
 use ripplecast_trace::ServerId;
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::Spec;
-use super::messages::{Address, Assignment, Blame, Failure, GiveUp, Message, Report, Share};
+use super::gather::Cached;
+use super::messages::{Address, Assignment, Blame, Failure, GiveUp, Message, Report, Share, Terms};
 use super::partition::{Driver, Mail};
 use super::planner::share_bytes;
 use super::record::{self, Stretch, Sums, TaskId};
@@ -33,17 +35,19 @@ use crate::build::{self, Graph};
 use crate::memory::{self, User};
 
 /// Calls end when a server is lost or a partition times out, never by this clock.
-const UNHURRIED: Duration = Duration::from_secs(24 * 3600);
+pub(super) const UNHURRIED: Duration = Duration::from_secs(24 * 3600);
 /// A partition with this many unread frames has its task ended. Peers run only a few segments ahead.
 const MAX_UNREAD_FRAMES: usize = 1 << 20;
+
+const BASELINE_KIND: u32 = u32::from_be_bytes(*b"base");
 
 type Inbox = (Sender<Mail>, Receiver<Mail>);
 
 /// The inboxes of one task's partitions. Frames may come before the assignment does.
 #[derive(Default)]
-struct Mailboxes {
+pub(super) struct Mailboxes {
     inboxes: Mutex<BTreeMap<u32, Inbox>>,
-    over: CancellationToken,
+    pub over: CancellationToken,
 }
 
 impl Mailboxes {
@@ -54,7 +58,7 @@ impl Mailboxes {
 
     fn close(&self) {
         self.over.cancel();
-        for (sender, _) in std::mem::take(&mut *self.inboxes.lock()).into_values() {
+        for (sender, _) in take(&mut *self.inboxes.lock()).into_values() {
             sender.send(Mail::Stop).ok();
         }
     }
@@ -62,9 +66,15 @@ impl Mailboxes {
 
 /// What a server keeps for one attempt at one run, until that attempt is over.
 #[derive(Default)]
-struct AttemptState {
-    passes: OnceCell<(Arc<Graph>, Vec<Arc<Model>>)>,
+pub(super) struct AttemptState {
+    prepared: OnceCell<Prepared>,
     mailboxes: Mutex<BTreeMap<TaskId, Arc<Mailboxes>>>,
+}
+
+pub(super) struct Prepared {
+    pub spec: Spec,
+    pub graph: Arc<Graph>,
+    pub passes: Vec<Arc<Model>>,
 }
 
 #[derive(Default)]
@@ -74,7 +84,7 @@ struct Attempts {
     turns: [OnceLock<Semaphore>; 2],
 }
 
-fn mailboxes(
+pub(super) fn mailboxes(
     server: &Arc<Server>,
     Address { run, id, version }: Address,
 ) -> (Arc<AttemptState>, Arc<Mailboxes>) {
@@ -169,38 +179,53 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
         shares = try_join_all(assignment.members().into_iter().map(share)) => shares?,
     };
     let (outputs, efforts) = shares.into_iter().unzip();
-    let (first_pass, is_relative) = (assignment.pass == 0, !assignment.recorded.is_empty());
-    let has_baseline = assignment.task.keeps == Keeps::Baseline;
-    let (blobs, output) = server
-        .compute(move || {
-            let mut output = Output::merge(outputs);
-            let totals =
-                Some(std::mem::take(&mut output.totals)).filter(|_| first_pass).unwrap_or_default();
-            let totals = match is_relative {
-                true => record::encode(&(totals, &output.shifts)),
-                false => record::encode(&totals),
-            };
-            let mut blobs = vec![record::encode(&output.tallies), totals];
-            blobs.extend(has_baseline.then(|| record::encode(&output.baseline)));
-            blobs.extend(output.end.as_ref().map(record::encode));
-            (blobs, output)
-        })
-        .await;
-    let Assignment { id, pass, task, servers, owner, .. } = assignment;
-    let blobs = server.store.put_many(owner, blobs).await.map_err(ApiError::from)?;
+    let Assignment { terms, id, pass, task, servers, has_totals, recorded, .. } = assignment;
+    let (mut output, owner) = (merged(server, outputs).await, terms.owner);
+    let has_baseline = task.keeps == Keeps::Baseline;
+    let (mut blobs, windows, own) = (Vec::new(), task.windows.clone(), server.clone());
+    if has_totals || has_baseline || output.end.is_some() {
+        let encode = move || {
+            let (totals, shifts) = (take(&mut output.totals), take(&mut output.shifts));
+            match (has_totals, recorded.is_empty()) {
+                (false, _) => {}
+                (_, true) => Cached::Whole(totals).put(&own, (owner, terms.run), &windows),
+                (_, false) => {
+                    Cached::Difference(totals, shifts).put(&own, (owner, terms.run), &windows)
+                }
+            }
+            let baseline =
+                has_baseline.then(|| record::encode(&(&output.tallies[0], &output.baseline)));
+            (
+                Vec::from_iter(baseline.into_iter().chain(output.end.as_ref().map(record::encode))),
+                output,
+            )
+        };
+        (blobs, output) = server.compute(encode).await;
+    }
+    let saved = server.store.put_many(owner, blobs.clone()).await.map_err(ApiError::from)?;
+    if has_baseline {
+        let (own, blob) = (server.clone(), saved[0]);
+        server.compute(move || keep_baseline(&own, &blob, &blobs[0])).await;
+    }
     let stretch = Stretch {
         windows: task.windows,
         pass,
-        tallies: blobs[0],
-        totals: if is_relative { Sums::Relative(Some(blobs[1])) } else { Sums::Own(blobs[1]) },
-        baseline: has_baseline.then(|| blobs[2]),
-        end: blobs.last().copied().filter(|_| output.end.is_some()),
+        totals: Sums::Simulated,
+        baseline: has_baseline.then(|| saved[0]),
+        end: saved.last().copied().filter(|_| output.end.is_some()),
         servers,
         task: id,
         owner,
     };
     let Output { tallies, traffic, spared_events, .. } = output;
     Ok(Report { stretch, tallies, traffic, efforts, spared_events })
+}
+
+async fn merged(server: &Server, outputs: Vec<Output>) -> Output {
+    match outputs.len() {
+        1 => Output::merge(outputs),
+        _ => server.compute(|| Output::merge(outputs)).await,
+    }
 }
 
 /// What the threads of one task on one server share.
@@ -256,7 +281,11 @@ async fn simulate(
     let (attempt, mailboxes) = mailboxes(server, assignment.address());
     let _closing = Closing(mailboxes.clone());
     let work = async {
-        let shared = prepare(server, &attempt, assignment).await?;
+        let Prepared { graph, passes, .. } = attempt.prepare(server, &assignment.terms).await?;
+        let (model, task) =
+            (passes[assignment.pass as usize].clone(), Arc::new(assignment.task.clone()));
+        let shared =
+            Shared { server: server.clone(), graph: graph.clone(), model, task, assignment };
         let own = (0..).zip(&shared.assignment.servers).filter(|(_, to)| **to == server.id);
         let bytes = share_bytes(&shared.model, &shared.task, own.map(|(index, _)| index));
         let _held = memory::reserve(server, User::Run, bytes).await;
@@ -281,48 +310,76 @@ async fn simulate(
     outcome.unwrap_or_else(|| Err(given_up().into()))
 }
 
-async fn prepare(
-    server: &Arc<Server>,
-    attempt: &AttemptState,
-    assignment: Assignment,
-) -> Result<Shared, Failure> {
-    if assignment.model_version != MODEL_VERSION {
-        let error = ApiError::unavailable(format!("server {} runs another release", server.id));
-        return Err(Failure { error, blame: Blame::Server(server.id) });
+impl AttemptState {
+    pub async fn prepare(&self, server: &Arc<Server>, terms: &Terms) -> Result<&Prepared, Failure> {
+        if terms.model_version != MODEL_VERSION {
+            let error = ApiError::unavailable(format!("server {} runs another release", server.id));
+            return Err(Failure { error, blame: Blame::Server(server.id) });
+        }
+        let prepared = self.prepared.get_or_try_init(async || {
+            let catalogue = server.control.catalogue();
+            let is_known = |(trace, generation, _): &&(_, u32, _)| {
+                let trace = catalogue.traces.get(trace);
+                trace.is_some_and(|it| it.generation() == *generation && !build::is_outdated(it))
+            };
+            let (trace, spec) = match terms.brief.as_ref().filter(is_known) {
+                Some((trace, _, spec)) => (*trace, Spec::read(terms.run, spec)?),
+                None => {
+                    let catalogue = server.control.reach(terms.version).await?;
+                    let run = catalogue.run(terms.run)?;
+                    (run.trace, Spec::of(run)?)
+                }
+            };
+            let graph = build::graph(server, trace).await?;
+            let (plan, own) = (graph.plan.clone(), spec.clone());
+            let passes = server.compute(move || own.passes(&plan)).await?;
+            super::measure(server, &graph, &passes).await?;
+            Ok::<_, ApiError>(Prepared { spec, graph, passes })
+        });
+        Ok(prepared.await?)
     }
-    let catalogue = server.control.reach(assignment.version).await?;
-    let passes = attempt.passes.get_or_try_init(async || {
-        let run = catalogue.run(assignment.run)?;
-        let (graph, spec) = (build::graph(server, run.trace).await?, Spec::of(run)?);
-        let plan = graph.plan.clone();
-        let passes = server.compute(move || spec.passes(&plan)).await?;
-        super::measure(server, &graph, &passes).await?;
-        Ok::<_, ApiError>((graph, passes))
-    });
-    let (graph, passes) = passes.await?;
-    let (model, task) =
-        (passes[assignment.pass as usize].clone(), Arc::new(assignment.task.clone()));
-    Ok(Shared { server: server.clone(), graph: graph.clone(), model, task, assignment })
+}
+
+fn baseline_key(blob: &BlobRef) -> CacheKey {
+    let [a, b] = [0, 1].map(|at| u64::from_le_bytes(blob.hash.0.as_chunks().0[at]));
+    CacheKey { kind: BASELINE_KIND, a, b }
+}
+
+/// Each difference in these windows reads it, so it is kept beside their tiles.
+fn keep_baseline(server: &Server, blob: &BlobRef, bytes: &[u8]) {
+    server.store.cache().put(blob.owner, baseline_key(blob), bytes).ok();
 }
 
 async fn load_recorded(
-    server: &Server,
+    server: &Arc<Server>,
     assignment: &Assignment,
 ) -> Result<Option<(Tally, Baseline)>, ApiError> {
-    let load = async |[tallies, baseline]: &[BlobRef; 2]| {
-        tokio::try_join!(
-            record::load::<Vec<Tally>>(server, tallies),
-            record::load::<Baseline>(server, baseline)
-        )
-    };
-    let mut whole = None;
-    for (tallies, mut baseline) in try_join_all(assignment.recorded.iter().map(load)).await? {
-        let (own_tally, own_baseline): &mut (Tally, Baseline) = whole.get_or_insert_default();
-        baseline.retain(&assignment.task.windows);
-        own_baseline.merge(baseline);
-        tallies.iter().take(1).for_each(|tally| own_tally.merge(tally));
+    if assignment.recorded.is_empty() {
+        return Ok(None);
     }
-    Ok(whole)
+    let (own, blobs) = (server.clone(), assignment.recorded.clone());
+    let cached = move || {
+        let get = |blob: BlobRef| (blob, own.store.cache().get(blob.owner, baseline_key(&blob)));
+        Vec::from_iter(blobs.into_iter().map(get))
+    };
+    let fetch = async |(blob, cached): (BlobRef, Option<_>)| match cached {
+        Some(bytes) => Ok((None, bytes)),
+        None => server.store.get(&blob).await.map(|bytes| (Some(blob), bytes)),
+    };
+    let all = try_join_all(server.compute(cached).await.into_iter().map(fetch)).await?;
+    let (own, windows) = (server.clone(), assignment.task.windows.clone());
+    let decode = move || {
+        let mut whole = (Tally::default(), Baseline::default());
+        for (fetched, bytes) in all {
+            fetched.inspect(|blob| keep_baseline(&own, blob, &bytes));
+            let (tally, mut baseline): (Tally, Baseline) = record::decode(&bytes)?;
+            baseline.retain(&windows);
+            whole.0.merge(&tally);
+            whole.1.merge(baseline);
+        }
+        Ok(Some(whole))
+    };
+    server.compute(decode).await
 }
 
 async fn run_partitions(
@@ -361,7 +418,7 @@ async fn run_partitions(
         let drive = move || {
             stop::watch(move || over.is_cancelled());
             let (shared, post, start) = &*common;
-            let turns = attempts.turns[usize::from(shared.assignment.is_small)]
+            let turns = attempts.turns[usize::from(shared.assignment.terms.is_small)]
                 .get_or_init(|| Semaphore::new(shared.server.config.threads.max(1)));
             let driver = Driver { shared, post, index, inbox, runtime, turns };
             let outcome = stop::catch(|| driver.run(start.as_ref(), recorded));
@@ -374,5 +431,5 @@ async fn run_partitions(
         results.push(result.map(move |result| result.unwrap_or_else(bug)));
     }
     let (outputs, efforts): (Vec<_>, Vec<_>) = try_join_all(results).await?.into_iter().unzip();
-    Ok((server.compute(|| Output::merge(outputs)).await, efforts.into_iter().sum()))
+    Ok((merged(&server, outputs).await, efforts.into_iter().sum()))
 }

@@ -1,12 +1,13 @@
 //! What a run's leader and the members of its worker groups send each other.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ripplecast_api::{ApiError, Effort, RunId};
+use ripplecast_api::{ApiError, Effort, RunId, TraceId};
 use ripplecast_net::{Lane, NetError, Payload, Request};
 use ripplecast_schedule::Limits;
-use ripplecast_sim::{SimError, Tally, Task, Traffic};
+use ripplecast_sim::{Keeps, SimError, Tally, Task, Traffic};
 use ripplecast_store::{BlobRef, Owner};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
@@ -22,33 +23,53 @@ pub(super) struct Address {
     pub version: u64,
 }
 
-/// Asks a worker group's head to have one task simulated and saved.
+/// What all tasks of one attempt at a run have in common.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Terms {
+    pub run: RunId,
+    pub attempt: u32,
+    /// Of a catalogue that has the attempt.
+    pub version: u64,
+    /// The trace, its graph's generation and the run's spec, unless that is long. With them a
+    /// server need not wait until it has heard of the run.
+    pub brief: Option<(TraceId, u32, Arc<str>)>,
+    pub model_version: u32,
+    pub owner: Owner,
+    pub keeps: Keeps,
+    /// Small runs take turns at the cores among themselves, and never wait for a large one's.
+    pub is_small: bool,
+}
+
+impl Terms {
+    pub fn address(&self, id: TaskId) -> Address {
+        Address { run: self.run, id, version: self.version }
+    }
+}
+
+/// Asks a worker group's head to have one task simulated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Assignment {
-    pub run: RunId,
+    pub terms: Terms,
     pub id: TaskId,
-    pub version: u64,
-    pub model_version: u32,
     pub pass: u32,
     pub task: Task,
     /// For each partition.
     pub servers: Vec<ServerId>,
     pub start: Option<BlobRef>,
-    /// If only what differs is to be simulated: the tallies and baselines of the recorded stretches
+    /// If only what differs is to be simulated: the baselines of the recorded stretches
     /// that hold its windows.
-    pub recorded: Vec<[BlobRef; 2]>,
-    pub owner: Owner,
+    pub recorded: Vec<BlobRef>,
+    /// Whether its head is to cache its totals.
+    pub has_totals: bool,
     /// How long a partition waits for a frame.
     pub timeout: Duration,
     /// Of its [`Limits`].
     pub leniency: u32,
-    /// Small runs take turns at the cores among themselves, and never wait for a large one's.
-    pub is_small: bool,
 }
 
 impl Assignment {
     pub fn address(&self) -> Address {
-        Address { run: self.run, id: self.id, version: self.version }
+        self.terms.address(self.id)
     }
 
     pub fn limits(&self) -> Limits {

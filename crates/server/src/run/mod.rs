@@ -1,12 +1,14 @@
 //! Runs: from a submitted scenario to a published timeline, and back to its detail.
 //!
 //! The `planner` forms worker groups, and a `pass` drives the scheduler that gives them **tasks**:
-//! ranges of windows. A group's head has every `member` simulate its partitions of the ranks, and
-//! saves the result as a **stretch**. That is never redone, and doing a task twice gives the same
-//! result. Only the leader's fenced commit publishes anything.
+//! ranges of windows. On a large cluster, the heads of `teams` each drive one. A group's head has
+//! every `member` simulate its partitions of the ranks, and reports a **stretch**. Doing a task twice
+//! gives the same result. Only the leader's fenced commit publishes anything.
 
 mod attempt;
 mod calibration;
+mod gather;
+mod kept;
 mod leader;
 mod manners;
 mod member;
@@ -22,6 +24,7 @@ mod spec;
 mod speeds;
 pub(crate) mod stopping;
 mod sums;
+mod teams;
 mod totals;
 
 use std::sync::Arc;
@@ -30,6 +33,7 @@ use ripplecast_api::ApiError;
 use ripplecast_control::JobKind;
 use ripplecast_sim::SimError;
 
+pub(crate) use kept::drop_kept;
 pub use published::{PublishedRun, open};
 pub(crate) use record::is_outdated;
 pub use record::{Stretch, summary};
@@ -40,7 +44,9 @@ use crate::Server;
 pub(crate) fn register(server: &Arc<Server>) {
     member::register(server);
     published::register(server);
+    gather::register(server);
     sums::register(server);
+    teams::register(server);
     server.lead(JobKind::Run, attempt::lead);
 }
 

@@ -25,10 +25,12 @@ use tokio_util::task::AbortOnDropHandle;
 use super::manners::Manners;
 use super::member::{Post, Shared};
 use super::messages::Failure;
-use super::{failure, record, stopping};
+use super::{failure, kept, record, stopping};
 
 /// A thread lets others have its turn this often, so that runs share the cores.
 const TURN: Duration = Duration::from_millis(50);
+/// No partition waits for one that is alone, and two such that alternate both end late.
+const LONE_TURN: Duration = Duration::from_millis(250);
 
 pub(super) enum Mail {
     Frame(Frame),
@@ -66,19 +68,25 @@ impl Driver<'_> {
         start: Option<&Checkpoint>,
         recorded: Option<(Tally, Baseline)>,
     ) -> Result<(Output, Effort), Failure> {
-        let Shared { assignment, model, task, server, .. } = self.shared;
+        let Shared { assignment, model, task, server, graph } = self.shared;
+        let (mut effort, mut laps) = (Effort::default(), Laps(Instant::now()));
+        let (mut manners, is_alone) = (Manners::new(), task.partitions() == 1);
+        if is_alone && !assignment.terms.is_small {
+            manners.step_back();
+        }
+        let mut turn = Some((self.take_turn(), Instant::now()));
+        laps.book(&mut effort.queued_ns);
         let mut partition = match recorded {
             Some(recorded) => {
                 ripplecast_sim::difference(model, (task.windows.clone(), start), recorded, RARITY)?
             }
             None => ripplecast_sim::partition(model, task, self.index, start)?,
         };
-        let (mut effort, mut laps) = (Effort::default(), Laps(Instant::now()));
-        let mut ahead = BTreeMap::new();
-        let mut manners = Manners::new();
-        let mut turn: Option<(SemaphorePermit<'_>, Instant)> = None;
+        let mut workspace = kept::take_workspace(server, graph, (task, self.index));
+        partition.swap_workspace(&mut workspace);
+        let (mut ahead, longest_turn) = (BTreeMap::new(), if is_alone { LONE_TURN } else { TURN });
         loop {
-            if turn.as_ref().is_none_or(|(_, since)| since.elapsed() > TURN) {
+            if turn.as_ref().is_none_or(|(_, since)| since.elapsed() > longest_turn) {
                 drop(turn.take());
                 manners.step_back_if_busy(&effort);
                 turn = Some((self.take_turn(), Instant::now()));
@@ -91,7 +99,11 @@ impl Driver<'_> {
                 if assignment.pass == 0 {
                     // A checkpoint only saves a query time, so a full disk is no reason to stop.
                     let key = assignment.id.checkpoint_key(window, self.index);
-                    server.store.cache().put(assignment.owner, key, &record::encode(&state)).ok();
+                    server
+                        .store
+                        .cache()
+                        .put(assignment.terms.owner, key, &record::encode(&state))
+                        .ok();
                 }
             }
             laps.book(&mut effort.work_ns);
@@ -109,7 +121,7 @@ impl Driver<'_> {
                     laps.book(&mut effort.reading_ns);
                     partition.handle_tiles(tiles)?;
                 }
-                Poll::Idle if task.partitions() == 1 => {
+                Poll::Idle if is_alone => {
                     return Err(failure(SimError::Inconsistent("the graph has a cycle")).into());
                 }
                 Poll::Idle => {
@@ -123,7 +135,12 @@ impl Driver<'_> {
                     laps.book(&mut effort.waiting_ns);
                 }
                 Poll::Done => {
-                    let output = partition.finish();
+                    partition.swap_workspace(&mut workspace);
+                    kept::keep_workspace(server, graph, (task, self.index), workspace);
+                    let output = match assignment.has_totals {
+                        true => partition.finish(),
+                        false => partition.finish_without_totals(),
+                    };
                     laps.book(&mut effort.work_ns);
                     return Ok((output, effort));
                 }
@@ -154,8 +171,9 @@ impl Driver<'_> {
 
     fn local_tiles(&self, reads: &[Read], ahead: &Ahead) -> Option<Vec<Bytes>> {
         let Shared { server, graph, .. } = self.shared;
-        let local =
-            |read: &Read| (!ahead.contains_key(&read.window)).then(|| graph.local(server, read))?;
+        let local = |read: &Read| {
+            (!ahead.contains_key(&read.window)).then(|| kept::tiles(server, graph, read))?
+        };
         Some(reads.iter().map(local).collect::<Option<Vec<_>>>()?.concat())
     }
 

@@ -1,6 +1,7 @@
 //! Drives the [`Scheduler`] for one pass over the graph: sends its tasks, and brings it their replies.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,17 +9,19 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture, Fuse, FusedFuture, FutureExt};
 use futures::stream::FuturesUnordered;
-use ripplecast_api::{ApiError, Progress};
+use ripplecast_api::ApiError;
 use ripplecast_schedule::{Action, Scheduler, Spread, Workers};
-use ripplecast_sim::{MODEL_VERSION, Model, Task};
+use ripplecast_sim::{Model, Task};
+use ripplecast_store::Owner;
 use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
-use super::leader::Leader;
+use super::leader::{Leader, Role};
 use super::member::dispatch;
 use super::messages::{Assignment, Blame, Failure, GiveUp, Report};
 use super::planner::{GroupPlan, Shape};
-use super::record::{Stretch, TaskId};
+use super::record::Stretch;
 use super::resume::until_saving_works;
 
 /// How long a partition waits for a frame from peers that seem well. It doubles with each failure.
@@ -27,6 +30,32 @@ const FRAME_TIMEOUT: Duration = Duration::from_secs(8);
 const TICK: Duration = Duration::from_millis(50);
 /// Windows that fail again after this many failures may have nowhere to be saved.
 const DOUBT_AFTER: u32 = 3;
+
+/// With this many events for each rank, a task's totals cost little beside it.
+const TOTALS_RANK_EVENTS: u64 = 4096;
+
+/// Some whole segments of one pass.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Work {
+    pub pass: u32,
+    pub windows: Range<u32>,
+    pub done: Vec<Stretch>,
+    /// The stretches of the run as recorded, if simulating only what differs from them may pay.
+    pub recorded: Vec<Stretch>,
+}
+
+/// Simulates what is left of `work`, on the leader's own workers.
+pub(super) async fn simulate(
+    leader: &Leader<'_>,
+    model: &Model,
+    work: Work,
+) -> Result<(), ApiError> {
+    let Work { pass, windows, mut done, recorded } = work;
+    if !recorded.is_empty() {
+        done = Pass::new(leader, (pass, &windows), (model, &recorded), done)?.run().await?;
+    }
+    Pass::new(leader, (pass, &windows), (model, &[]), done)?.run().await.map(drop)
+}
 
 struct Sent {
     assignment: Arc<Assignment>,
@@ -37,7 +66,7 @@ struct Sent {
 
 type Reply = (u32, Result<Report, Failure>);
 
-pub(super) struct Pass<'a> {
+struct Pass<'a> {
     leader: &'a Leader<'a>,
     number: u32,
     model: &'a Model,
@@ -56,18 +85,20 @@ pub(super) struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    pub fn new(
+    fn new(
         leader: &'a Leader<'a>,
-        number: u32,
+        (number, windows): (u32, &Range<u32>),
         (model, recorded): (&'a Model, &'a [Stretch]),
         done: Vec<Stretch>,
     ) -> Result<Self, ApiError> {
-        let shape = Shape::of(model, leader.spec, !recorded.is_empty());
+        let shape = Shape::of(model, leader.spec, windows, !recorded.is_empty());
         let workers = leader.workers(&shape)?;
         let groups = leader.planning(model, &shape, &workers, |planner| planner.groups())?;
+        let mut unwanted = vec![0..windows.start, windows.end..shape.windows.len() as u32];
+        unwanted.extend(done.iter().map(|stretch| stretch.windows.clone()));
         let scheduler = Scheduler::new(
             &shape.windows,
-            &Vec::from_iter(done.iter().map(|stretch| stretch.windows.clone())),
+            &unwanted,
             shape.task_sizes(&groups),
             groups.iter().map(GroupPlan::group).collect(),
         );
@@ -90,8 +121,8 @@ impl<'a> Pass<'a> {
     }
 
     /// Gives the stretches that are done: all, unless too much differs from the recording.
-    pub async fn run(mut self) -> Result<Vec<Stretch>, ApiError> {
-        let Leader { server, attempt, .. } = *self.leader;
+    async fn run(mut self) -> Result<Vec<Stretch>, ApiError> {
+        let Leader { server, role, .. } = *self.leader;
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut unsaveable = pin!(Fuse::terminated());
@@ -107,7 +138,9 @@ impl<'a> Pass<'a> {
                     Ok((id, Ok(report))) => self.finish(id, report),
                     Ok((_, Err(Failure { blame: Blame::TooWide, .. }))) => break,
                     Ok((id, Err(failure))) => {
-                        if self.sent.get(&id).is_some_and(|sent| sent.failures >= DOUBT_AFTER) {
+                        if self.sent.get(&id).is_some_and(|sent| sent.failures >= DOUBT_AFTER)
+                            && let Role::Run(attempt, _) = role
+                        {
                             unsaveable.set(until_saving_works(server, attempt).fuse());
                         }
                         self.fail(id, failure)?;
@@ -168,13 +201,18 @@ impl<'a> Pass<'a> {
             .recorded
             .iter()
             .filter(|own| own.windows.start < windows.end && windows.start < own.windows.end);
-        let recorded = holding.filter_map(|own| Some([own.tallies, own.baseline?])).collect();
+        let recorded = holding.filter_map(|own| own.baseline).collect();
         let before = self.done.range(..windows.start).next_back().map(|(_, before)| before);
+        // Most questions are about the run as recorded, and a lone server would be slow to make
+        // a run's totals again.
+        let has_totals = self.number == 0
+            && (matches!(leader.terms.owner, Owner::Trace(_))
+                || self.workers.together.len() == 1
+                || events >= TOTALS_RANK_EVENTS * u64::from(self.model.plan().ranks()));
         let assignment = Arc::new(Assignment {
-            run: leader.run,
-            id: TaskId { attempt: leader.attempt.fence.attempt, number: leader.next_task() },
-            version: leader.server.control.catalogue().version,
-            model_version: MODEL_VERSION,
+            terms: leader.terms.clone(),
+            id: leader.next_task(),
+            has_totals,
             pass: self.number,
             start: before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end),
             task: Task {
@@ -182,14 +220,12 @@ impl<'a> Pass<'a> {
                 bounds,
                 protocol: leader.spec.protocol(),
                 in_flight,
-                keeps: leader.keeps,
+                keeps: leader.terms.keeps,
             },
             recorded,
             servers,
-            owner: leader.owner,
             timeout: FRAME_TIMEOUT * 2u32.pow(failures.min(6)),
             leniency: limits.leniency,
-            is_small: leader.is_small,
         });
         let (server, sent) = (leader.server.clone(), assignment.clone());
         let (abort, registration) = AbortHandle::new_pair();
@@ -215,12 +251,10 @@ impl<'a> Pass<'a> {
         }
         let Sent { assignment, events, .. } = self.sent.remove(&id).expect("the task was sent");
         let mut shared = self.leader.shared.lock();
-        if self.recorded.is_empty() {
+        if self.recorded.is_empty() && assignment.members().len() > 1 {
             shared.speeds.measure(self.model.plan(), &assignment, events, &report.efforts);
             self.knows_speeds = false;
         }
-        shared.done_events += events;
-        shared.finished.push(report.stretch.clone());
         self.done.insert(report.stretch.windows.start, report.stretch.clone());
         shared.results.add(report, events);
     }
@@ -231,7 +265,7 @@ impl<'a> Pass<'a> {
             return Err(error);
         }
         let windows = &sent.assignment.task.windows;
-        tracing::warn!(run = %self.leader.run, ?windows, ?blame, %error, "a task failed");
+        tracing::warn!(run = %self.leader.terms.run, ?windows, ?blame, %error, "a task failed");
         blame.record(self.leader.server);
         self.scheduler.handle_failure(Instant::now(), id);
         self.replan()
@@ -246,7 +280,6 @@ impl<'a> Pass<'a> {
             }
             None => "simulating".to_owned(),
         };
-        let (done, total) = (self.leader.shared.lock().done_events, self.leader.all_events);
-        self.leader.attempt.report(Progress { doing, done, total });
+        self.leader.report(doing);
     }
 }

@@ -15,7 +15,7 @@ use ripplecast_trace::ServerId;
 
 use super::Spec;
 use super::speeds::Speeds;
-use crate::build::{CREW_SERVERS, Placement, Row, SERVER_RANKS};
+use crate::build::{CREW_SERVERS, Row, SERVER_RANKS};
 use crate::memory::{self, room_bytes};
 
 const PARTITION_RANKS: usize = 512;
@@ -23,7 +23,7 @@ const PARTITION_RANKS: usize = 512;
 const RANK_EVENTS: u64 = 400;
 /// A server with more cores than this shares them between two tasks, if the run has them.
 const TASK_CORES: u32 = 16;
-/// Tasks that a group of several servers takes beyond those that fill its cores.
+/// Tasks that a group in a cluster takes beyond those that fill its cores.
 const SPARE_SLOTS: u64 = 1;
 /// What one run may hold in open windows on one server, or for each core if that is more.
 const SERVER_BYTES: u64 = 560 << 20;
@@ -34,10 +34,10 @@ const MAX_IN_FLIGHT: u64 = 64;
 /// The partitions of all the passes that go side by side.
 const MAX_PASS_THREADS: u64 = 128;
 /// For each core of a group: a task should outweigh its start.
-const CORE_EVENTS: u64 = 10_000_000;
+const CORE_EVENTS: u64 = 9_000_000;
 /// Going by timestamp takes about this many times as long, and following a difference as much less.
 pub(super) const PACE_STEP: u64 = 10;
-/// The most events in a task, from one core up to many. Each has totals to save and to read, but
+/// The most events in a task, from one core up to many. Each may have totals to cache, but
 /// a question about a part of it simulates up to half of it again, on one server.
 const MAX_EVENTS: Range<u64> = 150_000_000..400_000_000;
 
@@ -78,7 +78,9 @@ pub(super) fn pass_variants(plan: &GraphPlan) -> usize {
 
 /// What planning needs to know of a pass, worked out once.
 pub(super) struct Shape {
+    /// All of the graph's, and those that are to be planned.
     pub windows: Vec<Window>,
+    pub scope: Range<u32>,
     events: u64,
     /// How many segments could be simulated side by side for as long as the largest takes.
     parallel_segments: usize,
@@ -90,15 +92,20 @@ pub(super) struct Shape {
     is_difference: bool,
     /// If the user chose them.
     partitions: Option<u32>,
+    /// Whoever asks for null messages wants to see them pass between servers.
+    least_servers: usize,
 }
 
 impl Shape {
-    pub fn of(model: &Model, spec: &Spec, is_difference: bool) -> Self {
+    pub fn of(model: &Model, spec: &Spec, scope: &Range<u32>, is_difference: bool) -> Self {
         let (plan, by_timestamp) = (model.plan(), goes_by_timestamp(model, spec.protocol()));
-        let (mut windows, mut largest) = (Vec::new(), 1);
+        let (mut windows, mut largest, mut in_scope) = (Vec::new(), 1, 0);
         for segment in model.segments() {
             let own = &plan.windows[segment.start as usize..segment.end as usize];
-            largest = largest.max(own.iter().map(|window| window.events).sum());
+            if scope.contains(&segment.start) {
+                let events = own.iter().map(|window| window.events).sum();
+                (largest, in_scope) = (largest.max(events), in_scope + events);
+            }
             let own = own.iter().enumerate();
             windows
                 .extend(own.map(|(at, it)| Window { events: it.events, starts_segment: at == 0 }));
@@ -106,24 +113,32 @@ impl Shape {
         let (events, window_bytes) = (plan.events(), window_bytes(plan, by_timestamp));
         Self {
             windows,
+            scope: scope.clone(),
             events,
-            parallel_segments: (events / largest) as usize,
+            parallel_segments: (in_scope / largest) as usize,
             window_bytes,
             least_bytes: model.variants() as u64 * window_bytes,
             by_timestamp,
             variants: model.variants() as u64,
             is_difference,
             partitions: spec.partitions,
+            least_servers: if spec.protocol() == Protocol::Ordered { CREW_SERVERS } else { 1 },
         }
     }
 
+    /// Whether so many servers can work in small groups that have nothing to do with each other.
+    pub fn keeps_busy(&self, servers: usize) -> bool {
+        self.partitions.is_none() && self.parallel_segments * CREW_SERVERS >= servers
+    }
+
     pub fn task_sizes(&self, groups: &[GroupPlan]) -> Sizes {
-        if self.is_difference {
-            let (least, most) = (CORE_EVENTS * PACE_STEP, MAX_EVENTS.end);
-            return Sizes { least, most, longest_segment: most };
-        }
         let GroupPlan { servers, cores, .. } = &groups[0];
         let is_one_server = groups.iter().flat_map(|it| &it.servers).all(|it| *it == servers[0]);
+        if self.is_difference {
+            let (least, most) = (CORE_EVENTS * PACE_STEP, MAX_EVENTS.end);
+            let least = if is_one_server || *cores > 1 { least } else { 2 * least };
+            return Sizes { least, most, longest_segment: most };
+        }
         let threads = u64::from(*cores).min(servers.len() as u64);
         // On one server the scheduler makes equal tasks, of small pieces.
         let (least_cores, cores) =
@@ -146,6 +161,8 @@ pub(super) struct GroupPlan {
     pub bounds: Vec<u32>,
     /// The windows whose tiles they hold.
     pub home: Range<u32>,
+    /// Other groups' windows whose tiles a lone server holds too.
+    pub copies: Vec<Range<u32>>,
     pub cores: u32,
     /// How many tasks they take at once, so that one fills the pauses of another.
     pub slots: usize,
@@ -156,8 +173,19 @@ impl GroupPlan {
     pub fn group(&self) -> WorkerGroup {
         let mut servers = self.servers.clone();
         servers.dedup();
-        WorkerGroup { servers, home: self.home.clone(), copies: Vec::new(), slots: self.slots }
+        WorkerGroup {
+            servers,
+            home: self.home.clone(),
+            copies: self.copies.clone(),
+            slots: self.slots,
+        }
     }
+}
+
+/// From the first of some rows to the last.
+fn span<'a>(rows: impl IntoIterator<Item = &'a Row>) -> Range<u32> {
+    let windows = rows.into_iter().map(|row| row.windows.clone());
+    windows.reduce(|first, last| first.start..last.end).unwrap_or(0..0)
 }
 
 /// The workers that hold some windows' tiles.
@@ -179,7 +207,8 @@ impl Holders<'_> {
 pub(super) struct Planner<'a> {
     pub model: &'a Model,
     pub shape: &'a Shape,
-    pub placement: &'a Placement,
+    /// Those that hold the windows to be planned.
+    pub rows: &'a [Row],
     pub speeds: &'a Speeds,
     /// Never empty.
     pub workers: &'a [&'a Member],
@@ -205,7 +234,10 @@ impl Planner<'_> {
         let mut rows = self.rows();
         // With too few segments for a group on each row, neighbouring rows make one group.
         let wanted = self.shape.parallel_segments.max(1);
-        let together = rows.len().div_ceil(wanted).min(widest / rows[0].members.len().max(1));
+        let width = rows[0].cells.len().max(1);
+        let held = rows.iter().filter(|row| !row.home.is_empty()).count();
+        let together = ((held + wanted / 2) / wanted).max(self.shape.least_servers / width);
+        let together = together.min(widest / width);
         if together > 1 {
             rows = rows.chunks(together).map(Holders::join).collect();
         }
@@ -224,7 +256,16 @@ impl Planner<'_> {
                 groups.extend(members.chunks(size).map(|own| self.mixed(own, home.clone())));
             }
         }
-        groups.extend(self.apart.iter().map(|&member| self.mixed(&[member], 0..0)));
+        for &member in self.apart {
+            let own = self.rows.iter().filter(|row| row.servers().eq([member.id]));
+            groups.push(self.mixed(&[member], span(own)));
+        }
+        for group in groups.iter_mut().filter(|it| it.servers.iter().all(|id| *id == it.servers[0]))
+        {
+            let whole = self.rows.iter().filter(|row| row.cells.len() == 1);
+            let copies = whole.filter(|row| row.cells[0].holders[1..].contains(&group.servers[0]));
+            group.copies = copies.map(|row| row.windows.clone()).collect();
+        }
         groups
     }
 
@@ -232,18 +273,14 @@ impl Planner<'_> {
     fn rows(&self) -> Vec<Holders<'_>> {
         let mut free: BTreeMap<ServerId, &Member> =
             self.workers.iter().map(|&w| (w.id, w)).collect();
-        let row = |row: &Row| Holders {
-            members: row
-                .cells
-                .iter()
-                .filter_map(|cell| free.remove(cell.holders.first()?))
-                .collect(),
-            cells: row.cells.iter().map(|cell| cell.shards.clone()).collect(),
-            home: row.windows.clone(),
+        let holders = |rows: &[Row]| Holders {
+            members: rows[0].servers().filter_map(|id| free.remove(&id)).collect(),
+            cells: rows[0].cells.iter().map(|cell| cell.shards.clone()).collect(),
+            home: span(rows),
         };
-        let mut rows: Vec<_> = self.placement.rows.iter().map(row).collect();
-        let spare = Vec::from_iter(free.into_values());
-        let spare = spare.chunks(CREW_SERVERS).map(<[_]>::to_vec);
+        let mut rows: Vec<_> = self.rows.chunk_by(Row::has_same_servers).map(holders).collect();
+        let (spare, width) = (Vec::from_iter(free.into_values()), rows[0].cells.len());
+        let spare = spare.chunks(width.clamp(1, CREW_SERVERS)).map(<[_]>::to_vec);
         rows.extend(spare.map(|members| Holders { members, cells: Vec::new(), home: 0..0 }));
         rows
     }
@@ -263,7 +300,8 @@ impl Planner<'_> {
         GroupPlan {
             servers: (0..partitions as usize).map(server).collect(),
             bounds: split_shards(self.model, shards, &vec![1; partitions as usize]),
-            home: 0..self.model.plan().windows.len() as u32,
+            home: self.shape.scope.clone(),
+            copies: Vec::new(),
             cores: partitions.min(members.iter().map(|member| member.cores).sum()),
             slots: 1,
             in_flight: self.open_windows(members).min(MAX_IN_FLIGHT) as u32,
@@ -274,22 +312,30 @@ impl Planner<'_> {
     /// with one partition a task and a task for each core.
     fn singles(&self) -> Vec<GroupPlan> {
         let first = self.model.selected_shards().next().unwrap_or_default();
-        let single = |(at, row): (usize, &Row)| {
-            let cells = row.cells.iter().filter(|cell| cell.shards.contains(&first.0));
-            let mut holders = cells.flat_map(|cell| &cell.holders);
-            let holder = holders.find_map(|&id| self.workers.iter().find(|own| own.id == id));
-            let member = *holder.unwrap_or(&self.workers[at % self.workers.len()]);
-            GroupPlan {
-                servers: vec![member.id],
-                bounds: vec![0, self.model.plan().shards.len() as u32],
-                home: row.windows.clone(),
-                cores: member.cores,
-                // The tiles that are awake run twice, and are whole.
-                slots: (2 * self.open_windows(&[member])).min(member.cores.into()) as usize,
-                in_flight: 1,
-            }
+        let held = |member: &Member, is_first: bool| {
+            let holds = |row: &&Row| {
+                let cells = row.cells.iter().filter(|cell| cell.shards.contains(&first.0));
+                let place = cells.flat_map(|cell| &cell.holders).position(|&id| id == member.id);
+                place.is_some_and(|place| (place == 0) == is_first)
+            };
+            Vec::from_iter(self.rows.iter().filter(holds))
         };
-        self.placement.rows.iter().enumerate().map(single).collect()
+        let single = |&member: &&Member| GroupPlan {
+            servers: vec![member.id],
+            bounds: vec![0, self.model.plan().shards.len() as u32],
+            home: span(held(member, true)),
+            copies: held(member, false).into_iter().map(|row| row.windows.clone()).collect(),
+            cores: member.cores,
+            // The tiles that are awake run twice, and are whole.
+            slots: (2 * self.open_windows(&[member])).min(member.cores.into()) as usize,
+            in_flight: 1,
+        };
+        let mut groups = Vec::from_iter(self.workers.iter().chain(self.apart).map(single));
+        let holds = |group: &GroupPlan| !group.home.is_empty() || !group.copies.is_empty();
+        if groups.iter().any(holds) {
+            groups.retain(holds);
+        }
+        groups
     }
 
     /// One server by itself, which no fault between servers can stop.
@@ -323,12 +369,24 @@ impl Planner<'_> {
             bounds.extend(&split_shards(self.model, share.clone(), &vec![1; partitions])[1..]);
         }
         let cores: u32 = members.iter().map(|member| member.cores).sum();
-        // Only partitions that wait for the network have pauses worth filling.
-        let (spare, most_in_flight) =
-            if members.len() > 1 { (SPARE_SLOTS, MAX_IN_FLIGHT) } else { (0, LOCAL_IN_FLIGHT) };
+        // Only tasks that wait for the network, if only to come and go, have pauses worth filling.
+        let spare = if self.workers.len() + self.apart.len() > 1 { SPARE_SLOTS } else { 0 };
+        let most_in_flight = match (members.len(), servers.len()) {
+            (_, 1) => 1,
+            (1, _) => LOCAL_IN_FLIGHT,
+            _ => MAX_IN_FLIGHT,
+        };
         let slots = (u64::from(cores) / servers.len() as u64 + spare).min(open);
         let in_flight = (open / slots).clamp(1, most_in_flight) as u32;
-        GroupPlan { servers, bounds, home, cores, slots: slots as usize, in_flight }
+        GroupPlan {
+            servers,
+            bounds,
+            home,
+            copies: Vec::new(),
+            cores,
+            slots: slots as usize,
+            in_flight,
+        }
     }
 
     /// How many passes may go side by side, so that their round trips overlap. Each must still

@@ -40,6 +40,7 @@ pub struct PublishedRun {
     /// The graph's plan, with the run's own costs.
     plan: Arc<GraphPlan>,
     variant_steps: Option<BlobRef>,
+    pub(super) tally: Option<BlobRef>,
     pub(super) recorded: Vec<(Range<u32>, BlobRef)>,
 }
 
@@ -75,7 +76,7 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
             false => build::graph(server, run.trace).await,
         }
     };
-    let (graph, Manifest { outline, stretches, variant_steps, recorded }) =
+    let (graph, Manifest { outline, stretches, variant_steps, tally, recorded }) =
         tokio::try_join!(graph, record::load_any(server, &manifest))?;
     let spec = Spec::of(run)?;
     let (plan, scenario, outline) = (spec.plan(&graph.plan), spec.scenario, Arc::new(outline));
@@ -89,6 +90,7 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
         is_former,
         plan,
         variant_steps,
+        tally,
         recorded,
     });
     let mut recent = recent.0.lock();

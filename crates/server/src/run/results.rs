@@ -5,91 +5,84 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::{ApiError, Effort, PredictionRange, RunSummary, StepTimes, VariantSummary};
 use ripplecast_sim::{Costs, MODEL_VERSION, Model, Outline, Tally, Traffic, Variant};
 use ripplecast_store::Owner;
 use ripplecast_trace::{Nanos, ServerId};
+use serde::{Deserialize, Serialize};
 
 use super::messages::Report;
-use super::record::{self, Manifest, Publication, Stretch, Sums};
+use super::record::{self, Finished, Manifest, Publication, Stretch};
 use super::{Spec, failure};
 use crate::Server;
 
-const LOADS_AT_ONCE: usize = 32;
-
+/// Of some tasks. Results merge in any order.
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Results {
-    since: Instant,
-    /// By pass, then by variant.
-    tallies: BTreeMap<(u32, usize), Tally>,
-    /// Those of the first pass.
-    stretches: Vec<Stretch>,
+    /// In the order in which they came, those of earlier attempts first.
+    pub finished: Vec<Finished>,
+    /// Those of `finished`.
+    pub events: u64,
     traffic: Traffic,
     efforts: BTreeMap<ServerId, Effort>,
     simulated_events: u64,
 }
 
 impl Results {
-    pub fn new() -> Self {
-        let (tallies, stretches, traffic, efforts) = Default::default();
-        Self { since: Instant::now(), tallies, stretches, traffic, efforts, simulated_events: 0 }
+    /// Those of stretches that this attempt need not simulate.
+    pub fn known(finished: Vec<Finished>, events: u64) -> Self {
+        Self { finished, events, ..Self::default() }
     }
 
-    /// Takes in stretches that were finished before this attempt.
-    pub async fn load(&mut self, server: &Server, done: &[Stretch]) -> Result<(), ApiError> {
-        let load = |stretch: Stretch| async move {
-            Ok::<_, ApiError>((
-                record::load::<Vec<Tally>>(server, &stretch.tallies).await?,
-                stretch,
-            ))
-        };
-        let mut loaded = stream::iter(done.to_vec()).map(load).buffer_unordered(LOADS_AT_ONCE);
-        while let Some((mut tallies, stretch)) = loaded.try_next().await? {
-            tallies.iter_mut().for_each(|tally| tally.retain(&stretch.windows));
-            self.add_stretch(stretch, &tallies);
-        }
-        Ok(())
+    pub fn add(&mut self, report: Report, events: u64) {
+        let Report { stretch, tallies, traffic, efforts, spared_events } = report;
+        let (finished, efforts) = (vec![(stretch, tallies)], efforts.into_iter().collect());
+        self.merge(Self {
+            finished,
+            events,
+            traffic,
+            efforts,
+            simulated_events: events - spared_events,
+        });
     }
 
-    pub fn add(
-        &mut self,
-        Report { stretch, tallies, traffic, efforts, spared_events }: Report,
-        events: u64,
-    ) {
-        self.add_stretch(stretch, &tallies);
-        self.traffic += traffic;
-        self.simulated_events += events - spared_events;
-        for (server, effort) in efforts {
+    pub fn merge(&mut self, other: Self) {
+        self.finished.extend(other.finished);
+        self.events += other.events;
+        self.traffic += other.traffic;
+        self.simulated_events += other.simulated_events;
+        for (server, effort) in other.efforts {
             let own = self.efforts.entry(server).or_default();
             *own = [*own, effort].into_iter().sum();
         }
     }
 
-    fn add_stretch(&mut self, stretch: Stretch, tallies: &[Tally]) {
-        for (variant, tally) in tallies.iter().enumerate() {
-            self.tallies.entry((stretch.pass, variant)).or_default().merge(tally);
-        }
-        if stretch.pass == 0 {
-            self.stretches.push(stretch);
-        }
+    pub fn stretches(&self) -> impl Iterator<Item = &Stretch> {
+        self.finished.iter().map(|(stretch, _)| stretch)
     }
 
     /// Saves the manifest, and gives what the catalogue is to hold.
     pub async fn publish(
         mut self,
         server: &Server,
-        owner: Owner,
+        (owner, since): (Owner, Instant),
         (spec, base): (&Spec, Option<&RunSummary>),
-        (passes, recorded): (Vec<Arc<Model>>, &[Stretch]),
+        passes: &[Arc<Model>],
     ) -> Result<Bytes, ApiError> {
+        self.finished.sort_unstable_by_key(|(stretch, _)| (stretch.pass, stretch.windows.start));
+        let mut tallies = BTreeMap::<(u32, usize), Tally>::new();
+        for (stretch, own) in &self.finished {
+            for (variant, tally) in own.iter().enumerate() {
+                tallies.entry((stretch.pass, variant)).or_default().merge(tally);
+            }
+        }
         let join = |(&(pass, _), tally): (&(u32, usize), &Tally)| {
             Outline::join(&passes[pass as usize], tally).map_err(super::failure)
         };
-        let mut outlines = self.tallies.iter().map(join).collect::<Result<Vec<_>, _>>()?;
+        let mut outlines = tallies.iter().map(join).collect::<Result<Vec<_>, _>>()?;
         let mut summary = self.summary(spec, &passes[0], &outlines)?;
         summary.notes.extend(model_note(&passes[0], &summary, base));
         outlines.truncate(summary.variants.len());
-        self.stretches.sort_by_key(|stretch| stretch.windows.start);
         let variant_steps = match outlines.len() {
             1 => None,
             _ => {
@@ -100,16 +93,17 @@ impl Results {
                 Some(server.store.put(owner, record::encode(&steps)).await?)
             }
         };
-        let (outline, stretches) = (outlines.swap_remove(0), self.stretches);
-        let is_relative = stretches.iter().any(|own| matches!(own.totals, Sums::Relative(_)));
-        let totals = |own: &Stretch| match own.totals {
-            Sums::Own(blob) if is_relative => Some((own.windows.clone(), blob)),
+        let tally = match (owner, tallies.values().next()) {
+            (Owner::Trace(_), Some(tally)) => {
+                Some(server.store.put(owner, record::encode(tally)).await?)
+            }
             _ => None,
         };
-        let recorded = recorded.iter().filter_map(totals).collect();
-        let manifest = Manifest { outline, stretches, variant_steps, recorded };
+        let stretches = self.stretches().filter(|own| own.pass == 0).cloned().collect();
+        let (outline, recorded) = (outlines.swap_remove(0), Vec::new());
+        let manifest = Manifest { outline, stretches, variant_steps, tally, recorded };
         let manifest = server.store.put(owner, record::encode(&manifest)).await?;
-        summary.elapsed_ns = Nanos(self.since.elapsed().as_nanos() as i64);
+        summary.elapsed_ns = Nanos(since.elapsed().as_nanos() as i64);
         Ok(record::encode(&Publication { model_version: MODEL_VERSION, summary, manifest }))
     }
 
@@ -147,7 +141,7 @@ impl Results {
                  {main}, and `compare --group N` gives another's."
             ));
         }
-        let widest = self.stretches.iter().map(|stretch| stretch.servers.len() as u32).max();
+        let widest = self.stretches().map(|stretch| stretch.servers.len() as u32).max();
         let slowest =
             self.efforts.iter().max_by_key(|(_, effort)| effort.work_ns + effort.reading_ns);
         Ok(RunSummary {

@@ -6,15 +6,17 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use ripplecast_api::{ApiError, Progress, RunId};
 use ripplecast_control::{Attempt, Catalogue};
-use ripplecast_sim::{MODEL_VERSION, Model, Scenario};
+use ripplecast_sim::{MODEL_VERSION, Model, Scenario, Tally};
 use ripplecast_store::BlobRef;
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{Phase, WindowId};
 
-use super::Spec;
 use super::leader::Leader;
-use super::record::{self, Saved, Stretch};
+use super::record::{self, Finished, Saved, Stretch};
+use super::{PublishedRun, Spec};
 use crate::Server;
 
+/// Each save is a commit that every server hears of, and most runs end before the first.
+const FIRST_SAVE: Duration = Duration::from_millis(750);
 const SAVE_EVERY: Duration = Duration::from_millis(250);
 
 fn saved_before(attempt: &Attempt) -> Saved {
@@ -24,9 +26,9 @@ fn saved_before(attempt: &Attempt) -> Saved {
 }
 
 /// The stretches that earlier attempts saved.
-pub(super) async fn saved(server: &Server, attempt: &Attempt) -> Result<Vec<Stretch>, ApiError> {
+pub(super) async fn saved(server: &Server, attempt: &Attempt) -> Result<Vec<Finished>, ApiError> {
     let blobs = saved_before(attempt).stretches;
-    let lists = blobs.iter().map(|blob| record::load::<Vec<Stretch>>(server, blob));
+    let lists = blobs.iter().map(|blob| record::load::<Vec<Finished>>(server, blob));
     Ok(try_join_all(lists).await?.concat())
 }
 
@@ -44,13 +46,18 @@ pub(super) async fn until_saving_works(server: &Server, attempt: &Attempt) {
 ///
 /// The first `known` are no news. A new list takes in those before it that are not twice as long,
 /// so the catalogue names at most log2 of the stretches' number.
-pub(super) async fn keep_saving(leader: &Leader<'_>, mut known: usize) -> ApiError {
+pub(super) async fn keep_saving(
+    leader: &Leader<'_>,
+    attempt: &Attempt,
+    mut known: usize,
+) -> ApiError {
     // Each with the index of its first stretch.
     let (mut lists, mut listed) = (Vec::<(usize, BlobRef)>::new(), 0);
+    tokio::time::sleep(FIRST_SAVE - SAVE_EVERY).await;
     loop {
         tokio::time::sleep(SAVE_EVERY).await;
         let (first, list) = {
-            let finished = &leader.shared.lock().finished;
+            let finished = &leader.shared.lock().results.finished;
             if finished.len() == known {
                 continue;
             }
@@ -61,26 +68,26 @@ pub(super) async fn keep_saving(leader: &Leader<'_>, mut known: usize) -> ApiErr
             }
             (first, record::encode(&&finished[first..]))
         };
-        match leader.server.store.put(leader.owner, list).await {
+        match leader.server.store.put(leader.terms.owner, list).await {
             Ok(blob) => lists.push((first, blob)),
             Err(error) => return error.into(),
         }
         let stretches = lists.iter().map(|&(_, blob)| blob).collect();
         let saved = record::encode(&Saved { model_version: MODEL_VERSION, stretches });
-        if let Err(error) = leader.attempt.save(saved).await {
+        if let Err(error) = attempt.save(saved).await {
             return error;
         }
     }
 }
 
-/// The stretches of the as-recorded run, if this run may build on them.
+/// The as-recorded run, if this run may build on them.
 /// Whoever chooses partitions or a protocol wants to see them work, so that run may not.
 pub(super) async fn recorded(
     server: &Arc<Server>,
     id: Option<RunId>,
     spec: &Spec,
     passes: &[Arc<Model>],
-) -> Vec<Stretch> {
+) -> Option<Arc<PublishedRun>> {
     let is_partial = |model: &Arc<Model>| {
         let windows = model.plan().windows.len() as u32;
         model.is_local()
@@ -89,15 +96,31 @@ pub(super) async fn recorded(
     let (Some(id), None, None, true) =
         (id, spec.partitions, spec.protocol, passes.iter().any(is_partial))
     else {
-        return Vec::new();
+        return None;
     };
-    let base = super::open(server, id).await.ok().filter(|base| !base.is_former);
-    base.map(|base| base.stretches.clone()).unwrap_or_default()
+    super::open(server, id).await.ok().filter(|base| !base.is_former)
 }
 
-/// The parts of the as-recorded run that a scenario cannot have changed.
-pub(super) fn untouched(recorded: &[Stretch], passes: &[Arc<Model>]) -> Vec<Stretch> {
-    let ([model], [_, ..]) = (passes, recorded) else { return Vec::new() };
+/// The parts of the as-recorded run that a scenario cannot have changed, with their tallies.
+pub(super) async fn untouched(
+    server: &Server,
+    recorded: &PublishedRun,
+    passes: &[Arc<Model>],
+) -> Result<Vec<Finished>, ApiError> {
+    let parts = untouched_parts(&recorded.stretches, passes);
+    let Some(blob) = recorded.tally.filter(|_| !parts.is_empty()) else { return Ok(Vec::new()) };
+    let whole: Tally = record::load(server, &blob).await?;
+    let with_tally = |part: Stretch| {
+        let [start, end] = [part.windows.start, part.windows.end].map(WindowId);
+        let windows = whole.windows.range(start..end).map(|(&key, &own)| (key, own)).collect();
+        let phases = whole.phases.range((start, Phase(0))..(end, Phase(0)));
+        (part, vec![Tally { windows, phases: phases.map(|(&key, &own)| (key, own)).collect() }])
+    };
+    Ok(parts.into_iter().map(with_tally).collect())
+}
+
+fn untouched_parts(recorded: &[Stretch], passes: &[Arc<Model>]) -> Vec<Stretch> {
+    let [model] = passes else { return Vec::new() };
     let same_segments = Model::new(model.plan().clone(), &Scenario::default())
         .is_ok_and(|recording| recording.segments().eq(model.segments()));
     if model.variants() > 1 || !same_segments {

@@ -30,8 +30,12 @@ pub struct Spec {
 
 impl Spec {
     pub fn of(run: &Run) -> Result<Self, ApiError> {
-        serde_json::from_str(&run.submission.spec)
-            .map_err(|error| ApiError::internal(format!("{}'s scenario: {error}", run.id)))
+        Self::read(run.id, &run.submission.spec)
+    }
+
+    pub(super) fn read(run: RunId, text: &str) -> Result<Self, ApiError> {
+        serde_json::from_str(text)
+            .map_err(|error| ApiError::internal(format!("{run}'s scenario: {error}")))
     }
 
     pub(super) fn protocol(&self) -> Protocol {

@@ -1,4 +1,4 @@
-//! Adds up stored totals. A long run has hundreds, each with every rank, so servers share the work.
+//! Adds up the totals that earlier releases stored. A long run has hundreds, each with every rank, so servers share the work.
 
 use std::sync::Arc;
 use std::time::Duration;

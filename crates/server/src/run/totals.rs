@@ -6,20 +6,20 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 use ripplecast_api::ApiError;
-use ripplecast_sim::{Replayer, Rerun, Shift, SimError, Totals, TotalsPlan};
+use ripplecast_sim::{Shift, Totals, TotalsPlan};
 use ripplecast_store::BlobRef;
 use tokio::runtime::Handle;
 
+use super::gather::gather;
 use super::record::{self, Sums};
-use super::{PublishedRun, failure, stopping, sums};
+use super::{PublishedRun, stopping, sums};
 use crate::Server;
 
 /// How many sums and differences are fetched and decoded at once.
 const LOADS_AHEAD: usize = 20;
 
 impl PublishedRun {
-    /// Hands over the parts for `stretches`, which are ascending indices. It blocks, and may
-    /// simulate on rayon's current pool.
+    /// Hands over the parts for `stretches`, which are ascending indices. It blocks.
     pub fn totals(
         self: &Arc<Self>,
         server: &Arc<Server>,
@@ -30,8 +30,10 @@ impl PublishedRun {
         let mut stored = Vec::<BlobRef>::new();
         let mut loads = Vec::<BoxFuture<'_, Result<Totals, ApiError>>>::new();
         let (mut relative, mut replayed) = (Vec::<Range<u32>>::new(), Vec::new());
+        let mut unstored = Vec::new();
         for stretch in stretches.iter().map(|&at| &self.stretches[at]) {
             match stretch.totals {
+                Sums::Simulated | Sums::AsRecorded => unstored.push(stretch.clone()),
                 Sums::Own(blob) => stored.push(blob),
                 Sums::Relative(difference) => {
                     loads.extend(difference.map(|blob| self.difference(server, blob).boxed()));
@@ -45,7 +47,10 @@ impl PublishedRun {
         for windows in relative {
             let plan = TotalsPlan::new(windows, self.recorded.iter().map(|own| own.0.clone()));
             stored.extend(plan.stored.into_iter().map(|at| self.recorded[at].1));
-            replayed.extend(plan.replayed.into_iter().map(Rerun::whole));
+            replayed.extend(plan.replayed);
+        }
+        if !unstored.is_empty() {
+            loads.push(gather(server, self, unstored, with_heat).boxed());
         }
         let shares = sums::shares(server, &stored, with_heat).into_iter();
         loads.extend(shares.map(|(share, adder)| share.by(server, adder).boxed()));
@@ -55,12 +60,8 @@ impl PublishedRun {
             take(totals?);
         }
         if !replayed.is_empty() {
-            let recorded = stopping::wait(&runtime, self.as_recorded(server))?;
-            let take = |totals| {
-                take(totals);
-                Ok::<_, SimError>(())
-            };
-            recorded.rerun(&replayed, take).map_err(failure)?;
+            let recorded = stopping::wait(&runtime, self.recorded_run(server))?;
+            take(recorded.simulated(server, replayed)?);
         }
         Ok(())
     }
@@ -72,11 +73,14 @@ impl PublishedRun {
     }
 
     /// Fails as this run's own replayer would, if its graph has been replaced.
-    async fn as_recorded(self: &Arc<Self>, server: &Arc<Server>) -> Result<Replayer, ApiError> {
+    pub(super) async fn recorded_run(
+        self: &Arc<Self>,
+        server: &Arc<Server>,
+    ) -> Result<Arc<Self>, ApiError> {
         self.replayer(server)?;
         let recorded = server.control.catalogue().trace(self.graph.trace)?.recorded_run;
         let recorded =
             recorded.ok_or_else(|| ApiError::unavailable("the trace is being built again"))?;
-        super::open(server, recorded).await?.replayer(server)
+        super::open(server, recorded).await
     }
 }

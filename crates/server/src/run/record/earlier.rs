@@ -31,9 +31,9 @@ impl From<v2::Publication> for Publication {
 
 /// One that is never simulated again, and so has no checkpoints.
 fn stretch(windows: Range<u32>, tallies: BlobRef, totals: Sums) -> Stretch {
-    let (task, owner) = (TaskId { attempt: 0, number: 0 }, tallies.owner);
+    let (task, owner) = (TaskId { attempt: 0, team: 0, number: 0 }, tallies.owner);
     let (pass, baseline, end, servers) = Default::default();
-    Stretch { windows, pass, tallies, totals, baseline, end, servers, task, owner }
+    Stretch { windows, pass, totals, baseline, end, servers, task, owner }
 }
 
 impl From<v1::Manifest> for Manifest {
@@ -45,6 +45,7 @@ impl From<v1::Manifest> for Manifest {
             outline: old.outline.into(),
             stretches: stretches.collect(),
             variant_steps: old.variant_steps,
+            tally: None,
             recorded: Vec::new(),
         }
     }
@@ -63,6 +64,7 @@ impl From<v2::Manifest> for Manifest {
             outline: old.outline.into(),
             stretches: stretches.collect(),
             variant_steps: old.variant_steps,
+            tally: None,
             recorded: old.recorded,
         }
     }

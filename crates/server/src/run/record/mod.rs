@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use ripplecast_api::{ApiError, RunSummary};
 use ripplecast_control::Run;
-use ripplecast_sim::{MODEL_VERSION, Outline};
+use ripplecast_sim::{MODEL_VERSION, Outline, Tally};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_tile::WindowId;
 use ripplecast_trace::ServerId;
@@ -25,6 +25,8 @@ const CHECKPOINT_KIND: u32 = u32::from_be_bytes(*b"ckpt");
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct TaskId {
     pub attempt: u32,
+    /// Zero if the run's leader gave it out.
+    pub team: u32,
     pub number: u32,
 }
 
@@ -33,8 +35,8 @@ impl TaskId {
         let a = u64::from(window.0) * u64::from(MAX_PARTITIONS) + u64::from(partition);
         CacheKey {
             kind: CHECKPOINT_KIND,
-            a,
-            b: u64::from(self.attempt) << 32 | u64::from(self.number),
+            a: u64::from(self.attempt) << 42 | a,
+            b: u64::from(self.team) << 32 | u64::from(self.number),
         }
     }
 }
@@ -42,9 +44,13 @@ impl TaskId {
 /// Where a stretch's totals are.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum Sums {
-    /// A `Totals`.
+    /// Its head may have them cached, and any server can simulate them again.
+    Simulated,
+    /// Its windows are as recorded.
+    AsRecorded,
+    /// From an earlier release: a `Totals`.
     Own(BlobRef),
-    /// They are those of the run as recorded, plus a `(Totals, Vec<Shift>)` if they differ.
+    /// From an earlier release: those of the run as recorded, plus a `(Totals, Vec<Shift>)` if they differ.
     Relative(Option<BlobRef>),
 }
 
@@ -53,10 +59,8 @@ pub(super) enum Sums {
 pub struct Stretch {
     pub windows: Range<u32>,
     pub(super) pass: u32,
-    /// A `Vec<Tally>`, by variant, of at least these windows.
-    pub(super) tallies: BlobRef,
     pub(super) totals: Sums,
-    /// A `Baseline`, if this is the run as recorded and it has one.
+    /// A `(Tally, Baseline)`, if this is the run as recorded and it has one.
     pub(super) baseline: Option<BlobRef>,
     /// The state after the last window, if the segment goes on.
     pub(super) end: Option<BlobRef>,
@@ -67,18 +71,26 @@ pub struct Stretch {
 }
 
 impl Stretch {
+    /// Of the run as recorded, for another run.
     pub(super) fn part(&self, windows: Range<u32>) -> Self {
-        let totals = if windows == self.windows { self.totals } else { Sums::Relative(None) };
         let end = self.end.filter(|_| windows.end == self.windows.end);
-        Self { windows, totals, end, ..self.clone() }
+        Self { windows, totals: Sums::AsRecorded, end, baseline: None, ..self.clone() }
+    }
+
+    /// The server that simulated it, or led those that did. None for an earlier release's.
+    pub fn holder(&self) -> Option<ServerId> {
+        self.servers.first().copied()
     }
 }
+
+/// A stretch with its tallies, by variant.
+pub(super) type Finished = (Stretch, Vec<Tally>);
 
 /// What an attempt leaves for the next.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Saved {
     pub model_version: u32,
-    /// Each a `Vec<Stretch>`.
+    /// Each a `Vec<Finished>`.
     pub stretches: Vec<BlobRef>,
 }
 
@@ -90,7 +102,9 @@ pub(super) struct Manifest {
     pub stretches: Vec<Stretch>,
     /// A `Vec<Vec<Nanos>>` with every variant's step durations, if there are several variants.
     pub variant_steps: Option<BlobRef>,
-    /// The totals of the run as recorded, if any of this run's are relative to them.
+    /// Its `Tally`, if this is the run as recorded.
+    pub tally: Option<BlobRef>,
+    /// From an earlier release: the totals of the run as recorded, if any of this run's are relative to them.
     pub recorded: Vec<(Range<u32>, BlobRef)>,
 }
 

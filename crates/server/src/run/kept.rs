@@ -1,0 +1,137 @@
+//! What a server keeps from one task for the next: programs that it has read, and buffers.
+//!
+//! Both go when they have not been used for a while, or when other work needs the memory. Programs
+//! have a fixed share of it, and one that is in use is not pushed out by another, since runs read
+//! theirs in a circle.
+
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use ripplecast_sim::{Read, Task, Workspace};
+use ripplecast_tile::{Part, WindowId};
+use rustc_hash::FxHashMap;
+
+use crate::Server;
+use crate::build::Graph;
+
+const KEPT_FOR: Duration = Duration::from_secs(30);
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
+/// Programs take at most this part of `--memory`.
+const PROGRAMS_PART: u64 = 8;
+
+/// A graph's address, which no other can have while a [`Weak`] holds it.
+type GraphKey = usize;
+type ReadKey = (GraphKey, WindowId, u32, u32);
+
+struct Programs {
+    tiles: Vec<Bytes>,
+    bytes: u64,
+    used: Instant,
+    _graph: Weak<Graph>,
+}
+
+#[derive(Default)]
+struct Shelf {
+    programs: FxHashMap<ReadKey, Programs>,
+    bytes: u64,
+    /// The graph and the partitions' bounds that the workspaces have grown to fit.
+    shape: (GraphKey, Vec<u32>),
+    /// Each with its partition.
+    workspaces: Vec<(u32, Instant, Workspace)>,
+    is_swept: bool,
+}
+
+#[derive(Default)]
+struct Kept(Mutex<Shelf>);
+
+impl Shelf {
+    fn drop_unused_since(&mut self, since: Instant) {
+        self.programs.retain(|_, own| own.used > since);
+        self.bytes = self.programs.values().map(|own| own.bytes).sum();
+        self.workspaces.retain(|&(_, used, _)| used > since);
+    }
+}
+
+/// Frees it all.
+pub(crate) fn drop_kept(server: &Server) {
+    server.state::<Kept>().0.lock().drop_unused_since(Instant::now());
+}
+
+/// Changes the shelf, and sees to it that what is on it goes in time.
+fn keep(server: &Server, change: impl FnOnce(&mut Shelf)) {
+    let kept = server.state::<Kept>();
+    let mut shelf = kept.0.lock();
+    change(&mut shelf);
+    if std::mem::replace(&mut shelf.is_swept, true) {
+        return;
+    }
+    let kept = kept.clone();
+    server.spawn(async move {
+        loop {
+            tokio::time::sleep(SWEEP_EVERY).await;
+            let (mut shelf, now) = (kept.0.lock(), Instant::now());
+            now.checked_sub(KEPT_FOR).inspect(|&since| shelf.drop_unused_since(since));
+            shelf.is_swept = !(shelf.programs.is_empty() && shelf.workspaces.is_empty());
+            if !shelf.is_swept {
+                return;
+            }
+        }
+    });
+}
+
+/// Encoded tiles, if this server has them all. It may read the disk.
+pub(super) fn tiles(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<Vec<Bytes>> {
+    if read.part != Part::Program {
+        return graph.local(server, read);
+    }
+    let key = (Arc::as_ptr(graph).addr(), read.window, read.shards.start, read.shards.end);
+    if let Some(own) = server.state::<Kept>().0.lock().programs.get_mut(&key) {
+        own.used = Instant::now();
+        return Some(own.tiles.clone());
+    }
+    let tiles = graph.local(server, read)?;
+    let bytes = tiles.iter().map(|tile| (tile.len() + size_of::<Bytes>()) as u64).sum();
+    // An embedded server lasts for one command, which seldom reads anything twice.
+    let limit_bytes =
+        if server.config.embedded { 0 } else { server.config.memory_bytes / PROGRAMS_PART };
+    keep(server, |shelf| {
+        if shelf.bytes + bytes <= limit_bytes && !shelf.programs.contains_key(&key) {
+            let (used, _graph) = (Instant::now(), Arc::downgrade(graph));
+            shelf.programs.insert(key, Programs { tiles: tiles.clone(), bytes, used, _graph });
+            shelf.bytes += bytes;
+        }
+    });
+    Some(tiles)
+}
+
+/// The workspace that the same partition of such a task left, or an empty one.
+pub(super) fn take_workspace(
+    server: &Server,
+    graph: &Arc<Graph>,
+    (task, index): (&Task, u32),
+) -> Workspace {
+    let kept = server.state::<Kept>();
+    let mut shelf = kept.0.lock();
+    if (shelf.shape.0, &shelf.shape.1) != (Arc::as_ptr(graph).addr(), &task.bounds) {
+        shelf.shape = (Arc::as_ptr(graph).addr(), task.bounds.clone());
+        shelf.workspaces.clear();
+    }
+    let found = shelf.workspaces.iter().rposition(|own| own.0 == index);
+    found.map(|at| shelf.workspaces.remove(at).2).unwrap_or_default()
+}
+
+pub(super) fn keep_workspace(
+    server: &Server,
+    graph: &Arc<Graph>,
+    (task, index): (&Task, u32),
+    workspace: Workspace,
+) {
+    keep(server, |shelf| {
+        let fits = (shelf.shape.0, &shelf.shape.1) == (Arc::as_ptr(graph).addr(), &task.bounds);
+        if fits && shelf.workspaces.len() <= server.config.threads {
+            shelf.workspaces.push((index, Instant::now(), workspace));
+        }
+    });
+}

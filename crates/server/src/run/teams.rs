@@ -1,0 +1,302 @@
+//! Spreads a pass over a large cluster in two levels, so that no server talks to all the others.
+//!
+//! The run's leader gives each **team** the segments whose tiles it holds. The team's head schedules
+//! them as a leader would, and sends the results on in batches. One head at a time has a team's
+//! windows, and what an earlier one sends is ignored, so each window is accepted once.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use ripplecast_api::{ApiError, RunId};
+use ripplecast_net::{NetError, Request};
+use ripplecast_schedule::{Backoff, Limits, Link};
+use ripplecast_sim::Model;
+use ripplecast_tile::WindowId;
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use super::leader::{Leader, Role};
+use super::member::{self, UNHURRIED};
+use super::messages::{Blame, Failure, Terms};
+use super::pass::{self, Work};
+use super::planner::Shape;
+use super::record::{Stretch, TaskId};
+use super::results::Results;
+use crate::Server;
+
+/// What a head has not yet sent is lost with it.
+const NEWS_EVERY: Duration = Duration::from_millis(250);
+const NEWS_TIMEOUT: Duration = Duration::from_secs(30);
+/// After so many heads have failed, the run's leader heads the team itself.
+const HEADS_TRIED: u32 = 3;
+const RETRIES: Backoff = Backoff::from_millis(10, 1000);
+
+/// Asks a server to head a team. The reply has the results that no [`News`] had.
+#[derive(Serialize, Deserialize)]
+struct Lead {
+    terms: Terms,
+    id: TaskId,
+    servers: Vec<ServerId>,
+    passes_at_once: usize,
+    work: Work,
+}
+
+impl Request for Lead {
+    const NAME: &'static str = "run.lead_team";
+    const CANCELLABLE: bool = true;
+    type Reply = Result<Results, Failure>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct News {
+    of: (RunId, TaskId),
+    results: Results,
+}
+
+impl Request for News {
+    const NAME: &'static str = "run.team_news";
+    /// Whether the leader still listens.
+    type Reply = bool;
+}
+
+#[derive(Default)]
+struct Listeners(Mutex<BTreeMap<(RunId, TaskId), mpsc::UnboundedSender<Results>>>);
+
+struct Listening(Arc<Listeners>, (RunId, TaskId));
+
+impl Drop for Listening {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(&self.1);
+    }
+}
+
+pub(super) fn register(server: &Arc<Server>) {
+    server.handle(|server, leader, lead: Lead| async move { head(&server, leader, lead).await });
+    server.handle(|server, _, News { of, results }| async move {
+        let listeners = server.state::<Listeners>();
+        listeners.0.lock().get(&of).is_some_and(|listener| listener.send(results).is_ok())
+    });
+}
+
+/// Some whole segments, and the servers that should simulate them.
+#[derive(Debug, PartialEq, Eq)]
+struct Team {
+    windows: Range<u32>,
+    servers: Vec<ServerId>,
+}
+
+/// Simulates all that is left of a pass: through teams, if the cluster and the pass are large enough.
+pub(super) async fn simulate(
+    leader: &Leader<'_>,
+    model: &Model,
+    work: Work,
+) -> Result<(), ApiError> {
+    let (shape, size) =
+        (Shape::of(model, leader.spec, &work.windows, false), leader.server.config.team_size);
+    let (fit, held) = (leader.fit(&shape)?, leader.graph.placement.teams(size));
+    let holders: usize = held.iter().map(|(_, servers)| servers.len()).sum();
+    if held.len() < 2 || !shape.keeps_busy(holders) {
+        return pass::simulate(leader, model, work).await;
+    }
+    let catalogue = leader.server.control.catalogue();
+    let spare = catalogue.bulk_workers().map(|member| member.id);
+    let fit = Vec::from_iter(spare.filter(|id| fit.binary_search(id).is_ok()));
+    let teams = form(held, &fit, size, |window| model.segment_of(WindowId(window)).start);
+    let each = teams.iter().map(|team| delegate(leader, &shape, team, work.within(&team.windows)));
+    try_join_all(each).await.map(drop)
+}
+
+/// Moves the teams' edges to the starts of segments. Servers that hold no tiles fill the teams up,
+/// in turn, to twice their `size` at most.
+fn form(
+    held: Vec<(Range<u32>, Vec<ServerId>)>,
+    fit: &[ServerId],
+    size: usize,
+    segment_start: impl Fn(u32) -> u32,
+) -> Vec<Team> {
+    let end = held.last().map_or(0, |(windows, _)| windows.end);
+    let edge = |window| if window == end { end } else { segment_start(window) };
+    let team = |(windows, servers): (Range<u32>, _)| Team {
+        windows: edge(windows.start)..edge(windows.end),
+        servers,
+    };
+    let mut teams = Vec::from_iter(held.into_iter().map(team).filter(|it| !it.windows.is_empty()));
+    let mut taken = Vec::from_iter(teams.iter().flat_map(|team| team.servers.clone()));
+    taken.sort_unstable();
+    let count = teams.len();
+    for (at, &spare) in fit.iter().filter(|id| taken.binary_search(id).is_err()).enumerate() {
+        let servers = &mut teams[at % count].servers;
+        servers.extend((servers.len() < 2 * size).then_some(spare));
+    }
+    teams
+}
+
+/// Has one head after another lead a team, until its windows are done.
+async fn delegate(
+    leader: &Leader<'_>,
+    shape: &Shape,
+    team: &Team,
+    mut work: Work,
+) -> Result<(), ApiError> {
+    let (server, mut failed) = (leader.server, Vec::new());
+    while !work.is_done() {
+        let tries = failed.len() as u32;
+        let servers = staff(leader, &leader.fit(shape)?, team, &failed);
+        // A leader keeps to one head, whose connections are then open, and other leaders have others.
+        let head = servers.get(server.id.0 as usize % servers.len().max(1));
+        let head = *head.filter(|_| tries < HEADS_TRIED).unwrap_or(&server.id);
+        let lead = Lead {
+            terms: leader.terms.clone(),
+            id: leader.next_task(),
+            servers: if servers.is_empty() { leader.fit(shape)? } else { servers },
+            passes_at_once: leader.passes_at_once,
+            work: work.clone(),
+        };
+        let take = |results: Results| {
+            work.done.extend(results.stretches().cloned());
+            leader.shared.lock().results.merge(results);
+            leader.report("simulating".into());
+        };
+        match follow(server, head, &lead, Limits { leniency: tries }, take).await {
+            Ok(()) => assert!(work.is_done(), "a team ended with windows left"),
+            Err(Failure { error, .. }) if !error.is_transient() => return Err(error),
+            Err(Failure { error, blame }) => {
+                tracing::warn!(run = %leader.terms.run, %head, %error, "a team's head failed");
+                blame.record(server);
+                failed.push(head);
+                tokio::time::sleep(RETRIES.after(tries)).await;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The team's servers that seem well. If that is under half of them, others make up the number.
+fn staff(leader: &Leader<'_>, fit: &[ServerId], team: &Team, failed: &[ServerId]) -> Vec<ServerId> {
+    leader.server.net.health(|health, now| {
+        let is_well = |id: &&ServerId| {
+            fit.binary_search(id).is_ok()
+                && failed.last() != Some(id)
+                && health.link(now, **id) < Link::Silent
+        };
+        let mut servers = Vec::from_iter(team.servers.iter().filter(is_well).copied());
+        if 2 * servers.len() < team.servers.len() {
+            let (before, after) = fit.split_at(team.windows.start as usize % fit.len());
+            let others = after.iter().chain(before).filter(is_well);
+            let others = others.filter(|id| !team.servers.contains(id));
+            servers.extend(others.take(team.servers.len() - servers.len()));
+        }
+        servers
+    })
+}
+
+/// Hands over a head's results as they come, until it is done or beyond the `limits`.
+async fn follow(
+    server: &Server,
+    head: ServerId,
+    lead: &Lead,
+    limits: Limits,
+    mut take: impl FnMut(Results),
+) -> Result<(), Failure> {
+    let (sender, mut news) = mpsc::unbounded_channel();
+    let listening = Listening(server.state(), (lead.terms.run, lead.id));
+    listening.0.0.lock().insert(listening.1, sender);
+    let heads = [head];
+    let mut ended = std::pin::pin!(async {
+        tokio::select! {
+            biased;
+            reply = server.net.call(head, lead, UNHURRIED) => {
+                reply.map_err(Failure::of_link(server.id, head))?
+            }
+            _ = server.control.lost(&heads), if head != server.id => {
+                Err(Failure::unavailable(Blame::Nobody, format!("server {head} was lost")))
+            }
+            () = server.net.watch(&heads, |health, _| health.exceeds(head, limits).then_some(())) => {
+                Err(Failure::of_link(server.id, head)(NetError::TimedOut))
+            }
+        }
+    });
+    let last = loop {
+        tokio::select! {
+            Some(results) = news.recv() => take(results),
+            last = &mut ended => break last,
+        }
+    };
+    drop(listening);
+    std::iter::from_fn(|| news.try_recv().ok()).for_each(&mut take);
+    last.map(take)
+}
+
+async fn head(server: &Arc<Server>, leader_id: ServerId, lead: Lead) -> Result<Results, Failure> {
+    let Lead { terms, id, servers, passes_at_once, work } = lead;
+    let (attempt, mailboxes) = member::mailboxes(server, terms.address(id));
+    let prepared = attempt.prepare(server, &terms).await?;
+    let (spec, graph, model) =
+        (&prepared.spec, &prepared.graph, &prepared.passes[work.pass as usize]);
+    let (role, shared) = (Role::Team(id.number, &servers), Mutex::default());
+    let leader = Leader { server, role, terms, spec, graph, passes_at_once, shared };
+    let (take, done) =
+        (|| std::mem::take(&mut leader.shared.lock().results), CancellationToken::new());
+    let simulating = async {
+        let simulated = mailboxes.over.run_until_cancelled(pass::simulate(&leader, model, work));
+        simulated.await.unwrap_or_else(|| Err(super::stopping::given_up()))?;
+        done.cancel();
+        Ok::<_, Failure>(())
+    };
+    // A batch that is on its way is heard before the reply.
+    let telling = async {
+        while done.run_until_cancelled(tokio::time::sleep(NEWS_EVERY)).await.is_some() {
+            let news = News { of: (leader.terms.run, id), results: take() };
+            let heard = server.net.call(leader_id, &news, NEWS_TIMEOUT).await;
+            if !heard.map_err(ApiError::from)? {
+                return Err(super::stopping::given_up().into());
+            }
+        }
+        Ok(())
+    };
+    tokio::try_join!(simulating, telling)?;
+    Ok(take())
+}
+
+impl Work {
+    /// The part in some whole segments.
+    fn within(&self, windows: &Range<u32>) -> Self {
+        let own = |all: &[Stretch]| {
+            let meets =
+                |it: &&Stretch| it.windows.start < windows.end && windows.start < it.windows.end;
+            all.iter().filter(meets).cloned().collect()
+        };
+        Self {
+            pass: self.pass,
+            windows: windows.clone(),
+            done: own(&self.done),
+            recorded: own(&self.recorded),
+        }
+    }
+
+    fn is_done(&self) -> bool {
+        let Range { start, end } = self.windows;
+        let inside = |own: &Stretch| (own.windows.start.max(start)..own.windows.end.min(end)).len();
+        self.done.iter().map(inside).sum::<usize>() == self.windows.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn teams_have_whole_segments_and_share_the_spare_servers() {
+        let ids = |ids: &[u64]| Vec::from_iter(ids.iter().copied().map(ServerId));
+        let held = vec![(0..10, ids(&[7, 1])), (10..14, ids(&[2, 3])), (14..30, ids(&[4, 5]))];
+        let teams = form(held, &ids(&[1, 2, 3, 4, 5, 7, 8, 9, 10]), 2, |window| window / 8 * 8);
+        let team = |windows, servers| Team { windows, servers: ids(servers) };
+        assert_eq!(teams, [team(0..8, &[7, 1, 2, 8]), team(8..30, &[4, 5, 3, 9])]);
+    }
+}
