@@ -85,7 +85,7 @@ pub fn raised(values: &[f32], deviation: f32, least: f32) -> Option<Range<usize>
         let is_like = |value: &&f32| is_up(value) && **value < 2. * inside - outside;
         let elsewhere = values[..steps.start].iter().chain(&values[steps.end..]).filter(is_like);
         let is_chance =
-            rise > DEVIATIONS * deviation && (8 * up < 7 * count || 4 * elsewhere.count() > count);
+            rise > DEVIATIONS * deviation && (4 * up < 3 * count || 4 * elsewhere.count() > count);
         let holds = count >= FEWEST && rest >= others && rise >= least && errors >= ERRORS;
         (holds && !is_chance).then_some((errors, steps))
     });

@@ -16,6 +16,8 @@ pub const LEAST_NS: f32 = 5_000.;
 /// One piece of work stands out by itself, however its step varies, at so many times its usual
 /// length. Caches and clock speeds alone can double it.
 pub const SPIKE: f32 = 3.;
+/// Compute of up to this length between two polls is a pause, as it is to the graph's build.
+pub const PAUSE_NS: i64 = 2_000_000;
 /// Fewer values than this have no middle that one fault could not move.
 pub const FEWEST: usize = 3;
 /// What is usual must be seen in one step of so many. A loss in more is a rank's own pace.

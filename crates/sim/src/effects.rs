@@ -155,7 +155,7 @@ fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Eff
                     _ if kind == Some(CommKind::Residual) => {
                         !matches!(class.kind, WorkKind::Compute | WorkKind::Fixed)
                     }
-                    WorkKind::PointToPoint => slows[0],
+                    WorkKind::PointToPoint | WorkKind::Poll => slows[0],
                     WorkKind::Collective => slows[1],
                     WorkKind::OtherCall => kind.is_none(),
                     WorkKind::Compute | WorkKind::Fixed | WorkKind::LocalCall => false,

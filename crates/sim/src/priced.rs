@@ -177,8 +177,10 @@ pub(crate) fn link_price(model: &Model, rules: &Rules, link: &Link) -> Option<i6
 /// What a call costs its own processor under model costs, apart from the messages that it receives.
 /// `None` if it keeps its recorded time.
 fn overhead_ns(network: &Network, action: &Action) -> Option<i64> {
-    let communicates =
-        matches!(WorkKind::of(action.op), WorkKind::PointToPoint | WorkKind::Collective);
+    let communicates = matches!(
+        WorkKind::of(action.op),
+        WorkKind::PointToPoint | WorkKind::Poll | WorkKind::Collective
+    );
     let on_node = action.sends.saturating_sub(action.off_node_sends);
     // A member that waits for nobody, such as a broadcast's root, still sends.
     let leads = matches!(action.op, Op::Collective(_)) && action.edges == 0;

@@ -152,6 +152,8 @@ pub enum WorkKind {
     Fixed,
     /// An MPI call that is no communication, such as `MPI_Init`, `MPI_Finalize` or `MPI_Pack`.
     LocalCall,
+    /// A test or a probe. It is point-to-point, and what lies between two may be only a pause.
+    Poll,
 }
 
 impl WorkKind {
@@ -162,6 +164,7 @@ impl WorkKind {
             Op::Other => Self::LocalCall,
             Op::Unmodelled(_) | Op::Resume => Self::OtherCall,
             Op::Collective(_) | Op::Icollective(_) | Op::Named(_) => Self::Collective,
+            Op::Test | Op::Probe => Self::Poll,
             _ => Self::PointToPoint,
         }
     }

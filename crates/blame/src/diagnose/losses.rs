@@ -115,8 +115,9 @@ pub(super) fn gather<'a>(run: &Run, books: &'a Books, ideal: &Replay) -> Vec<Los
         if group.steps.len() < FEWEST || books.excess.farm_of(rank).is_some() {
             return excess_ns;
         }
-        // A rank that runs ahead of the others is felt a step later.
-        let felt = phases.start..=phases.end.min(group.shut_down().0);
+        // A rank that is ahead of the others, or behind them, is felt in the next step or the last.
+        let felt = phases.start.saturating_sub(1).max(group.start_up.0)
+            ..=phases.end.min(group.shut_down().0);
         excess_ns.min(felt.map(|phase| ideal.lost_ns(run, Phase(phase)).max(0) as f32).sum())
     };
     let mut all = Vec::new();

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 use ripplecast_sim::Scenario;
 use ripplecast_trace::Nanos;
-use ripplecast_trace::words::counted;
+use ripplecast_trace::words::{counted, time};
 
 use self::price::{Priced, Pricer, together};
 use self::suspect::Suspect;
@@ -78,12 +78,6 @@ impl Run {
         let others =
             bottlenecks.iter().map(|own| overheads::bottleneck(summary, own, &ideal.account));
         found.extend(pricer.price_all(others.chain(overheads::tracer(excess)))?);
-        let is_hidden = |own: &Priced| {
-            hidden.iter().any(|both| {
-                both.suspect.ranks.is_superset(&own.suspect.ranks) && own.suspect.kind.is_fault()
-            })
-        };
-        found.retain(|own| own.gain_ns >= self.least_ns(own.suspect.kind) || is_hidden(own));
         amendments.extend(
             bottlenecks
                 .iter()
@@ -94,8 +88,15 @@ impl Run {
         } else {
             self.replay(amendments, false)?.gain_ns
         };
-        let mend = together(&found);
+        let all = together(&found);
         found.retain(|own| own.gain_ns >= self.least_ns(own.suspect.kind));
+        let mut mend = together(&found);
+        if let more_ns = pricer.gain_ns(&all)? - pricer.gain_ns(&mend)?
+            && more_ns >= total.0 / LEAST_PARTS
+        {
+            mend = all;
+            notes.extend(hidden.is_empty().then(|| format!("Mending all includes delays that are too small to list, and that cost {} together.", time(Nanos(more_ns)))));
+        }
         found.extend(hidden);
         let mended = found.len();
         let gain_ns = pricer.gain_ns(&mend)?;

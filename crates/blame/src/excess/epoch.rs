@@ -6,17 +6,19 @@
 use std::ops::{Range, RangeInclusive};
 
 use rayon::prelude::*;
-use ripplecast_sim::Activity;
+use ripplecast_sim::{Activity, Piece};
 use ripplecast_tile::{Phase, RegionId, ShardId, WindowId, WorkKind};
 use ripplecast_trace::RankId;
 
 use crate::stats::median_ns;
-use crate::thresholds::{FEWEST, LEAST_NS, LEAST_STEP_SHARE, SLIGHT_PARTS};
+use crate::thresholds::{FEWEST, LEAST_NS, LEAST_STEP_SHARE, PAUSE_NS, SLIGHT_PARTS};
 use crate::{Result, Run, Summary};
 
 /// The shards that are read together have about so many cells, in so many tiles.
 const EPOCH_CELLS: u64 = 6 << 20;
 const EPOCH_TILES: u64 = 8_192;
+/// All its shards have at most about so many events, so that many machines can share a run's epochs.
+const EPOCH_EVENTS: u64 = 130_000_000;
 const LEAST_ROWS: u64 = 32;
 /// Steps that are shorter than this share a row, as long as that leaves so many rows.
 const ROW_NS: i64 = 2_000_000;
@@ -127,6 +129,8 @@ impl Epoch {
         let Some(largest) = largest else { return Vec::new() };
         let together = shards.len().min(8) as u64;
         let by_tiles = (windows.len() as u64 * together).div_ceil(EPOCH_TILES);
+        let events: u64 = shards.iter().map(|shard| plan.shards[shard.index()].events).sum();
+        let by_tiles = by_tiles.max(events / EPOCH_EVENTS);
         let whole = Self {
             group: index,
             phases,
@@ -227,7 +231,7 @@ impl Epoch {
         // For each activity, region and track, its latest cell.
         let mut latest =
             vec![u32::MAX; if self.has_rows() { 3 * regions * ranks.len() } else { 0 }];
-        run.replayer.work((shard, windows), |piece| {
+        let mut add = |piece: Piece| {
             let (activity, region) = (Activity::of(piece.class.kind), piece.class.region);
             if piece.ns == 0 && activity != Activity::Calls || !self.phases.contains(&piece.phase) {
                 return;
@@ -246,6 +250,21 @@ impl Epoch {
                     cells.push(cell);
                 }
             }
+        };
+        // For each track: whether its last call was a poll, and any compute since. Between two polls
+        // that is a pause, and pauses are longest on the ranks that wait most.
+        let mut polling = vec![(false, None); ranks.len()];
+        run.replayer.work((shard, windows), |piece| {
+            let ((polled, paused), is_poll) =
+                (&mut polling[piece.track], piece.class.kind == WorkKind::Poll);
+            if *polled {
+                paused.take().filter(|_| !is_poll).into_iter().for_each(&mut add);
+                if piece.class.kind == WorkKind::Compute && piece.ns <= PAUSE_NS {
+                    return *paused = Some(piece);
+                }
+            }
+            *polled = is_poll;
+            add(piece);
         })?;
         Ok(tracks)
     }

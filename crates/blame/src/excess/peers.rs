@@ -138,6 +138,8 @@ impl Role {
             for mut paces in each.collect::<Vec<_>>().into_iter().filter(|own| own.len() >= FEWEST)
             {
                 let (middle, [_, above]) = deviations(&mut paces);
+                // The tail of an even scatter among few ranks is longer than its shoulder shows.
+                let above = above.max((quantile(&mut paces, 0.95) - middle) / 1.645);
                 upper.push(above / middle.max(f32::MIN_POSITIVE));
                 all.extend(paces.iter().map(|pace| pace / middle.max(f32::MIN_POSITIVE)));
             }

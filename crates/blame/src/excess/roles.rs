@@ -7,7 +7,7 @@ use ripplecast_trace::RankId;
 
 use super::{Excess, Load, Speciality, Totals};
 use crate::stats::{deviations, median, outliers};
-use crate::thresholds::{FEWEST, SLOW_DEVIATIONS, SLOW_SHARE};
+use crate::thresholds::{FEWEST, SAME_ROLE, SLOW_DEVIATIONS, SLOW_SHARE};
 
 fn by_role(loads: &[Load]) -> impl Iterator<Item = Vec<&Load>> {
     let mut roles = BTreeMap::<_, Vec<_>>::new();
@@ -54,11 +54,14 @@ fn add_slow(plan: &GraphPlan, role: Vec<&Load>, paces: &mut BTreeMap<RankId, f32
         _ => of_node(own),
     };
     let (slow, others): (Vec<&Load>, Vec<&Load>) = role.iter().partition(|own| pace(own) > 1.);
-    // So many may be another model of a coupled job, if none of the others makes their calls.
-    let calls = |own: &Load| (own.pieces as f32 / own.repeats as f32).round();
-    let is_apart = slow.len() > 1
-        && 4 * slow.len() > role.len()
-        && !slow.iter().any(|own| others.iter().any(|other| calls(own) == calls(other)));
+    // So many may be another model of a coupled job, if they make far more calls or far fewer.
+    let calls = |ranks: &[&Load]| {
+        let each = ranks.iter().map(|own| own.pieces as f32 / own.repeats as f32);
+        each.fold([f32::MAX, 0.], |[least, most], own| [least.min(own), most.max(own)])
+    };
+    let ([a, b], [c, d]) = (calls(&slow), calls(&others));
+    let is_apart =
+        slow.len() > 1 && 4 * slow.len() > role.len() && (b < SAME_ROLE * c || d < SAME_ROLE * a);
     if is_apart {
         [slow, others].into_iter().for_each(|part| add_slow(plan, part, paces));
     } else {

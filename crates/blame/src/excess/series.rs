@@ -18,6 +18,8 @@ use crate::thresholds::*;
 
 /// So many cells of a region show what is usual there.
 const USUAL_CELLS: usize = 63;
+/// A rank has at most so many stretches in an epoch. Any others are overruns.
+const MOST_STRETCHES: usize = 3;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Expected {
@@ -41,6 +43,13 @@ struct Row {
 
 fn is_own_work([own_ns, peers_ns]: [f32; 2]) -> bool {
     peers_ns <= OWN_WORK_SHARE * own_ns
+}
+
+/// Whether an excess lies in one region, given that region's part of it and of the work, each with
+/// the whole. The other regions must have enough work to show that they go at the usual pace.
+fn is_confined([excess_ns, all_ns]: [f32; 2], [work_ns, whole_ns]: [f32; 2]) -> bool {
+    let (others, other_work) = ((1. - excess_ns / all_ns).abs(), 1. - work_ns / whole_ns);
+    excess_ns > 0. && other_work > SLOW_SHARE && others < (1. - ONE_REGION).min(other_work / 3.)
 }
 
 pub(super) struct Series<'a> {
@@ -189,25 +198,33 @@ impl<'a> Series<'a> {
         self.rows.iter().filter(|row| row.counts).map(|row| row.ns / row.expected_ns).collect()
     }
 
-    /// Fits again without the rows that were slow. Gives those of them that are a stretch.
-    fn refit(&mut self) -> Range<usize> {
-        let mut paces = self.paces();
-        let least = if self.activity == Activity::Calls { SLOW_CALLS_SHARE } else { SLOW_SHARE };
+    /// Fits again without the rows that were slow. Gives the stretches of those, the plainest first.
+    fn refit(&mut self) -> Vec<Range<usize>> {
+        let (mut paces, mut stretches) = (self.paces(), Vec::new());
+        let least = if self.activity == Activity::Calls {
+            SLOW_CALLS_SHARE
+        } else {
+            SLOW_SHARE.max(self.scatter)
+        };
         // Neighbouring steps differ by the scatter alone, whatever lasts.
         let own =
             median(paces.windows(2).map(|pair| {
                 (pair[1] - pair[0]).abs() / pair[0].min(pair[1]).max(f32::MIN_POSITIVE)
             }));
-        let found =
-            stats::raised(&paces, self.scatter.max(own.min(2. * self.scatter + least)), least);
-        let counted = Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].counts));
-        let stretch =
-            found.clone().map_or(0..0, |own| counted[own.start]..counted[own.end - 1] + 1);
-        paces.drain(found.unwrap_or(0..0));
+        let deviation = self.scatter.max(own.min(2. * self.scatter + least));
+        let mut left = Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].counts));
+        let others = left.len() / USUAL_PARTS;
+        while let Some(own) = stats::raised(&paces, deviation, least)
+            .filter(|own| stretches.len() < MOST_STRETCHES && paces.len() - own.len() >= others)
+        {
+            stretches.push(left[own.start]..left[own.end - 1] + 1);
+            paces.drain(own.clone());
+            left.drain(own);
+        }
         let noise = (DEVIATIONS * self.scatter).max(least);
         let (usual, mut changed) = (stats::usual(paces, noise), 0);
         for (at, row) in self.rows.iter_mut().enumerate().filter(|(_, row)| row.is_quiet) {
-            row.is_quiet = !stretch.contains(&at)
+            row.is_quiet = !stretches.iter().any(|own| own.contains(&at))
                 && (!row.counts || row.ns <= row.expected_ns * usual * (1. + noise / 2.));
             changed += usize::from(!row.is_quiet);
         }
@@ -223,31 +240,35 @@ impl<'a> Series<'a> {
             self.expected.iter_mut().for_each(|own| own.ns *= middle);
             self.rows.iter_mut().for_each(|row| row.expected_ns *= middle);
         }
-        stretch
+        stretches
     }
 
     /// Adds what lies above the expectation. A rank that is slow throughout has a `pace` over 1.
     pub fn examine(mut self, pace: f32, found: &mut Excess) -> Load {
-        let stretch = self.refit();
+        let stretches = self.refit();
         let load = self.load();
         if pace > 1. {
             self.expect_peers_pace(pace);
         }
-        let all = 0..self.rows.len();
-        for rows in
-            [(pace > 1.).then(|| all.clone()), Some(stretch.clone()).filter(|own| !own.is_empty())]
-                .into_iter()
-                .flatten()
+        // A stretch may lie within one that is found after it, and is then slower still.
+        let all = (pace > 1.).then_some((0..self.rows.len(), stretches.len()));
+        for (rows, inner) in all
+            .into_iter()
+            .chain(stretches.iter().cloned().enumerate().rev().map(|(at, own)| (own, at)))
         {
-            let is_throughout = rows == all;
-            let own = rows.clone().filter(|at| !is_throughout || !stretch.contains(at));
+            let own =
+                rows.clone().filter(|at| !stretches[..inner].iter().any(|own| own.contains(at)));
             if let Some(slow) = self.slowdown(own.map(|at| &self.rows[at]).collect(), &rows) {
                 self.scale(rows, slow.region, slow.pace);
-                found.slowdowns.push(Slowdown { is_throughout, ..slow });
+                found.slowdowns.push(Slowdown { is_throughout: inner == stretches.len(), ..slow });
             }
         }
         for (at, row) in self.rows.iter().enumerate() {
-            self.add_overruns(row, pace > 1. || stretch.contains(&at), &mut found.overruns);
+            self.add_overruns(
+                row,
+                pace > 1. || stretches.iter().any(|own| own.contains(&at)),
+                &mut found.overruns,
+            );
         }
         load
     }
@@ -270,9 +291,11 @@ impl<'a> Series<'a> {
     fn expect_peers_pace(&mut self, pace: f32) {
         let sums = Vec::from_iter(self.region_sums().filter(|own| !is_own_work(own.1)));
         let excess_ns = sums.iter().map(|own| own.1[0]).sum::<f32>() * (1. - 1. / pace);
+        let peers_ns: f32 = sums.iter().map(|own| own.1[1]).sum();
         let apart_ns: f32 = sums.iter().map(|own| (own.1[0] - own.1[1]).abs()).sum();
-        let alone =
-            sums.iter().find(|own| own.1[0] - own.1[1] > ONE_REGION * apart_ns.max(excess_ns));
+        let alone = sums.iter().find(|own| {
+            is_confined([own.1[0] - own.1[1], apart_ns.max(excess_ns)], [own.1[1], peers_ns])
+        });
         let kept = alone
             .map_or(1. / pace, |own| (1. - excess_ns / own.1[0]).max(own.1[1] / own.1[0] / 2.));
         self.scale(0..self.rows.len(), alone.map(|own| own.0), kept);
@@ -331,8 +354,9 @@ impl<'a> Series<'a> {
             measure(None),
             regions.into_iter().max_by(|a, b| a.1.total_cmp(&b.1).then(a.0.cmp(&b.0)))?.0,
         );
-        let in_one =
-            Some(measure(Some(most))).filter(|own| own.1 > 0.9 * all.1 && own.1 < 1.5 * all.1);
+        let in_one = Some(measure(Some(most))).filter(|&(pace, ns)| {
+            is_confined([ns, all.1], [ns / (pace - 1.), all.1 / (all.0 - 1.)])
+        });
         let (pace, excess_ns) = in_one.unwrap_or(all);
         let numbers = self.rows[span.start].number..=self.rows[span.end - 1].number;
         (all.0 > 1. + SLOW_SHARE / 2. && excess_ns > self.epoch.least_ns * rows.len() as f32 / 2.)

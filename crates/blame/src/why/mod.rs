@@ -120,6 +120,9 @@ impl Run {
                 && other.step_index(own.phase) == Some(target.step)
                 && own.excess_ns as i64 >= books.notable_ns(summary.lengths.usual_ns)
         };
+        // Without steps of the program's own, a step's length is no measure of what is notable.
+        let is_even =
+            |own: &Overrun| group.steps.len() < FEWEST || books.excess.farm_of(own.rank).is_some();
         let is_elsewhere = |own: &&Overrun| {
             let is_in_steps = group.step_index(own.phase).is_some() && group.steps.len() >= FEWEST;
             let may_overlap = own.window.0 >= windows.start
@@ -127,7 +130,8 @@ impl Run {
                     < span_ns.end;
             is_twin(own)
                 || may_overlap
-                    && own.excess_ns as i64 >= books.notable_ns(summary.lengths.usual_ns)
+                    && (is_even(own)
+                        || own.excess_ns as i64 >= books.notable_ns(summary.lengths.usual_ns))
                     && (!is_in_steps
                         || books.excess.farm_of(own.rank).is_some()
                         || summary.plan.steps_are_found
@@ -137,7 +141,8 @@ impl Run {
             books.excess.faults().0.filter(is_elsewhere).filter(|own| own.owner == Some(own.rank)),
         );
         long.sort_by_key(|own| Reverse(own.excess_ns as i64));
-        for own in long.into_iter().take(MOST_MEANWHILE) {
+        let most = if books.excess.farm.is_some() { MOST_CANDIDATES } else { MOST_MEANWHILE };
+        for own in long.into_iter().take(most) {
             let during = self.locate(own)?.filter(|piece| {
                 2 * piece.within_ns(span_ns) > piece.length_ns().min(target.duration_ns())
             });

@@ -118,6 +118,20 @@ impl<'a> Search<'a> {
             }
             let mut shares = search.look_up(&earlier)?;
             shares.retain(|heading, _| !search.shares.contains_key(heading));
+            // Of a rank's stalls, the latest is the one that sets this step apart from the last.
+            let mut owners = BTreeSet::new();
+            let latest = shares.iter().rev().filter(|own| match own.0 {
+                Heading::Incident(owner, ..) => {
+                    2 * own.1.ns >= target.excess_ns() && owners.insert(owner)
+                }
+                _ => false,
+            });
+            let latest = Shares::from_iter(latest.map(|(&heading, &share)| (heading, share)));
+            shares.retain(|heading, _| !latest.contains_key(heading));
+            search.try_all(&latest)?;
+            shares.retain(|_, _| {
+                search.tried.first().is_none_or(|own| 2 * own.gain_ns < target.excess_ns())
+            });
             search.try_all(&shares)?;
         }
         if target.wait.is_none() && search.tried.is_empty() {
@@ -153,17 +167,23 @@ impl<'a> Search<'a> {
         let Some(leg) = target.legs.first() else { return Ok(Vec::new()) };
         let first =
             Phase(target.phase.0.saturating_sub(EARLIER_STEPS).max(summary.group().start_up.0));
-        let (horizon_ns, most) = match target.wait {
-            None => (summary.phase_start(first).0, PATH_EVENTS),
-            Some(_) if target.duration_ns() >= summary.lengths.usual_ns => (0, WAVE_EVENTS),
-            Some(_) => (0, PATH_EVENTS),
+        let most = if target.wait.is_some() && target.duration_ns() >= summary.lengths.usual_ns {
+            WAVE_EVENTS
+        } else {
+            PATH_EVENTS
         };
         let is_large = |own: &&Overrun| 4. * own.excess_ns >= target.excess_ns() as f32;
         let oldest = self.books.excess.faults().0.filter(is_large).map(|own| own.window).min();
         let is_slowed = self.books.excess.faults().1.next().is_some()
             || !self.run.replayer.scenario().jitter.is_empty();
         let (mut path, mut pieces) = (Path::new(self.run, leg.anchor)?, Vec::new());
-        while let Some(piece) = path.back_to(horizon_ns)? {
+        // In a pipeline, the first ranks did a step's work long before its span.
+        let is_recent = |piece: &Piece| {
+            target.wait.is_some()
+                || piece.phase >= first
+                || !summary.group().phases().contains(&piece.phase)
+        };
+        while let Some(piece) = path.back_to(0)?.filter(is_recent) {
             let may_find =
                 !self.books.is_whole || oldest.is_some_and(|own| own <= piece.place.window);
             if path.events
@@ -180,7 +200,8 @@ impl<'a> Search<'a> {
                 }));
                 break;
             }
-            if piece.end_ns <= target.span_ns.start && 64 * piece.length_ns() >= target.excess_ns()
+            if piece.end_ns <= target.span_ns.start
+                && 64 * piece.length_ns() >= target.excess_ns().min(summary.lengths.usual_ns)
             {
                 pieces.push(piece);
                 let is_all = |own: &Share| 4 * own.ns >= 3 * target.excess_ns();
