@@ -74,6 +74,8 @@ impl Signature {
 pub(crate) struct Role {
     /// By row and region. Empty if the sample has only one such rank.
     pub levels: FxHashMap<(u32, RegionId), Level>,
+    /// How many rows its middle rank has.
+    pub rows: usize,
     /// For compute and for calls: the standard deviation of a row about its expectation, as a share.
     pub scatter: [f32; 2],
     /// By region, and for all compute: how much longer the busiest rank works than the mean,
@@ -145,7 +147,9 @@ impl Role {
             }
             // A lone rank's faults, and a slow network, would pass for scatter above the middle.
             let is_plain = activity == Activity::Compute && upper.len() > 1;
-            deviations(&mut all).1[0].max(if is_plain { median(upper) } else { 0. })
+            // Among few ranks each is often the middle one itself, and then shows no scatter.
+            let few = if is_plain { 1. + 0.5 / (members.len() - 1) as f32 } else { 1. };
+            few * deviations(&mut all).1[0].max(if is_plain { median(upper) } else { 0. })
         };
         if epoch.has_rows() {
             role.scatter = [Activity::Compute, Activity::Calls].map(scatter);
@@ -167,6 +171,7 @@ impl Role {
             let middle_ns = median(row.iter().map(|own| own.1));
             row.iter().for_each(|&(member, ns, _)| shares[member].push(ns / middle_ns));
         }
+        self.rows = median(shares.iter().map(|own| own.len() as f32)) as usize;
         let loads = Vec::from_iter(shares.into_iter().map(median));
         let (mut regions, mut values) = (FxHashMap::<RegionId, Vec<_>>::default(), Vec::new());
         let uneven_ns = |all: &mut dyn Iterator<Item = f32>| {

@@ -69,8 +69,12 @@ pub(super) struct Series<'a> {
 
 impl<'a> Series<'a> {
     pub fn new(epoch: &'a Epoch, track: &'a Track, role: &Role, activity: Activity) -> Self {
-        let (cells, has_peers) =
-            (track.of(activity), activity == Activity::Compute && !role.levels.is_empty());
+        // A rank that lacks many of the steps that were found has others of its own.
+        let is_in_step = track.rows(activity).count() as f32 >= SAME_ROLE * role.rows as f32;
+        let (cells, has_peers) = (
+            track.of(activity),
+            activity == Activity::Compute && !role.levels.is_empty() && is_in_step,
+        );
         let base = |cell: &Cell| match has_peers {
             true => role
                 .levels

@@ -145,7 +145,8 @@ impl Search<'_> {
             .chain(self.network.iter().map(|own| own.ns))
             .sum::<i64>();
         let untried_ns = if self.tried.is_empty() { sum_ns(&lost) } else { 0 };
-        let lost_ns = if is_long { sum_ns(&lost) } else { gained_ns.max(untried_ns) };
+        let is_most = target.wait.is_some() && 2 * sum_ns(&lost) >= target.duration_ns();
+        let lost_ns = if is_long || is_most { sum_ns(&lost) } else { gained_ns.max(untried_ns) };
         let always = summary.always_slow(&self.books);
         if !always.is_empty()
             && (target.wait.is_none() || !slow.is_empty())
@@ -187,7 +188,19 @@ impl Search<'_> {
             } else {
                 usual.ns * (own.events as i64 - usual.events as i64) / usual.events as i64
             };
+            // More iterations make more calls, but a path also has more where transfers no longer hide.
+            let repeats = heavier
+                .iter()
+                .map(|it| f64::from(it.pieces) / f64::from(it.usual_pieces))
+                .fold(1., f64::max);
             let kind = match (2 * more_ns >= excess_ns, all) {
+                _ if is_call
+                    && repeats > 1.
+                    && usual.ns > 0
+                    && own.ns as f64 > 2. * repeats * usual.ns as f64 =>
+                {
+                    CauseKind::SlowTransfers
+                }
                 (true, _) if heavier.iter().any(|it| it.pieces > it.usual_pieces) => {
                     CauseKind::MoreWork
                 }

@@ -144,7 +144,7 @@ impl Run {
         let most = if books.excess.farm.is_some() { MOST_CANDIDATES } else { MOST_MEANWHILE };
         for own in long.into_iter().take(most) {
             let during = self.locate(own)?.filter(|piece| {
-                2 * piece.within_ns(span_ns) > piece.length_ns().min(target.duration_ns())
+                2 * piece.within_ns(span_ns) > (own.excess_ns as i64).min(target.duration_ns())
             });
             if (during.is_some() || is_twin(own))
                 && let Some(finding) = self.weigh_alone(books, own, (target, is_twin(own)))?
@@ -155,24 +155,33 @@ impl Run {
         self.stall_just_before(books, target)
     }
 
-    /// A stall of the step before, or of start-up, that a rank was still waiting for in this one.
+    /// A stall from before the step's span that a rank was still waiting for within it.
     fn stall_just_before(&self, books: &Books, target: &Target) -> Result<Option<Finding>> {
-        let (phase, usual_ns) = (Phase(target.phase.0 - 1), self.summary.lengths.usual_ns);
-        let (wait, all) = (
-            self.summary.outline.phases[target.phase.index()].longest,
-            Incident::all_in(books, phase),
-        );
-        let is_like = |own: &Incident| {
+        let (phases, usual_ns) =
+            ([Phase(target.phase.0 - 1), target.phase], self.summary.lengths.usual_ns);
+        let wait = self.summary.outline.phases[target.phase.index()].longest;
+        let is_like = |own: Incident| {
             !own.is_in_calls() && own.size_ns() >= usual_ns && 2 * wait.length.0 >= own.size_ns()
         };
-        let waited = if all.values().any(is_like) {
-            Target::longest_wait(self, target.phase, wait.rank)?
-        } else {
-            None
+        let is_likely =
+            phases.iter().flat_map(|&own| Incident::all_in(books, own).into_values()).any(is_like);
+        let Some(waited) = is_likely
+            .then(|| Target::longest_wait(self, target.phase, wait.rank))
+            .transpose()?
+            .flatten()
+        else {
+            return Ok(None);
         };
-        let Some(waited) = waited else { return Ok(None) };
-        let found = Search::new(self, &waited)?.tried.into_iter().next();
-        Ok(found.filter(|own| own.piece.phase == phase && 2 * own.gain_ns >= wait.length.0))
+        let is_it = |own: &Finding| {
+            phases.contains(&own.piece.phase)
+                && own.piece.start_ns < target.span_ns.start
+                && 2 * own.excess_ns >= wait.length.0
+        };
+        // A stall of the step itself was slack's to absorb, unless it came before any step began.
+        let is_felt = |own: &Finding| {
+            target.step == 0 || own.piece.phase < target.phase && 2 * own.gain_ns >= wait.length.0
+        };
+        Ok(Search::new(self, &waited)?.tried.into_iter().find(|own| is_it(own) && is_felt(own)))
     }
 
     /// An overrun with its gain to the whole run, unless it cost nothing and is not `is_plain`.

@@ -59,6 +59,8 @@ pub(super) struct Search<'a> {
     pub path: Vec<Piece>,
     pub is_whole: bool,
     pub shares: Shares,
+    /// The headings that have been priced.
+    seen: BTreeSet<Heading>,
     /// The best first.
     pub tried: Vec<Finding>,
     /// The calls that were slow, if that was so in the steps around too.
@@ -98,8 +100,9 @@ impl<'a> Search<'a> {
     pub fn new(run: &'a Run, target: &'a Target) -> Result<Self> {
         let (path, is_whole) = follow(run, &target.legs)?;
         let books = run.books_for(target.phase, &path)?;
-        let (shares, tried, network, notes) = Default::default();
-        let mut search = Self { run, target, books, path, is_whole, shares, tried, network, notes };
+        let (shares, seen, tried, network, notes) = Default::default();
+        let mut search =
+            Self { run, target, books, path, is_whole, shares, seen, tried, network, notes };
         search.shares = search.look_up(&search.path)?;
         search.try_all(&search.shares.clone())?;
         let best_ns = search.tried.first().map_or(0, |own| own.gain_ns);
@@ -117,7 +120,7 @@ impl<'a> Search<'a> {
                     run.books_for(target.phase, &[&search.path[..], &earlier].concat())?;
             }
             let mut shares = search.look_up(&earlier)?;
-            shares.retain(|heading, _| !search.shares.contains_key(heading));
+            shares.retain(|heading, _| !search.seen.contains(heading));
             // Of a rank's stalls, the latest is the one that sets this step apart from the last.
             let mut owners = BTreeSet::new();
             let latest = shares.iter().rev().filter(|own| match own.0 {
@@ -147,7 +150,7 @@ impl<'a> Search<'a> {
         let large = all.iter().filter(|own| {
             has_steps && !own.1.is_in_calls() && own.1.size_ns() >= self.notable_ns()
         });
-        let is_new = |owner| !self.shares.contains_key(&Heading::Incident(owner, phase, None));
+        let is_new = |owner| !self.seen.contains(&Heading::Incident(owner, phase, None));
         if let Some((&owner, _)) =
             large.max_by_key(|own| own.1.size_ns()).filter(|own| is_new(*own.0))
         {
@@ -334,6 +337,7 @@ impl<'a> Search<'a> {
             ranked.into_iter().take_while(|own| own.1.ns >= least_ns).take(MOST_TRIED)
         {
             let piece = share.longest.1;
+            self.seen.insert(heading);
             let Heading::Incident(owner, phase, place) = heading else {
                 let gain_ns = share.ns.min(self.target.excess_ns());
                 self.tried
