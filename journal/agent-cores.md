@@ -81,9 +81,21 @@ the job runs as on a full node until the next measurement. Five more pairs, with
 | 1,014; 982; 993 | 9%; 16%; 17% | 39; 96; 41 |
 | 888; 899 | 32%; 50% | 605; 1,158 |
 
-The next step is to keep a core that only agents fill for as long as they keep up. That is not all of
-it: with two ranks and one spare core, two pairs lost 17 and 56%, with only 25 ms handed over. The spare
-core of a virtual machine may be the other half of a rank's.
+That is not all of it: with two ranks and one spare core, two pairs lost 17 and 56%, with only 25 ms handed
+over. The spare core of a virtual machine may be the other half of a rank's.
+
+So a second design kept a core that only agents fill, for as long as they keep up. Agents ran one step nicer
+than their ranks, which makes the kernel count their time apart
+([the patch](paths/agents-keep-a-full-core.patch), against 5859e78). It lost. On another idle machine, with the
+two builds alternating, these are the medians of five pairs, and the least and most of any pair:
+
+| 4 ranks | Leave a core under 15% idle | Keep it while they keep up |
+|---|---|---|
+| On 5 cores | 13, 15 and 13% (1 to 27) | 22, 20 and 20% (10 to 34) |
+| On 4 cores | 38, 30 and 35% | 32, 39 and 31% |
+
+We do not know why. On this machine the first design never had the very bad runs that the second was to cure,
+and it met the target in two sets of three. So the figure depends on the host as much as on the design.
 
 OpenFOAM's `icoFoam`, on a cavity of 2,500 cells with 4 ranks, three alternating runs, in seconds:
 

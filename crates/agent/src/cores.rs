@@ -2,8 +2,6 @@
 //!
 //! The allocation is what the launcher on this host may use. Any core beyond it may be another
 //! job's. Left to itself, the kernel runs an agent beside a rank though other cores are idle.
-//! Agents run one step nicer than their ranks, so the kernel counts their time apart, and a core
-//! that only agents fill can be told from one that a rank has taken.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -11,7 +9,7 @@ use std::time::{Duration, Instant};
 
 /// The first and the longest time over which idleness is measured. The kernel counts it in 10 ms.
 const MEASURE_FOR: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
-/// The idle share at which a core is taken, and at which one is kept by an agent that lags.
+/// The idle share at which a core is taken, and at which one is kept. Agents use up some of it.
 const IDLE_TO_TAKE: f64 = 0.5;
 const IDLE_TO_KEEP: f64 = 0.15;
 
@@ -54,21 +52,15 @@ pub fn widen_to_allocation() {
     }
 }
 
-/// What a core has done, in hundredths of a second.
-#[derive(Clone, Copy)]
-struct Ticks {
-    idle: u64,
-    nice: u64,
-}
-
-fn idle_ticks() -> BTreeMap<usize, Ticks> {
+/// How long each core of the host has been idle, in hundredths of a second.
+fn idle_ticks() -> BTreeMap<usize, u64> {
     let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
     let core = |line: &str| {
         let mut fields = line.strip_prefix("cpu")?.split(' ');
         let core = fields.next()?.parse().ok()?;
-        let mut next = |skipped| fields.nth(skipped)?.parse::<u64>().ok();
-        // A core is idle also while a process waits for a disk.
-        Some((core, Ticks { nice: next(1)?, idle: next(1)? + next(0)? }))
+        // Idle, and idle while a process waits for a disk.
+        let ticks = fields.skip(3).take(2).map(|ticks| ticks.parse::<u64>().ok());
+        Some((core, ticks.sum::<Option<u64>>()?))
     };
     stat.lines().filter_map(core).collect()
 }
@@ -78,24 +70,18 @@ pub struct Cores {
     idle: Vec<usize>,
     /// The core that the rank last lent, while this thread is tied to it.
     borrowed: Option<usize>,
-    /// Whether its rank is not nice too.
-    is_counted_apart: bool,
-    has_lagged: bool,
-    ticks: BTreeMap<usize, Ticks>,
+    ticks: BTreeMap<usize, u64>,
     since: Instant,
     measure_for: Duration,
 }
 
 impl Cores {
-    /// Makes this thread nice. To be made once MPI has started, since until then the ranks' cores
-    /// are mostly idle as well.
+    /// To be made once MPI has started. Until then the ranks' cores are mostly idle as well.
     pub fn new() -> Self {
         Self {
             allocation: affinity(0),
             idle: Vec::new(),
             borrowed: None,
-            is_counted_apart: nice(0) == Some(0) && nice(1) == Some(1),
-            has_lagged: false,
             ticks: idle_ticks(),
             since: Instant::now(),
             measure_for: MEASURE_FOR[0],
@@ -104,8 +90,7 @@ impl Cores {
 
     /// Now and then, moves the agent's threads to the cores that have been idle. Returns whether it
     /// has any.
-    pub fn review(&mut self, lags: bool) -> bool {
-        self.has_lagged |= lags;
+    pub fn review(&mut self) -> bool {
         let elapsed = self.since.elapsed();
         if elapsed >= self.measure_for {
             let idle = self.measure(idle_ticks(), elapsed);
@@ -122,21 +107,13 @@ impl Cores {
         !self.idle.is_empty()
     }
 
-    fn measure(&mut self, ticks: BTreeMap<usize, Ticks>, elapsed: Duration) -> Vec<usize> {
+    fn measure(&mut self, ticks: BTreeMap<usize, u64>, elapsed: Duration) -> Vec<usize> {
         let earlier = std::mem::replace(&mut self.ticks, ticks);
-        let keeps_up = !std::mem::take(&mut self.has_lagged) && self.is_counted_apart;
         let is_idle = |core: &usize| {
-            let Some((now, earlier)) = self.ticks.get(core).zip(earlier.get(core)) else {
-                return false;
-            };
-            let share = |now: u64, earlier: u64| {
-                now.saturating_sub(earlier) as f64 / 100. / elapsed.as_secs_f64()
-            };
-            let (idle, nice) = (share(now.idle, earlier.idle), share(now.nice, earlier.nice));
-            match self.idle.contains(core) {
-                true => idle >= IDLE_TO_KEEP || keeps_up && idle + nice >= IDLE_TO_TAKE,
-                false => idle >= IDLE_TO_TAKE,
-            }
+            let counts = self.ticks.get(core).zip(earlier.get(core));
+            let ticks = counts.map_or(0, |(now, earlier)| now.saturating_sub(*earlier));
+            let least = if self.idle.contains(core) { IDLE_TO_KEEP } else { IDLE_TO_TAKE };
+            ticks as f64 / 100. >= least * elapsed.as_secs_f64()
         };
         self.allocation.iter().copied().filter(is_idle).collect()
     }
@@ -147,11 +124,6 @@ impl Cores {
             set_affinity(0, &[core]);
         }
     }
-}
-
-/// Makes this thread so much nicer, and gives its niceness.
-fn nice(by: i32) -> Option<i32> {
-    rustix::process::nice(by).ok()
 }
 
 /// The cores of a thread, or with 0 of this one.
@@ -181,23 +153,11 @@ fn set_affinity(_: u32, _: &[usize]) {}
 
 #[test]
 fn idle_cores_of_the_allocation_are_taken_and_kept_until_they_are_nearly_full() {
-    let ticks =
-        |idle: [u64; 4]| idle.map(|idle| Ticks { idle, nice: 0 }).into_iter().enumerate().collect();
+    let ticks = |idle: [u64; 4]| idle.into_iter().enumerate().collect();
     let mut cores = Cores { allocation: vec![0, 1, 2], ticks: ticks([0; 4]), ..Cores::new() };
     let second = Duration::from_secs(1);
     cores.idle = cores.measure(ticks([1, 30, 95, 100]), second);
     assert_eq!(cores.idle, [2]);
     assert_eq!(cores.measure(ticks([2, 60, 125, 200]), second), [2]);
     assert_eq!(cores.measure(ticks([3, 90, 130, 300]), second), [0; 0]);
-}
-
-#[test]
-fn a_core_that_only_agents_fill_is_kept_until_one_lags_or_a_rank_takes_it() {
-    let mut cores = Cores { allocation: vec![0], is_counted_apart: true, ..Cores::new() };
-    let mut is_kept = |nice, has_lagged| {
-        let ticks = |nice| BTreeMap::from([(0, Ticks { idle: 0, nice })]);
-        (cores.idle, cores.ticks, cores.has_lagged) = (vec![0], ticks(0), has_lagged);
-        cores.measure(ticks(nice), Duration::from_secs(1)) == [0]
-    };
-    assert_eq!([is_kept(90, false), is_kept(90, true), is_kept(20, false)], [true, false, false]);
 }

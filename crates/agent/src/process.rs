@@ -143,7 +143,7 @@ fn serve(source: &mut Source) -> Result<(), Error> {
             upload.iter().for_each(Upload::wake);
             uploaded = Instant::now();
         }
-        if let Some(core) = source.wait(cores.review(source.lags())) {
+        if let Some(core) = source.wait(cores.review()) {
             cores.borrow(core);
         }
     }

@@ -96,12 +96,6 @@ impl Source {
         true
     }
 
-    /// Whether the ring is filling faster than it is emptied.
-    pub fn lags(&self) -> bool {
-        let unread = self.ring.written.load(Relaxed).wrapping_sub(self.ring.read.load(Relaxed));
-        unread > RING_WORDS as u64 / 2
-    }
-
     /// Whether everything that the rank had written at the last wait has been taken.
     pub fn is_drained(&self) -> bool {
         self.limit == self.written
