@@ -9,7 +9,6 @@ from __future__ import annotations
 import json
 import os
 import re
-import shlex
 import signal
 import socket
 import ssl
@@ -102,9 +101,7 @@ class Servers(Cluster):
 
     def at_once(self, commands: list[str]) -> list[float]:
         def timed(command: str) -> float:
-            before, words = time.monotonic(), [str(self.binary), *shlex.split(command)]
-            subprocess.run(words, env=self.environment, capture_output=True, check=True)
-            return time.monotonic() - before
+            return Cluster(self.binary, self.environment, []).call(command).seconds
 
         with ThreadPoolExecutor(CLIENTS) as pool:
             return sorted(pool.map(timed, commands))

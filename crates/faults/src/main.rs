@@ -42,6 +42,9 @@ enum Command {
         /// How many run side by side. They take turns at having 5, 3, 6 and 4 servers
         #[arg(long, default_value_t = 1)]
         clusters: u64,
+        /// Gives each cluster this many servers. Copysets begin at 24, and relays at 65
+        #[arg(long)]
+        servers: Option<usize>,
         /// Go on until all clusters together have had this many
         #[arg(long, default_value_t = 0)]
         faults: u64,
@@ -84,10 +87,10 @@ fn main() -> anyhow::Result<ExitCode> {
         binary.display()
     );
     let dir = match cli.command {
-        Command::Inject { common, clusters, faults, full_disks } => {
+        Command::Inject { common, clusters, servers, faults, full_disks } => {
             let inject = |number: u64| {
-                let (servers, share) =
-                    ([5, 3, 6, 4][number as usize % 4], faults.div_ceil(clusters));
+                let servers = servers.unwrap_or([5, 3, 6, 4][number as usize % 4]);
+                let share = faults.div_ceil(clusters);
                 common.trial(number).inject(&binary, servers, share as usize, full_disks)
             };
             std::thread::scope(|scope| {

@@ -15,7 +15,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
+use tokio_rustls::rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Dialer, Lane, Net, Stream};
@@ -41,7 +41,10 @@ impl Tls {
     pub fn new(authority: &[u8], certificate: &[u8], key: &[u8]) -> io::Result<Self> {
         let build = || -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
             #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
-            let provider = Arc::new(crypto::ring::default_provider());
+            let mut provider = crypto::ring::default_provider();
+            // The first is the one offered, and P-384 costs milliseconds for each connection.
+            provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+            let provider = Arc::new(provider);
             let mut roots = RootCertStore::empty();
             for root in CertificateDer::pem_slice_iter(authority) {
                 roots.add(root?)?;

@@ -15,6 +15,8 @@ use ripplecast_net::tcp::{PEER_NAME, Tls};
 
 use crate::Config;
 
+/// Every browser takes it, and P-384 would cost each connection several milliseconds more.
+static KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 /// What clients need as `RIPPLECAST_CA`. It is not secret.
 pub const AUTHORITY_FILE: &str = "ca.pem";
 pub const ADMIN_TOKEN_FILE: &str = "admin.token";
@@ -157,7 +159,7 @@ fn certify(folder: &Path, hosts: &[String]) -> Result<(), Box<dyn std::error::Er
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     if !folder.join(AUTHORITY_FILE).exists() {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
         write(folder, AUTHORITY_KEY_FILE, &key.serialize_pem())?;
         write(folder, AUTHORITY_FILE, &authority.self_signed(&key)?.pem())?;
     }
@@ -166,7 +168,7 @@ fn certify(folder: &Path, hosts: &[String]) -> Result<(), Box<dyn std::error::Er
     let mut server = CertificateParams::new([hosts, &always].concat())?;
     server.distinguished_name.push(DnType::CommonName, "Ripplecast server");
     server.use_authority_key_identifier_extension = true;
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(KEY_ALGORITHM)?;
     let certificate = server.signed_by(&key, &issuer)?;
     write(folder, KEY_FILE, &key.serialize_pem())?;
     Ok(write(folder, CERTIFICATE_FILE, &certificate.pem())?)

@@ -95,10 +95,12 @@ impl Transport {
             }
         }
         #[allow(deprecated, reason = "ring builds with nothing but a C compiler")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut provider = rustls::crypto::ring::default_provider();
+        // The first is the one offered, and P-384 costs milliseconds for each connection.
+        provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
         let tls = TlsConfig::builder()
             .root_certs(RootCerts::new_with_certs(&roots))
-            .unversioned_rustls_crypto_provider(provider)
+            .unversioned_rustls_crypto_provider(Arc::new(provider))
             .build();
         let agent = Agent::config_builder()
             .tls_config(tls)
@@ -106,7 +108,8 @@ impl Transport {
             .proxy(None)
             .max_redirects(0)
             .http_status_as_error(false)
-            .max_idle_connections(64)
+            // An upload goes to one server of each copyset.
+            .max_idle_connections(400)
             .max_idle_connections_per_host(16)
             .timeout_connect(Some(Duration::from_secs(10)))
             .timeout_per_read(Some(SOCKET_TIMEOUT))

@@ -62,6 +62,8 @@ struct Begun {
 
 pub struct Uploader {
     client: Client,
+    /// Looks up holders, one at a time so that one connection does for all.
+    contact: Arc<Mutex<Client>>,
     name: String,
     limits: UploadLimits,
     steps: Option<StepChoice>,
@@ -79,7 +81,8 @@ impl Uploader {
         let (batch_bytes, lanes) = (limits.batch_bytes.clamp(1, 8 << 20), limits.lanes.max(1));
         let (begun, shared) = Default::default();
         let limits = UploadLimits { batch_bytes, lanes };
-        Self { client, name: name.to_owned(), limits, steps: None, begun, shared }
+        let contact = Arc::new(Mutex::new(client.with_patience(Duration::ZERO)));
+        Self { client, contact, name: name.to_owned(), limits, steps: None, begun, shared }
     }
 
     /// Has `begin` say what the trace's steps are.
@@ -227,11 +230,12 @@ impl Uploader {
             state.in_flight_bytes += batch.chunk_bytes();
             state.in_flight += 1;
             let (id, shared) = (info.id, self.shared.clone());
-            let contact = (*copysets > 0).then(|| self.client.with_patience(Duration::ZERO));
+            let contact = (*copysets > 0).then(|| self.contact.clone());
             let work = move || {
-                let known = shared.0.lock().holders.get(&set).cloned();
-                let holders = known.or_else(|| {
-                    let found = holders_of(&contact?, id, rank, &lane)?;
+                let known = || shared.0.lock().holders.get(&set).cloned();
+                let holders = known().or_else(|| {
+                    let contact = contact.as_ref()?.lock();
+                    let found = known().or_else(|| holders_of(&contact, id, rank, &lane))?;
                     Some(shared.0.lock().holders.entry(set).or_insert(found).clone())
                 });
                 let chunk_bytes = batch.chunk_bytes();
@@ -260,7 +264,7 @@ impl Uploader {
 /// it does not matter if they cannot be looked up.
 fn holders_of(contact: &Client, id: TraceId, rank: RankId, lane: &Client) -> Option<Client> {
     let path = format!("/v1/uploads/{id}/holders/{}", rank.0);
-    let mut urls: Vec<String> = contact.get(&path, &()).ok()?;
+    let mut urls: Vec<String> = contact.get(&path, &()).unwrap_or_default();
     urls.extend(Vec::from_iter(lane.servers().iter().filter(|url| !urls.contains(url)).cloned()));
     lane.at(urls).ok()
 }
