@@ -19,7 +19,8 @@ use crate::account::{Account, Accountant};
 use crate::answer::Why;
 use crate::books::Books;
 use crate::excess::{Epoch, Excess, Overrun};
-use crate::{BlameError, Removal, Result, Run};
+use crate::heat::{HeatSums, Map};
+use crate::{BlameError, Removal, Result, Run, Stored};
 
 /// Fewer events do not pay for a part's start, and more would leave threads idle.
 pub const PART_EVENTS: Range<u64> = 250_000..4_000_000;
@@ -59,6 +60,7 @@ enum Job {
     /// A scenario as JSON, which is its only encoding.
     Gain(String),
     Totals(Vec<Sum>),
+    Heat(Map),
     /// By step group, step and rank.
     Explain(Vec<(usize, Step, Option<RankId>)>),
 }
@@ -83,6 +85,7 @@ pub struct Outcome {
     account: Account,
     gain_ns: i64,
     totals: Totals,
+    heat: HeatSums,
     answers: Vec<(Why, Vec<Removal>)>,
 }
 
@@ -94,6 +97,7 @@ impl Outcome {
         self.account.merge(later.account);
         self.gain_ns += later.gain_ns;
         self.totals = Totals::sum([std::mem::take(&mut self.totals), later.totals]);
+        self.heat.merge(later.heat);
         self.answers.extend(later.answers);
     }
 }
@@ -105,7 +109,7 @@ impl Task {
 
     /// Whether an outcome has a line for every rank, so that each one more is dear to merge.
     pub fn has_large_outcomes(&self) -> bool {
-        matches!(self.job, Job::Table { .. } | Job::Totals(_) | Job::Replay { phases: Some(_), .. })
+        !matches!(self.job, Job::Gain(_) | Job::Explain(_) | Job::Replay { phases: None, .. })
     }
 
     /// The task of some of its parts, without what only the others need.
@@ -118,7 +122,7 @@ impl Task {
             }
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
             Job::Explain(asked) => Job::Explain(asked[wanted].to_vec()),
-            Job::Gain(mend) => Job::Gain(mend.clone()),
+            job @ (Job::Gain(_) | Job::Heat(_)) => job.clone(),
             Job::Replay { amendments, phases, overruns } => {
                 let held = plan.phases_in(parts.iter().cloned().flatten());
                 let meets = |own: &Phases| {
@@ -151,16 +155,23 @@ impl Task {
 
 impl Run {
     fn gather(&self, job: Job, parts: Vec<Range<u32>>) -> Result<Outcome> {
-        let events: u64 = parts.iter().map(|own| self.summary.events_in(own.clone())).sum();
-        let task = Task { job, parts };
+        self.gather_from(Task { job, parts }, None)
+    }
+
+    fn gather_from(&self, task: Task, stored: Option<&dyn Stored>) -> Result<Outcome> {
+        let events: u64 = task.parts.iter().map(|own| self.summary.events_in(own.clone())).sum();
         match &self.cluster {
             Some(cluster) if events > PART_EVENTS.start => cluster.gather(task),
-            _ => self.perform(task),
+            _ => self.perform(task, stored),
         }
     }
 
-    /// Does a whole task here. It waits for no other task.
-    pub fn perform(&self, Task { job, parts }: Task) -> Result<Outcome> {
+    /// Does a whole task here. It waits for no other task. Only heat maps need `stored`.
+    pub fn perform(
+        &self,
+        Task { job, parts }: Task,
+        stored: Option<&dyn Stored>,
+    ) -> Result<Outcome> {
         let mut outcome = Outcome::default();
         match job {
             Job::Table { by_steps, epochs } => {
@@ -180,6 +191,10 @@ impl Run {
                 outcome.gain_ns = self.replayer.gain_in(&mend, parts, || self.go_on())?.0;
             }
             Job::Totals(sums) => outcome.totals = self.totals_here(sums)?,
+            Job::Heat(map) => {
+                let stored = stored.ok_or(SimError::Inconsistent("a heat map has no totals"))?;
+                outcome.heat = self.heat_part(map, &parts, stored)?;
+            }
             Job::Explain(asked) => {
                 for (group, step, rank) in asked {
                     let why = self.of_group(group).explain(step, rank, false)?;
@@ -311,6 +326,15 @@ impl Run {
             *all = Totals::sum([std::mem::take(all), own]);
         })?;
         Ok(all.into_inner())
+    }
+
+    pub(crate) fn heat_of(
+        &self,
+        map: Map,
+        parts: Vec<Range<u32>>,
+        stored: &dyn Stored,
+    ) -> Result<HeatSums> {
+        Ok(self.gather_from(Task { job: Job::Heat(map), parts }, Some(stored))?.heat)
     }
 
     /// What `why` says, short of the chain and the reach, of some steps by their indices.

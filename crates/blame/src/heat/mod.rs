@@ -3,16 +3,18 @@
 //! A map has a bounded number of cells, however large the run is.
 
 mod ranks;
+mod sums;
 
 use std::ops::{Range, RangeInclusive};
 
-use parking_lot::Mutex;
-use ripplecast_sim::Totals;
 use ripplecast_tile::Phase;
 use ripplecast_trace::Nanos;
+use serde::{Deserialize, Serialize};
 
+pub(crate) use self::sums::HeatSums;
+use self::sums::{WHOLE, stretches_around};
 use crate::answer::{HeatMap, HeatMapQuery, HeatRow, Interval};
-use crate::{BlameError, Result, Stored, Summary};
+use crate::{BlameError, Result, Run, Stored, Summary};
 
 const DEFAULT_CELLS: u32 = 256;
 const MAX_CELLS: u32 = 1_024;
@@ -57,16 +59,27 @@ impl Grid {
     }
 }
 
-/// Hands over the totals of every stretch that has one of these windows.
-fn totals_around(
-    stored: &dyn Stored,
-    windows: Range<u32>,
-    take: &(dyn Fn(Totals) + Sync),
-) -> Result<()> {
-    let overlaps =
-        |(_, own): &(usize, Range<u32>)| own.start < windows.end && windows.start < own.end;
-    let stretches = stored.stretches().into_iter().enumerate().filter(overlaps);
-    stored.totals(&Vec::from_iter(stretches.map(|(index, _)| index)), true, take)
+/// A map whose sums can be had in parts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Map {
+    group: usize,
+    query: HeatMapQuery,
+    by_rank: bool,
+}
+
+impl Run {
+    /// What some stretches add to a map, or to an exact one some windows.
+    pub(crate) fn heat_part(
+        &self,
+        map: Map,
+        parts: &[Range<u32>],
+        stored: &dyn Stored,
+    ) -> Result<HeatSums> {
+        match map.by_rank {
+            true => self.of_group(map.group).rank_sums(&map.query, parts, stored),
+            false => self.summary.of_group(map.group).node_sums(&map.query, parts, stored),
+        }
+    }
 }
 
 impl Summary {
@@ -88,26 +101,46 @@ impl Summary {
         self.phases(query.steps.or(Some(Interval::ALL)))
     }
 
-    pub fn node_heat(&self, query: &HeatMapQuery, stored: &dyn Stored) -> Result<HeatMap> {
+    /// The index of the first of a map's steps, how many it has, and its empty grid.
+    fn node_grid(&self, query: &HeatMapQuery) -> Result<(usize, usize, Grid)> {
         let (phases, nodes) = (self.heat_phases(query)?, self.nodes(query.nodes)?);
-        let (first, steps) =
-            (self.step_index(*phases.start()), phases.end().index() + 1 - phases.start().index());
-        let grid = Grid::new(query, nodes.len(), steps)?;
-        let (columns, rows) =
-            (grid.columns, Vec::from_iter((0..nodes.len()).map(|at| grid.row(at))));
-        let grid = Mutex::new(grid);
-        totals_around(stored, self.windows_of(&phases), &|totals| {
-            let sums_ns = &mut grid.lock().sums_ns;
-            for (phase, waits) in totals.heat.range(phases.clone()) {
-                let column = (self.step_index(*phase) - first) * columns / steps;
-                for &(node, wait) in waits {
-                    if let Some(row) = rows.get((node as usize).wrapping_sub(nodes.start)) {
-                        sums_ns[row + column] += wait.0;
-                    }
-                }
+        let steps = phases.end().index() + 1 - phases.start().index();
+        Ok((self.step_index(*phases.start()), steps, Grid::new(query, nodes.len(), steps)?))
+    }
+
+    fn node_sums(
+        &self,
+        query: &HeatMapQuery,
+        stretches: &[Range<u32>],
+        stored: &dyn Stored,
+    ) -> Result<HeatSums> {
+        let (phases, (first, steps, grid)) = (self.heat_phases(query)?, self.node_grid(query)?);
+        let column = |phase| ((self.step_index(phase) - first) * grid.columns / steps, WHOLE);
+        let shares = |phase| Vec::from_iter(phases.contains(&phase).then(|| column(phase)));
+        self.heat_sums((stored, stretches), false, shares)
+    }
+
+    /// With a `run`, the totals are added up where they lie.
+    pub fn node_heat(
+        &self,
+        query: &HeatMapQuery,
+        stored: &dyn Stored,
+        run: Option<&Run>,
+    ) -> Result<HeatMap> {
+        let (nodes, (first, steps, mut grid)) = (self.nodes(query.nodes)?, self.node_grid(query)?);
+        let stretches = stretches_around(stored, self.windows_of(&self.heat_phases(query)?));
+        let map = Map { group: self.group_index, query: *query, by_rank: false };
+        let sums = match run {
+            Some(run) => run.heat_of(map, stretches, stored)?,
+            None => self.node_sums(query, &stretches, stored)?,
+        };
+        let columns = grid.columns;
+        for (column, nodes_ns) in sums.columns() {
+            for (item, ns) in nodes_ns[nodes.clone()].iter().enumerate() {
+                let row = grid.row(item);
+                grid.sums_ns[row + column] += ns;
             }
-        })?;
-        let grid = grid.into_inner();
+        }
         let mut ranks = vec![0; self.plan.nodes.len()];
         for rank in self.plan.group_ranks(self.group_index) {
             ranks[self.plan.rank_node[rank.index()] as usize] += 1;

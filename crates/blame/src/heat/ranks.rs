@@ -4,15 +4,15 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-use parking_lot::Mutex;
 use ripplecast_sim::{Probe, Rerun};
 use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, RankId};
 
-use super::{Grid, totals_around};
+use super::sums::{HeatSums, WHOLE, stretches_around};
+use super::{Grid, Map};
 use crate::answer::{HeatMap, HeatMapQuery};
 use crate::waits::DETAIL_COST;
-use crate::{BlameError, Result, Run, Stored, Summary};
+use crate::{BlameError, PART_EVENTS, Result, Run, Stored, Summary};
 
 /// A span of more events is estimated, unless it has too few steps to show anything that way.
 const EXACT_EVENTS: u64 = 400_000_000;
@@ -113,38 +113,41 @@ impl Summary {
         Ok(if is_exact { self.events_in(windows) / DETAIL_COST } else { 0 })
     }
 
-    /// Fills a grid of `ranks` from the totals of `windows`.
-    fn estimate(
+    /// The selected ranks, their empty grid, and the edges of its columns.
+    fn rank_grid(
         &self,
-        (grid, ranks, edges_ns): (&mut Grid, &[RankId], &[i64]),
-        (stored, windows): (&dyn Stored, Range<u32>),
-    ) -> Result<()> {
-        let (plan, columns) = (&*self.plan, grid.columns);
-        // By column and then by node, and by rank.
-        let sums_ns =
-            Mutex::new((vec![0; columns * plan.nodes.len()], vec![0; plan.rank_node.len()]));
-        totals_around(stored, windows, &|totals| {
-            let (cells_ns, ranks_ns) = &mut *sums_ns.lock();
-            totals
-                .ranks
-                .iter()
-                .for_each(|(rank, own)| ranks_ns[rank.index()] += own.waits.total().0);
-            for (&phase, nodes) in &totals.heat {
-                let start_ns = self.phase_start(phase).0;
-                let step_ns = start_ns..self.outline.phases[phase.index()].end.0.max(start_ns + 1);
-                for column in columns_of(edges_ns, &step_ns) {
-                    let share = overlap_ns(edges_ns, column, &step_ns) as f64
-                        / (step_ns.end - start_ns) as f64;
-                    let cells_ns: &mut [i64] = &mut cells_ns[column * plan.nodes.len()..];
-                    nodes.iter().for_each(|&(node, ns)| {
-                        cells_ns[node as usize] += (ns.0 as f64 * share) as i64
-                    });
-                }
-            }
-        })?;
-        let ((cells_ns, ranks_ns), mut nodes_ns) =
-            (sums_ns.into_inner(), vec![0; plan.nodes.len()]);
-        plan.rank_node.iter().zip(&ranks_ns).for_each(|(&node, ns)| nodes_ns[node as usize] += ns);
+        query: &HeatMapQuery,
+        span_ns: &Range<i64>,
+    ) -> Result<(Vec<RankId>, Grid, Vec<i64>)> {
+        let nodes = self.nodes(query.nodes)?;
+        let selected =
+            |rank: &RankId| nodes.contains(&(self.plan.rank_node[rank.index()] as usize));
+        let ranks: Vec<_> = (0..self.plan.ranks()).map(RankId).filter(selected).collect();
+        let length_ns = span_ns.end - span_ns.start;
+        let grid = Grid::new(query, ranks.len(), length_ns as usize)?;
+        let edge_ns =
+            |at: usize| (i128::from(length_ns) * at as i128 / grid.columns as i128) as i64;
+        let edges_ns = (0..=grid.columns).map(|at| span_ns.start + edge_ns(at)).collect();
+        Ok((ranks, grid, edges_ns))
+    }
+
+    /// The columns that a phase lies in, each with its share of the phase.
+    fn shares(&self, phase: Phase, edges_ns: &[i64]) -> Vec<(usize, i64)> {
+        let start_ns = self.phase_start(phase).0;
+        let step_ns = start_ns..self.outline.phases[phase.index()].end.0.max(start_ns + 1);
+        let share = |column| {
+            let own =
+                overlap_ns(edges_ns, column, &step_ns) as f64 / (step_ns.end - start_ns) as f64;
+            (column, (own * WHOLE as f64) as i64)
+        };
+        columns_of(edges_ns, &step_ns).map(share).collect()
+    }
+
+    /// Fills a grid of `ranks` from the sums of totals.
+    fn estimate(&self, grid: &mut Grid, ranks: &[RankId], sums: &HeatSums) {
+        let (plan, ranks_ns) = (&*self.plan, &sums.waits_ns);
+        let mut nodes_ns = vec![0; plan.nodes.len()];
+        plan.rank_node.iter().zip(ranks_ns).for_each(|(&node, ns)| nodes_ns[node as usize] += ns);
         // Each row's start, with a node and the waiting of that node's ranks in the row.
         let mut parts = Vec::<(usize, usize, i64)>::new();
         for (item, rank) in ranks.iter().enumerate() {
@@ -155,44 +158,52 @@ impl Summary {
                 _ => parts.push((row, node, ns)),
             }
         }
-        for (column, cells_ns) in cells_ns.chunks(plan.nodes.len()).enumerate() {
+        for (column, cells_ns) in sums.columns() {
             for &(row, node, ns) in &parts {
                 let share = ns as f64 / nodes_ns[node].max(1) as f64;
                 grid.sums_ns[row + column] += (cells_ns[node].max(0) as f64 * share) as i64;
             }
         }
-        Ok(())
     }
 }
 
 impl Run {
+    pub(super) fn rank_sums(
+        &self,
+        query: &HeatMapQuery,
+        parts: &[Range<u32>],
+        stored: &dyn Stored,
+    ) -> Result<HeatSums> {
+        let (summary, frame) = (&*self.summary, self.summary.frame(query)?);
+        let (ranks, grid, edges_ns) = summary.rank_grid(query, &frame.span_ns)?;
+        if !frame.is_exact {
+            return summary
+                .heat_sums((stored, parts), true, |phase| summary.shares(phase, &edges_ns));
+        }
+        let mut rows = vec![None; summary.plan.rank_node.len()];
+        (0..).zip(&ranks).for_each(|(item, rank)| rows[rank.index()] = Some(grid.row(item) as u32));
+        let cells = grid.sums_ns.iter().map(|_| Default::default()).collect();
+        let waited = Arc::new(Waited { edges_ns, rows, cells });
+        let own = waited.clone();
+        let probe = Probe::of_waits(&self.replayer, move |wait| {
+            own.add(wait.rank, &(wait.start_ns..wait.until_ns))
+        });
+        let windows = parts.first().map_or(0..0, |first| first.start..parts[parts.len() - 1].end);
+        self.rerun(&[Rerun::probed(windows, probe)], drop)?;
+        Ok(HeatSums::of_cells(waited.sums_ns()))
+    }
+
     pub fn rank_heat(&self, query: &HeatMapQuery, stored: &dyn Stored) -> Result<HeatMap> {
         let summary = &*self.summary;
         let Frame { phases, span_ns, windows, is_exact } = summary.frame(query)?;
-        let nodes = summary.nodes(query.nodes)?;
-        let selected =
-            |rank: &RankId| nodes.contains(&(summary.plan.rank_node[rank.index()] as usize));
-        let ranks: Vec<_> = (0..summary.plan.ranks()).map(RankId).filter(selected).collect();
-        let length_ns = span_ns.end - span_ns.start;
-        let mut grid = Grid::new(query, ranks.len(), length_ns as usize)?;
-        let edge_ns =
-            |at: usize| (i128::from(length_ns) * at as i128 / grid.columns as i128) as i64;
-        let edges_ns: Vec<_> = (0..=grid.columns).map(|at| span_ns.start + edge_ns(at)).collect();
+        let (ranks, mut grid, edges_ns) = summary.rank_grid(query, &span_ns)?;
+        let map = Map { group: summary.group_index, query: *query, by_rank: true };
         if is_exact {
-            let mut rows = vec![None; summary.plan.rank_node.len()];
-            (0..)
-                .zip(&ranks)
-                .for_each(|(item, rank)| rows[rank.index()] = Some(grid.row(item) as u32));
-            let cells = grid.sums_ns.iter().map(|_| Default::default()).collect();
-            let waited = Arc::new(Waited { edges_ns: edges_ns.clone(), rows, cells });
-            let own = waited.clone();
-            let probe = Probe::of_waits(&self.replayer, move |wait| {
-                own.add(wait.rank, &(wait.start_ns..wait.until_ns))
-            });
-            self.rerun(&[Rerun::probed(windows, probe)], drop)?;
-            grid.sums_ns = waited.sums_ns();
+            let pieces = self.replayer.pieces(windows, PART_EVENTS.start);
+            grid.sums_ns = self.heat_of(map, pieces, stored)?.waits_ns;
         } else {
-            summary.estimate((&mut grid, &ranks, &edges_ns), (stored, windows))?;
+            let sums = self.heat_of(map, stretches_around(stored, windows), stored)?;
+            summary.estimate(&mut grid, &ranks, &sums);
         }
         let step_at = |&ns: &i64| summary.group().steps[summary.step_at(&phases, ns)];
         Ok(HeatMap {

@@ -121,10 +121,11 @@ fn heat_maps_and_timelines_show_the_same_waiting() {
         nodes: "2".parse().ok(),
         ..HeatMapQuery::default()
     };
-    let nodes = summary.node_heat(&query, &(summary, &built.local.totals)).unwrap();
+    let nodes = summary.node_heat(&query, &(summary, &built.local.totals), None).unwrap();
     assert_eq!(nodes.rows[0].waiting_ns, [Nanos(step.nodes[2].waiting.waiting_ns.0 / 8)]);
     let coarse = HeatMapQuery { rows: Some(2), columns: Some(4), ..HeatMapQuery::default() };
-    let coarse = summary.node_heat(&coarse, &(summary, &built.local.totals)).unwrap();
+    let coarse =
+        summary.node_heat(&coarse, &(summary, &built.local.totals), Some(&built.run)).unwrap();
     assert_eq!(
         coarse.rows.iter().map(|row| (row.first, row.last)).collect::<Vec<_>>(),
         [(0, 2), (3, 4)]

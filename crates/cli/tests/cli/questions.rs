@@ -58,6 +58,29 @@ fn answers_are_the_same_on_one_server_as_on_many_with_some_silent_or_dead() {
 }
 
 #[test]
+fn pictures_are_the_same_on_two_servers_as_on_five() {
+    let pictures = |servers| {
+        let site = Site::cluster(servers);
+        site.json(
+            "generate ocean --name sea --ranks 512 --steps 40 --stall rank=9,step=26,for=300ms",
+        );
+        site.json("run sea --jitter node=3,share=5%");
+        let paths = [
+            "heat-map?steps=3..37&columns=9&rows=5",
+            "heat-map?by_rank=true&exact=true&columns=50",
+            "heat-map?by_rank=true&exact=false&columns=50&nodes=2..9",
+            "timelines?ranks=9,300&from_ns=9000000000&to_ns=9500000000",
+            "top-waits?steps=20..30",
+        ];
+        let get = |run, path| site.client().get(&format!("/v1/runs/{run}/{path}"), &()).unwrap();
+        ["run-1", "run-2"].map(|run| paths.map(|path| -> Value { get(run, path) }))
+    };
+    let (five, two) = (pictures(5), pictures(2));
+    assert!(five == two);
+    assert!(two[0][..3].iter().all(|map| int(&map["rows"][1]["waiting_ns"][6]) > 0));
+}
+
+#[test]
 fn an_export_of_some_steps_and_ranks_is_that_part_of_the_whole() {
     let site = Site::embedded();
     // Each rank has several chunks.

@@ -12,6 +12,7 @@ mod queue;
 mod route;
 mod shares;
 mod spread;
+mod tiles;
 
 use std::sync::Arc;
 
@@ -106,8 +107,9 @@ pub async fn heat_map(server: &Arc<Server>, run: RunId, query: HeatMapQuery) -> 
     let opened = Opened::new(server, run).await?.of_group(query.group, 0..0)?;
     let question = Question::HeatMap(query);
     if query.by_rank != Some(true) {
-        let answer =
-            move |opened: &Opened, _: desk::MaybeRun| opened.summary.node_heat(&query, opened);
+        let answer = move |opened: &Opened, run: desk::MaybeRun| {
+            opened.summary.node_heat(&query, opened, run.ok())
+        };
         return opened.ask(question, Work::Totals, answer).await;
     }
     let events = opened.summary.rank_heat_events(&query).map_err(opened.failure())?;

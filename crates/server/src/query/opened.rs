@@ -13,6 +13,7 @@ use ripplecast_store::{Owner, Pin};
 use tokio::runtime::Handle;
 
 use super::desk::Desk;
+use super::tiles::Overlapped;
 use crate::Server;
 use crate::build;
 use crate::run::{self, PublishedRun};
@@ -45,6 +46,11 @@ impl Opened {
             Ok::<_, Infallible>((summary, items * SUMMARY_BYTES_PER_ITEM))
         });
         let (server, replayer, runtime) = (server.clone(), run.replayer(server), Handle::current());
+        let overlapped = |source| {
+            let (server, graph, runtime) = (server.clone(), run.graph.clone(), runtime.clone());
+            Arc::new(Overlapped { source, server, graph, runtime }) as _
+        };
+        let replayer = replayer.map(|own| own.through(overlapped));
         Ok(Self { server, desk, trace, run, summary, replayer, runtime, _pins: pins })
     }
 

@@ -102,8 +102,8 @@ impl Gathering {
             task.parts().iter().map(|own| self.opened.summary.events_in(own.clone())).sum();
         let bytes =
             if self.has_memory { 0 } else { task.bytes(plan, self.opened.server.config.threads) };
-        let perform = move |_: &Opened, run: super::desk::MaybeRun| {
-            let outcome = encode(&run?.perform(task)?);
+        let perform = move |opened: &Opened, run: super::desk::MaybeRun| {
+            let outcome = encode(&run?.perform(task, Some(opened))?);
             Ok((outcome.clone(), outcome.len()))
         };
         self.opened.once(question, Work::Task { events, bytes }, perform).await
