@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::read::Role;
 use crate::survey::{Lull, Meeting, Sample, Survey};
 
-const RANK_CALLS: u64 = 76;
+pub(crate) const RANK_CALLS: u64 = 76;
 /// Bounds the memory that building one window takes. A half takes about twice as much as a call.
 const MAX_WINDOW_WEIGHT: u64 = 9_000_000;
 /// Measured, with a block of slices and templates: for each unit of a window's weight, and for each rank.

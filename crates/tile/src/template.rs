@@ -3,9 +3,12 @@
 //! Scheduling, contracting and compressing all go into the template. Another window of the same
 //! structure needs only its times, and gets the bytes that it would have had by itself.
 
+use std::sync::{Arc, Mutex, PoisonError};
+
 use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_trace::{Nanos, with_newer_instructions};
+use rustc_hash::FxHashSet;
 
 use crate::codec::{Part, begin_program};
 use crate::contract::contract;
@@ -40,15 +43,20 @@ pub struct WindowTemplate {
 pub struct TileTemplate {
     /// The bytes before the program's times.
     head: Vec<u8>,
+    plan: Arc<Plan>,
+    inputs: inputs::Template,
+    detail: detail::Template,
+}
+
+/// How a tile's lengths become its times. It names no rank or slot, so the shards of a grid share it.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Plan {
     pieces: Pieces,
     order: Order,
     /// The values of the waits.
     waits: Vec<i64>,
     links: usize,
-    /// As in the [`Tile`].
-    pub edge_link: Vec<u32>,
-    inputs: inputs::Template,
-    detail: detail::Template,
+    edge_link: Vec<u32>,
 }
 
 /// Encodes all the tiles of one window, given by shard, on rayon's current pool.
@@ -60,14 +68,14 @@ pub fn encode_window(
 ) -> Result<(Vec<Bytes>, Option<WindowTemplate>), TileError> {
     let (schedules, slots) = schedule(&tiles, ends_at_cut)?;
     let recorded: Vec<_> = tiles.iter_mut().map(|(_, own)| std::mem::take(own)).collect();
-    let filled = slots.fill(&recorded);
+    let (filled, plans) = (slots.fill(&recorded), Mutex::default());
     let encode = |(shard, ((tile, _), schedule)): (usize, ((Tile, _), Schedule))| {
         let (own, joins) = (filled.slots(shard), slots.brings_join(shard));
         let (template, phases) = TileTemplate::new(&tile, (&own, joins), &schedule, ends_at_cut);
         let first_events: Vec<_> = tile.tracks.iter().map(|it| it.first_event as i64).collect();
         let (lengths, began) = (&Lengths::of(&tile), &recorded[shard].began);
         let times = TileTimes { lengths, phases, first_events: &first_events, began, slots: &own };
-        (template.encode(times), is_wanted.then_some(template))
+        (template.encode(times), is_wanted.then(|| template.kept(&plans)))
     };
     let (bytes, kept): (_, Vec<_>) =
         tiles.into_par_iter().zip(schedules).enumerate().map(encode).unzip();
@@ -84,12 +92,10 @@ impl WindowTemplate {
     /// About the memory that it holds.
     pub fn bytes(&self) -> usize {
         let of_tile = |tile: &TileTemplate| {
-            let lists = 8 * tile.waits.len() + 4 * tile.edge_link.len() + tile.head.len();
-            lists
-                + tile.pieces.bytes()
-                + tile.order.bytes()
-                + tile.inputs.bytes()
-                + tile.detail.bytes()
+            let Plan { pieces, order, waits, edge_link, .. } = &*tile.plan;
+            let plan = pieces.bytes() + order.bytes() + 8 * waits.len() + 4 * edge_link.len();
+            let own = tile.head.len() + tile.inputs.bytes() + tile.detail.bytes();
+            own + plan / Arc::strong_count(&tile.plan)
         };
         self.slots.bytes() + self.tiles.iter().map(of_tile).sum::<usize>()
     }
@@ -118,35 +124,51 @@ impl TileTemplate {
         }
         let mut take = |code: Code| std::mem::take(&mut tracks.values[code as usize]);
         let (waits, phases) = (take(Code::Wait), take(Code::Enter));
-        let pieces = Pieces::of(tile, &tracks.flags);
+        let (pieces, edge_link) = (Pieces::of(tile, &tracks.flags), tile.edge_link.clone());
         let template = Self {
             head: begin_program(&wiring, tile),
-            order,
             inputs: inputs::Template::new(&inputs, slots),
             detail: detail::Template::new(tile, &tracks.flags, &pieces),
-            links: tile.links.len(),
-            edge_link: tile.edge_link.clone(),
-            pieces,
-            waits,
+            plan: Arc::new(Plan { pieces, order, waits, links: tile.links.len(), edge_link }),
         };
         (template, phases)
     }
 
+    /// Frees what it does not need, and its plan if an equal one is among `plans`.
+    fn kept(mut self, plans: &Mutex<FxHashSet<Arc<Plan>>>) -> Self {
+        if let Some(Plan { order, waits, .. }) = Arc::get_mut(&mut self.plan) {
+            order.shrink();
+            waits.shrink_to_fit();
+        }
+        let mut plans = plans.lock().unwrap_or_else(PoisonError::into_inner);
+        match plans.get(&self.plan) {
+            Some(plan) => self.plan = plan.clone(),
+            None => _ = plans.insert(self.plan.clone()),
+        }
+        self
+    }
+
+    /// As in the [`Tile`].
+    pub fn edge_link(&self) -> &[u32] {
+        &self.plan.edge_link
+    }
+
     pub fn encode(&self, times: TileTimes) -> Bytes {
         let TileTimes { lengths, phases, first_events, began, slots } = times;
-        let parts_ns = self.pieces.parts_ns(lengths);
+        let Plan { pieces, order, waits, links, edge_link } = &*self.plan;
+        let parts_ns = pieces.parts_ns(lengths);
         let mut values = Values::default();
-        (values[Code::Enter as usize], values[Code::Wait as usize]) = (phases, self.waits.clone());
-        let (piece_ns, links) = (self.pieces.sums_ns(&parts_ns), (&self.edge_link[..], self.links));
+        (values[Code::Enter as usize], values[Code::Wait as usize]) = (phases, waits.clone());
+        let (piece_ns, links) = (pieces.sums_ns(&parts_ns), (&edge_link[..], *links));
         let link_ns = set_lengths(&mut values, piece_ns, links, &lengths.cost_ns);
         let mut bytes = Vec::with_capacity(self.head.len() + 4 * parts_ns.len() + 256);
         bytes.extend_from_slice(&self.head);
-        self.order.write(&link_ns, first_events, &values, &mut bytes);
+        order.write(&link_ns, first_events, &values, &mut bytes);
         Part::Program.close(&mut bytes);
         self.inputs.encode(began, slots, &mut bytes);
         Part::Inputs.close(&mut bytes);
         let lengths = (&parts_ns[..], &values[Code::Work as usize][..]);
-        self.detail.encode(&self.pieces, lengths, &mut bytes);
+        self.detail.encode(pieces, lengths, &mut bytes);
         Bytes::copy_from_slice(&bytes)
     }
 }

@@ -12,7 +12,7 @@ use crate::{Lengths, Program, Tile};
 const HAS_RESIDUAL: u8 = 2;
 
 /// How a tile's *parts*, which are its gaps and residuals in order, form pieces of work.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Pieces {
     /// For each entry, which of its two lengths are parts.
     has: Vec<u8>,
@@ -99,7 +99,7 @@ pub(crate) fn set_lengths(
 }
 
 /// Where the values of a program's packs lie among those of its tracks.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Order {
     /// For each pack, its list of [`Values`] and how many of `indices` are its own.
     packs: Vec<[u8; 2]>,
@@ -166,6 +166,11 @@ impl Order {
             (0..).zip(indices).for_each(|(at, &index)| list[index as usize] = pack.get(at));
         }
         (stream == packed::PADDING).then_some(values)
+    }
+
+    pub fn shrink(&mut self) {
+        self.packs.shrink_to_fit();
+        self.indices.shrink_to_fit();
     }
 
     pub fn bytes(&self) -> usize {

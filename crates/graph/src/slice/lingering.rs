@@ -36,6 +36,10 @@ impl Open {
         tables: &Tables,
         draft: &mut Draft,
     ) {
+        let was_at_rest = self.halves.is_empty() && self.call.is_none();
+        if was_at_rest && inside_until_ns.is_none() && part.halves == part.closes {
+            return;
+        }
         let last = |column: &[u32], count: u32| column.len() - count as usize;
         let (pattern, times) = (&draft.pattern, &draft.times);
         let (first_call, first_half) =

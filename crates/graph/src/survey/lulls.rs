@@ -38,10 +38,11 @@ pub(super) fn common<'a>(mut ours: &'a [Lull], mut theirs: &'a [Lull]) -> Vec<Lu
 /// back to posting. Ranks in one loop have as many turns, however many neighbours each has.
 #[derive(Default)]
 pub(super) struct Turns {
-    pub lulls: Vec<Lull>,
+    lulls: Vec<Lull>,
     /// The number of each one's turn.
     numbers: Vec<u64>,
     turns: u64,
+    calls: u64,
     /// One less than the turns from one lull to the next, which is a power of two.
     mask: u64,
     /// [`RECEIVES`], if it has since the last turn.
@@ -49,8 +50,15 @@ pub(super) struct Turns {
 }
 
 impl Turns {
+    /// Takes a rank's lulls. The next rank notes as few from its start.
+    pub fn finish(&mut self) -> Vec<Lull> {
+        std::mem::replace(self, Self { mask: self.mask, ..Self::default() }).lulls
+    }
+
     /// Keeps about `most` at most.
-    pub fn read(&mut self, batch: &Batch, first_call: u64, most: u64) {
+    pub fn read(&mut self, batch: &Batch, most: u64) {
+        let first_call = self.calls;
+        self.calls += batch.kind.len() as u64;
         let class = |&Kind { opens, receives, .. }: &Kind| {
             u8::from(receives) * RECEIVES + u8::from(opens > u32::from(receives)) * POSTS
         };

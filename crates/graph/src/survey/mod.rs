@@ -15,6 +15,7 @@ use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepCho
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::lulls::Lull;
+use self::lulls::Turns;
 pub use self::partners::Partners;
 pub(crate) use self::partners::Watcher;
 use self::rank::{Shared, Surveyor};
@@ -23,6 +24,7 @@ use crate::fit::Sampling;
 use crate::health::Waits;
 use crate::read::{Nameless, Reader, Reading, Role, Source};
 use crate::steps::{Clues, Pace, StepLists};
+use crate::windows::RANK_CALLS;
 use crate::{BuildError, Chunks};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -155,7 +157,7 @@ pub fn survey(
     let (mut all, mut shared) = (Survey::default(), Shared::default());
     let source = |rank| Source::new(RankId(rank), &spec.reading, chunks);
     let mut reader = Reader::new(source(ranks.start));
-    let mut may_glance = spec.seek_steps.is_some();
+    let (mut may_glance, mut turns) = (spec.seek_steps.is_some(), Some(Turns::default()));
     for rank in ranks {
         if may_glance
             && let Some(glance) = Surveyor::new(spec, rank, &mut shared).glance(source(rank))?
@@ -166,11 +168,15 @@ pub fn survey(
         may_glance = false;
         reader.restart(source(rank));
         let mut surveyor = Surveyor::new(spec, rank, &mut shared);
-        surveyor.turns.take_if(|_| all.lulls.is_empty() && !all.ranks.is_empty());
         while reader.advance(|body| surveyor.read_chunk(body))? {
             surveyor.read_batch(&reader.batch);
+            turns.iter_mut().for_each(|turns| turns.read(&reader.batch, spec.max_meetings));
         }
-        all.merge(surveyor.finish(&reader));
+        let lulls = turns.as_mut().map(Turns::finish).unwrap_or_default();
+        all.merge(Survey { lulls, ..surveyor.finish(&reader) });
+        // Ranks that meet about once a window can end their windows there.
+        let is_often = |list: &Vec<_>| list.len() as u64 * RANK_CALLS >= all.ranks[0].calls;
+        turns.take_if(|_| all.lulls.is_empty() || all.meetings.values().any(is_often));
     }
     Ok(shared.complete(all))
 }

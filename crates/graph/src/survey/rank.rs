@@ -5,7 +5,6 @@ use std::cmp::Reverse;
 use ripplecast_trace::{ChunkBody, Collective, MAX_TIME, Op, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::lulls::Turns;
 use super::samples::{Ends, Samples};
 use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
 use crate::census::{Channel, Counts};
@@ -78,8 +77,6 @@ pub(super) struct Surveyor<'a> {
     last_posts_ns: FxHashMap<(u64, bool), i64>,
     samples: Samples,
     ends: Ends,
-    /// `None` once it is known that there are no lulls.
-    pub turns: Option<Turns>,
 }
 
 impl<'a> Surveyor<'a> {
@@ -102,7 +99,6 @@ impl<'a> Surveyor<'a> {
             last_posts_ns: FxHashMap::default(),
             samples,
             ends: Ends::default(),
-            turns: Some(Turns::default()),
             rank,
         }
     }
@@ -169,9 +165,6 @@ impl<'a> Surveyor<'a> {
             self.end_ns = batch.end[own.end - 1].0;
         }
         self.read_calls(batch);
-        if let Some(turns) = &mut self.turns {
-            turns.read(batch, first_call, self.spec.max_meetings);
-        }
         self.rank.calls += calls as u64;
         self.rank.halves += batch.halves.len() as u64;
     }
@@ -308,8 +301,7 @@ impl<'a> Surveyor<'a> {
             let stride = (meetings.len() as u64).div_ceil(self.spec.max_meetings) | 1;
             *meetings = meetings.iter().copied().step_by(stride as usize).collect();
         }
-        let lulls = self.turns.unwrap_or_default().lulls;
-        Survey { ranks: vec![self.rank], lulls, ..self.found }
+        Survey { ranks: vec![self.rank], ..self.found }
     }
 }
 

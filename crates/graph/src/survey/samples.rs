@@ -17,16 +17,17 @@ pub(super) struct Ends {
 impl Ends {
     /// Gives the batch's totals.
     pub fn count(&mut self, batch: &Batch) -> [u32; 2] {
-        let (kinds, mut sums, mut most_closes) =
-            (batch.kinds.items.as_slice(), [0; 2], self.most_closes);
+        // Both counts share a word, so that a call takes one addition.
+        let word = |kind: &Kind| u64::from(kind.closes) << 32 | u64::from(kind.opens);
+        let words: Vec<_> = batch.kinds.items.iter().map(word).collect();
+        let (mut sums, mut most) = (0, 0);
         self.all.resize(batch.kind.len(), [0; 2]);
         for (end, &kind) in self.all.iter_mut().zip(&batch.kind) {
-            let Kind { opens, closes, .. } = kinds[kind as usize];
-            (sums, most_closes) = ([sums[0] + opens, sums[1] + closes], most_closes.max(closes));
-            *end = sums;
+            (sums, most) = (sums + words[kind as usize], most.max(words[kind as usize]));
+            *end = [sums as u32, (sums >> 32) as u32];
         }
-        self.most_closes = most_closes;
-        sums
+        self.most_closes = self.most_closes.max((most >> 32) as u32);
+        self.all.last().copied().unwrap_or_default()
     }
 }
 

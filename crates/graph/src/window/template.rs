@@ -357,7 +357,7 @@ impl Filling<'_> {
         lengths.gap_ns.clear();
         lengths.residual_ns.clear();
         lengths.cost_ns.resize(own.edge_slot.len(), 0);
-        let mut edges = own.edge_slot.iter().zip(&tile.edge_link).zip(&mut lengths.cost_ns);
+        let mut edges = own.edge_slot.iter().zip(tile.edge_link()).zip(&mut lengths.cost_ns);
         let (mut phases, mut first_events) = (Vec::new(), Vec::with_capacity(shard.ranks.len()));
         let (mut times_ns, mut rests) = (Vec::new(), Vec::new());
         for (place, (&rank, &rules)) in shard.ranks.iter().zip(&own.tracks).enumerate() {
