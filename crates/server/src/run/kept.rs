@@ -11,13 +11,18 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use ripplecast_sim::{Read, Task, Workspace};
 use ripplecast_tile::{Part, WindowId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Server;
 use crate::build::Graph;
 
-const KEPT_FOR: Duration = Duration::from_secs(30);
+/// An engineer's next run comes minutes after the last, and the system may have dropped the files.
+const PROGRAMS_KEPT_FOR: Duration = Duration::from_secs(300);
+/// After this long a workspace goes, and programs make room for others.
+const UNUSED_AFTER: Duration = Duration::from_secs(20);
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
+/// How many windows are read ahead after one that was not in memory.
+const WINDOWS_AHEAD: usize = 32;
 /// Programs take at most this part of `--memory`.
 const PROGRAMS_PART: u64 = 8;
 
@@ -40,6 +45,8 @@ struct Shelf {
     shape: (GraphKey, Vec<u32>),
     /// Each with its partition.
     workspaces: Vec<(u32, Instant, Workspace)>,
+    /// The first shards of those that a thread is reading ahead.
+    read_ahead: FxHashSet<u32>,
     is_swept: bool,
 }
 
@@ -47,16 +54,29 @@ struct Shelf {
 struct Kept(Mutex<Shelf>);
 
 impl Shelf {
-    fn drop_unused_since(&mut self, since: Instant) {
-        self.programs.retain(|_, own| own.used > since);
+    fn drop_unused(&mut self, programs_after: Duration, workspaces_after: Duration) {
+        let now = Instant::now();
+        self.programs.retain(|_, own| now - own.used < programs_after);
         self.bytes = self.programs.values().map(|own| own.bytes).sum();
-        self.workspaces.retain(|&(_, used, _)| used > since);
+        self.workspaces.retain(|&(_, used, _)| now - used < workspaces_after);
+    }
+
+    /// Whether they are on the shelf afterwards.
+    fn offer(&mut self, key: ReadKey, programs: Programs, limit_bytes: u64) -> bool {
+        if self.bytes + programs.bytes > limit_bytes {
+            self.drop_unused(UNUSED_AFTER, UNUSED_AFTER);
+        }
+        if self.bytes + programs.bytes <= limit_bytes && !self.programs.contains_key(&key) {
+            self.bytes += programs.bytes;
+            self.programs.insert(key, programs);
+        }
+        self.programs.contains_key(&key)
     }
 }
 
 /// Frees it all.
 pub(crate) fn drop_kept(server: &Server) {
-    server.state::<Kept>().0.lock().drop_unused_since(Instant::now());
+    server.state::<Kept>().0.lock().drop_unused(Duration::ZERO, Duration::ZERO);
 }
 
 /// Changes the shelf, and sees to it that what is on it goes in time.
@@ -71,8 +91,8 @@ fn keep(server: &Server, change: impl FnOnce(&mut Shelf)) {
     server.spawn(async move {
         loop {
             tokio::time::sleep(SWEEP_EVERY).await;
-            let (mut shelf, now) = (kept.0.lock(), Instant::now());
-            now.checked_sub(KEPT_FOR).inspect(|&since| shelf.drop_unused_since(since));
+            let mut shelf = kept.0.lock();
+            shelf.drop_unused(PROGRAMS_KEPT_FOR, UNUSED_AFTER);
             shelf.is_swept = !(shelf.programs.is_empty() && shelf.workspaces.is_empty());
             if !shelf.is_swept {
                 return;
@@ -81,29 +101,70 @@ fn keep(server: &Server, change: impl FnOnce(&mut Shelf)) {
     });
 }
 
+fn key(graph: &Arc<Graph>, read: &Read) -> ReadKey {
+    (Arc::as_ptr(graph).addr(), read.window, read.shards.start, read.shards.end)
+}
+
+/// An embedded server lasts for one command, which seldom reads anything twice.
+fn limit_bytes(server: &Server) -> u64 {
+    if server.config.embedded { 0 } else { server.config.memory_bytes / PROGRAMS_PART }
+}
+
 /// Encoded tiles, if this server has them all. It may read the disk.
-pub(super) fn tiles(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<Vec<Bytes>> {
-    if read.part != Part::Program {
+pub(super) fn tiles(server: &Arc<Server>, graph: &Arc<Graph>, read: &Read) -> Option<Vec<Bytes>> {
+    if read.part != Part::Program || limit_bytes(server) == 0 {
         return graph.local(server, read);
+    } else if let Some(tiles) = in_memory(server, graph, read) {
+        return Some(tiles);
     }
-    let key = (Arc::as_ptr(graph).addr(), read.window, read.shards.start, read.shards.end);
-    if let Some(own) = server.state::<Kept>().0.lock().programs.get_mut(&key) {
-        own.used = Instant::now();
-        return Some(own.tiles.clone());
+    let (tiles, is_kept) = from_disk(server, graph, read)?;
+    if is_kept {
+        read_ahead(server, graph, read);
     }
-    let tiles = graph.local(server, read)?;
-    let bytes = tiles.iter().map(|tile| (tile.len() + size_of::<Bytes>()) as u64).sum();
-    // An embedded server lasts for one command, which seldom reads anything twice.
-    let limit_bytes =
-        if server.config.embedded { 0 } else { server.config.memory_bytes / PROGRAMS_PART };
-    keep(server, |shelf| {
-        if shelf.bytes + bytes <= limit_bytes && !shelf.programs.contains_key(&key) {
-            let (used, _graph) = (Instant::now(), Arc::downgrade(graph));
-            shelf.programs.insert(key, Programs { tiles: tiles.clone(), bytes, used, _graph });
-            shelf.bytes += bytes;
-        }
-    });
     Some(tiles)
+}
+
+fn in_memory(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<Vec<Bytes>> {
+    let kept = server.state::<Kept>();
+    let mut shelf = kept.0.lock();
+    let own = shelf.programs.get_mut(&key(graph, read))?;
+    own.used = Instant::now();
+    Some(own.tiles.clone())
+}
+
+/// Also says whether there was room to keep them.
+fn from_disk(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<(Vec<Bytes>, bool)> {
+    let (tiles, mut is_kept) = (graph.local(server, read)?, false);
+    let bytes = tiles.iter().map(|tile| (tile.len() + size_of::<Bytes>()) as u64).sum();
+    let (used, _graph) = (Instant::now(), Arc::downgrade(graph));
+    let programs = Programs { tiles: tiles.clone(), bytes, used, _graph };
+    keep(server, |shelf| is_kept = shelf.offer(key(graph, read), programs, limit_bytes(server)));
+    Some((tiles, is_kept))
+}
+
+/// Has the disk work while the cores do: on the same shards in this server's own rows, from the
+/// window after `read` on and then from their start.
+fn read_ahead(server: &Arc<Server>, graph: &Arc<Graph>, read: &Read) {
+    let (kept, first) = (server.state::<Kept>(), read.shards.start);
+    if !kept.0.lock().read_ahead.insert(first) {
+        return;
+    }
+    let (server, graph, read, shelf) = (server.clone(), graph.clone(), read.clone(), kept.clone());
+    let work = move || {
+        let rows =
+            graph.placement.rows.iter().filter(|row| row.servers().any(|id| id == server.id));
+        let own = rows.flat_map(|row| row.windows.clone()).map(WindowId);
+        let (later, earlier): (Vec<_>, Vec<_>) = own.partition(|&window| window > read.window);
+        later.into_iter().chain(earlier).take(WINDOWS_AHEAD).all(|window| {
+            let read = Read { window, ..read.clone() };
+            in_memory(&server, &graph, &read).is_some()
+                || from_disk(&server, &graph, &read).is_some_and(|(_, is_kept)| is_kept)
+        });
+        shelf.0.lock().read_ahead.remove(&first);
+    };
+    if std::thread::Builder::new().name("read-ahead".into()).spawn(work).is_err() {
+        kept.0.lock().read_ahead.remove(&first);
+    }
 }
 
 /// The workspace that the same partition of such a task left, or an empty one.
@@ -134,4 +195,22 @@ pub(super) fn keep_workspace(
             shelf.workspaces.push((index, Instant::now(), workspace));
         }
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn programs_stay_within_their_share_and_only_unused_ones_make_room() {
+        let (mut shelf, now) = (Shelf::default(), Instant::now());
+        let mut offer = |window, used| {
+            let programs = Programs { tiles: Vec::new(), bytes: 40, used, _graph: Weak::new() };
+            (shelf.offer((0, WindowId(window), 0, 1), programs, 100), shelf.bytes)
+        };
+        let later = now + 100 * UNUSED_AFTER;
+        assert_eq!([offer(0, now - UNUSED_AFTER), offer(1, later)], [(true, 40), (true, 80)]);
+        assert_eq!([offer(2, later), offer(3, later)], [(true, 80), (false, 80)]);
+        assert_eq!(offer(1, later), (true, 80));
+    }
 }

@@ -6,3 +6,4 @@ mod collect;
 mod common;
 mod lifecycle;
 mod recovery;
+mod teams;

@@ -1,0 +1,74 @@
+//! Runs that are led through teams give what one partition gives, whoever stops on the way.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use ripplecast_api::queries::WaitsQuery;
+use ripplecast_api::{RunId, RunRequest, RunSummary};
+use ripplecast_control::{Caller, JobId};
+use ripplecast_server::{Config, Server, build, query, run};
+use ripplecast_sim::Scenario;
+use ripplecast_store::Owner;
+use ripplecast_synth::{Pattern, Spec};
+
+use crate::build::{ended, upload};
+use crate::common::{member, start};
+
+async fn submit(server: &Arc<Server>, scenario: &Scenario, partitions: Option<u32>) -> RunId {
+    let request =
+        RunRequest { scenario: scenario.clone(), partitions, fresh: true, ..RunRequest::default() };
+    run::submit(server, Caller::admin(), &*ended(server).await, request).await.unwrap()
+}
+
+async fn published(server: &Server, id: RunId) -> RunSummary {
+    let has_ended = |it: &Arc<ripplecast_control::Catalogue>| {
+        it.runs.get(&id).filter(|_| !it.jobs.contains_key(&JobId::Run(id))).cloned()
+    };
+    let run = server.control.until(has_ended).await;
+    run::summary(&run).unwrap_or_else(|| panic!("{:?}", run.error))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn teams_give_the_digest_and_totals_of_one_partition_even_if_one_of_them_stops() {
+    let (folder, mut servers) = (tempfile::tempdir().unwrap(), Vec::<Arc<Server>>::new());
+    for index in 0..6 {
+        let config = member(folder.path(), index, servers.first().map(|first| &**first));
+        servers.push(start(Config { threads: 1, team_size: 2, ..config }).await);
+    }
+    let asker = servers[0].clone();
+    asker.control.until(|catalogue| (catalogue.voters.len() == 5).then_some(())).await;
+    upload(&asker, &Spec::new(Pattern::Ocean, 64, 1500, 9).in_memory());
+    let graph = build::graph(&asker, ended(&asker).await.id).await.unwrap();
+    assert!(graph.placement.rows.len() >= 6);
+    assert!(graph.placement.rows.iter().all(|row| row.cells.len() == 1));
+
+    let scenario: Scenario = serde_json::from_str(r#"{"slow_comm": ["by=20%"]}"#).unwrap();
+    let alone = submit(&asker, &scenario, Some(1)).await;
+    let digest = published(&asker, alone).await.digest;
+    let waits = async |run| query::waits(&asker, run, WaitsQuery::default()).await.unwrap().body;
+    let expected = waits(alone).await;
+
+    let spread = submit(&asker, &scenario, None).await;
+    let summary = published(&asker, spread).await;
+    assert_eq!((&summary.digest, summary.effort.frames), (&digest, 0));
+    assert_eq!(summary.simulated_events, summary.events);
+    assert!(summary.servers >= 3);
+    assert!(waits(spread).await == expected);
+
+    let (earlier, hit) =
+        (submit(&asker, &scenario, None).await, submit(&asker, &scenario, None).await);
+    published(&asker, earlier).await;
+    // Unless the asker is among them, these are a whole team.
+    let first = graph.placement.rows.last().unwrap().cells[0].holders[0];
+    let mut holders = graph.placement.rows.iter().rev().map(|row| row.cells[0].holders[0]);
+    let team = [first, holders.find(|&id| id != first).unwrap()];
+    let (gone, left): (Vec<_>, Vec<_>) =
+        servers.into_iter().partition(|it| team.contains(&it.id) && it.id != asker.id);
+    join_all(gone.iter().map(|server| server.stop())).await;
+    left.iter().for_each(|server| server.store.cache().free(Owner::Run(earlier.0)));
+    for run in [hit, submit(&asker, &scenario, None).await, earlier] {
+        assert_eq!(published(&asker, run).await.digest, digest);
+        assert!(waits(run).await == expected);
+    }
+    join_all(left.iter().map(|server| server.stop())).await;
+}
