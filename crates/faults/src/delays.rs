@@ -1,4 +1,4 @@
-//! Measures how much time one fault, left in place, costs runs and questions.
+//! Measures how much time one fault, left in place, costs runs and questions, or builds.
 //!
 //! Each round with a fault follows one without, since the machine may be busy with other work.
 //! Every client but those of two askers begins at the server that is hit. Results are compared too.
@@ -80,6 +80,9 @@ pub struct Delays {
     /// Of each run. Choose it so that a run takes about 2 s
     #[arg(long, default_value_t = 8)]
     seeds: u32,
+    /// Time builds of the large trace instead, with the fault so many milliseconds after the seal
+    #[arg(long, value_name = "MS")]
+    builds: Option<u64>,
 }
 
 /// What the clients share.
@@ -115,7 +118,10 @@ impl Delays {
         cc.args(["-shared", "-fPIC", "-o"]).arg(&shim).arg(shim.with_extension("c")).arg("-ldl");
         ensure!(cc.status().context("cannot run cc")?.success(), "cannot compile {shim:?}");
         println!("The slowest of each in seconds, and in brackets without the fault.\n");
-        println!("| Fault | Hits | Large run | Small run | `why` |\n|---|---|---|---|---|");
+        let columns: &[_] =
+            if self.builds.is_some() { &["Build"] } else { &["Large run", "Small run", "`why`"] };
+        let rule = "---|".repeat(columns.len() + 2);
+        println!("| Fault | Hits | {} |\n|{rule}", columns.join(" | "));
         let mut kept = None;
         for &fault in all_or(&self.faults) {
             for &victim in all_or(&self.victims) {
@@ -127,7 +133,8 @@ impl Delays {
                 let calm = bench.round(&mut cluster, None)?;
                 let hit = bench.round(&mut cluster, Some((fault, victim)))?;
                 let cell = |at: usize| format!("{:.1} ({:.1})", hit.0[at], calm.0[at]);
-                println!("| {fault:?} | {victim:?} | {} |", [0, 1, 2].map(cell).join(" | "));
+                let cells = Vec::from_iter((0..columns.len()).map(cell));
+                println!("| {fault:?} | {victim:?} | {} |", cells.join(" | "));
                 // Tiles have two copies, so a cluster that has lost one is not used again.
                 if fault != Fault::Destroyed {
                     // What servers have learnt of this fault must not help with the next.
@@ -169,6 +176,9 @@ impl Bench<'_> {
         cluster: &mut Cluster,
         fault: Option<(Fault, Victim)>,
     ) -> anyhow::Result<Slowest> {
+        if let Some(onset_ms) = self.options.builds {
+            return self.build(cluster, fault, Duration::from_millis(onset_ms));
+        }
         let clients = (0..10).map(|_| Client::new(&ClientConfig::new(self.urls.join(","), None)));
         let clients = clients.collect::<Result<Vec<_>, _>>()?;
         let (runners, askers) = clients.split_at(2);
@@ -201,6 +211,37 @@ impl Bench<'_> {
                 Ok(all.and(client.join().expect("a client has a bug")?))
             })
         })
+    }
+
+    /// Times a build from its seal to its first run's end, as a server that is not hit sees it.
+    fn build(
+        &self,
+        cluster: &mut Cluster,
+        fault: Option<(Fault, Victim)>,
+        onset: Duration,
+    ) -> anyhow::Result<Slowest> {
+        let (Delays { ranks, steps, .. }, name) = (self.options, format!("b{}", fastrand::u32(..)));
+        let mut user = User::new(&cluster.client, self.history.clone(), Rng::new(), Arc::default());
+        let spec = Spec::new("ocean".parse().expect("it is a pattern"), *ranks, *steps, 5);
+        user.send(&name, &spec, true);
+        let begun = Instant::now();
+        sleep(onset);
+        let hit = choose(cluster, fault.map_or(Victim::Worker, |(_, victim)| victim));
+        let client = Client::new(&ClientConfig::new(self.urls[(hit + 2) % SERVERS].clone(), None))?;
+        let (trace, took) = scope(|scope| {
+            let built = scope.spawn(|| (client.wait_for_trace(&name, |_| {}), begun.elapsed()));
+            let wait = || {
+                while begun.elapsed() < 2 * LONGEST_FAULT && !built.is_finished() {
+                    sleep(Duration::from_millis(20));
+                }
+            };
+            fault.map_or(Ok(()), |(fault, _)| during(cluster, fault, hit, wait))?;
+            anyhow::Ok(built.join().expect("a client has a bug"))
+        })?;
+        let variants = client.run(&name)?.summary.context("a built trace has a run")?.variants;
+        self.compare("a build".into(), format!("{:?} {}", trace?.summary, variants[0].digest))?;
+        client.delete::<ripplecast_api::Deleted>(&format!("/v1/traces/{name}"))?;
+        Ok(Slowest([took.as_secs_f64(), 0., 0.]))
     }
 
     /// Gives the run, and the seconds that it took.

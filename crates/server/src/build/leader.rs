@@ -1,33 +1,32 @@
-//! Leads a build: deals its tasks to the servers, and publishes the graph.
+//! Leads a build: turns its stages into tasks for the scheduler, and publishes the graph.
 //!
-//! A task whose server fails goes to another within the same attempt. A new attempt surveys again,
-//! and finds in the caches the slices that the old one had not used up.
+//! A new attempt surveys again, and finds in the caches the slices that the old one had not used up.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::stream::{self, FuturesUnordered};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::{ApiError, Finding, Health, TraceId, TraceSummary};
 use ripplecast_control::{Attempt, Finished, Member};
 use ripplecast_graph::{BuildError, Built, Groups, Input, Recipe, StretchReport, StretchSpec};
 use ripplecast_graph::{Partners, Survey, SurveySpec, Workers};
-use ripplecast_net::Request;
 use ripplecast_store::SealedTrace;
 use ripplecast_tile::Network;
 use ripplecast_trace::{Nanos, RankId, ServerId};
 
-use super::peers::{self, TASK_PATIENCE};
-use super::placement::share;
-use super::progress::Stage;
-use super::ranks::SurveyGroups;
-use super::slices::{BINS, Basis, SliceGroups, Sliced};
-use super::stretches::RunStretch;
-use super::{Graph, Placement, Published, api_error, build_error, encode, find_trace, room, save};
+use super::gather::Sliced;
+use super::pass::{Pass, Seat, SetAside, Tasks};
+use super::slices::{self, Basis, ForgetSlices};
+use super::stages::{Matching, Reading};
+use super::tasks::{self, Collect, Collected, Inputs, StageId};
+use super::{Graph, Placement, Published, api_error, build_error, encode, find_trace, save};
+use super::{deal, peers, room};
 use crate::memory::room_bytes;
 use crate::{Server, upgrade};
 
+/// Surveys that could not be collected are made again so often at most.
+const MAX_COLLECTIONS: usize = 6;
 /// Less work than this is not worth another server.
 pub(super) const SERVER_EVENTS: u64 = 250_000;
 
@@ -37,9 +36,12 @@ struct Leader {
     trace: TraceId,
     sealed: SealedTrace,
     events: u64,
+    /// The latest.
+    stage: StageId,
+    set_aside: SetAside,
     placement: Placement,
     sliced: Option<Sliced>,
-    /// The first window of each stretch, and the server that should run it.
+    /// The first window of each stretch, and the server that should build it.
     builders: Vec<(u32, ServerId)>,
 }
 
@@ -49,7 +51,8 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let sealed = server.open_trace(&trace).await?;
     let input = input(&sealed, &trace).await?;
     let input = Input { accepted: upgrade::accepted(&server.control.catalogue(), &trace), ..input };
-    let (placement, sliced, builders) = Default::default();
+    let (placement, sliced, builders, set_aside) = Default::default();
+    let stage = StageId { fence: attempt.fence, number: 0 };
     let (trace, events) = (trace.id, input.events);
     let mut leader = Leader {
         server: server.clone(),
@@ -57,6 +60,8 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         trace,
         sealed,
         events,
+        stage,
+        set_aside,
         placement,
         sliced,
         builders,
@@ -65,8 +70,9 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     if let Some(sliced) =
         leader.sliced.as_ref().filter(|_| !matches!(built, Err(BuildError::Unavailable(_))))
     {
-        let catalogue = server.control.catalogue();
-        sliced.basis.forget(&server, catalogue.workers().map(|member| member.id), 0..BINS);
+        let all = server.control.catalogue().bulk_workers().map(|member| member.id).collect();
+        let forget = slices::forget(server.clone(), ForgetSlices(sliced.basis, all));
+        server.spawn(async { _ = forget.await });
     }
     let built = built.map_err(|error| upgrade::word_failure(api_error(error), input.accepted))?;
     let (summary, sliced) = (summarise(&built), leader.sliced.expect("a build slices"));
@@ -134,7 +140,7 @@ impl Leader {
     /// The servers that may take work, in an order of this trace's own, and how many it needs.
     fn servers(&self) -> Result<(Vec<Arc<Member>>, usize), BuildError> {
         let mut servers: Vec<Arc<Member>> =
-            self.server.control.catalogue().workers().cloned().collect();
+            self.server.control.catalogue().bulk_workers().cloned().collect();
         servers.sort_by_key(|member| {
             (member.id != self.server.id, peers::draw(member.id, self.trace.0))
         });
@@ -144,83 +150,76 @@ impl Leader {
         }
     }
 
-    /// The servers that are to build windows, all of which have the memory for one.
-    fn window_builders(&self, recipe: &Recipe) -> Result<Vec<Arc<Member>>, BuildError> {
+    /// The servers that have the memory to build a window, and how many of them are to do so.
+    fn window_builders(&self, recipe: &Recipe) -> Result<(Vec<Arc<Member>>, usize), BuildError> {
         let (mut servers, count) = self.servers()?;
-        servers.retain(|member| room::fits(member, recipe.window_bytes()));
-        servers.truncate(count);
-        if servers.is_empty() {
-            return Err(room::shortage(&self.server, recipe.window_bytes()));
+        let fits = |member: &Arc<Member>| room::fits(member, recipe.window_bytes());
+        servers.retain(fits);
+        if servers.is_empty() && self.server.control.catalogue().workers().any(fits) {
+            servers
+                .extend(self.server.control.catalogue().workers().filter(|it| fits(it)).cloned());
         }
-        Ok(servers)
+        match count.min(servers.len()) {
+            0 => Err(room::shortage(&self.server, recipe.window_bytes())),
+            count => Ok((servers, count)),
+        }
     }
 
-    /// Deals the groups evenly, each to a server that holds its chunks if one has room.
-    fn deal_groups(&self) -> Result<Vec<(ServerId, Vec<u32>)>, BuildError> {
+    /// Begins a stage that reads every group.
+    fn read(&mut self, inputs: Inputs) -> Result<(Reading, Vec<Seat>), BuildError> {
+        self.begin(inputs)?;
         let ((servers, count), groups) = (self.servers()?, Groups::of(self.sealed.seal().ranks));
-        let cores: u32 = servers[..count].iter().map(|member| member.cores).sum();
-        let fair = |index: usize| {
-            (u64::from(groups.count()) * u64::from(servers[index].cores)).div_ceil(cores.into())
-        };
-        let (mut dealt, mut rest) = (vec![Vec::new(); servers.len()], Vec::new());
-        let load = |dealt: &[Vec<u32>], index: usize| {
-            (dealt[index].len() as u64 * 1024) / fair(index).max(1)
-        };
-        for group in 0..groups.count() {
-            let holders = self.sealed.holders(RankId(groups.ranks(group).start));
-            let holders = holders.iter().filter_map(|&id| servers.iter().position(|m| m.id == id));
-            match holders
-                .filter(|&index| load(&dealt, index) < 1024)
-                .min_by_key(|&i| load(&dealt, i))
-            {
-                Some(index) => dealt[index].push(group),
-                None => rest.push(group),
-            }
-        }
-        for group in rest {
-            let index = (0..count).min_by_key(|&index| load(&dealt, index)).unwrap_or(0);
-            dealt[index].push(group);
-        }
-        let dealt = servers.iter().map(|member| member.id).zip(dealt);
-        Ok(dealt.filter(|(_, groups)| !groups.is_empty()).collect())
+        let holders = |group| self.sealed.holders(RankId(groups.ranks(group).start));
+        let (tasks, seats) = deal::groups((0..groups.count()).map(holders), (&servers, count));
+        Ok((Reading::new(tasks), seats))
     }
 
-    /// Runs tasks that have so many pieces in all, and hands `take` each one's index, server and reply as it comes.
-    async fn run<R, T>(
-        &self,
-        (doing, pieces): (&str, u32),
-        tasks: &[(ServerId, R)],
-        mut take: impl FnMut(usize, ServerId, T),
-    ) -> Result<(), BuildError>
-    where
-        R: Request<Reply = Result<T, BuildError>>,
-    {
-        let (began, _stage) =
-            (Instant::now(), Stage::begin(&self.server, &self.attempt, doing, pieces.into()));
-        let mut running = FuturesUnordered::new();
-        for (index, (id, request)) in tasks.iter().enumerate() {
-            let reply =
-                peers::call_any(&self.server, Some(*id), index as u64, request, TASK_PATIENCE);
-            running.push(async move { reply.await.map(|(id, reply)| (index, id, reply)) });
-        }
-        while let Some((index, id, reply)) = running.try_next().await? {
-            take(index, id, reply);
-        }
-        let took_ms = began.elapsed().as_millis() as u64;
-        tracing::info!(trace = %self.trace, tasks = tasks.len(), took_ms, "done {doing}");
-        Ok(())
+    fn begin(&mut self, inputs: Inputs) -> Result<(), BuildError> {
+        self.stage.number += 1;
+        tasks::begin(&self.server, self.stage, inputs)
+    }
+
+    /// Runs the tasks that are not `done`. Any of the `able` may stand in for a seat.
+    async fn run(
+        &mut self,
+        doing: &str,
+        (seats, able): (Vec<Seat>, &[Arc<Member>]),
+        tasks: &mut impl Tasks,
+        done: &[u32],
+    ) -> Result<(), BuildError> {
+        let mut spares = Vec::from_iter(able.iter().map(|member| member.id));
+        spares.retain(|&id| seats.iter().all(|seat| seat.server != id));
+        let Self { server, attempt, stage, set_aside, .. } = self;
+        Pass { server, attempt, stage: *stage, doing, seats, spares, set_aside }
+            .run(tasks, done)
+            .await
     }
 }
 
 impl Workers for Leader {
     async fn survey(&mut self, spec: &SurveySpec) -> Result<Survey, BuildError> {
-        let (fence, trace, spec) = (self.attempt.fence, self.trace, Arc::new(spec.clone()));
-        let task = |(id, groups)| (id, SurveyGroups { fence, trace, spec: spec.clone(), groups });
-        let tasks: Vec<_> = self.deal_groups()?.into_iter().map(task).collect();
-        let mut all = Survey::default();
-        let groups = Groups::of(self.sealed.seal().ranks).count();
-        self.run(("reading the ranks", groups), &tasks, |_, _, survey| all.merge(survey)).await?;
-        Ok(all)
+        let inputs = Inputs::Survey { trace: self.trace, spec: Arc::new(spec.clone()) };
+        let ((mut reading, seats), mut all) = (self.read(inputs)?, Collected::default());
+        for _ in 0..MAX_COLLECTIONS {
+            let (servers, _) = self.servers()?;
+            self.run("reading the ranks", (seats.clone(), &servers), &mut reading, &all.tasks)
+                .await?;
+            let shares = std::mem::take(&mut reading.shares);
+            all.merge(
+                tasks::collect(self.server.clone(), Collect(self.stage, shares.clone())).await?,
+            );
+            if all.tasks.len() == reading.groups.len() {
+                return Ok(all.survey);
+            }
+            all.tasks.sort_unstable();
+            for (server, tasks) in shares {
+                if all.tasks.binary_search(&tasks[0]).is_err() {
+                    tracing::info!(%server, "its survey did not arrive, and is made again");
+                    self.set_aside.add(server);
+                }
+            }
+        }
+        Err(BuildError::Unavailable("the servers' surveys do not arrive".into()))
     }
 
     async fn slice(
@@ -229,62 +228,41 @@ impl Workers for Leader {
     ) -> Result<(Vec<Range<u32>>, Partners), BuildError> {
         self.window_builders(recipe)?;
         let saved = save(&self.server, self.trace, recipe.clone()).await.map_err(build_error)?;
-        let (fence, basis) = (self.attempt.fence, Basis { trace: self.trace, recipe: saved });
-        let task = |(id, groups)| (id, SliceGroups { fence, basis, groups });
-        let tasks: Vec<_> = self.deal_groups()?.into_iter().map(task).collect();
-        let mut slicers = vec![self.server.id; recipe.groups().count() as usize];
-        let mut partners = Partners::default();
-        let take = |index: usize, id, found| {
-            partners.merge(found);
-            tasks[index].1.groups.iter().for_each(|&group| slicers[group as usize] = id)
-        };
-        self.run(("numbering messages", recipe.groups().count()), &tasks, take).await?;
-        self.sliced = Some(Sliced { basis, slicers: slicers.into() });
+        let (basis, began) = (Basis { trace: self.trace, recipe: saved }, Instant::now());
+        let (mut reading, seats) = self.read(Inputs::Slice { basis, recipe: recipe.clone() })?;
+        self.run("numbering messages", (seats, &self.servers()?.0), &mut reading, &[]).await?;
+        self.sliced =
+            Some(Sliced { basis, slicers: reading.readers().into(), took: began.elapsed() });
 
         let (servers, count) = self.servers()?;
         self.placement = Placement::new(recipe, &servers, count);
-        let builders = self.window_builders(recipe)?;
+        let (builders, count) = self.window_builders(recipe)?;
         let at_once = |member: &Arc<Member>| {
             let room_bytes = room_bytes(member.memory_bytes);
-            vec![
-                member.id;
-                recipe.stretches_at_once(member.cores, room_bytes, builders.len()) as usize
-            ]
+            vec![member.id; recipe.stretches_at_once(member.cores, room_bytes, count) as usize]
         };
-        let seats: Vec<_> = builders.iter().flat_map(at_once).collect();
-        let stretches = seats.len().min(recipe.windows().div_ceil(2) as usize);
-        let windows: Vec<_> =
-            (0..stretches).map(|index| share(recipe.windows(), stretches, index)).collect();
-        let builder = |(index, windows): (usize, &Range<u32>)| {
-            (windows.start, seats[index * seats.len() / stretches])
-        };
-        self.builders = windows.iter().enumerate().map(builder).collect();
-        Ok((windows, partners))
+        let seats = Vec::from_iter(builders[..count].iter().flat_map(at_once));
+        let windows;
+        (windows, self.builders) = deal::windows(recipe.windows(), &seats);
+        Ok((windows, reading.partners))
     }
 
     async fn stretch(
         &mut self,
-        _: &Arc<Recipe>,
+        recipe: &Arc<Recipe>,
         network: &Network,
         specs: Vec<StretchSpec>,
     ) -> Result<Vec<StretchReport>, BuildError> {
-        let task = |spec: StretchSpec| {
-            let seat = self.builders.partition_point(|&(first, _)| first < spec.windows.start);
-            let (fence, placement) = (self.attempt.fence, self.placement.around(&spec.windows));
-            let sliced = self.sliced.clone().expect("slicing comes first");
-            (
-                self.builders[seat].1,
-                RunStretch { fence, sliced, network: *network, spec, placement },
-            )
-        };
-        let windows = specs.iter().map(|spec| spec.windows.len() as u32).sum();
-        let tasks: Vec<_> = specs.into_iter().map(task).collect();
-        let mut reports = vec![StretchReport::default(); tasks.len()];
-        self.run(("matching messages", windows), &tasks, |index, _, report| {
-            reports[index] = report
-        })
-        .await?;
-        Ok(reports)
+        let sliced = self.sliced.clone().expect("slicing comes first");
+        self.begin(Inputs::Match { sliced, network: *network })?;
+        let before = |window| specs.partition_point(|spec| spec.windows.start < window) as u32;
+        let ends = self.builders.iter().skip(1).map(|&(first, _)| first).chain([u32::MAX]);
+        let seat = |(&(first, server), end)| Seat::new(server, before(first)..before(end));
+        let seats = self.builders.iter().zip(ends).map(seat).collect();
+        let mut matching = Matching::new(recipe, specs, self.placement.clone());
+        let (able, _) = self.window_builders(recipe)?;
+        self.run("matching messages", (seats, &able), &mut matching, &[]).await?;
+        Ok(matching.reports())
     }
 
     async fn compute<T: Send + 'static>(&mut self, work: impl FnOnce() -> T + Send + 'static) -> T {

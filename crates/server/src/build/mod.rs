@@ -3,17 +3,24 @@
 //! Only the plan and the recipe are durable. Slices and tiles live in servers' caches, and whoever
 //! misses one makes it again, to the same bytes.
 
+mod deal;
+mod delivery;
+mod gather;
 mod holders;
+mod late;
 mod leader;
+mod pass;
 mod peers;
 mod placement;
-mod progress;
 mod ranks;
 mod rebuild;
 mod room;
 mod slices;
 mod spill;
+mod stages;
 mod stretches;
+mod tasks;
+mod teams;
 mod tiles;
 
 use std::collections::VecDeque;
@@ -30,11 +37,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
+use self::gather::Sliced;
 pub(crate) use self::peers::usable_workers;
 pub(crate) use self::placement::{CREW_SERVERS, SERVER_RANKS};
 pub use self::placement::{Cell, Placement, Row};
 pub(crate) use self::room::reserved_bytes;
-use self::slices::{Basis, Sliced};
+use self::slices::Basis;
 pub(crate) use self::tiles::forget_tiles;
 use crate::upgrade::layouts::{Released, v1, v2};
 use crate::{Server, memory, upgrade};
@@ -90,15 +98,15 @@ pub(crate) fn register(server: &Arc<Server>) {
             .get(&TraceId(id))
             .is_none_or(|it| it.graph.is_empty() && it.former.is_empty())
     });
-    server.handle(ranks::survey);
-    server.handle(slices::make);
+    server.handle(tasks::run);
+    server.handle(|server, _, request| tasks::share(server, request));
+    server.handle(|server, _, request| tasks::collect(server, request));
+    server.handle(|server, _, request| gather::gather(server, request));
     server.handle(|server, _, request| slices::serve(server, request));
     server.handle(|server, _, request| slices::forget(server, request));
-    server.handle(stretches::run);
     server.handle(|server, _, request| tiles::keep(server, request));
     server.handle(|server, _, request| tiles::serve(server, request));
     server.handle(|server, _, request| rebuild::serve(server, request));
-    server.on_frame(progress::count);
     server.lead(JobKind::Build, leader::lead);
 }
 
@@ -140,8 +148,8 @@ pub(crate) async fn former_graph(
     let bytes = server.store.get(&graph).await?;
     let plan = server.compute(move || GraphPlan::from_earlier(&bytes).map(Arc::new)).await;
     let plan = plan.ok_or_else(|| ApiError::internal("an earlier release's graph is damaged"))?;
-    let sliced = Sliced { basis: Basis { trace, recipe: graph }, slicers: Arc::default() };
-    let (placement, seams, hashes) = Default::default();
+    let (placement, seams, hashes, slicers, took) = Default::default();
+    let sliced = Sliced { basis: Basis { trace, recipe: graph }, slicers, took };
     Ok(Arc::new(Graph { trace, plan, summary, placement, sliced, seams, hashes }))
 }
 

@@ -1,4 +1,4 @@
-//! Chooses who stands in for a server that does not answer.
+//! Calls other servers for as long as they answer pings, and chooses who stands in for one that does not.
 //!
 //! All who look for the same thing try the same servers in the same order, so that what is lost is
 //! made again only once.
@@ -8,14 +8,20 @@ use std::time::Duration;
 
 use ripplecast_graph::BuildError;
 use ripplecast_net::Request;
+use ripplecast_schedule::Limits;
 use ripplecast_trace::ServerId;
 use rustc_hash::FxBuildHasher;
 
 use super::build_error;
 use crate::Server;
 
-/// A task may take this long. The death of its server is noticed much sooner.
-pub(super) const TASK_PATIENCE: Duration = Duration::from_secs(6 * 3600);
+/// For a call whose failure costs more than a moment's wait.
+pub(super) const PATIENT: Limits = Limits { leniency: 1 };
+/// A call that ends sooner costs no ping.
+const FIRST_LOOK: Duration = Duration::from_millis(200);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Work may take this long on a server that answers pings.
+const LONGEST_CALL: Duration = Duration::from_secs(6 * 3600);
 
 /// Whether a server is worth calling now. One that failed a call is passed over for a while, in
 /// case only the path to it is cut.
@@ -32,42 +38,51 @@ pub(super) fn draw(id: ServerId, purpose: u64) -> u64 {
 
 /// The workers that are worth calling, in line for `purpose`.
 pub(crate) fn usable_workers(server: &Server, purpose: u64) -> Vec<ServerId> {
-    let mut line: Vec<_> = server.control.catalogue().workers().map(|member| member.id).collect();
+    let mut line: Vec<_> =
+        server.control.catalogue().bulk_workers().map(|member| member.id).collect();
     line.retain(|&id| is_usable(server, id));
     line.sort_unstable_by_key(|&id| draw(id, purpose));
     line
 }
 
-/// `wanted` if it is usable and has not been `tried`, and otherwise the next in line for `purpose`.
-pub(super) fn stand_in(
+/// Calls a server, and gives up as soon as it falls silent, is down or has restarted.
+pub(super) async fn reach<R: Request>(
     server: &Server,
-    wanted: Option<ServerId>,
-    purpose: u64,
-    tried: &[ServerId],
-) -> Option<ServerId> {
-    let fit = |id: &ServerId| !tried.contains(id) && is_usable(server, *id);
-    let next = || usable_workers(server, purpose).into_iter().chain([server.id]).find(fit);
-    wanted.filter(fit).or_else(next)
+    id: ServerId,
+    request: &R,
+    limits: Limits,
+) -> Result<R::Reply, BuildError> {
+    let silence = async {
+        tokio::time::sleep(FIRST_LOOK).await;
+        loop {
+            server.net.check_on(id);
+            tokio::time::sleep(LOOK_EVERY).await;
+            if server.net.health(|health, _| health.is_silent(id, limits)) {
+                return;
+            }
+        }
+    };
+    let unavailable = |why| Err(BuildError::Unavailable(format!("server {id} {why}")));
+    let reply = tokio::select! {
+        biased;
+        reply = server.net.call(id, request, LONGEST_CALL) => reply.map_err(build_error),
+        _ = server.control.lost(&[id]), if id != server.id => unavailable("went down"),
+        () = silence, if id != server.id => unavailable("does not answer"),
+    };
+    reply.inspect_err(|_| shun(server, id))
 }
 
-/// Calls a server, and gives up as soon as it is known to be down or to have restarted.
+/// The same, with no difference between the call's failure and the work's.
 pub(super) async fn call<R, T>(
     server: &Server,
     id: ServerId,
     request: &R,
-    patience: Duration,
+    limits: Limits,
 ) -> Result<T, BuildError>
 where
     R: Request<Reply = Result<T, BuildError>>,
 {
-    let reply = tokio::select! {
-        biased;
-        reply = server.net.call(id, request, patience) => reply.map_err(build_error),
-        _ = server.control.lost(&[id]), if id != server.id => {
-            Err(BuildError::Unavailable(format!("server {id} went down")))
-        }
-    };
-    reply.inspect_err(|_| shun(server, id))?
+    reach(server, id, request, limits).await?
 }
 
 /// Notes that a call to a server failed, and tells the Raft leader if that is news.
@@ -78,33 +93,38 @@ pub(super) fn shun(server: &Server, id: ServerId) {
     }
 }
 
-/// Has `wanted` or a stand-in do a task, and says who did it. A refusal of the trace is final.
+/// Has the first in line for `purpose` that can do some work do it. A refusal of the trace is final.
 pub(super) async fn call_any<R, T>(
     server: &Server,
-    wanted: Option<ServerId>,
     purpose: u64,
     request: &R,
-    patience: Duration,
-) -> Result<(ServerId, T), BuildError>
+) -> Result<T, BuildError>
 where
     R: Request<Reply = Result<T, BuildError>>,
 {
     const MAX_TRIES: usize = 5;
-    let (mut tried, mut errors) = (Vec::new(), Vec::new());
-    while let Some(id) =
-        stand_in(server, wanted, purpose, &tried).filter(|_| tried.len() < MAX_TRIES)
-    {
-        match call(server, id, request, patience).await {
-            Ok(reply) => return Ok((id, reply)),
-            Err(refusal @ BuildError::Refused { .. }) => return Err(refusal),
+    let (mut line, mut errors) = (usable_workers(server, purpose), Vec::new());
+    if !line.contains(&server.id) {
+        line.push(server.id);
+    }
+    for id in line.into_iter().take(MAX_TRIES) {
+        match call(server, id, request, PATIENT).await {
+            reply @ (Ok(_) | Err(BuildError::Refused { .. })) => return reply,
             Err(error) => {
                 tracing::info!(task = R::NAME, server = %id, %error, "trying another server");
-                tried.push(id);
                 errors.push(error);
             }
         }
     }
-    // The failure is final only if it was final everywhere.
-    let error = errors.into_iter().max_by_key(|error| matches!(error, BuildError::Unavailable(_)));
-    Err(error.expect("this server itself is always tried"))
+    Err(verdict(&errors))
+}
+
+pub(super) fn is_transient(error: &BuildError) -> bool {
+    matches!(error, BuildError::Unavailable(_))
+}
+
+/// A failure is final only if it was final everywhere.
+pub(super) fn verdict<'a>(errors: impl IntoIterator<Item = &'a BuildError>) -> BuildError {
+    let mildest = errors.into_iter().max_by_key(|error| is_transient(error));
+    mildest.cloned().unwrap_or_else(|| BuildError::Unavailable("no server is up".into()))
 }

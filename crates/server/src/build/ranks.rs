@@ -4,60 +4,37 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
-use ripplecast_control::Fence;
 use ripplecast_graph::{BuildError, Chunks, Groups, Survey, SurveySpec};
-use ripplecast_net::{Lane, Request};
 use ripplecast_store::SealedTrace;
-use ripplecast_trace::{Chunk, RankId, ServerId};
+use ripplecast_trace::{Chunk, RankId};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, Semaphore, oneshot};
 
-use super::{build_error, find_trace, progress};
+use super::{build_error, find_trace};
 use crate::Server;
 use crate::start::worker_pool;
 
 const CHUNKS_AT_ONCE: u32 = 8;
 
-#[derive(Serialize, Deserialize)]
-pub(super) struct SurveyGroups {
-    pub fence: Fence,
-    pub trace: TraceId,
-    pub spec: Arc<SurveySpec>,
-    pub groups: Vec<u32>,
-}
-
-impl Request for SurveyGroups {
-    const NAME: &'static str = "build.survey";
-    const LANE: Lane = Lane::Bulk;
-    type Reply = Result<Survey, BuildError>;
-}
-
 pub(super) async fn survey(
-    server: Arc<Server>,
-    leader: ServerId,
-    request: SurveyGroups,
+    server: &Server,
+    trace: TraceId,
+    spec: &Arc<SurveySpec>,
+    groups: Vec<u32>,
 ) -> Result<Survey, BuildError> {
-    let SurveyGroups { fence, trace, spec, groups } = request;
-    let sealed = open(&server, trace).await?;
-    let all = Groups::of(sealed.seal().ranks);
-    let of_group = |group| {
-        let spec = spec.clone();
-        read(&server, &sealed, all.ranks(group), move |chunks| {
-            ripplecast_graph::survey(&spec, all.ranks(group), chunks)
+    let (sealed, mut all) = (open(server, trace).await?, Survey::default());
+    for group in groups {
+        let (ranks, spec) = (Groups::of(sealed.seal().ranks).ranks(group), spec.clone());
+        all = read(server, &sealed, ranks.clone(), move |chunks| {
+            all.merge(ripplecast_graph::survey(&spec, ranks, chunks)?);
+            Ok(all)
         })
-    };
-    let surveys = stream::iter(groups).map(of_group).buffer_unordered(groups_at_once(&server));
-    let surveys = surveys.inspect_ok(|_| progress::advance(&server, leader, fence));
-    let merged = surveys.try_fold(Survey::default(), |mut all, survey| async move {
-        all.merge(survey);
-        Ok(all)
-    });
-    while_current(&server, fence, merged).await
+        .await?;
+    }
+    Ok(all)
 }
 
 pub(super) async fn open(server: &Server, trace: TraceId) -> Result<SealedTrace, BuildError> {
@@ -66,24 +43,12 @@ pub(super) async fn open(server: &Server, trace: TraceId) -> Result<SealedTrace,
     server.open_trace(&trace).await.map_err(build_error)
 }
 
-/// Drops `work` when the attempt that asked for it is over.
-pub(super) async fn while_current<T>(
-    server: &Server,
-    fence: Fence,
-    work: impl Future<Output = Result<T, BuildError>>,
-) -> Result<T, BuildError> {
-    tokio::select! {
-        result = work => result,
-        () = server.control.superseded(fence) => Err(abandoned()),
-    }
-}
-
-fn abandoned() -> BuildError {
+pub(super) fn abandoned() -> BuildError {
     BuildError::Unavailable("the task was abandoned".into())
 }
 
 /// Twice the threads, so that one group's chunks are read while another is worked on.
-pub(super) fn groups_at_once(server: &Server) -> usize {
+fn groups_at_once(server: &Server) -> usize {
     2 * server.config.threads
 }
 

@@ -18,10 +18,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use super::peers::{self, TASK_PATIENCE};
 use super::slices::Turns;
+use super::stretches::Builder;
 use super::tiles::{self, KeepTiles, Shelf};
-use super::{Graph, build_error, spill, stretches};
+use super::{Graph, build_error, delivery, peers, spill};
 use crate::Server;
 
 const BLOCK_WINDOWS: u32 = 4;
@@ -45,7 +45,7 @@ impl Request for Rebuild {
 
 async fn ask(server: &Server, request: Rebuild) -> Result<Vec<Payload>, BuildError> {
     let purpose = request.trace.0 << 32 | u64::from(request.window.0 / BLOCK_WINDOWS);
-    Ok(peers::call_any(server, None, purpose, &request, TASK_PATIENCE).await?.1)
+    peers::call_any(server, purpose, &request).await
 }
 
 pub(super) async fn fetch(
@@ -120,7 +120,7 @@ pub(super) async fn serve(
                     (server.clone(), graph.clone(), shelf);
                 let made = WindowTiles { window, seam, tiles: tiles.clone(), hash };
                 server.spawn(async move {
-                    _ = tiles::deliver(&sender, basis, &graph.placement, made).await
+                    _ = delivery::deliver(&sender, basis, &graph.placement, made).await
                 });
             }
             keep_anywhere(&server, shelf, tiles)
@@ -128,7 +128,10 @@ pub(super) async fn serve(
         async { kept?.await }
     };
     loop {
-        stretches::drive(&server, &graph.sliced, graph.plan.network, spec.clone(), &keep).await?;
+        // It reserves nothing from runs and questions, since whoever waits for it may hold the memory.
+        let builder =
+            Builder::new(&server, &graph.sliced, (graph.plan.network, spec.clone()), None);
+        builder.await?.run(&server, &keep).await?;
         if let Some(tiles) = wanted.lock().take() {
             return Ok(tiles.into_iter().map(Payload).collect());
         }

@@ -1,46 +1,38 @@
 //! Makes, keeps and hands out slices. A server that is asked for one that it lacks makes it.
 //!
-//! A group's slices are kept in blocks of a few windows, and blocks in *bins* of the cache. A stretch
-//! frees each bin that it has used up, so tiles take the place of slices as the build goes on.
+//! A group's slices are kept in blocks of a few windows, and blocks in *bins* of the cache. The leader
+//! says which bins are spent, so tiles take the place of slices as the build goes on.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
-use ripplecast_control::Fence;
-use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Partners, Recipe};
+use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Partners, Recipe, trim_block};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_trace::ServerId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::peers::{self, TASK_PATIENCE};
-use super::{blocking, build_error, load, progress, ranks, spill, unwritable};
+use super::peers::{self, PATIENT};
+use super::{blocking, build_error, load, ranks, spill, teams, unwritable};
 use crate::Server;
 
 /// The cache's kind for the first bin.
 const SLICE_KIND: u32 = u32::from_be_bytes(*b"slc\0");
 pub(super) const BINS: u32 = 256;
-/// So many groups' blocks are a few megabytes, which one request brings and one thread reads.
-const GROUPS_AT_ONCE: usize = 256;
-const FORGET_PATIENCE: Duration = Duration::from_secs(10);
 
 fn bin_blocks(recipe: &Recipe) -> u32 {
     recipe.blocks().div_ceil(BINS)
 }
 
-/// The bins that hold none but `windows`.
-pub(super) fn bins_within(recipe: &Recipe, windows: Range<u32>) -> Range<u32> {
+/// The bins that hold any of `windows`.
+pub(super) fn bins_of(recipe: &Recipe, windows: Range<u32>) -> Range<u32> {
     let bin_windows = bin_blocks(recipe) * BLOCK_WINDOWS;
-    let first = windows.start.div_ceil(bin_windows);
-    first..(windows.end / bin_windows).max(first)
+    windows.start / bin_windows..windows.end.div_ceil(bin_windows)
 }
 
 /// Names what is made from one recipe.
@@ -64,124 +56,124 @@ impl Basis {
         self.key(SLICE_KIND + block / bin_blocks(recipe), block, group)
     }
 
-    /// Has the `servers` drop some bins, without waiting for them.
-    pub fn forget(
-        self,
-        server: &Arc<Server>,
-        servers: impl Iterator<Item = ServerId>,
-        bins: Range<u32>,
-    ) {
-        for id in servers {
-            let (asker, request) = (server.clone(), ForgetSlices(self, bins.clone()));
-            server.spawn(async move { _ = asker.net.call(id, &request, FORGET_PATIENCE).await });
-        }
-    }
-
     pub async fn recipe(&self, server: &Server) -> Result<Arc<Recipe>, BuildError> {
         load(server, self.recipe).await.map_err(build_error)
     }
 }
 
-/// Where a recipe's slices were made.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Sliced {
-    pub basis: Basis,
-    /// By group.
-    pub slicers: Arc<[ServerId]>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct SliceGroups {
-    pub fence: Fence,
-    pub basis: Basis,
-    pub groups: Vec<u32>,
-}
-
-impl Request for SliceGroups {
-    const NAME: &'static str = "build.slice";
-    const LANE: Lane = Lane::Bulk;
-    type Reply = Result<Partners, BuildError>;
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct GetSlices {
+pub(super) async fn make(
+    server: &Arc<Server>,
     basis: Basis,
-    block: u32,
     groups: Vec<u32>,
+) -> Result<Partners, BuildError> {
+    let (recipe, mut all) = (basis.recipe(server).await?, Partners::default());
+    for group in groups {
+        // An earlier attempt's slices will do, but it kept no partners.
+        let enough = Some(recipe.blocks() - 1).filter(|_| !recipe.has_partners(group));
+        all.merge(ensure(server.clone(), basis, (enough, group), Keep::OnDisk).await?);
+    }
+    Ok(all)
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct GetSlices {
+    pub basis: Basis,
+    /// They lie in one block.
+    pub windows: Range<u32>,
+    pub groups: Vec<u32>,
 }
 
 impl Request for GetSlices {
     const NAME: &'static str = "build.get_slices";
     const LANE: Lane = Lane::Bulk;
     const CANCELLABLE: bool = true;
-    type Reply = Result<Vec<Payload>, BuildError>;
+    type Reply = Result<Parcel, BuildError>;
 }
 
+/// Some groups' trimmed blocks, in one buffer.
 #[derive(Serialize, Deserialize)]
-pub(super) struct ForgetSlices(Basis, Range<u32>);
-
-impl Request for ForgetSlices {
-    const NAME: &'static str = "build.forget_slices";
-    type Reply = Result<(), BuildError>;
+pub(super) struct Parcel {
+    /// Each group, and where its block lies.
+    places: Vec<(u32, Range<usize>)>,
+    bytes: Payload,
 }
 
-pub(super) async fn make(
-    server: Arc<Server>,
-    leader: ServerId,
-    request: SliceGroups,
-) -> Result<Partners, BuildError> {
-    let SliceGroups { fence, basis, groups } = request;
-    let recipe = basis.recipe(&server).await?;
-    // An earlier attempt's slices will do, but it kept no partners.
-    let enough = |group| Some(recipe.blocks() - 1).filter(|_| !recipe.has_partners(group));
-    let all = stream::iter(groups)
-        .map(|group| ensure(server.clone(), basis, (enough(group), group), Keep::OnDisk));
-    let all = all.buffer_unordered(ranks::groups_at_once(&server));
-    let all = all.inspect_ok(|_| progress::advance(&server, leader, fence));
-    let all = all.try_fold(Partners::default(), |mut all, partners| async move {
-        all.merge(partners);
-        Ok(all)
-    });
-    ranks::while_current(&server, fence, all).await
+impl Parcel {
+    fn pack(request: &GetSlices, blocks: &[Bytes]) -> Result<Self, BuildError> {
+        let whole: usize = blocks.iter().map(Bytes::len).sum();
+        let (mut places, mut bytes) = (Vec::new(), Vec::with_capacity(whole * 5 / 8));
+        for (&group, block) in request.groups.iter().zip(blocks) {
+            let start = bytes.len();
+            trim_block(block, request.windows.clone(), &mut bytes)?;
+            places.push((group, start..bytes.len()));
+        }
+        Ok(Self { places, bytes: Payload(bytes.into()) })
+    }
+
+    pub fn unpack(self) -> impl Iterator<Item = (u32, Bytes)> {
+        self.places.into_iter().map(move |(group, place)| (group, self.bytes.0.slice(place)))
+    }
 }
 
-pub(super) async fn serve(
-    server: Arc<Server>,
-    request: GetSlices,
-) -> Result<Vec<Payload>, BuildError> {
-    let GetSlices { basis, block, groups } = request;
-    let recipe = basis.recipe(&server).await?;
+pub(super) async fn serve(server: Arc<Server>, request: GetSlices) -> Result<Parcel, BuildError> {
+    let (basis, block) = (request.basis, request.windows.start / BLOCK_WINDOWS);
+    let (recipe, request) = (basis.recipe(&server).await?, Arc::new(request));
     let keys: Arc<[_]> =
-        groups.iter().map(|&group| basis.block_key(&recipe, block, group)).collect();
+        request.groups.iter().map(|&group| basis.block_key(&recipe, block, group)).collect();
     // A slice can be evicted, or found damaged, right after it was seen to be there.
     for _ in 0..3 {
-        let (holder, keys) = (server.clone(), keys.clone());
+        let (holder, keys, wanted) = (server.clone(), keys.clone(), request.clone());
         let found = blocking(move || {
-            let get = |&key| {
-                let stored = holder.store.cache().get(basis.owner(), key);
-                stored.or_else(|| spill::get(&holder, (basis.owner(), key))).map(Payload)
-            };
-            keys.iter().map(get).collect()
+            let (cache, owner) = (holder.store.cache(), basis.owner());
+            let get = |&key| cache.get(owner, key).or_else(|| spill::get(&holder, (owner, key)));
+            let blocks = cache.get_many(owner, &keys).or_else(|| keys.iter().map(get).collect());
+            blocks.map(|blocks| Parcel::pack(&wanted, &blocks))
         });
-        if let Some(slices) = found.await {
-            return Ok(slices);
+        if let Some(parcel) = found.await {
+            return parcel;
         }
-        let tasks = groups
-            .iter()
-            .map(|&group| ensure(server.clone(), basis, (Some(block), group), Keep::Anywhere));
-        try_join_all(tasks).await?;
+        let make = |&group| ensure(server.clone(), basis, (Some(block), group), Keep::Anywhere);
+        try_join_all(request.groups.iter().map(make)).await?;
     }
     // Only a disk that damages them, or a lack of room, loses slices as fast as they are made.
     let cause = format!("server {} keeps losing its part of the graph", server.id);
     Err(BuildError::Full(format!("{cause}; check its disk, and free some disk space")))
 }
 
+/// Drops some bins in the background.
+pub(super) fn free(server: &Arc<Server>, basis: Basis, bins: Vec<u32>) {
+    if !bins.is_empty() {
+        let holder = server.clone();
+        let free = move |bin| holder.store.cache().free_kind(basis.owner(), SLICE_KIND + bin);
+        server.spawn(blocking(move || bins.into_iter().for_each(free)));
+    }
+}
+
+/// Has these servers drop all slices.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ForgetSlices(pub Basis, pub Vec<ServerId>);
+
+impl Request for ForgetSlices {
+    const NAME: &'static str = "build.forget_slices";
+    type Reply = Result<(), BuildError>;
+}
+
 pub(super) async fn forget(
     server: Arc<Server>,
-    ForgetSlices(basis, bins): ForgetSlices,
+    ForgetSlices(basis, all): ForgetSlices,
 ) -> Result<(), BuildError> {
-    let free = move |bin| server.store.cache().free_kind(basis.owner(), SLICE_KIND + bin);
-    blocking(move || (bins.start..bins.end.min(BINS)).for_each(free)).await;
+    let tell = |route: teams::Route| {
+        let server = &server;
+        async move {
+            let to = match route.targets[..] {
+                [own] if own == server.id => return free(server, basis, (0..BINS).collect()),
+                [target] => target,
+                _ => route.relays(server)[0],
+            };
+            peers::call(server, to, &ForgetSlices(basis, route.targets), PATIENT).await.ok();
+        }
+    };
+    join_all(teams::routes(&server, &all).into_iter().map(tell)).await;
     Ok(())
 }
 
@@ -249,48 +241,4 @@ async fn ensure(
         ripplecast_graph::slice(&recipe, group, chunks, keep)
     })
     .await
-}
-
-impl Sliced {
-    fn by_slicer(&self) -> BTreeMap<ServerId, Vec<u32>> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        (0..)
-            .zip(self.slicers.iter())
-            .for_each(|(group, &id)| groups.entry(id).or_default().push(group));
-        groups
-    }
-
-    pub fn forget(&self, server: &Arc<Server>, bins: Range<u32>) {
-        self.basis.forget(server, self.by_slicer().into_keys(), bins);
-    }
-
-    /// One block of each group. The groups of a server that is gone are spread over the rest.
-    pub async fn gather(&self, server: &Server, block: u32) -> Result<Vec<Bytes>, BuildError> {
-        let (basis, mut requests) = (self.basis, Vec::new());
-        for (id, groups) in self.by_slicer() {
-            requests.extend(groups.chunks(GROUPS_AT_ONCE).map(|groups| (id, groups.to_vec())));
-        }
-        let from_slicer = |(id, groups): (ServerId, Vec<u32>)| async move {
-            let request = GetSlices { basis, block, groups };
-            if peers::is_usable(server, id)
-                && let Ok(slices) = peers::call(server, id, &request, TASK_PATIENCE).await
-            {
-                return Ok(request.groups.into_iter().zip(slices).collect::<Vec<_>>());
-            }
-            let from_any = |group| async move {
-                let request = GetSlices { basis, block, groups: vec![group] };
-                let (_, mut slices) =
-                    peers::call_any(server, None, group.into(), &request, TASK_PATIENCE).await?;
-                Ok::<_, BuildError>((group, slices.swap_remove(0)))
-            };
-            try_join_all(request.groups.into_iter().map(from_any)).await
-        };
-        let mut slices = vec![Bytes::new(); self.slicers.len()];
-        for (group, Payload(slice)) in
-            try_join_all(requests.into_iter().map(from_slicer)).await?.into_iter().flatten()
-        {
-            slices[group as usize] = slice;
-        }
-        Ok(slices)
-    }
 }

@@ -1,102 +1,168 @@
-//! Runs a stretch: fetches slices, and builds each window while the one before is sent on.
+//! Builds windows: while one is matched, the next ones' slices come in and the last one's tiles go out.
+//!
+//! A seat's next task usually begins where its last one ended. So the stretch is parked for a moment
+//! with its state, its templates and its memory, and goes on without a warm-up.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use ripplecast_control::Fence;
-use ripplecast_graph::{
-    BLOCK_WINDOWS, BuildError, Stretch, StretchReport, StretchSpec, WindowTiles,
-};
-use ripplecast_net::Request;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use ripplecast_graph::{BuildError, Stretch, StretchReport, StretchSpec, WindowTiles};
 use ripplecast_tile::Network;
-use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use super::slices::{Sliced, bins_within};
-use super::{Placement, progress, ranks, room, tiles};
+use super::gather::{SPAN_WINDOWS, Sliced};
+use super::ranks::abandoned;
+use super::{Placement, delivery, room};
 use crate::Server;
-use crate::memory::{self, User};
+use crate::memory::{self, Reservation, User};
 
+const PARKED_FOR: Duration = Duration::from_secs(1);
+
+/// A task of matching.
 #[derive(Serialize, Deserialize)]
-pub(super) struct RunStretch {
-    pub fence: Fence,
-    pub sliced: Sliced,
-    pub network: Network,
+pub(super) struct Windows {
     pub spec: StretchSpec,
-    /// At least the rows of the stretch.
+    /// At least the rows of its windows.
     pub placement: Placement,
+    pub seat: u32,
+    /// Where the seat's tasks are expected to end.
+    pub until: u32,
+    /// Bins of slices that no task needs any more.
+    pub spent_bins: Vec<u32>,
 }
 
-impl Request for RunStretch {
-    const NAME: &'static str = "build.stretch";
-    type Reply = Result<StretchReport, BuildError>;
-}
+/// By seat, with the window at which each has ended.
+#[derive(Default)]
+pub(super) struct Parked(Mutex<BTreeMap<u32, (u32, Builder)>>);
 
 pub(super) async fn run(
-    server: Arc<Server>,
-    leader: ServerId,
-    request: RunStretch,
+    server: &Arc<Server>,
+    parked: &Arc<Parked>,
+    (sliced, network): (&Sliced, Network),
+    Windows { spec, placement, seat, until, .. }: Windows,
 ) -> Result<StretchReport, BuildError> {
-    let RunStretch { fence, sliced, network, spec, placement } = request;
-    let (recipe, windows) = (sliced.basis.recipe(&server).await?, spec.windows.clone());
-    // The next stretch warms up on the last windows of this one, and a second try may be followed by a third.
-    let kept_from = match spec.is_first_try() {
-        true => StretchSpec::new(&recipe, windows.end..windows.end).warm_up_from,
-        false => windows.start,
-    };
-    let used_up = |window: u32| bins_within(&recipe, windows.start..window.min(kept_from)).end;
-    let deliver = |made: WindowTiles| {
-        let bins = used_up(made.window)..used_up(made.window + 1);
-        if !bins.is_empty() {
-            sliced.forget(&server, bins);
+    let (end, earlier) = (spec.windows.end, parked.0.lock().remove(&seat));
+    let mut builder = match earlier.filter(|(_, builder)| builder.stretch.can_go_on(&spec)) {
+        Some((_, mut builder)) => {
+            builder.stretch.go_on(spec);
+            builder
         }
-        progress::advance(&server, leader, fence);
-        tiles::deliver(&server, sliced.basis, &placement, made)
+        None => {
+            let bytes = sliced.basis.recipe(server).await?.window_bytes();
+            let held = memory::reserve(server, User::Other, bytes).await;
+            Builder::new(server, sliced, (network, spec), Some(held)).await?
+        }
     };
-    // A rebuild reserves nothing, since whoever waits for it may hold the memory.
-    let build = async {
-        let _held = memory::reserve(&server, User::Other, recipe.window_bytes()).await;
-        drive(&server, &sliced, network, spec, deliver).await
-    };
-    ranks::while_current(&server, fence, build).await
+    builder.slices.until = until.max(end);
+    let deliver = |made| delivery::deliver(server, sliced.basis, &placement, made);
+    let (builder, report) = builder.run(server, deliver).await?;
+    if end < until {
+        parked.0.lock().insert(seat, (end, builder));
+        let parked = Arc::downgrade(parked);
+        server.spawn(async move {
+            tokio::time::sleep(PARKED_FOR).await;
+            let Some(parked) = parked.upgrade() else { return };
+            parked.0.lock().retain(|&other, (at, _)| (other, *at) != (seat, end));
+        });
+    } else {
+        server.compute.spawn_fifo(|| drop(builder));
+    }
+    Ok(report)
 }
 
-/// Hands each window's tiles to `deliver`.
-pub(super) async fn drive<F>(
-    server: &Arc<Server>,
-    sliced: &Sliced,
-    network: Network,
-    spec: StretchSpec,
-    deliver: impl Fn(WindowTiles) -> F,
-) -> Result<StretchReport, BuildError>
-where
-    F: Future<Output = Result<(), BuildError>>,
-{
-    let recipe = sliced.basis.recipe(server).await?;
-    let room = Arc::new(room::reserve(server, recipe.window_bytes()).await?);
-    let mut stretch = server.compute(move || Stretch::new(recipe, network, spec)).await;
-    let (mut made, mut held) = (None, None);
-    loop {
-        let delivery = made.take().map(&deliver);
-        let delivery =
-            async { if let Some(delivery) = delivery { delivery.await } else { Ok(()) } };
-        let Some(window) = stretch.next_window() else {
-            delivery.await?;
-            return Ok(server.compute(move || stretch.finish()).await);
-        };
-        let (block, room) = (window / BLOCK_WINDOWS, room.clone());
-        let known = held.take().filter(|&(known, _)| known == block);
-        let advance = async move {
-            let blocks = match known {
-                Some((_, blocks)) => blocks,
-                None => sliced.gather(server, block).await?,
+/// A stretch, with all that it holds.
+pub(super) struct Builder {
+    stretch: Stretch,
+    slices: Slices,
+    _memory: (OwnedSemaphorePermit, Option<Reservation>),
+}
+
+impl Builder {
+    pub async fn new(
+        server: &Arc<Server>,
+        sliced: &Sliced,
+        (network, spec): (Network, StretchSpec),
+        held: Option<Reservation>,
+    ) -> Result<Self, BuildError> {
+        let recipe = sliced.basis.recipe(server).await?;
+        let _memory = (room::reserve(server, recipe.window_bytes()).await?, held);
+        let (sliced, until) = (sliced.clone(), spec.windows.end);
+        let slices = Slices { sliced, until, held: Default::default(), next: None };
+        let stretch = server.compute(move || Stretch::new(recipe, network, spec)).await;
+        Ok(Self { stretch, slices, _memory })
+    }
+
+    /// Hands each window's tiles to `deliver`.
+    pub async fn run<F>(
+        mut self,
+        server: &Arc<Server>,
+        deliver: impl Fn(WindowTiles) -> F,
+    ) -> Result<(Self, StretchReport), BuildError>
+    where
+        F: Future<Output = Result<(), BuildError>>,
+    {
+        let mut made = None;
+        loop {
+            let delivery = made.take().map(&deliver);
+            let delivery =
+                async { if let Some(delivery) = delivery { delivery.await } else { Ok(()) } };
+            let Some(window) = self.stretch.next_window() else {
+                delivery.await?;
+                let report = self.stretch.finish();
+                return Ok((self, report));
             };
-            // The work goes on if this is dropped, and so must its hold on the memory.
-            let work = server.compute(move || {
-                let _room = room;
-                stretch.advance(&blocks).map(|made| (stretch, made, Some((block, blocks))))
-            });
-            work.await
-        };
-        ((stretch, made, held), ()) = tokio::try_join!(advance, delivery)?;
+            let advance = async move {
+                self.slices.seek(server, window).await?;
+                // The work goes on if this is dropped, and so must its hold on the memory.
+                let work = move || self.stretch.advance(&self.slices.held.1).map(|it| (self, it));
+                server.compute(work).await
+            };
+            ((self, made), ()) = tokio::try_join!(advance, delivery)?;
+        }
+    }
+}
+
+type Coming = oneshot::Receiver<Result<Vec<Bytes>, BuildError>>;
+
+/// The slices of a few windows by group, and those that follow.
+struct Slices {
+    sliced: Sliced,
+    until: u32,
+    held: (Range<u32>, Vec<Bytes>),
+    next: Option<(Range<u32>, Coming)>,
+}
+
+impl Slices {
+    /// Makes `held` include a window.
+    async fn seek(&mut self, server: &Arc<Server>, window: u32) -> Result<(), BuildError> {
+        if !self.held.0.contains(&window) {
+            self.held = Default::default();
+            let next = self.next.take().filter(|(windows, _)| windows.contains(&window));
+            let (windows, coming) = next.unwrap_or_else(|| self.fetch(server, window));
+            self.held = (windows, coming.await.map_err(|_| abandoned())??);
+        }
+        if self.next.is_none() && self.held.0.end < self.until {
+            self.next = Some(self.fetch(server, self.held.0.end));
+        }
+        Ok(())
+    }
+
+    fn fetch(&self, server: &Arc<Server>, first: u32) -> (Range<u32>, Coming) {
+        let windows = first..(first + 1).next_multiple_of(SPAN_WINDOWS).min(self.until);
+        let (mut sender, coming) = oneshot::channel();
+        let (asker, sliced, wanted) = (server.clone(), self.sliced.clone(), windows.clone());
+        server.spawn(async move {
+            let slices = tokio::select! {
+                slices = sliced.gather(&asker, wanted) => slices,
+                () = sender.closed() => return,
+            };
+            sender.send(slices).ok();
+        });
+        (windows, coming)
     }
 }

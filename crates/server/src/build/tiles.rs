@@ -4,30 +4,26 @@
 //! guess are never found by anyone who has the graph's true seams. Its parts are in different
 //! files, since most runs read only the first.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use ripplecast_api::{ApiError, TraceId};
-use ripplecast_graph::{BuildError, Seam, WindowTiles};
+use ripplecast_graph::{BuildError, Seam};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_sim::Read;
 use ripplecast_store::{CacheKey, Owner};
 use ripplecast_tile::{Part, WindowId};
-use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::slices::Basis;
-use super::{Cell, Graph, Placement, api_error, blocking, holders, peers, rebuild, unwritable};
+use super::{Cell, Graph, api_error, blocking, holders, rebuild, unwritable};
 use crate::Server;
 
 /// For each [`Part`].
 const KINDS: [u32; 3] =
     [u32::from_be_bytes(*b"tile"), u32::from_be_bytes(*b"inpt"), u32::from_be_bytes(*b"detl")];
-const KEEP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Names the tiles of one window.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -75,9 +71,9 @@ impl Shelf {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct KeepTiles {
-    shelf: Shelf,
+    pub shelf: Shelf,
     /// Each with its shard.
-    tiles: Vec<(u32, Payload)>,
+    pub tiles: Vec<(u32, Payload)>,
 }
 
 impl KeepTiles {
@@ -132,33 +128,6 @@ pub(super) async fn serve(
     request: GetTiles,
 ) -> Result<Option<Vec<Payload>>, BuildError> {
     Ok(request.shelf.read(&server, request.shards, request.part).await)
-}
-
-/// Sends a window's tiles to their holders. A holder that is down goes without, since tiles can be
-/// made again, but a cell for which no holder has room ends the build.
-pub(super) async fn deliver(
-    server: &Server,
-    basis: Basis,
-    placement: &Placement,
-    WindowTiles { window, seam, tiles, .. }: WindowTiles,
-) -> Result<(), BuildError> {
-    let (shelf, cells) = (Shelf { basis, window, seam }, &placement.row(WindowId(window)).cells);
-    let mut parcels = BTreeMap::<ServerId, KeepTiles>::new();
-    for cell in cells {
-        for &holder in cell.holders.iter().filter(|&&holder| peers::is_usable(server, holder)) {
-            let own =
-                cell.shards.clone().map(|shard| (shard, Payload(tiles[shard as usize].clone())));
-            parcels.entry(holder).or_insert(KeepTiles { shelf, tiles: vec![] }).tiles.extend(own);
-        }
-    }
-    let send = |(holder, parcel)| async move {
-        (holder, peers::call(server, holder, &parcel, KEEP_PATIENCE).await)
-    };
-    let replies: BTreeMap<_, _> =
-        join_all(parcels.into_iter().map(send)).await.into_iter().collect();
-    let has_no_room = |holder| matches!(replies.get(holder), Some(Err(BuildError::Full(_))));
-    let homeless = cells.iter().find(|cell| cell.holders.iter().all(has_no_room));
-    homeless.map_or(Ok(()), |cell| replies[&cell.holders[0]].clone())
 }
 
 /// Drops whatever tiles this server has of a trace.

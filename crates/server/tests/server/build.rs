@@ -12,6 +12,7 @@ use ripplecast_store::Owner;
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::{ChunkSink, MemoryTrace, RankId, TraceBuilder};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::task::block_in_place;
 
 use crate::common::{cluster, start};
@@ -91,6 +92,18 @@ async fn a_server_that_dies_in_mid_build_costs_only_time() {
         assert_serves(&servers[0], &expected).await;
         futures::future::join_all(servers.iter().map(|server| server.stop())).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_needs_relays_builds_the_same_graph() {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let trace = Spec::new(Pattern::Ocean, 4096, 2, 9).in_memory();
+    let (servers, expected) = (cluster(folder.path(), 75).await, build_in_memory(&trace).unwrap());
+    upload(&servers[0], &trace);
+    assert_serves(&servers[1], &expected).await;
+    futures::future::join_all(servers.iter().map(|server| server.stop())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,103 @@
+//! Divides a build's stages into tasks, and says for which server each is meant.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use ripplecast_control::Member;
+use ripplecast_trace::ServerId;
+use rustc_hash::FxHashMap;
+
+use super::gather::SPAN_WINDOWS;
+use super::pass::Seat;
+use super::placement::share;
+
+/// A slot's groups are divided into about so many tasks, so that others can take the last ones.
+const TASKS_PER_SLOT: usize = 4;
+/// A seat with this many tasks gets larger ones.
+const MANY_TASKS: u32 = 16;
+
+/// Deals groups evenly, each to one of its `holders` if that has room, and else to one of the first
+/// `count` servers. Gives the groups of each task.
+pub(super) fn groups(
+    holders: impl ExactSizeIterator<Item = Vec<ServerId>>,
+    (servers, count): (&[Arc<Member>], usize),
+) -> (Vec<Vec<u32>>, Vec<Seat>) {
+    let places = FxHashMap::from_iter((0..servers.len()).map(|at| (servers[at].id, at)));
+    let cores: u64 = servers[..count].iter().map(|member| u64::from(member.cores)).sum();
+    let total = holders.len() as u64;
+    let load = |loads: &[u64], at: usize| {
+        loads[at] * 1024 / (total * u64::from(servers[at].cores)).div_ceil(cores).max(1)
+    };
+    // By the server that a group is meant for, and the holder that may take it over.
+    let mut dealt = BTreeMap::<(usize, Option<usize>), Vec<u32>>::new();
+    let (mut loads, mut rest) = (vec![0; servers.len()], Vec::new());
+    for (group, holders) in (0..).zip(holders) {
+        let holders = Vec::from_iter(holders.iter().filter_map(|id| places.get(id).copied()));
+        let with_room = holders.iter().copied().filter(|&at| load(&loads, at) < 1024);
+        let Some(first) = with_room.min_by_key(|&at| load(&loads, at)) else {
+            rest.push(group);
+            continue;
+        };
+        let shared = |&at: &usize| dealt.get(&(first, Some(at))).map_or(0, Vec::len);
+        let second = holders.into_iter().filter(|&at| at != first).min_by_key(shared);
+        dealt.entry((first, second)).or_default().push(group);
+        loads[first] += 1;
+    }
+    for group in rest {
+        let first = (0..count).min_by_key(|&at| load(&loads, at)).unwrap_or(0);
+        dealt.entry((first, None)).or_default().push(group);
+        loads[first] += 1;
+    }
+
+    // Twice the threads, so that one group's chunks are read while another is worked on.
+    let seat = |member: &Arc<Member>| Seat {
+        slots: 2 * member.cores as usize,
+        ..Seat::new(member.id, 0..0)
+    };
+    let (mut tasks, mut seats) = (Vec::new(), Vec::from_iter(servers.iter().map(seat)));
+    for ((first, second), groups) in dealt {
+        let size = (loads[first] as usize / (seats[first].slots * TASKS_PER_SLOT)).max(1);
+        let start = tasks.len() as u32;
+        tasks.extend(groups.chunks(size).map(<[_]>::to_vec));
+        let (home, end) = (&mut seats[first].home, tasks.len() as u32);
+        *home = if home.start == home.end { start..end } else { home.start..end };
+        second.inspect(|&second| seats[second].copies.push(start..end));
+    }
+    seats.retain(|seat| !seat.home.is_empty());
+    (tasks, seats)
+}
+
+/// Gives each of some seats a run of windows. Gives the windows of each task, and of each seat.
+pub(super) fn windows(total: u32, seats: &[ServerId]) -> (Vec<Range<u32>>, Vec<(u32, ServerId)>) {
+    let count = seats.len().min(total.div_ceil(2) as usize);
+    let is_long = total / count as u32 >= MANY_TASKS * SPAN_WINDOWS;
+    let size = if is_long { 2 * SPAN_WINDOWS } else { SPAN_WINDOWS };
+    let (mut tasks, mut firsts) = (Vec::new(), Vec::new());
+    for index in 0..count {
+        let Range { start, end } = share(total, count, index);
+        firsts.push((start, seats[index * seats.len() / count]));
+        // A task of one window would be mostly warm-up, for whoever takes it over.
+        let inner = (start + 2..end.saturating_sub(1)).filter(|window| window % size == 0);
+        let bounds = Vec::from_iter([start].into_iter().chain(inner).chain([end]));
+        tasks.extend(bounds.windows(2).map(|pair| pair[0]..pair[1]));
+    }
+    (tasks, firsts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_window_is_in_one_task_and_every_seat_begins_one() {
+        for (total, seats) in [(1, 3), (5, 1), (17, 4), (8500, 300), (8500, 1000), (900, 2)] {
+            let (tasks, firsts) = windows(total, &Vec::from_iter((0..seats).map(ServerId)));
+            assert!(tasks.iter().cloned().flatten().eq(0..total));
+            assert!(firsts.iter().all(|(first, _)| tasks.iter().any(|it| it.start == *first)));
+            assert!(
+                tasks.iter().all(|it| !it.is_empty() && it.len() as u32 <= 2 * SPAN_WINDOWS + 2)
+            );
+        }
+    }
+}

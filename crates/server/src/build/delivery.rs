@@ -1,0 +1,126 @@
+//! Sends a window's tiles to their holders.
+//!
+//! Every cell waits for one holder to have it, and only for a moment for the others. One that lags
+//! gets a few windows in the background and goes without the rest, since it can fetch them later.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use ripplecast_graph::{BuildError, WindowTiles};
+use ripplecast_net::Payload;
+use ripplecast_tile::WindowId;
+use ripplecast_trace::ServerId;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
+
+use super::peers::{self, PATIENT};
+use super::slices::Basis;
+use super::tiles::{KeepTiles, Shelf};
+use super::{Cell, Placement};
+use crate::Server;
+
+/// A holder lags if it takes this long, beyond 20 MB/s.
+const GRACE: Duration = Duration::from_millis(120);
+const GRACE_NS_PER_BYTE: u64 = 50;
+const LAG_LASTS: Duration = Duration::from_secs(5);
+/// What may be on its way to a holder that lags.
+const MAX_BACKLOG_BYTES: u64 = 24 << 20;
+
+#[derive(Clone, Copy, Default)]
+struct Backlog {
+    bytes: u64,
+    lagged: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Backlogs(Mutex<BTreeMap<ServerId, Backlog>>);
+
+impl Backlogs {
+    fn of<T>(&self, holder: ServerId, use_it: impl FnOnce(&mut Backlog) -> T) -> T {
+        use_it(self.0.lock().entry(holder).or_default())
+    }
+
+    fn lags(&self, holder: ServerId) -> bool {
+        self.of(holder, |own| own.lagged.is_some_and(|at| at.elapsed() < LAG_LASTS))
+    }
+}
+
+/// A holder that is down goes without, since tiles can be made again, but a cell for which no holder
+/// has room ends the build.
+pub(super) async fn deliver(
+    server: &Arc<Server>,
+    basis: Basis,
+    placement: &Placement,
+    WindowTiles { window, seam, tiles, .. }: WindowTiles,
+) -> Result<(), BuildError> {
+    let (shelf, cells) = (Shelf { basis, window, seam }, &placement.row(WindowId(window)).cells);
+    let backlogs = server.state::<Backlogs>();
+    let mut parcels = BTreeMap::<ServerId, Vec<_>>::new();
+    for Cell { shards, holders } in cells {
+        let mut holders = holders.clone();
+        holders.retain(|&holder| peers::is_usable(server, holder));
+        if !holders.iter().all(|&holder| backlogs.lags(holder)) {
+            let has_room = |holder| backlogs.of(holder, |own| own.bytes < MAX_BACKLOG_BYTES);
+            holders.retain(|&holder| !backlogs.lags(holder) || has_room(holder));
+        }
+        for holder in holders {
+            let own = shards.clone().map(|shard| (shard, Payload(tiles[shard as usize].clone())));
+            parcels.entry(holder).or_default().extend(own);
+        }
+    }
+    let bytes: u64 = parcels.values().flatten().map(|(_, tile)| tile.0.len() as u64).sum();
+    let due = Instant::now() + GRACE + Duration::from_nanos(bytes * GRACE_NS_PER_BYTE);
+    let mut awaited = Vec::from_iter(parcels.keys().copied().filter(|&it| !backlogs.lags(it)));
+    let send = |(holder, tiles)| send(server, holder, KeepTiles { shelf, tiles }, due);
+    let mut sent = FuturesUnordered::from_iter(parcels.into_iter().map(send));
+    let mut replies = BTreeMap::new();
+    loop {
+        let has_kept = |holder| matches!(replies.get(holder), Some(Ok(())));
+        let is_kept = cells.iter().all(|cell| cell.holders.iter().any(has_kept));
+        if is_kept && awaited.is_empty() {
+            return Ok(());
+        }
+        tokio::select! {
+            biased;
+            reply = sent.next() => {
+                let Some((holder, reply)) = reply else { break };
+                awaited.retain(|&other| other != holder);
+                replies.extend(reply.map(|reply| (holder, reply)));
+            }
+            () = sleep_until(due), if is_kept => {
+                for holder in awaited.drain(..) {
+                    backlogs.of(holder, |own| own.lagged = Some(Instant::now()));
+                }
+            }
+        }
+    }
+    let has_no_room = |holder| matches!(replies.get(holder), Some(Err(BuildError::Full(_))));
+    let homeless = cells.iter().find(|cell| cell.holders.iter().all(has_no_room));
+    homeless.map_or(Ok(()), |cell| replies[&cell.holders[0]].clone())
+}
+
+/// The parcel goes on its way whether or not anybody waits for the reply.
+fn send(
+    server: &Arc<Server>,
+    holder: ServerId,
+    parcel: KeepTiles,
+    due: Instant,
+) -> impl Future<Output = (ServerId, Option<Result<(), BuildError>>)> + use<> {
+    let ((sender, reply), own) = (oneshot::channel(), server.clone());
+    let bytes: u64 = parcel.tiles.iter().map(|(_, tile)| tile.0.len() as u64).sum();
+    let backlogs = server.state::<Backlogs>();
+    backlogs.of(holder, |backlog| backlog.bytes += bytes);
+    server.spawn(async move {
+        let reply = peers::call(&own, holder, &parcel, PATIENT).await;
+        backlogs.of(holder, |backlog| {
+            backlog.bytes -= bytes;
+            backlog.lagged = Some(Instant::now()).filter(|&now| now > due).or(backlog.lagged);
+        });
+        sender.send(reply).ok();
+    });
+    async move { (holder, reply.await.ok()) }
+}

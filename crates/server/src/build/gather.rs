@@ -1,0 +1,232 @@
+//! Brings every group's slices of a few windows to the server that builds them.
+//!
+//! Many slicers are reached through [`teams`]. The groups of one that fails or is late are sliced
+//! again by stand-ins, and all who need a group ask the same one.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{select_ok, try_join_all};
+use futures::{FutureExt, TryFutureExt};
+use parking_lot::Mutex;
+use ripplecast_api::TraceId;
+use ripplecast_graph::{BLOCK_WINDOWS, BuildError};
+use ripplecast_net::{Lane, Request};
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::late::Lateness;
+use super::peers::{self, PATIENT};
+use super::ranks::abandoned;
+use super::slices::{Basis, GetSlices, Parcel};
+use super::teams::{self, Route};
+use crate::Server;
+
+/// So many windows are fetched at once. With the next ones on their way, that is one block.
+pub(super) const SPAN_WINDOWS: u32 = BLOCK_WINDOWS / 2;
+/// So many groups' slices are a few megabytes, which one request brings and one thread reads.
+const GROUPS_AT_ONCE: usize = 256;
+const LEAST_PATIENCE: Duration = Duration::from_millis(400);
+const REPLACED_FOR: Duration = Duration::from_secs(120);
+const MAX_STAND_INS: usize = 5;
+
+/// Where a recipe's slices were made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Sliced {
+    pub basis: Basis,
+    /// By group.
+    pub slicers: Arc<[ServerId]>,
+    /// How long that took. Waiting for a slicer is cheaper than replacing it for a part of this.
+    pub took: Duration,
+}
+
+impl Sliced {
+    pub fn by_slicer(&self) -> BTreeMap<ServerId, Vec<u32>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (group, &id) in (0..).zip(self.slicers.iter()) {
+            groups.entry(id).or_default().push(group);
+        }
+        groups
+    }
+
+    /// Each group's slices of some windows of one block.
+    pub async fn gather(
+        &self,
+        server: &Arc<Server>,
+        windows: Range<u32>,
+    ) -> Result<Vec<Bytes>, BuildError> {
+        let patience = (self.took / 4).max(LEAST_PATIENCE);
+        let request = Gather { basis: self.basis, windows, patience, shares: self.by_slicer() };
+        let mut slices = vec![Bytes::new(); self.slicers.len()];
+        for parcel in gather(server.clone(), request).await? {
+            parcel.unpack().for_each(|(group, slice)| slices[group as usize] = slice);
+        }
+        Ok(slices)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Gather {
+    basis: Basis,
+    windows: Range<u32>,
+    /// No slicer is late sooner.
+    patience: Duration,
+    /// Each slicer's groups.
+    shares: BTreeMap<ServerId, Vec<u32>>,
+}
+
+impl Request for Gather {
+    const NAME: &'static str = "build.gather";
+    const LANE: Lane = Lane::Bulk;
+    const CANCELLABLE: bool = true;
+    type Reply = Gathered;
+}
+
+type Gathered = Result<Vec<Parcel>, BuildError>;
+
+pub(super) async fn gather(server: Arc<Server>, all: Gather) -> Gathered {
+    let routes = teams::routes(&server, &Vec::from_iter(all.shares.keys().copied()));
+    let lateness = Lateness::new(routes.len(), all.patience);
+    let (server, all, lateness) = (&server, &all, &lateness);
+    let along = |route: Route| async move {
+        let parcels = match route.targets[..] {
+            [slicer] => all.ask_slicer(server, slicer, lateness).await,
+            _ => all.ask_team(server, &route, lateness).await,
+        };
+        lateness.note_reply();
+        parcels
+    };
+    Ok(try_join_all(routes.into_iter().map(along)).await?.into_iter().flatten().collect())
+}
+
+/// Slicers whose groups their stand-ins have sliced too, and since when.
+#[derive(Default)]
+struct Replaced(Mutex<BTreeMap<(TraceId, ServerId), Instant>>);
+
+impl Replaced {
+    fn has(&self, slicer: (TraceId, ServerId)) -> bool {
+        let mut all = self.0.lock();
+        all.retain(|_, since| since.elapsed() < REPLACED_FOR);
+        all.contains_key(&slicer)
+    }
+}
+
+impl Gather {
+    /// Asks a second relay too if the first is late, and the slicers themselves if both fail.
+    async fn ask_team(&self, server: &Server, route: &Route, lateness: &Lateness) -> Gathered {
+        let shares = route.targets.iter().map(|id| (*id, self.shares[id].clone())).collect();
+        let request = Self { shares, windows: self.windows.clone(), ..*self };
+        let ask = |relay| peers::call(server, relay, &request, PATIENT);
+        let relays = route.relays(server);
+        let mut first = ask(relays[0]).boxed();
+        let failed = tokio::select! {
+            biased;
+            reply = &mut first => match reply {
+                Ok(parcels) => return Ok(parcels),
+                Err(error) => Some(error),
+            },
+            () = lateness.passed() => None,
+        };
+        let rest = async {
+            let mut reply = Err(failed.clone().unwrap_or_else(abandoned));
+            for &relay in &relays[1..] {
+                reply = ask(relay).await;
+                if reply.is_ok() {
+                    server.net.note_overtaken(relays[0]);
+                    break;
+                }
+            }
+            reply
+        };
+        match failed {
+            Some(_) => rest.await,
+            None => select_ok([first, rest.boxed()]).await.map(|(parcels, _)| parcels),
+        }
+    }
+
+    async fn ask_slicer(
+        &self,
+        server: &Arc<Server>,
+        slicer: ServerId,
+        lateness: &Lateness,
+    ) -> Gathered {
+        let (groups, replaced) = (self.shares[&slicer].clone(), server.state::<Replaced>());
+        let wanted = GetSlices { basis: self.basis, windows: self.windows.clone(), groups };
+        let key = (self.basis.trace, slicer);
+        if replaced.has(key) || !peers::is_usable(server, slicer) {
+            return ask_stand_ins(server, slicer, &wanted).await;
+        }
+        let mut own = ask_server(server, slicer, &wanted).boxed();
+        tokio::select! {
+            biased;
+            reply = &mut own => return match reply {
+                Err(BuildError::Refused { .. }) | Ok(_) => reply,
+                Err(_) => ask_stand_ins(server, slicer, &wanted).await,
+            },
+            () = lateness.passed() => {}
+        }
+        // They finish even if the slicer answers first, or a slow one would be waited for each time.
+        tracing::info!(trace = %key.0, %slicer, "a server is late, so others slice its groups too");
+        let ((sender, others), asker, wanted) =
+            (oneshot::channel(), server.clone(), wanted.clone());
+        server.spawn(async move {
+            let parcels = ask_stand_ins(&asker, slicer, &wanted).await;
+            if parcels.is_ok() {
+                replaced.0.lock().insert(key, Instant::now());
+            }
+            sender.send(parcels).ok();
+        });
+        let others = others.unwrap_or_else(|_| Err(abandoned()));
+        select_ok([own, others.boxed()]).await.map(|(parcels, _)| parcels)
+    }
+}
+
+async fn ask_server(server: &Server, id: ServerId, wanted: &GetSlices) -> Gathered {
+    let ask = |groups: &[u32]| {
+        let request =
+            GetSlices { groups: groups.to_vec(), windows: wanted.windows.clone(), ..*wanted };
+        async move { peers::call(server, id, &request, PATIENT).await }
+    };
+    try_join_all(wanted.groups.chunks(GROUPS_AT_ONCE).map(ask)).await
+}
+
+/// Spreads a slicer's groups over the other servers. It is asked itself only when they have failed.
+async fn ask_stand_ins(server: &Server, slicer: ServerId, wanted: &GetSlices) -> Gathered {
+    let (mut parcels, mut left) = (Vec::new(), wanted.groups.clone());
+    let (mut others, mut errors) = (peers::usable_workers(server, 0), Vec::new());
+    others.retain(|&id| id != slicer);
+    while !left.is_empty() {
+        let is_last = others.is_empty() || errors.len() >= MAX_STAND_INS;
+        let mut shares = BTreeMap::<_, Vec<_>>::new();
+        for group in left.drain(..) {
+            let first = others.iter().copied().min_by_key(|&id| peers::draw(id, group.into()));
+            shares.entry(first.filter(|_| !is_last).unwrap_or(slicer)).or_default().push(group);
+        }
+        let ask = |(id, groups)| async move {
+            let request = GetSlices { groups, windows: wanted.windows.clone(), ..*wanted };
+            (id, ask_server(server, id, &request).await, request.groups)
+        };
+        for (id, reply, groups) in futures::future::join_all(shares.into_iter().map(ask)).await {
+            match reply {
+                Ok(found) => parcels.extend(found),
+                Err(refusal @ BuildError::Refused { .. }) => return Err(refusal),
+                Err(error) => {
+                    others.retain(|&other| other != id);
+                    left.extend(groups);
+                    errors.push(error);
+                }
+            }
+        }
+        if is_last && !left.is_empty() {
+            // A slicer that is down says nothing about whether the others could ever do it.
+            errors.truncate((errors.len() - 1).max(1));
+            return Err(peers::verdict(&errors));
+        }
+    }
+    Ok(parcels)
+}

@@ -1,0 +1,234 @@
+//! Runs one stage of a build on the [`Scheduler`], which decides who does what.
+//!
+//! Every task is accepted from exactly one server. One that fails a task gets no other for a while.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{AbortHandle, abortable};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use ripplecast_api::Progress;
+use ripplecast_control::Attempt;
+use ripplecast_graph::BuildError;
+use ripplecast_schedule::{Action, Limits, Link, Scheduler, Sizes, Spread, Window, WorkerGroup};
+use ripplecast_trace::ServerId;
+use tokio::time::{Instant, sleep_until};
+
+use super::peers;
+use super::tasks::{Done, RunTask, StageId, Work};
+use super::teams::{self, Route};
+use crate::Server;
+
+/// A task that has failed this often fails the attempt.
+const MAX_TRIES: u32 = 6;
+const SET_ASIDE_FOR: Duration = Duration::from_secs(5);
+/// How often servers that were set aside are looked at again.
+const REGROUP_EVERY: Duration = Duration::from_millis(500);
+
+/// A server's place in a stage. One that builds several stretches at once has several.
+#[derive(Clone)]
+pub(super) struct Seat {
+    pub server: ServerId,
+    /// The tasks that are meant for it.
+    pub home: Range<u32>,
+    /// Others' tasks whose data it holds too.
+    pub copies: Vec<Range<u32>>,
+    pub slots: usize,
+}
+
+impl Seat {
+    pub fn new(server: ServerId, home: Range<u32>) -> Self {
+        Self { server, home, copies: Vec::new(), slots: 1 }
+    }
+}
+
+/// The tasks of a stage, by number.
+pub(super) trait Tasks {
+    /// How many groups or windows each has.
+    fn sizes(&self) -> Vec<u32>;
+    fn work(&self, task: u32, seat: (u32, &Seat)) -> Work;
+    fn accept(&mut self, task: u32, server: ServerId, done: Done);
+}
+
+pub(super) struct Pass<'a> {
+    pub server: &'a Arc<Server>,
+    pub attempt: &'a Attempt,
+    pub stage: StageId,
+    pub doing: &'a str,
+    pub seats: Vec<Seat>,
+    /// Servers that work only if no seat can.
+    pub spares: Vec<ServerId>,
+    pub set_aside: &'a mut SetAside,
+}
+
+/// Until when each server gets no task.
+#[derive(Default)]
+pub(super) struct SetAside(BTreeMap<ServerId, Instant>);
+
+impl SetAside {
+    pub fn add(&mut self, server: ServerId) {
+        self.0.insert(server, Instant::now() + SET_ASIDE_FOR);
+    }
+
+    pub fn has(&self, server: ServerId) -> bool {
+        self.0.get(&server).is_some_and(|&until| Instant::now() < until)
+    }
+}
+
+impl Pass<'_> {
+    /// Runs the tasks, apart from those that are `done`.
+    pub async fn run(mut self, tasks: &mut impl Tasks, done: &[u32]) -> Result<(), BuildError> {
+        let (began, sizes, server) = (Instant::now(), tasks.sizes(), self.server);
+        let (first_spare, mut errors) = (self.seats.len(), Vec::new());
+        self.seats.extend(self.spares.iter().map(|&id| Seat::new(id, 0..0)));
+        let routes = self.routes(first_spare);
+        let mut seated = self.seated(first_spare, &errors)?;
+        let whole = |&size: &u32| Window { events: size.into(), starts_segment: true };
+        let mut scheduler = Scheduler::new(
+            &Vec::from_iter(sizes.iter().map(whole)),
+            &Vec::from_iter(done.iter().map(|&task| task..task + 1)),
+            Sizes { least: 1, most: 1, longest_segment: u64::MAX },
+            self.groups(&seated),
+        );
+        let total = sizes.iter().copied().map(u64::from).sum();
+        let mut progress = Progress { doing: self.doing.into(), done: 0, total };
+        progress.done = done.iter().map(|&task| u64::from(sizes[task as usize])).sum();
+        let (mut running, mut aborts) =
+            (FuturesUnordered::new(), BTreeMap::<_, AbortHandle>::new());
+        let (mut regroup_at, mut started) = (began + REGROUP_EVERY, 0);
+        while !scheduler.is_finished() {
+            self.attempt.report(progress.clone());
+            if regroup_at <= Instant::now() {
+                regroup_at = Instant::now() + REGROUP_EVERY;
+                let fit = self.seated(first_spare, &errors)?;
+                if fit != seated {
+                    scheduler.handle_groups(self.groups(&fit));
+                    seated = fit;
+                }
+            }
+            while let Some(action) = scheduler.poll_action(Instant::now().into_std()) {
+                let task = match action {
+                    Action::Start(task) => task,
+                    Action::Cancel(id) => {
+                        aborts.remove(&id).inspect(|call| call.abort());
+                        continue;
+                    }
+                };
+                let number = task.windows.start;
+                let seat = seated[match task.spread {
+                    Spread::Group(group) => group,
+                    _ => (number + task.failures) as usize % seated.len(),
+                }];
+                let (worker, leniency) = (self.seats[seat].server, task.limits.leniency);
+                let work = tasks.work(number, (seat as u32, &self.seats[seat]));
+                let request = RunTask { stage: self.stage, number, worker, leniency, work };
+                let (call, abort) = abortable(send(server, routes.get(&worker), request));
+                running
+                    .push(call.map(move |reply| (task.id, number, task.failures, worker, reply)));
+                aborts.insert(task.id, abort);
+                started += 1;
+            }
+            let due = scheduler.poll_timeout().map_or(regroup_at, |due| regroup_at.min(due.into()));
+            let mut ended = tokio::select! {
+                Some(ended) = running.next() => Some(ended),
+                () = sleep_until(due) => None,
+            };
+            while let Some((id, number, failures, worker, reply)) = ended {
+                let now = Instant::now();
+                match reply.ok().filter(|_| aborts.remove(&id).is_some()) {
+                    None => {}
+                    Some(Ok(done)) => {
+                        // Its twin may have won a moment ago.
+                        let counts = scheduler.handle_success(now.into_std(), id);
+                        if counts {
+                            progress.done += u64::from(sizes[number as usize]);
+                            tasks.accept(number, worker, done);
+                        }
+                    }
+                    Some(Err(refusal @ BuildError::Refused { .. })) => return Err(refusal),
+                    Some(Err(error)) => {
+                        tracing::info!(task = number, server = %worker, %error, "trying another server");
+                        errors.push((worker, error));
+                        if failures + 1 >= MAX_TRIES {
+                            return Err(peers::verdict(errors.iter().map(|it| &it.1)));
+                        }
+                        self.set_aside.add(worker);
+                        scheduler.handle_failure(now.into_std(), id);
+                        // The task's cancellation names no group, and may wait until they are new.
+                        regroup_at = now;
+                    }
+                }
+                ended = running.next().now_or_never().flatten();
+            }
+        }
+        let (job, took_ms) = (self.stage.fence.job, began.elapsed().as_millis() as u64);
+        tracing::info!(%job, tasks = sizes.len(), started, took_ms, "done {}", self.doing);
+        Ok(())
+    }
+
+    /// By server.
+    fn routes(&self, first_spare: usize) -> BTreeMap<ServerId, Route> {
+        let mut servers = Vec::from_iter(self.seats[..first_spare].iter().map(|seat| seat.server));
+        servers.sort_unstable();
+        servers.dedup();
+        let routes = teams::routes(self.server, &servers);
+        let own =
+            |route: &Route| Vec::from_iter(route.targets.iter().map(|&id| (id, route.clone())));
+        routes.iter().flat_map(own).collect()
+    }
+
+    /// The seats that may have tasks now. A server that lacks the disk or the memory gets no more.
+    fn seated(
+        &self,
+        first_spare: usize,
+        errors: &[(ServerId, BuildError)],
+    ) -> Result<Vec<usize>, BuildError> {
+        let is_able = |&seat: &usize| {
+            let id = self.seats[seat].server;
+            !errors.iter().any(|(failed, error)| *failed == id && !peers::is_transient(error))
+        };
+        let is_well = |&seat: &usize| {
+            let id = self.seats[seat].server;
+            peers::is_usable(self.server, id)
+                && !self.set_aside.has(id)
+                && self.server.net.health(|health, now| health.link(now, id) != Link::Silent)
+        };
+        let able = Vec::from_iter((0..self.seats.len()).filter(is_able));
+        let (own, spares) = able.split_at(able.partition_point(|&seat| seat < first_spare));
+        let mut seated = Vec::from_iter(own.iter().copied().filter(is_well));
+        let lacking = first_spare - seated.len();
+        seated.extend(spares.iter().copied().filter(is_well).take(lacking));
+        match seated.is_empty() {
+            false => Ok(seated),
+            true if errors.is_empty() && !able.is_empty() => Ok(able),
+            true => Err(peers::verdict(errors.iter().map(|it| &it.1))),
+        }
+    }
+
+    /// The scheduler knows a seat by its number, and gives no backup to one on the same server.
+    fn groups(&self, seated: &[usize]) -> Vec<WorkerGroup> {
+        let group = |&index: &usize| {
+            let Seat { server, home, copies, slots } = self.seats[index].clone();
+            let servers = vec![ServerId(!(index as u64)), server];
+            WorkerGroup { servers, home, copies, slots }
+        };
+        seated.iter().map(group).collect()
+    }
+}
+
+/// Sends a task through the first relay that answers, or else straight to its worker.
+async fn send(server: &Server, route: Option<&Route>, task: RunTask) -> Result<Done, BuildError> {
+    let limits = Limits { leniency: task.leniency };
+    let relays = route.map(|route| route.relays(server)).unwrap_or_default();
+    for relay in relays.into_iter().take_while(|&relay| relay != server.id) {
+        match peers::reach(server, relay, &task, limits).await {
+            Ok(reply) => return reply,
+            Err(error) if relay == task.worker => return Err(error),
+            Err(_) => {}
+        }
+    }
+    peers::call(server, task.worker, &task, limits).await
+}

@@ -1,0 +1,108 @@
+//! What a build's leader asks of each task of a stage, and keeps of its reply.
+
+use std::ops::Range;
+
+use ripplecast_graph::{Partners, Recipe, StretchReport, StretchSpec};
+use ripplecast_trace::ServerId;
+
+use super::Placement;
+use super::pass::{Seat, Tasks};
+use super::slices::{BINS, bins_of};
+use super::stretches::Windows;
+use super::tasks::{Done, Shares, Work};
+
+/// Surveying or slicing.
+pub(super) struct Reading {
+    /// By task.
+    pub groups: Vec<Vec<u32>>,
+    pub shares: Shares,
+    pub partners: Partners,
+}
+
+impl Reading {
+    pub fn new(groups: Vec<Vec<u32>>) -> Self {
+        Self { groups, shares: Shares::new(), partners: Partners::default() }
+    }
+
+    /// Who read each group.
+    pub fn readers(&self) -> Vec<ServerId> {
+        let mut readers = Vec::new();
+        for (&server, tasks) in &self.shares {
+            let groups = tasks.iter().flat_map(|&task| &self.groups[task as usize]);
+            readers.extend(groups.map(|&group| (group, server)));
+        }
+        readers.sort_unstable();
+        readers.into_iter().map(|(_, server)| server).collect()
+    }
+}
+
+impl Tasks for Reading {
+    fn sizes(&self) -> Vec<u32> {
+        self.groups.iter().map(|groups| groups.len() as u32).collect()
+    }
+
+    fn work(&self, task: u32, _: (u32, &Seat)) -> Work {
+        Work::Groups(self.groups[task as usize].clone())
+    }
+
+    fn accept(&mut self, task: u32, server: ServerId, done: Done) {
+        self.shares.entry(server).or_default().push(task);
+        if let Done::Sliced(found) = done {
+            self.partners.merge(found);
+        }
+    }
+}
+
+/// Building windows. A task's slices are spent once it is known to continue the task before it. Those
+/// around any other task are kept, since it may have to be tried again.
+pub(super) struct Matching {
+    specs: Vec<StretchSpec>,
+    placement: Placement,
+    reports: Vec<Option<StretchReport>>,
+    /// By task, the bins that it needs, with its warm-up.
+    bins: Vec<Range<u32>>,
+    /// By bin, how many tasks need it.
+    needs: Vec<u32>,
+    spent_bins: Vec<u32>,
+}
+
+impl Matching {
+    pub fn new(recipe: &Recipe, specs: Vec<StretchSpec>, placement: Placement) -> Self {
+        let bins = |spec: &StretchSpec| bins_of(recipe, spec.warm_up_from..spec.windows.end);
+        let (bins, mut needs) = (Vec::from_iter(specs.iter().map(bins)), vec![0; BINS as usize]);
+        bins.iter().cloned().flatten().for_each(|bin| needs[bin as usize] += 1);
+        let reports = vec![None; specs.len()];
+        Self { specs, placement, reports, bins, needs, spent_bins: Vec::new() }
+    }
+
+    pub fn reports(self) -> Vec<StretchReport> {
+        self.reports.into_iter().map(|report| report.expect("every task is done")).collect()
+    }
+}
+
+impl Tasks for Matching {
+    fn sizes(&self) -> Vec<u32> {
+        self.specs.iter().map(|spec| spec.windows.len() as u32).collect()
+    }
+
+    fn work(&self, task: u32, (seat, Seat { home, .. }): (u32, &Seat)) -> Work {
+        let spec = self.specs[task as usize].clone();
+        let last = if home.contains(&task) && spec.is_first_try() { home.end - 1 } else { task };
+        let (until, spent_bins) = (self.specs[last as usize].windows.end, self.spent_bins.clone());
+        let placement = self.placement.around(&spec.windows);
+        Work::Windows(Windows { spec, placement, seat, until, spent_bins })
+    }
+
+    fn accept(&mut self, task: u32, _: ServerId, done: Done) {
+        let Done::Matched(report) = done else { panic!("a task of matching gave no report") };
+        let task = task as usize;
+        let before = task.checked_sub(1).and_then(|before| self.reports[before].as_ref());
+        if before.is_some_and(|before| report.continues(before)) {
+            for bin in self.bins[task].clone() {
+                self.needs[bin as usize] -= 1;
+                self.spent_bins.extend((self.needs[bin as usize] == 0).then_some(bin));
+            }
+        }
+        self.reports[task] = Some(report);
+    }
+}

@@ -1,0 +1,264 @@
+//! A server's side of a build: it runs the leader's tasks, or passes them on within its team.
+//!
+//! What all tasks of a stage share is fetched once, from whoever sent the first. Surveys stay where
+//! they were made until they are collected, and are merged on their way back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use ripplecast_api::TraceId;
+use ripplecast_control::Fence;
+use ripplecast_graph::{BuildError, Partners, Recipe, StretchReport, Survey, SurveySpec};
+use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_schedule::Limits;
+use ripplecast_tile::Network;
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+
+use super::gather::Sliced;
+use super::late::Lateness;
+use super::peers::{self, PATIENT};
+use super::ranks::{self, abandoned};
+use super::slices::{self, Basis};
+use super::stretches::{self, Parked, Windows};
+use super::{blocking, build_error, decode, encode, remembered, teams};
+use crate::Server;
+
+/// Surveys that take longer than this to collect may be made again elsewhere.
+const LEAST_COLLECTION: Duration = Duration::from_secs(1);
+
+/// Stages count up within an attempt, and a server keeps only the latest.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct StageId {
+    pub fence: Fence,
+    pub number: u32,
+}
+
+/// What all tasks of a stage share.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Inputs {
+    Survey { trace: TraceId, spec: Arc<SurveySpec> },
+    Slice { basis: Basis, recipe: Arc<Recipe> },
+    Match { sliced: Sliced, network: Network },
+}
+
+#[derive(Default)]
+struct Stage {
+    inputs: OnceCell<Arc<Inputs>>,
+    encoded: OnceCell<Payload>,
+    /// By task.
+    surveys: Mutex<BTreeMap<u32, Survey>>,
+    freed_bins: Mutex<BTreeSet<u32>>,
+    parked: Arc<Parked>,
+}
+
+#[derive(Default)]
+struct Stages(Mutex<BTreeMap<Fence, (u32, Arc<Stage>)>>);
+
+fn stage(
+    server: &Arc<Server>,
+    StageId { fence, number }: StageId,
+) -> Result<Arc<Stage>, BuildError> {
+    let stages = server.state::<Stages>();
+    let mut all = stages.0.lock();
+    let latest = all.entry(fence).or_insert_with(|| {
+        let (control, stages) = (server.control.clone(), stages.clone());
+        server.spawn(async move {
+            control.superseded(fence).await;
+            stages.0.lock().remove(&fence);
+        });
+        (number, Arc::default())
+    });
+    if latest.0 < number {
+        *latest = (number, Arc::default());
+    }
+    (latest.0 == number).then(|| latest.1.clone()).ok_or_else(abandoned)
+}
+
+/// Begins a stage on its leader.
+pub(super) fn begin(server: &Arc<Server>, id: StageId, inputs: Inputs) -> Result<(), BuildError> {
+    stage(server, id)?.inputs.set(Arc::new(inputs)).map_err(|_| abandoned())
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct GetInputs(StageId);
+
+impl Request for GetInputs {
+    const NAME: &'static str = "build.inputs";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Result<Payload, BuildError>;
+}
+
+pub(super) async fn share(
+    server: Arc<Server>,
+    GetInputs(id): GetInputs,
+) -> Result<Payload, BuildError> {
+    let stage = stage(&server, id)?;
+    let inputs = stage.inputs.get().ok_or_else(abandoned)?.clone();
+    Ok(stage.encoded.get_or_init(|| blocking(move || Payload(encode(&inputs)))).await.clone())
+}
+
+async fn fetch(
+    server: &Server,
+    from: ServerId,
+    id: StageId,
+    stage: &Stage,
+) -> Result<Arc<Inputs>, BuildError> {
+    let encoded = peers::call(server, from, &GetInputs(id), PATIENT).await?;
+    stage.encoded.set(encoded.clone()).ok();
+    let inputs: Arc<Inputs> = blocking(move || decode(&encoded.0)).await.map_err(build_error)?;
+    if let Inputs::Slice { basis, recipe } = &*inputs {
+        remembered(server, basis.recipe).set(recipe.clone()).ok();
+    }
+    Ok(inputs)
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Work {
+    Groups(Vec<u32>),
+    Windows(Windows),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Done {
+    Surveyed,
+    Sliced(Partners),
+    Matched(StretchReport),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct RunTask {
+    pub stage: StageId,
+    pub number: u32,
+    pub worker: ServerId,
+    /// Of the [`Limits`] on the worker's silence.
+    pub leniency: u32,
+    pub work: Work,
+}
+
+impl Request for RunTask {
+    const NAME: &'static str = "build.task";
+    const CANCELLABLE: bool = true;
+    type Reply = Result<Done, BuildError>;
+}
+
+pub(super) async fn run(
+    server: Arc<Server>,
+    from: ServerId,
+    task: RunTask,
+) -> Result<Done, BuildError> {
+    let (id, stage) = (task.stage, stage(&server, task.stage)?);
+    let work = async {
+        let inputs = stage.inputs.get_or_try_init(|| fetch(&server, from, id, &stage)).await?;
+        if task.worker != server.id {
+            return peers::call(&server, task.worker, &task, Limits { leniency: task.leniency })
+                .await;
+        }
+        match (&**inputs, task.work) {
+            (Inputs::Survey { trace, spec }, Work::Groups(groups)) => {
+                let survey = ranks::survey(&server, *trace, spec, groups).await?;
+                stage.surveys.lock().insert(task.number, survey);
+                Ok(Done::Surveyed)
+            }
+            (Inputs::Slice { basis, .. }, Work::Groups(groups)) => {
+                slices::make(&server, *basis, groups).await.map(Done::Sliced)
+            }
+            (Inputs::Match { sliced, network }, Work::Windows(mut windows)) => {
+                windows.spent_bins.retain(|&bin| stage.freed_bins.lock().insert(bin));
+                slices::free(&server, sliced.basis, std::mem::take(&mut windows.spent_bins));
+                let inputs = (sliced, *network);
+                stretches::run(&server, &stage.parked, inputs, windows).await.map(Done::Matched)
+            }
+            _ => Err(BuildError::Failed("a task of the build does not suit its stage".into())),
+        }
+    };
+    tokio::select! {
+        done = work => done,
+        () = server.control.superseded(id.fence) => Err(abandoned()),
+    }
+}
+
+/// The tasks that each server has done.
+pub(super) type Shares = BTreeMap<ServerId, Vec<u32>>;
+
+/// The merged surveys of some tasks.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Collected {
+    pub tasks: Vec<u32>,
+    pub survey: Survey,
+}
+
+impl Collected {
+    pub fn merge(&mut self, other: Self) {
+        self.tasks.extend(other.tasks);
+        self.survey.merge(other.survey);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Collect(pub StageId, pub Shares);
+
+impl Request for Collect {
+    const NAME: &'static str = "build.collect";
+    const LANE: Lane = Lane::Bulk;
+    const CANCELLABLE: bool = true;
+    type Reply = Result<Collected, BuildError>;
+}
+
+/// Takes the surveys from their servers. Those of a server that fails or is late are left out.
+pub(super) async fn collect(
+    server: Arc<Server>,
+    Collect(id, shares): Collect,
+) -> Result<Collected, BuildError> {
+    let routes = teams::routes(&server, &Vec::from_iter(shares.keys().copied()));
+    let is_relayed = routes.len() < shares.len();
+    let lateness = Lateness::new(routes.len(), LEAST_COLLECTION * if is_relayed { 3 } else { 1 });
+    let (server, shares) = (&server, &shares);
+    let mut calls = FuturesUnordered::from_iter(routes.iter().map(|route| async move {
+        let to = match route.targets[..] {
+            [own] if own == server.id => {
+                return take_surveys(server, id, shares[&own].clone()).await;
+            }
+            [target] => target,
+            _ => route.relays(server)[0],
+        };
+        let shares = route.targets.iter().map(|target| (*target, shares[target].clone()));
+        peers::call(server, to, &Collect(id, shares.collect()), PATIENT).await
+    }));
+    let mut all = Collected::default();
+    loop {
+        tokio::select! {
+            biased;
+            reply = calls.next() => match reply {
+                Some(reply) => {
+                    lateness.note_reply();
+                    all.merge(reply.unwrap_or_default());
+                }
+                None => return Ok(all),
+            },
+            () = lateness.passed() => return Ok(all),
+        }
+    }
+}
+
+async fn take_surveys(
+    server: &Arc<Server>,
+    id: StageId,
+    tasks: Vec<u32>,
+) -> Result<Collected, BuildError> {
+    let stage = stage(server, id)?;
+    let merged = move || {
+        let (mut all, mut surveys) =
+            (Collected::default(), std::mem::take(&mut *stage.surveys.lock()));
+        for (task, survey) in tasks.iter().filter_map(|task| surveys.remove_entry(task)) {
+            all.merge(Collected { tasks: vec![task], survey });
+        }
+        all
+    };
+    Ok(blocking(merged).await)
+}

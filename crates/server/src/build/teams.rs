@@ -1,0 +1,105 @@
+//! Bounds the peers of a server that has to reach many, by going through one relay for each team.
+//!
+//! Those servers are divided into teams. A server asks those who have its own place in
+//! their teams, and they ask it, so its peers are one for each team and its own team.
+
+use ripplecast_schedule::Link;
+use ripplecast_trace::ServerId;
+
+use super::peers;
+use crate::Server;
+
+/// Up to this many servers are called directly. Beyond it, there are at most this many teams.
+const MAX_DIRECT: usize = 64;
+
+/// The way to some servers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Route {
+    pub targets: Vec<ServerId>,
+    /// Those who can pass a call on, the usual one first. None if the one target is called directly.
+    relays: Vec<ServerId>,
+}
+
+impl Route {
+    /// The relays that are worth calling now, in order. The last resort is this server itself.
+    pub fn relays(&self, server: &Server) -> Vec<ServerId> {
+        let mut relays = self.relays.clone();
+        relays.retain(|&id| peers::is_usable(server, id));
+        let is_troubled =
+            |&id: &ServerId| server.net.health(|it, now| it.link(now, id) != Link::Good);
+        relays.sort_by_key(is_troubled);
+        relays.truncate(2);
+        relays.push(server.id);
+        relays.dedup();
+        relays
+    }
+}
+
+/// Routes from this server that together reach each of the `targets` once.
+pub(super) fn routes(server: &Server, targets: &[ServerId]) -> Vec<Route> {
+    if targets.len() <= MAX_DIRECT {
+        return Vec::from_iter(targets.iter().map(direct));
+    }
+    let mut targets = targets.to_vec();
+    targets.sort_unstable();
+    // Any member may be among those who ask.
+    through_teams(server.id, server.control.catalogue().members.len(), &targets)
+}
+
+fn direct(&target: &ServerId) -> Route {
+    Route { targets: vec![target], relays: Vec::new() }
+}
+
+/// Teams are dealt like cards, so that none is short of members and has to serve more.
+fn through_teams(own: ServerId, askers: usize, targets: &[ServerId]) -> Vec<Route> {
+    let size = askers.max(targets.len()).div_ceil(MAX_DIRECT).min(MAX_DIRECT / 2);
+    let (count, found) = (targets.len() / size, targets.binary_search(&own).ok());
+    let (own_team, place) =
+        (found.map(|at| at % count), found.map_or(own.0 as usize, |at| at / count));
+    let mut routes = Vec::new();
+    for team in 0..count {
+        let targets = Vec::from_iter(targets[team..].iter().step_by(count).copied());
+        if own_team == Some(team) {
+            routes.extend(targets.iter().map(direct));
+        } else {
+            let mut relays = targets.clone();
+            relays.rotate_left(place % targets.len());
+            routes.push(Route { targets, relays });
+        }
+    }
+    routes
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use super::*;
+
+    #[test]
+    fn every_server_reaches_all_others_with_under_a_hundred_peers() {
+        for count in [65, 130, 300, 999] {
+            let members = Vec::from_iter((1..=count).map(ServerId));
+            // The first few vote, and do no work.
+            let workers = &members[5..];
+            let mut peers = BTreeMap::<_, BTreeSet<_>>::new();
+            let mut meet = |a, b| {
+                peers.entry(a).or_default().insert(b);
+                peers.entry(b).or_default().insert(a);
+            };
+            for &own in workers {
+                let routes = through_teams(own, members.len(), workers);
+                let mut reached = Vec::from_iter(routes.iter().flat_map(|it| it.targets.clone()));
+                reached.sort_unstable();
+                assert_eq!(reached, workers);
+                for Route { targets, relays } in routes {
+                    let relay = relays.first().copied().unwrap_or(own);
+                    meet(own, relay);
+                    targets.iter().for_each(|&target| meet(relay, target));
+                }
+            }
+            let most = peers.values().map(BTreeSet::len).max().unwrap();
+            assert!(most < 100, "{most} peers among {count} servers");
+        }
+    }
+}
