@@ -5,6 +5,8 @@
 //! *values*, after those that were carried in, and an edge names its causes by their places there.
 //! No value is read from further back than the window's `reach`, so a ring of that size holds them.
 
+use std::ops::Range;
+
 use ripplecast_tile::packed::{SHORT_BITS, Short};
 use ripplecast_tile::program::{LANES, Mask};
 
@@ -99,24 +101,40 @@ impl Window {
         if ns.equal(V::splat(first), mask) == mask && (0..=most_base.into()).contains(&first) {
             return (0, first as u32);
         }
-        let most = ns.greatest(mask);
-        if most > i32::MAX.into() {
-            return (self.push_exact(ns, mask), 0);
+        // Bases are taken around the first lane, since the least of all is slow to find.
+        let around = |half: i64| first.saturating_sub(half).clamp(0, most_base.into());
+        let [near, far] = [around(0x80), around(0x8000)];
+        if lie_in(ns, near..near + 0x100, mask) {
+            self.push_offsets::<V, 1>(ns, near, mask)
+        } else if lie_in(ns, far..far + 0x1_0000, mask) {
+            self.push_offsets::<V, 2>(ns, far, mask)
+        } else if lie_in(ns, 0..i32::MAX.into(), mask) {
+            self.push_offsets::<V, 4>(ns, 0, mask)
+        } else {
+            (self.push_exact(ns, mask), 0)
         }
-        let base = (V::splat(0) - ns).greatest(mask).wrapping_neg().clamp(0, most_base.into());
+    }
+
+    #[inline(always)]
+    fn push_offsets<V: Vector, const BYTES: usize>(
+        &mut self,
+        ns: V,
+        base: i64,
+        mask: Mask,
+    ) -> (u8, u32) {
         let mut offsets = [0; LANES];
         (ns - V::splat(base)).to_narrow().compress(&mut offsets, mask);
         if self.bits.len() < self.used + REACH {
             self.grow();
         }
-        let bytes = self.bits[self.used..].first_chunk_mut().expect("it has just grown");
-        let width = match most.wrapping_sub(base) {
-            ..0x100 => write::<1>(&offsets, bytes),
-            0x100..0x1_0000 => write::<2>(&offsets, bytes),
-            _ => write::<4>(&offsets, bytes),
-        };
-        self.used += (mask.count_ones() * u32::from(width) / 8) as usize;
-        (width, base as u32)
+        let to: &mut [u8; REACH] = self.bits[self.used..].first_chunk_mut().expect("it has grown");
+        for lane in 0..LANES {
+            for byte in 0..BYTES {
+                to[lane * BYTES + byte] = (offsets[lane] >> (8 * byte)) as u8;
+            }
+        }
+        self.used += mask.count_ones() as usize * BYTES;
+        (8 * BYTES as u8, base as u32)
     }
 
     #[cold]
@@ -145,15 +163,9 @@ impl Window {
     }
 }
 
-/// Writes the low `BYTES` of each value, and gives their width.
 #[inline(always)]
-fn write<const BYTES: usize>(values: &[i32; LANES], to: &mut [u8; 4 * LANES]) -> u8 {
-    for lane in 0..LANES {
-        for byte in 0..BYTES {
-            to[lane * BYTES + byte] = (values[lane] >> (8 * byte)) as u8;
-        }
-    }
-    8 * BYTES as u8
+fn lie_in<V: Vector>(ns: V, range: Range<i64>, mask: Mask) -> bool {
+    ns.less(V::splat(range.end), mask) & !ns.less(V::splat(range.start), mask) == mask
 }
 
 /// Those of a window that have yet to be read.

@@ -19,7 +19,7 @@ use crate::engine::tape::{Cursor, Tape};
 use crate::engine::tile_run::TileRun;
 use crate::model::Rules;
 use crate::span::WORK_NS;
-use crate::vector::{Lanes, Vector, Vectorised};
+use crate::vector::{Lanes, Vector, Vectorised, prefetch};
 
 /// The window that is being written.
 pub(super) struct Writer<'a> {
@@ -75,7 +75,7 @@ impl Writer<'_> {
             return;
         }
         let (width, base) = if unrounded == 0 {
-            self.window.push_lengths(ns, mask, i32::MAX as u32)
+            self.window.push_lengths(ns, mask, 1 << 30)
         } else {
             let (window, exact) = (self.number, self.window.exact.len());
             let bundle = self.bundle.expect("work is in a row") as usize;
@@ -184,6 +184,11 @@ impl Rows<'_, '_> {
         cursor: &mut Cursor,
     ) -> Tape<'t, false> {
         let (mut work, mut index, mut has_waited) = (Pending::<V>::none(), 0, false);
+        // Rows mostly read what those of the stage before posted, and in the same order.
+        let mut read = std::mem::replace(&mut cursor.stage_post, cursor.post) as usize;
+        tape.prefetch(0, 256);
+        prefetch(self.places, read, 256);
+        read += 4 * LANES;
         let posts_end = self.wiring.first_inlet_slot() as usize;
         while let Some(instruction @ Instruction { code, mask, operand, .. }) = tape.next() {
             let follows_edge = std::mem::take(&mut has_waited);
@@ -191,6 +196,11 @@ impl Rows<'_, '_> {
                 Code::Row => {
                     self.writer.flush(&mut work, false);
                     index = operand as usize;
+                    // The other tiles' stages have pushed this one out of the cache.
+                    tape.prefetch(256, 128);
+                    prefetch(self.places, tape.post as usize + 4 * LANES, 128);
+                    prefetch(self.places, read, 128);
+                    read = (read + 2 * LANES).min(tape.post as usize);
                     let bundle = self.first_bundle + operand;
                     if self.writer.bundle.replace(bundle) != Some(bundle) {
                         self.writer.window.ops.push(Op::Row { bundle });
