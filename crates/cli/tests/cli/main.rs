@@ -14,6 +14,7 @@ mod local_cluster;
 mod questions;
 mod real_traces;
 mod record;
+mod relay;
 mod runs;
 mod steps;
 mod support;

@@ -2,7 +2,8 @@
 //!
 //! A row is a range of windows between cuts. A cell is a range of its shards, for one server, with a
 //! second copy on another machine. Where cuts abound a row has one cell, and a server has a few rows
-//! side by side, each with its copy on another server of its team. Otherwise servers share a row.
+//! side by side, each with its copy on another server of its team. Otherwise servers share a row,
+//! and the copies of all its cells lie on one server, for a relay to read whole windows there.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -113,24 +114,34 @@ impl Placement {
         bounds.push(windows);
         bounds.dedup();
 
-        let holders = |index: usize| {
-            let others = (0..servers.len())
-                .map(|step| &servers[(index + count.div_ceil(2) + step) % servers.len()]);
-            let copy = others.into_iter().find(|other| other.machine != servers[index].machine);
-            [&servers[index]].into_iter().chain(copy).map(|member| member.id).collect()
+        let is_apart = |a: usize, b: usize| servers[a].machine != servers[b].machine;
+        let copy = |index: usize| {
+            let others = (0..servers.len()).map(|step| index + count.div_ceil(2) + step);
+            others.map(|other| other % servers.len()).find(|&other| is_apart(index, other))
         };
-        let mut next = 0;
-        let row = |(rows_after, pair): (usize, &[u32])| {
+        let holders = |index: usize, whole: Option<usize>| {
+            let apart = whole.filter(|&whole| is_apart(index, whole)).or_else(|| copy(index));
+            let near = whole.filter(|&whole| whole != index && Some(whole) != apart);
+            [Some(index), apart, near].into_iter().flatten().map(|at| servers[at].id).collect()
+        };
+        let (mut rows, mut next) = (Vec::new(), 0);
+        for (rows_after, pair) in (0..bounds.len() - 1).rev().zip(bounds.windows(2)) {
             let fair = (count * pair[1] as usize + windows as usize / 2) / windows as usize;
             let crew = next..fair.clamp(next + 1, count - rows_after);
             next = crew.end;
             let cuts = recipe.shard_bounds(crew.len());
-            let cells = cuts.windows(2).zip(crew);
-            let cells = cells
-                .map(|(pair, index)| Cell { shards: pair[0]..pair[1], holders: holders(index) });
-            Row { windows: pair[0]..pair[1], cells: cells.collect() }
-        };
-        Self { rows: (0..bounds.len() - 1).rev().zip(bounds.windows(2)).map(row).collect() }
+            for (at, member) in crew.clone().enumerate() {
+                let own = share(pair[1] - pair[0], crew.len(), at);
+                let cell = |(shards, index): (&[u32], usize)| Cell {
+                    shards: shards[0]..shards[1],
+                    holders: holders(index, copy(member)),
+                };
+                let cells = cuts.windows(2).zip(crew.clone()).map(cell).collect();
+                rows.push(Row { windows: pair[0] + own.start..pair[0] + own.end, cells });
+            }
+        }
+        rows.retain(|row| !row.windows.is_empty());
+        Self { rows }
     }
 
     /// # Panics
@@ -170,6 +181,12 @@ impl Row {
     /// Each cell's first holder.
     pub fn servers(&self) -> impl Iterator<Item = ServerId> {
         self.cells.iter().filter_map(|cell| cell.holders.first().copied())
+    }
+
+    /// Those that hold every cell.
+    pub fn whole_holders(&self) -> Vec<ServerId> {
+        let holds_all = |id: &ServerId| self.cells.iter().all(|cell| cell.holders.contains(id));
+        self.cells[0].holders.iter().copied().filter(holds_all).collect()
     }
 
     pub fn has_same_servers(&self, other: &Self) -> bool {

@@ -92,6 +92,12 @@ impl Leader<'_> {
         Ok(workers)
     }
 
+    /// How many runs are going, which share the servers' memory.
+    pub fn runs(&self) -> u64 {
+        let is_going = |job: &&Arc<Job>| job.admitted && matches!(job.id, JobId::Run(_));
+        (self.server.control.catalogue().jobs.values().filter(is_going).count() as u64).max(1)
+    }
+
     pub fn planning<T>(
         &self,
         model: &Model,
@@ -107,7 +113,6 @@ impl Leader<'_> {
         if together.is_empty() {
             return Err(no_server());
         }
-        let is_going = |job: &&Arc<Job>| job.admitted && matches!(job.id, JobId::Run(_));
         Ok(plan(&Planner {
             model,
             shape,
@@ -115,7 +120,7 @@ impl Leader<'_> {
             speeds: &shared.speeds,
             workers: &together,
             apart: &apart,
-            runs: catalogue.jobs.values().filter(is_going).count() as u64,
+            runs: self.runs(),
             passes: self.passes_at_once as u64,
         }))
     }

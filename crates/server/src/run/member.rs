@@ -29,6 +29,7 @@ use super::messages::{Address, Assignment, Blame, Failure, GiveUp, Message, Repo
 use super::partition::{Driver, Mail};
 use super::planner::share_bytes;
 use super::record::{self, Stretch, Sums, TaskId};
+use super::relay::Batons;
 use super::stopping::given_up;
 use crate::Server;
 use crate::build::{self, Graph};
@@ -69,6 +70,7 @@ impl Mailboxes {
 pub(super) struct AttemptState {
     prepared: OnceCell<Prepared>,
     mailboxes: Mutex<BTreeMap<TaskId, Arc<Mailboxes>>>,
+    pub batons: Arc<Batons>,
 }
 
 pub(super) struct Prepared {
@@ -235,6 +237,7 @@ pub(super) struct Shared {
     pub model: Arc<Model>,
     pub task: Arc<Task>,
     pub assignment: Assignment,
+    pub batons: Arc<Batons>,
 }
 
 enum Route {
@@ -284,8 +287,14 @@ async fn simulate(
         let Prepared { graph, passes, .. } = attempt.prepare(server, &assignment.terms).await?;
         let (model, task) =
             (passes[assignment.pass as usize].clone(), Arc::new(assignment.task.clone()));
-        let shared =
-            Shared { server: server.clone(), graph: graph.clone(), model, task, assignment };
+        let shared = Shared {
+            server: server.clone(),
+            graph: graph.clone(),
+            model,
+            task,
+            assignment,
+            batons: attempt.batons.clone(),
+        };
         let own = (0..).zip(&shared.assignment.servers).filter(|(_, to)| **to == server.id);
         let bytes = share_bytes(&shared.model, &shared.task, own.map(|(index, _)| index));
         let _held = memory::reserve(server, User::Run, bytes).await;

@@ -3,7 +3,8 @@
 //! The `planner` forms worker groups, and a `pass` drives the scheduler that gives them **tasks**:
 //! ranges of windows. On a large cluster, the heads of `teams` each drive one. A group's head has
 //! every `member` simulate its partitions of the ranks, and reports a **stretch**. Doing a task twice
-//! gives the same result. Only the leader's fenced commit publishes anything.
+//! gives the same result. Only the leader's fenced commit publishes anything. Where segments are few
+//! and long, a `relay` finds the tasks' starts ahead of them.
 
 mod attempt;
 mod calibration;
@@ -18,6 +19,7 @@ mod pass;
 mod planner;
 mod published;
 mod record;
+mod relay;
 mod results;
 mod resume;
 mod spec;
@@ -45,6 +47,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     member::register(server);
     published::register(server);
     gather::register(server);
+    relay::register(server);
     sums::register(server);
     teams::register(server);
     server.lead(JobKind::Run, attempt::lead);

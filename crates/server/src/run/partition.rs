@@ -68,7 +68,7 @@ impl Driver<'_> {
         start: Option<&Checkpoint>,
         recorded: Option<(Tally, Baseline)>,
     ) -> Result<(Output, Effort), Failure> {
-        let Shared { assignment, model, task, server, graph } = self.shared;
+        let Shared { assignment, model, task, server, graph, batons } = self.shared;
         let (mut effort, mut laps) = (Effort::default(), Laps(Instant::now()));
         let (mut manners, is_alone) = (Manners::new(), task.partitions() == 1);
         if is_alone && !assignment.terms.is_small {
@@ -86,6 +86,10 @@ impl Driver<'_> {
         partition.swap_workspace(&mut workspace);
         let (mut ahead, longest_turn) = (BTreeMap::new(), if is_alone { LONE_TURN } else { TURN });
         loop {
+            if batons.fill(server.config.threads) {
+                turn = None;
+                stopping::wait(&self.runtime, batons.give_way(server.config.threads));
+            }
             if turn.as_ref().is_none_or(|(_, since)| since.elapsed() > longest_turn) {
                 drop(turn.take());
                 manners.step_back_if_busy(&effort);
@@ -180,7 +184,7 @@ impl Driver<'_> {
     /// Gets tiles from other servers. If it knows which it needs of the next window, it asks for
     /// those meanwhile.
     fn fetch(&self, reads: Vec<Read>, ahead: &mut Ahead) -> Tiles {
-        let Shared { server, graph, task, model, assignment } = self.shared;
+        let Shared { server, graph, task, model, assignment, .. } = self.shared;
         let (window, next) = (reads[0].window, WindowId(reads[0].window.0 + 1));
         let ask = |reads: Vec<Read>| {
             let (server, graph) = (Arc::clone(server), Arc::clone(graph));

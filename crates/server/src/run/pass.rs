@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
-use futures::future::{AbortHandle, Abortable, BoxFuture, Fuse, FusedFuture, FutureExt};
+use futures::future::{
+    AbortHandle, Abortable, BoxFuture, Fuse, FusedFuture, FutureExt, OptionFuture,
+};
 use futures::stream::FuturesUnordered;
 use ripplecast_api::ApiError;
 use ripplecast_schedule::{Action, Scheduler, Spread, Workers};
@@ -22,6 +24,7 @@ use super::member::dispatch;
 use super::messages::{Assignment, Blame, Failure, GiveUp, Report};
 use super::planner::{GroupPlan, Shape};
 use super::record::Stretch;
+use super::relay::{self, RelayPlan, Sweeps};
 use super::resume::until_saving_works;
 
 /// How long a partition waits for a frame from peers that seem well. It doubles with each failure.
@@ -52,9 +55,9 @@ pub(super) async fn simulate(
 ) -> Result<(), ApiError> {
     let Work { pass, windows, mut done, recorded } = work;
     if !recorded.is_empty() {
-        done = Pass::new(leader, (pass, &windows), (model, &recorded), done)?.run().await?;
+        done = Pass::new(leader, (pass, &windows), (model, &recorded), done).await?.run().await?;
     }
-    Pass::new(leader, (pass, &windows), (model, &[]), done)?.run().await.map(drop)
+    Pass::new(leader, (pass, &windows), (model, &[]), done).await?.run().await.map(drop)
 }
 
 struct Sent {
@@ -74,6 +77,7 @@ struct Pass<'a> {
     /// The stretches of the run as recorded, if it simulates only what differs from them.
     recorded: &'a [Stretch],
     scheduler: Scheduler,
+    sweeps: Option<Sweeps<'a>>,
     workers: Workers,
     groups: Vec<GroupPlan>,
     /// Whether the groups were planned with all that is known of speeds.
@@ -85,23 +89,31 @@ struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    fn new(
+    async fn new(
         leader: &'a Leader<'a>,
         (number, windows): (u32, &Range<u32>),
         (model, recorded): (&'a Model, &'a [Stretch]),
         done: Vec<Stretch>,
     ) -> Result<Self, ApiError> {
-        let shape = Shape::of(model, leader.spec, windows, !recorded.is_empty());
+        let mut shape = Shape::of(model, leader.spec, windows, !recorded.is_empty());
         let workers = leader.workers(&shape)?;
-        let groups = leader.planning(model, &shape, &workers, |planner| planner.groups())?;
+        let mut groups = leader.planning(model, &shape, &workers, |planner| planner.groups())?;
         let mut unwanted = vec![0..windows.start, windows.end..shape.windows.len() as u32];
         unwanted.extend(done.iter().map(|stretch| stretch.windows.clone()));
-        let scheduler = Scheduler::new(
-            &shape.windows,
+        let relay = relay::plan(leader, (model, &shape), (&groups, &unwanted)).await;
+        if relay.is_some() {
+            shape.is_relayed = true;
+            groups = leader.planning(model, &shape, &workers, |planner| planner.groups())?;
+        }
+        let scheduler = Scheduler::relayed(
+            (&shape.windows, &relay.as_ref().map(RelayPlan::starts).unwrap_or_default()),
             &unwanted,
             shape.task_sizes(&groups),
             groups.iter().map(GroupPlan::group).collect(),
         );
+        let ends = done.iter().filter_map(|stretch| Some((stretch.windows.end, stretch.end?)));
+        let sweeps =
+            relay.map(|plan| Sweeps::new((leader, number), plan, ends.collect(), &workers));
         let done = done.into_iter().map(|stretch| (stretch.windows.start, stretch)).collect();
         let (sent, replies, knows_speeds) = (BTreeMap::new(), FuturesUnordered::new(), true);
         Ok(Self {
@@ -111,6 +123,7 @@ impl<'a> Pass<'a> {
             shape,
             recorded,
             scheduler,
+            sweeps,
             workers,
             groups,
             knows_speeds,
@@ -135,7 +148,7 @@ impl<'a> Pass<'a> {
             tokio::select! {
                 Some(reply) = self.replies.next() => match reply {
                     Err(_cancelled) => {}
-                    Ok((id, Ok(report))) => self.finish(id, report),
+                    Ok((id, Ok(report))) => self.finish(id, report)?,
                     Ok((_, Err(Failure { blame: Blame::TooWide, .. }))) => break,
                     Ok((id, Err(failure))) => {
                         if self.sent.get(&id).is_some_and(|sent| sent.failures >= DOUBT_AFTER)
@@ -146,6 +159,9 @@ impl<'a> Pass<'a> {
                         self.fail(id, failure)?;
                     }
                 },
+                Some(start) = OptionFuture::from(self.sweeps.as_mut().map(Sweeps::next)) => {
+                    self.scheduler.handle_start(start?);
+                }
                 () = &mut unsaveable, if !may_start => {}
                 () = sleep_until(due.unwrap_or_else(Instant::now).into()), if due.is_some() => {}
                 _ = ticks.tick(), if may_start => {
@@ -179,6 +195,7 @@ impl<'a> Pass<'a> {
                 .leader
                 .planning(self.model, &self.shape, &workers, |planner| planner.groups())?;
             self.scheduler.handle_groups(self.groups.iter().map(GroupPlan::group).collect());
+            self.sweeps.iter_mut().for_each(|sweeps| sweeps.handle_workers(&workers));
             (self.workers, self.knows_speeds) = (workers, true);
         }
         Ok(())
@@ -203,6 +220,8 @@ impl<'a> Pass<'a> {
             .filter(|own| own.windows.start < windows.end && windows.start < own.windows.end);
         let recorded = holding.filter_map(|own| own.baseline).collect();
         let before = self.done.range(..windows.start).next_back().map(|(_, before)| before);
+        let start = before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end);
+        let start = start.or_else(|| self.sweeps.as_ref()?.start_of(windows.start));
         // Most questions are about the run as recorded, and a lone server would be slow to make
         // a run's totals again.
         let has_totals = self.number == 0
@@ -214,7 +233,7 @@ impl<'a> Pass<'a> {
             id: leader.next_task(),
             has_totals,
             pass: self.number,
-            start: before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end),
+            start,
             task: Task {
                 windows,
                 bounds,
@@ -245,9 +264,12 @@ impl<'a> Pass<'a> {
         }
     }
 
-    fn finish(&mut self, id: u32, report: Report) {
+    fn finish(&mut self, id: u32, report: Report) -> Result<(), ApiError> {
         if !self.scheduler.handle_success(Instant::now(), id) {
-            return;
+            return Ok(());
+        }
+        if let Some((sweeps, end)) = self.sweeps.as_mut().zip(report.stretch.end) {
+            sweeps.handle_start(report.stretch.windows.end, end)?;
         }
         let Sent { assignment, events, .. } = self.sent.remove(&id).expect("the task was sent");
         let mut shared = self.leader.shared.lock();
@@ -257,6 +279,7 @@ impl<'a> Pass<'a> {
         }
         self.done.insert(report.stretch.windows.start, report.stretch.clone());
         shared.results.add(report, events);
+        Ok(())
     }
 
     fn fail(&mut self, id: u32, Failure { error, blame }: Failure) -> Result<(), ApiError> {

@@ -90,6 +90,8 @@ pub(super) struct Shape {
     by_timestamp: bool,
     variants: u64,
     is_difference: bool,
+    /// Whether a relay finds the starts of tasks within a segment, so that no group is needed.
+    pub is_relayed: bool,
     /// If the user chose them.
     partitions: Option<u32>,
     /// Whoever asks for null messages wants to see them pass between servers.
@@ -121,6 +123,7 @@ impl Shape {
             by_timestamp,
             variants: model.variants() as u64,
             is_difference,
+            is_relayed: false,
             partitions: spec.partitions,
             least_servers: if spec.protocol() == Protocol::Ordered { CREW_SERVERS } else { 1 },
         }
@@ -129,6 +132,11 @@ impl Shape {
     /// Whether so many servers can work in small groups that have nothing to do with each other.
     pub fn keeps_busy(&self, servers: usize) -> bool {
         self.partitions.is_none() && self.parallel_segments * CREW_SERVERS >= servers
+    }
+
+    /// Whoever chooses partitions or a protocol wants to see them work.
+    pub fn may_be_relayed(&self) -> bool {
+        self.partitions.is_none() && !self.by_timestamp && !self.is_difference
     }
 
     pub fn task_sizes(&self, groups: &[GroupPlan]) -> Sizes {
@@ -223,6 +231,7 @@ impl Planner<'_> {
     pub fn groups(&self) -> Vec<GroupPlan> {
         match self.shape.partitions {
             _ if self.shape.is_difference => self.singles(),
+            _ if self.shape.is_relayed => self.lone_servers(),
             Some(partitions) => vec![self.fixed(partitions)],
             None => self.by_rows(),
         }
@@ -267,6 +276,25 @@ impl Planner<'_> {
             group.copies = copies.map(|row| row.windows.clone()).collect();
         }
         groups
+    }
+
+    /// Every worker by itself, with the windows that it holds whole.
+    fn lone_servers(&self) -> Vec<GroupPlan> {
+        let workers = self.workers.iter().chain(self.apart);
+        let mut groups = BTreeMap::from_iter(workers.map(|&it| (it.id, self.mixed(&[it], 0..0))));
+        for row in self.rows {
+            for (place, holder) in row.whole_holders().into_iter().enumerate() {
+                let Some(GroupPlan { home, copies, .. }) = groups.get_mut(&holder) else {
+                    continue;
+                };
+                match place {
+                    0 if home.start == home.end => *home = row.windows.clone(),
+                    0 if home.end == row.windows.start => home.end = row.windows.end,
+                    _ => copies.push(row.windows.clone()),
+                }
+            }
+        }
+        groups.into_values().collect()
     }
 
     /// Every worker, once: those that hold each row of tiles, and then the rest.

@@ -51,10 +51,12 @@ impl Results {
         self.events += other.events;
         self.traffic += other.traffic;
         self.simulated_events += other.simulated_events;
-        for (server, effort) in other.efforts {
-            let own = self.efforts.entry(server).or_default();
-            *own = [*own, effort].into_iter().sum();
-        }
+        other.efforts.into_iter().for_each(|(server, effort)| self.add_effort(server, effort));
+    }
+
+    pub fn add_effort(&mut self, server: ServerId, effort: Effort) {
+        let own = self.efforts.entry(server).or_default();
+        *own = [*own, effort].into_iter().sum();
     }
 
     pub fn stretches(&self) -> impl Iterator<Item = &Stretch> {

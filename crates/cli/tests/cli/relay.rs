@@ -1,0 +1,54 @@
+//! Runs whose one segment is relayed through real servers.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::{Site, int};
+
+const ONE_CLOCK: &str = "--jitter share=2%,pattern=periodic --noise-clock exact";
+
+/// Tasks of one partition send no frames, so those are batons.
+fn was_relayed(run: &Value) -> bool {
+    run["partitions"] == 1 && int(&run["effort"]["frames"]) > 1
+}
+
+#[test]
+fn a_relay_gives_the_results_and_answers_of_one_partition() {
+    let site = Site::cluster(4);
+    site.json("generate split --name t --ranks 96 --steps 70 --seed 5");
+    for flags in [
+        ONE_CLOCK.to_owned(),
+        format!("{ONE_CLOCK} --slow-comm by=13% --slow-compute by=7% --seeds 2"),
+        format!("{ONE_CLOCK} --slow-compute by=7% --delay rank=9,step=4..20,for=3s"),
+    ] {
+        let runs = ["", "--partitions 1"].map(|how| site.json(&format!("run t {flags} {how}")));
+        assert!(was_relayed(&runs[0]) && !was_relayed(&runs[1]), "{}", runs[0]);
+        assert_eq!(runs[0]["variants"], runs[1]["variants"], "{flags}");
+        for (question, field) in [("steps {}", "steps"), ("waits {} --steps 11..17", "ranks")] {
+            let [relayed, alone] = (runs.each_ref())
+                .map(|run| site.json(&question.replace("{}", run["run"].as_str().unwrap())));
+            assert!(!alone[field].is_null());
+            assert_eq!(relayed[field], alone[field], "{question} after {flags}");
+        }
+    }
+}
+
+#[test]
+fn a_relay_goes_on_without_servers_that_are_paused_or_killed() {
+    let site = Site::cluster(5);
+    site.json("generate split --name t --ranks 96 --steps 90 --seed 6");
+    let alone = site.json(&format!("run t {ONE_CLOCK} --partitions 1"));
+    let submit = || site.json(&format!("run t {ONE_CLOCK} --fresh --detach"));
+    let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
+    site.signal(2, Signal::STOP);
+    let without = wait(submit());
+    site.signal(2, Signal::CONT);
+    assert!(was_relayed(&without), "{without}");
+    assert_eq!(without["digest"], alone["digest"]);
+    for (server, signal) in [(3, Signal::STOP), (4, Signal::KILL)] {
+        let run = submit();
+        site.signal(server, signal);
+        assert_eq!(wait(run)["digest"], alone["digest"], "{signal:?}");
+        site.signal(3, Signal::CONT);
+    }
+}

@@ -1,0 +1,165 @@
+//! The relay, for segments that are too long to be one server's task.
+//!
+//! Servers unpack *slabs* of such a segment ahead, and [sweep](ripplecast_sim::Slab) them in turn for
+//! the clocks alone. Each hands its end to the next as the *baton*, and saves it. From there an ordinary
+//! task runs the engine, so all slabs run side by side.
+//!
+//! A sweep only makes a start known early. The task before it ends with the same bytes, which is
+//! checked, and which stands in for any sweep that fails.
+
+mod member;
+mod plan;
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::time::Instant;
+
+use futures::StreamExt;
+use futures::future::{AbortHandle, Abortable, BoxFuture, FutureExt};
+use futures::stream::FuturesUnordered;
+use ripplecast_api::ApiError;
+use ripplecast_net::NetError;
+use ripplecast_schedule::{Limits, Relay, RelayAction, Sweep, Workers};
+use ripplecast_store::BlobRef;
+use tokio::time::sleep_until;
+
+pub(super) use self::member::{Batons, register};
+use self::member::{Known, Place, SweepSlab, Swept};
+pub(super) use self::plan::{RelayPlan, plan};
+use super::leader::Leader;
+use super::member::UNHURRIED;
+use super::messages::{Blame, Failure};
+use crate::Server;
+
+/// A sweep that straggles gets a backup, so silence need not end one soon.
+const LIMITS: Limits = Limits { leniency: 2 };
+
+type Reply = (Sweep, Result<Swept, Failure>);
+
+/// The leader's side of one pass's relay. Dropping it ends the sweeps.
+pub(super) struct Sweeps<'a> {
+    leader: &'a Leader<'a>,
+    pass: u32,
+    plan: RelayPlan,
+    relay: Relay,
+    /// By window, the states that are saved.
+    starts: BTreeMap<u32, BlobRef>,
+    sent: BTreeMap<u32, AbortHandle>,
+    replies: FuturesUnordered<Abortable<BoxFuture<'static, Reply>>>,
+}
+
+impl<'a> Sweeps<'a> {
+    /// `starts` has those that finished tasks have left.
+    pub fn new(
+        (leader, pass): (&'a Leader<'a>, u32),
+        plan: RelayPlan,
+        starts: BTreeMap<u32, BlobRef>,
+        workers: &Workers,
+    ) -> Self {
+        let relay = Relay::new(Instant::now(), plan.slabs.clone());
+        let (sent, replies) = Default::default();
+        let mut sweeps = Self { leader, pass, plan, relay, starts, sent, replies };
+        sweeps.handle_workers(workers);
+        sweeps
+    }
+
+    pub fn handle_workers(&mut self, workers: &Workers) {
+        let catalogue = self.leader.server.control.catalogue();
+        let members = workers.together.iter().filter_map(|id| catalogue.members.get(id));
+        self.relay.handle_servers(members.map(|own| (own.id, self.plan.slots(own))).collect());
+    }
+
+    pub fn start_of(&self, window: u32) -> Option<BlobRef> {
+        self.starts.get(&window).copied()
+    }
+
+    /// Takes the state at the start of a window, from a sweep or from the engine.
+    pub fn handle_start(&mut self, window: u32, state: BlobRef) -> Result<(), ApiError> {
+        match self.starts.entry(window) {
+            Entry::Occupied(known) if *known.get() == state => return Ok(()),
+            Entry::Occupied(_) => {
+                let cause = format!("the sweep and the engine disagree before window {window}");
+                return Err(ApiError::internal(cause).cure("run it with --partitions N"));
+            }
+            Entry::Vacant(entry) => entry.insert(state),
+        };
+        for server in self.relay.handle_start(Instant::now(), window) {
+            // One that hears neither this nor the server before it gets a backup.
+            let outlet = self.leader.server.net.outlet(server);
+            outlet.and_then(|outlet| outlet.send(&Known(self.place(window), state))).ok();
+        }
+        Ok(())
+    }
+
+    /// Goes on until a sweep has found the start of a window. It may be dropped and called again.
+    pub async fn next(&mut self) -> Result<u32, ApiError> {
+        loop {
+            while let Some(action) = self.relay.poll_action(Instant::now()) {
+                match action {
+                    RelayAction::Start(sweep) => self.start(sweep),
+                    RelayAction::Cancel(id) => {
+                        self.sent.remove(&id).iter().for_each(|it| it.abort())
+                    }
+                }
+            }
+            let due = self.relay.poll_timeout();
+            let (Sweep { id, windows, server, .. }, outcome) = tokio::select! {
+                Some(reply) = self.replies.next() => match reply {
+                    Ok(reply) => reply,
+                    Err(_cancelled) => continue,
+                },
+                () = sleep_until(due.unwrap_or_else(Instant::now).into()), if due.is_some() => continue,
+                else => std::future::pending().await,
+            };
+            self.sent.remove(&id);
+            match outcome {
+                Ok(Swept { end, took, effort }) => {
+                    tracing::debug!(?windows, %server, ?took, ?effort, "a slab was swept");
+                    self.relay.handle_success(id, took);
+                    self.leader.shared.lock().results.add_effort(server, effort);
+                    return self.handle_start(windows.end, end).map(|()| windows.end);
+                }
+                Err(Failure { error, blame }) => {
+                    tracing::warn!(run = %self.leader.terms.run, ?windows, %error, "a sweep failed");
+                    blame.record(self.leader.server);
+                    self.relay.handle_failure(id, error.is_transient());
+                }
+            }
+        }
+    }
+
+    fn place(&self, window: u32) -> Place {
+        Place { task: self.leader.terms.address(self.leader.next_task()), pass: self.pass, window }
+    }
+
+    fn start(&mut self, sweep: Sweep) {
+        let request = SweepSlab {
+            terms: self.leader.terms.clone(),
+            first: self.place(sweep.windows.start),
+            end: sweep.windows.end,
+            start: self.start_of(sweep.windows.start),
+            after: sweep.after.clone(),
+            most_bytes: self.plan.slab_bytes,
+        };
+        let (server, (abort, registration)) = (self.leader.server.clone(), AbortHandle::new_pair());
+        self.sent.insert(sweep.id, abort);
+        let reply = async move {
+            let outcome = send(&server, &sweep, &request).await;
+            (sweep, outcome)
+        };
+        self.replies.push(Abortable::new(reply.boxed(), registration));
+    }
+}
+
+async fn send(server: &Server, sweep: &Sweep, request: &SweepSlab) -> Result<Swept, Failure> {
+    let to = [sweep.server];
+    let unreachable =
+        |error: NetError| Failure { error: error.into(), blame: Blame::Server(to[0]) };
+    tokio::select! {
+        biased;
+        reply = server.net.call(to[0], request, UNHURRIED) => reply.map_err(unreachable)?,
+        () = server.net.watch(&to, |health, _| health.is_silent(to[0], LIMITS).then_some(())) => {
+            Err(Failure::of_link(server.id, to[0])(NetError::TimedOut))
+        }
+    }
+}
