@@ -126,7 +126,7 @@ over 10% of the time. On a busy machine memory binds as well: a matched window h
 The chosen design's memory in that table includes all its slices, which a server keeps on disk.
 
 Windows that end at each rank's own turn of a loop would give `split` and `coupled` templates too. They were not built. A hidden
-wait may then have its cause in a later window, so the graph would depend on where windows end.
+wait may then have its cause in a later window, so the graph would depend on where windows end. [Lulls](lulls.md) later gave `split` its templates.
 
 **Wrong guesses.** Cache misses on partners were again taken for the main cost, and removing them gave a tenth. Loops that
 looked like 30 instructions a call were 60. Packing by kind reads a whole group at once, which slowed `hotspot`, whose
