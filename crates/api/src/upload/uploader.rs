@@ -81,7 +81,7 @@ impl Uploader {
         let (batch_bytes, lanes) = (limits.batch_bytes.clamp(1, 8 << 20), limits.lanes.max(1));
         let (begun, shared) = Default::default();
         let limits = UploadLimits { batch_bytes, lanes };
-        let contact = Arc::new(Mutex::new(client.with_patience(Duration::ZERO)));
+        let contact = Arc::new(Mutex::new(client.clone()));
         Self { client, contact, name: name.to_owned(), limits, steps: None, begun, shared }
     }
 
@@ -171,6 +171,10 @@ impl Uploader {
             self.client.at(urls)
         };
         let copysets = if direct { info.copysets } else { 0 };
+        if copysets > 0 {
+            let urls = [&info.server].into_iter().chain(&info.collectors);
+            *self.contact.lock() = self.client.at(urls)?.with_patience(Duration::ZERO);
+        }
         let batches = self.limits.lanes * if copysets > 0 { BATCHES_PER_LANE } else { 1 };
         let lanes = (0..batches).map(lane).collect::<Result<_, _>>()?;
         if self.begun.set(Begun { info, partial: header.partial, copysets }).is_ok() {
