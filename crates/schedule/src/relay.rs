@@ -70,7 +70,7 @@ pub struct Relay {
     waiting: BTreeSet<Turn>,
     running: BTreeMap<u32, Running>,
     slots: BTreeMap<ServerId, usize>,
-    /// Those that a backup has overtaken.
+    /// Those that a backup has overtaken, or on which a sweep has failed.
     slow: BTreeSet<ServerId>,
     /// Seconds for each event, in finished sweeps, ascending.
     paces: Vec<f64>,
@@ -146,7 +146,9 @@ impl Relay {
     }
 
     pub fn handle_failure(&mut self, id: u32, may_pass: bool) {
-        let Some(Running { turn: (_, at), .. }) = self.remove(id) else { return };
+        let Some(Running { turn: (_, at), server, .. }) = self.remove(id) else { return };
+        // A dead server refuses at once, and would use up the slab's tries before it is missed.
+        self.slow.extend(may_pass.then_some(server));
         self.legs[at].failures += 1;
         if !may_pass || self.legs[at].failures >= MAX_FAILURES {
             self.close(at);

@@ -121,3 +121,17 @@ fn one_fault_costs_a_relay_at_most_two_seconds() {
         );
     }
 }
+
+#[test]
+fn a_slab_that_fails_goes_to_another_server_and_in_the_end_to_the_engine() {
+    let (now, servers) = (Instant::now(), [0, 1, 2, 3, 4, 5].map(ServerId));
+    let slab = Slab { windows: 0..9, events: 1, holders: servers[..2].to_vec() };
+    let mut relay = Relay::new(now, vec![slab]);
+    relay.handle_servers(servers.map(|server| (server, 1)).into());
+    let mut tried = Vec::new();
+    while let Some(RelayAction::Start(Sweep { id, server, .. })) = relay.poll_action(now) {
+        tried.push(server.0);
+        relay.handle_failure(id, true);
+    }
+    assert_eq!(tried, [0, 1, 5]);
+}

@@ -244,11 +244,11 @@ impl Setting<'_> {
                 if all < most / 3. && own.end < chain.end {
                     continue;
                 }
-                let (size, mut done, mut ends) = (all / (all / most).ceil(), 0., 1.);
+                let (count, mut done, mut ends) = ((all / most).ceil(), 0., 1.);
                 for at in own.clone() {
                     let last = self.windows[at as usize].events as f64;
                     done += last;
-                    if at + 1 == own.end || done + last / 2. >= size * ends {
+                    if at + 1 == own.end || ends < count && done + last / 2. >= all * ends / count {
                         let windows = std::mem::replace(&mut first, at + 1)..at + 1;
                         let (events, holders) = (self.events(&windows) as u64, row.whole_holders());
                         slabs.extend((at + 1 < chain.end).then_some(Slab {

@@ -1,0 +1,99 @@
+# The relay: runs with no cuts, or with one clock
+
+**Problem.** A segment was one worker group's work, and each exchange cost it a trip. The hour of `split` took about
+100 s on 300 machines, and periodic noise minutes. [Rounds](rounds.md) has the counts.
+
+All figures here are from a 32-core machine under a load of 100 to 300, from a build without link-time optimisation. CPU
+times scatter by a factor of two, and wall times by more. Nothing here ran on separate machines.
+
+## The fault of planning in `split`
+
+The planner joined `rows.div_ceil(segments)` rows of tiles into a group, with the segments rounded down. The
+hour's 52 rows and 51 segments made that 2. Groups of about 12 then split the shards afresh, and read nearly every
+tile from another server. It now rounds to the nearest. We found this by reading, and did not time it by itself.
+
+It cannot be the whole story. A step has about 350 rounds, so a segment of ten has 3,500, which is over 3 s in trips
+alone at 2 ms. On this machine two partitions took 5.0 s for nine steps, of which each waited 4.7.
+
+## The sweep
+
+| Design | Verdict |
+|---|---|
+| The engine's kernel with its sums switched off | Not built. Decoding, pricing and copying between tiles would stay on the serial path |
+| Shifted loads over a grid, as in the probe | Not built. It needs a grid |
+| One list of operations for all shards, in the order of their levels | **Kept** |
+
+Posts go to one ring whose size is the furthest that any edge looks back, so a value that crosses shards is never copied.
+An edge is two masked loads if its lanes lie in two runs, and otherwise a gather.
+
+Three things stood between "only clocks" and the engine's checkpoint:
+
+- **A carried value names its rank and region.** For a post that is known ahead. For a join it depends on the times, so the
+  sweep notes the inputs of the few joins that outlast their window.
+- **A slowed leg brings a fraction of a nanosecond from the slab before.** Warming up on the window before fails for ranks that
+  wait rarely. The first leg is priced with a half, and put right by at most 1 ns when the baton comes.
+- **Noise cannot be drawn ahead.** We had planned to. Detours lie on the predicted clock, and under jitter that is not known within
+  a factor of two. The sweep keeps the engine's cursor, and finds its place again in each slab.
+
+Nanoseconds an event, with 16,384 ranks and repeating noise everywhere; the best and worst of three:
+
+| Step | `split`: unpack | Sweep | `solver`: unpack | Sweep |
+|---|---|---|---|---|
+| First version | 7.6, 8.0 | 0.66, 0.68 | 4.3, 7.0 | 0.40, 0.61 |
+| A loop that calls nothing, and leaves at detours | 6.3, 7.7 | 0.48, 0.56 | 4.0, 7.4 | 0.28, 0.42 |
+| Bases around the first lane, and prefetching while unpacking | see below | | 2.6, 3.2 | 0.28, 0.29 |
+| The same, and `split` now built from templates with full rows | 2.3, 3.6 | 0.36, 0.37 | | |
+| With 65,536 ranks | 2.4, 9.4 | 0.41, 0.47 | 2.5, 4.2 | 0.29, 0.55 |
+| The engine, with 65,536 ranks | | 2.3, 4.3 | | 2.1, 2.3 |
+
+In the first version `coupled` took 1.3 to 3.3 ns, in 64 bits, and `split` on 6 ranks 1.4 to 2.2.
+
+**Against the roof.** A vertex of the probe is 5 events of `split` and 6 of `solver`, so the sweep takes 2.1 and 1.7 ns a vertex, where the
+probe took 1 to 2. It reads 15 and 14 bytes a vertex, which at an assumed 20 GB/s for one core is 0.7 ns: the sweep is at about 40% of that roof.
+The profile is flat over the loop's instructions. The probe has one piece of work and one post for each exchange, while real programs
+have one for each send.
+
+For the hour as one segment that is 17 s for `split` and 12 s for `solver`, before batons: an extrapolation, and over the target of 10 s for the first.
+
+We had expected unpacking to cost a fifth of the engine, as the probe assumed. It costs as much as the engine, since it walks the same
+tape and writes 2 to 3 bytes an event into fresh pages.
+
+## On servers
+
+The sweep only makes a task's start known early. So tasks, backups and saving are the ordinary ones, a failed sweep costs only time, and
+each task's end checks its sweep for nothing, as both are stored under their hash.
+
+The next server asks for the baton ahead, instead of being sent it, since a slab's server is chosen after that of the one before.
+
+| Trace, 10 one-thread servers, 2 ms a round trip | Relay, seconds | Otherwise |
+|---|---|---|
+| `split`, 4,096 ranks, 9 steps and no cut, jitter everywhere | 1.05, 0.84, 0.66 | 5.05 on two partitions |
+| The same with jitter on one node | 0.60, 0.62 | 1.41 on one partition |
+| `solver`, 4,096 ranks, 30 steps, coscheduled on one clock | 1.07, 2.48, 1.86 | Not timed |
+
+| One server on 6 quiet cores, periodic noise on one clock | Relay, seconds | One partition | Random noise |
+|---|---|---|---|
+| OpenFOAM, 6 ranks, 22 M events | 0.22, 0.25, 0.24 | 0.44, 0.44, 0.40 | 0.19, 0.20, 0.21 |
+| OpenFOAM, 3.6 M events | 0.054, 0.056, 0.048 | 0.076, 0.063, 0.070 | 0.066, 0.054, 0.067 |
+| CP2K, 6 ranks | 0.044, 0.044, 0.049 | 0.063, 0.053, 0.055 | 0.059, 0.064, 0.055 |
+| FD4, 1,024 ranks | 0.31, 0.33, 0.38 | 0.46, 0.33, 0.53 | 0.31, 0.30, 0.42 |
+
+FD4 gained too little for three times the CPU time, so a relay must now promise a factor of 1.2.
+
+**Faults,** on the `solver` above, which took 1.9 to 2.9 s between them. A pause: 3.1, 3.5 and 3.3 s. Quarter speed: 2.9 and 3.1 s. A kill: 3.7 s.
+A second kill took 22.6 s, since the two servers had held both copies of some tiles, which were built again. Every digest was the same.
+
+Two faults of our own showed. In virtual time, a stuck server with three slabs held the relay up three times, so now all its slabs move when a
+backup wins. On real servers, a dead one refused a slab three times within a millisecond, which left it to the engine; now one failure sets it aside.
+
+**Placement.** Whole windows on one server suit the relay, but would make that server feed a whole group on a fast network, where groups
+win. So first copies stay split by ranks, and second copies lie by windows. The price is that more pairs of servers hold both copies of some tile.
+
+## Not built
+
+- **Groups that sweep strips or blocks with a fringe,** and passing rows on as they become final. So the comparison of strips with blocks, and of
+  group sizes, rests on the probe alone: 5.1 s for groups of one and 4.3 s for four, both with rows passed on early. That is what a single segment
+  of `split` needs to get under the serial sweep. The operations would be ordered as a wave across shards, and the baton sent by shard.
+- **A fringe in the engine.** [Its model](rounds.md#a-fringe-of-rows) stands.
+- **Folding a post's offset into the edges that read it,** in shards with no noise. It should about halve the operations of `solver` under noise on one node.
+- **No sweep for the run as recorded,** whose starts are in the tiles' inputs.
