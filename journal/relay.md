@@ -53,7 +53,7 @@ probe took 1 to 2. It reads 15 and 14 bytes a vertex, which at an assumed 20 GB/
 The profile is flat over the loop's instructions. The probe has one piece of work and one post for each exchange, while real programs
 have one for each send.
 
-For the hour as one segment that is 17 s for `split` and 12 s for `solver`, before batons: an extrapolation, and over the target of 10 s for the first.
+For the hour as one segment that is 17 s for `split` and 12 s for `solver`, before batons: an extrapolation, and over the target of 10 s for the first. For `coupled` it is about 50 s.
 
 We had expected unpacking to cost a fifth of the engine, as the probe assumed. It costs as much as the engine, since it walks the same
 tape and writes 2 to 3 bytes an event into fresh pages.
@@ -70,6 +70,15 @@ The next server asks for the baton ahead, instead of being sent it, since a slab
 | `split`, 4,096 ranks, 9 steps and no cut, jitter everywhere | 1.05, 0.84, 0.66 | 5.05 on two partitions |
 | The same with jitter on one node | 0.60, 0.62 | 1.41 on one partition |
 | `solver`, 4,096 ranks, 30 steps, coscheduled on one clock | 1.07, 2.48, 1.86 | Not timed |
+
+`benches/relay.py --servers 8 --seed 11` has 4,096 ranks and about 45 M events. Both releases ran at the same time, and the new one has other gains too. Seconds:
+
+| Trace and scenario | 0.1 ms: 9e84fc9 | Relay | 2 ms: 9e84fc9 | Relay |
+|---|---|---|---|---|
+| `split`, jitter | 1.87, 2.64, 1.82 | 0.50, 0.60, 0.65 | 2.85, 3.21, 2.85 | 0.36, 0.47, 0.63 |
+| `split`, slower halos | 3.08, 1.60, 6.90 | 0.44, 0.41, 0.61 | 2.71, 2.64, 2.38 | 0.45, 0.83, 0.50 |
+| `solver`, coscheduled | 3.58, 3.80, 2.12 | 1.24, 1.16, 0.98 | 3.38, 3.26, 3.54 | 0.74, 0.37, 0.50 |
+| `coupled`, jitter | 1.93, 1.43, 2.01 | 1.41, 0.99, 1.30 | 3.85, 4.48, 4.63 | 1.62, 1.14, 0.98 |
 
 | One server on 6 quiet cores, periodic noise on one clock | Relay, seconds | One partition | Random noise |
 |---|---|---|---|

@@ -23,6 +23,9 @@ use crate::run::planner::{GroupPlan, Shape};
 const ENGINE_NS: f64 = 20.;
 const UNPACK_NS: f64 = 22.;
 const SWEEP_NS: f64 = 3.;
+/// Where events last this long, a slab needs 64 bits, and most of its work meets any noise.
+const LONG_EVENT_NS: f64 = 200e3;
+const LONG_SWEEP_NS: f64 = 12.;
 const UNPACKED_BYTES: f64 = 20.;
 /// An exchange between partitions, beyond its trip: on one server, and between two.
 const THREAD_ROUND_NS: f64 = 10e3;
@@ -78,6 +81,8 @@ struct Sample {
     instructions: f64,
     /// How often a shard must hear from others.
     rounds: f64,
+    /// For each instruction.
+    sweep_ns: f64,
 }
 
 /// What is known when a pass is planned.
@@ -191,7 +196,10 @@ async fn sample(leader: &Leader<'_>, model: &Model, window: WindowId) -> Sample 
         }
         None => (0.2, 0.2 / f64::from(plan.ranks())),
     };
-    Sample { instructions: instructions * model.variants() as f64, rounds }
+    let length_ns = (plan.windows[window.index()].end - plan.window_start(window)).0 as f64;
+    let is_long = length_ns * f64::from(plan.ranks()) / own > LONG_EVENT_NS;
+    let sweep_ns = if is_long { LONG_SWEEP_NS } else { SWEEP_NS };
+    Sample { instructions: instructions * model.variants() as f64, rounds, sweep_ns }
 }
 
 /// The shortest to a few of these servers. The first to each may have to connect.
@@ -266,15 +274,16 @@ impl Setting<'_> {
 
     /// With so many slabs being unpacked at once.
     fn relay_ns(&self, slabs: &[Slab], slots: usize) -> f64 {
+        let Sample { sweep_ns, .. } = self.sample;
         let swept: f64 = slabs.iter().map(|slab| slab.events as f64).sum();
-        let work = self.all_events() * ENGINE_NS + swept * (UNPACK_NS + SWEEP_NS);
+        let work = self.all_events() * ENGINE_NS + swept * (UNPACK_NS + sweep_ns);
         let work = (work / self.cores as f64).max(swept * UNPACK_NS / slots.max(1) as f64);
         let chain_ns = |chain: &Range<u32>| {
             let own = &slabs[slabs.partition_point(|slab| slab.windows.start < chain.start)..];
             let own = &own[..own.partition_point(|slab| slab.windows.end < chain.end)];
             let swept: f64 = own.iter().map(|slab| slab.events as f64).sum();
             let ahead = own.first().map_or(0., |slab| slab.events as f64 * UNPACK_NS);
-            let path = ahead + swept * SWEEP_NS + (self.events(chain) - swept) * ENGINE_NS;
+            let path = ahead + swept * sweep_ns + (self.events(chain) - swept) * ENGINE_NS;
             path * self.sample.instructions + own.len() as f64 * self.baton_ns() + SAVE_NS
         };
         self.chains.iter().map(chain_ns).fold(work * self.sample.instructions, f64::max)
@@ -314,7 +323,7 @@ mod tests {
             ranks: 65_536,
             cores: 300,
             budget_bytes: 448 << 20,
-            sample: Sample { instructions: 0.19, rounds: 0.4 / 65_536. },
+            sample: Sample { instructions: 0.19, rounds: 0.4 / 65_536., sweep_ns: SWEEP_NS },
             round_trip_ns,
         })
     }
