@@ -41,20 +41,20 @@ impl Tls {
     pub fn new(authority: &[u8], certificate: &[u8], key: &[u8]) -> io::Result<Self> {
         let build = || -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
             #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
-            let mut provider = crypto::ring::default_provider();
-            // The first is the one offered, and P-384 costs milliseconds for each connection.
-            provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
-            let provider = Arc::new(provider);
+            let provider = crypto::ring::default_provider();
+            // A server picks P-384 if it is offered, which costs milliseconds for each connection.
+            let mut offered = provider.clone();
+            offered.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
             let mut roots = RootCertStore::empty();
             for root in CertificateDer::pem_slice_iter(authority) {
                 roots.add(root?)?;
             }
-            let client = ClientConfig::builder_with_provider(provider.clone())
+            let client = ClientConfig::builder_with_provider(Arc::new(offered))
                 .with_safe_default_protocol_versions()?
                 .with_root_certificates(roots)
                 .with_no_client_auth();
             let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>()?;
-            let server = ServerConfig::builder_with_provider(provider)
+            let server = ServerConfig::builder_with_provider(Arc::new(provider))
                 .with_safe_default_protocol_versions()?
                 .with_no_client_auth()
                 .with_single_cert(chain, PrivateKeyDer::from_pem_slice(key)?)?;

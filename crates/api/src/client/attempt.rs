@@ -96,7 +96,8 @@ impl Transport {
         }
         #[allow(deprecated, reason = "ring builds with nothing but a C compiler")]
         let mut provider = rustls::crypto::ring::default_provider();
-        // The first is the one offered, and P-384 costs milliseconds for each connection.
+        // A server picks P-384 if it is offered, which costs milliseconds for each connection.
+        provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
         provider.kx_groups.sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);
         let tls = TlsConfig::builder()
             .root_certs(RootCerts::new_with_certs(&roots))
