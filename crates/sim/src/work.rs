@@ -23,6 +23,52 @@ pub struct Piece {
     pub ns: i64,
 }
 
+/// One piece for each lane of a bundle.
+#[derive(Clone, Debug, Default)]
+pub struct Pieces {
+    pub ns: [i64; LANES],
+    pub phases: [Phase; LANES],
+    pub windows: [WindowId; LANES],
+}
+
+/// The pieces of some of a bundle's lanes, all of one class.
+#[derive(Clone, Copy, Debug)]
+pub struct Work<'a> {
+    pub bundle: usize,
+    pub mask: Mask,
+    pub class: Class,
+    pub pieces: &'a Pieces,
+}
+
+#[inline(always)]
+pub fn lanes_where(holds: impl Fn(usize) -> bool) -> Mask {
+    (0..LANES).fold(0, |mask, lane| mask | Mask::from(holds(lane)) << lane)
+}
+
+impl Pieces {
+    /// Takes over those of some lanes.
+    #[inline]
+    pub fn copy(&mut self, mask: Mask, from: &Self) {
+        for lane in lanes_of(mask) {
+            (self.ns[lane], self.phases[lane], self.windows[lane]) =
+                (from.ns[lane], from.phases[lane], from.windows[lane]);
+        }
+    }
+}
+
+impl Work<'_> {
+    fn each(self) -> impl Iterator<Item = Piece> {
+        let Self { bundle, mask, class, pieces: Pieces { ns, phases, windows } } = self;
+        lanes_of(mask).map(move |lane| Piece {
+            track: bundle * LANES + lane,
+            window: windows[lane],
+            phase: phases[lane],
+            class,
+            ns: ns[lane],
+        })
+    }
+}
+
 /// Gives one encoded tile for each shard. It may block.
 pub type ReadTiles<'a> = &'a (dyn Fn(&Read) -> Result<Vec<Bytes>, SimError> + Sync);
 
@@ -44,6 +90,7 @@ pub(crate) fn recorded(
     mut take: impl FnMut(Piece),
 ) -> Result<(), SimError> {
     let (mut decoder, mut reader) = (Decoder::default(), Reader::default());
+    let mut take = |work: Work<'_>| work.each().for_each(&mut take);
     for window in windows.map(WindowId) {
         reader.read(
             window,
@@ -59,9 +106,52 @@ pub(crate) fn recorded(
 /// other work, so that the end of a window divides none.
 #[derive(Default)]
 struct Reader {
-    held: Vec<Option<Piece>>,
-    /// For each bundle, the lanes whose held piece may go on.
-    open: Vec<Mask>,
+    /// By bundle.
+    held: Vec<Held>,
+}
+
+#[derive(Default)]
+struct Held {
+    pieces: Pieces,
+    /// The lanes that have one, by its class.
+    classes: Vec<(Class, Mask)>,
+    /// The lanes whose piece may go on.
+    open: Mask,
+}
+
+impl Held {
+    /// Holds new work, and hands over the pieces that it does not continue.
+    #[inline]
+    fn replace(&mut self, new: Work<'_>, take: &mut impl FnMut(Work<'_>)) {
+        let (held, mut going_on, mut alike) = (&mut self.pieces, 0, new.mask);
+        self.classes.retain_mut(|(class, mask)| {
+            let mut ended = *mask & new.mask;
+            if *class == new.class {
+                if ended & self.open != 0 {
+                    let in_phase = lanes_where(|lane| held.phases[lane] == new.pieces.phases[lane]);
+                    going_on = ended & self.open & in_phase;
+                }
+                (ended, alike) = (ended & !going_on, alike | *mask);
+            }
+            if ended != 0 {
+                take(Work { mask: ended, class: *class, pieces: held, ..new });
+            }
+            *mask &= !new.mask;
+            *mask != 0 && *class != new.class
+        });
+        for lane in lanes_of(going_on) {
+            if new.pieces.ns[lane] > held.ns[lane] {
+                held.windows[lane] = new.pieces.windows[lane];
+            }
+            held.ns[lane] += new.pieces.ns[lane];
+        }
+        match self.classes.is_empty() && alike == new.mask && going_on == 0 {
+            true => held.clone_from(new.pieces),
+            false => held.copy(new.mask & !going_on, new.pieces),
+        }
+        self.classes.push((new.class, alike));
+        self.open |= new.mask;
+    }
 }
 
 impl Reader {
@@ -69,16 +159,16 @@ impl Reader {
         &mut self,
         window: WindowId,
         program: &Program,
-        take: &mut impl FnMut(Piece),
+        take: &mut impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
         let (wiring, mut times) = (&*program.wiring, program.preamble().rest);
         let tracks = wiring.tracks as usize;
         for first in (0..tracks).step_by(LANES) {
             Pack::take(&mut times, LANES.min(tracks - first) as u32);
         }
-        self.held.resize(tracks.next_multiple_of(LANES), None);
-        self.open.resize(wiring.bundles(), 0);
-        let (mut phases, mut bundle) = (vec![Phase(0); self.held.len()], 0);
+        self.held.resize_with(wiring.bundles(), Held::default);
+        let fresh = Pieces { windows: [window; LANES], ..Pieces::default() };
+        let (mut latest, mut bundle) = (vec![fresh; wiring.bundles()], 0);
         for instruction in &wiring.instructions {
             let (code, mask, operand) =
                 (instruction.code, instruction.mask, instruction.operand as usize);
@@ -87,29 +177,19 @@ impl Reader {
                 lanes_of(mask).zip(0..).filter_map(|(lane, at)| Some((lane, pack?.get(at))));
             match code {
                 Code::Row => bundle = operand,
-                Code::Post | Code::Wait => self.open[bundle] &= !mask,
-                Code::Enter => values
-                    .for_each(|(lane, phase)| phases[bundle * LANES + lane] = Phase(phase as u32)),
+                Code::Post | Code::Wait => self.held[bundle].open &= !mask,
+                Code::Enter => {
+                    values.for_each(|(lane, own)| latest[bundle].phases[lane] = Phase(own as u32))
+                }
                 Code::Work => {
-                    let (class, open) = (wiring.classes[operand], &mut self.open[bundle]);
-                    for (lane, ns) in
-                        values.filter(|own| own.1 > 0 || class.kind != WorkKind::Compute)
-                    {
-                        let track = bundle * LANES + lane;
-                        let piece = Piece { track, window, phase: phases[track], class, ns };
-                        match &mut self.held[track] {
-                            Some(own)
-                                if *open >> lane & 1 == 1
-                                    && (own.class, own.phase) == (class, piece.phase) =>
-                            {
-                                *own = Piece {
-                                    ns: own.ns + ns,
-                                    ..if ns > own.ns { piece } else { *own }
-                                };
-                            }
-                            held => held.replace(piece).into_iter().for_each(&mut *take),
-                        }
-                        *open |= 1 << lane;
+                    let (class, pieces) = (wiring.classes[operand], &mut latest[bundle]);
+                    values.for_each(|(lane, ns)| pieces.ns[lane] = ns);
+                    let mask = match class.kind {
+                        WorkKind::Compute => mask & lanes_where(|lane| pieces.ns[lane] > 0),
+                        _ => mask,
+                    };
+                    if mask != 0 {
+                        self.held[bundle].replace(Work { bundle, mask, class, pieces }, take);
                     }
                 }
                 Code::Edge | Code::Cut | Code::Join => {}
@@ -122,8 +202,10 @@ impl Reader {
         }
     }
 
-    fn finish(self, take: impl FnMut(Piece)) {
-        self.held.into_iter().flatten().for_each(take);
+    fn finish(self, mut take: impl FnMut(Work<'_>)) {
+        for (bundle, Held { pieces, classes, .. }) in self.held.iter().enumerate() {
+            classes.iter().for_each(|&(class, mask)| take(Work { bundle, mask, class, pieces }));
+        }
     }
 }
 
@@ -151,7 +233,7 @@ impl Replayer {
     pub fn work(
         &self,
         (shard, windows): (ShardId, Range<u32>),
-        mut take: impl FnMut(Piece),
+        mut take: impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
         let (model, read, mut decoder) =
             (self.model(), &|read: &Read| self.source.read(read), Decoder::default());

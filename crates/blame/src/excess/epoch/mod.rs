@@ -3,15 +3,18 @@
 //! An epoch is consecutive steps of one group, whose work is compared with each other. Its size
 //! follows from the plan alone, and bounds the memory and the tiles that reading a shard takes.
 
+mod cells;
+
 use std::ops::{Range, RangeInclusive};
 
 use rayon::prelude::*;
-use ripplecast_sim::{Activity, Piece};
-use ripplecast_tile::{Phase, RegionId, ShardId, WindowId, WorkKind};
+use ripplecast_sim::Activity;
+use ripplecast_tile::{Phase, RegionId, ShardId, WindowId};
 use ripplecast_trace::RankId;
 
+use self::cells::Cells;
 use crate::stats::median_ns;
-use crate::thresholds::{FEWEST, LEAST_NS, LEAST_STEP_SHARE, PAUSE_NS, SLIGHT_PARTS};
+use crate::thresholds::{FEWEST, LEAST_NS, LEAST_STEP_SHARE, SLIGHT_PARTS};
 use crate::{Result, Run, Summary};
 
 /// The shards that are read together have about so many cells, in so many tiles.
@@ -223,49 +226,13 @@ impl Epoch {
         run.go_on()?;
         let (ranks, regions) =
             (&run.summary.plan.shards[shard.index()].ranks, run.summary.plan.regions.len());
-        let mut tracks = Vec::from_iter(ranks.iter().map(|&rank| {
+        let tracks = Vec::from_iter(ranks.iter().map(|&rank| {
             let all = run.summary.plan.group_of(rank).phases();
             let phases = *all.start().max(self.phases.start())..=*all.end().min(self.phases.end());
             Track { rank, phases, cells: Default::default(), collectives: 0 }
         }));
-        // For each activity, region and track, its latest cell.
-        let mut latest =
-            vec![u32::MAX; if self.has_rows() { 3 * regions * ranks.len() } else { 0 }];
-        let mut add = |piece: Piece| {
-            let (activity, region) = (Activity::of(piece.class.kind), piece.class.region);
-            if piece.ns == 0 && activity != Activity::Calls || !self.phases.contains(&piece.phase) {
-                return;
-            }
-            let (track, ns) = (&mut tracks[piece.track], piece.ns as f32);
-            track.collectives += u32::from(piece.class.kind == WorkKind::Collective);
-            let (row, phase, window) = (self.row_of(piece.phase), piece.phase, piece.window);
-            let cell = Cell { row, region, ns, pieces: 1, longest_ns: ns, phase, window };
-            let cells = &mut track.cells[activity as usize];
-            let place = (activity as usize * regions + region.index()) * ranks.len() + piece.track;
-            let Some(at) = latest.get_mut(place) else { return cells.push(cell) };
-            match cells.get_mut(*at as usize) {
-                Some(own) if own.row == row => own.add(&cell),
-                _ => {
-                    *at = cells.len() as u32;
-                    cells.push(cell);
-                }
-            }
-        };
-        // For each track: whether its last call was a poll, and any compute since. Between two polls
-        // that is a pause, and pauses are longest on the ranks that wait most.
-        let mut polling = vec![(false, None); ranks.len()];
-        run.replayer.work((shard, windows), |piece| {
-            let ((polled, paused), is_poll) =
-                (&mut polling[piece.track], piece.class.kind == WorkKind::Poll);
-            if *polled {
-                paused.take().filter(|_| !is_poll).into_iter().for_each(&mut add);
-                if piece.class.kind == WorkKind::Compute && piece.ns <= PAUSE_NS {
-                    return *paused = Some(piece);
-                }
-            }
-            *polled = is_poll;
-            add(piece);
-        })?;
-        Ok(tracks)
+        let mut cells = Cells::new(self, tracks, regions);
+        run.replayer.work((shard, windows), |work| cells.take(work))?;
+        Ok(cells.finish())
     }
 }
