@@ -14,6 +14,7 @@ mod peers;
 mod placement;
 mod ranks;
 mod rebuild;
+mod replenish;
 mod room;
 mod slices;
 mod spill;
@@ -107,6 +108,9 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.handle(|server, _, request| tiles::keep(server, request));
     server.handle(|server, _, request| tiles::serve(server, request));
     server.handle(|server, _, request| rebuild::serve(server, request));
+    if !server.config.embedded {
+        server.spawn(replenish::keep_replenishing(server.clone()));
+    }
     server.lead(JobKind::Build, leader::lead);
 }
 

@@ -184,10 +184,11 @@ impl Graph {
             return Ok(tiles);
         }
         let request = GetTiles { shelf, shards: shards.clone(), part };
-        let holders = cell.holders.iter().copied().filter(|&holder| holder != server.id);
+        let sources = self.placement.sources(&server.control.catalogue(), window, cell);
+        let holders = sources.iter().copied().filter(|&holder| holder != server.id);
         let rebuild = rebuild::fetch(server, self, window, shards.clone());
         let tiles = holders::ask_or(server, holders.collect(), &request, rebuild).await?;
-        if cell.holders.contains(&server.id) {
+        if sources.contains(&server.id) {
             let own = KeepTiles::new(shelf, shards.start, tiles.iter().map(|tile| tile.0.clone()));
             keep(server.clone(), own).await.ok();
         }

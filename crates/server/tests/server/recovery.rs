@@ -61,6 +61,34 @@ async fn rebuilt_tiles_return_to_all_their_holders() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_stand_in_copies_a_lost_holders_tiles_before_anyone_asks() {
+    let (folder, trace) = (tempfile::tempdir().unwrap(), split());
+    let mut servers = cluster(folder.path(), 4).await;
+    upload(&servers[0], &trace);
+    idle(&servers[0]).await;
+    let graph = build::graph(&servers[0], TraceId(1)).await.unwrap();
+    let (row, lost) = (&graph.placement.rows[0], graph.placement.rows[0].cells[0].holders[0]);
+    let reads = row.windows.clone().map(|window| Read {
+        window: WindowId(window),
+        shards: row.cells[0].shards.clone(),
+        part: Part::Detail,
+    });
+    let lost = servers.remove(servers.iter().position(|server| server.id == lost).unwrap());
+    let expected = Vec::from_iter(reads.map(|read| (graph.local(&lost, &read).unwrap(), read)));
+    lost.stop().await;
+    let copies = |(tiles, read): &(Vec<_>, Read)| {
+        servers.iter().filter(|it| graph.local(it, read).as_ref() == Some(tiles)).count()
+    };
+    assert!(expected.iter().all(|own| copies(own) == 1));
+    for server in &servers {
+        server.control.until(|catalogue| (!catalogue.is_alive(lost.id)).then_some(())).await;
+        graph.replenish(server).await.unwrap();
+    }
+    assert!(expected.iter().all(|own| copies(own) == 2));
+    stop(&servers).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn lost_tiles_come_back_whole_after_disks_that_took_no_writes() {
     let (folder, trace) =
         (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 16, 2, 9).in_memory());
