@@ -1,5 +1,7 @@
 # Spreading a run over the cluster
 
+Where cuts abound, [a server now owns whole segments](whole-segments.md). Crews remain for the other traces.
+
 ## The problem
 
 One set of partitions across 300 machines makes every allreduce a 300-way round, lets the slowest machine

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use ripplecast_sim::{Read, Task, Workspace};
 use ripplecast_tile::{Part, WindowId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::Server;
 use crate::build::Graph;
@@ -21,8 +21,6 @@ const PROGRAMS_KEPT_FOR: Duration = Duration::from_secs(300);
 /// After this long a workspace goes, and programs make room for others.
 const UNUSED_AFTER: Duration = Duration::from_secs(20);
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
-/// How many windows are read ahead after one that was not in memory.
-const WINDOWS_AHEAD: usize = 32;
 /// Programs take at most this part of `--memory`.
 const PROGRAMS_PART: u64 = 8;
 
@@ -45,8 +43,6 @@ struct Shelf {
     shape: (GraphKey, Vec<u32>),
     /// Each with its partition.
     workspaces: Vec<(u32, Instant, Workspace)>,
-    /// The first shards of those that a thread is reading ahead.
-    read_ahead: FxHashSet<u32>,
     is_swept: bool,
 }
 
@@ -101,70 +97,25 @@ fn keep(server: &Server, change: impl FnOnce(&mut Shelf)) {
     });
 }
 
-fn key(graph: &Arc<Graph>, read: &Read) -> ReadKey {
-    (Arc::as_ptr(graph).addr(), read.window, read.shards.start, read.shards.end)
-}
-
-/// An embedded server lasts for one command, which seldom reads anything twice.
-fn limit_bytes(server: &Server) -> u64 {
-    if server.config.embedded { 0 } else { server.config.memory_bytes / PROGRAMS_PART }
-}
-
 /// Encoded tiles, if this server has them all. It may read the disk.
-pub(super) fn tiles(server: &Arc<Server>, graph: &Arc<Graph>, read: &Read) -> Option<Vec<Bytes>> {
-    if read.part != Part::Program || limit_bytes(server) == 0 {
+pub(super) fn tiles(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<Vec<Bytes>> {
+    // An embedded server lasts for one command, which seldom reads anything twice.
+    if read.part != Part::Program || server.config.embedded {
         return graph.local(server, read);
-    } else if let Some(tiles) = in_memory(server, graph, read) {
-        return Some(tiles);
     }
-    let (tiles, is_kept) = from_disk(server, graph, read)?;
-    if is_kept {
-        read_ahead(server, graph, read);
+    let key = (Arc::as_ptr(graph).addr(), read.window, read.shards.start, read.shards.end);
+    if let Some(own) = server.state::<Kept>().0.lock().programs.get_mut(&key) {
+        own.used = Instant::now();
+        return Some(own.tiles.clone());
     }
-    Some(tiles)
-}
-
-fn in_memory(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<Vec<Bytes>> {
-    let kept = server.state::<Kept>();
-    let mut shelf = kept.0.lock();
-    let own = shelf.programs.get_mut(&key(graph, read))?;
-    own.used = Instant::now();
-    Some(own.tiles.clone())
-}
-
-/// Also says whether there was room to keep them.
-fn from_disk(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<(Vec<Bytes>, bool)> {
-    let (tiles, mut is_kept) = (graph.local(server, read)?, false);
+    let tiles = graph.local(server, read)?;
     let bytes = tiles.iter().map(|tile| (tile.len() + size_of::<Bytes>()) as u64).sum();
     let (used, _graph) = (Instant::now(), Arc::downgrade(graph));
     let programs = Programs { tiles: tiles.clone(), bytes, used, _graph };
-    keep(server, |shelf| is_kept = shelf.offer(key(graph, read), programs, limit_bytes(server)));
-    Some((tiles, is_kept))
-}
-
-/// Has the disk work while the cores do: on the same shards in this server's own rows, from the
-/// window after `read` on and then from their start.
-fn read_ahead(server: &Arc<Server>, graph: &Arc<Graph>, read: &Read) {
-    let (kept, first) = (server.state::<Kept>(), read.shards.start);
-    if !kept.0.lock().read_ahead.insert(first) {
-        return;
-    }
-    let (server, graph, read, shelf) = (server.clone(), graph.clone(), read.clone(), kept.clone());
-    let work = move || {
-        let rows =
-            graph.placement.rows.iter().filter(|row| row.servers().any(|id| id == server.id));
-        let own = rows.flat_map(|row| row.windows.clone()).map(WindowId);
-        let (later, earlier): (Vec<_>, Vec<_>) = own.partition(|&window| window > read.window);
-        later.into_iter().chain(earlier).take(WINDOWS_AHEAD).all(|window| {
-            let read = Read { window, ..read.clone() };
-            in_memory(&server, &graph, &read).is_some()
-                || from_disk(&server, &graph, &read).is_some_and(|(_, is_kept)| is_kept)
-        });
-        shelf.0.lock().read_ahead.remove(&first);
-    };
-    if std::thread::Builder::new().name("read-ahead".into()).spawn(work).is_err() {
-        kept.0.lock().read_ahead.remove(&first);
-    }
+    keep(server, |shelf| {
+        _ = shelf.offer(key, programs, server.config.memory_bytes / PROGRAMS_PART)
+    });
+    Some(tiles)
 }
 
 /// The workspace that the same partition of such a task left, or an empty one.

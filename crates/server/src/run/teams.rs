@@ -149,8 +149,10 @@ async fn delegate(
         let tries = failed.len() as u32;
         let servers = staff(leader, &leader.fit(shape)?, team, &failed);
         // A leader keeps to one head, whose connections are then open, and other leaders have others.
-        let head = servers.get(server.id.0 as usize % servers.len().max(1));
-        let head = *head.filter(|_| tries < HEADS_TRIED).unwrap_or(&server.id);
+        let mut heads = servers.clone();
+        heads.rotate_left(server.id.0 as usize % servers.len().max(1));
+        server.net.sort_by_health(&mut heads);
+        let head = *heads.first().filter(|_| tries < HEADS_TRIED).unwrap_or(&server.id);
         let lead = Lead {
             terms: leader.terms.clone(),
             id: leader.next_task(),
