@@ -15,7 +15,8 @@ use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::ServerId;
 use tokio::time::{sleep, timeout};
 
-use super::{Cell, Graph, Placement, blocking};
+use super::tiles::{self, KeepTiles};
+use super::{Cell, Graph, Placement, api_error, blocking};
 use crate::Server;
 
 /// A server that restarts is back by then, with its tiles.
@@ -67,7 +68,9 @@ impl Graph {
                     let (graph, own, begun) = (self.clone(), server.clone(), Instant::now());
                     if blocking(move || graph.local(&own, &last).is_none()).await {
                         let fetched = timeout(WINDOW_TIMEOUT, self.fetch(server, &read)).await;
-                        fetched.map_err(ApiError::unavailable)??;
+                        let tiles = fetched.map_err(ApiError::unavailable)??;
+                        let own = KeepTiles::new(self.shelf(window), read.shards.start, tiles);
+                        tiles::keep(server.clone(), own).await.map_err(api_error)?;
                         sleep(begun.elapsed() * REST).await;
                     }
                 }

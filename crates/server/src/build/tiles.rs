@@ -188,7 +188,7 @@ impl Graph {
         let holders = sources.iter().copied().filter(|&holder| holder != server.id);
         let rebuild = rebuild::fetch(server, self, window, shards.clone());
         let tiles = holders::ask_or(server, holders.collect(), &request, rebuild).await?;
-        if sources.contains(&server.id) {
+        if cell.holders.contains(&server.id) {
             let own = KeepTiles::new(shelf, shards.start, tiles.iter().map(|tile| tile.0.clone()));
             keep(server.clone(), own).await.ok();
         }
