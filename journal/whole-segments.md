@@ -84,5 +84,9 @@ Slower halos again and again on the 16, with the same digest each time. The wors
   on the 16, most of it reading.
 - A what-if has no totals left once a later release changes the model.
 
-The gain of teams was not measured, since it needs hundreds of machines. A team's totals still reach one server with the heat of
+On one machine nothing changed: 196 to 230 ms against 196 to 217 for 229 million events, on six quiet cores. With
+`--memory 1GiB` the 16 servers peaked at 304 MiB in runs, which took 0.7 to 1.5 s.
+
+The gain of teams was not measured, since it needs hundreds of machines. Eighty servers on the 16 machines, in four
+teams, gave the digests of two partitions. A team's totals still reach one server with the heat of
 every step and node.
