@@ -46,6 +46,9 @@ Surveys merge by intersecting those. A template may now begin and end at *rest*,
 
 Times are for 6 steps, and the other columns for 4. At 16,384 ranks the peak memory fell from 815 to 738 MB.
 
+Runs gain too. At 8,192 ranks, rows fill 16.0 lanes for 15.4, and jitter everywhere ran at 178, 224 and 221 M events a CPU second,
+against 129, 133 and 130, with the same digest.
+
 `coupled` gains nothing. Its coupler waits in MPI nearly all the time, and its output stays open, so it has no lull. It needs
 templates that carry open halves, and ends that are alike without a lull.
 
