@@ -339,6 +339,11 @@ impl Model {
         self.costs
     }
 
+    /// Whether sends queue at NICs, in an order that the graph's levels do not follow.
+    pub fn books_nics(&self) -> bool {
+        self.costs == Costs::Model && self.plan.nodes.len() > 1
+    }
+
     pub fn variants(&self) -> usize {
         self.variants.len()
     }

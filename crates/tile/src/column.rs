@@ -68,14 +68,15 @@ impl Durations {
 
     /// `None` if any is negative or over the limit.
     pub(crate) fn from_ns(all: &[i64], limit_ns: i64) -> Option<Self> {
-        let most = all.iter().fold(0, |most, &ns| most.max(ns as u64));
-        if most < u32::MAX.into() {
+        if all.iter().fold(0, |any, ns| any | ns) >> 31 == 0 {
             return Some(Self {
                 short: all.iter().map(|&ns| ns as u32).collect(),
                 long: Vec::new(),
             });
         }
-        (most <= limit_ns as u64).then(|| all.iter().copied().map(Nanos).collect())
+        all.iter()
+            .all(|ns| (0..=limit_ns).contains(ns))
+            .then(|| all.iter().copied().map(Nanos).collect())
     }
 
     #[cold]

@@ -9,8 +9,10 @@ use ripplecast_trace::{Nanos, RankId};
 use super::memory::{Bundle, ByKind};
 use super::slots::Origins;
 use crate::digest::weight;
-use crate::vector::{Lanes, Vector, Word, prefetch};
+use crate::vector::{Lanes, Narrow, Vector, Word, prefetch};
 use crate::{Digest, LongestWait, PhaseOutline, Probe, RankTotals, RegionTotals, Totals, Waits};
+
+const CAUSES: usize = 256;
 
 /// The waiting of one row.
 pub(super) struct Waiting<V> {
@@ -37,6 +39,9 @@ pub(super) struct Ledger {
     pub regions: Vec<RegionTotals>,
     /// By rank, for the whole trace, since the cause of a wait can be any rank. One more is for none.
     caused_ns: Vec<i64>,
+    /// Ranks and lengths that are yet to be added to that, in one loop, and how many.
+    causes: Box<[[i32; CAUSES + LANES]; 2]>,
+    cause_count: usize,
     /// By shard and bundle. Empty for a shard that has booked nothing.
     ranks: Vec<Vec<BundleTotals>>,
     /// A node may stand here more than once.
@@ -51,6 +56,8 @@ impl Ledger {
             plan: plan.clone(),
             regions: vec![RegionTotals::default(); plan.regions.len()],
             caused_ns: vec![0; plan.rank_node.len() + 1],
+            causes: Box::new([[0; CAUSES + LANES]; 2]),
+            cause_count: 0,
             ranks: vec![Vec::new(); plan.shards.len()],
             heat: BTreeMap::new(),
             naming: Origins::of(plan),
@@ -102,6 +109,7 @@ impl Ledger {
         let in_a_row = V::Narrow::splat(first) + V::Narrow::load(&Lanes::of(|at| at as i64), late);
         match self.caused_ns.get_mut(first as usize..).and_then(<[i64]>::first_chunk_mut) {
             Some(sums) if ranks.equal(in_a_row, late) == late => length.add_into(sums, late),
+            _ if V::Word::BITS == 32 => self.queue_causes([ranks, length.to_narrow()], late),
             _ => length.add_at(&mut self.caused_ns, ranks, late),
         }
         let (regions, mut left) = (origin & V::splat((1 << bits) - 1), late);
@@ -111,6 +119,27 @@ impl Ledger {
             let own_ns = if same == late { sum_ns } else { length.only(same).sum() };
             self.add_to_region(RegionId(region as u32), own_ns);
             left &= !same;
+        }
+    }
+
+    #[inline(always)]
+    fn queue_causes<N: Narrow>(&mut self, [ranks, lengths]: [N; 2], late: Mask) {
+        let at = self.cause_count % CAUSES;
+        ranks.compress(&mut self.causes[0][at..], late);
+        lengths.compress(&mut self.causes[1][at..], late);
+        self.cause_count = at + late.count_ones() as usize;
+        if self.cause_count >= CAUSES {
+            self.add_causes();
+        }
+    }
+
+    #[inline(never)]
+    fn add_causes(&mut self) {
+        let ([ranks, lengths], last) = (&*self.causes, self.caused_ns.len() - 1);
+        let sums = &mut self.caused_ns[..=last];
+        for (&rank, &ns) in ranks.iter().zip(lengths).take(std::mem::take(&mut self.cause_count)) {
+            let sum = &mut sums[(rank as u32 as usize).min(last)];
+            *sum = sum.wrapping_add(ns.into());
         }
     }
 
@@ -140,6 +169,7 @@ impl Ledger {
     }
 
     pub fn into_totals(mut self) -> Totals {
+        self.add_causes();
         let caused = |ns: &i64| RankTotals { caused: Nanos(*ns), ..RankTotals::default() };
         let mut places = vec![(u32::MAX, 0); self.plan.rank_node.len()];
         for (index, (shard, bundles)) in (0..).zip(self.plan.shards.iter().zip(&self.ranks)) {

@@ -98,9 +98,6 @@ impl Context {
         tile: &mut Staged,
         (index, cut): (usize, Cut),
     ) -> Range<usize> {
-        if self.task.keeps != Keeps::Baseline {
-            return tile.step(setting, &mut self.ledger);
-        }
         let turn = Turn { window: setting.window, variant: 0 };
         self.book(setting, turn, (&mut tile.run, index));
         let entries = super::baseline::Entries::of(setting, tile, cut);

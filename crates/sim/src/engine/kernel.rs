@@ -10,7 +10,7 @@ use ripplecast_tile::{Phase, Wiring};
 
 use super::accounts::{Accounts, Ledger, Waiting};
 use super::causes::{Causes, causes};
-use super::memory::{Bundle, ByKind, Memory, Width, either};
+use super::memory::{Bundle, ByKind, Memory, Width};
 use super::prices::Prices;
 use super::slots::Slots;
 use super::tape::{Cursor, Tape};
@@ -96,27 +96,6 @@ impl<const PART: bool> Execute<'_, PART> {
     }
 }
 
-/// When the wait of one lane of the row from the cursor to `until` will end, and the work
-/// that the program shows from then until its next post or wait. It moves no clock.
-#[inline(always)]
-pub(super) fn ready_ns(run: &mut TileRun, (cursor, until, lane): (&Cursor, u32, Mask)) -> [i64; 2] {
-    let mut tape = Tape::<true>::new(&run.program, cursor, until, lane);
-    let [row, wait] = [(); 2].map(|()| tape.next().expect("a row has its wait"));
-    tape.times::<Single>(lane);
-    let ready_ns = either!(&mut run.memory, Memory { bundles, slots, link_ns, by_kind, .. } => {
-        let (bundle, tables) = (&bundles[row.operand as usize], [&slots.times[..], &slots.origins, link_ns]);
-        let start = Single::load(&bundle.clock, lane);
-        let causes = causes::<_, true, false>(&mut tape, (tables, &run.state.prices), (bundle, wait), start, by_kind);
-        slots.zero_ns.wrapping_add(causes.ready.get(0))
-    });
-    let mut work_ns = 0;
-    while matches!(tape.code(), Code::Work | Code::Enter) {
-        let is_work = tape.take().code == Code::Work;
-        work_ns += tape.times::<Single>(lane).0 * i64::from(is_work);
-    }
-    [ready_ns, work_ns]
-}
-
 struct Kernel<'a, W> {
     wiring: &'a Wiring,
     rules: &'a Rules,
@@ -170,7 +149,9 @@ impl<'a, W: Word> Kernel<'a, W> {
     ) -> Tape<'t, PART> {
         // Rows mostly read what those of the stage before posted, and in the same order.
         let mut read = std::mem::replace(&mut cursor.stage_post, cursor.post);
-        if !PART {
+        // A tile that waits for no other runs in one go, and so stays in the cache.
+        let is_cold = !PART && !self.wiring.inlets.is_empty();
+        if is_cold {
             tape.prefetch(0, 256);
             (0..2).for_each(|index| prefetch(bundles, index, Bundle::<W>::HOT_BYTES));
             self.slots.prefetch(read, 4 * ROW_SLOTS);
@@ -184,7 +165,7 @@ impl<'a, W: Word> Kernel<'a, W> {
                 continue;
             }
             debug_assert!(code == Code::Row, "wiring is checked");
-            if !PART {
+            if is_cold {
                 prefetch(bundles, operand as usize + 2, Bundle::<W>::HOT_BYTES);
                 prefetch(self.detours, (operand as usize + 2) * self.sources, 128);
                 tape.prefetch(256, 128);

@@ -12,7 +12,6 @@ use bytes::Bytes;
 use ripplecast_tile::program::Prefix;
 use ripplecast_tile::{Arrival, ShardId, Wiring};
 
-use super::SimError;
 use super::accounts::Ledger;
 use super::dense::{Context, Scheduler, Start, Turn};
 use super::memory::Width;
@@ -20,6 +19,7 @@ use super::slots::{Batch, InletSlots, STRAY};
 use super::state::ShardState;
 use super::tape::Cursor;
 use super::tile_run::{Setting, TileRun};
+use super::{Keeps, SimError};
 use crate::Model;
 use crate::vector::prefetch;
 
@@ -63,9 +63,15 @@ impl Staged {
 
     /// Runs the next stage, and gives its part of the list of sends.
     pub fn step(&mut self, setting: Setting<'_>, ledger: &mut Ledger) -> Range<usize> {
-        let until = self.wiring().stages[self.stage].instructions;
+        let sends = self.pass();
+        self.catch_up(setting, ledger);
+        sends
+    }
+
+    /// Runs all the stages that it has passed, as one.
+    fn catch_up(&mut self, setting: Setting<'_>, ledger: &mut Ledger) {
+        let until = self.wiring().stages[self.stage - 1].instructions;
         self.run.execute(setting, ledger, &mut self.cursor, until);
-        self.pass()
     }
 
     /// The same without running it.
@@ -248,6 +254,15 @@ impl Levels {
         while open.staged.level().is_some() && open.can_run() {
             open.met = 0;
             let sends = match open.staged.wiring().cuts.get(open.cuts).copied() {
+                // Only a baseline has anything to do between stages.
+                _ if context.task.keeps != Keeps::Baseline => {
+                    let mut sends = open.staged.pass();
+                    while open.staged.level().is_some() && open.can_run() {
+                        (sends.end, open.met) = (open.staged.pass().end, 0);
+                    }
+                    open.staged.catch_up(setting, &mut context.ledger);
+                    sends
+                }
                 Some(cut) if Some(cut.wait_level) == open.staged.level() => {
                     open.cuts += 1;
                     context.pass_cut(setting, &mut open.staged, (open.cuts - 1, cut))

@@ -138,7 +138,7 @@ impl Task {
     }
 
     pub fn goes_by_timestamp(&self, model: &Model) -> bool {
-        self.protocol == Protocol::Ordered || model.costs() == Costs::Model
+        self.protocol == Protocol::Ordered || model.books_nics()
     }
 
     /// What a partition reads of a window, in the order of its shards.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use ripplecast_tile::packed::PADDING;
 use ripplecast_tile::program::{Code, LANES, lanes_of};
 use ripplecast_tile::{Decoder, Detail, Phase, Program, ShardId, WindowId};
-use ripplecast_trace::Nanos;
+use ripplecast_trace::{Nanos, with_newer_instructions};
 
 use super::SimError;
 use super::accounts::{Accounts, Booked, Ledger};
@@ -14,7 +14,6 @@ use super::prices::Prices;
 use super::slots::Origins;
 use super::state::{ShardState, after_cut};
 use super::tape::{Cursor, Tape};
-use crate::Model;
 use crate::digest::salt;
 use crate::effects::HALF;
 use crate::model::Rules;
@@ -23,6 +22,7 @@ use crate::priced::Pricing;
 use crate::scenario::limits;
 use crate::span::{EDGE_NS, FIRST_NS, LATEST_NS, WORK_NS};
 use crate::vector::{Lanes, Vector, Vectorised, unpack};
+use crate::{Costs, Model};
 
 /// Which tile it is, and under what.
 #[derive(Clone, Copy)]
@@ -93,6 +93,14 @@ fn check_fit(setting: Setting<'_>, program: &Program, state: &ShardState) -> Res
     if fits { Ok(()) } else { Err(MISFIT) }
 }
 
+/// An irregular job has thousands of links in each tile.
+fn dearest_of(link_ns: &[i64]) -> i64 {
+    with_newer_instructions(
+        #[inline(always)]
+        || link_ns.iter().fold(0, |most, ns| most.max(ns.saturating_abs())),
+    )
+}
+
 impl TileRun {
     /// Takes a tile's program, or the whole tile if the variant changes single events in it.
     pub fn decode(
@@ -101,7 +109,8 @@ impl TileRun {
         (state, spares): (ShardState, &mut Spares),
     ) -> Result<Self, SimError> {
         let Setting { model, rules, window, shard, .. } = setting;
-        if !rules.changes_an_event(model.plan(), window, shard) {
+        if model.costs() == Costs::Anchored && !rules.changes_an_event(model.plan(), window, shard)
+        {
             return Self::new(setting, decoder.program(shard, bytes)?, (state, spares));
         }
         let events = Events::new(setting, decoder.detail(shard, bytes)?, &state)?;
@@ -147,10 +156,9 @@ impl TileRun {
             None => program,
         };
         let (plan, wiring, preamble) = (model.plan(), &*program.wiring, program.preamble());
-        let recorded_ns = preamble.link_cost_ns.iter().copied().fold(0, i64::max);
+        let recorded_ns = dearest_of(&preamble.link_cost_ns);
         let prices = Prices::new(setting, wiring, preamble.link_cost_ns, fractions.is_some())?;
-        let dearest_ns =
-            prices.link_ns.iter().fold(recorded_ns, |most, ns| most.max(ns.saturating_abs()));
+        let dearest_ns = recorded_ns.max(dearest_of(&prices.link_ns));
         let (first_ns, last_ns) = state.bounds_ns();
         if !model.has_only_rules() {
             let edge_ns = dearest_ns as f64 * limits::slowest(rules.rules.iter());

@@ -63,6 +63,25 @@ fn matches_the_oracle(pattern: Pattern) {
     }
 }
 
+#[test]
+fn model_costs_on_one_node_need_no_queue_and_match_the_oracle() {
+    let trace = ripplecast_synth::Spec { ranks_per_node: 64, ..spec(Pattern::Coupled) }.in_memory();
+    let (graphs, mut cases) = ([graph(&trace), laid_out(&trace, None, 23)], Case::all());
+    cases.retain(|case| case.model_costs);
+    let model = Model::new(graphs[0].plan.clone(), &cases[0].scenario()).unwrap();
+    assert!(!Task::new(&model, 0..1, 1).goes_by_timestamp(&model));
+    matches_the_oracle_in(&graphs, &cases, &[2], "one node");
+}
+
+#[test]
+fn a_few_ranks_with_many_events_share_their_rows() {
+    let shards = |steps| {
+        let trace = ripplecast_synth::Spec::new(Pattern::Solver, 12, steps, 1).in_memory();
+        laid_out(&trace, None, 1).plan.shards.len()
+    };
+    assert_eq!([shards(1), shards(12)], [12, 1]);
+}
+
 /// Each takes some of an ocean's tiles past what lanes of 32 bits hold, in another way.
 pub fn long_cases() -> Vec<Case> {
     let none = Case::default;

@@ -5,6 +5,7 @@
 //! Chandy-Misra-Bryant algorithm. Otherwise a wait ends as soon as its causes are known.
 
 mod channels;
+mod foresight;
 mod lookahead;
 mod nic;
 mod queue;
@@ -73,7 +74,7 @@ impl Timestamps {
             let run =
                 context.open((place, bytes, start.state(setting)), |context, mut state| {
                     let (decoder, spares) = (&mut context.decoder, &mut context.spares);
-                    if model.costs() == Costs::Anchored {
+                    if !model.books_nics() {
                         return TileRun::decode(setting, (decoder, bytes), (state, spares));
                     }
                     let events =
@@ -130,7 +131,8 @@ impl Timestamps {
         (place, track): (u32, u32),
     ) -> u32 {
         let tile = &mut self.tiles[place as usize];
-        let Some(stop) = tile.stop(track, self.queue.is_some()) else {
+        let Some(stop) = tile.stop(track, self.queue.is_some().then_some(model.instructions))
+        else {
             return self.gather((model, context), (place, track));
         };
         match (stop, &mut self.queue) {

@@ -12,10 +12,12 @@ use ripplecast_tile::edges;
 use ripplecast_tile::program::{Code, LANES, Mask, lanes_of};
 use ripplecast_tile::{ShardId, Wiring};
 
+use super::foresight::{Foresee, Foresight};
+use crate::InstructionSet;
 use crate::effects::{ONE, scale};
 use crate::engine::SimError;
 use crate::engine::accounts::Ledger;
-use crate::engine::kernel::{Execute, ready_ns};
+use crate::engine::kernel::Execute;
 use crate::engine::slots::InletSlots;
 use crate::engine::tape::Cursor;
 use crate::engine::tile_run::{Setting, TileRun};
@@ -56,6 +58,8 @@ pub(super) struct Row {
     /// The lanes that may run it and have not, and whether any have run it without the rest.
     pub gathered: Mask,
     pub is_split: bool,
+    /// The lanes that have run all that comes before it.
+    come: Mask,
     waits: bool,
     posts_end: u32,
     edges: Edges,
@@ -88,6 +92,8 @@ pub(super) struct Tracked {
     owners: Vec<(u32, u32)>,
     /// No time is scaled by less.
     least_factor: i64,
+    /// A row whose lanes have all come to it, unless a slot has been filled since this was worked out.
+    foreseen: (u32, Foresight),
 }
 
 #[inline(always)]
@@ -128,6 +134,7 @@ fn rows_of(
             mask,
             gathered: 0,
             is_split: false,
+            come: 0,
             waits: count > 0,
             posts_end: cursor.post,
             edges,
@@ -178,6 +185,7 @@ impl Tracked {
             heads,
             next,
             owners,
+            foreseen: (NONE, Foresight::default()),
         };
         (0..wiring.tracks).for_each(|track| own.move_to(track, firsts[track as usize / LANES]));
         Ok(own)
@@ -197,9 +205,9 @@ impl Tracked {
     #[inline(always)]
     fn move_to(&mut self, track: u32, mut row: u32) {
         let mut unknown = Edges::default();
-        while let Some(own) = self.rows.get(row as usize) {
+        while let Some(own) = self.rows.get_mut(row as usize) {
             if own.mask & lane_of(track) != 0 {
-                unknown = own.edges;
+                (unknown, own.come) = (own.edges, own.come | lane_of(track));
                 break;
             }
             row = own.next;
@@ -238,10 +246,11 @@ impl Tracked {
     }
 
     /// Why the track's next row cannot run now, if it cannot. If it is parked, it listens.
+    /// If waits are `ordered`, those instructions work out when they end.
     #[inline(always)]
-    pub fn stop(&mut self, track: u32, is_ordered: bool) -> Option<Stop> {
-        let Track { row, mut unknown } = self.tracks[track as usize];
-        let Some(row) = self.rows.get(row as usize) else { return Some(Stop::Done) };
+    pub fn stop(&mut self, track: u32, ordered: Option<InstructionSet>) -> Option<Stop> {
+        let Track { row: index, mut unknown } = self.tracks[track as usize];
+        let Some(row) = self.rows.get(index as usize) else { return Some(Stop::Done) };
         // The last edge is likely to be the last one filled.
         while let Some((slot, _)) = self.pop_edge(track, &mut unknown) {
             if !self.run.memory.is_filled(slot) {
@@ -251,11 +260,18 @@ impl Tracked {
                 return Some(Stop::Parked(slot));
             }
         }
-        if !(is_ordered && row.waits) {
-            return None;
+        let instructions = ordered.filter(|_| row.waits)?;
+        let (run, cursor, until, lane) = (&mut self.run, &row.cursor, row.until, lane_of(track));
+        if self.foreseen.0 != index && row.come == row.mask && row.mask != lane {
+            self.foreseen =
+                (index, instructions.run(Foresee::<false> { run, cursor, until, lane }));
         }
-        let own = (&row.cursor, row.until, lane_of(track));
-        let [time_ns, work_ns] = ready_ns(&mut self.run, own);
+        let [time_ns, work_ns] = match &self.foreseen {
+            (own, [time_ns, work_ns]) if *own == index => {
+                [time_ns.get(track as usize), work_ns.get(track as usize)]
+            }
+            _ => Foresee::<true> { run, cursor, until, lane }.alone(),
+        };
         Some(Stop::Ends(time_ns, self.least_ns(work_ns)))
     }
 
@@ -271,6 +287,7 @@ impl Tracked {
         let (lanes, Row { cursor: start, until, bundle, mask, edges, next, .. }) =
             (std::mem::take(&mut own.gathered), *own);
         own.is_split |= lanes != mask;
+        self.foreseen.0 = NONE;
         // Rows run in any order, so later slots may be filled already.
         self.run.state.posts_end = own.posts_end;
         let tracks = || lanes_of(lanes).map(|lane| bundle * LANES as u32 + lane as u32);
@@ -314,6 +331,7 @@ impl Tracked {
     #[inline(always)]
     pub fn next_listener(&mut self, slot: u32) -> Option<Listener> {
         let listener = self.heads[slot as usize];
+        self.foreseen.0 = NONE;
         self.heads[slot as usize] = *self.next.get(listener as usize)?;
         let Some(index) = (listener as usize).checked_sub(self.tracks.len()) else {
             return Some(Listener::Track(listener));
