@@ -7,7 +7,7 @@ use ripplecast_tile::program::Class;
 use ripplecast_tile::{Action, Lengths, Link, LinkKind, Network, Rival, ShardId, Tile, WorkKind};
 use ripplecast_trace::Op;
 
-use crate::effects::{Effects, HALF, ONE, scale};
+use crate::effects::{Effect, Effects, HALF, ONE, scale};
 use crate::model::Rules;
 use crate::scenario::changes::{Change, Times};
 use crate::scenario::edits;
@@ -91,6 +91,7 @@ impl Pricing {
             )
         };
         let modelled: Vec<_> = tile.actions.iter().map(modelled).collect();
+        let (scales, keeps_stalls) = (effects.scales, by_model && model.plan().keeps_node_stalls);
         let (ranks, mut edge) = (&model.plan().shards[shard.index()].ranks, 0);
         for (track, ((spans, entries), fraction)) in tile.track_spans().zip(fractions).enumerate() {
             let mut own = entries.start..entries.start;
@@ -109,13 +110,16 @@ impl Pricing {
                         *fraction = left;
                         ns
                     };
-                    gap_ns[entry] = scaled(gap_ns[entry], gap.any_work(), fraction);
+                    let worked = |ns, effect: &Effect, fraction: &mut i64| match scales {
+                        true => scaled(ns, effect.any_work(), fraction),
+                        false => ns,
+                    };
+                    gap_ns[entry] = worked(gap_ns[entry], gap, fraction);
                     let (own_ns, nic_ns) = modelled[tile.action[entry] as usize];
                     // A call's own time passes while it waits, but is replayed after its edges.
                     let (mut taking_in_ns, overlap_ns) = (0, own_ns.unwrap_or(0));
                     let edges = edge..edge + action.edges as usize;
-                    let is_kept = by_model
-                        && model.plan().keeps_node_stalls
+                    let is_kept = keeps_stalls
                         && action.off_node_sends == 0
                         && !edges.clone().any(|edge| tile.link_of(edge).off_node)
                         && is_stall(residual_ns[entry], &cost_ns[edges]);
@@ -136,14 +140,16 @@ impl Pricing {
                         (edge, *fraction) = (edge + 1, HALF);
                     }
                     residual_ns[entry] =
-                        scaled(own_ns.unwrap_or(residual_ns[entry]), body.any_work(), fraction);
+                        worked(own_ns.unwrap_or(residual_ns[entry]), body, fraction);
                     residual_ns[entry] = residual_ns[entry].saturating_add(taking_in_ns);
                     all.noise.push(body.noise);
                     let nic_ns = nic_ns.map(|ns| scaled(ns, body.edge[0].into(), &mut { HALF }));
                     all.nic_ns.extend(nic_ns);
                     if own_ns.is_some() {
                         let call_ns = residual_ns[entry] as f64 + nic_ns.unwrap_or(0) as f64;
-                        all.dearest_call_ns = all.dearest_call_ns.max(call_ns);
+                        if call_ns > all.dearest_call_ns {
+                            all.dearest_call_ns = call_ns;
+                        }
                     }
                 }
             }

@@ -42,7 +42,8 @@ pub(crate) fn begin_program(wiring: &Wiring, tile: &Tile) -> Vec<u8> {
     let mut bytes = vec![VERSION; HEAD_BYTES];
     // A run of an irregular job decodes new wiring in every tile, so that has the faster codec.
     let plain = wiring.to_bytes();
-    push_frame(&lz4_flex::block::compress(&plain), plain.len(), &mut bytes);
+    let frame = lz4::block::compress(&plain, None, false).expect("wiring is under 2 GB");
+    push_frame(&frame, plain.len(), &mut bytes);
     let peers = tile.inlets.iter().map(|it| it.from).chain(tile.outlets.iter().map(|it| it.to));
     push_all(&Vec::from_iter(peers.map(|shard| shard.0.into())), &mut bytes);
     bytes
@@ -154,7 +155,7 @@ impl Tile {
 
 fn wiring_of(mut stored: &[u8]) -> Result<Wiring, TileError> {
     let (frame, plain_size) = frame(&mut stored)?;
-    let plain = lz4_flex::block::decompress(frame, plain_size.min(MAX_PLAIN_BYTES));
+    let plain = lz4::block::decompress(frame, Some(plain_size.min(MAX_PLAIN_BYTES) as i32));
     Wiring::from_bytes(&plain.or(Err(UNREADABLE))?.into())
 }
 

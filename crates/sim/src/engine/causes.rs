@@ -100,7 +100,11 @@ pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
             Sources::Runs(runs) => (in_runs(times, runs, mask), in_runs(origins, runs, mask)),
             Sources::Any(pack) => {
                 let slots = V::Narrow::unpack(pack, mask);
-                (V::look_up_near(times, (pack, slots), mask), V::splat(-1) - V::of_narrow(slots))
+                let origin = match pack.width <= V::NEAR_BITS {
+                    true => V::look_up_near(origins, (pack, slots), mask),
+                    false => V::splat(-1) - V::of_narrow(slots),
+                };
+                (V::look_up_near(times, (pack, slots), mask), origin)
             }
         };
         let link_ns = entries::<V>(link_ns, links, mask);

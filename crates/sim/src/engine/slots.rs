@@ -63,7 +63,7 @@ pub(super) struct Slots<W> {
 impl<W: Word> Slots<W> {
     /// They may hold anything.
     pub fn make_room(&mut self, count: u32) {
-        let count = count as usize + LANES;
+        let count = count as usize + 2 * LANES;
         if self.times.len() < count {
             [self.times, self.origins] = [(); 2].map(|()| vec![W::default(); count + count / 8]);
         }

@@ -36,8 +36,8 @@ fn damaged_inside(good: &[u8], rng: &mut Rng) -> Vec<u8> {
     let size = u32::from_le_bytes(good[at + 4..at + 8].try_into().unwrap()) as usize;
     let (structure, rest) = good[at + 8..].split_at(size);
     let (plain, structure) = if at < ends[0] {
-        let plain = damaged(&lz4_flex::block::decompress(structure, 1 << 16).unwrap(), rng);
-        (plain.len(), lz4_flex::block::compress(&plain))
+        let plain = damaged(&lz4::block::decompress(structure, Some(1 << 16)).unwrap(), rng);
+        (plain.len(), lz4::block::compress(&plain, None, false).unwrap())
     } else {
         let plain = damaged(&zstd::decode_all(structure).unwrap(), rng);
         (plain.len(), zstd::bulk::compress(&plain, 1).unwrap())

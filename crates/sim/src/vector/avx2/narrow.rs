@@ -130,6 +130,7 @@ operators!(Narrow:
 impl Vector for Narrow {
     type Word = i32;
     type Narrow = Self;
+    const NEAR_BITS: u32 = 4;
 
     #[inline(always)]
     fn splat(value: i64) -> Self {
@@ -265,7 +266,7 @@ impl Vector for Narrow {
     #[inline(always)]
     fn look_up_near(table: &[i32], (pack, index): (Short<'_>, Self), mask: Mask) -> Self {
         match table.get(pack.base as usize..).and_then(<[i32]>::first_chunk) {
-            Some(&near) if pack.width <= 4 => {
+            Some(&near) if pack.width <= Self::NEAR_BITS => {
                 (index - Self::splat(pack.base.into())).pick(Self::load(&Lanes(near), mask))
             }
             _ => Self::look_up(table, index, mask),

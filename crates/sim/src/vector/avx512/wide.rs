@@ -3,6 +3,7 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
+use ripplecast_tile::packed::Short;
 use ripplecast_tile::program::{LANES, Mask};
 
 use super::narrow::Narrow;
@@ -46,6 +47,7 @@ operators!(Wide:
 impl Vector for Wide {
     type Word = i64;
     type Narrow = Narrow;
+    const NEAR_BITS: u32 = 5;
 
     #[inline(always)]
     fn splat(value: i64) -> Self {
@@ -132,5 +134,18 @@ impl Vector for Wide {
         each!(index, mask => {
             _mm512_mask_i32gather_epi64::<8>(_mm512_setzero_si512(), mask, index, table.as_ptr())
         })
+    }
+
+    #[inline(always)]
+    fn look_up_near(table: &[i64], (pack, index): (Short<'_>, Narrow), mask: Mask) -> Self {
+        let near = table.get(pack.base as usize..).unwrap_or_default().as_chunks().0.first_chunk();
+        let Some(&[low, high]) = near.filter(|_| pack.width <= Self::NEAR_BITS) else {
+            return Self::look_up(table, index, mask);
+        };
+        let [low, high] = [Self::load(&Lanes(low), mask), Self::load(&Lanes(high), mask)];
+        let at = Self::of_narrow(index - Narrow::splat(pack.base.into()));
+        let of_low = each!(at => _mm512_permutex2var_epi64(low.0, at, low.1));
+        let of_high = each!(at => _mm512_permutex2var_epi64(high.0, at, high.1));
+        of_high.with_where_less(of_low, at, Self::splat(LANES as i64))
     }
 }
