@@ -56,6 +56,16 @@ even steps, and periodic noise on a rank with 0.7 ms to spare. These rows restar
   allowed steps of 32 detours, a test found this, and the least is now 100.
 - Our first loop had 0.3 ms to spare and showed nothing, because no period that we tried lay in its narrow range.
 
+## With the rule
+
+| Periodic noise | Seeds | Error |
+|---|---|---|
+| The even loop with steps of 101, 150 and 400 ms, at the 12 periods that restart | 64 | -0.04 to +0.27% |
+| `solver`, 4,096 ranks; `hotspot`, 2,048 | 24; 64 | -0.02% ± 0.05; +0.10% ± 0.10 |
+| FD4, own phases; coscheduled | 64 | -0.03% ± 0.14; -0.08% ± 0.11 |
+| CP2K; with detours of 100 us | 100 | +0.36% ± 0.14; -0.02% ± 0.09 |
+| OpenFOAM, with detours of 100 us | 100 | +0.11% ± 0.07 |
+
 ## Left
 
 - The rule goes by recorded steps. A slow-down in the same scenario can move them into a lock that it does not see.

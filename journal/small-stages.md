@@ -11,7 +11,7 @@ about a tenth at best. Every timed run gave the same digest and totals.
 |---|---|
 | All the stages of a tile that can run are one call of the kernel | OpenFOAM 70 to 129, CP2K 51 to 66, MITgcm 34 to 48, LAMMPS 16 to 18, POP-like 136 to 156. Nothing on `ocean`, `split`, `coupled` or FD4 |
 | Ranks with 8,192 events each get whole bundles | LAMMPS 18 to 78, MITgcm 40 to 260 |
-| Shards grow four times as fast, while 32 are left | `coupled` 135 to 196, `hotspot` 171 to 240, at 4,096 ranks and 7 M events. Long traces had such shards already |
+| **Dropped:** shards that grow four times as fast with the trace | `coupled` 135 to 196, `hotspot` 171 to 240, at 4,096 ranks and 7 M events. But noise on one node then wakes twice the ranks, and long traces have such shards anyway |
 | The reference LZ4 decoder, with near origins and wide times from permutations; not timed apart | `split` 166 to 177, `coupled` 178 to 195, CP2K 71 to 79, POP-like 151 to 162, FD4 56 to 60, `hotspot` nothing |
 | Who caused each wait is queued, and added up 256 at a time | Within the scatter. It was 4% of the profile |
 | No prefetching in a tile that has no inlets | 2 to 3% on OpenFOAM and CP2K |

@@ -17,8 +17,6 @@ const MIN_SHARDS: usize = 64;
 /// But the engine runs a shard's ranks side by side, so it gets one more for each so many events of
 /// the trace, up to a quarter of its usual size.
 const EVENTS_FOR_A_RANK: u64 = 1 << 17;
-/// It grows this much faster where that fills a bundle and leaves half of those shards.
-const HASTE: u64 = 4;
 /// Ranks with this many events each get whole bundles, however few they are.
 const LONG_RANK_EVENTS: u64 = 1 << 13;
 /// In a smaller job, nodes always stay whole.
@@ -68,10 +66,7 @@ fn of_units(ranks: &[RankSurvey], rank_unit: &[u32], units: usize) -> Vec<Shard>
     }
     let events: u64 = ranks.iter().map(|rank| rank.events).sum();
     let fewest = if events >= LONG_RANK_EVENTS * ranks.len() as u64 { LANES as u64 } else { 1 };
-    let hasty = (HASTE * events / EVENTS_FOR_A_RANK).min((2 * ranks.len() / MIN_SHARDS) as u64);
-    let hasty = if hasty >= LANES as u64 { hasty } else { 0 };
-    let least_ranks =
-        (events / EVENTS_FOR_A_RANK).max(hasty).clamp(fewest, SHARD_RANKS as u64 / 4) as usize;
+    let least_ranks = (events / EVENTS_FOR_A_RANK).clamp(fewest, SHARD_RANKS as u64 / 4) as usize;
     let wanted = (ranks.len() / SHARD_RANKS).max((ranks.len() / least_ranks).clamp(1, MIN_SHARDS));
     let weight = |ranks: &Vec<&RankSurvey>| ranks.iter().map(|rank| rank.calls + 1).sum();
     let mut graph = UnitGraph {
