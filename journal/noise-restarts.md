@@ -64,6 +64,7 @@ even steps, and periodic noise on a rank with 0.7 ms to spare. These rows restar
 | `solver`, 4,096 ranks; `hotspot`, 2,048 | 24; 64 | -0.02% ± 0.05; +0.10% ± 0.10 |
 | FD4, own phases; coscheduled | 64 | -0.03% ± 0.14; -0.08% ± 0.11 |
 | CP2K; with detours of 100 us | 100 | +0.36% ± 0.14; -0.02% ± 0.09 |
+| CP2K, one rank | 2,000 | -0.35% ± 0.20 |
 | OpenFOAM, with detours of 100 us | 100 | +0.11% ± 0.07 |
 
 ## Left
