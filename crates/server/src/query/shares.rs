@@ -29,12 +29,16 @@ pub(super) struct Share {
     pub servers: Vec<ServerId>,
 }
 
-/// Where a row's shards lie on several servers, those take turns through its windows.
+/// Those with all of a row's shards come first. Those with some take turns through its windows.
 pub(super) fn holders(graph: &Graph, windows: &Range<u32>) -> Vec<ServerId> {
     let middle = windows.start.midpoint(windows.end.max(windows.start + 1) - 1);
     let row = graph.placement.row(WindowId(middle));
     let turn = (middle - row.windows.start) as usize * row.cells.len() / row.windows.len();
-    row.cells[turn].holders.clone()
+    let mut holders = row.whole_holders();
+    let others = Vec::from_iter(row.cells[turn].holders.iter().filter(|it| !holders.contains(it)));
+    holders.extend(others);
+    holders.truncate(2);
+    holders
 }
 
 pub(super) fn of_holders(graph: &Graph, task: &Task) -> Vec<Share> {
