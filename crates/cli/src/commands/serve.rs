@@ -113,10 +113,10 @@ impl Serve {
     }
 }
 
-/// Replaces this process with one whose allocator gives freed memory back at once, and takes no
+/// Replaces this process with one whose allocator gives freed memory back in 30 ms, and takes no
 /// huge pages. It reads those settings only as a process starts. Returns if the user has chosen any.
 fn restart_with_thrifty_allocator() {
-    let settings = [("MIMALLOC_PURGE_DELAY", "0"), ("MIMALLOC_ALLOW_THP", "0")];
+    let settings = [("MIMALLOC_PURGE_DELAY", "30"), ("MIMALLOC_ALLOW_THP", "0")];
     if settings.iter().all(|(name, _)| std::env::var_os(name).is_none())
         && let Ok(program) = std::env::current_exe()
     {

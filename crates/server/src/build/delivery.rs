@@ -2,6 +2,7 @@
 //!
 //! Every cell waits for one holder to have it, and only for a moment for the others. One that lags
 //! gets a few windows in the background and goes without the rest, since it can fetch them later.
+//! One that is up but cannot be reached from here gets them through a third server.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,9 +12,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use ripplecast_graph::{BuildError, WindowTiles};
-use ripplecast_net::Payload;
+use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_tile::WindowId;
 use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
@@ -58,11 +60,11 @@ pub(super) async fn deliver(
     WindowTiles { window, seam, tiles, .. }: WindowTiles,
 ) -> Result<(), BuildError> {
     let (shelf, cells) = (Shelf { basis, window, seam }, &placement.row(WindowId(window)).cells);
-    let backlogs = server.state::<Backlogs>();
+    let (backlogs, catalogue) = (server.state::<Backlogs>(), server.control.catalogue());
     let mut parcels = BTreeMap::<ServerId, Vec<_>>::new();
     for Cell { shards, holders } in cells {
         let mut holders = holders.clone();
-        holders.retain(|&holder| peers::is_usable(server, holder));
+        holders.retain(|&holder| holder == server.id || catalogue.is_alive(holder));
         if !holders.iter().all(|&holder| backlogs.lags(holder)) {
             let has_room = |holder| backlogs.of(holder, |own| own.bytes < MAX_BACKLOG_BYTES);
             holders.retain(|&holder| !backlogs.lags(holder) || has_room(holder));
@@ -115,7 +117,7 @@ fn send(
     let backlogs = server.state::<Backlogs>();
     backlogs.of(holder, |backlog| backlog.bytes += bytes);
     server.spawn(async move {
-        let reply = peers::call(&own, holder, &parcel, PATIENT).await;
+        let reply = hand_over(&own, PassTiles { holder, parcel }).await;
         backlogs.of(holder, |backlog| {
             backlog.bytes -= bytes;
             backlog.lagged = Some(Instant::now()).filter(|&now| now > due).or(backlog.lagged);
@@ -123,4 +125,34 @@ fn send(
         sender.send(reply).ok();
     });
     async move { (holder, reply.await.ok()) }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PassTiles {
+    holder: ServerId,
+    parcel: KeepTiles,
+}
+
+impl Request for PassTiles {
+    const NAME: &'static str = "build.pass_tiles";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Result<(), BuildError>;
+}
+
+pub(super) async fn pass_on(server: Arc<Server>, request: PassTiles) -> Result<(), BuildError> {
+    peers::call(&server, request.holder, &request.parcel, PATIENT).await
+}
+
+async fn hand_over(server: &Server, request: PassTiles) -> Result<(), BuildError> {
+    let holder = request.holder;
+    if peers::is_usable(server, holder)
+        && let Ok(reply) = peers::reach(server, holder, &request.parcel, PATIENT).await
+    {
+        return reply;
+    }
+    let mut others = peers::usable_workers(server, holder.0).into_iter();
+    match others.find(|&id| id != holder && id != server.id) {
+        Some(third) => peers::call(server, third, &request, PATIENT).await,
+        None => peers::call(server, holder, &request.parcel, PATIENT).await,
+    }
 }

@@ -5,6 +5,7 @@
 
 mod deal;
 mod delivery;
+mod finish;
 mod gather;
 mod holders;
 mod late;
@@ -100,11 +101,12 @@ pub(crate) fn register(server: &Arc<Server>) {
             .is_none_or(|it| it.graph.is_empty() && it.former.is_empty())
     });
     server.handle(tasks::run);
+    server.handle(|server, _, request| delivery::pass_on(server, request));
     server.handle(|server, _, request| tasks::share(server, request));
     server.handle(|server, _, request| tasks::collect(server, request));
     server.handle(|server, _, request| gather::gather(server, request));
     server.handle(|server, _, request| slices::serve(server, request));
-    server.handle(|server, _, request| slices::forget(server, request));
+    server.handle(|server, _, request| finish::finish(server, request));
     server.handle(|server, _, request| tiles::keep(server, request));
     server.handle(|server, _, request| tiles::serve(server, request));
     server.handle(|server, _, request| rebuild::serve(server, request));

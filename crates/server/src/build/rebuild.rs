@@ -3,6 +3,7 @@
 //! Windows are rebuilt in fixed blocks, each by the server that is first in line for it, which
 //! keeps them for whoever asks next and sends them to their holders. The graph's stored hashes prove that they are the same.
 //!
+//! One that has no memory free passes the block on, unless the next few have none either.
 //! A server gives half of its threads to this at most, and stops when nobody waits for the block.
 
 use std::ops::Range;
@@ -22,7 +23,7 @@ use super::slices::Turns;
 use super::stretches::Builder;
 use super::tiles::{self, KeepTiles, Shelf};
 use super::{Graph, build_error, delivery, peers, spill};
-use crate::Server;
+use crate::{Server, memory};
 
 const BLOCK_WINDOWS: u32 = 4;
 /// Runs go forward in time, so this many later blocks of the row are started on other servers.
@@ -34,6 +35,8 @@ pub(super) struct Rebuild {
     window: WindowId,
     /// If empty, the block is only made ready.
     shards: Range<u32>,
+    /// Whether to take memory that is not free, since those who hold it may be waiting for these tiles.
+    overdraws: bool,
 }
 
 impl Request for Rebuild {
@@ -45,7 +48,14 @@ impl Request for Rebuild {
 
 async fn ask(server: &Server, request: Rebuild) -> Result<Vec<Payload>, BuildError> {
     let purpose = request.trace.0 << 32 | u64::from(request.window.0 / BLOCK_WINDOWS);
-    peers::call_any(server, purpose, &request).await
+    match peers::call_any(server, purpose, &request).await {
+        Err(error)
+            if !request.shards.is_empty() && !matches!(error, BuildError::Refused { .. }) =>
+        {
+            peers::call_any(server, purpose, &Rebuild { overdraws: true, ..request }).await
+        }
+        reply => reply,
+    }
 }
 
 pub(super) async fn fetch(
@@ -63,12 +73,12 @@ pub(super) async fn fetch(
         for window in later.skip(1).take(BLOCKS_AHEAD.min(others)).map(WindowId) {
             let (asker, wanted) = (server.clone(), wanted.clone());
             server.spawn(async move {
-                let ahead = ask(&asker, Rebuild { trace, window, shards: 0..0 });
+                let ahead = ask(&asker, Rebuild { trace, window, shards: 0..0, overdraws: false });
                 wanted.run_until_cancelled(ahead).await;
             });
         }
     }
-    let tiles = ask(server, Rebuild { trace, window, shards }).await?;
+    let tiles = ask(server, Rebuild { trace, window, shards, overdraws: false }).await?;
     // This block was needed, so the later ones will be.
     until_fetched.disarm();
     Ok(tiles)
@@ -82,7 +92,7 @@ pub(super) async fn serve(
     server: Arc<Server>,
     request: Rebuild,
 ) -> Result<Vec<Payload>, BuildError> {
-    let Rebuild { trace, window, shards } = request;
+    let Rebuild { trace, window, shards, overdraws } = request;
     let graph = super::graph(&server, trace).await.map_err(build_error)?;
     let first = window.0 - window.0 % BLOCK_WINDOWS;
     let _turn = Turns::take(&server, graph.shelf(WindowId(first)).key(0)).await;
@@ -103,9 +113,18 @@ pub(super) async fn serve(
     let budget = server.state::<Budget>();
     let budget = budget.0.get_or_init(|| Semaphore::new(server.config.threads.div_ceil(2).max(1)));
     let _share = budget.acquire().await;
+    let recipe = shelf.basis.recipe(&server).await?;
+    let (held_bytes, room_bytes) =
+        (memory::held_bytes(&server), memory::room_bytes(server.config.memory_bytes));
+    if !overdraws && held_bytes > 0 && held_bytes + recipe.window_bytes() > room_bytes {
+        return Err(BuildError::Memory {
+            request_bytes: recipe.window_bytes(),
+            limit_bytes: room_bytes,
+        });
+    }
     tracing::info!(%trace, window = window.0, "rebuilding tiles");
     let windows = first..(first + BLOCK_WINDOWS).min(graph.seams.len() as u32);
-    let mut spec = StretchSpec::new(&*shelf.basis.recipe(&server).await?, windows);
+    let mut spec = StretchSpec::new(&recipe, windows);
     let wanted = parking_lot::Mutex::new(None);
     let keep = |made: WindowTiles| {
         let shelf = graph.shelf(WindowId(made.window));
@@ -128,7 +147,6 @@ pub(super) async fn serve(
         async { kept?.await }
     };
     loop {
-        // It reserves nothing from runs and questions, since whoever waits for it may hold the memory.
         let builder =
             Builder::new(&server, &graph.sliced, (graph.plan.network, spec.clone()), None);
         builder.await?.run(&server, &keep).await?;

@@ -7,18 +7,16 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
 use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Partners, Recipe, trim_block};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
-use ripplecast_trace::ServerId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::peers::{self, PATIENT};
-use super::{blocking, build_error, load, ranks, spill, teams, unwritable};
+use super::{blocking, build_error, load, ranks, spill, unwritable};
 use crate::Server;
 
 /// The cache's kind for the first bin.
@@ -147,34 +145,6 @@ pub(super) fn free(server: &Arc<Server>, basis: Basis, bins: Vec<u32>) {
         let free = move |bin| holder.store.cache().free_kind(basis.owner(), SLICE_KIND + bin);
         server.spawn(blocking(move || bins.into_iter().for_each(free)));
     }
-}
-
-/// Has these servers drop all slices.
-#[derive(Serialize, Deserialize)]
-pub(super) struct ForgetSlices(pub Basis, pub Vec<ServerId>);
-
-impl Request for ForgetSlices {
-    const NAME: &'static str = "build.forget_slices";
-    type Reply = Result<(), BuildError>;
-}
-
-pub(super) async fn forget(
-    server: Arc<Server>,
-    ForgetSlices(basis, all): ForgetSlices,
-) -> Result<(), BuildError> {
-    let tell = |route: teams::Route| {
-        let server = &server;
-        async move {
-            let to = match route.targets[..] {
-                [own] if own == server.id => return free(server, basis, (0..BINS).collect()),
-                [target] => target,
-                _ => route.relays(server)[0],
-            };
-            peers::call(server, to, &ForgetSlices(basis, route.targets), PATIENT).await.ok();
-        }
-    };
-    join_all(teams::routes(&server, &all).into_iter().map(tell)).await;
-    Ok(())
 }
 
 /// Lets one task at a time make each thing, so that those who waited find it done.

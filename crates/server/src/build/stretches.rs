@@ -79,10 +79,11 @@ pub(super) async fn run(
 pub(super) struct Builder {
     stretch: Stretch,
     slices: Slices,
-    _memory: (OwnedSemaphorePermit, Option<Reservation>),
+    _memory: (OwnedSemaphorePermit, Reservation),
 }
 
 impl Builder {
+    /// If it has `held` no memory, it takes some without waiting for runs and questions.
     pub async fn new(
         server: &Arc<Server>,
         sliced: &Sliced,
@@ -90,7 +91,9 @@ impl Builder {
         held: Option<Reservation>,
     ) -> Result<Self, BuildError> {
         let recipe = sliced.basis.recipe(server).await?;
-        let _memory = (room::reserve(server, recipe.window_bytes()).await?, held);
+        let room = room::reserve(server, recipe.window_bytes()).await?;
+        let overdraw = || memory::reserve_now(server, recipe.window_bytes());
+        let _memory = (room, held.unwrap_or_else(overdraw));
         let (sliced, until) = (sliced.clone(), spec.windows.end);
         let slices = Slices { sliced, until, held: Default::default(), next: None };
         let stretch = server.compute(move || Stretch::new(recipe, network, spec)).await;

@@ -10,7 +10,7 @@ use super::peers;
 use crate::Server;
 
 /// Up to this many servers are called directly. Beyond it, there are at most this many teams.
-const MAX_DIRECT: usize = 64;
+pub(super) const MAX_DIRECT: usize = 64;
 
 /// The way to some servers.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -60,12 +60,28 @@ impl Ledger {
         }
         Reservation { held_bytes: self.held_bytes.clone(), user, bytes }
     }
+
+    fn overdraw(&self, bytes: u64) -> Reservation {
+        let (user, bytes) = (User::Other, if bytes > SMALL_BYTES { bytes } else { 0 });
+        self.held_bytes.send_modify(|held| held[user as usize] += bytes);
+        Reservation { held_bytes: self.held_bytes.clone(), user, bytes }
+    }
 }
 
 /// Waits until the server has this much free. What questions have cached goes if memory gets short.
 pub(crate) async fn reserve(server: &Server, user: User, bytes: u64) -> Reservation {
     let room_bytes = room_bytes(server.config.memory_bytes);
-    let reservation = server.state::<Ledger>().reserve(user, bytes, room_bytes).await;
+    drop_caches_for(server, server.state::<Ledger>().reserve(user, bytes, room_bytes).await)
+}
+
+/// For work that cannot wait, since those who hold the memory may be waiting for it. Caches go, and
+/// later work waits for it.
+pub(crate) fn reserve_now(server: &Server, bytes: u64) -> Reservation {
+    drop_caches_for(server, server.state::<Ledger>().overdraw(bytes))
+}
+
+fn drop_caches_for(server: &Server, reservation: Reservation) -> Reservation {
+    let (user, room_bytes) = (reservation.user, room_bytes(server.config.memory_bytes));
     if reservation.bytes > 0 && held_bytes(server) > room_bytes / 2 {
         crate::query::drop_cache(server);
         if user == User::Other {
@@ -89,6 +105,17 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn work_that_cannot_wait_keeps_later_work_waiting() {
+        let ledger = Ledger::default();
+        let reserve = |user, mib: u64| Box::pin(ledger.reserve(user, mib << 20, 800 << 20));
+        let (_run, rebuild) = (reserve(User::Run, 200).await, ledger.overdraw(700 << 20));
+        let mut question = reserve(User::Other, 100);
+        assert!((&mut question).now_or_never().is_none());
+        drop(rebuild);
+        assert!(question.now_or_never().is_some());
+    }
 
     #[tokio::test]
     async fn work_waits_until_it_fits_and_runs_never_wait_for_each_other() {

@@ -7,7 +7,7 @@ mod ledger;
 
 use ripplecast_api::ApiError;
 
-pub(crate) use self::ledger::{Reservation, User, held_bytes, is_wanted, reserve};
+pub(crate) use self::ledger::{Reservation, User, held_bytes, is_wanted, reserve, reserve_now};
 
 /// What a server takes with no work: its threads, buffers and the allocator's spare pages.
 const IDLE_BYTES: u64 = 128 << 20;
