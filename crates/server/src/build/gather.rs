@@ -32,6 +32,8 @@ pub(super) const SPAN_WINDOWS: u32 = BLOCK_WINDOWS / 2;
 /// So many groups' slices are a few megabytes, which one request brings and one thread reads.
 const GROUPS_AT_ONCE: usize = 256;
 const LEAST_PATIENCE: Duration = Duration::from_millis(400);
+/// Through relays, calls queue behind more of each other, and a relay has few to compare.
+const RELAYED_PATIENCE: u32 = 3;
 const REPLACED_FOR: Duration = Duration::from_secs(120);
 const MAX_STAND_INS: usize = 5;
 
@@ -60,8 +62,10 @@ impl Sliced {
         server: &Arc<Server>,
         windows: Range<u32>,
     ) -> Result<Vec<Bytes>, BuildError> {
-        let patience = (self.took / 4).max(LEAST_PATIENCE);
-        let request = Gather { basis: self.basis, windows, patience, shares: self.by_slicer() };
+        let (shares, patience) = (self.by_slicer(), (self.took / 4).max(LEAST_PATIENCE));
+        let patience =
+            patience * if shares.len() > teams::MAX_DIRECT { RELAYED_PATIENCE } else { 1 };
+        let request = Gather { basis: self.basis, windows, patience, shares };
         let mut slices = vec![Bytes::new(); self.slicers.len()];
         for parcel in gather(server.clone(), request).await? {
             parcel.unpack().for_each(|(group, slice)| slices[group as usize] = slice);
@@ -130,7 +134,7 @@ impl Gather {
                 Ok(parcels) => return Ok(parcels),
                 Err(error) => Some(error),
             },
-            () = lateness.passed() => None,
+            () = lateness.may_hedge() => None,
         };
         let rest = async {
             let mut reply = Err(failed.clone().unwrap_or_else(abandoned));
@@ -168,7 +172,7 @@ impl Gather {
                 Err(BuildError::Refused { .. }) | Ok(_) => reply,
                 Err(_) => ask_stand_ins(server, slicer, &wanted).await,
             },
-            () = lateness.passed() => {}
+            () = lateness.may_hedge() => {}
         }
         // They finish even if the slicer answers first, or a slow one would be waited for each time.
         tracing::info!(trace = %key.0, %slicer, "a server is late, so others slice its groups too");

@@ -85,6 +85,8 @@ impl Pass<'_> {
         let (first_spare, mut errors) = (self.seats.len(), Vec::new());
         self.seats.extend(self.spares.iter().map(|&id| Seat::new(id, 0..0)));
         let routes = self.routes(first_spare);
+        // Among many servers some always stutter, and the others' backups cover one that has stopped.
+        let least_leniency = if routes.len() > teams::MAX_DIRECT { 2 } else { 0 };
         let mut seated = self.seated(first_spare, &errors)?;
         let whole = |&size: &u32| Window { events: size.into(), starts_segment: true };
         let mut scheduler = Scheduler::new(
@@ -122,7 +124,8 @@ impl Pass<'_> {
                     Spread::Group(group) => group,
                     _ => (number + task.failures) as usize % seated.len(),
                 }];
-                let (worker, leniency) = (self.seats[seat].server, task.limits.leniency);
+                let (worker, leniency) =
+                    (self.seats[seat].server, task.limits.leniency.max(least_leniency));
                 let work = tasks.work(number, (seat as u32, &self.seats[seat]));
                 let request = RunTask { stage: self.stage, number, worker, leniency, work };
                 let (call, abort) = abortable(send(server, routes.get(&worker), request));
