@@ -33,6 +33,11 @@ impl Account {
         [path_ns, caused_ns, region_caused_ns, direct_ns, region_direct_ns]
     }
 
+    pub fn times(mut self, factor: f64) -> Self {
+        self.columns().into_iter().flatten().for_each(|ns| *ns = (*ns as f64 * factor) as i64);
+        self
+    }
+
     pub fn merge(&mut self, mut other: Self) {
         for (own, other) in self.columns().into_iter().zip(other.columns()) {
             own.resize(own.len().max(other.len()), 0);

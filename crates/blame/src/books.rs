@@ -4,6 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use crate::account::Account;
 use crate::excess::{Epoch, Excess, Heavier, Overrun};
 use crate::path::Piece;
 use crate::rhythm::{least_ns, notable_ns};
-use crate::stats::median;
+use crate::stats::{median, spread};
 use crate::thresholds::HICCUPS;
 use crate::waits::DETAIL_COST;
 use crate::{Result, Run};
@@ -24,6 +25,8 @@ use crate::{Result, Run};
 pub const WHOLE_EVENTS: u64 = 250_000_000;
 /// Beyond that, it reads those of the peers' sample and of so many more shards, around its steps.
 const FOCUS_SHARDS: usize = 12;
+/// And a replay keeps the account of a sample, which has at least so many segments.
+const SAMPLED_SEGMENTS: usize = 256;
 
 /// The part of a run that some books cover: epochs by their numbers, and shards beside the peers'.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -239,15 +242,43 @@ impl Run {
         let (plan, outline) = (&self.summary.plan, &self.summary.outline);
         let amendments = Arc::new(Amendments::new(plan, amendments));
         let segments = self.replayer.model().segments();
+        let is_sampled =
+            with_account && self.summary.events > WHOLE_EVENTS && segments.len() > SAMPLED_SEGMENTS;
+        let is_whole = with_account && !is_sampled;
         let parts =
-            segments.filter(|own| with_account || amendments.touch(plan, own.clone())).collect();
-        let phases = with_account.then(|| self.summary.phases(None)).transpose()?;
+            segments.filter(|own| is_whole || amendments.touch(plan, own.clone())).collect();
+        let phases = is_whole.then(|| self.summary.phases(None)).transpose()?;
         let (tally, account) = self.account_of((parts, &amendments), phases, None)?;
+        let account = if is_sampled { self.sampled_account(&amendments)? } else { account };
         let ends = self.replayer.phase_ends(&tally);
         let gain = outline.total() - ends.iter().copied().max().unwrap_or_default();
         let earlier_ns =
             outline.phases.iter().zip(ends).map(|(own, end)| (own.end - end).0).collect();
         Ok(Replay { earlier_ns, gain_ns: gain.0, account })
+    }
+
+    /// An estimate of the whole run's account: that of its two ends, which are like no other
+    /// segments, and a multiple of that of a sample of those between.
+    fn sampled_account(&self, amendments: &Arc<Amendments>) -> Result<Account> {
+        let (all, phases) =
+            (Vec::from_iter(self.replayer.model().segments()), self.summary.phases(None)?);
+        let account = |parts| {
+            Ok::<_, crate::BlameError>(
+                self.account_of((parts, amendments), Some(phases.clone()), None)?.1,
+            )
+        };
+        let events = |parts: &[Range<u32>]| {
+            parts.iter().map(|own| self.summary.events_in(own.clone())).sum::<u64>()
+        };
+        let between = &all[1..all.len() - 1];
+        // Runs of segments, so that work which comes every few steps has its share.
+        let runs = Vec::from_iter(between.chunks(SAMPLED_SEGMENTS / 8));
+        let count = (runs.len() as u64 * WHOLE_EVENTS / self.summary.events).max(8) as usize;
+        let sample = Vec::from_iter(spread(&runs, count).flat_map(|own| own.iter().cloned()));
+        let factor = events(between) as f64 / events(&sample).max(1) as f64;
+        let mut sum = account(sample)?.times(factor);
+        sum.merge(account(vec![all[0].clone(), all[all.len() - 1].clone()])?);
+        Ok(sum)
     }
 }
 

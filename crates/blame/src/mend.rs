@@ -194,7 +194,7 @@ pub(crate) fn scenario(
                 continue;
             }
             (Shortening::Scale(_), _) => continue,
-            (_, Activity::Compute) => settings,
+            (_, Activity::Compute) => settings.set("of", "work"),
             (_, Activity::Calls) => settings.set("of", "calls"),
             (_, Activity::Away) => {
                 settings.set("of", if set[0].is_tracer() { "tracer" } else { "off-cpu" })

@@ -4,7 +4,9 @@
 //! offers if it cannot be simulated again, or is too large to read for one question.
 
 use crate::stats::{median_ns, usual};
-use crate::thresholds::{LEAST_STEP_SHARE, NOTABLE_NS, SLOW_DEVIATIONS, USUAL_STEP_SHARE};
+use crate::thresholds::{
+    LEAST_STEP_SHARE, NOTABLE_NS, SLOW_DEVIATIONS, USUAL_PARTS, USUAL_STEP_SHARE,
+};
 
 /// The lost time that is worth a word in any step of this usual length.
 pub fn notable_ns(usual_step_ns: i64) -> i64 {
@@ -22,10 +24,14 @@ pub struct Rhythm {
     pub usual_ns: i64,
     /// How far above that steps reach in the normal course of things.
     scatter_ns: i64,
+    /// By how much each step is longer than the one before, if they grow or shrink all through the run.
+    drift_ns: f64,
 }
 
 impl Rhythm {
     pub fn new(values: Vec<i64>) -> Self {
+        let mut rhythm = Self { drift_ns: drift_ns(&values), values, usual_ns: 0, scatter_ns: 0 };
+        let values = Vec::from_iter((0..rhythm.values.len()).map(|step| rhythm.excess_ns(step)));
         let paced = values
             .iter()
             .zip(catching_up(&values))
@@ -36,7 +42,8 @@ impl Rhythm {
         // A normal distribution's standard deviation is 1.5 times its median absolute one.
         let below_ns = median_ns(paced.iter().filter(|&&ns| ns < usual_ns).map(|ns| usual_ns - ns));
         let scatter_ns = (1.5 * SLOW_DEVIATIONS * below_ns as f32) as i64;
-        Self { values, usual_ns, scatter_ns: scatter_ns.min(usual_ns) }
+        (rhythm.usual_ns, rhythm.scatter_ns) = (usual_ns, scatter_ns.min(usual_ns));
+        rhythm
     }
 
     pub fn value_ns(&self, step: usize) -> i64 {
@@ -44,7 +51,8 @@ impl Rhythm {
     }
 
     pub fn excess_ns(&self, step: usize) -> i64 {
-        self.value_ns(step) - self.usual_ns
+        let drift_ns = self.drift_ns * (step as f64 - self.values.len() as f64 / 2.);
+        self.value_ns(step) - self.usual_ns - drift_ns as i64
     }
 
     pub fn is_long(&self, step: usize) -> bool {
@@ -66,6 +74,21 @@ impl Rhythm {
             )
         })
     }
+}
+
+/// The slope between the medians of equal parts of a series, if nearly all go the same way. What
+/// begins or ends abruptly has none.
+fn drift_ns(values: &[i64]) -> f64 {
+    let length = values.len() / (USUAL_PARTS + 1);
+    if length < USUAL_PARTS {
+        return 0.;
+    }
+    let levels =
+        Vec::from_iter(values.chunks_exact(length).map(|own| median_ns(own.iter().copied())));
+    let rises = Vec::from_iter(levels.windows(2).map(|pair| pair[1] - pair[0]));
+    let rise_ns = median_ns(rises.iter().copied());
+    let against = rises.iter().filter(|own| own.signum() != rise_ns.signum()).count();
+    if against <= 1 { rise_ns as f64 / length as f64 } else { 0. }
 }
 
 /// Marks the short steps that follow a long one, for as long as they only make up for it.
@@ -106,6 +129,12 @@ mod tests {
             let rhythm = Rhythm::new((0..600).map(length).collect());
             assert!((0..600).all(|step| rhythm.is_long(step) == hit(step)));
         }
+    }
+
+    #[test]
+    fn values_that_scatter_evenly_are_one_group() {
+        let rhythm = Rhythm::new((0..200).map(|at| 6 * MS + at * 77 % 200 * 70_000).collect());
+        assert!((0..200).all(|step| !rhythm.is_long(step)), "{}", rhythm.usual_ns);
     }
 
     #[test]

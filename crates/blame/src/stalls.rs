@@ -305,7 +305,11 @@ impl Listing {
             self.entries.extend(sort.iter().map(|&step| summary.long_step(step)));
         } else if why.verdict == Verdict::NoSingleOrigin && sort != [0] {
             let kinds = [CauseKind::SlowTransfers, CauseKind::AllRanks, CauseKind::Bottleneck];
-            let is_lost = why.causes.first().is_some_and(|own| kinds.contains(&own.kind));
+            // A pipeline fills only once. If it does again, its stages have ceased to overlap.
+            let is_lost = why.causes.first().is_some_and(|own| {
+                kinds.contains(&own.kind)
+                    || own.kind == CauseKind::OneAfterAnother && !sort.contains(&0)
+            });
             alike.sort_unstable();
             let numbers = Vec::from_iter(alike.iter().map(|&step| summary.group().steps[step].0));
             self.notes.push(words::alike_steps(&numbers, period(&numbers), &why, is_lost));

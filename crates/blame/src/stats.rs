@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::thresholds::{
-    DEVIATIONS, ERRORS, FEWEST, SLOW_DEVIATIONS, SLOW_GAP, SLOW_SHARE, USUAL_PARTS,
+    DEVIATIONS, ERRORS, FEWEST, KNOWN_ERROR, SLOW_DEVIATIONS, SLOW_GAP, SLOW_SHARE, USUAL_PARTS,
 };
 
 /// The lower one, where it falls between two. Zero if there are no values.
@@ -117,7 +117,10 @@ pub fn outliers(mut loads: Vec<f32>, error: f32) -> Option<(f32, f32)> {
             loads[(first - 1) / 2].midpoint(loads[first / 2]),
             loads[(first * 84 / 100).min(first - 1)],
         );
-        let bar = (SLOW_SHARE * middle).max(deviations * (high - middle).max(error * middle));
+        let [spread, chance] = [high - middle, error * middle];
+        let bar =
+            deviations * (spread - (1. - KNOWN_ERROR) * 2. * chance).max(KNOWN_ERROR * chance);
+        let bar = bar.max(SLOW_SHARE * middle);
         let gap = loads[first - 1] * SLOW_GAP.max(deviations * error);
         let stands_out = loads[first] > (middle + bar).min(loads[first - 1] + gap);
         (stands_out && middle > 0.).then_some((loads[first], middle))

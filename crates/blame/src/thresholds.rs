@@ -37,6 +37,9 @@ pub const SLOW_SHARE: f32 = 0.02;
 /// number, or else is this share above the heaviest of them.
 pub const SLOW_DEVIATIONS: f32 = 4.;
 pub const SLOW_GAP: f32 = 0.12;
+/// The part of that spread which is only the scatter of the steps is known, and not estimated from a
+/// few ranks. It counts for this share, which names a rank once in some hundred clean runs.
+pub const KNOWN_ERROR: f32 = 0.8;
 /// Work is a rank's own, and no slower copy of its peers', if they spend under this share of its
 /// time there. No sick node is that slow.
 pub const OWN_WORK_SHARE: f32 = 1. / 64.;

@@ -36,12 +36,11 @@ impl Run {
             (&*self.summary, self.books(&Scope::default())?, Vec::new());
         let (total, excess, mut amendments) =
             (summary.outline.total(), &books.excess, books.as_expected(self));
-        let has_others =
-            excess.specialities.iter().any(|own| own.busy_ns as i64 >= total.0 / LEAST_PARTS)
-                || excess
-                    .uneven_ns
-                    .iter()
-                    .any(|(key, &ns)| key.1.is_none() && overheads::is_uneven(summary, ns));
+        let has_others = excess.specialities.iter().any(|own| own.busy_ns >= total.0 / LEAST_PARTS)
+            || excess
+                .uneven_ns
+                .iter()
+                .any(|(key, &ns)| key.1.is_none() && overheads::is_uneven(summary, ns));
         let ideal = self.replay(amendments.clone(), has_others)?;
 
         let mut losses = losses::gather(self, &books, &ideal);

@@ -30,7 +30,7 @@ pub(super) fn bottlenecks<'a>(
     let sum = |column: &[i64], own: &Speciality| {
         own.ranks.iter().map(|rank| column[rank.index()]).sum::<i64>()
     };
-    let held_ns = |own: &Speciality| sum(&account.path_ns, own).min(own.busy_ns as i64);
+    let held_ns = |own: &Speciality| sum(&account.path_ns, own).min(own.busy_ns);
     let is_awaited = |own: &&Speciality| {
         let others = i64::from(summary.plan.ranks()) - own.ranks.len() as i64;
         held_ns(own) >= least_ns && 2 * sum(&account.caused_ns, own) >= least_ns * others
@@ -57,12 +57,8 @@ pub(super) fn bottleneck(summary: &Summary, own: &Speciality, account: &Account)
     let settings =
         Settings::default().ranks(summary, own.ranks.iter().copied()).region(summary, own.region);
     settings.scale(Activity::Compute, 0., &mut suspect.mend);
-    suspect.excess_ns = own
-        .ranks
-        .iter()
-        .map(|rank| account.path_ns[rank.index()])
-        .sum::<i64>()
-        .min(own.busy_ns as i64);
+    suspect.excess_ns =
+        own.ranks.iter().map(|rank| account.path_ns[rank.index()]).sum::<i64>().min(own.busy_ns);
     suspect.text = words::bottleneck(summary, &suspect);
     suspect
 }

@@ -20,8 +20,8 @@ pub(crate) struct Totals {
     /// Its steps, or without steps the pieces of its main region.
     pub repeats: u64,
     /// What is expected of those, and all its compute.
-    pub usual_ns: f64,
-    pub busy_ns: f64,
+    pub usual_ns: i64,
+    pub busy_ns: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,10 +44,10 @@ impl Excess {
         let calls: u64 = workers.values().map(|it| it.0.calls).sum();
         let busy_ns = f64::from(median(workers.values().map(|it| it.0.busy_ns as f32)));
         let keeps_up = |(it, stalled_ns): &(Totals, f64)| {
-            (it.busy_ns - stalled_ns) * (1. - 4. / it.calls as f64) <= 1.1 * busy_ns
+            (it.busy_ns as f64 - stalled_ns) * (1. - 4. / it.calls as f64) <= 1.1 * busy_ns
         };
         let is_farm = own.calls.min(calls) as f32 >= SAME_ROLE * own.calls.max(calls) as f32
-            && 2. * own.usual_ns < busy_ns
+            && 2 * own.usual_ns < busy_ns as i64
             && workers.values().any(|it| it.0.calls * workers.len() as u64 != calls)
             && workers.values().all(keeps_up);
         is_farm.then_some(Farm { workers })
@@ -68,7 +68,7 @@ impl Farm {
         slowdowns: impl Iterator<Item = &'a Slowdown>,
     ) -> f64 {
         let worker = |(own, stalled_ns): &(Totals, f64)| Worker {
-            task_ns: (own.busy_ns - stalled_ns) / own.repeats.max(1) as f64,
+            task_ns: (own.busy_ns as f64 - stalled_ns) / own.repeats.max(1) as f64,
             stalled_ns: *stalled_ns,
         };
         let mut workers =
@@ -84,14 +84,15 @@ impl Farm {
                 .and_modify(|it| it.task_ns -= f64::from(own.excess_ns) / tasks as f64);
         }
         // A stall in a worker's last task leaves the others nothing to make up for.
-        let busy_ns = self.workers.values().filter(|own| own.1 > 0.).map(|own| own.0.busy_ns);
+        let busy_ns =
+            self.workers.values().filter(|own| own.1 > 0.).map(|own| own.0.busy_ns as f64);
         (self.dealt_ns(&workers) / busy_ns.fold(was_ns, f64::max)).min(1.)
     }
 
     /// How long the tasks take if each goes to the first worker that is free.
     fn dealt_ns(&self, workers: &BTreeMap<RankId, Worker>) -> f64 {
         let tasks: u64 = self.workers.values().map(|own| own.0.repeats).sum();
-        let was_ns = 2. * self.workers.values().map(|own| own.0.busy_ns).fold(1., f64::max);
+        let was_ns = 2. * self.workers.values().map(|own| own.0.busy_ns as f64).fold(1., f64::max);
         // Finds when the last task is dealt, by bisection.
         let begun = |own: &Worker, by_ns: f64| {
             ((by_ns - own.stalled_ns).max(0.) / own.task_ns.max(1.)).floor() + 1.

@@ -91,7 +91,7 @@ pub(crate) struct Speciality {
     /// `None` is all that they compute.
     pub region: Option<RegionId>,
     /// Summed over the ranks.
-    pub busy_ns: f64,
+    pub busy_ns: i64,
 }
 
 /// Compute that all ranks of a role have more of in some steps than they usually do.

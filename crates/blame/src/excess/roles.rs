@@ -79,19 +79,19 @@ impl Excess {
                 Totals {
                     calls: own.calls.into(),
                     repeats: own.repeats as u64,
-                    usual_ns: own.usual_ns.into(),
-                    busy_ns: own.busy_ns,
+                    usual_ns: own.usual_ns as i64,
+                    busy_ns: own.busy_ns as i64,
                 },
             )
         }));
-        let mut regions = BTreeMap::<RegionId, (Vec<RankId>, f64)>::new();
+        let mut regions = BTreeMap::<RegionId, (Vec<RankId>, i64)>::new();
         for role in by_role(loads) {
             let ranks = Vec::from_iter(role.iter().map(|own| own.rank));
             if 2 * ranks.len() < plan.ranks() as usize && is_whole {
                 self.specialities.push(Speciality {
                     ranks,
                     region: None,
-                    busy_ns: role.iter().map(|own| own.busy_ns).sum(),
+                    busy_ns: role.iter().map(|own| own.busy_ns as i64).sum(),
                 });
             }
             for (rank, (region, ns)) in
@@ -99,7 +99,7 @@ impl Excess {
             {
                 let (ranks, busy_ns) = regions.entry(*region).or_default();
                 ranks.push(rank);
-                *busy_ns += f64::from(*ns);
+                *busy_ns += *ns as i64;
             }
         }
         for (region, (mut ranks, busy_ns)) in regions {

@@ -250,7 +250,7 @@ impl<'a> Series<'a> {
     /// Adds what lies above the expectation. A rank that is slow throughout has a `pace` over 1.
     pub fn examine(mut self, pace: f32, found: &mut Excess) -> Load {
         let stretches = self.refit();
-        let load = self.load();
+        let load = self.load(&stretches);
         if pace > 1. {
             self.expect_peers_pace(pace);
         }
@@ -457,7 +457,7 @@ impl<'a> Series<'a> {
         })
     }
 
-    fn load(&self) -> Load {
+    fn load(&self, stretches: &[Range<usize>]) -> Load {
         let mut load = Load::new(self.track, self.rows.iter().filter(|row| row.counts).count());
         let (own, shared): (Vec<_>, Vec<_>) =
             self.region_sums().partition(|own| is_own_work(own.1));
@@ -480,9 +480,26 @@ impl<'a> Series<'a> {
         }
         load.own_work = own_work.into_iter().filter(|own| own.1 > self.epoch.least_ns).collect();
         load.own_work.sort_by_key(|own| own.0);
-        load.share = if sums[1] > 0. { sums[0] / sums[1] } else { 0. };
+        // Where steps scatter, their mean says much more than their median.
+        let is_plain = |(at, row): &(usize, &Row)| {
+            row.counts
+                && (row.ns - row.expected_ns).abs() < DEVIATIONS * self.scatter * row.expected_ns
+                && !stretches.iter().any(|own| own.contains(at))
+        };
+        let plain = || self.rows.iter().enumerate().filter(is_plain).map(|own| own.1);
+        let expected_ns: f32 = plain().map(|row| row.expected_ns).sum();
+        let mean = if expected_ns > 0. {
+            plain().map(|row| row.ns).sum::<f32>() / expected_ns
+        } else {
+            1.
+        };
+        let squares: f32 = plain().map(|row| (row.ns - mean * row.expected_ns).powi(2)).sum();
+        load.share = if sums[1] > 0. { mean * sums[0] / sums[1] } else { 0. };
         load.usual_ns = self.rows.iter().filter(|row| row.counts).map(|row| row.expected_ns).sum();
-        load.error = 1.25 * self.scatter / (load.repeats.max(1) as f32).sqrt();
+        load.error = match plain().count() >= USUAL_PARTS * FEWEST {
+            true => squares.sqrt() / (mean * expected_ns),
+            false => 1.5 * self.scatter / (load.repeats.max(1) as f32).sqrt(),
+        };
         load
     }
 }

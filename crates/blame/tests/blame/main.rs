@@ -1,5 +1,6 @@
 //! Answers on hand-built, generated and real traces.
 
+mod books;
 mod carriers;
 mod decoys;
 mod diagnosed;

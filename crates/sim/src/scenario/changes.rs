@@ -32,10 +32,23 @@ pub(crate) enum CommKind {
 pub(crate) enum Trimmed {
     /// Blocks and gaps.
     Compute,
-    /// The residuals of calls.
+    /// Those of them that follow each other in one region, as one.
+    Work,
+    /// The residuals of calls, likewise.
     Calls,
     Tracer,
     OffCpu,
+}
+
+impl Trimmed {
+    /// Whose pieces it cuts, if those are the pieces of work that a program holds.
+    pub fn in_pieces(self) -> Option<crate::Activity> {
+        match self {
+            Self::Work => Some(crate::Activity::Compute),
+            Self::Calls => Some(crate::Activity::Calls),
+            _ => None,
+        }
+    }
 }
 
 /// The lengths that a `--shorten`, `--trim` or `--balance` goes by.
@@ -270,6 +283,7 @@ fn shorten(reader: &mut Reader<'_>) -> Read<Change> {
 fn trim(reader: &mut Reader<'_>) -> Read<Change> {
     let kinds = [
         ("compute", Trimmed::Compute),
+        ("work", Trimmed::Work),
         ("calls", Trimmed::Calls),
         ("tracer", Trimmed::Tracer),
         ("off-cpu", Trimmed::OffCpu),

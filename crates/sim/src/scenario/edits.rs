@@ -3,13 +3,16 @@
 //! An edit of recorded times comes before all scaling, so a mended trace answers any what-if as one
 //! that never had the fault. An edit of predicted times comes after it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_tile::{GraphPlan, Lengths, Phase, ShardId, Tile};
+use ripplecast_tile::program::Class;
+use ripplecast_tile::{GraphPlan, Lengths, Phase, ShardId, Tile, WorkKind};
 use ripplecast_trace::Op;
 
 use super::changes::{Change, Trimmed};
+use crate::Activity;
 use crate::model::Rule;
 
 /// What each `--shorten` found no time for, by entry and by whether it is in the gap. That comes
@@ -66,6 +69,9 @@ impl Place<'_> {
                 let less = |ns| ns - libm::round(ns as f64 * share).min(ns as f64) as i64;
                 return self.change_each(rule, Trimmed::Compute, lengths, |ns| less(ns).max(0));
             }
+            Change::Trim { of, over_ns, to_ns } if let Some(activity) = of.in_pieces() => {
+                return self.trim_pieces((rule, activity), (over_ns, to_ns), lengths);
+            }
             Change::Trim { of, over_ns, to_ns } => {
                 let trimmed = |ns| if ns > over_ns { to_ns } else { ns };
                 return self.change_each(rule, of, lengths, trimmed);
@@ -81,7 +87,52 @@ impl Place<'_> {
         }
     }
 
-    /// Changes every piece of one kind in the rule's regions.
+    /// Trims the pieces of work as a program holds them, each at its longest parts.
+    fn trim_pieces(
+        &self,
+        (rule, of): (&Rule, Activity),
+        (over_ns, to_ns): (i64, i64),
+        all: &mut Lengths,
+    ) {
+        let (mut parts, mut open, mut seen) = (Vec::<(usize, bool)>::new(), None, Vec::new());
+        let mut close = |class: Option<Class>, parts: &mut Vec<(usize, bool)>| {
+            let is_selected =
+                |own: Class| Activity::of(own.kind) == of && rule.selection.has_region(own.region);
+            let length = |&(entry, gap): &(usize, bool)| {
+                if gap { all.gap_ns[entry] } else { all.residual_ns[entry] }
+            };
+            let ns: i64 = parts.iter().map(length).sum();
+            if ns > over_ns && class.is_some_and(is_selected) {
+                parts.sort_by_key(|part| Reverse(length(part)));
+                let mut more_ns = ns - to_ns;
+                for &(entry, gap) in &*parts {
+                    let ns = &mut if gap { &mut all.gap_ns } else { &mut all.residual_ns }[entry];
+                    (*ns, more_ns) = ((*ns - more_ns).max(0), (more_ns - *ns).max(0));
+                }
+            }
+            parts.clear();
+        };
+        for entry in self.own.clone() {
+            let action = self.tile.action_of(entry);
+            let class = |kind| Some(Class { region: action.region, kind });
+            let is_first = !seen.contains(&action.region);
+            seen.extend(is_first.then_some(action.region));
+            let has_gap = self.tile.gap.get_ns(entry) > 0 || is_first && !action.resumes;
+            for (is_there, class, gap) in [
+                (has_gap, class(WorkKind::Compute), true),
+                (action.posts || action.edges > 0, None, false),
+                (action.events > 0, class(WorkKind::of(action.op)), false),
+            ] {
+                if is_there && class != open {
+                    close(std::mem::replace(&mut open, class), &mut parts);
+                }
+                parts.extend((is_there && class.is_some()).then_some((entry, gap)));
+            }
+        }
+        close(open, &mut parts);
+    }
+
+    /// Changes every block of one kind in the rule's regions.
     fn change_each(&self, rule: &Rule, of: Trimmed, all: &mut Lengths, to: impl Fn(i64) -> i64) {
         for entry in self.own.clone() {
             let action = self.tile.action_of(entry);
@@ -95,7 +146,7 @@ impl Place<'_> {
                 Op::Compute => Trimmed::Compute,
                 Op::Flush => Trimmed::Tracer,
                 Op::OffCpu(_) => Trimmed::OffCpu,
-                _ => Trimmed::Calls,
+                _ => continue,
             };
             if of == own {
                 all.residual_ns[entry] = to(all.residual_ns[entry]);

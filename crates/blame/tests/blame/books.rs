@@ -1,0 +1,209 @@
+//! The books: what counts as lost, whose it is, and that every answer reads them alike.
+
+use ripplecast_blame::answer::{FindingKind, Verdict, WaitsQuery};
+use ripplecast_trace::{MemoryTrace, RankId};
+
+use crate::job::Job;
+use crate::support::{Built, MS, US, assert_near, place};
+
+/// Every rank computes for as long as it is told in each step, and then all meet.
+fn job(ranks: u32, steps: u32, work_ns: impl Fn(u32, u32) -> i64) -> MemoryTrace {
+    Job::run(ranks, steps, |job| {
+        for rank in 0..ranks {
+            let ns = work_ns(rank, job.step);
+            job.rank(rank).region("physics").compute(ns).region("talk");
+        }
+        job.allreduce();
+    })
+}
+
+/// Evenly from `-most_ns` to `most_ns`.
+fn scatter_ns(key: [u32; 3], most_ns: i64) -> i64 {
+    let mix = |all: u64, own: u32| {
+        let all = (all ^ u64::from(own)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (all ^ all >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).rotate_right(31)
+    };
+    (key.into_iter().fold(1, mix) % (2 * most_ns as u64 + 1)) as i64 - most_ns
+}
+
+fn stalled_steps(built: &Built) -> Vec<u32> {
+    built.stalls().stalls.iter().map(|own| own.step.0).collect()
+}
+
+fn slow_ranks(built: &Built) -> Vec<u32> {
+    built.stalls().slow_ranks.iter().map(|own| own.rank.0).collect()
+}
+
+#[test]
+fn the_books_balance_and_a_healthy_job_loses_nothing() {
+    let extra_ns = |rank, step| match (rank, step) {
+        (2, 7) => 40 * MS,
+        (5, 30..) => 3 * MS,
+        _ => 0,
+    };
+    let found = Built::new(&job(8, 60, |rank, step| 10 * MS + extra_ns(rank, step)))
+        .run
+        .diagnose()
+        .unwrap();
+    assert_near(found.lost_ns.0, 130 * MS, MS);
+    assert_eq!(found.unexplained_ns.0, (found.lost_ns - found.gain_ns).0.max(0));
+    assert_near(found.unexplained_ns.0, 0, MS);
+    let clean =
+        Built::new(&job(8, 60, |rank, step| 10 * MS + scatter_ns([0, rank, step], 200 * US)));
+    assert_eq!(clean.run.diagnose().unwrap().lost_ns.0, 0);
+}
+
+#[test]
+fn a_stall_in_one_of_several_blocks_in_a_row_is_priced_whole() {
+    let trace = Job::run(8, 30, |job| {
+        for rank in 0..8 {
+            let extra_ns = 30 * MS * i64::from((rank, job.step) == (3, 11));
+            let own = job.rank(rank).region("physics");
+            own.compute(10 * MS).compute(10 * MS + extra_ns).compute(10 * MS).region("talk");
+        }
+        job.allreduce();
+    });
+    let found = Built::new(&trace).run.diagnose().unwrap();
+    assert_eq!(found.findings[0].ranks, [RankId(3)]);
+    assert_near(found.findings[0].gain_ns.0, 30 * MS, US);
+}
+
+#[test]
+fn a_server_that_all_wait_for_is_a_bottleneck() {
+    let trace = Job::run(9, 30, |job| {
+        (1..9)
+            .for_each(|rank| _ = job.rank(rank).region("physics").compute(10 * MS).region("talk"));
+        for rank in 1..9 {
+            job.message(rank, 0);
+            job.rank(0).region("write").compute(MS).region("talk");
+        }
+        job.bcast();
+    });
+    let found = Built::new(&trace).run.diagnose().unwrap();
+    let top = &found.findings[0];
+    assert_eq!((top.kind, &*top.ranks), (FindingKind::Bottleneck, &[RankId(0)][..]));
+    assert_near(found.lost_ns.0, 30 * 8 * MS, 2 * MS);
+    assert_near(found.unexplained_ns.0, 0, MS);
+}
+
+#[test]
+fn the_unusual_steps_are_those_that_stalls_lists() {
+    let built = Built::new(&job(8, 60, |rank, step| {
+        let extra_ms = match (rank, step) {
+            (_, 20 | 40) => 15,
+            (2, 7) | (6, 33) => 4,
+            _ => 0,
+        };
+        (10 + extra_ms) * MS
+    }));
+    let steps = built.run.steps(None).unwrap().steps;
+    let unusual = Vec::from_iter(steps.iter().filter(|own| own.unusual).map(|own| own.step.0));
+    assert!([7, 33].iter().all(|step| unusual.contains(step)), "{unusual:?}");
+    assert!(stalled_steps(&built).iter().all(|step| unusual.contains(step)));
+    assert!(unusual.iter().all(|&step| built.why(step).verdict != Verdict::Healthy));
+}
+
+#[test]
+fn neither_scatter_nor_a_drift_is_a_slow_stretch() {
+    for drift_us in [0, 5, 20, 100] {
+        let work_ns = |rank, step| {
+            10 * MS + i64::from(step) * drift_us * US + scatter_ns([1, rank, step], MS)
+        };
+        let built = Built::new(&job(8, 500, work_ns));
+        let found = built.run.diagnose().unwrap();
+        assert!(found.findings.iter().all(|own| !own.kind.is_fault()), "{drift_us}: {found:?}");
+        assert_eq!(stalled_steps(&built), [0; 0], "{drift_us}");
+    }
+}
+
+#[test]
+fn a_slow_drift_is_no_stall_and_hides_none() {
+    let built = Built::new(&job(4, 2_000, |rank, step| {
+        100 * MS + i64::from(step) * MS / 10 + 50 * MS * i64::from((rank, step) == (1, 700))
+    }));
+    assert_eq!(stalled_steps(&built), [700]);
+    assert_eq!(place(&built.why(700)), Some((1, 700)));
+}
+
+#[test]
+fn steps_that_are_longer_without_longer_waits_are_a_matter_of_more_iterations() {
+    let built = Built::new(&Job::run(8, 60, |job| {
+        for _ in 0..8 + job.step * 3 % 5 {
+            job.work("solve", &[]);
+            job.allreduce();
+        }
+    }));
+    assert_eq!(stalled_steps(&built), [0; 0]);
+    assert_eq!(built.run.diagnose().unwrap().lost_ns.0, 0);
+}
+
+#[test]
+fn a_stall_in_a_long_step_that_recurs_is_measured_from_that_kind() {
+    let built = Built::new(&Job::run(8, 60, |job| {
+        job.work("physics", &[]);
+        for rank in (0..8).filter(|_| job.step % 10 == 9).collect::<Vec<_>>() {
+            let extra_ns = 20 * MS * i64::from((rank, job.step) == (3, 29));
+            job.rank(rank).region("radiation").compute(390 * MS + extra_ns).region("talk");
+        }
+        job.allreduce();
+    }));
+    assert_eq!(stalled_steps(&built), [29]);
+    assert_near(built.stalls().stalls[0].excess_ns.0, 20 * MS, MS);
+    assert_near(built.why(29).origin.unwrap().gain_ns.0, 20 * MS, MS);
+}
+
+#[test]
+fn a_rank_that_is_a_tenth_slower_mostly_shows_through_three_tenths_of_scatter() {
+    for ranks in [4, 16, 128] {
+        let count = |added_ns: i64, wanted: &[u32]| {
+            let found = |seed: u32| {
+                slow_ranks(&Built::new(&job(ranks, 60, |rank, step| {
+                    10 * MS
+                        + scatter_ns([seed, rank, step], 3 * MS)
+                        + added_ns * i64::from(rank == 1)
+                })))
+            };
+            (0..100).filter(|&seed| found(seed) == wanted).count()
+        };
+        let (named, clean) = (count(MS, &[1]), count(0, &[]));
+        println!("{ranks} ranks: named in {named} of 100, and {clean} clean runs name nobody");
+        assert!(named > 50 && clean >= 97);
+    }
+}
+
+#[test]
+fn a_rank_that_loses_more_in_bursts_comes_before_one_that_is_always_slow() {
+    let built = Built::new(&job(8, 60, |rank, step| {
+        let lost_ns =
+            90 * MS * i64::from(rank == 2 && step % 7 == 0) + 4 * MS * i64::from(rank == 5);
+        10 * MS + scatter_ns([1, rank, step], 3 * MS) + lost_ns
+    }));
+    let found = built.run.diagnose().unwrap();
+    let ranks = Vec::from_iter(found.findings.iter().take(2).map(|own| own.ranks.clone()));
+    assert_eq!(ranks, [[RankId(2)], [RankId(5)]]);
+    assert_eq!(built.stalls().stalls[0].origin.as_ref().map(|own| own.rank), Some(RankId(2)));
+    assert_eq!(slow_ranks(&built), [5]);
+}
+
+#[test]
+fn waiting_is_charged_to_its_root_and_adds_up_under_any_windows() {
+    let trace = Job::run(6, 10, |job| {
+        job.work("physics", &[(0, 4, 50 * MS)]);
+        (0..5).for_each(|rank| job.message(rank, rank + 1));
+        job.allreduce();
+    });
+    for built in Built::variants(&trace) {
+        let (summary, query) = (&*built.run.summary, WaitsQuery::default());
+        let waits = summary.waits(&query, &(summary, &built.local.totals), Some(&built.run));
+        let ranks = waits.unwrap().ranks;
+        let [caused, direct] = [0, 1].map(|column| {
+            Vec::from_iter(
+                ranks.iter().map(|own| [own.waiting.caused_ns.0, own.waiting.direct_ns.0][column]),
+            )
+        });
+        assert_eq!(caused.iter().sum::<i64>(), direct.iter().sum::<i64>());
+        let root = ranks.iter().position(|own| own.rank == RankId(0)).unwrap();
+        assert_near(caused[root], 250 * MS, MS);
+        assert_near(direct[root], 50 * MS, MS);
+    }
+}
