@@ -42,10 +42,17 @@ pub fn usual(mut values: Vec<f32>, noise: f32) -> f32 {
     let least = (values.len() / USUAL_PARTS).max(2);
     loop {
         let middle = quantile(&mut values, 0.5);
-        values.retain(|&value| value * (1. + noise) < middle);
-        if values.len() < least {
+        let mut lower =
+            Vec::from_iter(values.iter().copied().filter(|&value| value * (1. + noise) < middle));
+        // Values that scatter evenly are as dense between two middles as at the lower one.
+        let low = quantile(&mut lower, 0.5);
+        let near =
+            |at: f32| values.iter().filter(|&&own| 4. * (own - at).abs() < middle - low).count();
+        let between = near(low.midpoint(middle));
+        if lower.len() < least || between > FEWEST && 2 * near(low) < 3 * between {
             return middle;
         }
+        values = lower;
     }
 }
 

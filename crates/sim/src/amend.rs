@@ -1,7 +1,7 @@
 //! Replays a published run with some pieces of work shortened, as no scenario could list them all.
 //!
 //! Amendments rewrite a program's times just before it runs, after all that the run's own scenario
-//! does to them. They need no detail, and never lengthen anything.
+//! does to them. They need no detail, and never lengthen anything. Nor does a `--trim` of whole pieces.
 
 use std::mem::take;
 use std::ops::{Range, RangeInclusive};
@@ -13,7 +13,9 @@ use ripplecast_tile::{GraphPlan, Phase, Program, RegionId, ShardId, WindowId, Wo
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
+use crate::model::{Rule, Rules};
 use crate::replay::task;
+use crate::scenario::changes::{Change, Times};
 use crate::scenario::select::{disjoint, overlaps};
 use crate::{Model, Probe, Replayer, SimError, Tally, Wait, run_task};
 
@@ -133,52 +135,98 @@ impl Amendments {
 
     /// The program of a tile with these ranks, amended.
     pub(crate) fn apply(&self, ranks: &[RankId], program: Program) -> Program {
-        let (wiring, mut rest) = (&*program.wiring, program.preamble().rest);
-        for bundle in ranks.chunks(LANES) {
-            Pack::take(&mut rest, bundle.len() as u32);
-        }
-        let place = |rest: &[u8]| program.times.len() - rest.len();
-        let (mut times, mut copied) = (Vec::new(), 0);
-        let mut active = vec![Vec::new(); wiring.bundles() * LANES];
-        let (mut masks, mut bundle) = (vec![0 as Mask; wiring.bundles()], 0);
-        for instruction in &wiring.instructions {
-            let (code, mask) = (instruction.code, instruction.mask);
-            if code == Code::Row {
-                bundle = instruction.operand as usize;
-            }
-            if !code.has_pack() {
-                continue;
-            }
-            let (first, pack) = (place(rest), Pack::take(&mut rest, mask.count_ones()));
-            if code == Code::Enter {
-                for (lane, at) in lanes_of(mask).zip(0..) {
-                    let Some(&rank) = ranks.get(bundle * LANES + lane) else { continue };
-                    let own = self.of(rank, Phase(pack.get(at) as u32));
-                    masks[bundle] =
-                        masks[bundle] & !(1 << lane) | Mask::from(!own.is_empty()) << lane;
-                    active[bundle * LANES + lane] = own;
-                }
-            } else if code == Code::Work && mask & masks[bundle] != 0 {
-                let class = wiring.classes[instruction.operand as usize];
-                let (mut values, mut changed) = ([0; LANES], false);
-                for ((lane, at), left_ns) in lanes_of(mask).zip(0..).zip(&mut values) {
-                    let ns = pack.get(at);
-                    *left_ns = Self::left_ns(&active[bundle * LANES + lane], class, ns);
-                    changed |= *left_ns != ns;
-                }
-                if changed {
-                    times.extend_from_slice(&program.times[copied..first]);
-                    packed::push(&values[..mask.count_ones() as usize], &mut times);
-                    copied = place(rest);
-                }
-            }
-        }
-        if copied == 0 {
+        rewrite((ranks, program), |rank, phase| self.of(rank, phase), Self::left_ns)
+    }
+}
+
+impl Rule {
+    /// If it is a trim that a program can show: of what, over which length, and to which.
+    pub(crate) fn program_trim(&self) -> Option<(Activity, i64, i64)> {
+        let Change::Trim { of, over_ns, to_ns } = self.change else { return None };
+        Some((of.in_pieces().filter(|_| self.times == Times::Recorded)?, over_ns, to_ns))
+    }
+}
+
+impl Rules {
+    /// A tile's recorded program, with those trims.
+    pub(crate) fn trim(
+        &self,
+        plan: &GraphPlan,
+        (window, shard): (WindowId, ShardId),
+        program: Program,
+    ) -> Program {
+        let each = self.in_shard(shard).filter_map(|(_, rule)| Some((rule, rule.program_trim()?)));
+        let trims = Vec::from_iter(each.filter(|own| own.0.reaches(plan, window)));
+        if trims.is_empty() {
             return program;
         }
-        times.extend_from_slice(&program.times[copied..]);
-        Program { times: times.into(), ..program }
+        let of = |rank, phase| {
+            let holds = |(rule, _): &&(&Rule, _)| {
+                rule.selection.has_rank(rank) && rule.selection.has_any_phase(phase, phase)
+            };
+            trims.iter().filter(holds).copied().collect()
+        };
+        rewrite((&plan.shards[shard.index()].ranks, program), of, |own, class, ns| {
+            own.iter().fold(ns, |ns, &(rule, (of, over_ns, to_ns))| {
+                let is_cut = ns > over_ns
+                    && of == Activity::of(class.kind)
+                    && rule.selection.has_region(class.region);
+                if is_cut { to_ns } else { ns }
+            })
+        })
     }
+}
+
+/// Gives each piece of work the length that is left of it by the changes `of` its rank and phase.
+fn rewrite<T: Clone>(
+    (ranks, program): (&[RankId], Program),
+    of: impl Fn(RankId, Phase) -> Vec<T>,
+    left_of: impl Fn(&[T], Class, i64) -> i64,
+) -> Program {
+    let (wiring, mut rest) = (&*program.wiring, program.preamble().rest);
+    for bundle in ranks.chunks(LANES) {
+        Pack::take(&mut rest, bundle.len() as u32);
+    }
+    let place = |rest: &[u8]| program.times.len() - rest.len();
+    let (mut times, mut copied) = (Vec::new(), 0);
+    let mut active = vec![Vec::new(); wiring.bundles() * LANES];
+    let (mut masks, mut bundle) = (vec![0 as Mask; wiring.bundles()], 0);
+    for instruction in &wiring.instructions {
+        let (code, mask) = (instruction.code, instruction.mask);
+        if code == Code::Row {
+            bundle = instruction.operand as usize;
+        }
+        if !code.has_pack() {
+            continue;
+        }
+        let (first, pack) = (place(rest), Pack::take(&mut rest, mask.count_ones()));
+        if code == Code::Enter {
+            for (lane, at) in lanes_of(mask).zip(0..) {
+                let Some(&rank) = ranks.get(bundle * LANES + lane) else { continue };
+                let own = of(rank, Phase(pack.get(at) as u32));
+                masks[bundle] = masks[bundle] & !(1 << lane) | Mask::from(!own.is_empty()) << lane;
+                active[bundle * LANES + lane] = own;
+            }
+        } else if code == Code::Work && mask & masks[bundle] != 0 {
+            let class = wiring.classes[instruction.operand as usize];
+            let (mut values, mut changed) = ([0; LANES], false);
+            for ((lane, at), left_ns) in lanes_of(mask).zip(0..).zip(&mut values) {
+                let ns = pack.get(at);
+                *left_ns = left_of(&active[bundle * LANES + lane], class, ns);
+                changed |= *left_ns != ns;
+            }
+            if changed {
+                times.extend_from_slice(&program.times[copied..first]);
+                packed::push(&values[..mask.count_ones() as usize], &mut times);
+                copied = place(rest);
+            }
+        }
+    }
+    if copied == 0 {
+        return program;
+    }
+    times.extend_from_slice(&program.times[copied..]);
+    Program { times: times.into(), ..program }
 }
 
 /// The waits of some consecutive windows, each after those that led to it.

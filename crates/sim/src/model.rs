@@ -129,7 +129,8 @@ impl Rules {
     /// that is too large for the kernel, or any that amendments come after.
     pub fn changes_an_event(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
         self.in_shard(shard).any(|(_, rule)| {
-            (rule.edits() || rule.balances() && self.most_factor(shard) > MAX_KERNEL_FACTOR)
+            (rule.edits() && rule.program_trim().is_none()
+                || rule.balances() && self.most_factor(shard) > MAX_KERNEL_FACTOR)
                 && rule.reaches(plan, window)
         }) || self.amendments.is_some()
             && self.changes_work(plan, window, shard)

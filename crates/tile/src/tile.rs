@@ -161,7 +161,7 @@ impl WorkKind {
         match op {
             Op::Compute => Self::Compute,
             Op::Flush | Op::OffCpu(_) => Self::Fixed,
-            Op::Other => Self::LocalCall,
+            Op::Other | Op::Unmodelled(ripplecast_trace::Unmodelled::FileIo) => Self::LocalCall,
             Op::Unmodelled(_) | Op::Resume => Self::OtherCall,
             Op::Collective(_) | Op::Icollective(_) | Op::Named(_) => Self::Collective,
             Op::Test | Op::Probe => Self::Poll,

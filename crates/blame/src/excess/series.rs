@@ -267,9 +267,10 @@ impl<'a> Series<'a> {
                 found.slowdowns.push(Slowdown { is_throughout: inner == stretches.len(), ..slow });
             }
         }
+        let usual_ns = median(spread(&self.rows, USUAL_CELLS).map(|row| row.expected_ns));
         for (at, row) in self.rows.iter().enumerate() {
             self.add_overruns(
-                row,
+                (row, usual_ns),
                 pace > 1. || stretches.iter().any(|own| own.contains(&at)),
                 &mut found.overruns,
             );
@@ -387,11 +388,12 @@ impl<'a> Series<'a> {
             })
     }
 
-    fn add_overruns(&self, row: &Row, is_slow: bool, found: &mut Vec<Overrun>) {
+    fn add_overruns(&self, (row, usual_ns): (&Row, f32), is_slow: bool, found: &mut Vec<Overrun>) {
         let (least_ns, is_step) =
             (self.epoch.least_ns, self.epoch.step_rows().contains(&row.number));
-        let expected_ns = row.expected_ns;
-        let row_ns = row.ns - expected_ns;
+        // A light step scatters by a larger share than the usual one.
+        let expected_ns = row.expected_ns.max((row.expected_ns * usual_ns).sqrt());
+        let row_ns = row.ns - row.expected_ns;
         let is_over = is_step && row_ns > least_ns.max(DEVIATIONS * self.scatter * expected_ns);
         for at in row.cells.clone() {
             let (cell, own) = (&self.cells[at], &self.expected[at]);

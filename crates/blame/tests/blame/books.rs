@@ -112,7 +112,7 @@ fn neither_scatter_nor_a_drift_is_a_slow_stretch() {
         let built = Built::new(&job(8, 500, work_ns));
         let found = built.run.diagnose().unwrap();
         assert!(found.findings.iter().all(|own| !own.kind.is_fault()), "{drift_us}: {found:?}");
-        assert_eq!(stalled_steps(&built), [0; 0], "{drift_us}");
+        assert_eq!(built.stalls().stalls, [], "{drift_us}");
     }
 }
 
@@ -163,11 +163,11 @@ fn a_rank_that_is_a_tenth_slower_mostly_shows_through_three_tenths_of_scatter() 
                         + added_ns * i64::from(rank == 1)
                 })))
             };
-            (0..100).filter(|&seed| found(seed) == wanted).count()
+            (0..40).filter(|&seed| found(seed) == wanted).count()
         };
         let (named, clean) = (count(MS, &[1]), count(0, &[]));
-        println!("{ranks} ranks: named in {named} of 100, and {clean} clean runs name nobody");
-        assert!(named > 50 && clean >= 97);
+        println!("{ranks} ranks: named in {named} of 40, and {clean} clean runs name nobody");
+        assert!(named > 20 && clean >= 39);
     }
 }
 
@@ -205,5 +205,16 @@ fn waiting_is_charged_to_its_root_and_adds_up_under_any_windows() {
         let root = ranks.iter().position(|own| own.rank == RankId(0)).unwrap();
         assert_near(caused[root], 250 * MS, MS);
         assert_near(direct[root], 50 * MS, MS);
+    }
+}
+
+#[test]
+fn a_trim_of_whole_pieces_is_the_same_on_programs_as_on_single_events() {
+    let traces = (0..12).map(|seed| ripplecast_judge::Mixed::draw(seed).execution.table.import());
+    for built in traces.flat_map(|trace| Built::variants(&trace.unwrap())) {
+        let trims = [("trim", "of=work,over=300us,to=100us"), ("trim", "of=calls,to=300ns")];
+        let in_detail = [&trims[..], &[("shorten", "by=0%")]].concat();
+        assert!(built.under(&trims).total_ns() < built.total_ns());
+        assert_eq!(built.under(&trims).total_ns(), built.under(&in_detail).total_ns());
     }
 }

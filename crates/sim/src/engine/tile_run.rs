@@ -149,6 +149,11 @@ impl TileRun {
     ) -> Result<Self, SimError> {
         check_fit(setting, &program, &state)?;
         let Setting { model, rules, window, shard, counts_waiting } = setting;
+        let program = if fractions.is_none() {
+            rules.trim(model.plan(), (window, shard), program)
+        } else {
+            program
+        };
         let program = match rules.amendments_in(model.plan(), window, shard) {
             Some(amendments) => {
                 amendments.apply(&model.plan().shards[shard.index()].ranks, program)
