@@ -51,8 +51,11 @@ impl Rhythm {
     }
 
     pub fn excess_ns(&self, step: usize) -> i64 {
-        let drift_ns = self.drift_ns * (step as f64 - self.values.len() as f64 / 2.);
-        self.value_ns(step) - self.usual_ns - drift_ns as i64
+        self.value_ns(step) - self.usual_at(step)
+    }
+
+    pub fn usual_at(&self, step: usize) -> i64 {
+        self.usual_ns + (self.drift_ns * (step as f64 - self.values.len() as f64 / 2.)) as i64
     }
 
     pub fn is_long(&self, step: usize) -> bool {

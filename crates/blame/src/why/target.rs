@@ -35,7 +35,7 @@ impl Target {
             wait: None,
             span_ns: summary.span_ns(&phases),
             legs: Leg::of_phases(summary, &phases),
-            usual_ns: summary.lengths.usual_ns,
+            usual_ns: summary.lengths.usual_at(summary.step_index(phase)),
             whole_run: false,
         }
     }
