@@ -29,6 +29,7 @@ use self::peers::{Peers, Role};
 use self::series::Series;
 use crate::answer::OffCpuCause;
 use crate::stats::spread;
+use crate::thresholds::FEWEST;
 use crate::{Result, Run};
 
 /// The peers are the ranks of so many shards, or of as many more as have so many ranks.
@@ -256,9 +257,35 @@ impl Excess {
                 all = run.table(false)?.sorted();
             }
             all.farm = all.find_farm();
+        } else if let lost = all.lost_from_steps(run)
+            && !lost.is_empty()
+        {
+            let mut late = run.table(false)?.overruns;
+            late.retain(|own| lost.contains(&own.rank));
+            all.specialities.retain(|own| !late.iter().any(|it| own.ranks == [it.rank]));
+            all.overruns.retain(|own| !lost.contains(&own.rank));
+            all.overruns.extend(late);
+            all = all.sorted();
         }
         all.totals.clear();
         Ok(all)
+    }
+
+    /// The ranks that were busy for most of the run with too little to find their steps in. A stall
+    /// may have kept them from those, so their peers are looked for among all ranks.
+    fn lost_from_steps(&self, run: &Run) -> Vec<RankId> {
+        let (plan, total_ns) = (&run.summary.plan, run.summary.outline.total().0);
+        let is_lost = |&(&rank, own): &(&RankId, &Totals)| {
+            plan.group_of(rank).steps.len() < FEWEST
+                && own.repeats <= FEWEST as u64
+                && 2 * own.busy_ns > total_ns
+        };
+        self.totals
+            .iter()
+            .filter(is_lost)
+            .map(|own| *own.0)
+            .filter(|_| plan.groups.len() > 1)
+            .collect()
     }
 
     /// The table of some epochs. With a `focus`, it has only those shards and the peers' sample.

@@ -115,8 +115,8 @@ impl Place<'_> {
         for entry in self.own.clone() {
             let action = self.tile.action_of(entry);
             let class = |kind| Some(Class { region: action.region, kind });
-            let is_first = !seen.contains(&action.region);
-            seen.extend(is_first.then_some(action.region));
+            seen.resize(seen.len().max(action.region.index() + 1), false);
+            let is_first = !std::mem::replace(&mut seen[action.region.index()], true);
             let has_gap = self.tile.gap.get_ns(entry) > 0 || is_first && !action.resumes;
             for (is_there, class, gap) in [
                 (has_gap, class(WorkKind::Compute), true),
