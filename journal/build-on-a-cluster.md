@@ -32,7 +32,11 @@ everybody: 125 peers among 130 servers. They are now dealt like cards from those
 
 On 140 local servers the median one had 96 peers after an upload, a build and a run. That machine was so overloaded
 that servers fell silent for 0.6 s, and 1,459 fetches were hedged. Since then a fetch hedges two calls at most, and
-large builds put up with 2.4 s of silence.
+large builds put up with 2.4 s of silence. That left 233 hedges and no failed task, and 2.0 GB sent instead of 2.4.
+The median server then had 101 peers. How many of those come from the upload, the run or the hedges was not counted.
+
+`split` on six servers (4,096 ranks, 30 steps) took 31 s of user time instead of 64, with the same digest. Its peak rose
+from 135 to 195 MiB with the thrifty allocator, and from 282 to 659 with the usual one. The cause was not found.
 
 ## The kernel's time
 
