@@ -94,7 +94,7 @@ two builds alternating, these are the medians of five pairs, and the least and m
 | On 5 cores | 13, 15 and 13% (1 to 27) | 22, 20 and 20% (10 to 34) |
 | On 4 cores | 38, 30 and 35% | 32, 39 and 31% |
 
-We do not know why. On this machine the first design never had the very bad runs that the second was to cure,
+We do not know why. On that host the first design never had the very bad runs that the second was to cure,
 and it met the target in two sets of three. So the figure depends on the host as much as on the design.
 
 OpenFOAM's `icoFoam`, on a cavity of 2,500 cells with 4 ranks, three alternating runs, in seconds:

@@ -1,7 +1,7 @@
 # The contracted engine
 
 **Problem.** [The first kernel](engine-kernel.md) interpreted every event and found its order again in
-every run: 36 M events/s on one core, where a probe of the same recurrence on a regular grid reached 760
+every run: 36 M events/s on one core, where a standalone prototype of the same recurrence on a regular grid reached 760
 to 1,350 M. Tuning it had given 1.25x.
 
 Rates here are M events per CPU second of the engine alone (`run_speed`), at 65,536 ranks with 2% jitter
@@ -65,7 +65,7 @@ apart, and shards have 512 ranks.
 ## What is left
 
 For `ocean` with slower halos and 128 ranks a shard: the kernel 42%, the scheduler and its copying 17%,
-settling and preparing bundles 10%, allocation and moves 8%. Jitter adds about what it adds to the probe.
+settling and preparing bundles 10%, allocation and moves 8%. Jitter adds about what it adds to the prototype.
 Where wiring never repeats, decompressing and checking it is a third of the time. [Narrow lanes](narrow-lanes.md)
 goes on from there.
 

@@ -14,7 +14,7 @@ their shards, and a run in which all of those wake goes dense.
 
 An awake tile stays open until its window ends, and skips the sections that it sleeps through. Opening it anew after
 each cut cost more than linear time in a window's cuts. On `solver`, with three a window, one node's jitter went from
-24 ms to 15, which is within this machine's scatter.
+24 ms to 15, which is within the machine's scatter.
 
 A step of `ocean` with jitter on node 417 takes 0.7 ms of the server's CPU time, so the hour's 8,500 take about 6 s on
 one core. Half of the engine's part is the kernel, and so a quarter is the recorded run. Storing what that run books, to

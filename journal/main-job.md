@@ -2,7 +2,7 @@
 
 **Every figure in this file comes from prototypes made before the project**, on one shared 32-core
 EPYC machine whose speed varied 2-3x between runs. None was measured across machines, and none on
-Ripplecast. Today's figures are in docs/performance.md and docs/accuracy.md.
+Ripplecast. The current figures are in docs/performance.md and docs/accuracy.md.
 
 ## The job and the target
 

@@ -20,7 +20,7 @@ window's wiring, which a long loop decodes only once. Current figures are in doc
 | And inner loops that call nothing, and so on | 20.2 | 32.2 | 52.2 | 29.7 | 288 |
 | And each shape of row stored once, and a grid's edges as two runs | 19.2 | 28.2 | 44.8 | 28.7 | 279 |
 
-The probe of the bare recurrence did 530 to 1,400 M on `ocean` on the same machines in the same minutes.
+The standalone prototype of the bare recurrence did 530 to 1,400 M on `ocean` on the same machines in the same minutes.
 
 - **Lanes of 32 bits** count from a zero of their tile's own. They halve the registers and the memory, and
   AVX2 has a maximum and a multiply for them. A tile widens in place when a time does not fit: between two

@@ -9,9 +9,9 @@ Errors are shares of that time, against `--noise-clock exact`: the mean over see
 
 ## No warm-up
 
-The plan was to run a few cuts before each segment and discard them. A probe had shown errors of +23 to +31% without that,
-for random noise on one node of `solver`. But the probe starts with detours under way, and the engine with none, which is
-nearly right: a cut has just shown that no rank that matters is in one. Wherever the probe met 1% with a warm-up, it
+The plan was to run a few cuts before each segment and discard them. A standalone prototype had shown errors of +23 to +31% without that,
+for random noise on one node of `solver`. But the prototype starts with detours under way, and the engine with none, which is
+nearly right: a cut has just shown that no rank that matters is in one. Wherever the prototype met 1% with a warm-up, it
 did so without one too. So none was built. It would have cost an eighth more work, tiles from another server, and a stored offset for each segment.
 
 | Random noise, restarted after 50 detours with none under way | Seeds | Error |

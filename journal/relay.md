@@ -13,14 +13,14 @@ hour's 52 rows and 51 segments made that 2. Groups of about 12 then split the sh
 tile from another server. It now rounds to the nearest. We found this by reading, and did not time it by itself.
 
 It cannot be the whole story. A step has about 350 rounds, so a segment of ten has 3,500, which is over 3 s in trips
-alone at 2 ms. On this machine two partitions took 5.0 s for nine steps, of which each waited 4.7.
+alone at 2 ms. On one machine two partitions took 5.0 s for nine steps, of which each waited 4.7.
 
 ## The sweep
 
 | Design | Verdict |
 |---|---|
 | The engine's kernel with its sums switched off | Not built. Decoding, pricing and copying between tiles would stay on the serial path |
-| Shifted loads over a grid, as in the probe | Not built. It needs a grid |
+| Shifted loads over a grid, as in a standalone prototype of the bare recurrence | Not built. It needs a grid |
 | One list of operations for all shards, in the order of their levels | **Kept** |
 
 Posts go to one ring whose size is the furthest that any edge looks back, so a value that crosses shards is never copied.
@@ -48,14 +48,14 @@ Nanoseconds an event, with 16,384 ranks and repeating noise everywhere; the best
 
 In the first version `coupled` took 1.3 to 3.3 ns, in 64 bits, and `split` on 6 ranks 1.4 to 2.2.
 
-**Against the roof.** A vertex of the probe is 5 events of `split` and 6 of `solver`, so the sweep takes 2.1 and 1.7 ns a vertex, where the
-probe took 1 to 2. It reads 15 and 14 bytes a vertex, which at an assumed 20 GB/s for one core is 0.7 ns: the sweep is at about 40% of that roof.
-The profile is flat over the loop's instructions. The probe has one piece of work and one post for each exchange, while real programs
+**Against the roof.** A vertex of the prototype is 5 events of `split` and 6 of `solver`, so the sweep takes 2.1 and 1.7 ns a vertex, where the
+prototype took 1 to 2. It reads 15 and 14 bytes a vertex, which at an assumed 20 GB/s for one core is 0.7 ns: the sweep is at about 40% of that roof.
+The profile is flat over the loop's instructions. The prototype has one piece of work and one post for each exchange, while real programs
 have one for each send.
 
 For the hour as one segment that is 17 s for `split` and 12 s for `solver`, before batons: an extrapolation, and over the target of 10 s for the first. For `coupled` it is about 50 s.
 
-We had expected unpacking to cost a fifth of the engine, as the probe assumed. It costs as much as the engine, since it walks the same
+We had expected unpacking to cost a fifth of the engine, as the prototype assumed. It costs as much as the engine, since it walks the same
 tape and writes 2 to 3 bytes an event into fresh pages.
 
 ## On servers
@@ -101,7 +101,7 @@ win. So first copies stay split by ranks, and second copies lie by windows. The 
 ## Not built
 
 - **Groups that sweep strips or blocks with a fringe,** and passing rows on as they become final. So the comparison of strips with blocks, and of
-  group sizes, rests on the probe alone: 5.1 s for groups of one and 4.3 s for four, both with rows passed on early. That is what a single segment
+  group sizes, rests on the prototype alone: 5.1 s for groups of one and 4.3 s for four, both with rows passed on early. That is what a single segment
   of `split` needs to get under the serial sweep. The operations would be ordered as a wave across shards, and the baton sent by shard.
 - **A fringe in the engine.** [Its model](rounds.md#a-fringe-of-rows) stands.
 - **Folding a post's offset into the edges that read it,** in shards with no noise. It should about halve the operations of `solver` under noise on one node.

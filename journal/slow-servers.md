@@ -73,7 +73,7 @@ serves nobody, and the control plane's simulation slows only all disks at once, 
   memory, probably because one pause holds up all reads under way. Reads that overlap now count once; the
   count was not taken again.
 - The benchmark first asked `why` about steps with no stall in a long trace. That is over 1 s of CPU time,
-  and on this machine took 3 to 15 s without any fault.
+  and on the test machine took 3 to 15 s without any fault.
 - The test of 300 servers failed about one time in ten, before these changes too, with a destroyed server still
   listed as needed. By the logs of good runs, the leader's count of copies could come just before repair, and then
   back off until the leader was gone. It now counts once more first, and 9 runs of 9 passed.

@@ -36,3 +36,5 @@ the path after. Likewise the map of nodes does not wait for `why`, and step time
 With an axis that held every step, a 300 ms stall squeezed a 3.6% change into a few pixels. A stall
 that both runs have now goes off the scale, and says so. A run kept only its first variant's step
 times, so there was no spread to draw; it now keeps all of them, in a blob that only this chart reads.
+
+The timings in [the manual](../docs/web.md#speed) were taken at a load average of 90 to 150 on 32 cores.

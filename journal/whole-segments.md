@@ -61,7 +61,7 @@ So the core was not idle while it read. Our guess is that the time goes to fault
 share is then read twice. Programs now stay for five minutes instead of 30 s.
 
 **Teams that do not match the placement.** Four teams of four, on tiles laid out for one team, took 0.8 to 1.2 s. A slow
-server then has few helpers, and some have to fetch. So placement and runs share one size of team.
+server then has few teammates with its copies, and some have to fetch. So placement and runs share one size of team.
 
 **A pool of threads** was not built. Starting one is not in the profile, and a thread that has lowered its
 priority cannot raise it again.
