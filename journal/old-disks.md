@@ -71,6 +71,8 @@ from being claimed.
   change now begins only once a majority of the new voters has answered.
 - In 1 of 2,000, a successor had forgotten the voter that was waiting to hear from it. A server without a
   catalogue now keeps every voter that it is told of.
+- In 1 of 4,800, the successor had joined and so greeted nobody, while the voter that the change of seats
+  needed restarted and could not find it. Voters now name the successors that their catalogues list.
 
 Before those two, 10,000 seeds of 12 faults passed. The checks do fail when a safeguard is removed. The patches
 are in `paths/`, against commit 6e55b95:

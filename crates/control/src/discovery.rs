@@ -66,6 +66,8 @@ pub(crate) struct View {
     /// The voters in its catalogue, wiped ones included. Empty until it has caught up with ours.
     seats: BTreeSet<ServerId>,
     pub standing: Option<Standing>,
+    /// With a standing, the members that are in the place of one of its voters.
+    pub successors: Vec<Contact>,
 }
 
 impl View {
@@ -117,7 +119,23 @@ pub(crate) fn register(node: &Arc<Node>) {
         } else {
             BTreeSet::new()
         };
-        View { contact: node.contact.clone(), cluster, leader, voters, version, seats, standing }
+        let successors = standing.as_ref().map_or(Vec::new(), |standing| {
+            let voters = || standing.membership.nodes().map(|(_, voter)| voter);
+            let members = catalogue.members.values().map(|member| node.latest(member.contact()));
+            members
+                .filter(|it| voters().any(|was| was.place == it.place && was.id != it.id))
+                .collect()
+        });
+        View {
+            contact: node.contact.clone(),
+            cluster,
+            leader,
+            voters,
+            version,
+            seats,
+            standing,
+            successors,
+        }
     });
 }
 

@@ -43,7 +43,7 @@ pub(super) enum Edit {
 pub(crate) struct Standing {
     pub(super) vote: Option<Vote>,
     pub(super) last: Option<LogId>,
-    pub(super) membership: Membership,
+    pub membership: Membership,
 }
 
 #[derive(Default)]

@@ -107,7 +107,8 @@ async fn ask_peers(node: &Arc<Node>, own: &Standing) -> Option<Standing> {
     let mut deadline = None;
     loop {
         let voters = best.membership.nodes().map(|(_, contact)| contact.clone());
-        for contact in voters.chain(node.contacts()).map(|contact| node.latest(contact)) {
+        let successors = views.iter().flat_map(|view: &View| view.successors.clone());
+        for contact in voters.chain(node.contacts()).map(|it| node.latest(it)).chain(successors) {
             if contact.id != me && asked.insert((contact.id, contact.address.clone())) {
                 calls.push(async move { node.greet(&contact, true).await });
             }
