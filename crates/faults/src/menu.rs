@@ -16,7 +16,21 @@ pub enum Size {
     Medium,
     /// Up to 16,384 ranks, for servers on machines of their own.
     Large,
+    /// Up to 1,024 ranks and 80 steps, so that segments, relays and questions span servers.
+    Long,
 }
+
+/// From so many steps on, a trace has scenarios and questions of its own.
+const LONG_STEPS: u32 = 64;
+
+type Flags = &'static [(&'static str, &'static str)];
+
+const PERIODIC: (&str, &str) = ("jitter", "share=2%,pattern=periodic");
+/// Each is one segment, which may be relayed.
+const ONE_CLOCK: [Flags; 2] = [
+    &[PERIODIC, ("noise-clock", "exact")],
+    &[PERIODIC, ("noise-clock", "exact"), ("slow-comm", "by=13%"), ("seeds", "3")],
+];
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Workload {
@@ -46,6 +60,12 @@ impl Workload {
                 ("hotspot", 4096, 8),
                 ("solver", 512, 4),
             ],
+            Size::Long => &[
+                ("ocean", 1024, 80),
+                ("split", 96, 70),
+                ("coupled", 256, 64),
+                ("hotspot", 256, 64),
+            ],
         };
         let workload = |&(pattern, ranks, steps): &(&str, _, _)| Self {
             pattern: pattern.into(),
@@ -54,6 +74,10 @@ impl Workload {
             is_derived: false,
         };
         table.iter().map(workload).collect()
+    }
+
+    fn is_long(&self) -> bool {
+        self.steps >= LONG_STEPS
     }
 
     pub fn derived(&self) -> Self {
@@ -83,7 +107,7 @@ impl Job {
     }
 
     pub fn draw(workload: Workload, rng: &mut Rng) -> Self {
-        const SCENARIOS: [&[(&str, &str)]; 5] = [
+        const SCENARIOS: [Flags; 5] = [
             &[("jitter", "share=2%"), ("seed", "1")],
             // Several passes, so that a new attempt has saved work to go on from.
             &[("jitter", "node=1,share=2%"), ("seeds", "18")],
@@ -93,12 +117,27 @@ impl Job {
             // The order at shared network cards matters.
             &[("costs", "model")],
         ];
-        Self::with(workload, SCENARIOS[rng.usize(..SCENARIOS.len())])
+        const LONG_SCENARIOS: [Flags; 7] = [
+            &[("jitter", "share=2%"), ("seed", "1")],
+            // These restart their noise in each segment.
+            &[PERIODIC, ("seeds", "3")],
+            &[("jitter", "share=2%,pattern=coscheduled")],
+            ONE_CLOCK[0],
+            ONE_CLOCK[1],
+            &[("delay", "rank=5,step=23,for=100ms")],
+            &[("costs", "model")],
+        ];
+        let all: &[Flags] = if workload.is_long() { &LONG_SCENARIOS } else { &SCENARIOS };
+        Self::with(workload, all[rng.usize(..all.len())])
+    }
+
+    pub fn draw_with_one_clock(workload: Workload, rng: &mut Rng) -> Self {
+        Self::with(workload, ONE_CLOCK[rng.usize(..ONE_CLOCK.len())])
     }
 
     /// One that selects few ranks, so that the planner may simulate only what differs.
     pub fn draw_local(workload: Workload, rng: &mut Rng) -> Self {
-        const SCENARIOS: [&[(&str, &str)]; 5] = [
+        const SCENARIOS: [Flags; 5] = [
             &[("jitter", "rank=32..39,share=2%"), ("seed", "1")],
             &[("jitter", "rank=9,share=5%"), ("seeds", "10")],
             // Takes out the stall, so the differences are negative.
@@ -110,7 +149,7 @@ impl Job {
         Self::with(workload, SCENARIOS[rng.usize(..SCENARIOS.len())])
     }
 
-    fn with(workload: Workload, flags: &[(&str, &str)]) -> Self {
+    fn with(workload: Workload, flags: Flags) -> Self {
         let flags = flags.iter();
         Self { workload, flags: flags.map(|&(name, text)| (name.into(), text.into())).collect() }
     }
@@ -133,7 +172,7 @@ impl Job {
 pub struct Question(pub String);
 
 impl Question {
-    pub fn draw(rng: &mut Rng) -> Self {
+    pub fn draw(workload: &Workload, rng: &mut Rng) -> Self {
         const QUESTIONS: [&str; 5] = [
             "steps",
             "why?step=2",
@@ -141,6 +180,18 @@ impl Question {
             "waits?steps=1..2&ranks=0..15",
             "export?format=csv&steps=2..3&ranks=4..7",
         ];
-        Self(QUESTIONS[rng.usize(..QUESTIONS.len())].into())
+        const LONG_QUESTIONS: [&str; 9] = [
+            "steps",
+            "diagnose",
+            "stalls",
+            "why?step=2",
+            "why?step=23",
+            "waits",
+            "waits?steps=9..29&ranks=0..15",
+            "heat-map?by_rank=true&exact=true&columns=20&rows=8",
+            "export?format=csv&steps=20..21&ranks=4..5",
+        ];
+        let all: &[&str] = if workload.is_long() { &LONG_QUESTIONS } else { &QUESTIONS };
+        Self(all[rng.usize(..all.len())].into())
     }
 }

@@ -3,7 +3,7 @@
 //! One derived trace stays to the end, long after its source. Then it is built once more, which
 //! reads every chunk.
 
-use super::stale::News;
+use super::runs::run_as_planned;
 use super::user::{Trace, User};
 use crate::menu::{Job, Workload};
 
@@ -48,9 +48,5 @@ fn outlive(user: &mut User, trace: &Trace) {
 
 fn run_locally(user: &mut User, trace: &Trace) {
     let job = Job::draw_local(trace.workload.clone(), &mut user.rng);
-    let Some(run) = user.submit(trace, &job, &User::plain_request(trace, &job)) else { return };
-    user.await_run(run);
-    user.team.tell(News::Run(trace.clone(), run));
-    user.ask_anything(trace, run);
-    user.delete_run(run);
+    run_as_planned(user, trace, &job);
 }

@@ -52,6 +52,10 @@ impl Load {
         for own in workloads.chunks(2).map(<[_]>::to_vec) {
             spawn(Box::new(move |user| runs::keep_running(user, &own)));
         }
+        if size == Size::Long {
+            let split = workloads[1].clone();
+            spawn(Box::new(move |user| runs::keep_relaying(user, &split)));
+        }
         let (lasting, passing) =
             (workloads[0].derived(), Workload::all(Size::Small).swap_remove(0));
         spawn(Box::new(move |user| runs::keep_importing(user, &workloads[1..])));

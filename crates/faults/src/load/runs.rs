@@ -43,6 +43,25 @@ pub(super) fn keep_running(mut user: User, workloads: &[Workload]) {
     }
 }
 
+/// Keeps a run that may be relayed under way, which the mix of the other clients seldom does.
+pub(super) fn keep_relaying(mut user: User, workload: &Workload) {
+    let Some(trace) = user.import(workload) else { return };
+    while user.goes_on(100) {
+        let job = Job::draw_with_one_clock(workload.clone(), &mut user.rng);
+        run_as_planned(&mut user, &trace, &job);
+    }
+    user.delete_trace(&trace.name, trace.id);
+}
+
+/// Leaves every choice to the planner, asks one question, and deletes the run.
+pub(super) fn run_as_planned(user: &mut User, trace: &Trace, job: &Job) {
+    let Some(run) = user.submit(trace, job, &User::plain_request(trace, job)) else { return };
+    user.await_run(run);
+    user.team.tell(News::Run(trace.clone(), run));
+    user.ask_anything(trace, run);
+    user.delete_run(run);
+}
+
 fn submit(user: &mut User, trace: &Trace) -> Option<RunId> {
     let job = Job::draw(trace.workload.clone(), &mut user.rng);
     let request = user.request(trace, &job);
