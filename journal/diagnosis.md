@@ -1,5 +1,7 @@
 # Diagnosing a whole run
 
+These rules have since been replaced: see [account.md](account.md).
+
 ## The problem
 
 `stalls` and `why` answer for one step. An owner wants one list for the run, with what each fix would

@@ -1,5 +1,7 @@
 # What is usual, and when a step is healthy
 
+These rules have since been replaced: see [account.md](account.md).
+
 This replaces the rules under "What counts as a stall" in [finding-the-origin.md](finding-the-origin.md).
 The search, the trials and the chain described there stay.
 

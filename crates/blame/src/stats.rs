@@ -47,9 +47,13 @@ pub fn usual(mut values: Vec<f32>, noise: f32) -> f32 {
         // Values that scatter evenly are as dense between two middles as at the lower one.
         let low = quantile(&mut lower, 0.5);
         let near =
-            |at: f32| values.iter().filter(|&&own| 4. * (own - at).abs() < middle - low).count();
-        let between = near(low.midpoint(middle));
-        if lower.len() < least || between > FEWEST && 2 * near(low) < 3 * between {
+            |at: f32| values.iter().filter(|&&own| 8. * (own - at).abs() < middle - low).count();
+        let between = [0.25, 0.5, 0.75]
+            .map(|share| near(low + share * (middle - low)))
+            .into_iter()
+            .min()
+            .unwrap_or(0);
+        if lower.len() < least || between >= FEWEST && near(low) < 2 * between {
             return middle;
         }
         values = lower;
