@@ -62,7 +62,7 @@ fn a_build_a_run_or_a_question_that_no_server_has_room_for_is_refused_with_figur
     let (mut site, generate) = (Site::embedded(), "generate ocean --name t --ranks 2048 --steps 3");
     let servers = serve(&mut site, "8MiB", &[]);
     let settings = std::fs::read(format!("/proc/{}/environ", servers[0].0.id())).unwrap();
-    assert!(String::from_utf8_lossy(&settings).contains("MIMALLOC_PURGE_DELAY=0"));
+    assert!(String::from_utf8_lossy(&settings).contains("MIMALLOC_PURGE_DELAY=30"));
     let refusal = &failure(&site, generate)["refusal"];
     assert!(refusal["limit"] == 4 << 20 && int(&refusal["request"]) > 4 << 20, "{refusal}");
     site.json("generate ring --name small --ranks 8 --steps 3");
