@@ -51,10 +51,16 @@ pub fn difference(
     rarity: u32,
 ) -> Result<Box<dyn Partition>, SimError> {
     let (plan, window, variants) = (model.plan(), WindowId(windows.start), model.variants());
+    let first = model.segment_of(window).start;
     let waves = match start {
         _ if !model.has_only_rules() => return Err(SimError::TooWide),
-        _ if model.segment_of(window).start == window.0 => vec![Wave::default(); variants],
+        _ if first == window.0 => vec![Wave::default(); variants],
         Some(Checkpoint::Waves(waves)) if waves.len() == variants => waves.clone(),
+        // The segment was taken from the recording up to here, so nothing differs yet.
+        _ if !model.touches(first..window.0) => {
+            let offset = Nanos::ZERO - plan.window_start(WindowId(first));
+            vec![Wave { offset, ..Wave::default() }; variants]
+        }
         _ => return Err(SimError::TooWide),
     };
     let events = windows.clone().map(|at| plan.windows[at as usize].events).sum();
