@@ -24,13 +24,15 @@ the judge's small faults healthy. `waits` charged a delay to whoever passed it o
 | | Before | After |
 |---|---|---|
 | Delay costs on rank 7 of `mitgcm-12-stall`; Scalasca has 3.30 s, 94% | 34% (now `direct_ns`) | 3.301 s, 93.5% |
-| Judge, small faults called healthy | 95 of 196 | 1 of 303 fresh ones |
+| Judge, small faults called healthy | 95 of 196 | 0 of 493 fresh ones, and 5 with a wrong rank or cause |
 | `diagnose`, seeds 20004..20603, as priced / off by over 10% / missed: compute | 558 / 22 / 3 | 567 / 14 / 2 |
 | The same: network | 28 / 10 / 6 | 28 / 15 / 1 |
 | The same: farms | 1 / 3 / 26 | 28 / 2 / 0 |
 | Faults planted in the real traces that tuning used: not named, not priced | 22 and 31 of 120 | 3 and 6 of 80 |
 | `diagnose` in CPU seconds, FD4 | 10 to 11 | 10.5 |
 | The same, `ocean` on 65,536 ranks | about 3 | 7.3 |
+
+The code is no shorter than the rules were: 10,800 lines against 10,600.
 
 The aims of three runs' CPU time for `diagnose`, and one for `stalls`, were missed by a factor of 3 to 11.
 Reading the table costs some 28 ns an event, where a run's kernel takes 16 lanes at once. Each lasting
@@ -44,7 +46,7 @@ read tiles in detail. Cells by lanes, and all findings as variants of one pass, 
   `--trim of=work` cuts whole pieces, and needs no detail: `diagnose` on OpenFOAM fell from 34 s to 12.
 - Medians for a rank's load: with 30% of scatter, a rank 10% slower showed in 3 runs of 100 on four ranks. The mean of
   its plain steps shows it in 72.
-- A floor of six deviations hid small faults. Four invent none.
+- A floor of six deviations hid small faults.
 - Counts of collectives or of calls, taken exactly, as a rank's role: one more call made a slow rank a role of its own.
 - Pauses between polls as work: the ranks that wait most looked slowest.
 - A loss is felt in its own step or the next: a rank that runs ahead is felt in the one before.
