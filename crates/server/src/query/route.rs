@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use ripplecast_api::queries::{
@@ -138,40 +139,57 @@ pub async fn answer(server: &Arc<Server>, run: RunId, query: Query) -> Result<By
                 false => Ok(server.net.call(id, request, CALL_TIMEOUT).await??.0),
             }
         }
-        .map(move |reply| (id, reply))
     };
-    let (mut asked, count) = (FuturesUnordered::new(), holders.len());
+    let hedged = if may_hedge { holders.len().saturating_sub(1) } else { 0 };
     holders.extend((!holders.contains(&server.id)).then_some(server.id));
-    for (at, &id) in holders.iter().enumerate() {
-        asked.push(ask(id));
-        let has_next = at + 1 < holders.len();
-        let late = async {
-            let is_hedged = may_hedge && at + 1 < count;
-            tokio::select! {
-                () = silence(server, id) => {}
-                () = tokio::time::sleep(HEDGE_DELAY), if is_hedged => {}
-            }
-        };
-        let mut late = std::pin::pin!(late);
-        loop {
-            tokio::select! {
+    ask_in_turn((&holders, hedged), server.id, ask, |id| silence(server, id)).await
+}
+
+/// The first answer from `servers`, of which `own` is one. The next is asked when one fails or
+/// falls silent, or is late and among the first `hedged`. It gives up once all have failed or are silent.
+async fn ask_in_turn<T, A: Future<Output = Result<T, ApiError>>, S: Future<Output = ()>>(
+    (servers, hedged): (&[ServerId], usize),
+    own: ServerId,
+    ask: impl Fn(ServerId) -> A,
+    silence: impl Fn(ServerId) -> S,
+) -> Result<T, ApiError> {
+    let (mut asked, mut awaited) = (FuturesUnordered::new(), Vec::new());
+    let (mut own_error, mut passing_error) = (None, None);
+    for (at, &id) in servers.iter().enumerate() {
+        asked.push(ask(id).map(move |reply| (id, reply)));
+        awaited.push(id);
+        let is_last = at + 1 == servers.len();
+        let mut late = std::pin::pin!(tokio::time::sleep(HEDGE_DELAY));
+        while is_last || awaited.contains(&id) {
+            let watched = if is_last { &awaited[..] } else { &[id] };
+            let all_silent = join_all(watched.iter().map(|&id| silence(id)));
+            let (from, error) = tokio::select! {
+                biased;
                 Some((from, reply)) = asked.next() => match reply {
-                    Err(error) if from != server.id && error.kind != ErrorKind::Invalid => {
-                        tracing::info!(server = %from, %error, "a question goes elsewhere");
-                        if from == id && has_next {
-                            break;
-                        }
-                    }
-                    // A holder that is busy passes the question on, like any other.
-                    Err(error) if error.is_transient() && from == id && has_next => break,
+                    Err(error) if error.kind != ErrorKind::Invalid => (from, error),
                     reply => return reply,
                 },
-                () = &mut late, if has_next => break,
-                else => return Err(ApiError::unavailable("no server that holds the steps answered")),
+                _ = all_silent => break,
+                () = &mut late, if at < hedged => break,
+            };
+            tracing::info!(server = %from, %error, "a server did not answer a question");
+            awaited.retain(|&id| id != from);
+            if from == own {
+                own_error = Some(error);
+            } else if error.is_transient() {
+                passing_error = Some(error);
             }
         }
     }
-    unreachable!("the last server is waited for")
+    let unanswered = || ApiError::unavailable("no server that holds the steps answered");
+    let passing_error = passing_error.or_else(|| (!awaited.is_empty()).then(unanswered));
+    match (own_error, passing_error) {
+        // This server will never have the room, but another may.
+        (Some(error), Some(other)) if error.kind == ErrorKind::Full && !error.is_transient() => {
+            Err(other)
+        }
+        (own_error, _) => Err(own_error.unwrap_or_else(unanswered)),
+    }
 }
 
 fn link(server: &Server, id: ServerId) -> Link {
@@ -191,4 +209,65 @@ pub(super) async fn silence(server: &Server, id: ServerId) {
         (health.link(now, id) == Link::Silent).then_some(())
     };
     server.net.watch(&[id], is_silent).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+    use super::*;
+
+    const OWN: ServerId = ServerId(0);
+    const OTHER: ServerId = ServerId(1);
+
+    fn no_room() -> ApiError {
+        crate::memory::refusal("this question", 2 << 20, 1 << 20)
+    }
+
+    /// This server refuses at once. The other answers after 5 s, unless it is cut off after 3 s.
+    async fn ask(servers: [ServerId; 2], refusal: ApiError, is_cut: bool) -> Result<(), ApiError> {
+        let (cut, refusal) = (Instant::now() + Duration::from_secs(3), &refusal);
+        let ask = |id| async move {
+            match id {
+                OWN => Err(refusal.clone()),
+                _ if is_cut => pending().await,
+                _ => {
+                    sleep(Duration::from_secs(5)).await;
+                    Ok(())
+                }
+            }
+        };
+        let silence = |id| async move {
+            if id == OTHER && is_cut { sleep_until(cut).await } else { pending().await }
+        };
+        let reply = ask_in_turn((&servers, 1), OWN, ask, silence);
+        timeout(Duration::from_secs(6), reply).await.expect("the question ends")
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refusal_here_leaves_the_question_to_a_holder_that_answers() {
+        for servers in [[OTHER, OWN], [OWN, OTHER]] {
+            for refusal in [no_room(), ApiError::unavailable("busy")] {
+                ask(servers, refusal, false).await.unwrap();
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_question_ends_when_the_last_holder_left_falls_silent_and_may_be_asked_again() {
+        for servers in [[OTHER, OWN], [OWN, OTHER]] {
+            let busy = ask(servers, ApiError::unavailable("busy"), true).await.unwrap_err();
+            assert_eq!(busy.to_string(), ApiError::unavailable("busy").to_string());
+            assert!(ask(servers, no_room(), true).await.unwrap_err().is_transient());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_question_for_which_no_server_has_room_is_refused_for_good() {
+        let ask = |_| async { Err::<(), _>(no_room()) };
+        let error = ask_in_turn((&[OTHER, OWN], 1), OWN, ask, |_| pending()).await.unwrap_err();
+        assert_eq!((error.kind, error.is_transient()), (ErrorKind::Full, false));
+    }
 }

@@ -156,8 +156,9 @@ impl Gathering {
         let mut failed = BTreeSet::new();
         let mut workers = groups(&failed);
         let mut scheduler = Scheduler::new(&windows, &[], ONE_SHARE, workers.clone());
-        // The scheduler's tasks that have not ended, each with what stops it.
-        let (mut news, mut stops) = (FuturesUnordered::new(), BTreeMap::<u32, [_; 2]>::new());
+        // The scheduler's tasks that have not ended, each with its share and what stops it.
+        let (mut news, mut stops) =
+            (FuturesUnordered::new(), BTreeMap::<u32, (usize, [_; 2])>::new());
         let (mut all, mut merged, mut early) = (Outcome::default(), 0, BTreeMap::new());
         while merged < shares.len() {
             while let Some(action) = scheduler.poll_action(Instant::now()) {
@@ -167,7 +168,7 @@ impl Gathering {
                         stops
                             .remove(&id)
                             .iter()
-                            .flatten()
+                            .flat_map(|(_, stops)| stops)
                             .for_each(futures::future::AbortHandle::abort);
                         continue;
                     }
@@ -185,11 +186,14 @@ impl Gathering {
                 let silence = route::silence(server, to).map(|()| News::Silence);
                 stops.insert(
                     id,
-                    [ended.map(News::Ended).boxed(), silence.boxed()].map(|own| {
-                        let (own, stop) = abortable(own);
-                        news.push(own.map(move |own| own.ok().map(|own| (id, at, to, own))));
-                        stop
-                    }),
+                    (
+                        at,
+                        [ended.map(News::Ended).boxed(), silence.boxed()].map(|own| {
+                            let (own, stop) = abortable(own);
+                            news.push(own.map(move |own| own.ok().map(|own| (id, at, to, own))));
+                            stop
+                        }),
+                    ),
                 );
             }
             let due = scheduler.poll_timeout().unwrap_or_else(|| Instant::now() + IDLE_LOOK);
@@ -197,7 +201,10 @@ impl Gathering {
                 Some(own) = news.next() => match own { Some(own) => own, None => continue },
                 () = tokio::time::sleep_until(due.into()) => continue,
             };
-            stops.remove(&id).inspect(|[_, silence]| silence.abort());
+            stops.remove(&id).inspect(|(_, [_, silence])| silence.abort());
+            let is_last_try = at >= merged
+                && !early.contains_key(&at)
+                && stops.values().all(|(other, _)| *other != at);
             match what {
                 News::Ended(Ok(outcome)) => {
                     scheduler.handle_success(Instant::now(), id);
@@ -210,7 +217,9 @@ impl Gathering {
                 News::Ended(Err(error)) if error.kind == ErrorKind::Invalid => return Err(error),
                 // This server is the last resort, once it has the memory or has no more choice.
                 News::Ended(Err(error))
-                    if from == server.id && (self.has_memory || failed.contains(&from)) =>
+                    if from == server.id
+                        && is_last_try
+                        && (self.has_memory || failed.contains(&from)) =>
                 {
                     return Err(error);
                 }
