@@ -3,6 +3,8 @@
 //! A run's members wait for each other, so a run waits only for builds and questions, which wait
 //! for no run once they have their memory. Runs among themselves are bounded by their planner.
 
+use std::time::Duration;
+
 use tokio::sync::{Mutex, watch};
 
 use super::room_bytes;
@@ -10,6 +12,8 @@ use crate::Server;
 
 /// Work up to this size comes out of what a server keeps for itself, and never waits.
 const SMALL_BYTES: u64 = 16 << 20;
+/// Those who could give memory up look at different times, so that few more do than must.
+const SHORTAGE_LOOK: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum User {
@@ -61,6 +65,15 @@ impl Ledger {
         Reservation { held_bytes: self.held_bytes.clone(), user, bytes }
     }
 
+    async fn shortage(&self) {
+        loop {
+            tokio::time::sleep(SHORTAGE_LOOK).await;
+            if self.line.try_lock().is_err() {
+                return;
+            }
+        }
+    }
+
     fn overdraw(&self, bytes: u64) -> Reservation {
         let (user, bytes) = (User::Other, if bytes > SMALL_BYTES { bytes } else { 0 });
         self.held_bytes.send_modify(|held| held[user as usize] += bytes);
@@ -84,15 +97,22 @@ fn drop_caches_for(server: &Server, reservation: Reservation) -> Reservation {
     let (user, room_bytes) = (reservation.user, room_bytes(server.config.memory_bytes));
     if reservation.bytes > 0 && held_bytes(server) > room_bytes / 2 {
         crate::query::drop_cache(server);
-        if user == User::Other {
-            crate::run::drop_kept(server);
-        }
+        crate::run::drop_kept(server, if user == User::Run { free_bytes(server) } else { 0 });
     }
     reservation
 }
 
 pub(crate) fn held_bytes(server: &Server) -> u64 {
     server.state::<Ledger>().held_bytes.borrow().iter().sum()
+}
+
+pub(crate) fn free_bytes(server: &Server) -> u64 {
+    room_bytes(server.config.memory_bytes).saturating_sub(held_bytes(server))
+}
+
+/// Resolves once a build or a question is waiting for memory.
+pub(crate) async fn shortage(server: &Server) {
+    server.state::<Ledger>().shortage().await;
 }
 
 /// Whether any work is waiting for memory.
@@ -105,6 +125,21 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn memory_is_short_only_while_a_question_waits_for_it() {
+        let ledger = Ledger::default();
+        let reserve = |user, mib: u64| Box::pin(ledger.reserve(user, mib << 20, 800 << 20));
+        let is_short =
+            async || tokio::time::timeout(2 * SHORTAGE_LOOK, ledger.shortage()).await.is_ok();
+        let (slab, _fitting) = (reserve(User::Run, 400).await, reserve(User::Other, 100).await);
+        assert!(!is_short().await);
+        let mut question = reserve(User::Other, 400);
+        assert!((&mut question).now_or_never().is_none() && is_short().await);
+        drop(slab);
+        let _held = question.await;
+        assert!(!is_short().await);
+    }
 
     #[tokio::test]
     async fn work_that_cannot_wait_keeps_later_work_waiting() {

@@ -7,7 +7,9 @@ mod ledger;
 
 use ripplecast_api::ApiError;
 
-pub(crate) use self::ledger::{Reservation, User, held_bytes, is_wanted, reserve, reserve_now};
+pub(crate) use self::ledger::{
+    Reservation, User, free_bytes, held_bytes, is_wanted, reserve, reserve_now, shortage,
+};
 
 /// What a server takes with no work: its threads, buffers and the allocator's spare pages.
 const IDLE_BYTES: u64 = 128 << 20;

@@ -13,8 +13,8 @@ use ripplecast_sim::{Read, Task, Workspace};
 use ripplecast_tile::{Part, WindowId};
 use rustc_hash::FxHashMap;
 
-use crate::Server;
 use crate::build::Graph;
+use crate::{Server, memory};
 
 /// An engineer's next run comes minutes after the last, and the system may have dropped the files.
 const PROGRAMS_KEPT_FOR: Duration = Duration::from_secs(300);
@@ -70,9 +70,13 @@ impl Shelf {
     }
 }
 
-/// Frees it all.
-pub(crate) fn drop_kept(server: &Server) {
-    server.state::<Kept>().0.lock().drop_unused(Duration::ZERO, Duration::ZERO);
+/// Frees it all, unless the programs take less than `spare_bytes`.
+pub(crate) fn drop_kept(server: &Server, spare_bytes: u64) {
+    let kept = server.state::<Kept>();
+    let mut shelf = kept.0.lock();
+    if shelf.bytes >= spare_bytes {
+        shelf.drop_unused(Duration::ZERO, Duration::ZERO);
+    }
 }
 
 /// Changes the shelf, and sees to it that what is on it goes in time.
@@ -112,9 +116,8 @@ pub(super) fn tiles(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<
     let bytes = tiles.iter().map(|tile| (tile.len() + size_of::<Bytes>()) as u64).sum();
     let (used, _graph) = (Instant::now(), Arc::downgrade(graph));
     let programs = Programs { tiles: tiles.clone(), bytes, used, _graph };
-    keep(server, |shelf| {
-        _ = shelf.offer(key, programs, server.config.memory_bytes / PROGRAMS_PART)
-    });
+    let limit_bytes = (server.config.memory_bytes / PROGRAMS_PART).min(memory::free_bytes(server));
+    keep(server, |shelf| _ = shelf.offer(key, programs, limit_bytes));
     Some(tiles)
 }
 

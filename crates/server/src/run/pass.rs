@@ -198,6 +198,7 @@ impl<'a> Pass<'a> {
             self.sweeps.iter_mut().for_each(|sweeps| sweeps.handle_workers(&workers));
             (self.workers, self.knows_speeds) = (workers, true);
         }
+        self.sweeps.iter_mut().for_each(|sweeps| sweeps.share_memory(&self.workers));
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{pending, try_join_all};
+use futures::future::{FutureExt, pending, try_join_all};
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Effort};
@@ -175,13 +175,29 @@ impl Sweeper<'_> {
     async fn run(&self) -> Result<Swept, ApiError> {
         let SweepSlab { ref terms, first, end, most_bytes, .. } = *self.request;
         let (began, mut effort) = (Instant::now(), Effort::default());
+        let (start, mut waited) = (self.start().shared(), Duration::ZERO);
         let ahead = async {
-            let held = memory::reserve(self.server, User::Run, most_bytes).await;
-            let slab = self.unpack(first.window..end, None, &mut effort).await?;
-            Ok((held, slab, Instant::now()))
+            loop {
+                let held = memory::reserve(self.server, User::Run, most_bytes).await;
+                let slab = self.unpack(first.window..end, None, &mut effort).await?;
+                let ready = Instant::now();
+                // A slab can be unpacked again, so nobody waits for its memory while it lies idle.
+                let unpacked = tokio::select! {
+                    biased;
+                    _ = start.clone() => Some((held, slab)),
+                    () = memory::shortage(self.server) => {
+                        drop((held, slab));
+                        start.clone().await?;
+                        None
+                    }
+                };
+                waited += ready.elapsed();
+                if let Some(unpacked) = unpacked {
+                    return Ok(unpacked);
+                }
+            }
         };
-        let ((held, mut slab, ready), mut state) = tokio::try_join!(ahead, self.start())?;
-        let waited = ready.elapsed();
+        let ((held, mut slab), mut state) = tokio::try_join!(ahead, start.clone())?;
         let state = loop {
             let next = slab.windows().end;
             if !slab.windows().is_empty() {

@@ -63,6 +63,14 @@ impl<'a> Sweeps<'a> {
         sweeps
     }
 
+    /// Makes room for runs that have begun, and takes that of those that have ended.
+    pub fn share_memory(&mut self, workers: &Workers) {
+        let sharing = plan::sharing(self.leader);
+        if std::mem::replace(&mut self.plan.sharing, sharing) != sharing {
+            self.handle_workers(workers);
+        }
+    }
+
     pub fn handle_workers(&mut self, workers: &Workers) {
         let catalogue = self.leader.server.control.catalogue();
         let members = workers.together.iter().filter_map(|id| catalogue.members.get(id));
@@ -133,13 +141,14 @@ impl<'a> Sweeps<'a> {
     }
 
     fn start(&mut self, sweep: Sweep) {
+        let member = self.leader.server.control.catalogue().members.get(&sweep.server).cloned();
         let request = SweepSlab {
             terms: self.leader.terms.clone(),
             first: self.place(sweep.windows.start),
             end: sweep.windows.end,
             start: self.start_of(sweep.windows.start),
             after: sweep.after.clone(),
-            most_bytes: self.plan.slab_bytes,
+            most_bytes: self.plan.most_bytes(member.as_deref()),
         };
         let (server, (abort, registration)) = (self.leader.server.clone(), AbortHandle::new_pair());
         self.sent.insert(sweep.id, abort);

@@ -50,10 +50,10 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_millis(250);
 #[derive(Debug)]
 pub(in crate::run) struct RelayPlan {
     pub(super) slabs: Vec<Slab>,
-    /// What each may hold.
-    pub(super) slab_bytes: u64,
-    /// Among how many passes a server's memory is shared.
-    sharing: u64,
+    /// What each may hold, if no more runs begin.
+    slab_bytes: u64,
+    /// Among how many passes a server's memory is shared now.
+    pub(super) sharing: u64,
 }
 
 impl RelayPlan {
@@ -66,6 +66,15 @@ impl RelayPlan {
         let fitting = budget_bytes(member, self.sharing) / self.slab_bytes.max(1);
         fitting.clamp(1, u64::from(member.cores) + SPARE_SLOTS) as usize
     }
+
+    /// What one slab may hold on this server.
+    pub(super) fn most_bytes(&self, member: Option<&Member>) -> u64 {
+        self.slab_bytes.min(member.map_or(u64::MAX, |own| budget_bytes(own, self.sharing)))
+    }
+}
+
+pub(super) fn sharing(leader: &Leader<'_>) -> u64 {
+    leader.runs() * leader.passes_at_once as u64
 }
 
 /// The engine's tasks may have as much again.
@@ -153,7 +162,7 @@ pub(in crate::run) async fn plan(
     let peers = first.servers.iter().copied().filter(|_| !groups.is_one_server);
     let (sample, round_trip) =
         tokio::join!(sample(leader, model, middle), round_trip(leader, peers.collect()));
-    let sharing = leader.runs() * leader.passes_at_once as u64;
+    let sharing = sharing(leader);
     let setting = Setting {
         windows: &shape.windows,
         chains,
