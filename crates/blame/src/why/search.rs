@@ -391,7 +391,9 @@ pub(super) fn weigh(
     let (size_ns, place, mut located) = (own.size_ns(), own.place(rank), 0);
     for (other, incident) in all.iter().filter_map(|(other, incident)| Some(((*other)?, incident)))
     {
-        if other == rank || 2 * incident.size_ns() < size_ns || incident.is_in_calls() {
+        // A far larger one is an origin of its own, and would lend this one its gain.
+        let is_like = 2 * incident.size_ns().min(size_ns) >= incident.size_ns().max(size_ns);
+        if other == rank || !is_like || incident.is_in_calls() {
             continue;
         }
         // A node that stops catches its ranks wherever they are.

@@ -181,3 +181,21 @@ fn what_a_scenario_adds_is_blamed_in_its_run() {
         assert_eq!(chain(&noisy.why(worst.step.0)).last(), Some(&1));
     }
 }
+
+#[test]
+fn a_small_delay_does_not_take_the_name_of_a_far_larger_one_in_its_step() {
+    // Both lie on the path, in the same region, one after the other.
+    let trace = Job::run(4, 9, |job| {
+        job.work("work", &[(0, 5, 16 * MS)]);
+        job.allreduce();
+        job.work("work", &[(1, 5, 300 * MS)]);
+        job.allreduce();
+    });
+    for built in Built::variants(&trace) {
+        let why = built.why(5);
+        assert_eq!(place(&why), Some((1, 5)), "{why:#?}");
+        let origin = why.origin.unwrap();
+        assert_eq!((origin.companions, why.runners_up[0].rank.0), (0, 0));
+        assert_near(origin.gain_ns.0, 300 * MS, 10 * US);
+    }
+}

@@ -32,10 +32,10 @@ pub struct ScenarioFlags {
     /// Take out the origin that `why` finds for a step or a wait: step=8112[,rank=4000]
     #[arg(long, value_name = "SETTINGS", value_parser = stall_at)]
     pub remove_stall: Vec<StallAt>,
-    /// Take time out of one event: rank=7,event=1234,by=300ms[,part=gap]
+    /// Take time out of one event or of compute: rank=7,event=1234,by=300ms[,part=gap] or rank=7,by=30%
     #[arg(long, value_name = "SETTINGS")]
     shorten: Vec<String>,
-    /// Cut selected compute blocks that are too long: rank=0,region=write,over=10ms,to=2ms[,of=tracer]
+    /// Cut selected compute blocks that are too long: rank=0,region=write,over=10ms,to=2ms[,of=work|calls|tracer|off-cpu]
     #[arg(long, value_name = "SETTINGS")]
     trim: Vec<String>,
     /// In each step, the selected ranks' compute takes the mean of theirs: region=physics
