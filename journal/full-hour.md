@@ -1,7 +1,106 @@
 # What the full hour showed
 
-[scale.md](../docs/scale.md) has the current figures and the method. These came before them, on the
-same kind of machine.
+[scale.md](../docs/scale.md) has the current figures and the method. This file has them against their targets, and
+then those that came before, on the same kind of machine.
+
+## Release 0.3.0
+
+At `09e3b9d`, on 300 machines with default settings. Seconds, with every try.
+
+| What | Target | Measured | Verdict |
+|---|---|---|---|
+| `ocean`, sealed to first answer | 10 | 79 | **Missed**; 83 before |
+| Random jitter on node 417 | 0.3 | 0.40, 0.21, 0.27 | Met in two of three |
+| Periodic jitter on node 417 | 0.5 | 0.29, 0.20, 0.24 | Met |
+| Slower halos | 1 | 1.46, 1.16, 1.04, then 1.02, 1.46, 1.39, 0.99, 1.10, 0.91, 1.37, 1.07, 1.04, 1.35 | **Missed** in 11 of 13 |
+| Random jitter everywhere | 1 | 1.18, 1.11, 1.11 | **Missed** |
+| Periodic jitter everywhere | 1.5 | 1.58, 1.18, 1.33 | Met in two of three |
+| Coscheduled jitter everywhere | 1.5 | 1.15, 1.08, 1.09 | Met |
+| `why` from cold: the stall; other steps | 0.5 | 3.42; 1.29, 0.87, 0.91 | **Missed** |
+| `stalls`, after that `why` | 0.5 | 0.65 | **Missed** |
+| `waits`: 200 steps; the whole run | 0.5 | 4.27, 3.61, 4.07; 3.15 | **Missed**, and 200 steps take over twice as long as before |
+| `diagnose` | 3 | 12.8 | **Missed** |
+| 20 users: `why`; a what-if on one node | p99 1; 2 | p90 2.2, worst 7.0; p90 5.1, worst 8.8 | **Missed** |
+| The same: what-ifs an hour | 20,000 | 154 in 55 s, which is 10,000 | **Missed**; 3,400 before |
+| Time lost: a power cut; the Raft leader paused | 2 | Under 0.4; up to 1.3 in each run | Met |
+| Time lost: 30 machines cut off for 20 s | 2 | 22 | **Missed** |
+| A server's peak memory | 2,989 MiB | 1,581 MiB | Met |
+
+The digests were `b2ebab97` and `52963aed` on node 417, `f463bdcc` for halos, and `7dfd84d9`, `bd3c26ed` and `9f402098` everywhere.
+
+**Runs on all ranks.** The mean server works for 0.40 to 0.52 s and reads for 0.04 s at most, so work is now at the
+limit of 0.45 s, and over half of the wall time lies elsewhere. Sixteen machines with the same share each took 0.55 to 0.68 s. We did
+not split the rest between the slowest machines, the teams and the commits. After the faults, 24 runs took 0.76 to 1.20 s, 0.98 at the median.
+
+**The build** is where it was: 15.4 s to read the ranks, 8.1 s to number and 50.8 s to match. Of 2,200 matching tasks, 173
+were started a second time, and five failed. The upload's 45 s are one straggler's: of the 222 clients that
+left before the seal or with it, 221 were done in 29 s.
+
+**Twenty users.** 32 heads of teams and 41 tasks were given up as not answering in time, with no fault injected. No answer suffered.
+
+**A paused leader.** Another was elected in 1.1 s. Every later command still took about 0.9 s more until the pause ended, probably because
+each new client tried the paused server first.
+
+**A tenth cut off still stops a run.** The cut took machines 240 to 269, a row of names, which by design holds no whole
+copyset. A new Raft leader stood after 2 s. But tiles have two copies: one server failed to read windows 4137..4139 from machines 240 and
+253, and 4531..4533 from 247 and 250. The run's `effort` has 48 s of reading, 22 s of it on one server. Of the 30, only the
+old leader was marked down before the healing. So it seems that the run waited for both holders of a few tiles, while
+their chunks were in reach. We did not confirm that by a second trial.
+
+## Release 0.2.0
+
+The release itself, `9e84fc9`, with default settings: 83 s from the seal to the first answer, 1.0 to 1.9 s and 50 s for random and
+periodic jitter on node 417, 3.2 to 4.1 s on all ranks, 3.4 s for `why`, and the figures that scale.md gives for periodic jitter everywhere,
+`diagnose` and 20 users. On 999 machines slower halos took 18, 5.5 and 4.9 s, and an upload and build over 420 s.
+
+The rest is from `5b2fea8`, and for `solver` from `23585ef` with a mend of fixed cuts like that of `1a4ee2e`. Servers had
+`--memory 1GiB`, one of the 300 was destroyed during the upload, and each question from cold went to a server that had answered none.
+
+| What | Target | Measured, in seconds | Verdict |
+|---|---|---|---|
+| Generating and uploading | 120 | 61 | Met |
+| Sealed to first answer | 15 | 81 | **Missed** |
+| 2% jitter on node 417 | 1 | 0.88, 1.16, 1.38 | **Missed** in two of three |
+| Halos 20% slower | 1 | 3.7, 3.3, 3.2 | **Missed** |
+| 2% jitter everywhere | 1 | 3.4, 3.6, 3.6 | **Missed** |
+| The same on `solver`, 40.7 billion events | 5 | 14.3, 13.4, 13.6 | **Missed** |
+| The same on `split`, 40.5 billion events | 15 | Stopped after 14 s; it was 10% done at 10 s. The as-recorded run took 35 | **Missed** |
+| `why` for the stall, from cold | 1 | 2.3, 1.7, 2.0; asked again, 0.03 | **Missed** |
+| `stalls`, from cold | 1 | 4.1, 5.0, 4.1 | **Missed** |
+| `waits` for 200 steps, from cold | 1 | 1.7, 1.9, 1.5 | **Missed** |
+| `waits` for the whole run, from cold | 1 | 2.8, 3.2, 3.1 | **Missed** |
+| A server's peak resident memory | 1 GiB | 897 MiB; the median server 867 MiB | Met |
+
+Every repeat of a scenario gave the same digest. `why` and `stalls` named the planted stall, and `stalls`
+found no other. The 300 servers formed a cluster in about 15 s, and each ended with 1.3 to 2.1 GiB on disk.
+
+From the seal, reading the ranks takes 9 s, numbering messages 11 s, matching them 55 s and the first run
+5 s. The last 2% of the windows take 12 s of the matching. Servers spend over 40% of their CPU time
+in the kernel. Sealed to first answer is 84 s for `solver`, and 227 s for `split`.
+
+For runs, seconds are summed over a server's tasks and averaged over the servers. Tasks share its one
+core, so waiting overlaps with work.
+
+| Run | Servers | Work | Reading tiles | Waiting for peers | Busiest server's work and reading | Tiles read | Frames |
+|---|---|---|---|---|---|---|---|
+| Jitter on node 417 | 74 | 0.11 | 0.16 | 0 | 0.5 to 1.1 | 1.1 GB | 0 |
+| Halos 20% slower | 299 | 1.4 | 0.3 | 1.4 | 2.6 to 2.8 | 31 GB | 208,000 |
+| Jitter everywhere | 299 | 1.5 | 0.3 | 1.5 | 2.8 to 2.9 | 31 GB | 208,000 |
+| `solver` | 299 | 2.8 | 0.2 | 6.1 | 8.2 to 9.0 | 40 GB | 2.4 million |
+
+So on these cores the work of a dense run is over the target by itself, and the busiest server takes 1.6
+times the mean on `ocean` and nearly three times on `solver`.
+
+A client asked for slower halos 28 times in a row, which takes 3.5 s without a fault. All 28 runs gave
+the same digest, and nobody stepped in but to restart the server that lost power. The target is at most 2 s lost.
+
+| Fault | Servers marked down | The run that it hit | Afterwards |
+|---|---|---|---|
+| A machine destroyed 15 s into the upload | That one | | Its part was sent again from elsewhere, and every other part finished by itself |
+| The Raft leader loses power for 20 s | That one | 7.6 s: **missed** | Three copies again within 17 s |
+| 30 machines, one a voter, cut off for 60 s | Those, after 30 s | 64 s: **missed** | All were up, and the run published, within 5 s of the healing |
+
+The cut held all three copies of 8,160 chunks, and the run did not finish until it healed.
 
 ## Two faults that only the full size had
 
