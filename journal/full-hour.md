@@ -24,9 +24,17 @@ At `09e3b9d`, on 300 machines with default settings. Seconds, with every try.
 | The same: what-ifs an hour | 20,000 | 154 in 55 s, which is 10,000 | **Missed**; 3,400 before |
 | Time lost: a power cut; the Raft leader paused | 2 | Under 0.4; up to 1.3 in each run | Met |
 | Time lost: 30 machines cut off for 20 s | 2 | 22 | **Missed** |
-| A server's peak memory | 2,989 MiB | 1,581 MiB | Met |
+| Slower halos with `--protocol ordered` | 20 | 16.4 | Met |
+| `split`, sealed to first answer | 15 | 149 | **Missed**; 227 before |
+| `split`: jitter everywhere; slower halos | 8 | 7.50, 6.48, 6.75; 7.49, 7.37, 7.53 | Met |
+| `split`, jitter on node 417 | 2, and no slower than all ranks | 7.19, 7.07, 6.89 | **Missed**: about as long as all ranks |
+| `solver`: random; periodic jitter everywhere | 2 | 2.91, 3.15, 2.87; 2.87, 3.16, 2.76 | **Missed** |
+| `solver`, coscheduled jitter everywhere | 15 | Cancelled at 40 when 75% done; 53 | **Missed** |
+| `why` from cold: `split`; `solver` | 0.5 | 12.5; 14.0 | **Missed** |
+| A server's peak memory: after `ocean`; after `split` | 2,989 MiB | 1,581; 3,059 MiB | Met; **missed** on one server |
 
 The digests were `b2ebab97` and `52963aed` on node 417, `f463bdcc` for halos, and `7dfd84d9`, `bd3c26ed` and `9f402098` everywhere.
+For `split` they were `d6dbd07b`, `2d3ead45` and `922dc7b5`, and for `solver` `743846bf`, `52b01c23` and `bd69b3ed`, in the table's order.
 
 **Runs on all ranks.** The mean server works for 0.40 to 0.52 s and reads for 0.04 s at most, so work is now at the
 limit of 0.45 s, and over half of the wall time lies elsewhere. Sixteen machines with the same share each took 0.55 to 0.68 s. We did
@@ -46,6 +54,15 @@ copyset. A new Raft leader stood after 2 s. But tiles have two copies: one serve
 253, and 4531..4533 from 247 and 250. The run's `effort` has 48 s of reading, 22 s of it on one server. Of the 30, only the
 old leader was marked down before the healing. So it seems that the run waited for both holders of a few tiles, while
 their chunks were in reach. We did not confirm that by a second trial.
+
+**`split`'s build ends with a dozen tasks.** Reading took 6.9 s, numbering 8.2 s and matching 55.2 s. Then 10 of the 2,655 tasks
+were done again after a longer warm-up, in 17.9 s, and then 12 in 51.0 s, with little for the other servers to do.
+
+**`split` and `solver` no longer wait for peers**, by `effort`. The mean server works for 2.8 to 3.3 s on `split`, and for 1.9 to 2.8 s
+with jitter on one node. On `solver` it works for 1.05 s and reads for 0.25 s. With coscheduled jitter that is 2.8 s and 0.35 s of 53, while the
+busiest server works for 9.7 s and reads 1.9 GB in 16.2 s, so that run is largely serial.
+
+**`--protocol ordered`** had 4 partitions, 59 million data messages and 63,038 null messages. The mean server worked for 11.8 s, so work binds.
 
 ## Release 0.2.0
 
