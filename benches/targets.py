@@ -295,9 +295,34 @@ class Targets:
             with self._servers(homes) as sites:
                 whole = self._rate(sites, "all cores", f"{trace.name} {JITTER}")
                 self._add("run memory", [site.take_peak_mib() for site in sites], "MiB")
+                self._rate(sites, "all cores periodic", f"{trace.name} {PERIODIC}")
         apart = self._independent(self._trace("ocean", 0.1))
         share = 100 * events / whole.seconds / apart
         self._add("of independent", [share], "%", f"{apart / 1e6:.0f} M/s")
+
+    def cold(self) -> None:
+        """All cores: each command with a server of its own, against a whole run's CPU time."""
+        trace = self._trace("ocean", 1, stall=True)
+        rank, step = trace.origin
+        with self._folders() as homes:
+            sites = [embedded_once(*pair) for pair in zip(self.binaries, homes, strict=True)]
+            for site in sites:
+                site.call(trace.command())
+            runs = self._runs(sites, f"{trace.name} {JITTER}")
+            # The server is part of the command's process here.
+            whole = [run.client_cpu_seconds for run in runs]
+            self._add("cold run", [run.seconds for run in runs])
+            self._add("cold run", whole, "CPU s")
+            # Answers are kept, so each question is asked once.
+            for kind in "why", "stalls", "waits", "diagnose":
+                flags = f"--step {step}" * (kind == "why")
+                calls = [site.call(f"{kind} {trace.name} {flags}") for site in sites]
+                if kind == "why":
+                    origins = {call.reply["origin"]["rank"] for call in calls}
+                    check(origins == {rank}, "`why` missed the planted stall")
+                cpu = [call.client_cpu_seconds for call in calls]
+                self._add(f"cold {kind}", [call.seconds for call in calls])
+                self._add(f"cold {kind}", cpu, "CPU s", f"{cpu[0] / whole[0]:.1f} runs")
 
     def _questions(self, home: str, trace: str, label: str, rounds: int) -> None:
         """To the recording, a run with jitter everywhere, and one with jitter on one node."""
