@@ -2,6 +2,7 @@
 //!
 //! The server is ready only once the leader has committed its join and sent all before it.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,9 +104,15 @@ async fn enter(node: &Node, cluster: ServerId) -> Result<(), ApiError> {
     node.leader.send_replace(None);
     let voters = node.known.lock().callers.values().cloned().collect();
     let identity = Identity { id: node.contact.id, cluster: Some(cluster), voters };
-    save(node, identity)
-        .await
-        .map_err(|error| ApiError::internal(format!("cannot write to the data folder: {error}")))?;
+    while let Err(error) = save(node, identity.clone()).await {
+        let cause = format!("cannot write to the data folder: {error}");
+        let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        if !is_full || node.settings.founding == Founding::Alone {
+            return Err(ApiError::internal(cause));
+        }
+        tracing::error!(cause, "waiting for room, to join the cluster");
+        sleep(Duration::from_secs(1)).await;
+    }
     node.known.lock().offer = None;
     Ok(())
 }

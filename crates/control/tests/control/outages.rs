@@ -265,3 +265,22 @@ fn a_large_cluster_grows_without_moving_data_and_outlasts_its_leader() {
         assert!(committed < ms(1600) && heard < ms(1700));
     });
 }
+
+#[test]
+fn a_wiped_server_whose_disk_fills_before_it_has_joined_joins_once_there_is_room() {
+    on_virtual_clock(6, async {
+        let world = World::new(6, &[0, 1, 2]).await;
+        world.kill(1, |_| ripplecast_store::disk::SimDisk::new(6));
+        world.isolate(1);
+        world.start(1, false);
+        sleep(ms(500)).await;
+        world.disk(1).set_capacity(0);
+        world.network.heal();
+        sleep(ms(5000)).await;
+        world.check();
+        assert!(!world.get(1).unwrap().is_ready());
+        world.disk(1).set_capacity(u64::MAX);
+        world.settle().await;
+        assert!(world.get(1).unwrap().is_ready());
+    });
+}
