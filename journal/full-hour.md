@@ -24,12 +24,12 @@ At `09e3b9d`, on 300 machines with default settings. Seconds, with every try.
 | The same: what-ifs an hour | 20,000 | 154 in 55 s, which is 10,000 | **Missed**; 3,400 before |
 | Time lost: a power cut; the Raft leader paused | 2 | Under 0.4; up to 1.3 in each run | Met |
 | Time lost: 30 machines cut off for 20 s | 2 | 22 | **Missed** |
-| Slower halos with `--protocol ordered` | 20 | 16.4 | Met |
+| Slower halos with `--protocol ordered` | 20 | 16.4, 14.5, 13.8 | Met |
 | `split`, sealed to first answer | 15 | 149 | **Missed**; 227 before |
 | `split`: jitter everywhere; slower halos | 8 | 7.50, 6.48, 6.75; 7.49, 7.37, 7.53 | Met |
 | `split`, jitter on node 417 | 2, and no slower than all ranks | 7.19, 7.07, 6.89 | **Missed**: about as long as all ranks |
 | `solver`: random; periodic jitter everywhere | 2 | 2.91, 3.15, 2.87; 2.87, 3.16, 2.76 | **Missed** |
-| `solver`, coscheduled jitter everywhere | 15 | Cancelled at 40 when 75% done; 53 | **Missed** |
+| `solver`, coscheduled jitter everywhere | 15 | Cancelled at 40 when 75% done; 53, 52, 49 | **Missed** |
 | `why` from cold: `split`; `solver` | 0.5 | 12.5; 14.0 | **Missed** |
 | A server's peak memory: after `ocean`; after `split` | 2,989 MiB | 1,581; 3,059 MiB | Met; **missed** on one server |
 
@@ -62,7 +62,7 @@ were done again after a longer warm-up, in 17.9 s, and then 12 in 51.0 s, with l
 with jitter on one node. On `solver` it works for 1.05 s and reads for 0.25 s. With coscheduled jitter that is 2.8 s and 0.35 s of 53, while the
 busiest server works for 9.7 s and reads 1.9 GB in 16.2 s, so that run is largely serial.
 
-**`--protocol ordered`** had 4 partitions, 59 million data messages and 63,038 null messages. The mean server worked for 11.8 s, so work binds.
+**`--protocol ordered`** had 4 partitions, 59 million data messages and 63,038 null messages. The mean server worked for 10.5 to 11.8 s, so work binds.
 
 ## Release 0.2.0
 
