@@ -377,3 +377,63 @@ No fault test lost a limit, a seed or an assertion.
 | A local run's reads are compared with those of `--costs model` | The same quantity, every whole tile, which `ordered` no longer reads |
 | The oracle takes from the fit whether messages have a handshake | Right, since no flag sets that. A seed with such a fit now always runs |
 | 3,000 damaged checkpoints, after 1,000 gave 17 refusals against a floor of 20 | The same cases and 2,000 more. The floor is a smaller share now, but it only keeps the test from being empty |
+
+## The audit of 0.3.0
+
+Apart from the code under test, on 14 CPUs of a machine at a load average of 50 to 230. The harness's traces had at most 24
+steps and its noise never repeated, so it hardly reached relays or restarts, and it never asked `diagnose`. `--size long` adds those.
+In its first mix only 3 of 104 runs were relayed, so one more client now makes only runs with one clock. The other sizes, the checks and the
+limit of 180 s were kept. All clusters had full disks, and those with a star had `RIPPLECAST_TEST_TEAM_SIZE=3`.
+
+| Code | Seed | Size | Servers | Faults | Runs (hit by a fault; relayed of those) | Answers | Violations |
+|---|---|---|---|---|---|---|---|
+| `09e3b9d` | 931000 | medium | 5 and 3 | 150 | 149 (83; 1) | 488 | 0 |
+| | 931100 | long | 5 | 71 | 119 (21; 3) | 254 | 0 |
+| | 931200 | long | 26* | 82 | 49 (35; 5) | 291 | 0 |
+| | 931300 | small | 66 | 40 | 105 (60; 0) | 1,302 | 0 |
+| | 931600 | small | 3 and 3 | 153 | 491 (216; 0) | 1,047 | 0 |
+| `7f16f93` | 942100 | long | 5 | 73 | 136 (29; 4) | 332 | 0 |
+| | 942200 | long | 26* | 47 | 102 (80; 22) | 643 | 0 |
+| | 942300 | small | 66 | 49 | 100 (81; 0) | 1,262 | 61, void |
+| `dbc9e2e` | 953000 | medium | 5 and 3 | 202 | 416 (215; 0) | 1,101 | 0 |
+| | 953100 | long | 5 | 80 | 294 (67; 12) | 625 | 0 |
+| | 953300 | long | 66* | 52 | 139 (50; 13) | 1,790 | 0 |
+
+The void row is the audit's own error. The trial's `answers` folder was deleted while it ran, so 59 clients panicked and their
+calls never ended. The wait for them and an upload under way make 61. The cluster had no unfinished run. The seven directed faults passed on `09e3b9d`.
+
+A script, which is not in the suite, used the command line over TLS. It killed, paused, wiped and rolled back servers, and
+compared digests, `diagnose`, `stalls`, `why` and `waits` with an embedded server's. A client for each server asked it about runs that had just
+been published or deleted. The traces were `split` with 21 million events, and `ocean` with 117 million in the first row and 38 million in the others.
+
+| Code | Servers, and `--memory` | Faults | Runs (relayed) | Answers | Then | Violations |
+|---|---|---|---|---|---|---|
+| `09e3b9d` | 10, 1 GiB | 45 | 115 (41) | 345 | A full queue took 1,028 and refused 332 | 0 |
+| `09e3b9d`, upgrading 0.2.0 | 5, 1 GiB | 22 | 68 (18) | 204 | Of 12 runs sent just before the upgrade, 11 have the new digests. One had been published, and keeps its summaries | 0 |
+| `7f16f93` | 5, 400 MiB | 41 | 97 (22) | 291 | 1,029 and 331 | 0 |
+| `dbc9e2e` | 10, 512 MiB | 38 | 113 (35) | 339 | 1,047 and 313 | 0 |
+
+Every refusal gave 200 of 200 or 1,000 of 1,000. After a kill of all servers and a wipe, the list held exactly the runs that were
+taken. Most were then cancelled, and the rest had the reference's digest.
+
+### Slow calls
+
+- Runs of `hotspot` took up to 233 s, and the harness waited up to 141 s for them. That one had seven partitions, which send 55,000 frames.
+  Without faults or the harness's relays such a run takes 3 s, as in 0.2.0, and 0.5 s as the planner would have it. The slowest saved nothing in five attempts.
+- Questions took up to 118 s through some twenty faults. Lost tiles are the likely cause, which was not confirmed.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| An odd time costs `split` a template in every case, where the new test first expected some to keep it | Sound. Each of its 128 changes costs 1 to 3 of 25 windows, and bytes are compared with a build without templates each time. No odd time goes through a template of `split`, so only `ocean` tests that |
+| The digest of periodic noise | As exact, and the model's version has risen since 0.2.0 |
+| A mended trace and its twin are compared with `--noise-clock exact` | The same tolerance, and the clock that the test had. Nothing compares them under restarts, which are the default |
+| The allocator's delay is 30, not 0; another LZ4 library damages tiles; new arguments | As strict |
+| An eighth local scenario; copysets in the store's simulation; a wipe and a move in the control plane's | Stricter. The old cases stay, though a seed that draws the new fault now goes on differently |
+| The test of keeping a core that only agents fill | Went with its feature |
+| Two delays that merge; the ranks of an imbalance; waits of an old run | The answers changed on purpose, and are checked as exactly or more |
+| Task farms may be mispriced | Stricter, as they were exempt |
+| A rank that is a tenth slower has 40 seeds, not 200 | The same shares, and now end to end, but a weaker sample |
+| A rank that loses in bursts | Checks the order in `diagnose` instead. That bursts alone name no slow rank is implied, but no longer asserted |
+| Lengths that scatter evenly | Looser. It asserts that no step is long, and no longer the usual length |
