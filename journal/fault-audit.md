@@ -398,6 +398,8 @@ limit of 180 s were kept. All clusters had full disks, and those with a star had
 | `dbc9e2e` | 953000 | medium | 5 and 3 | 202 | 416 (215; 0) | 1,101 | 0 |
 | | 953100 | long | 5 | 80 | 294 (67; 12) | 625 | 0 |
 | | 953300 | long | 66* | 52 | 139 (50; 13) | 1,790 | 0 |
+| | 942300 again | small | 66 | 97 | 1,100 (467; 0) | 5,896 | 0 |
+| `ef8005c` | 964000 | small | 5, 3, 6 and 4 | 210 | 2,243 (576; 0) | 4,363 | 0 |
 
 The void row is the audit's own error. The trial's `answers` folder was deleted while it ran, so 59 clients panicked and their
 calls never ended. The wait for them and an upload under way make 61. The cluster had no unfinished run. The seven directed faults passed on `09e3b9d`.
