@@ -214,6 +214,7 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
         pass,
         totals: Sums::Simulated,
         baseline: has_baseline.then(|| saved[0]),
+        baton: None,
         end: saved.last().copied().filter(|_| output.end.is_some()),
         servers,
         task: id,

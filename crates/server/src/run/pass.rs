@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use ripplecast_api::ApiError;
 use ripplecast_schedule::{Action, Scheduler, Spread, Workers};
 use ripplecast_sim::{Model, Task};
-use ripplecast_store::Owner;
+use ripplecast_store::{BlobRef, Owner};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
@@ -54,7 +54,8 @@ pub(super) async fn simulate(
     work: Work,
 ) -> Result<(), ApiError> {
     let Work { pass, windows, mut done, recorded } = work;
-    if !recorded.is_empty() {
+    // A baton shows that the difference was given up. Its states could not be compared with one.
+    if !recorded.is_empty() && done.iter().all(|stretch| stretch.baton.is_none()) {
         done = Pass::new(leader, (pass, &windows), (model, &recorded), done).await?.run().await?;
     }
     Pass::new(leader, (pass, &windows), (model, &[]), done).await?.run().await.map(drop)
@@ -62,6 +63,8 @@ pub(super) async fn simulate(
 
 struct Sent {
     assignment: Arc<Assignment>,
+    /// Its start, if that came of a sweep.
+    baton: Option<BlobRef>,
     events: u64,
     failures: u32,
     abort: AbortHandle,
@@ -222,7 +225,8 @@ impl<'a> Pass<'a> {
         let recorded = holding.filter_map(|own| own.baseline).collect();
         let before = self.done.range(..windows.start).next_back().map(|(_, before)| before);
         let start = before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end);
-        let start = start.or_else(|| self.sweeps.as_ref()?.start_of(windows.start));
+        let swept = self.sweeps.as_ref().and_then(|sweeps| sweeps.start_of(windows.start));
+        let (start, baton) = (start.or(swept), swept.filter(|_| start.is_none()));
         // Most questions are about the run as recorded, and a lone server would be slow to make
         // a run's totals again.
         let has_totals = self.number == 0
@@ -251,7 +255,7 @@ impl<'a> Pass<'a> {
         let (abort, registration) = AbortHandle::new_pair();
         let reply = async move { (number, dispatch(&server, &sent).await) };
         self.replies.push(Abortable::new(reply.boxed(), registration));
-        self.sent.insert(number, Sent { assignment, events, failures, abort });
+        self.sent.insert(number, Sent { assignment, baton, events, failures, abort });
         Ok(())
     }
 
@@ -265,14 +269,16 @@ impl<'a> Pass<'a> {
         }
     }
 
-    fn finish(&mut self, id: u32, report: Report) -> Result<(), ApiError> {
+    fn finish(&mut self, id: u32, mut report: Report) -> Result<(), ApiError> {
         if !self.scheduler.handle_success(Instant::now(), id) {
             return Ok(());
         }
         if let Some((sweeps, end)) = self.sweeps.as_mut().zip(report.stretch.end) {
             sweeps.handle_start(report.stretch.windows.end, end)?;
         }
-        let Sent { assignment, events, .. } = self.sent.remove(&id).expect("the task was sent");
+        let Sent { assignment, baton, events, .. } =
+            self.sent.remove(&id).expect("the task was sent");
+        report.stretch.baton = baton;
         let mut shared = self.leader.shared.lock();
         if self.recorded.is_empty() && assignment.members().len() > 1 {
             shared.speeds.measure(self.model.plan(), &assignment, events, &report.efforts);

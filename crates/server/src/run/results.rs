@@ -59,7 +59,7 @@ impl Results {
         *own = [*own, effort].into_iter().sum();
     }
 
-    pub fn stretches(&self) -> impl Iterator<Item = &Stretch> {
+    pub fn stretches(&self) -> impl Iterator<Item = &Stretch> + Clone {
         self.finished.iter().map(|(stretch, _)| stretch)
     }
 
@@ -72,6 +72,7 @@ impl Results {
         passes: &[Arc<Model>],
     ) -> Result<Bytes, ApiError> {
         self.finished.sort_unstable_by_key(|(stretch, _)| (stretch.pass, stretch.windows.start));
+        super::relay::check_batons(self.stretches())?;
         let mut tallies = BTreeMap::<(u32, usize), Tally>::new();
         for (stretch, own) in &self.finished {
             for (variant, tally) in own.iter().enumerate() {

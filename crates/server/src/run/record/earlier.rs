@@ -32,8 +32,8 @@ impl From<v2::Publication> for Publication {
 /// One that is never simulated again, and so has no checkpoints.
 fn stretch(windows: Range<u32>, tallies: BlobRef, totals: Sums) -> Stretch {
     let (task, owner) = (TaskId { attempt: 0, team: 0, number: 0 }, tallies.owner);
-    let (pass, baseline, end, servers) = Default::default();
-    Stretch { windows, pass, totals, baseline, end, servers, task, owner }
+    let (pass, baseline, baton, end, servers) = Default::default();
+    Stretch { windows, pass, totals, baseline, baton, end, servers, task, owner }
 }
 
 impl From<v1::Manifest> for Manifest {

@@ -62,6 +62,8 @@ pub struct Stretch {
     pub(super) totals: Sums,
     /// A `(Tally, Baseline)`, if this is the run as recorded and it has one.
     pub(super) baseline: Option<BlobRef>,
+    /// The state that it began from, if only a sweep vouched for that. The stretch before must end with it.
+    pub(super) baton: Option<BlobRef>,
     /// The state after the last window, if the segment goes on.
     pub(super) end: Option<BlobRef>,
     /// Its checkpoints are in these servers' caches, one server for each partition.
@@ -74,7 +76,7 @@ impl Stretch {
     /// Of the run as recorded, for another run.
     pub(super) fn part(&self, windows: Range<u32>) -> Self {
         let end = self.end.filter(|_| windows.end == self.windows.end);
-        Self { windows, totals: Sums::AsRecorded, end, baseline: None, ..self.clone() }
+        Self { windows, totals: Sums::AsRecorded, end, baseline: None, baton: None, ..self.clone() }
     }
 
     /// The server that simulated it, or led those that did. None for an earlier release's.

@@ -5,7 +5,7 @@
 //! task runs the engine, so all slabs run side by side.
 //!
 //! A sweep only makes a start known early. The task before it ends with the same bytes, which is
-//! checked, and which stands in for any sweep that fails.
+//! [checked](check_batons) before a run is published, and which stands in for any sweep that fails.
 
 mod member;
 mod plan;
@@ -29,12 +29,30 @@ pub(super) use self::plan::{RelayPlan, plan};
 use super::leader::Leader;
 use super::member::UNHURRIED;
 use super::messages::{Blame, Failure};
+use super::record::Stretch;
 use crate::Server;
 
 /// A sweep that straggles gets a backup, so silence need not end one soon.
 const LIMITS: Limits = Limits { leniency: 2 };
 
 type Reply = (Sweep, Result<Swept, Failure>);
+
+fn disagreement(window: u32) -> ApiError {
+    let cause = format!("the sweep and the engine disagree before window {window}");
+    ApiError::internal(cause).cure("run it with --partitions N")
+}
+
+/// Checks that the engine reached every baton that a stretch began from, whichever attempts and
+/// teams the two stretches come from.
+pub(super) fn check_batons<'a>(
+    all: impl Iterator<Item = &'a Stretch> + Clone,
+) -> Result<(), ApiError> {
+    let ends = BTreeMap::from_iter(all.clone().map(|own| ((own.pass, own.windows.end), own.end)));
+    let is_unreached = |own: &&Stretch| {
+        own.baton.is_some() && ends.get(&(own.pass, own.windows.start)) != Some(&own.baton)
+    };
+    all.into_iter().find(is_unreached).map_or(Ok(()), |own| Err(disagreement(own.windows.start)))
+}
 
 /// The leader's side of one pass's relay. Dropping it ends the sweeps.
 pub(super) struct Sweeps<'a> {
@@ -85,10 +103,7 @@ impl<'a> Sweeps<'a> {
     pub fn handle_start(&mut self, window: u32, state: BlobRef) -> Result<(), ApiError> {
         match self.starts.entry(window) {
             Entry::Occupied(known) if *known.get() == state => return Ok(()),
-            Entry::Occupied(_) => {
-                let cause = format!("the sweep and the engine disagree before window {window}");
-                return Err(ApiError::internal(cause).cure("run it with --partitions N"));
-            }
+            Entry::Occupied(_) => return Err(disagreement(window)),
             Entry::Vacant(entry) => entry.insert(state),
         };
         for server in self.relay.handle_start(Instant::now(), window) {
@@ -172,3 +187,6 @@ async fn send(server: &Server, sweep: &Sweep, request: &SweepSlab) -> Result<Swe
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

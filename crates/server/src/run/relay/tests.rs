@@ -1,0 +1,65 @@
+use std::sync::Arc;
+use std::time::Instant;
+
+use ripplecast_api::upload::Uploader;
+use ripplecast_api::{Client, ClientConfig, RunRequest, TraceState};
+use ripplecast_control::{Caller, Catalogue, JobId};
+use ripplecast_sim::Scenario;
+use ripplecast_synth::Pattern;
+use ripplecast_trace::{ChunkSink, MemoryTrace, RankId};
+
+use crate::run::record::{self, Finished};
+use crate::run::results::Results;
+use crate::run::{self, Spec};
+use crate::{Config, Founding, Server};
+
+fn upload(server: &Server, trace: &MemoryTrace) {
+    let config = ClientConfig::new(server.url(), Some(server.admin_token()));
+    let uploader = Uploader::new(Client::new(&config).unwrap(), "t");
+    uploader.begin(&trace.header()).unwrap();
+    for chunk in (0..trace.header().ranks).flat_map(|rank| trace.chunks(RankId(rank))) {
+        uploader.chunk(chunk).unwrap();
+    }
+    trace.declarations().into_iter().for_each(|rank| uploader.declare(rank).unwrap());
+    uploader.finish().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_saved_slab_that_began_from_a_wrong_baton_is_never_published() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = Config::new(folder.path(), "127.0.0.1:0");
+    let config = Config { embedded: true, founding: Founding::Now, threads: 4, ..config };
+    let server = Server::start(config).await.unwrap();
+    server.ready().await;
+    let trace = ripplecast_synth::Spec::new(Pattern::Split, 96, 70, 5).in_memory();
+    tokio::task::block_in_place(|| upload(&server, &trace));
+    let ready = |all: &Arc<Catalogue>| {
+        all.trace_named("t").filter(|it| it.state == TraceState::Ready).cloned()
+    };
+    let trace = server.control.until(ready).await;
+    let mut scenario = Scenario::default();
+    scenario.add_flag("jitter", "share=2%,pattern=periodic").unwrap();
+    scenario.add_flag("noise-clock", "exact").unwrap();
+    let request = RunRequest { scenario, ..RunRequest::default() };
+    let id = run::submit(&server, Caller::admin(), &trace, request).await.unwrap();
+    let ended = |all: &Arc<Catalogue>| {
+        all.runs.get(&id).filter(|_| !all.jobs.contains_key(&JobId::Run(id))).cloned()
+    };
+    let spec = Spec::of(&*server.control.until(ended).await).unwrap();
+    let published = run::open(&server, id).await.unwrap();
+    let mut stretches = published.stretches.clone();
+    super::check_batons(stretches.iter()).unwrap();
+
+    // The later slabs were saved by one attempt, and a team's head sends the rest to the next.
+    let at = stretches.iter().position(|own| own.baton.is_some()).expect("it was relayed");
+    let (window, owner) = (stretches[at].windows.start, stretches[at].owner);
+    stretches[at].baton = Some(server.store.put(owner, "another state".into()).await.unwrap());
+    let mut finished = Vec::from_iter(stretches.into_iter().map(|own| (own, Vec::new())));
+    let saved: Vec<Finished> = record::decode(&record::encode(&finished.split_off(at))).unwrap();
+    let mut results = Results::known(saved, 0);
+    results.merge(record::decode(&record::encode(&Results::known(finished, 0))).unwrap());
+    let passes = spec.passes(&published.graph.plan).unwrap();
+    let outcome = results.publish(&server, (owner, Instant::now()), (&spec, None), &passes).await;
+    assert_eq!(outcome, Err(super::disagreement(window)));
+    server.stop().await;
+}
