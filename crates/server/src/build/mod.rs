@@ -45,6 +45,7 @@ pub(crate) use self::placement::{CREW_SERVERS, SERVER_RANKS};
 pub use self::placement::{Cell, Placement, Row};
 pub(crate) use self::room::reserved_bytes;
 use self::slices::Basis;
+pub use self::slices::free_idle_slices;
 pub(crate) use self::tiles::forget_tiles;
 use crate::upgrade::layouts::{Released, v1, v2};
 use crate::{Server, memory, upgrade};
@@ -110,6 +111,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.handle(|server, _, request| tiles::keep(server, request));
     server.handle(|server, _, request| tiles::serve(server, request));
     server.handle(|server, _, request| rebuild::serve(server, request));
+    server.spawn(slices::keep_freeing(server.clone()));
     if !server.config.embedded {
         server.spawn(replenish::keep_replenishing(server.clone()));
     }

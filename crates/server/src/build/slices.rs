@@ -1,15 +1,19 @@
 //! Makes, keeps and hands out slices. A server that is asked for one that it lacks makes it.
 //!
 //! A group's slices are kept in blocks of a few windows, and blocks in *bins* of the cache. The leader
-//! says which bins are spent, so tiles take the place of slices as the build goes on.
+//! says which bins are spent, so tiles take the place of slices as the build goes on. Those that
+//! outlive a build, or were made again for lost tiles, go once nobody asks for them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
+use ripplecast_control::JobId;
 use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Partners, Recipe, trim_block};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
@@ -22,6 +26,8 @@ use crate::Server;
 /// The cache's kind for the first bin.
 const SLICE_KIND: u32 = u32::from_be_bytes(*b"slc\0");
 pub(super) const BINS: u32 = 256;
+/// Without a build, slices go after one to two such periods without a use.
+const IDLE: Duration = Duration::from_secs(30);
 
 fn bin_blocks(recipe: &Recipe) -> u32 {
     recipe.blocks().div_ceil(BINS)
@@ -64,6 +70,7 @@ pub(super) async fn make(
     basis: Basis,
     groups: Vec<u32>,
 ) -> Result<Partners, BuildError> {
+    let _use = Kept::begin_use(server, basis.trace);
     let (recipe, mut all) = (basis.recipe(server).await?, Partners::default());
     for group in groups {
         // An earlier attempt's slices will do, but it kept no partners.
@@ -115,6 +122,7 @@ impl Parcel {
 
 pub(super) async fn serve(server: Arc<Server>, request: GetSlices) -> Result<Parcel, BuildError> {
     let (basis, block) = (request.basis, request.windows.start / BLOCK_WINDOWS);
+    let _use = Kept::begin_use(&server, basis.trace);
     let (recipe, request) = (basis.recipe(&server).await?, Arc::new(request));
     let keys: Arc<[_]> =
         request.groups.iter().map(|&group| basis.block_key(&recipe, block, group)).collect();
@@ -144,6 +152,45 @@ pub(super) fn free(server: &Arc<Server>, basis: Basis, bins: Vec<u32>) {
         let holder = server.clone();
         let free = move |bin| holder.store.cache().free_kind(basis.owner(), SLICE_KIND + bin);
         server.spawn(blocking(move || bins.into_iter().for_each(free)));
+    }
+}
+
+/// The traces that may have slices here. One that was used since the last look has a token, of which
+/// each use holds a clone while it lasts.
+#[derive(Default)]
+struct Kept(Mutex<BTreeMap<TraceId, Option<Arc<()>>>>);
+
+impl Kept {
+    fn begin_use(server: &Server, trace: TraceId) -> Arc<()> {
+        server.state::<Self>().0.lock().entry(trace).or_default().get_or_insert_default().clone()
+    }
+}
+
+/// Drops the slices of traces that have no build, unless they were used since the last call.
+pub async fn free_idle_slices(server: &Arc<Server>) {
+    let (holder, catalogue, mut idle) = (server.clone(), server.control.catalogue(), Vec::new());
+    server.state::<Kept>().0.lock().retain(|&trace, token| {
+        let is_idle = token.is_none() && !catalogue.jobs.contains_key(&JobId::Build(trace));
+        token.take_if(|token| Arc::strong_count(token) == 1);
+        idle.extend(is_idle.then_some(Owner::Trace(trace.0)));
+        !is_idle
+    });
+    let free = move |owner| {
+        (0..BINS).for_each(|bin| holder.store.cache().free_kind(owner, SLICE_KIND + bin));
+    };
+    blocking(move || idle.into_iter().for_each(free)).await;
+}
+
+pub(super) async fn keep_freeing(server: Arc<Server>) {
+    for owner in server.store.cache().owners() {
+        if let Owner::Trace(id) = owner {
+            server.state::<Kept>().0.lock().entry(TraceId(id)).or_default();
+        }
+    }
+    server.ready().await;
+    loop {
+        free_idle_slices(&server).await;
+        tokio::time::sleep(IDLE).await;
     }
 }
 

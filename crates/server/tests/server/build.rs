@@ -186,3 +186,28 @@ async fn the_tiles_of_a_deleted_trace_are_not_found() {
     assert_eq!(graph.fetch(&server, &read).await.unwrap_err().kind, ErrorKind::NotFound);
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slices_that_were_made_for_lost_tiles_go_once_they_are_idle() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = start(Config::embedded(folder.path())).await;
+    upload(&server, &Spec::new(Pattern::Ocean, 16, 2, 9).in_memory());
+    ended(&server).await;
+    server.control.until(|catalogue| catalogue.jobs.is_empty().then_some(())).await;
+    let graph = build::graph(&server, TraceId(1)).await.unwrap();
+    server.store.cache().free(Owner::Trace(1));
+    let read = Read { window: WindowId(0), shards: 0..1, part: Part::Detail };
+    let tiles = graph.fetch(&server, &read).await.unwrap();
+    let first_bin = format!(".{}.cache", u32::from_be_bytes(*b"slc\0"));
+    let has_slices = || {
+        let mut files = std::fs::read_dir(folder.path().join("store/cache")).unwrap();
+        files.any(|file| file.unwrap().path().to_string_lossy().ends_with(&first_bin))
+    };
+    for _ in 0..2 {
+        assert!(has_slices());
+        build::free_idle_slices(&server).await;
+    }
+    assert!(!has_slices());
+    assert!(graph.local(&server, &read) == Some(tiles));
+    server.stop().await;
+}
