@@ -12,6 +12,11 @@ Release 0.2.0 refused only clients that said they knew of several servers.
 | A mark in the access folder | Rejected. It may be read-only, on the same disk, or absent |
 | Refuse every call until a second machine has joined | Chosen. Such a cluster took no uploads anyway |
 
+At first `--new-cluster` lifted the refusal, with a warning never to put it in a unit file. But 0.2.0 described it as
+a harmless way to save 2 s, so it may well be there already, and a wiped server answered wrongly again. No flag can
+carry "this is the first time". The flag now only saves the 2 s. `cluster init` lifts the refusal: it names the server
+by the id that dies with its disk, and is kept only in memory, so neither a restart nor a late call repeats it.
+
 `/readyz` stays true, since scripts wait for it before they start the second server.
 
 The test with two servers on the wiped machine found two more faults. The pair counted as a cluster and never gave

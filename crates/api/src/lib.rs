@@ -32,6 +32,3 @@ pub use traces::{Deleted, Finding, Health, RestepRequest, TraceInfo, TraceList, 
 /// In a reply, the version that the server's catalogue has reached. In a call that changes
 /// something, one from an earlier reply: the change then undoes nothing that happened later.
 pub const VERSION_HEADER: &str = "ripplecast-version";
-/// In a call, how many servers its client knows of. A server that is alone in an empty cluster then
-/// knows that it may be one whose disk was wiped.
-pub const SERVERS_HEADER: &str = "ripplecast-servers";

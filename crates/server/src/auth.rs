@@ -5,13 +5,14 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::extract::FromRequestParts;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Uri};
 use futures::future::{FutureExt, OptionFuture};
-use ripplecast_api::{ApiError, SERVERS_HEADER};
+use ripplecast_api::ApiError;
 pub use ripplecast_control::{Caller, Role};
 use ripplecast_control::{Founding, TokenHash};
 
@@ -79,8 +80,7 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
     // can work out the first token.
     let is_first = |hash| hash == hash_token(&server.admin_token()) && (is_own_user || !is_open);
     let hash = hash.filter(|&hash| !is_first(hash));
-    let knows_others = parts.headers.get(SERVERS_HEADER).is_some_and(|count| count != "1");
-    if server.may_be_wiped(knows_others) && (hash.is_some() || !asks_about_server(&parts.uri)) {
+    if server.may_be_wiped() && (hash.is_some() || !server.is_subject_of(&parts.uri)) {
         return Err(ApiError::alone());
     }
     let Some(hash) = hash else { return Ok(Caller::admin()) };
@@ -91,22 +91,28 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
     }
 }
 
+/// Never stored, so that no restart and no copy of a disk can repeat the operator's word.
+#[derive(Default)]
+struct DeclaredNew(AtomicBool);
+
 impl Server {
     /// Whether it may have founded its cluster only because it lost its disk while it was cut off.
-    /// Its operator's word that the cluster is new holds, unless a client `knows_others`.
-    pub(crate) fn may_be_wiped(&self, knows_others: bool) -> bool {
-        let is_known_new = match self.config.founding {
-            Founding::Alone => true,
-            Founding::Now => !knows_others,
-            Founding::UnlessClaimed | Founding::Never => false,
-        };
-        !is_known_new && self.control.catalogue().may_be_a_double()
+    pub(crate) fn may_be_wiped(&self) -> bool {
+        self.config.founding != Founding::Alone
+            && self.control.catalogue().may_be_a_double()
+            && !self.state::<DeclaredNew>().0.load(Relaxed)
     }
-}
 
-/// Whether a call asks only what this server knows, which says nothing for the cluster.
-fn asks_about_server(uri: &Uri) -> bool {
-    matches!((uri.path(), uri.query()), ("/metrics", _) | ("/v1/cluster", Some("stale=true")))
+    /// Takes the operator's word that this server never belonged to another cluster.
+    pub fn declare_new(&self) {
+        self.state::<DeclaredNew>().0.store(true, Relaxed);
+    }
+
+    /// Whether a call is only about this server, and says nothing for the cluster.
+    fn is_subject_of(&self, uri: &Uri) -> bool {
+        matches!((uri.path(), uri.query()), ("/metrics", _) | ("/v1/cluster", Some("stale=true")))
+            || uri.path() == format!("/v1/servers/{}/init", self.id)
+    }
 }
 
 /// False if a page from elsewhere has made a browser send this.

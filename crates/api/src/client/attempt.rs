@@ -18,7 +18,7 @@ use ureq::Agent;
 use ureq::http::{HeaderValue, Method, Request, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
-use crate::{ApiError, ClientConfig, ErrorKind, SERVERS_HEADER, VERSION_HEADER};
+use crate::{ApiError, ClientConfig, ErrorKind, VERSION_HEADER};
 
 const QUIET_BEFORE_PROBE: Duration = Duration::from_millis(1500);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -72,7 +72,6 @@ pub(super) struct Transport {
     authorization: Option<HeaderValue>,
     /// The catalogue's, in the latest reply. By it the cluster knows a try that was abandoned.
     version: Arc<AtomicU64>,
-    servers: usize,
     backups: Arc<Mutex<Budget>>,
 }
 
@@ -118,9 +117,8 @@ impl Transport {
             .build()
             .new_agent();
         let authorization = config.token.as_deref().map(bearer).transpose()?;
-        let servers = config.url.split(',').count();
         let backups = Arc::new(Mutex::new(Budget::new(BACKUP_BURST)));
-        Ok(Self { agent, authorization, version: Arc::default(), servers, backups })
+        Ok(Self { agent, authorization, version: Arc::default(), backups })
     }
 
     /// Hands the body of a successful reply to `take`, piece by piece.
@@ -223,7 +221,6 @@ impl Transport {
             .method(call.method.clone())
             .uri(format!("{server}{}", call.path))
             .header(header::CONTENT_TYPE, call.content_type)
-            .header(SERVERS_HEADER, self.servers)
             .header(VERSION_HEADER, version);
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);

@@ -23,6 +23,16 @@ impl Client {
         }
     }
 
+    /// Tells the server that is called that its cluster is new.
+    pub fn init(&self) -> Result<ServerInfo, ApiError> {
+        let status: ClusterStatus = self.get("/v1/cluster", &[("stale", true)])?;
+        let once = self.with_patience(Duration::ZERO);
+        // Until it is told, it answers only to its own id.
+        let tell = |id| once.post(&format!("/v1/servers/{id}/init"), &());
+        let first = Err(ApiError::alone());
+        status.servers.iter().fold(first, |told, server| told.or_else(|_| tell(server.id)))
+    }
+
     /// `server` is an id or an address.
     pub fn drain(&self, server: &str) -> Result<ServerInfo, ApiError> {
         self.post(&format!("/v1/servers/{}/drain", segment(server)), &())

@@ -1,4 +1,4 @@
-//! `cluster up`, `status`, `drain`, `forget` and `down`.
+//! `cluster up`, `init`, `status`, `drain`, `forget` and `down`.
 
 use std::path::PathBuf;
 
@@ -42,6 +42,10 @@ enum Action {
         #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
         threads: Option<u16>,
     },
+    /// Tell a first server that its cluster is new, so that it answers before a second machine joins
+    ///
+    /// Run it by hand. A first server that has lost its disk looks new too.
+    Init,
     /// Show health, servers and the queue
     Status {
         /// Ask the local cluster in this folder instead of RIPPLECAST_URL
@@ -89,6 +93,9 @@ impl Cluster {
                     text.line(format!("export RIPPLECAST_TOKEN={}", cluster.token));
                 })
             }
+            Action::Init => output.show(&Session::open()?.client.init()?, |text, _| {
+                text.line("The server answers now. Uploads need servers on two machines.");
+            }),
             Action::Status { dir, all } => {
                 let session = match dir {
                     Some(dir) => Session::remote(local::client_config(&dir)?)?,

@@ -50,8 +50,7 @@ pub struct Serve {
     /// Memory that jobs may reserve, such as 16GiB [default: three quarters of the machine's]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// Say that this server never belonged to a cluster, so that it founds one at once and answers
-    /// while it is alone. For its first start only
+    /// Skip the 2 s in which an empty server listens for a cluster that it was wiped from
     #[arg(long, conflicts_with = "join")]
     new_cluster: bool,
     /// Become the only voter. Safe only if the other voters are gone for good

@@ -105,6 +105,10 @@ pub fn up(dir: &Path, options: UpOptions) -> anyhow::Result<LocalCluster> {
             .with_context(|| format!("server {index} has ended: {}", process.last_words()))?;
         servers.push(LocalServer { pid, data, url, log, ready: process.ready });
     }
+    // The folder lists all of the cluster's servers, so there is no other that this one has lost.
+    if let [LocalServer { ready: true, .. }] = servers[..] {
+        Client::new(&ClientConfig::new(layout.url(0), Some(layout.token()?)))?.init()?;
+    }
     let started = processes.iter().filter(|process| process.starts > 0).count();
     Ok(LocalCluster { url: cluster_url(&layout), token: layout.token()?, started, servers })
 }

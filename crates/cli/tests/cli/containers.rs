@@ -49,6 +49,8 @@ fn containers_on_one_host_are_one_machine_unless_they_are_named() {
     site.cluster = Some(json!({ "url": first.1, "token": "" }));
     let join = format!("--join {}", first.1);
     let _others = ["box-a", "box-c"].map(|name| serve(&site, Some(name), &join));
+    assert!(site.error("traces").contains("cannot tell"));
+    site.json("cluster init");
     assert_eq!(machines(&site), ["box-a"; 3]);
 
     let _bare = serve(&site, None, &join);

@@ -1,4 +1,4 @@
-//! The first server loses its disk, and starts with no `--join` while it is cut off.
+//! The first server loses its disk, and starts as it first did while it is cut off.
 
 use std::time::Duration;
 
@@ -43,7 +43,7 @@ pub(super) fn first_server(cluster: &mut Cluster) -> anyhow::Result<()> {
     cluster.network.links.send_modify(|it| it.cut.extend(links));
     cluster.kill(0);
     std::fs::remove_dir_all(&cluster.servers[0].data)?;
-    cluster.spawn(0, &[])?;
+    cluster.spawn(0, &["--new-cluster".into()])?;
     // This client knows of no other server.
     let config = ClientConfig::new(cluster.servers[0].listen.to_string(), None);
     let wiped = Client::new(&config)?.with_patience(Duration::ZERO);

@@ -31,6 +31,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(ready))
         .routes(routes!(fit))
         .routes(routes!(status))
+        .routes(routes!(init))
         .routes(routes!(drain))
         .routes(routes!(forget))
 }
@@ -51,7 +52,7 @@ async fn alive() -> Json<bool> {
 )]
 async fn fit(State(server): State<Arc<Server>>) -> Json<bool> {
     let is_impaired = server.net.health(|health, now| health.is_impaired(now));
-    Json(!is_impaired && !server.may_be_wiped(false) && server.control.is_in_touch().await)
+    Json(!is_impaired && !server.may_be_wiped() && server.control.is_in_touch().await)
 }
 
 /// Succeeds once this server has joined its cluster and caught up.
@@ -111,7 +112,7 @@ async fn status(
     let machines = catalogue.machines_up();
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let problems = [
-        server.may_be_wiped(false).then(|| ApiError::alone().cause),
+        server.may_be_wiped().then(|| ApiError::alone().cause),
         (!confirmed)
             .then(|| format!("{NO_MAJORITY}, so nothing can change, and this report may be old")),
         (machines < 2 && !server.config.embedded)
@@ -165,6 +166,26 @@ fn server_info(catalogue: &Catalogue, member: &Member) -> ServerInfo {
         draining: member.draining,
         voter: catalogue.voters.contains(&member.id),
     }
+}
+
+/// Says that a first server's cluster is new, so that it answers before a second machine joins.
+///
+/// It holds until the server restarts. A wiped server has another id, so a late call cannot reach it.
+#[utoipa::path(
+    post, path = "/v1/servers/{server}/init", tag = "cluster",
+    params(("server" = String, Path, description = "The id of the server that is called")),
+    responses((status = OK, description = "The server", body = ServerInfo))
+)]
+async fn init(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    Path(name): Path<String>,
+) -> Answer<ServerInfo> {
+    by.may_administer()?;
+    let catalogue = server.control.read().await?;
+    let info = server_info(&catalogue, find_member(&server, &catalogue, &name, true)?);
+    server.declare_new();
+    Ok(Json(info))
 }
 
 /// Moves a server's data and work to the others. It then leaves the cluster and stops.

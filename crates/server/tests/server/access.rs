@@ -112,6 +112,7 @@ async fn a_server_without_a_secret_stays_on_loopback() {
 async fn a_change_is_refused_if_its_token_is_revoked_before_it_commits() {
     let folder = tempfile::tempdir().unwrap();
     let server = start(member(folder.path(), 0, None)).await;
+    server.declare_new();
     let grant = |by, hash| Command::AddToken { by, hash, grant: Caller::new("bo", Role::Admin) };
     server.control.propose(grant(Caller::admin(), [1; 32])).await.unwrap();
     // What a server that is cut off goes on believing.
@@ -149,6 +150,7 @@ async fn another_user_of_the_machine_needs_a_token_and_cannot_be_a_peer() {
     }
     let folder = tempfile::tempdir().unwrap();
     let server = start(member(folder.path(), 0, None)).await;
+    server.declare_new();
     let as_nobody = |request: &str| {
         let address = server.address.parse::<std::net::SocketAddr>().unwrap();
         let connect = move || {

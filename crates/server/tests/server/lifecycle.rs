@@ -6,6 +6,7 @@ use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind, RunRequest, Trac
 use ripplecast_control::{Caller, Command, Submission};
 use ripplecast_server::{Config, Founding, Server, run};
 use ripplecast_synth::{Pattern, Spec};
+use tokio::task::block_in_place;
 
 use crate::build::{ended, upload};
 use crate::common::{cluster, member, start};
@@ -64,15 +65,34 @@ async fn a_wiped_founder_that_nobody_reaches_sends_clients_on_to_the_others() {
     let servers = cluster(folder.path(), 2).await;
     create(&servers[1], "kept").await;
     let wiped = start(member(folder.path(), 2, None)).await;
-    let traces = |url: String| {
-        let client = Client::new(&ClientConfig::new(url, None)).unwrap();
-        tokio::task::block_in_place(|| client.traces().unwrap().traces.len())
-    };
-    assert_eq!(traces(format!("{},{}", wiped.url(), servers[1].url())), 1);
-    assert_eq!(traces(wiped.url()), 0);
+    let client = |url: String| Client::new(&ClientConfig::new(url, None)).unwrap();
+    let count = |client: Client| block_in_place(|| client.traces().map(|it| it.traces.len()));
+    assert_eq!(count(client(format!("{},{}", wiped.url(), servers[1].url()))), Ok(1));
+    assert_eq!(count(client(wiped.url()).with_patience(Duration::ZERO)), Err(ApiError::alone()));
     for server in [&wiped, &servers[0], &servers[1]] {
         server.stop().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_word_that_a_cluster_is_new_does_not_outlast_its_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let first = start(member(folder.path(), 0, None)).await;
+    let client = |server: &Server| {
+        Client::new(&ClientConfig::new(server.url(), None)).unwrap().with_patience(Duration::ZERO)
+    };
+    let count = |server| block_in_place(|| client(server).traces().map(|it| it.traces.len()));
+    assert_eq!(count(&first), Err(ApiError::alone()));
+    assert_eq!(block_in_place(|| client(&first).init()).unwrap().id, first.id);
+    assert_eq!(count(&first), Ok(0));
+
+    first.stop().await;
+    std::fs::remove_dir_all(&first.config.data).unwrap();
+    let again = start(first.config.clone()).await;
+    let late = || client(&again).post::<()>(&format!("/v1/servers/{}/init", first.id), &());
+    assert_eq!(block_in_place(late), Err(ApiError::alone()));
+    assert_eq!(count(&again), Err(ApiError::alone()));
+    again.stop().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -91,7 +111,7 @@ async fn two_servers_of_a_wiped_machine_answer_nothing_until_their_cluster_calls
     };
     let traces = |server: &Server, patience| {
         let client = Client::new(&ClientConfig::new(server.url(), None)).unwrap();
-        tokio::task::block_in_place(|| client.with_patience(patience).traces())
+        block_in_place(|| client.with_patience(patience).traces())
     };
     let mut servers = Vec::new();
     for index in [0, 3] {
