@@ -47,6 +47,17 @@ Three ranks under Open MPI 4.1.4, with the empty one delayed by 200 ms in one of
 The last row is the rule's price. The library sends empty messages there, and a recording in which the empty
 rank always comes early does not show that the others would wait for it.
 
+So one instance that shows it now decides for all of its kind on that communicator, and a trace with none makes runs say so.
+
+| Where to judge | Verdict |
+|---|---|
+| While matching, which sees every instance whole | Exact, but a trace that turns out to hold is sliced and matched twice |
+| From the survey's samples | They hold about one world collective at 65,536 ranks |
+| In the survey, from a summary of each instance that merges, keeping those with the lowest keys | Chosen. It needs no further pass: slicing only reads the members as not empty |
+
+A member of a sparse all-to-all does not know who came last, and the last does not know who needs it. Each member
+gives a mask of the ranks that it spares, modulo 64, which can miss a proof and cannot invent one.
+
 ## Cancels that come too late
 
 Reviving a cancelled receive whenever its channel has a send left over was rejected: a job that cancels in

@@ -27,6 +27,7 @@ pub use self::source::Chunks;
 pub(crate) use self::source::{Reading, Source};
 use crate::BuildError;
 use crate::health::Waits;
+use crate::survey::Series;
 use crate::table::{mix, mix_first, mix_second};
 
 /// A batch is a whole chunk, unless it reaches this many halves.
@@ -148,6 +149,7 @@ pub(crate) struct Route {
     pub comm: u64,
     pub bytes: u64,
     pub channel: u64,
+    pub has_request: bool,
     counter: u32,
     /// For a matched probe or its receive, the rank's number for the message.
     message: Option<u64>,
@@ -162,6 +164,7 @@ const VOID: Route = Route {
     comm: 0,
     bytes: 0,
     channel: 0,
+    has_request: false,
     counter: 0,
     message: None,
     takes_turn: false,
@@ -541,8 +544,13 @@ impl<'a> Reader<'a> {
         }
         let (rank, comm) = (self.source.rank.0, comm.0);
         let channel = role.line(tag, comm).channel(role.ends(rank, peer));
-        let mut route = Route { role, peer, tag, comm, bytes, channel, ..VOID };
+        let has_request = part.request.is_some();
+        let mut route = Route { role, peer, tag, comm, bytes, channel, has_request, ..VOID };
+        let holds =
+            |kind| reading.holding.binary_search(&Series { comm, kind, has_request }).is_ok();
         match part.kind {
+            PartKind::Collective(kind) if holds(kind) => route.tag = 0,
+            PartKind::SparseAlltoall if holds(Collective::Alltoall) => route.tag = 0,
             PartKind::SparseAlltoall => route.peer = SPARSE,
             PartKind::MatchedProbe | PartKind::MatchedRecv => route.message = part.request,
             _ => {}

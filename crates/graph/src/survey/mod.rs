@@ -3,6 +3,7 @@
 //! Surveys merge in any order to the same result. Their size depends on the ranks, and on the
 //! trace's length only through a few numbers for each window.
 
+mod holding;
 mod lulls;
 mod partners;
 mod rank;
@@ -14,6 +15,8 @@ use std::ops::Range;
 use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 
+use self::holding::Holding;
+pub(crate) use self::holding::Series;
 pub(crate) use self::lulls::Lull;
 use self::lulls::Turns;
 pub use self::partners::Partners;
@@ -135,6 +138,7 @@ pub struct Survey {
     pub(crate) partners: Vec<Sample>,
     /// The kinds of collective on each communicator, apart from sparse ones.
     pub(crate) collectives: BTreeSet<(u64, Collective)>,
+    pub(crate) holding: Holding,
     /// For the communicators that hold every rank surveyed.
     pub(crate) meetings: BTreeMap<u64, Vec<Meeting>>,
     /// Those of all ranks surveyed.
@@ -214,6 +218,7 @@ impl Survey {
         self.samples.extend(other.samples);
         self.fit_samples.extend(other.fit_samples);
         self.collectives.extend(other.collectives);
+        self.holding.merge(other.holding);
         self.lulls = lulls::common(&self.lulls, &other.lulls);
         self.meetings.retain(|comm, ours| {
             let Some(theirs) = other.meetings.get(comm) else { return false };
@@ -252,6 +257,14 @@ impl Meeting {
         self.balance = self.balance.wrapping_add(other.balance);
         self.calls_before += other.calls_before;
     }
+}
+
+/// A call is over its modelled cost if it is longer by this much plus the cost of one message.
+pub(crate) const FAR_OVER_NS: i64 = 4000;
+
+#[inline(always)]
+pub(crate) fn is_far_over(excess_ns: i64, hop_ns: i64) -> bool {
+    excess_ns > FAR_OVER_NS + hop_ns
 }
 
 /// Whether every member of such a collective waits for every other.

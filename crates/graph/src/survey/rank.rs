@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use ripplecast_trace::{ChunkBody, Collective, MAX_TIME, Op, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::holding::{Follower, Holding};
 use super::samples::{Ends, Samples};
 use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
 use crate::census::{Channel, Counts};
@@ -46,6 +47,7 @@ pub(super) struct Shared {
     paths: FxHashSet<String>,
     regions: FxHashMap<RegionKey, bool>,
     collectives: FxHashSet<(u64, Collective)>,
+    holding: Holding,
 }
 
 impl Shared {
@@ -55,6 +57,7 @@ impl Shared {
             paths: self.paths.into_iter().map(|path| (RegionKey::of(&path), path)).collect(),
             regions: self.regions.into_iter().collect(),
             collectives: self.collectives.into_iter().collect(),
+            holding: self.holding,
             ..survey
         }
     }
@@ -77,6 +80,7 @@ pub(super) struct Surveyor<'a> {
     last_posts_ns: FxHashMap<(u64, bool), i64>,
     samples: Samples,
     ends: Ends,
+    follower: Follower,
 }
 
 impl<'a> Surveyor<'a> {
@@ -99,6 +103,7 @@ impl<'a> Surveyor<'a> {
             last_posts_ns: FxHashMap::default(),
             samples,
             ends: Ends::default(),
+            follower: Follower::default(),
             rank,
         }
     }
@@ -199,6 +204,7 @@ impl<'a> Surveyor<'a> {
         (self.weights, self.found.balance) = (weights, balance);
         self.open_requests =
             self.open_requests + u64::from(sums[0]) - detached - u64::from(sums[1]);
+        self.follower.close(batch, &self.ends.all, &mut self.shared.holding);
         let (rank, first_call) = (self.rank.rank, self.rank.calls);
         self.samples.read(self.spec, (rank, first_call), (batch, &self.ends.all), &mut self.found);
     }
@@ -252,6 +258,11 @@ impl<'a> Surveyor<'a> {
                 });
             }
             _ => {}
+        }
+        if route.role.collects_shares() {
+            let (rank, times) =
+                ((self.rank.rank, self.spec.reading.ranks), (call.start_ns, call.end_ns));
+            self.follower.post(rank, (batch, index, key), times, &mut self.shared.holding);
         }
         if self.spec.census.lists(route.channel) {
             self.last_posts_ns.insert((route.channel, route.role.sends()), call.start_ns);

@@ -15,16 +15,10 @@ use super::{Matched, Need};
 use crate::fit::crowd_bytes;
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
+pub(super) use crate::survey::{FAR_OVER_NS, is_far_over};
 
-/// A call is over its modelled cost if it is longer by this much plus the cost of one message.
-pub(super) const FAR_OVER_NS: i64 = 4000;
 /// A time in a queue is kept to within one part in two to the power of this.
 const QUEUE_BITS: u32 = 4;
-
-#[inline(always)]
-pub(super) fn is_far_over(excess_ns: i64, hop_ns: i64) -> bool {
-    excess_ns > FAR_OVER_NS + hop_ns
-}
 
 /// A time that a call can depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -58,3 +58,57 @@ fn empty_shares_and_early_leavers_give_one_graph_whatever_the_windows() {
         assert_same_in_any_windows(&trace.finish(), &[3, 11, 40], &format!("seed {seed}"));
     }
 }
+
+/// Rank 2 has no data for anybody, and comes first in turn 0. In turn 1 it comes at `late_us`, and
+/// the others leave at `leave_us`. Gives the ranks that a delay of it in turn 0 holds up there, and
+/// whether runs are warned.
+fn held_by_an_empty_member(
+    (kind, request): (PartKind, Option<u64>),
+    [late_us, leave_us]: [i64; 2],
+) -> (Vec<usize>, bool) {
+    let collective = if let PartKind::Collective(it) = kind { it } else { Collective::Alltoall };
+    let peer = if collective == Collective::Gather { RankId(0) } else { RankId::NONE };
+    let mut trace = TraceBuilder::new(3);
+    for rank in 0..3 {
+        let bytes = if rank == 2 { 0 } else { 8 };
+        let mut parts = vec![Part { peer, request, ..Part::new(kind) }.with_size(bytes)];
+        let peers = [PartKind::From, PartKind::To].into_iter();
+        let peers = peers.filter(|_| kind == PartKind::SparseAlltoall && rank < 2);
+        parts.extend(peers.map(|kind| Part { peer: RankId(1 - rank), bytes, ..Part::new(kind) }));
+        let turns = match rank {
+            2 => [[10, 103], [late_us, leave_us.max(late_us + 2)]],
+            _ => [[100, 103], [1000, leave_us]],
+        };
+        let own = trace.rank(rank);
+        for [entry_us, exit_us] in turns {
+            own.compute_until(entry_us * US);
+            match request {
+                None => own.call(Op::Collective(collective), &parts, exit_us * US),
+                Some(request) => own
+                    .call(Op::Icollective(collective), &parts, (entry_us + 1) * US)
+                    .wait(&[request], exit_us * US),
+            };
+        }
+    }
+    let trace = trace.finish();
+    assert_same_in_any_windows(&trace, &[2, 3, 5], "an empty member");
+    let graph = build(&trace, None);
+    let after = replay(&graph, &|rank, event| i64::from((rank, event) == (2, 0)) * 5000 * US);
+    let is_held = |&rank: &usize| after[rank][1 + usize::from(request.is_some())].end > 5000 * US;
+    let is_warned = graph.plan.unmodelled.iter().any(|what| what.contains("no data for them"));
+    ((0..2).filter(is_held).collect(), is_warned)
+}
+
+#[test]
+fn one_instance_tells_whether_all_wait_for_an_empty_member() {
+    use Collective::{Allgather, Alltoall, Gather};
+    let kinds = [Gather, Allgather, Alltoall].map(PartKind::Collective);
+    for kind in kinds.into_iter().chain([PartKind::SparseAlltoall]) {
+        let all = if kind == PartKind::Collective(Gather) { vec![0] } else { vec![0, 1] };
+        for form in [(kind, None), (kind, Some(1))] {
+            let seen = [[2000, 2003], [2000, 1003], [500, 1003], [1100, 2000]];
+            let expected = [(all.clone(), false), (vec![], false), (vec![], true), (vec![], true)];
+            assert_eq!(seen.map(|us| held_by_an_empty_member(form, us)), expected, "{form:?}");
+        }
+    }
+}

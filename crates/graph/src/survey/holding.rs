@@ -1,0 +1,189 @@
+//! Tells whether the library holds the members of a gather, allgather or all-to-all for one that has
+//! no data for them. MPI allows either, and only an instance to which that one came last can show which.
+//!
+//! The instances with the lowest keys are kept, so all ranks keep the same and surveys merge in any order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ripplecast_trace::Collective;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{RankSurvey, is_far_over};
+use crate::read::{Batch, Role, Route, SPARSE};
+
+/// So many instances are kept, or fewer where ranks times instances would pass the second.
+const INSTANCES: (usize, usize) = (1 << 16, 1 << 25);
+
+/// Collectives that one algorithm of the library serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Series {
+    pub comm: u64,
+    pub kind: Collective,
+    pub has_request: bool,
+}
+
+/// What some members saw of one instance.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Instance {
+    series: Series,
+    /// The last entry, its rank, and whether that has no data for anybody.
+    last: (i64, u32, bool),
+    last_giver_ns: i64,
+    /// Of the calls that wait for others: the first start, the last two starts, and the first end.
+    first_wait_ns: i64,
+    last_waits_ns: [i64; 2],
+    first_exit_ns: i64,
+    /// Bit `n` says that some member needs no rank that is `n` modulo 64.
+    spared: u64,
+}
+
+impl Instance {
+    fn merge(&mut self, other: &Self) {
+        let ([a, b], [c, d]) = (self.last_waits_ns, other.last_waits_ns);
+        self.last_waits_ns = [a.max(c), a.min(c).max(b).max(d)];
+        self.series = self.series.min(other.series);
+        self.last = self.last.max(other.last);
+        self.last_giver_ns = self.last_giver_ns.max(other.last_giver_ns);
+        self.first_wait_ns = self.first_wait_ns.min(other.first_wait_ns);
+        self.first_exit_ns = self.first_exit_ns.min(other.first_exit_ns);
+        self.spared |= other.spared;
+    }
+
+    /// Whether members were held for the last one though they did not need it, if it shows that.
+    fn holds(&self) -> Option<bool> {
+        let ((last_ns, rank, is_empty), exit_ns) = (self.last, self.first_exit_ns);
+        let needed_ns = match self.spared >> (rank % 64) & 1 {
+            // A library may skip a collective in which nothing moves at all.
+            _ if self.last_giver_ns == i64::MIN || exit_ns == i64::MAX => return None,
+            _ if is_empty => self.last_giver_ns.max(self.first_wait_ns),
+            1 => self.last_waits_ns[1].max(self.first_wait_ns),
+            _ => return (self.spared != 0 && is_far_over(last_ns - exit_ns, 0)).then_some(false),
+        };
+        if exit_ns < last_ns {
+            return is_far_over(last_ns - exit_ns, 0).then_some(false);
+        }
+        let waited_ns = last_ns - needed_ns;
+        (is_far_over(waited_ns, 0) && exit_ns - last_ns <= waited_ns / 3).then_some(true)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    /// Those in which any member lacks data for another.
+    uneven: BTreeSet<Series>,
+    /// By key.
+    instances: BTreeMap<u64, Instance>,
+    most: usize,
+}
+
+impl Holding {
+    pub fn merge(&mut self, other: Self) {
+        self.most = self.most.max(other.most);
+        self.uneven.extend(other.uneven);
+        other.instances.into_iter().for_each(|(key, instance)| self.add(key, instance));
+    }
+
+    fn add(&mut self, key: u64, instance: Instance) {
+        let is_full = self.instances.len() >= self.most;
+        if !is_full || self.instances.last_key_value().is_some_and(|(&last, _)| key <= last) {
+            self.instances.entry(key).and_modify(|own| own.merge(&instance)).or_insert(instance);
+            if self.instances.len() > self.most {
+                self.instances.pop_last();
+            }
+        }
+    }
+
+    /// The series that hold all members, ascending, and the kinds of those that the trace leaves open.
+    pub fn verdict(&self, ranks: &[RankSurvey]) -> (Vec<Series>, BTreeSet<Collective>) {
+        let mut counts: BTreeMap<_, _> = self.uneven.iter().map(|&it| (it, [0u32; 2])).collect();
+        for instance in self.instances.values() {
+            if let (Some(counts), Some(holds)) =
+                (counts.get_mut(&instance.series), instance.holds())
+            {
+                counts[usize::from(holds)] += 1;
+            }
+        }
+        let mut members: FxHashMap<_, _> = self.uneven.iter().map(|it| (it.comm, 0)).collect();
+        for (comm, _) in ranks.iter().flat_map(|rank| &rank.comms) {
+            members.entry(*comm).and_modify(|count| *count += 1);
+        }
+        counts.retain(|series, _| members[&series.comm] > 1);
+        let holding = counts.iter().filter(|&(_, &[free, held])| held >= free.max(1));
+        let open = counts.iter().filter(|&(_, &[free, held])| (free > 0) == (held > 0));
+        (holding.map(|(&it, _)| it).collect(), open.map(|(it, _)| it.kind).collect())
+    }
+}
+
+/// Follows one rank's parts in such collectives to the calls that close them.
+#[derive(Default)]
+pub(super) struct Follower {
+    /// By ordinal: its key, what its post tells, and whether its closing call waits for others.
+    open: FxHashMap<u32, (u64, Instance, bool)>,
+}
+
+impl Follower {
+    /// Takes the batch's half at `index`, and the start and end of the call that posts it.
+    pub fn post(
+        &mut self,
+        (rank, ranks): (u32, u32),
+        (batch, index, key): (&Batch, usize, u64),
+        (start_ns, end_ns): (i64, i64),
+        all: &mut Holding,
+    ) {
+        let route_of = |half: &crate::read::Half| &batch.routes[half.route as usize];
+        let &Route { role, peer, tag, comm, bytes, has_request, .. } =
+            route_of(&batch.halves[index]);
+        let Role::Collective(kind) = role else { return };
+        let series = Series { comm, kind, has_request };
+        let is_root = kind == Collective::Gather && peer == rank;
+        let (mut is_empty, mut spared) = (role.is_empty(tag, bytes) && !is_root, 0);
+        if peer == SPARSE {
+            let routes = batch.halves[index + 1..].iter().map(route_of);
+            let peers = routes.take_while(|it| matches!(it.role, Role::From | Role::To));
+            let named = peers.fold(0, |named, it| named | 1 << (it.peer % 64));
+            (is_empty, spared) = (named == 0, !(named | 1 << (rank % 64)));
+        }
+        if is_empty || peer == SPARSE {
+            all.uneven.insert(series);
+        }
+        all.most = (INSTANCES.1 / ranks as usize).clamp(64, INSTANCES.0);
+        let instance = Instance {
+            series,
+            last: (start_ns, rank, is_empty),
+            last_giver_ns: if is_empty { i64::MIN } else { start_ns },
+            first_wait_ns: i64::MAX,
+            last_waits_ns: [i64::MIN; 2],
+            first_exit_ns: i64::MAX,
+            spared,
+        };
+        let waits = is_root || kind != Collective::Gather;
+        if has_request && !batch.halves[index].detached {
+            self.open.insert(batch.first_ordinal + index as u32, (key, instance, waits));
+        } else {
+            all.add(key, closed(instance, waits && !has_request, (start_ns, end_ns)));
+        }
+    }
+
+    /// `ends` are those of [`Ends`](super::samples::Ends).
+    pub fn close(&mut self, batch: &Batch, ends: &[[u32; 2]], all: &mut Holding) {
+        for (close, ordinal) in (0..).zip(&batch.closes) {
+            if self.open.is_empty() {
+                return;
+            }
+            if let Some((key, instance, waits)) = self.open.remove(ordinal) {
+                let call = batch.call(ends.partition_point(|end| end[1] <= close));
+                all.add(key, closed(instance, waits, (call.start_ns, call.end_ns)));
+            }
+        }
+    }
+}
+
+fn closed(instance: Instance, waits: bool, (start_ns, first_exit_ns): (i64, i64)) -> Instance {
+    let (first_wait_ns, last_waits_ns) = (start_ns, [start_ns, i64::MIN]);
+    if waits {
+        Instance { first_wait_ns, last_waits_ns, first_exit_ns, ..instance }
+    } else {
+        instance
+    }
+}
