@@ -11,6 +11,7 @@ use ripplecast_tile::{Phase, RegionId, ShardId, WindowId};
 use ripplecast_trace::{Op, RankId};
 
 use crate::answer::WaitKind;
+use crate::thresholds::PAUSE_NS;
 use crate::view::{Call, Need, Place, View, track_rows};
 use crate::{Result, Run, Summary};
 
@@ -38,6 +39,8 @@ pub(crate) struct Piece {
     /// Of a call: its part that no message's cost explains, and whether it lacks an edge.
     pub residual_ns: i64,
     pub unlinked: bool,
+    /// Whether it ends a polling loop, whose residual may be only the wait for its next poll.
+    pub is_loop: bool,
 }
 
 impl Piece {
@@ -49,6 +52,7 @@ impl Piece {
             end_ns,
             residual_ns: 0,
             unlinked: false,
+            is_loop: false,
             ..Self::of(call, None)
         }
     }
@@ -73,6 +77,7 @@ impl Piece {
             residual_ns: call.end_ns
                 - need.map_or(call.start_ns, |need| need.arrival.time.0 + need.cost_ns),
             unlinked: call.action.unlinked,
+            is_loop: matches!(call.action.op, Op::Test | Op::Probe) && call.action.events > 1,
         }
     }
 
@@ -96,6 +101,12 @@ impl Piece {
 
     pub fn is_compute(&self) -> bool {
         self.gap || self.op == Op::Compute
+    }
+
+    /// Whether its residual can be a pause between polls. How long that is follows from how long
+    /// the loop had waited, so it is no fault of its rank's.
+    pub fn may_have_overslept(&self) -> bool {
+        self.is_loop && self.residual_ns <= PAUSE_NS
     }
 
     pub fn is(&self, other: &Self) -> bool {

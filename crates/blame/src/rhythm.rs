@@ -137,7 +137,9 @@ mod tests {
     #[test]
     fn values_that_scatter_evenly_are_one_group() {
         let rhythm = Rhythm::new((0..200).map(|at| 6 * MS + at * 77 % 200 * 70_000).collect());
-        assert!((0..200).all(|step| !rhythm.is_long(step)), "{}", rhythm.usual_ns);
+        assert_eq!(rhythm.usual_ns, 12_930_000);
+        assert!(rhythm.usual_ns + rhythm.scatter_ns > 20 * MS);
+        assert!((0..200).all(|step| !rhythm.is_long(step)));
     }
 
     #[test]

@@ -161,7 +161,8 @@ impl Run {
             let lost_ns = |phase| replay.as_ref().map_or(0, |own| own.lost_ns(self, phase));
             let (own_ns, waited_ns) = (lost_ns(phase), longest(step).length.0 - usual_wait_ns);
             let is_raised = own_ns >= least_ns(lengths.usual_ns) || waited_ns >= notable_ns;
-            let all = if is_raised && replay.is_some() {
+            let excess_ns = lengths.excess_ns(step);
+            let all = if (is_raised || excess_ns >= notable_ns) && replay.is_some() {
                 Incident::all_in(books, phase)
             } else {
                 BTreeMap::new()
@@ -173,7 +174,15 @@ impl Run {
             let is_network = worst.is_some_and(|(_, own)| {
                 2 * size_ns >= own_ns && books.is_network(self, phase, owner, own)
             });
-            if is_network && own_ns >= least_ns(lengths.usual_ns) {
+            let stall_ns = all.values().map(|own| own.outside_calls_ns().min(own.size_ns())).max();
+            let shows = stall_ns.filter(|&ns| has_steps && books.shows_in(ns, step, summary));
+            if let Some(ns) = shows.filter(|_| own_ns < notable_ns) {
+                listing.entries.push(Entry {
+                    step,
+                    excess_ns: ns.min(excess_ns),
+                    ..Entry::default()
+                });
+            } else if is_network && own_ns >= least_ns(lengths.usual_ns) {
                 network.extend((step > 0).then_some(step));
             } else if own_ns >= notable_ns || recurs && 2 * size_ns >= own_ns {
                 listing.entries.push(Entry { step, excess_ns: own_ns, ..Entry::default() });
@@ -301,14 +310,13 @@ impl Listing {
         let (summary, mut alike) = (&*run.summary, sort.to_vec());
         let entry = summary.long_step(sort[sort.len() / 2]);
         let why = self.explain(run, &entry)?;
-        if !is_known && matches!(why.verdict, Verdict::Origin | Verdict::Undecided) {
+        if why.verdict == Verdict::Origin || !is_known && why.verdict == Verdict::Undecided {
             self.entries.extend(sort.iter().map(|&step| summary.long_step(step)));
         } else if why.verdict == Verdict::NoSingleOrigin && sort != [0] {
-            let kinds = [CauseKind::SlowTransfers, CauseKind::AllRanks, CauseKind::Bottleneck];
             // A pipeline fills only once. If it does again, its stages have ceased to overlap.
-            let is_lost = why.causes.first().is_some_and(|own| {
-                kinds.contains(&own.kind)
-                    || own.kind == CauseKind::OneAfterAnother && !sort.contains(&0)
+            let is_lost = why.causes.first().is_none_or(|own| {
+                own.kind != CauseKind::MoreWork
+                    && (own.kind != CauseKind::OneAfterAnother || !sort.contains(&0))
             });
             alike.sort_unstable();
             let numbers = Vec::from_iter(alike.iter().map(|&step| summary.group().steps[step].0));

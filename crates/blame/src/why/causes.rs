@@ -11,7 +11,7 @@ use ripplecast_tile::RegionId;
 use ripplecast_trace::{Nanos, RankId};
 
 use super::search::{Heading, Search, Share, follow};
-use super::suspect::activity_of;
+use super::suspect::{Incident, activity_of};
 use super::target::Target;
 use crate::answer::{Cause, CauseKind, Verdict};
 use crate::books::Books;
@@ -21,6 +21,17 @@ use crate::thresholds::FEWEST;
 use crate::{Result, Summary};
 
 const MOST_CAUSES: usize = 5;
+
+impl Books {
+    /// Whether a stall is notable, and can be why its step is longer than usual.
+    pub(crate) fn shows_in(&self, stall_ns: i64, step: usize, summary: &Summary) -> bool {
+        let (lengths, excess_ns) = (&summary.lengths, summary.lengths.excess_ns(step));
+        let notable_ns = self.notable_ns(lengths.usual_ns);
+        stall_ns.min(excess_ns) >= notable_ns
+            && excess_ns < 3 * stall_ns
+            && (3 * excess_ns >= stall_ns || lengths.is_over(step, notable_ns))
+    }
+}
 
 impl Summary {
     fn cause(
@@ -119,6 +130,7 @@ impl Search<'_> {
             {
                 Some(CauseKind::SlowTransfers)
             }
+            Heading::Overslept => Some(CauseKind::SlowTransfers),
             Heading::Incident(..) | Heading::Noise(_) if share.pieces as usize > FEWEST => {
                 Some(CauseKind::ManySmallDelays)
             }
@@ -147,15 +159,22 @@ impl Search<'_> {
         let untried_ns = if self.tried.is_empty() { sum_ns(&lost) } else { 0 };
         let is_most = target.wait.is_some() && 2 * sum_ns(&lost) >= target.duration_ns();
         let lost_ns = if is_long || is_most { sum_ns(&lost) } else { gained_ns.max(untried_ns) };
+        // Ranks that wait for a slow one in polling loops oversleep because of it.
+        let overslept_ns = self.shares.get(&Heading::Overslept).map_or(0, |own| own.ns);
         let always = summary.always_slow(&self.books);
         if !always.is_empty()
             && (target.wait.is_none() || !slow.is_empty())
-            && (lost_ns < least_ns || lost_ns < 2 * sum_ns(&slow))
+            && lost_ns - overslept_ns < least_ns.max(2 * sum_ns(&slow))
         {
             return Ok((Verdict::AlwaysSlow, always));
         }
         lost.retain(|_| lost_ns >= least_ns);
         lost.extend(held.into_iter().filter(|own| own.excess_ns.0 >= self.notable_ns()));
+        let unreplayed = self.unreplayed();
+        if let Some(own) = unreplayed.filter(|own| 2 * own.excess_ns.0 > sum_ns(&lost)) {
+            lost.retain(|other| other.rank != own.rank);
+            lost.push(own);
+        }
         if is_long && 2 * sum_ns(&lost) < target.excess_ns() {
             lost.extend(self.beside_a_usual_step()?);
         }
@@ -167,6 +186,19 @@ impl Search<'_> {
             (Verdict::NoSingleOrigin, lost)
         } else {
             (Verdict::Healthy, Vec::new())
+        })
+    }
+
+    /// The step's largest stall, if the step is about that much longer. A replay may not give it
+    /// back, since pauses between polls stay as they were recorded.
+    fn unreplayed(&self) -> Option<Cause> {
+        let (summary, target) = (&*self.run.summary, self.target);
+        let all = Incident::all_in(&self.books, target.phase);
+        let (owner, own) = all.iter().max_by_key(|own| own.1.outside_calls_ns())?;
+        let (rank, ns) = ((*owner)?, own.outside_calls_ns().min(own.size_ns()));
+        (target.wait.is_none() && self.books.shows_in(ns, target.step, summary)).then(|| {
+            let region = own.place(rank).and_then(|own| own.1);
+            summary.cause(CauseKind::SeveralDelays, rank, region, ns.min(target.excess_ns()))
         })
     }
 

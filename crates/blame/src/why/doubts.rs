@@ -74,7 +74,13 @@ impl Search<'_> {
             ));
         }
         let (rank, op) = (piece.rank(), words::op(piece.op));
-        if finding.is_undecided() {
+        if piece.may_have_overslept() {
+            self.notes.push(
+                "The time lies between a message's arrival and the next poll. A loop that backs off \
+                 pauses longer after a longer wait, and the candidates stalled shortly before."
+                    .to_owned(),
+            );
+        } else if finding.is_undecided() {
             self.notes.push(match piece.unlinked {
                 true => format!("The trace does not hold all that {op} can wait for."),
                 false => "No late partner explains that time. `ripplecast record` also notes when \

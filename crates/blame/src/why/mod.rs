@@ -6,6 +6,7 @@
 mod causes;
 mod chain;
 mod doubts;
+mod pin;
 mod search;
 mod suspect;
 mod target;
@@ -65,17 +66,24 @@ impl Run {
         // An origin must matter beside whatever else the path lost.
         let slow = search.shares.iter().filter(|own| matches!(own.0, Heading::AlwaysSlow(_)));
         let others_ns: i64 = slow.map(|own| own.1).chain(&search.network).map(|own| own.ns).sum();
+        let held = search.shares.iter().filter(|own| matches!(own.0, Heading::Bottleneck(_)));
+        let held_ns: i64 = held.filter(|_| target.wait.is_some()).map(|own| own.1.ns).sum();
         let matters = |own: &Finding| {
             let least_ns = match own.recurrence(self, &search.books) {
                 Some(_) if search.books.stands_out(own.rank()) => least_ns(lengths.usual_ns),
                 _ => search.notable_ns(),
             };
-            own.gain_ns >= least_ns.max(others_ns / 2).max(target.excess_ns() / ORIGIN_PARTS)
+            own.gain_ns
+                >= least_ns.max(others_ns / 2 + held_ns / 4).max(target.excess_ns() / ORIGIN_PARTS)
         };
         let mut found = search.tried.first().is_some_and(matters).then(|| search.tried.remove(0));
         let is_beside = found.is_none() && target.wait.is_none();
         if is_beside {
             found = self.stall_meanwhile(&search.books, target)?;
+        }
+        let is_beside = is_beside && found.is_some();
+        if found.is_none() && self.summary.always_slow(&search.books).is_empty() {
+            found = search.echo();
         }
         if let Some(finding) = &found {
             self.name(why, finding, &search.books);
@@ -140,7 +148,7 @@ impl Run {
         let mut long = Vec::from_iter(
             books.excess.faults().0.filter(is_elsewhere).filter(|own| own.owner == Some(own.rank)),
         );
-        long.sort_by_key(|own| Reverse(own.excess_ns as i64));
+        long.sort_by_key(|own| Reverse((is_twin(own), own.excess_ns as i64)));
         let most = if books.excess.farm.is_some() { MOST_CANDIDATES } else { MOST_MEANWHILE };
         for own in long.into_iter().take(most) {
             let during = self.locate(own)?.filter(|piece| {
@@ -194,9 +202,10 @@ impl Run {
         let (target, all) =
             (Target { whole_run: true, ..target.clone() }, Incident::around(self, books, own));
         // A replay keeps who did which task, and so may not show what a worker's stall cost.
-        let is_plain =
-            is_plain || books.excess.farm_of(own.rank).is_some() || own.activity == Activity::Away;
-        Ok(weigh(self, &target, (own.owner, &all), None)?
+        let is_task = books.excess.farm_of(own.rank).is_some() && own.activity == Activity::Compute;
+        let is_plain = is_plain || is_task || own.activity == Activity::Away;
+        Ok(weigh((self, books), &target, (own.owner, &all), None)?
+            .filter(|found| !found.piece.may_have_overslept())
             .filter(|found| is_plain || 4 * found.gain_ns >= found.excess_ns))
     }
 
@@ -244,7 +253,7 @@ impl Run {
             region_path: self.summary.region_path(call.region).to_owned(),
             excess_ns: Nanos(finding.excess_ns),
             gain_ns: Some(Nanos(finding.gain_ns)),
-            ranks,
+            ranks: if call.may_have_overslept() { finding.pieces } else { ranks },
             candidates: ranks,
             start_ns: Nanos(call.start_ns),
             end_ns: Nanos(call.end_ns),

@@ -12,11 +12,12 @@ use ripplecast_trace::{Op, RankId};
 use super::suspect::{Finding, Incident, activity_of, work_ns};
 use super::target::Target;
 use super::trial;
+use crate::answer::OriginKind;
 use crate::books::Books;
 use crate::excess::Overrun;
 use crate::path::{Leg, Path, Piece};
 use crate::rhythm::least_ns;
-use crate::thresholds::FEWEST;
+use crate::thresholds::{FEWEST, ONE_REGION};
 use crate::{Result, Run};
 
 /// A path is followed through so many events of the step, and then so many before it. A long wait
@@ -24,6 +25,8 @@ use crate::{Result, Run};
 const PATH_EVENTS: u64 = 12_000_000;
 const WAVE_EVENTS: u64 = 400_000_000;
 const EARLIER_STEPS: u32 = 16;
+/// A pause between polls may be so many times the stall that set it off.
+const ECHO: i64 = 32;
 /// So many incidents are priced in each part of the path.
 const MOST_TRIED: usize = 4;
 /// So many others in an incident's step are looked up, to see whether they came at the same time.
@@ -43,6 +46,8 @@ pub(super) enum Heading {
     /// By its owner and phase, and without steps by its overrun's place among the phase's.
     Incident(Option<RankId>, Phase, Option<usize>),
     Noise(RankId),
+    /// Polling loops that ended later than usual after their messages came.
+    Overslept,
     AlwaysSlow(RankId),
     Uneven(RankId, RegionId),
     /// By its place among the books' specialities.
@@ -109,7 +114,12 @@ impl<'a> Search<'a> {
         let known_ns = search
             .shares
             .iter()
-            .filter(|own| !matches!(own.0, Heading::Incident(..)))
+            .filter(|own| match own.0 {
+                Heading::Incident(..) | Heading::Overslept => false,
+                // A rank may wait for others' ordinary work only because that began late.
+                Heading::Bottleneck(_) => target.wait.is_none(),
+                _ => true,
+            })
             .map(|own| own.1.ns);
         if target.excess_ns() >= search.notable_ns()
             && 2 * best_ns.max(known_ns.sum()) < target.excess_ns()
@@ -137,7 +147,8 @@ impl<'a> Search<'a> {
             });
             search.try_all(&shares)?;
         }
-        if target.wait.is_none() && search.tried.is_empty() {
+        if target.wait.is_none() && search.tried.iter().all(|own| own.gain_ns < search.notable_ns())
+        {
             search.try_work_done_early()?;
         }
         Ok(search)
@@ -154,7 +165,8 @@ impl<'a> Search<'a> {
         if let Some((&owner, _)) =
             large.max_by_key(|own| own.1.size_ns()).filter(|own| is_new(*own.0))
         {
-            self.tried.extend(weigh(self.run, self.target, (owner, &all), None)?);
+            self.tried.extend(weigh((self.run, &self.books), self.target, (owner, &all), None)?);
+            self.tried.sort_by_key(|own| Reverse(own.gain_ns));
         }
         Ok(())
     }
@@ -227,18 +239,43 @@ impl<'a> Search<'a> {
     /// Calls may have been late because of work that overran shortly before, whose wave still
     /// travels. Where clocks are an estimate, that may have been many steps before.
     fn add_rivals(&self, finding: &mut Finding) {
-        let summary = &*self.run.summary;
-        let steps = if summary.plan.clocks_are_estimated { EARLIER_STEPS } else { 2 };
-        let phases = self.target.phase.0.saturating_sub(steps).max(summary.group().start_up.0)
-            ..=self.target.phase.0;
-        let all = phases.flat_map(|phase| Incident::all_in(&self.books, Phase(phase)));
-        let large =
-            all.filter(|own| !own.1.is_in_calls() && 4 * own.1.size_ns() >= 3 * finding.excess_ns);
-        let mut ranks = BTreeSet::from_iter(large.filter_map(|own| own.0));
+        let steps = if self.run.summary.plan.clocks_are_estimated { EARLIER_STEPS } else { 2 };
+        let mut ranks = self.stalled_before(steps, finding.excess_ns / 4 * 3);
         if !ranks.is_empty() {
             ranks.extend(finding.candidates.iter().chain([&finding.rank()]));
             finding.candidates = ranks.into_iter().collect();
         }
+    }
+
+    /// The ranks that lost so much outside calls, in the target's step or so many before it.
+    fn stalled_before(&self, steps: u32, least_ns: i64) -> BTreeSet<RankId> {
+        let (summary, last) = (&*self.run.summary, self.target.phase.0);
+        let own = last.saturating_sub(steps).max(summary.group().start_up.0)..=last;
+        let from_ns = summary.phase_start(Phase(*own.start())).0;
+        let is_meanwhile = |phase: &u32| {
+            !summary.group().phases().contains(&Phase(*phase))
+                && summary.outline.phases[*phase as usize].end.0 > from_ns
+                && summary.phase_start(Phase(*phase)).0 < self.target.span_ns.end
+        };
+        let phases = own.chain((0..summary.plan.phases() as u32).filter(is_meanwhile));
+        let all = phases.flat_map(|phase| Incident::all_in(&self.books, Phase(phase)));
+        all.filter(|own| own.1.outside_calls_ns() >= least_ns).filter_map(|own| own.0).collect()
+    }
+
+    /// Polling loops that overslept, if they are most of the loss and some ranks had stalled before.
+    /// A back-off turns a longer wait into a longer pause, which lengthens the next wait in turn.
+    pub fn echo(&self) -> Option<Finding> {
+        let share = self.shares.get(&Heading::Overslept)?;
+        let ranks = self.stalled_before(
+            EARLIER_STEPS,
+            least_ns(self.run.summary.lengths.usual_ns).max(share.ns / ECHO),
+        );
+        let is_most = share.ns >= self.notable_ns().max(self.target.excess_ns() / 4);
+        (is_most && !ranks.is_empty()).then(|| Finding {
+            kind: OriginKind::Transfer,
+            candidates: ranks.into_iter().collect(),
+            ..Finding::of_noise(share.longest.1, share.ns, share.pieces)
+        })
     }
 
     fn look_up(&self, pieces: &[Piece]) -> Result<Shares> {
@@ -287,8 +324,10 @@ impl<'a> Search<'a> {
                     && own.pieces == 1;
                 let lost_ns =
                     if is_part { own.excess_ns as i64 } else { ns - own.amendment().left_ns(ns) };
-                let incident =
-                    Heading::Incident(own.owner, piece.phase, (!has_steps).then_some(at));
+                let incident = match piece.may_have_overslept() {
+                    true => Heading::Overslept,
+                    false => Heading::Incident(own.owner, piece.phase, (!has_steps).then_some(at)),
+                };
                 add(
                     if own.is_ordinary { Heading::Uneven(rank, own.region) } else { incident },
                     lost_ns,
@@ -305,6 +344,7 @@ impl<'a> Search<'a> {
                     let lost_ns = ns - own.amendment().left_ns(ns);
                     add(
                         match (own.is_throughout, own.is_ordinary) {
+                            _ if piece.may_have_overslept() => Heading::Overslept,
                             (true, _) => Heading::AlwaysSlow(rank),
                             (_, true) => Heading::Uneven(rank, piece.region),
                             _ => Heading::Incident(own.owner, piece.phase, None),
@@ -333,9 +373,12 @@ impl<'a> Search<'a> {
         ranked.sort_by_key(|own| Reverse(own.1.ns));
         let least_ns = least_ns(self.run.summary.lengths.usual_ns)
             .max(ranked.first().map_or(0, |own| own.1.ns / 32));
-        for (&heading, share) in
-            ranked.into_iter().take_while(|own| own.1.ns >= least_ns).take(MOST_TRIED)
-        {
+        // The table spreads a sum evenly, though the piece on the path may hold all of it.
+        let is_large = |own: &(&Heading, &Share)| {
+            let piece = own.1.longest.1;
+            own.1.ns >= least_ns || piece.is_compute() && 8 * own.1.ns >= least_ns
+        };
+        for (&heading, share) in ranked.into_iter().filter(is_large).take(MOST_TRIED) {
             let piece = share.longest.1;
             self.seen.insert(heading);
             let Heading::Incident(owner, phase, place) = heading else {
@@ -356,12 +399,13 @@ impl<'a> Search<'a> {
             if self.books.is_network(self.run, phase, owner, &all[&owner]) {
                 self.network.push(*share);
             } else if !self.tried.iter().any(is_known) {
-                let mut found = weigh(self.run, self.target, (owner, &all), Some(piece))?;
+                let mut found =
+                    weigh((self.run, &self.books), self.target, (owner, &all), Some(piece))?;
                 found
                     .iter_mut()
                     .filter(|_| all[&owner].is_in_calls())
                     .for_each(|own| self.add_rivals(own));
-                self.tried.extend(found);
+                self.tried.extend(found.filter(|own| !own.piece.may_have_overslept()));
             }
         }
         self.tried.sort_by_key(|own| Reverse(own.gain_ns));
@@ -372,14 +416,23 @@ impl<'a> Search<'a> {
 /// Prices one owner's incident: alone, or with the others of its kind in its step if those hide
 /// it or come one after another.
 pub(super) fn weigh(
-    run: &Run,
+    (run, books): (&Run, &Books),
     target: &Target,
     (owner, all): (Option<RankId>, &BTreeMap<Option<RankId>, Incident>),
     on_path: Option<Piece>,
 ) -> Result<Option<Finding>> {
-    let price = |incident: &Incident| -> Result<Option<Finding>> {
+    let price_as = |incident: &Incident| -> Result<Option<Finding>> {
         let Some(finding) = Finding::of(run, owner, incident, on_path)? else { return Ok(None) };
         Ok(Some(Finding { gain_ns: trial::gain_ns(run, target, &finding)?, ..finding }))
+    };
+    let price = |incident: &Incident| -> Result<Option<Finding>> {
+        let even = price_as(incident)?;
+        if even.as_ref().is_some_and(|own| own.gain_ns as f32 >= ONE_REGION * own.excess_ns as f32)
+        {
+            return Ok(even);
+        }
+        let pinned = incident.pinned(run, books)?.as_ref().map(price_as).transpose()?.flatten();
+        Ok(pinned.into_iter().chain(even).max_by_key(|own| own.gain_ns))
     };
     let (own, mut joint, mut others) = (&all[&owner], all[&owner].clone(), BTreeSet::new());
     let alone = price(own)?;

@@ -97,6 +97,11 @@ impl Incident {
             .map(|own| (own.1, own.2))
     }
 
+    /// What its ranks lost in compute, or away.
+    pub fn outside_calls_ns(&self) -> i64 {
+        self.parts().filter(|own| own.1 != Activity::Calls).map(|own| own.3 as i64).sum()
+    }
+
     pub fn is_in_calls(&self) -> bool {
         self.parts().all(|own| own.1 == Activity::Calls)
     }

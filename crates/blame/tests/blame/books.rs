@@ -1,9 +1,12 @@
 //! The books: what counts as lost, whose it is, and that every answer reads them alike.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use ripplecast_blame::answer::{FindingKind, Verdict, WaitsQuery};
 use ripplecast_trace::{MemoryTrace, RankId};
 
 use crate::job::Job;
+use crate::judged::for_each_seed;
 use crate::support::{Built, MS, US, assert_near, place};
 
 /// Every rank computes for as long as it is told in each step, and then all meet.
@@ -163,25 +166,41 @@ fn a_rank_that_is_a_tenth_slower_mostly_shows_through_three_tenths_of_scatter() 
                         + added_ns * i64::from(rank == 1)
                 })))
             };
-            (0..40).filter(|&seed| found(seed) == wanted).count()
+            let count = AtomicUsize::new(0);
+            for_each_seed("0..199", |seed| {
+                count.fetch_add(usize::from(found(seed as u32) == wanted), Ordering::Relaxed);
+            });
+            count.into_inner()
         };
         let (named, clean) = (count(MS, &[1]), count(0, &[]));
-        println!("{ranks} ranks: named in {named} of 40, and {clean} clean runs name nobody");
-        assert!(named > 20 && clean >= 39);
+        println!("{ranks} ranks: named in {named} of 200, and {clean} clean runs name nobody");
+        assert!(named > 100 && clean >= 194);
     }
 }
 
 #[test]
 fn a_rank_that_loses_more_in_bursts_comes_before_one_that_is_always_slow() {
-    let built = Built::new(&job(8, 60, |rank, step| {
-        let lost_ns =
-            90 * MS * i64::from(rank == 2 && step % 7 == 0) + 4 * MS * i64::from(rank == 5);
-        10 * MS + scatter_ns([1, rank, step], 3 * MS) + lost_ns
-    }));
+    let [bursts, built] = [0, 4 * MS].map(|slow_ns| {
+        Built::new(&job(8, 60, |rank, step| {
+            let lost_ns =
+                90 * MS * i64::from(rank == 2 && step % 7 == 0) + slow_ns * i64::from(rank == 5);
+            10 * MS + scatter_ns([1, rank, step], 3 * MS) + lost_ns
+        }))
+    });
+    assert_eq!(slow_ranks(&bursts), [0; 0]);
+    for own in [&bursts, &built] {
+        let mut named = Vec::from_iter(
+            own.stalls()
+                .stalls
+                .iter()
+                .map(|own| (own.step.0, own.origin.as_ref().map(|origin| origin.rank.0))),
+        );
+        named.sort_unstable();
+        assert_eq!(named, Vec::from_iter((0..60).step_by(7).map(|step| (step, Some(2)))));
+    }
     let found = built.run.diagnose().unwrap();
     let ranks = Vec::from_iter(found.findings.iter().take(2).map(|own| own.ranks.clone()));
     assert_eq!(ranks, [[RankId(2)], [RankId(5)]]);
-    assert_eq!(built.stalls().stalls[0].origin.as_ref().map(|own| own.rank), Some(RankId(2)));
     assert_eq!(slow_ranks(&built), [5]);
 }
 
