@@ -184,6 +184,8 @@ impl Search<'_> {
             (Verdict::Imbalance, uneven.into_iter().take(MOST_CAUSES).collect())
         } else if is_long || !lost.is_empty() {
             (Verdict::NoSingleOrigin, lost)
+        } else if !always.is_empty() && target.wait.is_none() {
+            (Verdict::AlwaysSlow, always)
         } else {
             (Verdict::Healthy, Vec::new())
         })
