@@ -52,6 +52,33 @@ With `--memory 384MiB` that build is refused at a peak of 130 MiB. Given the gra
 in 77 MiB and 16 seeds in 110, and refused questions and exports. Model costs took 156 MiB on three servers,
 but 372 on one, where any run may end up after faults. So a run must now fit in one server.
 
+## What no reservation counted
+
+After the full `split`, one of 300 servers had passed its `--memory` of 2,989 MiB by 2%. Three steps of that trace on three
+one-thread servers came close, at 2,918 MiB. We had suspected the slabs' size or the build's parked state. The build peaked at
+1,444 MiB and its parked state keeps its reservation. The excess was four things that add up:
+
+| Not counted | About |
+|---|---|
+| The allocator's spare pages after a `why`. Its delay is no timer: an idle process never gives them back | 600 MiB |
+| Caches and kept workspaces, which went only once *reservations* passed half of the room | 400 to 900 MiB |
+| An unpacker's open window and read-ahead tiles, for up to four slabs at once on one core | 100 MiB each |
+| Slabs of a run that began alone, beside those of later runs | A sixth of the room and more |
+
+Adding an estimate for each cache would have missed the first, and the next one that somebody adds. So the server now looks at its
+resident size, when work begins and every 25 ms while any goes on. Unpacking is reserved, and ahead of need it waits for spare room.
+
+| Peak MiB of the largest server, in this order | `1GiB`: before | After | `2989MiB`: before | After |
+|---|---|---|---|---|
+| Jitter | 694 | 657 | 1,128 | 984 |
+| `why` | 1,287 | 1,084 | 2,080 | 2,182 |
+| Three seeds | 1,344 | 1,117 | 2,736 | 2,179 |
+| Slower halos | 1,313 | 1,023 | 2,546 | 1,931 |
+| Three runs at once | 1,430 | 1,069 | 2,852 | 2,084 |
+
+Without the `why`, the same runs and four at once stayed under 830 MiB of 1 GiB. A `why` at this size takes about 880 MiB by
+itself, and leaves 200 that we could not give back or find. We suspect pages that idle threads own.
+
 ## When the estimate is wrong
 
 A count of attempts cannot tell a job that kills servers from servers that are killed, and the second must

@@ -25,7 +25,7 @@ impl Host {
             .enable_all()
             .build()
             .context("the server's threads cannot start")?;
-        let server = runtime.block_on(Server::start(config))?;
+        let server = runtime.block_on(Server::start(Config { trim_heap, ..config }))?;
         Ok(Self { server, runtime })
     }
 
@@ -49,6 +49,12 @@ impl Host {
         // Work that is still going is safe to lose, but would panic if its timers went first.
         std::mem::forget(self.runtime);
     }
+}
+
+#[allow(unsafe_code, reason = "the allocator has no safe call for it")]
+fn trim_heap() {
+    // SAFETY: any thread may call it at any time, and it frees only pages that hold no allocation.
+    unsafe { libmimalloc_sys::mi_collect(true) }
 }
 
 /// A server has sockets to many peers and clients, and the usual soft limit is only 1,024.

@@ -24,6 +24,8 @@ pub struct Config {
     pub threads: usize,
     /// What admission may reserve on it.
     pub memory_bytes: u64,
+    /// Has the process's allocator give its spare pages back.
+    pub trim_heap: fn(),
     /// A folder made by [`crate::access::set_up`]. Without one, the server's own user is the admin.
     pub access: Option<PathBuf>,
     /// Whether it serves one user from inside a command, with one copy of everything.
@@ -50,6 +52,7 @@ impl Config {
             machine: None,
             threads: std::thread::available_parallelism().map_or(1, usize::from),
             memory_bytes: machine_memory_bytes() / 4 * 3,
+            trim_heap: || (),
             access: None,
             embedded: false,
             team_size: team_size.unwrap_or(crate::build::Placement::TEAM_SERVERS),

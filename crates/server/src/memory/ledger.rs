@@ -1,8 +1,10 @@
 //! What builds, runs and questions hold of one server's room. Each waits until its part fits.
 //!
 //! A run's members wait for each other, so a run waits only for builds and questions, which wait
-//! for no run once they have their memory. Runs among themselves are bounded by their planner.
+//! for no run once they have their memory. Runs among themselves are bounded by their planner. What a
+//! run does ahead of need takes only spare room, and gives it up in a shortage.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
@@ -13,7 +15,8 @@ use crate::Server;
 /// Work up to this size comes out of what a server keeps for itself, and never waits.
 const SMALL_BYTES: u64 = 16 << 20;
 /// Those who could give memory up look at different times, so that few more do than must.
-const SHORTAGE_LOOK: Duration = Duration::from_millis(200);
+const SHORTAGE_LOOK: Duration = Duration::from_millis(50);
+const SPARE_LOOK: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum User {
@@ -37,9 +40,17 @@ pub(crate) struct Reservation {
     bytes: u64,
 }
 
+impl Reservation {
+    pub fn shrink_to(&mut self, bytes: u64) {
+        let freed = self.bytes.saturating_sub(bytes);
+        self.bytes -= freed;
+        self.held_bytes.send_modify(|held| held[self.user as usize] -= freed);
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.held_bytes.send_modify(|held| held[self.user as usize] -= self.bytes);
+        self.shrink_to(0);
     }
 }
 
@@ -65,10 +76,26 @@ impl Ledger {
         Reservation { held_bytes: self.held_bytes.clone(), user, bytes }
     }
 
-    async fn shortage(&self) {
+    /// It does not count as waiting, and takes nothing that a build or a question waits for.
+    async fn reserve_spare(&self, bytes: u64, room_bytes: u64) -> Reservation {
+        let (user, bytes) = (User::Run, if bytes > SMALL_BYTES { bytes } else { 0 });
+        let take = |held: &mut [u64; 2]| {
+            let fits =
+                held.iter().sum::<u64>() + bytes <= room_bytes && self.line.try_lock().is_ok();
+            held[user as usize] += if fits { bytes } else { 0 };
+            fits
+        };
+        while bytes > 0 && !self.held_bytes.send_if_modified(take) {
+            tokio::time::sleep(SPARE_LOOK).await;
+        }
+        Reservation { held_bytes: self.held_bytes.clone(), user, bytes }
+    }
+
+    async fn shortage(&self, room_bytes: u64) {
         loop {
             tokio::time::sleep(SHORTAGE_LOOK).await;
-            if self.line.try_lock().is_err() {
+            let held_bytes: u64 = self.held_bytes.borrow().iter().sum();
+            if held_bytes > room_bytes || self.line.try_lock().is_err() {
                 return;
             }
         }
@@ -81,24 +108,26 @@ impl Ledger {
     }
 }
 
-/// Waits until the server has this much free. What questions have cached goes if memory gets short.
-pub(crate) async fn reserve(server: &Server, user: User, bytes: u64) -> Reservation {
+/// Waits until the server has this much free. Caches go if memory gets short.
+pub(crate) async fn reserve(server: &Arc<Server>, user: User, bytes: u64) -> Reservation {
     let room_bytes = room_bytes(server.config.memory_bytes);
-    drop_caches_for(server, server.state::<Ledger>().reserve(user, bytes, room_bytes).await)
+    with_room(server, server.state::<Ledger>().reserve(user, bytes, room_bytes).await)
 }
 
 /// For work that cannot wait, since those who hold the memory may be waiting for it. Caches go, and
 /// later work waits for it.
-pub(crate) fn reserve_now(server: &Server, bytes: u64) -> Reservation {
-    drop_caches_for(server, server.state::<Ledger>().overdraw(bytes))
+pub(crate) fn reserve_now(server: &Arc<Server>, bytes: u64) -> Reservation {
+    with_room(server, server.state::<Ledger>().overdraw(bytes))
 }
 
-fn drop_caches_for(server: &Server, reservation: Reservation) -> Reservation {
-    let (user, room_bytes) = (reservation.user, room_bytes(server.config.memory_bytes));
-    if reservation.bytes > 0 && held_bytes(server) > room_bytes / 2 {
-        crate::query::drop_cache(server);
-        crate::run::drop_kept(server, if user == User::Run { free_bytes(server) } else { 0 });
-    }
+/// For work that a run does ahead of need. It waits for other runs too, and must heed a [`shortage`].
+pub(crate) async fn reserve_spare(server: &Arc<Server>, bytes: u64) -> Reservation {
+    let room_bytes = room_bytes(server.config.memory_bytes);
+    with_room(server, server.state::<Ledger>().reserve_spare(bytes, room_bytes).await)
+}
+
+fn with_room(server: &Arc<Server>, reservation: Reservation) -> Reservation {
+    super::resident::make_room(server, reservation.bytes);
     reservation
 }
 
@@ -110,9 +139,9 @@ pub(crate) fn free_bytes(server: &Server) -> u64 {
     room_bytes(server.config.memory_bytes).saturating_sub(held_bytes(server))
 }
 
-/// Resolves once a build or a question is waiting for memory.
+/// Resolves once a build or a question is waiting for memory, or runs have taken more than there is.
 pub(crate) async fn shortage(server: &Server) {
-    server.state::<Ledger>().shortage().await;
+    server.state::<Ledger>().shortage(room_bytes(server.config.memory_bytes)).await;
 }
 
 /// Whether any work is waiting for memory.
@@ -130,14 +159,35 @@ mod tests {
     async fn memory_is_short_only_while_a_question_waits_for_it() {
         let ledger = Ledger::default();
         let reserve = |user, mib: u64| Box::pin(ledger.reserve(user, mib << 20, 800 << 20));
-        let is_short =
-            async || tokio::time::timeout(2 * SHORTAGE_LOOK, ledger.shortage()).await.is_ok();
+        let is_short = async || {
+            tokio::time::timeout(2 * SHORTAGE_LOOK, ledger.shortage(800 << 20)).await.is_ok()
+        };
         let (slab, _fitting) = (reserve(User::Run, 400).await, reserve(User::Other, 100).await);
         assert!(!is_short().await);
         let mut question = reserve(User::Other, 400);
         assert!((&mut question).now_or_never().is_none() && is_short().await);
         drop(slab);
         let _held = question.await;
+        assert!(!is_short().await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_ahead_of_need_takes_only_spare_room_and_hears_when_runs_overdraw() {
+        let (ledger, room_bytes) = (Ledger::default(), 800 << 20);
+        let soon = 2 * SHORTAGE_LOOK;
+        let spare = async |mib: u64| {
+            tokio::time::timeout(soon, ledger.reserve_spare(mib << 20, room_bytes)).await.ok()
+        };
+        let is_short =
+            async || tokio::time::timeout(soon, ledger.shortage(room_bytes)).await.is_ok();
+        let mut slab = spare(500).await.unwrap();
+        assert!(spare(400).await.is_none());
+        slab.shrink_to(350 << 20);
+        let next = spare(400).await.unwrap();
+        assert!(!is_short().await);
+        let _task = ledger.reserve(User::Run, 200 << 20, room_bytes).await;
+        assert!(is_short().await);
+        drop(next);
         assert!(!is_short().await);
     }
 

@@ -4,11 +4,13 @@
 
 pub(crate) mod crashes;
 mod ledger;
+mod resident;
 
 use ripplecast_api::ApiError;
 
 pub(crate) use self::ledger::{
-    Reservation, User, free_bytes, held_bytes, is_wanted, reserve, reserve_now, shortage,
+    Reservation, User, free_bytes, held_bytes, is_wanted, reserve, reserve_now, reserve_spare,
+    shortage,
 };
 
 /// What a server takes with no work: its threads, buffers and the allocator's spare pages.

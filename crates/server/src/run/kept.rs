@@ -70,13 +70,8 @@ impl Shelf {
     }
 }
 
-/// Frees it all, unless the programs take less than `spare_bytes`.
-pub(crate) fn drop_kept(server: &Server, spare_bytes: u64) {
-    let kept = server.state::<Kept>();
-    let mut shelf = kept.0.lock();
-    if shelf.bytes >= spare_bytes {
-        shelf.drop_unused(Duration::ZERO, Duration::ZERO);
-    }
+pub(crate) fn drop_kept(server: &Server) {
+    server.state::<Kept>().0.lock().drop_unused(Duration::ZERO, Duration::ZERO);
 }
 
 /// Changes the shelf, and sees to it that what is on it goes in time.

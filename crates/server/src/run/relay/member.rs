@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -19,7 +19,7 @@ use ripplecast_store::BlobRef;
 use ripplecast_tile::WindowId;
 use ripplecast_trace::{Nanos, ServerId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::Server;
@@ -27,6 +27,7 @@ use crate::build::Graph;
 use crate::memory::{self, User};
 use crate::run::member::{Prepared, UNHURRIED, mailboxes};
 use crate::run::messages::{Address, Failure, Terms};
+use crate::run::planner::window_bytes;
 use crate::run::stopping::given_up;
 use crate::run::{failure, record};
 
@@ -159,6 +160,23 @@ pub(in crate::run) fn register(server: &Arc<Server>) {
     });
 }
 
+/// A server unpacks ahead for no more slabs at once than it has cores, and in the order of asking.
+#[derive(Default)]
+struct Unpacking(OnceLock<Arc<Semaphore>>);
+
+impl Unpacking {
+    async fn take(&self, cores: usize) -> OwnedSemaphorePermit {
+        let turns = self.0.get_or_init(|| Arc::new(Semaphore::new(cores.max(1))));
+        turns.clone().acquire_owned().await.expect("the turns are never closed")
+    }
+}
+
+/// What unpacking takes beside the slab: a window's open tiles in each variant, and as much again
+/// for the tiles that are read ahead and for the window that passes the slab's limit.
+fn unpacker_bytes(model: &Model) -> u64 {
+    (model.variants() as u64 + 1) * window_bytes(model.plan(), false)
+}
+
 struct Sweeper<'a> {
     server: &'a Arc<Server>,
     graph: &'a Arc<Graph>,
@@ -176,10 +194,24 @@ impl Sweeper<'_> {
         let SweepSlab { ref terms, first, end, most_bytes, .. } = *self.request;
         let (began, mut effort) = (Instant::now(), Effort::default());
         let (start, mut waited) = (self.start().shared(), Duration::ZERO);
+        let unpacking_bytes = most_bytes + unpacker_bytes(self.model);
+        let needed = || memory::reserve(self.server, User::Run, unpacking_bytes);
         let ahead = async {
             loop {
-                let held = memory::reserve(self.server, User::Run, most_bytes).await;
+                let ready = Instant::now();
+                let spare = async {
+                    let turns = self.server.state::<Unpacking>();
+                    let turn = turns.take(self.server.config.threads).await;
+                    (Some(turn), memory::reserve_spare(self.server, unpacking_bytes).await)
+                };
+                let (turn, mut held) = tokio::select! {
+                    spare = spare => spare,
+                    _ = start.clone() => (None, needed().await),
+                };
+                waited += ready.elapsed();
                 let slab = self.unpack(first.window..end, None, &mut effort).await?;
+                held.shrink_to(slab.bytes());
+                drop(turn);
                 let ready = Instant::now();
                 // A slab can be unpacked again, so nobody waits for its memory while it lies idle.
                 let unpacked = tokio::select! {
@@ -197,7 +229,7 @@ impl Sweeper<'_> {
                 }
             }
         };
-        let ((held, mut slab), mut state) = tokio::try_join!(ahead, start.clone())?;
+        let ((mut held, mut slab), mut state) = tokio::try_join!(ahead, start.clone())?;
         let state = loop {
             let next = slab.windows().end;
             if !slab.windows().is_empty() {
@@ -207,6 +239,8 @@ impl Sweeper<'_> {
                 }
                 state = Some(swept);
             }
+            drop(held);
+            held = needed().await;
             let known = state.as_deref().map(record::decode).transpose()?;
             slab = self.unpack(next..end, known.as_ref(), &mut effort).await?;
             if slab.windows().is_empty() {

@@ -124,6 +124,11 @@ impl Slab {
         self.windows.clone()
     }
 
+    /// What it takes in memory.
+    pub fn bytes(&self) -> u64 {
+        self.variants.iter().map(Course::bytes).sum()
+    }
+
     /// The state after its last window. `start` is needed unless it begins a segment.
     ///
     /// This uses its windows up, and leaves freeing their memory until the state is on its way.

@@ -41,6 +41,14 @@ pub(super) struct Course {
     pub states: Vec<ShardState>,
 }
 
+impl Course {
+    pub fn bytes(&self) -> u64 {
+        let states = self.states.iter().map(|own| 16 * (own.clocks.len() + own.carried.len()));
+        let rest = size_of_val(&*self.pieces) + size_of_val(&*self.detours) + states.sum::<usize>();
+        self.windows.iter().map(Window::bytes).sum::<u64>() + rest as u64
+    }
+}
+
 pub(super) struct Unpacking {
     /// The next.
     turn: Turn,
@@ -90,8 +98,7 @@ impl Unpacking {
     }
 
     pub fn bytes(&self) -> u64 {
-        let pieces = size_of_val(&*self.course.pieces) as u64;
-        self.course.windows.iter().map(Window::bytes).sum::<u64>() + pieces
+        self.course.bytes()
     }
 
     pub fn finish(self) -> Course {
