@@ -55,3 +55,19 @@ the leap out of line gave back little. A leap divides for each lane, so it now n
 
 Two *fine* sources on the same work still cost a step for each detour of the coarser. Composing them, with the second on
 the first's free time, would have a closed form, but would stretch the second's period and break up coscheduled noise.
+
+## Several fine sources
+
+That last cost was still billions of steps for hour-long pieces, so the model changed. Only the last of these was built:
+
+| Option | Trouble |
+|---|---|
+| Lay the finer source in the coarser's free time | Each cursor needs the other's total since the segment began, and a source that is limited to a region makes the clock jump |
+| One reel for each set of sources | Sources have their own keys and cells, and a cycle has a phase |
+| Choose by the length of the piece | Programs, detail and windows cut work differently |
+| **Let overlapping detours add up, and shorten them by the expected overlap** | Chosen. The end is a first passage of "time less all detours", which no cut moves, and each source leaps by itself |
+
+An hour then takes under a million leaps in each of seven mixes, which take 4 to 95% of the time, within 0.3% of the merged share.
+Shortening is fixed for each source, because a cursor that had passed a short detour would miss its longer form in the next
+region. That is why selections must nest. Overlaps that add also lengthen the tail: 64 ranks that meet every 100 us lost 46.1,
+132.3 and 68.3 ms in three mixes, against 45.4, 130.2 and 66.8 merged. Coarse noise therefore still merges.

@@ -3,12 +3,14 @@
 //! That is what earlier mends leave of it, so the ranks' sum is the same before and after.
 //! These are sums over whole steps, so they do not depend on windows, shards or partitions.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
 use rayon::prelude::*;
 use ripplecast_tile::{GraphPlan, Lengths, Part, Phase, ShardId, Tile, WindowId, WorkKind};
 use ripplecast_trace::RankId;
+use rustc_hash::FxHashMap;
 
 use crate::effects::{ONE, fixed};
 use crate::model::Rule;
@@ -29,13 +31,18 @@ pub(crate) struct Balance(OnceLock<Loads>);
 struct Loads {
     /// By rank: its first selected phase, and its compute in each from that on.
     own_ns: Vec<(usize, Vec<f64>)>,
-    /// By phase, over the ranks that have any.
+    /// By shard: the ranks and phases that have compute blocks, but only empty ones. Each such block
+    /// stands in `own_ns` as a nanosecond, which is no part of the mean.
+    idle: Vec<Idle>,
+    /// By phase, over the ranks that have any block or gap.
     mean_ns: Vec<f64>,
     /// Of all factors.
     bounds: RangeInclusive<f64>,
     /// Of all ranks and phases.
     total_ns: f64,
 }
+
+type Idle = BTreeSet<(RankId, Phase)>;
 
 /// For each step group, the phases from its first selected step to its last.
 fn spans(plan: &GraphPlan, selection: &Selection) -> Vec<std::ops::Range<usize>> {
@@ -73,8 +80,13 @@ impl Balance {
     pub fn factor(&self, rank: RankId, phase: Phase) -> f64 {
         let loads = self.loads();
         let (first, own_ns) = &loads.own_ns[rank.index()];
-        let own_ns = own_ns.get(phase.index().wrapping_sub(*first)).filter(|&&ns| ns > 0.);
+        let own_ns = own_ns.get(phase.index().wrapping_sub(*first));
+        let own_ns = own_ns.filter(|&&ns| ns > 0. && loads.mean_ns[phase.index()] > 0.);
         own_ns.map_or(1., |&ns| loads.mean_ns[phase.index()] / ns)
+    }
+
+    pub fn has_idle(&self, shard: ShardId) -> bool {
+        self.0.get().is_some_and(|loads| !loads.idle[shard.index()].is_empty())
     }
 
     /// `None` unless it has been measured.
@@ -87,22 +99,30 @@ impl Balance {
     }
 }
 
-/// Hands over the compute in one tile, as those of the rules that edit events leave it.
+/// Lets the balances among some rules fill the empty blocks of their idle ranks.
+pub(crate) fn fill_idle(rules: &[Rule], place: (&GraphPlan, ShardId, &Tile), all: &mut Lengths) {
+    for rule in rules.iter().filter(|rule| rule.balance.has_idle(place.1)) {
+        let idle = &rule.balance.loads().idle[place.1.index()];
+        edits::fill_idle((rule, |rank, phase| idle.contains(&(rank, phase))), place, all);
+    }
+}
+
+/// Hands over the compute in one tile as the rule at `index` meets it, if these ranks are idle.
 fn edited(
     (plan, read): (&GraphPlan, ReadTiles<'_>),
     (shard, window): (ShardId, WindowId),
-    edits: &[&Rule],
+    (rules, index, idle): (&[Rule], usize, &Idle),
     take: &mut impl FnMut(Piece),
 ) -> Result<(), SimError> {
     let read = read(&Read { window, shards: shard.0..shard.0 + 1, part: Part::Detail })?.pop();
     let tile = Tile::decode(&read.ok_or(SimError::Inconsistent("no such tile"))?)?;
     let mut lengths = Lengths::of(&tile);
-    edits::apply(
-        edits.iter().copied(),
-        (plan, shard, &tile),
-        &mut lengths,
-        &mut edits::Owed::new(),
-    );
+    let (place, edits) =
+        ((plan, shard, &tile), rules[..index].iter().filter(|own| own.times == Times::Recorded));
+    edits::apply(edits, place, &mut lengths, &mut edits::Owed::new());
+    fill_idle(&rules[..index], place, &mut lengths);
+    let is_idle = |rank, phase| idle.contains(&(rank, phase));
+    edits::fill_idle((&rules[index], is_idle), place, &mut lengths);
     work::in_tile((window, &tile), (&lengths.gap_ns, &lengths.residual_ns), take);
     Ok(())
 }
@@ -134,15 +154,18 @@ impl Loads {
         };
         let windows = (0..plan.windows.len() as u32).map(WindowId);
         let windows = Vec::from_iter(windows.filter(|&at| is_needed(at)));
-        let of_shard = |shard: ShardId| {
+        // Also gives the ranks and phases whose selected compute takes no time.
+        let add_up = |shard: ShardId, idle: &Idle| {
             let ranks = &plan.shards[shard.index()].ranks;
             let empty = |&rank: &RankId| {
                 let span = &spans[usize::from(plan.rank_group[rank.index()])];
                 (span.start, vec![0i128; if selection.has_rank(rank) { span.len() } else { 0 }])
             };
-            let mut tracks = Vec::from_iter(ranks.iter().map(empty));
+            let (mut tracks, mut zeros) = (Vec::from_iter(ranks.iter().map(empty)), Idle::new());
             let earlier = rules[..index].iter().filter(|own| own.selection.has_shard(shard));
-            let edits = earlier.clone().filter(|own| own.edits() && own.times == Times::Recorded);
+            let edits = earlier.clone().filter(|own| {
+                own.edits() && own.times == Times::Recorded || own.balance.has_idle(shard)
+            });
             let edits = Vec::from_iter(edits);
             let scalings = Vec::from_iter(earlier.filter(|own| match own.change {
                 Change::Balance => true,
@@ -168,30 +191,41 @@ impl Loads {
                     let factor =
                         if scalings.is_empty() { ONE.into() } else { fixed(factors.product()) };
                     *own += i128::from(ns) * factor;
+                    zeros.extend((*own == 0).then_some((rank, phase)));
                 }
             };
             let windows = windows.iter().copied().filter(|_| selection.has_shard(shard));
-            let (changed, plain): (Vec<_>, Vec<_>) =
-                windows.partition(|&at| edits.iter().any(|own| own.reaches(plan, at)));
+            let (changed, plain): (Vec<_>, Vec<_>) = windows
+                .partition(|&at| !idle.is_empty() || edits.iter().any(|own| own.reaches(plan, at)));
             work::recorded(read, (shard, plain.iter().map(|at| at.0)), &mut take)?;
             for window in changed {
-                edited((plan, read), (shard, window), &edits, &mut take)?;
+                edited((plan, read), (shard, window), (rules, index, idle), &mut take)?;
             }
+            let by_rank = FxHashMap::from_iter(ranks.iter().zip(&tracks));
+            zeros.retain(|(rank, phase)| by_rank[rank].1[phase.index() - by_rank[rank].0] == 0);
             let in_ns = |own: &i128| *own as f64 / ONE as f64;
             let in_ns = |(first, own): (usize, Vec<i128>)| (first, own.iter().map(in_ns).collect());
-            Ok(Vec::<(usize, Vec<f64>)>::from_iter(tracks.into_iter().map(in_ns)))
+            let tracks = Vec::<(usize, Vec<f64>)>::from_iter(tracks.into_iter().map(in_ns));
+            Ok::<_, SimError>((tracks, zeros))
+        };
+        // Only the detail tells an empty block from calls with no gap between them.
+        let of_shard = |shard| match add_up(shard, &Idle::new())? {
+            (_, zeros) if !zeros.is_empty() => {
+                add_up(shard, &zeros).map(|(tracks, blockless)| (tracks, &zeros - &blockless))
+            }
+            found => Ok(found),
         };
         let shards = (0..plan.shards.len() as u32).into_par_iter().map(ShardId).map(of_shard);
         let mut own_ns = vec![(0, Vec::new()); plan.ranks() as usize];
         let mut sums = vec![(0i128, 0u32, f64::MAX, 0.); plan.phases()];
-        for (shard, tracks) in plan.shards.iter().zip(shards.collect::<Result<Vec<_>, SimError>>()?)
-        {
+        let (shards, mut idle): (Vec<_>, Vec<_>) = shards.collect::<Result<_, SimError>>()?;
+        for ((shard, tracks), idle) in plan.shards.iter().zip(shards).zip(&idle) {
             for (rank, (first, own)) in shard.ranks.iter().zip(tracks) {
-                for ((sum, count, least, most), &ns) in
-                    sums[first..].iter_mut().zip(&own).filter(|(_, ns)| **ns > 0.)
-                {
+                for (phase, &ns) in (first..).zip(&own).filter(|(_, ns)| **ns > 0.) {
+                    let (sum, count, least, most) = &mut sums[phase];
+                    let has_ns = if idle.contains(&(*rank, Phase(phase as u32))) { 0. } else { ns };
                     (*sum, *count, *least, *most) =
-                        (*sum + fixed(ns), *count + 1, ns.min(*least), ns.max(*most));
+                        (*sum + fixed(has_ns), *count + 1, ns.min(*least), ns.max(*most));
                 }
                 own_ns[rank.index()] = (first, own);
             }
@@ -199,12 +233,13 @@ impl Loads {
         let mean_ns = Vec::from_iter(
             sums.iter().map(|&(sum, count, ..)| sum as f64 / ONE as f64 / f64::from(count.max(1))),
         );
+        idle.iter_mut().for_each(|own| own.retain(|(_, phase)| mean_ns[phase.index()] > 0.));
         let working = sums.iter().zip(&mean_ns).filter(|(sums, _)| sums.1 > 0);
         let bounds = working.fold(1f64..=1., |bounds, (&(.., least, most), mean_ns)| {
             bounds.start().min(mean_ns / most)..=bounds.end().max(mean_ns / least)
         });
         let total_ns = sums.iter().map(|&(sum, ..)| sum).sum::<i128>() as f64 / ONE as f64;
-        Ok(Self { own_ns, mean_ns, bounds, total_ns })
+        Ok(Self { own_ns, idle, mean_ns, bounds, total_ns })
     }
 }
 

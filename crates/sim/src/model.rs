@@ -43,6 +43,11 @@ impl Rule {
         self.change == Change::Balance
     }
 
+    /// Its noise as it was asked for.
+    pub fn pattern(&self) -> Option<&Pattern> {
+        if let Change::Jitter { pattern, .. } = &self.change { Some(pattern) } else { None }
+    }
+
     /// Whether it changes single events.
     pub fn edits(&self) -> bool {
         use Change::*;
@@ -130,6 +135,7 @@ impl Rules {
     pub fn changes_an_event(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
         self.in_shard(shard).any(|(_, rule)| {
             (rule.edits() && rule.program_trim().is_none()
+                || rule.balance.has_idle(shard)
                 || rule.balances() && self.most_factor(shard) > MAX_KERNEL_FACTOR)
                 && rule.reaches(plan, window)
         }) || self.amendments.is_some()
@@ -282,6 +288,7 @@ impl Model {
         }
         let mut notes: Vec<String> = patterns.iter().map(noise_note).collect();
         notes.dedup();
+        noise::stack(&mut patterns, &Vec::from_iter(rules.iter().map(|rule| &rule.selection)));
         if changes.changes_off_node_path() && plan.nodes.len() == 1 {
             notes.push("The trace ran on one node, so --network changes nothing.".to_owned());
         }

@@ -11,7 +11,7 @@ use crate::effects::{Effect, Effects, HALF, ONE, scale};
 use crate::model::Rules;
 use crate::scenario::changes::{Change, Times};
 use crate::scenario::edits;
-use crate::{Costs, Model};
+use crate::{Costs, Model, balance};
 
 /// The cost of an edge that model costs leave out.
 pub(crate) const LEFT_OUT: i64 = -1;
@@ -78,6 +78,7 @@ impl Pricing {
             edits::apply(own, (model.plan(), shard, tile), lengths, &mut owed);
         };
         edit(Times::Recorded, &mut all.lengths);
+        balance::fill_idle(&rules.rules, (model.plan(), shard, tile), &mut all.lengths);
         let Lengths { gap_ns, residual_ns, cost_ns } = &mut all.lengths;
         let (network, by_model) = (&rules.network, model.costs() == Costs::Model);
         let prices: Vec<_> = tile.links.iter().map(|link| link_price(model, rules, link)).collect();

@@ -18,6 +18,7 @@ pub(crate) struct Cycle {
     /// Work that goes on for longer than this is worth a leap.
     pub(super) leap_ns: i64,
     pub(super) is_narrow: bool,
+    pub(super) stacks: bool,
 }
 
 impl Cycle {
@@ -49,7 +50,15 @@ impl Cycle {
             frees_ns,
             period_ns,
             busy_ns,
+            stacks: false,
         })
+    }
+
+    /// With this part of each detour, for a [stack](super::stack).
+    pub(super) fn stacked(&self, part: f64) -> Self {
+        let shorter = |(&at, &ns): (&i64, &i64)| (at, ns.min((ns as f64 * part) as i64));
+        let detours = Vec::from_iter(self.starts_ns.iter().zip(&self.lengths_ns).map(shorter));
+        Self { stacks: true, ..Self::new(&detours, self.period_ns).expect("longer ones fitted") }
     }
 
     /// How far into its period it is at a time, in 2^32 parts.

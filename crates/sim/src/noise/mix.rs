@@ -13,14 +13,12 @@ const LEAST_FREE: f64 = 0.0099;
 
 /// The share of the time that the sources with these bits leave free at the worst of their phases.
 /// Cycles may miss each other for ever, and random detours fall evenly on what is left.
-fn least_free(patterns: &[Pattern], sources: u32) -> f64 {
+fn least_free(patterns: &[&Pattern], sources: u32) -> f64 {
     let (mut by_cycles, mut by_chance) = (1f64, 1.);
     for (_, pattern) in (0..).zip(patterns).filter(|(source, _)| sources >> source & 1 == 1) {
-        match *pattern {
-            Pattern::Cycle(ref cycle) => by_cycles -= cycle.busy_ns as f64 / cycle.period_ns as f64,
-            Pattern::Random { detour_ns, mean_gap_ns, .. } => {
-                by_chance *= libm::exp(-detour_ns as f64 / mean_gap_ns as f64);
-            }
+        match pattern {
+            Pattern::Cycle(_) => by_cycles -= pattern.share(),
+            Pattern::Random { .. } => by_chance *= 1. - pattern.share(),
         }
     }
     by_cycles.max(0.) * by_chance
@@ -29,12 +27,13 @@ fn least_free(patterns: &[Pattern], sources: u32) -> f64 {
 impl Model {
     /// For a new run. One that has been published ended, so it opens whatever its noise.
     pub fn check_noise(&self) -> Result<(), ScenarioError> {
-        self.variants.iter().try_for_each(|own| check_mix(self.plan(), &own.rules, &own.patterns))
+        self.variants.iter().try_for_each(|own| check_mix(self.plan(), &own.rules))
     }
 }
 
-/// The first `rules` are those of the `patterns`. Only sources that select the same work add up.
-fn check_mix(plan: &GraphPlan, rules: &[Rule], patterns: &[Pattern]) -> Result<(), ScenarioError> {
+/// Only sources that select the same work add up.
+fn check_mix(plan: &GraphPlan, rules: &[Rule]) -> Result<(), ScenarioError> {
+    let patterns = &Vec::from_iter(rules.iter().map_while(Rule::pattern));
     let is_crowded = |sources: &u32| least_free(patterns, *sources) < LEAST_FREE;
     let mut crowded = Vec::from_iter(Some(u32::MAX).filter(is_crowded));
     let mut narrow = |count: usize, selects: &dyn Fn(&Rule, u32) -> bool| {

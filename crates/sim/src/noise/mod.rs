@@ -8,6 +8,7 @@ mod cycle;
 mod leap;
 mod mix;
 pub(crate) mod restart;
+mod stack;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use ripplecast_tile::program::{Mask, lanes_of};
 
 use self::cycle::Cycle;
 use self::leap::{Lane, OWN_BITS, Reel};
+pub(crate) use self::stack::stack;
 use crate::digest::mix;
 use crate::scenario::ScenarioError;
 use crate::span::{EDGE_NS, LATEST_NS, WORK_NS, latest_ns};
@@ -74,6 +76,7 @@ pub(crate) enum Pattern {
         cell_bits: u32,
         lead_ns: i64,
         reel: Option<Arc<Reel>>,
+        stacks: bool,
     },
     /// Detours that repeat. The key is how far into the period a segment starts, in 2^32 parts.
     Cycle(Arc<Cycle>),
@@ -85,7 +88,7 @@ impl Pattern {
         let cell_bits = (mean_gap_ns * CELL_DETOURS).min(WORK_NS).ilog2();
         let is_fine = mean_gap_ns * CELL_DETOURS <= WORK_NS;
         let reel = is_fine.then(|| Reel::shared((detour_ns, mean_gap_ns, cell_bits)));
-        Self::Random { detour_ns, mean_gap_ns, cell_bits, lead_ns: 0, reel }
+        Self::Random { detour_ns, mean_gap_ns, cell_bits, lead_ns: 0, reel, stacks: false }
     }
 
     pub fn cycle(detours: Vec<(i64, i64)>, period_ns: i64) -> Result<Self, ScenarioError> {
@@ -95,6 +98,7 @@ impl Pattern {
     /// Whether lanes of 32 bits can follow it.
     pub fn is_narrow(&self) -> bool {
         match self {
+            _ if self.stacks() => false,
             &Self::Random { detour_ns, .. } => detour_ns < EDGE_NS,
             Self::Cycle(cycle) => cycle.is_narrow,
         }
@@ -225,7 +229,7 @@ impl<V: Vector> Cursor<'_, V> {
     fn take(&mut self, pattern: &Pattern, work: &mut [V; 2], until_ns: V, mask: Mask) {
         let until_ns = V::splat(V::Word::MIN).with(until_ns, mask);
         match pattern {
-            &Pattern::Random { detour_ns, mean_gap_ns, cell_bits, lead_ns, ref reel } => {
+            &Pattern::Random { detour_ns, mean_gap_ns, cell_bits, lead_ns, ref reel, .. } => {
                 let zero_ns = self.zero_ns + lead_ns;
                 let cells = Cells::new(mean_gap_ns, cell_bits, zero_ns);
                 let cells = Cells { has_reel: reel.is_some(), ..cells };
@@ -452,13 +456,19 @@ pub(crate) fn finish<V: Vector>(
         only.take((pattern, zero_ns), &mut work, V::splat(latest_ns::<V::Word>()), mask);
         return work[1];
     }
+    if patterns.first().is_some_and(Pattern::stacks) {
+        return V::apart(
+            #[inline(always)]
+            move || stack::finish((patterns, sources, zero_ns), active, work, mask),
+        );
+    }
     V::apart(
         #[inline(always)]
         move || finish_in_turns((patterns, sources, zero_ns), active, work, mask),
     )
 }
 
-/// The same for any number of sources.
+/// The same for any number of sources whose detours merge.
 #[inline(always)]
 fn finish_in_turns<V: Vector>(
     (patterns, sources, zero_ns): (&[Pattern], &mut [Detours<V::Word>], i64),

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::digest::draw;
+use crate::scenario::select::Selection;
 
 fn end_ns(pattern: &Pattern, detours: &mut Detours, now_ns: i64, work_ns: i64) -> i64 {
     let sources = (std::slice::from_ref(pattern), std::slice::from_mut(detours), 0);
@@ -120,6 +121,64 @@ fn an_hour_of_fine_noise_takes_few_steps_and_its_share() {
             stop::catch(|| end_ns(&pattern, &mut Detours::new(Lanes::splat(7), 1), 0, work_ns));
         let seen = 1. - work_ns as f64 / took_ns.expect("it took too many steps") as f64;
         assert!((seen / share - 1.).abs() < 0.003 && looks.get() > 0, "{seen} for {share}");
+    }
+}
+
+/// The patterns as they are when all select the same work.
+fn stacked(patterns: &[Pattern]) -> Vec<Pattern> {
+    let mut patterns = patterns.to_vec();
+    stack(&mut patterns, &[&Selection::default(); 3]);
+    assert!(patterns.iter().all(Pattern::stacks));
+    patterns
+}
+
+fn fine_mixes() -> impl Iterator<Item = Vec<Pattern>> {
+    let coarse = Pattern::cycle(vec![(0, 700_000)], 50_000_000).unwrap();
+    let of = move |[a, b]: [usize; 2]| {
+        let mut own = vec![fine_patterns()[a].clone(), fine_patterns()[b].clone()];
+        own.extend((a < b).then(|| coarse.clone()));
+        own
+    };
+    [[0, 0], [0, 1], [1, 2], [2, 0], [3, 2], [4, 4], [0, 4]].into_iter().map(of)
+}
+
+fn mixed_end_ns(patterns: &[Pattern], begin_ns: i64, (pieces, work_ns): (i64, i64)) -> i64 {
+    let mut sources = Vec::from_iter((0..3).map(|key| Detours::new(Lanes::splat(draw(9, key)), 1)));
+    (0..pieces).fold(begin_ns, |now_ns, _| {
+        let work = [now_ns, now_ns + work_ns / pieces].map(Single);
+        finish((patterns, &mut sources[..patterns.len()], 0), !0, work, 1).0
+    })
+}
+
+#[test]
+fn stacked_sources_end_work_when_single_detours_do_however_it_is_cut() {
+    for patterns in fine_mixes().map(|own| stacked(&own)) {
+        let (begin_ns, work_ns) = (777_777, 30_000_000);
+        let each = |(own, key)| each_detour(own, Lanes::splat(draw(9, key))).peekable();
+        let mut all = Vec::from_iter(patterns.iter().zip(0..).map(each));
+        let (mut end_ns, mut overs_ns) = (begin_ns + work_ns, [begin_ns; 3]);
+        while let Some((detour, over_ns)) = (all.iter_mut().zip(&mut overs_ns))
+            .find_map(|(own, over_ns)| Some((own.next_if(|it| it.start < end_ns)?, over_ns)))
+        {
+            end_ns += (detour.end - detour.start.max(*over_ns)).max(0);
+            *over_ns = detour.end.max(*over_ns);
+        }
+        for pieces in [1, 3, 1_000] {
+            assert_eq!(mixed_end_ns(&patterns, begin_ns, (pieces, work_ns)), end_ns, "{pieces}");
+        }
+    }
+}
+
+#[test]
+fn an_hour_under_several_fine_sources_takes_few_steps_and_what_they_would_take_merged() {
+    for (mix, patterns) in fine_mixes().enumerate() {
+        let free: f64 = patterns.iter().map(|own| 1. - own.share()).product();
+        let looks = std::cell::Cell::new(0);
+        stop::watch(move || looks.replace(looks.get() + 1) > 1_000_000);
+        let work_ns = (3.6e12 * free) as i64;
+        let took_ns = stop::catch(|| mixed_end_ns(&stacked(&patterns), 0, (1, work_ns)));
+        let seen = 1. - work_ns as f64 / took_ns.expect("it took too many steps") as f64;
+        assert!((seen / (1. - free) - 1.).abs() < 0.003, "mix {mix}: {seen} for {}", 1. - free);
     }
 }
 

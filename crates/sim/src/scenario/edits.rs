@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use ripplecast_tile::program::Class;
 use ripplecast_tile::{GraphPlan, Lengths, Phase, ShardId, Tile, WorkKind};
-use ripplecast_trace::Op;
+use ripplecast_trace::{Op, RankId};
 
 use super::changes::{Change, Trimmed};
 use crate::Activity;
@@ -38,6 +38,25 @@ pub(crate) fn apply<'a>(
                     let place = Place { tile, track, first: entries.start, own: own.clone() };
                     place.edit(rule, (plan, span.phase), lengths, owed);
                 }
+            }
+        }
+    }
+}
+
+/// Gives a nanosecond to each empty compute block in a rule's regions, in the ranks and phases that
+/// are idle. A balance can then scale it to their share of the work.
+pub(crate) fn fill_idle(
+    (rule, is_idle): (&Rule, impl Fn(RankId, Phase) -> bool),
+    (plan, shard, tile): (&GraphPlan, ShardId, &Tile),
+    lengths: &mut Lengths,
+) {
+    for ((spans, mut entries), &rank) in tile.track_spans().zip(&plan.shards[shard.index()].ranks) {
+        for span in spans {
+            let is_idle = is_idle(rank, span.phase);
+            for entry in entries.by_ref().take(span.entries as usize).filter(|_| is_idle) {
+                let (action, ns) = (tile.action_of(entry), &mut lengths.residual_ns[entry]);
+                let is_block = action.op == Op::Compute && action.events > 0;
+                *ns += i64::from(is_block && *ns == 0 && rule.selection.has_region(action.region));
             }
         }
     }

@@ -89,15 +89,8 @@ pub(crate) fn check_overlaps(plan: &GraphPlan, rules: &Rules) -> Checked {
 
 /// How many times longer its noise makes a long stretch of work.
 fn dilation(rules: &Rules) -> f64 {
-    let own = |pattern: &Pattern| match pattern {
-        Pattern::Random { detour_ns, mean_gap_ns, .. } => {
-            libm::exp(*detour_ns as f64 / *mean_gap_ns as f64)
-        }
-        Pattern::Cycle(cycle) => {
-            1. / (1. - cycle.lengths_ns.iter().sum::<i64>() as f64 / cycle.period_ns as f64)
-        }
-    };
-    let noisy = || rules.rules.iter().zip(&rules.patterns);
+    let own = |pattern: &Pattern| 1. / (1. - pattern.share());
+    let noisy = || rules.rules.iter().map_while(|rule| Some((rule, rule.pattern()?)));
     let meeting = |rule: &Rule| -> f64 {
         let others = noisy().filter(|(other, _)| other.selection.shares_ranks(&rule.selection));
         others.map(|(_, pattern)| own(pattern)).product()

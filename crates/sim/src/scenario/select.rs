@@ -20,7 +20,7 @@ pub(crate) struct Selector {
 }
 
 /// A selector applied to a trace. `None` selects all.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Selection {
     ranks: Option<Vec<bool>>,
     /// Those that hold any of the ranks.
@@ -81,8 +81,30 @@ impl Selection {
     }
 
     pub fn shares_ranks(&self, other: &Self) -> bool {
-        let both = self.ranks.as_ref().zip(other.ranks.as_ref());
-        both.is_none_or(|(own, other)| own.iter().zip(other).any(|(own, other)| own & other))
+        share(&self.ranks, &other.ranks)
+    }
+
+    /// Whether any work could be in both.
+    pub fn meets(&self, other: &Self) -> bool {
+        let phases = self.phases.as_ref().zip(other.phases.as_ref());
+        self.shares_ranks(other)
+            && share(&self.regions, &other.regions)
+            && phases.is_none_or(|(own, other)| own.iter().any(|own| overlaps(other, own)))
+    }
+
+    /// Whether it has all that the other has.
+    pub fn covers(&self, other: &Self) -> bool {
+        let covers = |own: &Option<Vec<bool>>, other: &Option<Vec<bool>>| {
+            let mut own = own.iter().flatten().enumerate();
+            own.all(|(at, &has)| has || other.as_ref().is_some_and(|other| !other[at]))
+        };
+        let has_all = |phases: &RangeInclusive<Phase>| {
+            (phases.start().0..=phases.end().0).all(|at| self.has_any_phase(Phase(at), Phase(at)))
+        };
+        covers(&self.ranks, &other.ranks)
+            && covers(&self.regions, &other.regions)
+            && (self.phases.is_none()
+                || other.phases.as_ref().is_some_and(|other| other.iter().all(has_all)))
     }
 
     pub fn has_shard(&self, shard: ShardId) -> bool {
@@ -101,6 +123,11 @@ impl Selection {
     pub fn has_region(&self, region: RegionId) -> bool {
         self.regions.as_ref().is_none_or(|regions| regions.get(region.index()) == Some(&true))
     }
+}
+
+fn share(own: &Option<Vec<bool>>, other: &Option<Vec<bool>>) -> bool {
+    let both = own.as_ref().zip(other.as_ref());
+    both.is_none_or(|(own, other)| own.iter().zip(other).any(|(own, other)| own & other))
 }
 
 /// The same phases in ranges that are ascending and apart.

@@ -20,12 +20,13 @@ fn leaps_give_the_oracles_timeline_in_narrow_and_wide_lanes_of_every_instruction
         vec!["share=40%,period=17us"],
         vec!["share=10%,detour=2us", "detour=3ms,period=20ms"],
         vec!["detour=3us,period=20us", "share=30%,detour=2ms"],
+        vec!["share=10%,detour=2us", "rank=5,detour=3us,period=20us", "share=9%"],
     ];
     for (jitter, delay_ns) in
         sources.iter().flat_map(|own| [(own, 200_000_000), (own, 1_200_000_000)])
     {
-        let case =
-            Case { jitter: jitter.clone(), delay: Some((5, 0, delay_ns)), ..Case::default() };
+        let (stacks, delay) = (jitter.len() == 3, Some((5, 0, delay_ns)));
+        let case = Case { jitter: jitter.clone(), stacks, delay, ..Case::default() };
         let expected = oracle::replay(&graph, &case);
         let run = graph.run(&case.scenario(), 2, Protocol::Ordered).unwrap();
         assert!(timeline(&run) == expected.timeline, "{case:?}");
@@ -53,6 +54,45 @@ fn lockstep(ranks: u32, steps: u32, step_ns: i64) -> MemoryGraph {
         trace.rank(rank).step(step).compute(work_ns).allreduce(i64::from(step + 1) * step_ns);
     }
     laid_out(&trace.finish(), None, 1)
+}
+
+#[test]
+fn fine_sources_take_their_shares_of_hours_of_work() {
+    const HOUR_NS: i64 = 3_600_000_000_000;
+    let graph = lockstep(2, 3, HOUR_NS);
+    for (second, free) in [
+        ("share=3%,detour=2us", 0.97),
+        ("rank=0,share=30%,period=10us", 0.7),
+        ("step=1,share=50%,detour=5us,pattern=coscheduled", 0.75),
+    ] {
+        let scenario = scenario(&format!("--jitter share=2%,detour=1us --jitter {second}"));
+        let total_ns = graph.run(&scenario, 1, Protocol::Ahead).unwrap().outlines[0].total().0;
+        let seen = 3. * HOUR_NS as f64 / total_ns as f64;
+        assert!((seen - 0.98 * free).abs() < 1e-3, "{second}: {seen}");
+    }
+}
+
+/// Sources merge if any two cross, even two with no detours.
+#[test]
+fn stacked_sources_add_to_short_steps_what_merged_ones_do() {
+    let mut trace = TraceBuilder::new(64);
+    for (step, rank) in (0..2_000).flat_map(|step| (0..64).map(move |rank| (step, rank))) {
+        trace.rank(rank).step(step).compute(95_000).allreduce(i64::from(step + 1) * 100_000);
+    }
+    let graph = laid_out(&trace.finish(), None, 1);
+    let crossing = "--jitter rank=0..1,share=0% --jitter rank=1..2,share=0%";
+    for second in ["share=3%,detour=2us", "share=3%,detour=50us", "share=10%,period=170us"] {
+        let [stacked, merged] = ["", crossing].map(|more| {
+            let flags = format!("--jitter share=2%,detour=10us --jitter {second} {more}");
+            let flags = scenario(&format!("{flags} --noise-clock exact"));
+            (graph.run(&flags, 1, Protocol::Ahead).unwrap().outlines[0].total().0 - 200_000_000)
+                as f64
+        });
+        assert!(
+            stacked != merged && (stacked / merged - 1.).abs() < 0.03,
+            "{second}: {stacked} {merged}"
+        );
+    }
 }
 
 #[test]

@@ -18,6 +18,8 @@ pub struct Case {
     pub jitter: Vec<&'static str>,
     /// A region, to which the first of them is limited.
     pub jitter_in: Option<&'static str>,
+    /// Whether two of them are fine, so that work pays for each source's detours in full.
+    pub stacks: bool,
     pub seed: u64,
     pub exact_clock: bool,
     /// A region, and a percentage.
@@ -54,7 +56,15 @@ impl Case {
         vec![
             none(),
             Self { jitter: vec!["node=1,share=2%"], seed: 7, ..none() },
-            Self { jitter: vec!["share=3%,detour=20us", "rank=3,share=9%,detour=50us"], ..none() },
+            Self {
+                jitter: vec!["share=3%,detour=20us", "rank=3,share=9%,detour=50us"],
+                stacks: true,
+                ..none()
+            },
+            Self {
+                jitter: vec!["share=3%,detour=20us", "rank=3,share=29%,detour=150us"],
+                ..none()
+            },
             Self { jitter: vec!["share=2%,detour=100us,pattern=periodic,shared=node"], ..none() },
             Self { slow_comm: Some(("halo", 20)), ..none() },
             Self { slow_compute: Some((17, 50)), more_latency_ns: 1000, ..none() },
@@ -168,6 +178,7 @@ struct Rank<'a> {
     started: bool,
     /// The detours of each source that may still matter.
     detours: Vec<std::iter::Peekable<Detours<'a>>>,
+    stacks: bool,
 }
 
 struct Oracle<'a> {
@@ -256,7 +267,7 @@ pub fn replay(graph: &MemoryGraph, case: &Case) -> Replayed {
         balanced: balanced(graph, case),
         replayed,
     };
-    let at = |start: i64| Rank { clock: start, left: HALF, ..Rank::default() };
+    let at = |start: i64| Rank { clock: start, left: HALF, stacks: case.stacks, ..Rank::default() };
     let mut ranks: Vec<Rank> = plan.rank_start.iter().map(|start| at(start.0)).collect();
     for segment in model.segments() {
         let first = WindowId(segment.start);
@@ -289,6 +300,9 @@ pub fn replay(graph: &MemoryGraph, case: &Case) -> Replayed {
 impl Rank<'_> {
     /// The first `quiet` sources do not apply.
     fn work(&mut self, mut now: i64, mut work: i64, quiet: usize) -> i64 {
+        if self.stacks {
+            return self.work_under_each(now, work, quiet);
+        }
         loop {
             let next = self.detours.iter_mut().skip(quiet).filter_map(|source| {
                 while source.next_if(|&(_, end)| end <= now).is_some() {}
@@ -300,6 +314,22 @@ impl Rank<'_> {
                     now = end;
                 }
                 _ => return now + work,
+            }
+        }
+    }
+
+    fn work_under_each(&mut self, now: i64, work: i64, quiet: usize) -> i64 {
+        let (mut paid, mut done) = (vec![now; self.detours.len()], now + work);
+        loop {
+            let before = done;
+            for (source, paid) in self.detours.iter_mut().zip(&mut paid).skip(quiet) {
+                while let Some((start, end)) = source.next_if(|&(start, _)| start < done) {
+                    done += (end - start.max(*paid)).max(0);
+                    *paid = end.max(*paid);
+                }
+            }
+            if done == before {
+                return done;
             }
         }
     }
