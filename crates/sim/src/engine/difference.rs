@@ -54,9 +54,8 @@ pub fn difference(
     let first = model.segment_of(window).start;
     let waves = match start {
         _ if !model.has_only_rules() => return Err(SimError::TooWide),
-        _ if first == window.0 => vec![Wave::default(); variants],
         Some(Checkpoint::Waves(waves)) if waves.len() == variants => waves.clone(),
-        // The segment was taken from the recording up to here, so nothing differs yet.
+        // The segment begins here, or was taken from the recording so far: nothing differs yet.
         _ if !model.touches(first..window.0) => {
             let offset = Nanos::ZERO - plan.window_start(WindowId(first));
             vec![Wave { offset, ..Wave::default() }; variants]

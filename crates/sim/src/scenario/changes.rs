@@ -135,8 +135,8 @@ pub(super) enum Meaning {
     OffNode(Vec<PathChange>),
 }
 
-/// In the order of [`Scenario::CLAUSE_FLAGS`].
-pub(super) const KINDS: [Kind; Scenario::CLAUSE_FLAGS.len()] = {
+/// In the order of a [`Scenario`]'s lists of clauses.
+pub(super) const KINDS: [Kind; 9] = {
     use Parser::{BothPaths, OffNode, Rule};
     [
         Kind::new("jitter", "OS jitter", "share=2%,detour=1ms", Rule(jitter)),

@@ -37,8 +37,11 @@ mod tests {
     #[test]
     fn every_flag_is_described_with_the_settings_that_it_reads() {
         let kinds = Scenario::kinds();
-        let flags: Vec<_> = kinds.iter().map(|own| own.kind.replace('_', "-")).collect();
-        assert_eq!(flags, Scenario::CLAUSE_FLAGS);
+        for (kind, flag) in kinds.iter().zip(Scenario::CLAUSE_FLAGS) {
+            let (mut by_flag, text) = (Scenario::default(), kind.example.to_string());
+            by_flag.add_flag(flag, &text).unwrap();
+            assert_eq!(Scenario::from_toml(&format!("{} = '{text}'", kind.kind)), Ok(by_flag));
+        }
         let trim = kinds.iter().find(|own| own.kind == "trim").unwrap();
         let setting = |name| trim.settings.iter().find(|own| own.name == name).unwrap();
         assert!(setting("to").required && !setting("only").required);

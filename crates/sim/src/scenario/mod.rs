@@ -18,6 +18,7 @@ use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use changes::KINDS;
 pub use clause::Clause;
 pub use kinds::ClauseKind;
 pub use units::{duration_ns, percent};
@@ -123,17 +124,13 @@ pub struct Variant {
 
 impl Scenario {
     /// The flags that take clauses.
-    pub const CLAUSE_FLAGS: [&str; 9] = [
-        "jitter",
-        "slow-comm",
-        "slow-compute",
-        "delay",
-        "shorten",
-        "trim",
-        "balance",
-        "network",
-        "loggp",
-    ];
+    pub const CLAUSE_FLAGS: [&str; KINDS.len()] = {
+        let (mut flags, mut at) = ([""; KINDS.len()], 0);
+        while at < flags.len() {
+            (flags[at], at) = (KINDS[at].flag, at + 1);
+        }
+        flags
+    };
 
     /// Those of them that mend the trace before the others apply, unless they say `times=predicted`.
     const MENDS: [&str; 3] = ["shorten", "trim", "balance"];

@@ -2,8 +2,8 @@
 //! that would pass a limit is right or refused.
 
 use fastrand::Rng;
-use ripplecast_sim::{MemoryGraph, Protocol, Scenario};
-use ripplecast_trace::{Op, Step, TraceBuilder};
+use ripplecast_sim::{MemoryGraph, Model, Protocol, Scenario};
+use ripplecast_trace::{Nanos, Op, Step, TraceBuilder};
 
 use crate::support::{laid_out, scenario};
 
@@ -155,29 +155,52 @@ fn what_if(rng: &mut Rng) -> Vec<String> {
         format!("--slow-comm by={}%", rng.i32(-100..900)),
         format!("--delay rank={rank},step={step},for={}ms", rng.i32(1..50)),
         format!("--network latency=+{}us", rng.i32(1..500)),
-        "--jitter share=10%,detour=100us,pattern=periodic --noise-clock exact".into(),
-        // Noise restarts by segment, and the twin has other segments.
-        "--jitter node=1,share=10%,detour=100us --jitter rank=0,detour=50us,period=1ms --noise-clock exact".into(),
+        "--jitter share=10%,detour=100us,pattern=periodic".into(),
+        "--jitter node=1,share=10%,detour=100us --jitter rank=0,detour=50us,period=1ms".into(),
         "--costs model --loggp L=25us,o=15us,g=10us,G=6ns,S=65535".into(),
     ];
     all.into_iter().filter(|_| rng.u8(..3) == 0).collect()
 }
 
+/// The twin as if it had been recorded with the job's fixed cuts at the job's times. Those decide
+/// only where noise restarts, and what it then draws.
+fn with_restarts_of(job: &MemoryGraph, twin: &MemoryGraph) -> MemoryGraph {
+    let (mut twin, mut plan) = (twin.clone(), (*twin.plan).clone());
+    let mut cuts = job.plan.windows.iter().filter(|own| own.fixed);
+    let mut later = Nanos::ZERO;
+    for window in &mut plan.windows {
+        if window.fixed {
+            later = cuts.next().expect("both have the same fixed cuts").end - window.end;
+        }
+        window.end += later;
+    }
+    twin.plan = plan.into();
+    twin
+}
+
 #[test]
 fn a_mended_trace_answers_any_what_if_as_its_twin_does() {
+    let mut restarted = 0;
     for seed in 0..60 {
         let rng = &mut Rng::with_seed(seed);
         let (job, mends, twin) = faulty(rng);
         let (job, twin) = (job.graph(rng.u64(20..400)), twin.graph(3_000));
         for _ in 0..4 {
             let changes = what_if(rng).join(" ");
-            let both = format!("{changes} {}", mends.join(" "));
-            let mended = total_ns(&job, &scenario(&both)).unwrap();
-            let right = total_ns(&twin, &scenario(&changes)).unwrap();
-            // Balanced lengths are rounded in other ways.
-            assert!((mended - right).abs() <= 1_000, "{seed}, {both}: {mended} for {right}");
+            for (twin, clock) in [(&twin, "exact"), (&with_restarts_of(&job, &twin), "restarted")] {
+                let changes = format!("{changes} --noise-clock {clock}");
+                let both = format!("{changes} {}", mends.join(" "));
+                let mended = total_ns(&job, &scenario(&both)).unwrap();
+                let right = total_ns(twin, &scenario(&changes)).unwrap();
+                // Balanced lengths are rounded in other ways.
+                assert!((mended - right).abs() <= 1_000, "{seed}, {both}: {mended} for {right}");
+                let segments =
+                    Model::new(job.plan.clone(), &scenario(&both)).unwrap().segments().len();
+                restarted += usize::from(changes.contains("jitter") && segments > 1);
+            }
         }
     }
+    assert!(restarted > 50, "only {restarted} comparisons met a restart");
 }
 
 #[test]
