@@ -46,3 +46,10 @@ break the promise that `--loggp` prices every call, so they are kept only where 
 A call's own time is replayed after its edges, so a blocking rendezvous paid o in its edge and again after it, and an
 eager `Sendrecv` paid for its send after the arrival. Taking the call's own o off each of its edges gives
 max(start + o, arrival) for both, with no new kind of edge.
+
+## The two traces that stay wrong
+
+Neither is a fault of the search. In SST/macro's test one alltoall takes 23.3 ms where the model has 0.3 ms of communication, and
+its neighbours agree with the model. Without that stall the sum is right. Its small steps take 20 us against 5, of which only 1 us
+follows any cost. The stencil's four steps send the same messages and take 779, 276, 1,311 and 335 us, so any model without
+residuals gives one length for all. The calibration now keeps its own errors, and a run warns of them whatever else it changes.

@@ -28,6 +28,8 @@ const FACTORS: [f64; 2] = [1. / 1024., 64.];
 const STALL: f64 = 4.;
 /// Costs that must be so many times the quickest flights' may stand in for something else.
 const IMPLAUSIBLE: f64 = 8.;
+/// A model that is off by more comes with a warning.
+const POOR_PERCENT: i32 = 10;
 const MILLION: f64 = 1e6;
 
 /// What the graph's costs are multiplied by, in millionths.
@@ -39,10 +41,14 @@ pub struct Calibration {
     all: u32,
     /// Whether calls keep their stalls where no other node is involved.
     keeps_node_stalls: bool,
+    /// In percent, on the steps that were replayed: the error of their sum, and the median error of one.
+    /// `None` if none could be.
+    errors: Option<[i32; 2]>,
 }
 
 impl Calibration {
-    const NONE: Self = Self { nic: MILLION as u32, all: MILLION as u32, keeps_node_stalls: false };
+    const NONE: Self =
+        Self { nic: MILLION as u32, all: MILLION as u32, keeps_node_stalls: false, errors: None };
 
     /// Whether a scenario has model costs, and leaves L, o or G to the trace.
     pub fn matters(plan: &GraphPlan, scenario: &Scenario) -> bool {
@@ -78,10 +84,32 @@ impl Calibration {
             let calibration = Self { keeps_node_stalls: true, ..best.calibration };
             let kept = Try { calibration, steps_ns: replay(calibration)? };
             if lacks(&kept) < lacks(&best) / 2. {
-                return Ok(search(kept, Knob::All)?.calibration);
+                return Ok(search(kept, Knob::All)?.judged(&recorded));
             }
         }
-        Ok(scaled.calibration)
+        Ok(scaled.judged(&recorded))
+    }
+
+    /// A warning, if no factors make the model describe the trace.
+    pub fn note(self) -> Option<String> {
+        let Some([sum, typical]) = self.errors else {
+            return Some(format!(
+                "Model costs were not calibrated, as no step is within {} million events of a cut. \
+                 They follow the quickest transfers, and may count a shared NIC twice.",
+                MOST_EVENTS / 1_000_000
+            ));
+        };
+        let cause = match sum < -POOR_PERCENT {
+            true => "The recording has stalls in its transfers, which the model leaves out",
+            false => "Its transfers take times that their sizes do not explain",
+        };
+        (sum.abs().max(typical) > POOR_PERCENT).then(|| {
+            format!(
+                "Model costs describe this trace poorly. With no change to it, they miss a typical \
+                 step by {typical}%, and the steps' sum by {sum:+}%. {cause}. Anchored costs keep \
+                 those times, so trust them more."
+            )
+        })
     }
 
     /// The plan that a scenario with model costs is to be applied to.
@@ -186,6 +214,19 @@ fn steps_ns(
 struct Try {
     calibration: Calibration,
     steps_ns: Vec<f64>,
+}
+
+impl Try {
+    fn judged(self, recorded: &[f64]) -> Calibration {
+        let error =
+            |ns: f64, real_ns: f64| libm::round(100. * (ns - real_ns) / real_ns.max(1.)) as i32;
+        let steps = self.steps_ns.iter().zip(recorded);
+        let mut each = Vec::from_iter(steps.map(|(&ns, &real_ns)| error(ns, real_ns).abs()));
+        each.sort_unstable();
+        let of_sum = error(sum(&self.steps_ns), sum(recorded));
+        let errors = each.get(each.len() / 2).map(|&typical| [of_sum, typical]);
+        Calibration { errors, ..self.calibration }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]

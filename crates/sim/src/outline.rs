@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::scenario::limits;
 use crate::{Digest, Model, SimError};
 
+/// Under model costs, a NIC remembers this many busy stretches.
+pub(crate) const MAX_BOOKINGS: usize = 1024;
+
 /// Waiting by kind: the time from a call's start until its cause started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waits(pub [Nanos; WaitKind::COUNT]);
@@ -106,10 +109,23 @@ pub struct WindowOutline {
 pub struct Tally {
     pub windows: BTreeMap<WindowId, WindowOutline>,
     pub phases: BTreeMap<(WindowId, Phase), PhaseOutline>,
+    /// Those that began before the bookings that their NIC remembered, and so found it free.
+    pub unqueued_sends: u64,
 }
 
 impl Tally {
+    /// What a reader must know of the limits that a run met, given all its tallies.
+    pub fn note<'a>(tallies: impl Iterator<Item = &'a Self>) -> Option<String> {
+        let sends = tallies.map(|own| own.unqueued_sends).max().filter(|&sends| sends > 0)?;
+        Some(format!(
+            "A NIC remembers its last {MAX_BOOKINGS} busy stretches. Ranks of one node drew so far \
+             apart that sends began before those ({sends} in all), and did not queue. Those sends may \
+             be too fast."
+        ))
+    }
+
     pub fn merge(&mut self, other: &Self) {
+        self.unqueued_sends += other.unqueued_sends;
         other.windows.iter().for_each(|(&window, outline)| self.add_window(window, *outline));
         for (&key, outline) in &other.phases {
             self.phases.entry(key).or_default().merge(outline);

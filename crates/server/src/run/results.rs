@@ -85,6 +85,8 @@ impl Results {
         let mut outlines = tallies.iter().map(join).collect::<Result<Vec<_>, _>>()?;
         let mut summary = self.summary(spec, &passes[0], &outlines)?;
         summary.notes.extend(model_note(&passes[0], &summary, base));
+        summary.notes.extend(spec.calibration.and_then(|(_, own)| own.note()));
+        summary.notes.extend(Tally::note(tallies.values()));
         outlines.truncate(summary.variants.len());
         let variant_steps = match outlines.len() {
             1 => None,

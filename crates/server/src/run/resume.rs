@@ -114,7 +114,8 @@ pub(super) async fn untouched(
         let [start, end] = [part.windows.start, part.windows.end].map(WindowId);
         let windows = whole.windows.range(start..end).map(|(&key, &own)| (key, own)).collect();
         let phases = whole.phases.range((start, Phase(0))..(end, Phase(0)));
-        (part, vec![Tally { windows, phases: phases.map(|(&key, &own)| (key, own)).collect() }])
+        let phases = phases.map(|(&key, &own)| (key, own)).collect();
+        (part, vec![Tally { windows, phases, ..Tally::default() }])
     };
     Ok(parts.into_iter().map(with_tally).collect())
 }

@@ -41,7 +41,7 @@ pub(super) struct Context {
     pub ledger: Ledger,
     pub spares: Spares,
     /// By variant.
-    tallies: Vec<Tally>,
+    pub tallies: Vec<Tally>,
     baseline: Baseline,
     /// By partition.
     pub outgoing: BTreeMap<u32, Frame>,

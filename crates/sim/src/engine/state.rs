@@ -14,8 +14,8 @@ use crate::noise::Detours;
 
 pub(super) const STALE: SimError = SimError::Inconsistent("a checkpoint does not fit the graph");
 
-/// A node, and from when to when its NIC is booked.
-pub(super) type Calendar = (u32, Vec<[i64; 2]>);
+/// A node, the end of the last booking that its NIC has forgotten, and from when to when it is booked.
+pub(super) type Calendar = (u32, Option<i64>, Vec<[i64; 2]>);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShardState {

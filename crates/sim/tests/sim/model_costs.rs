@@ -1,10 +1,12 @@
 //! `--costs model` on programs small enough to work out by hand.
 
-use ripplecast_sim::{MemoryGraph, Model, Protocol};
+use std::sync::Arc;
+
+use ripplecast_sim::{Calibration, MemoryGraph, Model, Protocol, Tally, Task, run_task};
 use ripplecast_trace::{ChunkSink, RankId, RankWriter, RegionKey, Step, TraceBuilder, TraceHeader};
 use ripplecast_trace::{Collective, CommId, Event, MemoryTrace, Nanos, Op, Part, PartKind};
 
-use crate::support::{graph, scenario};
+use crate::support::{graph, laid_out, scenario};
 
 const MS: i64 = 1_000_000;
 
@@ -222,6 +224,46 @@ fn model_costs_keep_the_usual_scatter_of_flights_and_no_stall() {
 
     let stalled = swaps(131_072, |step| if step == 9 { 300 * MS } else { 200_000 });
     assert_total(&stalled, "", &swaps(131_072, |_| 200_000));
+}
+
+#[test]
+fn a_model_that_no_factor_fits_to_the_steps_says_by_how_much_it_misses() {
+    let note = |graph: MemoryGraph| Calibration::of(&graph.plan, &graph).unwrap().note();
+    assert_eq!(note(swaps(131_072, |_| 200_000)), None);
+    // Of 329 ms, it leaves out the stall's 300.
+    let stalled = note(swaps(131_072, |step| 200_000 + i64::from(step == 9) * 300 * MS)).unwrap();
+    assert!(
+        stalled.contains("step by 0%, and the steps' sum by -91%. The recording has stalls"),
+        "{stalled}"
+    );
+    // Steps of 2, 2 and 5 ms all take 3.
+    let uneven = note(swaps(131_072, |step| [MS, MS, 4 * MS][step as usize % 3])).unwrap();
+    assert!(uneven.contains("step by 50%, and the steps' sum by +0%. Its transfers"), "{uneven}");
+}
+
+/// Two ranks of a node send in turn, to ranks of their own.
+#[test]
+fn sends_that_a_nic_has_forgotten_the_bookings_for_are_counted() {
+    let mut trace = TraceBuilder::new(4).ranks_per_node(2);
+    for (step, rank) in (0..1_500).flat_map(|step| [(step, 0), (step, 1)]) {
+        let sent_ns = i64::from(step) * MS + i64::from(rank + 1) * 1_000;
+        let own = trace.rank(rank).step(step).bytes(8);
+        own.compute(sent_ns - own.now_ns()).send(rank + 2, sent_ns + 100);
+        trace.rank(rank + 2).step(step).bytes(8).recv(rank, sent_ns + 2_000);
+    }
+    let (trace, costs) = (trace.finish(), "--costs model --loggp L=1us,o=100ns,g=10ns,G=0");
+    for graph in [graph(&trace), laid_out(&trace, None, 1)] {
+        let tally = |flags: &str| {
+            let model = Model::new(graph.plan.clone(), &scenario(&format!("{costs} {flags}")));
+            let model = Arc::new(model.unwrap());
+            let task = Task::new(&model, 0..graph.plan.windows.len() as u32, 2);
+            run_task(&model, task, None, &graph).unwrap().0.tallies.swap_remove(0)
+        };
+        assert_eq!(Tally::note([tally("")].iter()), None);
+        // The NIC is full of rank 0's later bookings once that has sent 1,025.
+        let note = Tally::note([tally("--delay rank=0,step=0,for=2s")].iter()).unwrap();
+        assert!(note.contains("(476 in all)"), "{note}");
+    }
 }
 
 /// Two ranks share one processor, and in two steps of three lose it for 20 ms inside a call.

@@ -277,6 +277,7 @@ impl Timestamps {
             ends.push(tile.run.end(setting));
             context.spares.keep(tile.run.memory);
         }
+        context.tallies[self.turn.variant as usize].unqueued_sends += self.nics.unqueued_sends();
         std::mem::take(&mut self.nics).keep(&mut ends);
         (self.ends, self.channels) = (Some(ends), None);
         Ok(())

@@ -15,9 +15,8 @@ use crate::engine::awake::recorded_tile;
 use crate::engine::state::{Calendar, ShardState};
 use crate::engine::tile_run::{Events, Setting};
 use crate::model::Rules;
+use crate::outline::MAX_BOOKINGS;
 
-/// A NIC remembers this many busy stretches. A send from before them all finds it free.
-const MAX_BOOKINGS: usize = 1024;
 const FEW_BOOKINGS: usize = 8;
 const UNKNOWN: i64 = i64::MIN;
 const NO_SEND: u32 = u32::MAX;
@@ -45,6 +44,9 @@ struct Nic {
     bookings: Vec<[i64; 2]>,
     /// How many of the first of those no longer count.
     forgotten: usize,
+    /// The end of the last that it forgot, and how many sends began before that.
+    forgotten_ns: Option<i64>,
+    unqueued_sends: u64,
     /// The next send to book it.
     next: u32,
 }
@@ -52,6 +54,7 @@ struct Nic {
 impl Nic {
     fn book(&mut self, mut start_ns: i64, length_ns: i64) -> i64 {
         let (bookings, forgotten) = (&mut self.bookings, self.forgotten);
+        self.unqueued_sends += u64::from(Some(start_ns) < self.forgotten_ns);
         // Most sends come after all that are booked, or nearly.
         let later = bookings[forgotten..]
             .iter()
@@ -81,6 +84,9 @@ impl Nic {
             }
         }
         self.forgotten = forgotten.max(bookings.len().saturating_sub(MAX_BOOKINGS));
+        if self.forgotten > forgotten {
+            self.forgotten_ns = self.forgotten_ns.max(Some(bookings[self.forgotten - 1][1]));
+        }
         if self.forgotten >= MAX_BOOKINGS {
             bookings.drain(..std::mem::take(&mut self.forgotten));
         }
@@ -119,9 +125,11 @@ impl Nics {
             })
         };
         let nics: Vec<_> = ranks.iter().map(|rank| nic_of(plan.rank_node[rank.index()])).collect();
-        let calendars: Vec<_> =
-            calendars.into_iter().map(|(node, own)| (nic_of(node), own)).collect();
-        calendars.into_iter().for_each(|(nic, own)| self.nics[nic as usize].bookings = own);
+        let calendars: Vec<_> = calendars.into_iter().map(|own| (nic_of(own.0), own)).collect();
+        for (nic, (_, forgotten_ns, bookings)) in calendars {
+            let nic = &mut self.nics[nic as usize];
+            (nic.forgotten_ns, nic.bookings) = (forgotten_ns, bookings);
+        }
 
         self.track_nics.push(nics.clone());
         if events.pricing.nic_ns.is_empty() {
@@ -224,6 +232,10 @@ impl Nics {
         Some((Some(send.start_ns).filter(|&ns| ns != UNKNOWN), (next.place, next.slot)))
     }
 
+    pub fn unqueued_sends(&self) -> u64 {
+        self.nics.iter().map(|nic| nic.unqueued_sends).sum()
+    }
+
     /// Hands each NIC's bookings on to the next window, without those that no rank can still meet.
     pub fn keep(self, states: &mut [ShardState]) {
         let mut earliest_ns = vec![i64::MAX; self.nics.len()];
@@ -235,7 +247,7 @@ impl Nics {
         for (mut nic, earliest_ns) in self.nics.into_iter().zip(earliest_ns) {
             nic.bookings.drain(..nic.forgotten);
             nic.bookings.retain(|&[_, end_ns]| end_ns > earliest_ns);
-            states[nic.place as usize].nics.push((nic.node, nic.bookings));
+            states[nic.place as usize].nics.push((nic.node, nic.forgotten_ns, nic.bookings));
         }
     }
 }
