@@ -83,13 +83,14 @@ fn tile(
         .ok_or(SimError::Inconsistent("no such tile"))
 }
 
-/// Hands over the recorded work in some windows of one shard.
+/// Hands over the recorded work in some windows of one shard, compute of no length included.
 pub(crate) fn recorded(
     read: ReadTiles<'_>,
     (shard, windows): (ShardId, impl Iterator<Item = u32>),
     mut take: impl FnMut(Piece),
 ) -> Result<(), SimError> {
-    let (mut decoder, mut reader) = (Decoder::default(), Reader::default());
+    let (mut decoder, mut reader) =
+        (Decoder::default(), Reader { keeps_empty: true, ..Reader::default() });
     let mut take = |work: Work<'_>| work.each().for_each(&mut take);
     for window in windows.map(WindowId) {
         reader.read(
@@ -108,6 +109,7 @@ pub(crate) fn recorded(
 struct Reader {
     /// By bundle.
     held: Vec<Held>,
+    keeps_empty: bool,
 }
 
 #[derive(Default)]
@@ -185,7 +187,9 @@ impl Reader {
                     let (class, pieces) = (wiring.classes[operand], &mut latest[bundle]);
                     values.for_each(|(lane, ns)| pieces.ns[lane] = ns);
                     let mask = match class.kind {
-                        WorkKind::Compute => mask & lanes_where(|lane| pieces.ns[lane] > 0),
+                        WorkKind::Compute if !self.keeps_empty => {
+                            mask & lanes_where(|lane| pieces.ns[lane] > 0)
+                        }
                         _ => mask,
                     };
                     if mask != 0 {

@@ -235,6 +235,34 @@ fn balancing_keeps_all_work_however_little_the_others_had() {
 }
 
 #[test]
+fn a_rank_whose_block_is_empty_takes_its_share_of_the_work() {
+    let (mut job, mut twin) = (Job::even(MS), Job::even(MS));
+    job.turns().for_each(|turn| turn.work_ns[0] = 0);
+    job.steps.iter_mut().skip(1).for_each(|turns| turns[0].work_ns[0] = 60 * MS);
+    twin.turns()
+        .enumerate()
+        .for_each(|(at, turn)| turn.work_ns[0] = 10 * MS * i64::from(at >= RANKS));
+    for job in [&mut job, &mut twin] {
+        job.steps.iter_mut().for_each(|turns| turns[1].work_ns[1] = 49 * MS);
+    }
+    let mut emptied = job.clone();
+    emptied.steps.iter_mut().for_each(|turns| turns[2].work_ns[0] = 7 * MS);
+    for (job, mend) in [(job, ""), (emptied, "--shorten rank=2,region=physics,by=100%")] {
+        for changes in ["", "--slow-compute by=100%", "--balance rank=0.."] {
+            let flags = format!("{mend} --balance region=physics {changes}");
+            for graph in [job.graph(20), job.graph(3_000)] {
+                let (mended, right) =
+                    (total_ns(&graph, &scenario(&flags)), predicted_ns(&twin, changes));
+                assert!(
+                    (mended.clone().unwrap() - right.clone().unwrap()).abs() < 100,
+                    "{flags}: {mended:?} for {right:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn a_stall_of_hours_or_months_goes_in_and_comes_out_exactly() {
     for ns in [2 * HOUR + 1, 4_000 * HOUR + 1] {
         let (twin, mut job) = (Job::even(MS), Job::even(MS));
