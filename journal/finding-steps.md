@@ -136,3 +136,27 @@ The new sums made the finder about 20% slower. Letting each mark remember which 
 Sharing one square root among a call's marks gained nothing. Writing the seven kinds out, with roots in single precision, did the rest:
 on eight recordings and one core, three times in turn, 3.84 to 4.03 s against 4.05 to 4.18 s. Regular programs gain 12 to 19%. ESPRESSO and
 NWChem, whose marks seldom recur, lose 1 to 19%.
+
+## Rounds that are alike one by one
+
+Twenty-seven new recordings (ten solvers of OpenFOAM, three runs of Quantum ESPRESSO, four of LAMMPS, PETSc again) and the earlier ones
+gave 36 right of 48. In six misses the true loop was on the list, and a shorter one passed for a step: 25 exchanges of `rhoCentralFoam`
+that differ only in size, or ESPRESSO's Davidson iterations. Evenness let them through, since it is a mean over the whole run, and
+has to be lax for LAMMPS' rebuilds.
+
+*Likeness* is the share of rounds whose work is within a quarter of the round before. A stall or output spoils two rounds, and a drift none.
+
+| | Likeness |
+|---|---|
+| True steps of the first 39 traces, but for a GPU program with no loop around its steps | 0.79 to 1 |
+| The loops that were wrongly taken in ESPRESSO and OpenFOAM | 0.02 to 0.42 |
+
+Output in every nth round leaves room for 1 - 2/n. A loop that falls well short of that, inside one whose rounds are alike, is a piece of it.
+So is an unsteady count with no call of its own, such as the four solves of `simpleFoam`. That gave five more. Nine of the recordings were made
+after this, and seven were right, before it and after. The other two were LAMMPS with frequent rebuilds, where the calls that a rebuild replaces
+have more marks than the step's own. Those marks skip rounds, which makes them plainly less steady, and that mended one. The total is 42 of 48.
+Of 2,000 random programs, 53 are wrong, as before.
+
+What failed: counting the distinct calls that a loop adds. LAMMPS' rebuild more than doubles them, and ESPRESSO's step adds a twentieth, since both
+call through a few library functions. Asking fewer marks of a steady count mended nothing more, and gave HPCC 12 steps. NWChem is still wrong: its
+iterations are alike, and its three geometry steps make five solves, too few to tell from chance.

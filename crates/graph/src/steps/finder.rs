@@ -19,6 +19,9 @@ const START_UP: Nanos = Nanos(1_000_000);
 /// A longer pause between two calls is one event, such as a stall or reading input, and not activity.
 const PAUSE: Nanos = Nanos(1_000_000);
 
+/// Two periods are alike if the lesser holds this share of the other's work.
+const ALIKE: f32 = 0.75;
+
 /// Half the digits are plenty, and cost half as much.
 #[inline(always)]
 fn root(ns: f64) -> f64 {
@@ -51,6 +54,9 @@ pub(super) struct Recurrences {
     /// The calls between the last two, and the sum of the lesser of every two such gaps in a row.
     last_gap: u32,
     alike_calls: u64,
+    /// The work between the last two, and how many periods held about as much as the one before.
+    last_ns: f32,
+    alike_periods: u32,
     /// Over the work between recurrences: the sums of square roots and of squares, and the greatest.
     roots: f64,
     squares: f64,
@@ -102,6 +108,12 @@ impl Recurrences {
         if self.count > 2 { (self.alike_calls as f64 / calls).min(1.0) } else { 1.0 }
     }
 
+    /// From 0 to 1: the share of periods that hold about the same work as the one before. Stalls and
+    /// output spoil few of them, and a slow drift none.
+    pub fn likeness(&self) -> f64 {
+        if self.count > 2 { f64::from(self.alike_periods) / f64::from(self.count - 2) } else { 1.0 }
+    }
+
     /// How often it recurs, if recurrences with no work between them count as one.
     pub fn bursts(&self) -> f64 {
         match self.work_ns() - self.longest_ns < 1.0 {
@@ -145,6 +157,8 @@ impl Recurrences {
             gaps,
             last_gap: 0,
             alike_calls: 0,
+            last_ns: 0.0,
+            alike_periods: 0,
             roots,
             squares,
             longest_ns,
@@ -159,6 +173,10 @@ impl Recurrences {
         self.gaps = (fewest.min(gap), most.max(gap));
         self.alike_calls += u64::from(gap.min(std::mem::replace(&mut self.last_gap, gap)));
         let period_ns = place.work_ns - self.last.work_ns;
+        let (now, before) =
+            (period_ns as f32, std::mem::replace(&mut self.last_ns, period_ns as f32));
+        self.alike_periods +=
+            u32::from(self.count > 1 && ALIKE * now.max(before) <= now.min(before));
         self.count = self.count.saturating_add(1);
         self.roots += root(period_ns);
         self.squares += period_ns * period_ns;

@@ -20,6 +20,12 @@ const MUCH_LESS_EVEN: u16 = 30;
 const STEADY: u16 = 900;
 /// Most marks that recur by chance are less so.
 const ROUGHLY_STEADY: u16 = 750;
+const MUCH_LESS_STEADY: u16 = 80;
+/// The time steps of real programs are at least this often like the one before.
+const ALIKE: u16 = 750;
+/// In hundredths: a steady loop, and any other, may fall to this share of the likeness that the
+/// loop around it leaves room for. The rest is allowed for noise.
+const LIKE_ENOUGH: (u64, u64) = (65, 80);
 const EXPLAINED: u16 = 700;
 /// Anything shorter is more likely a solver's iteration, or one exchange of many.
 const SHORTEST: Nanos = Nanos(50_000);
@@ -61,6 +67,7 @@ impl Level {
             evenness: median(shapes, |it| it.evenness),
             explained: median(shapes, |it| it.explained),
             steadiness: median(shapes, |it| it.steadiness),
+            likeness: median(shapes, |it| it.likeness),
             has_solve: median(shapes, |it| it.has_solve),
             marks: median(shapes, |it| it.marks),
             has_call: median(shapes, |it| it.has_call),
@@ -143,6 +150,22 @@ impl Level {
         LONGEST_RUN.min(self.shape.calls / 100)
     }
 
+    /// Whether each round is like the one before, both in its calls and in its work.
+    fn is_plain(&self) -> bool {
+        self.is_steady() && self.shape.likeness >= ALIKE
+    }
+
+    /// Whether its rounds do unlike things, which add up to the like rounds of `plain`, the nearest
+    /// such loop around it. Output would only make one round in each of those differ.
+    fn is_medley_in(&self, plain: &Self) -> bool {
+        let (own, other) = (&self.shape, &plain.shape);
+        let times = (other.calls + own.calls / 2) / own.calls;
+        let room = u64::from(other.likeness) * times.saturating_sub(2) / times;
+        let share = if self.is_steady() { LIKE_ENOUGH.0 } else { LIKE_ENOUGH.1 };
+        100 * u64::from(own.likeness) < share * room
+            || !own.has_message && own.steadiness < ROUGHLY_STEADY && plain.backing > self.backing
+    }
+
     fn is_piece_of(&self, longer: &Self) -> bool {
         let (own, other) = (&self.shape, &longer.shape);
         let times = (other.calls + own.calls / 2) / own.calls;
@@ -178,7 +201,7 @@ impl Level {
             || is_phase
             || lacks_collective
             || is_iteration
-            || (is_ragged && ends_solve)
+            || is_ragged && (ends_solve || other.has_message && longer.is_plain())
     }
 
     /// Whether this level is the same loop as `best`, with the steps that longer marks miss: the
@@ -209,8 +232,14 @@ fn best_like(level: &Level, levels: &[Level]) -> Level {
         .map(|other| other.shape.evenness.saturating_sub(MUCH_LESS_EVEN))
         .max()
         .unwrap_or(0);
-    let best =
-        alike.clone().filter(|it| it.shape.evenness >= least).max_by_key(merit).unwrap_or(level);
+    // So may the calls that some steps do without, but their rounds are plainly less steady.
+    let skips_rounds = |it: &Level| {
+        it.shape.steadiness + MUCH_LESS_STEADY < level.shape.steadiness
+            && it.shape.count + 2 < level.shape.count
+            && !it.shape.has_message
+    };
+    let fit = alike.clone().filter(|it| it.shape.evenness >= least && !skips_rounds(it));
+    let best = fit.max_by_key(merit).unwrap_or(level);
     let whole = alike.find(|other| other.shape.count > best.shape.count && other.completes(best));
     // It is the same loop, so the marks of the one show the other too.
     let marked = |it: &Level| Shape { marks: it.shape.marks.max(best.shape.marks), ..it.shape };
@@ -231,7 +260,9 @@ pub(super) fn loops(levels: &[Level]) -> Vec<Level> {
             other.shape.count.abs_diff(level.shape.count) <= 2 + level.shape.count / 8
         };
         let alike = levels.iter().filter(|it| it.is_regular && it.is_like(level) && is_near(it));
+        let is_same = |it: &Level| it.shape.count.abs_diff(level.shape.count) <= 1;
         level.shape.has_message
+            || alike.clone().any(|it| it.shape.has_message && is_same(it))
             || 2 * alike.map(|it| u64::from(it.shape.marks)).sum::<u64>() >= level.covering_marks()
     });
     loops.sort_by_key(|level| std::cmp::Reverse(level.shape.count));
@@ -243,7 +274,9 @@ pub(super) fn loops(levels: &[Level]) -> Vec<Level> {
 pub(super) fn pick(levels: &[Level]) -> Option<Level> {
     let loops = loops(levels);
     let is_piece = |level: &Level| {
-        loops.iter().any(|longer| longer.surrounds(level) && level.is_piece_of(longer))
+        let around = || loops.iter().filter(|longer| longer.surrounds(level));
+        around().any(|longer| level.is_piece_of(longer))
+            || around().find(|it| it.is_plain()).is_some_and(|it| level.is_medley_in(it))
     };
     let roughly = || {
         let best = levels.iter().copied().filter(|level| level.shape.has_message);

@@ -33,8 +33,9 @@ pub(super) struct Shape {
     /// follows calls that come about this often, and not just in some longer period.
     pub evenness: u16,
     pub explained: u16,
-    /// Likewise [`Recurrences::steadiness`].
+    /// Likewise [`Recurrences::steadiness`] and [`Recurrences::likeness`].
     pub steadiness: u16,
+    pub likeness: u16,
     /// How many of the rank's marks recur this often, and whether any is a single call, or a single
     /// call that communicates.
     pub marks: u16,
@@ -223,6 +224,7 @@ fn period(
         evenness: (evenness * 1000.0) as u16,
         explained: (1000.0 * (carried_ns(&usual) + 1.0) / (carried_ns(&calls) + 1.0)) as u16,
         steadiness: (1000.0 * marks.iter().map(|it| it.steadiness()).fold(0.0, f64::max)) as u16,
+        likeness: (1000.0 * marks.iter().map(|it| it.likeness()).fold(0.0, f64::max)) as u16,
         marks: all_marks.min(MOST_MARKS) as u16,
         has_call,
         has_message: marks.iter().any(|it| it.is_call && it.op != Op::Compute),

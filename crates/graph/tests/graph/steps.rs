@@ -307,6 +307,35 @@ fn a_step_of_many_thousands_of_unlike_calls_holds_its_iterations() {
 }
 
 #[test]
+fn many_like_exchanges_between_two_sums_are_steps_only_if_their_work_is_alike() {
+    let found = |work_us: fn(i64) -> i64| {
+        let mut job = Job::new(2);
+        for _ in 0..30 {
+            (0..25).for_each(|field| _ = job.library("scatter", work_us(field) * US));
+            job.library("norm", 100 * US);
+        }
+        job.found()
+    };
+    assert_eq!(found(|field| [60, 300, 120, 90, 200][field as usize % 5]), 30);
+    assert_eq!(found(|field| if field == 7 { 250 } else { 150 }), 750);
+}
+
+#[test]
+fn a_few_unlike_sweeps_with_no_call_of_their_own_are_one_step() {
+    let mut job = Job::new(2);
+    for _ in 0..40 {
+        for sweeps in [2, 1, 3, 12] {
+            job.library("norm", 100 * US).library("norm", 100 * US);
+            for _ in 0..sweeps {
+                (0..4).for_each(|_| _ = job.library("scatter", 5 * US));
+                job.library("norm", 5 * US);
+            }
+        }
+    }
+    assert_eq!(job.found(), 40);
+}
+
+#[test]
 fn a_loop_of_start_up_is_not_around_quick_steps() {
     let mut job = Job::new(2);
     (0..5).for_each(|_| _ = job.work("set up", MS).halo("a").halo("b").sum("c"));
