@@ -54,6 +54,14 @@ pub const LONG_PIECE: f32 = 1.5;
 
 /// Two losses are of one kind unless one is so many times the other.
 pub const OTHER_KIND: f32 = 2.5;
+/// Those of two ranks are alike if neither is so many times the other, in its size or in its steps.
+/// One cause slows ranks by the same time or share, give or take their loads.
+pub const ALIKE: f32 = 1.5;
+/// Ranks stall together, and not by chance, if they do in one of so many of their stalls of that size.
+pub const TOGETHER_PARTS: usize = 3;
+/// A bottleneck is mended to this share of the work with which it would just keep up. Without
+/// headroom, the others would still wait whenever anything scatters.
+pub const HEADROOM: f32 = 0.5;
 /// A loss is the program's own uneven load if this share of the steps has one of its kind, and no
 /// rank has it in more than about half of those.
 pub const UNEVEN_STEPS: f32 = 0.8;

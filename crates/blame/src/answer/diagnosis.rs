@@ -57,9 +57,11 @@ pub struct Finding {
     pub last_step: Option<Step>,
     /// In steps. Null unless it is regular.
     pub period: Option<u32>,
-    /// What mending this alone gives back to the whole run, by simulation.
+    /// What mending it gives back to the whole run, by simulation: alone, or after those that it is behind.
     pub gain_ns: Nanos,
-    /// The arguments that make `ripplecast run TRACE` mend it.
+    /// Null unless another finding hides it. Then it is that one's index in `findings`.
+    pub behind: Option<u32>,
+    /// The arguments that make `ripplecast run TRACE` mend it, and those that it is behind.
     pub scenario: Vec<String>,
 }
 

@@ -1,28 +1,29 @@
-//! Gathers the table's entries into losses. Those of one owner and size go together, and so do
-//! those of several owners in the same steps, since they hide each other.
+//! Gathers the table's entries into losses, each of which may become a finding.
+//!
+//! Ranks share a loss only if what they lost is alike, in its steps and its size. To overlap is not
+//! enough. One that is wrongly left apart is still priced behind the other, but one that is wrongly
+//! taken in is blamed for the other's fault.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ripplecast_sim::Activity;
-use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
 
+use super::spell::{self, Spell};
 use crate::Run;
 use crate::books::{Books, Replay};
 use crate::excess::{Overrun, Slowdown};
-use crate::thresholds::{FEWEST, OTHER_KIND, SLOW_GAP, USUAL_PARTS};
+use crate::thresholds::{ALIKE, FEWEST, OTHER_KIND, TOGETHER_PARTS, USUAL_PARTS};
 
-/// Smaller losses are left unexplained.
-const MOST_LOSSES: usize = 64;
+/// A spell is compared with so many groups, those of the largest spells.
+const OPEN_GROUPS: usize = 256;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct Loss<'a> {
+    spells: Vec<Spell<'a>>,
     /// Empty if it is nobody's.
     pub owners: BTreeSet<RankId>,
-    pub overruns: Vec<&'a Overrun>,
-    pub slowdowns: Vec<Slowdown>,
     /// The phases of its worst owner, ascending and apart, and what that lost in them.
     pub phases: Vec<Range<u32>>,
     pub excess_ns: f32,
@@ -30,192 +31,290 @@ pub(super) struct Loss<'a> {
     pub cost_ns: f32,
     /// How often it came.
     pub times: usize,
-    /// Of its ranks that are slow throughout. Zero if it has none.
-    least_pace: f32,
 }
 
-impl Loss<'_> {
-    fn steps(&self) -> usize {
-        self.phases.iter().map(|own| own.len()).sum()
+impl<'a> Loss<'a> {
+    fn of(spells: Vec<Spell<'a>>) -> Self {
+        let mut sums = BTreeMap::<_, [f32; 2]>::new();
+        for own in &spells {
+            let sum = sums.entry(own.owner).or_default();
+            *sum = [sum[0] + own.excess_ns, sum[1] + own.cost_ns];
+        }
+        let worst = sums.iter().max_by(|a, b| a.1[0].total_cmp(&b.1[0]));
+        let (&worst, &[excess_ns, _]) = worst.expect("a loss has a spell");
+        let own = || spells.iter().filter(|own| own.owner == worst);
+        let mut phases = Vec::from_iter(own().map(|own| own.phases.clone()));
+        phases.sort_by_key(|own| own.start);
+        phases.dedup_by(|next, own| {
+            let overlaps = next.start < own.end;
+            own.end = if overlaps { own.end.max(next.end) } else { own.end };
+            overlaps
+        });
+        let lasts = own().any(|own| !own.slowdowns.is_empty());
+        Self {
+            owners: sums.keys().flatten().copied().collect(),
+            cost_ns: sums.values().map(|own| own[1]).fold(0., f32::max),
+            times: if lasts { steps(&phases).max(FEWEST) } else { own().count() },
+            excess_ns,
+            phases,
+            spells,
+        }
+    }
+
+    pub fn overruns(&self) -> impl Iterator<Item = &'a Overrun> + Clone {
+        self.spells.iter().flat_map(|own| own.overruns.iter().copied())
+    }
+
+    pub fn slowdowns(&self) -> impl Iterator<Item = &Slowdown> + Clone {
+        self.spells.iter().flat_map(|own| &own.slowdowns)
+    }
+
+    /// Those whose work is in it, some of them several times.
+    pub fn ranks(&self) -> impl Iterator<Item = RankId> {
+        self.overruns().map(|own| own.rank).chain(self.slowdowns().map(|own| own.rank))
     }
 
     pub fn span(&self) -> Range<u32> {
         self.phases[0].start..self.phases[self.phases.len() - 1].end
     }
 
-    fn shared_steps(&self, other: &Self) -> usize {
-        let shared = |own: &Range<u32>| {
-            let later = &other.phases[other.phases.partition_point(|it| it.end <= own.start)..];
-            let near = later.iter().take_while(|it| it.start < own.end);
-            near.map(|it| (it.start.max(own.start)..it.end.min(own.end)).len()).sum::<usize>()
-        };
-        self.phases.iter().map(shared).sum()
+    pub fn steps(&self) -> usize {
+        steps(&self.phases)
+    }
+
+    /// For each phase, the most that one owner lost in it.
+    pub fn profile(&self, phases: usize) -> Vec<f32> {
+        let (mut most, mut sums) = (vec![0f32; phases], vec![0.; phases]);
+        let mut spells = Vec::from_iter(&self.spells);
+        spells.sort_by_key(|own| own.owner);
+        for own in spells.chunk_by(|a, b| a.owner == b.owner) {
+            let each = || own.iter().flat_map(|it| it.phases.clone().map(move |at| (at, it)));
+            each().for_each(|(at, it)| sums[at as usize] += it.a_step_ns());
+            for at in each().map(|own| own.0 as usize) {
+                most[at] = most[at].max(std::mem::take(&mut sums[at]));
+            }
+        }
+        most
+    }
+
+    /// A rank is not frozen in one call after another, but a network stays slow.
+    fn is_network(&self) -> bool {
+        self.times >= FEWEST && (self.owners.is_empty() || self.is_in_calls())
     }
 
     fn is_in_calls(&self) -> bool {
-        let overruns = self.overruns.iter().map(|own| own.activity);
-        overruns
-            .chain(self.slowdowns.iter().map(|own| own.activity))
-            .all(|own| own == Activity::Calls)
-    }
-
-    /// Whether a smaller loss is part of it.
-    fn takes(&self, other: &Self, run: &Run) -> bool {
-        let (span, own) = (self.span(), other.span());
-        if self.owners.is_empty() && self.times >= FEWEST {
-            let within =
-                (span.start.saturating_sub(1).max(own.start)..own.end.min(span.end + 1)).len();
-            return other.is_in_calls() && 2 * within > own.len();
-        }
-        let (shared, steps) = (other.shared_steps(self), self.steps().max(other.steps()));
-        if !self.owners.is_disjoint(&other.owners) {
-            let is_frequent = shared >= FEWEST && USUAL_PARTS * shared >= steps;
-            return is_frequent && 2 * shared > self.steps().min(other.steps());
-        }
-        let node = |rank: &RankId| run.summary.plan.rank_node[rank.index()];
-        let is_beside =
-            || self.owners.iter().any(|own| other.owners.iter().any(|it| node(it) == node(own)));
-        // Of ranks that are slow throughout, one that is far above the rest is a fault of its own.
-
-        let is_apart =
-            other.least_pace > 0. && self.least_pace > other.least_pace * (1. + SLOW_GAP);
-        let is_comparable = OTHER_KIND * other.excess_ns > self.excess_ns && !is_apart
-            || !self.slowdowns.is_empty()
-                && self.owners.len() >= FEWEST
-                && is_beside()
-                && !is_apart;
-        2 * shared > steps && is_comparable && self.owners.is_empty() == other.owners.is_empty()
-    }
-
-    fn absorb(&mut self, other: Self) {
-        if self.owners.is_empty() {
-            let (span, own) = (self.span(), other.span());
-            self.phases =
-                std::iter::once(span.start.min(own.start)..span.end.max(own.end)).collect();
-        }
-        if other.owners.is_subset(&self.owners) && self.owners.len() == 1 {
-            (self.excess_ns, self.cost_ns) =
-                (self.excess_ns + other.excess_ns, self.cost_ns + other.cost_ns);
-        } else if !self.owners.is_empty() {
-            self.owners.extend(other.owners);
-        }
-        if other.least_pace > 0. {
-            self.least_pace = self.least_pace.min(other.least_pace);
-        }
-        self.overruns.extend(other.overruns);
-        self.slowdowns.extend(other.slowdowns);
+        self.spells.iter().all(|own| own.activity == Activity::Calls)
     }
 }
 
-/// The costliest first. `ideal` has all work as expected.
-pub(super) fn gather<'a>(run: &Run, books: &'a Books, ideal: &Replay) -> Vec<Loss<'a>> {
-    let (plan, (overruns, slowdowns)) = (&run.summary.plan, books.excess.faults());
-    let cost_ns = |rank: RankId, phases: &Range<u32>, excess_ns: f32| {
-        let group = plan.group_of(rank);
-        if group.steps.len() < FEWEST || books.excess.farm_of(rank).is_some() {
-            return excess_ns;
+fn steps(phases: &[Range<u32>]) -> usize {
+    phases.iter().map(|own| own.len()).sum()
+}
+
+fn shared(a: &Range<u32>, b: &Range<u32>) -> usize {
+    (a.start.max(b.start)..a.end.min(b.end)).len()
+}
+
+/// Whether two spans have most of their steps in common.
+fn coincide(a: &Range<u32>, b: &Range<u32>) -> bool {
+    ALIKE * shared(a, b) as f32 > a.len().max(b.len()) as f32
+}
+
+/// The costliest first. `ideal` has all work as expected. `is_notable` says whether a loss may be
+/// worth a line; the parts of one that is not go back to their owners.
+pub(super) fn gather<'a>(
+    (run, books, ideal): (&Run, &'a Books, &Replay),
+    is_notable: impl Fn(&Loss) -> bool,
+) -> Vec<Loss<'a>> {
+    let [hits, stretches] = spell::all(run, books, ideal);
+    let (mut lasting, rest) = joint(stretches, &is_notable);
+    lasting.extend(by_owner(rest, &is_notable));
+    let (mut brief, rest) = joint(hits, &is_notable);
+    brief.extend(by_owner(rest, &is_notable));
+    let network = [&mut lasting, &mut brief].map(|all| all.extract_if(.., |own| own.is_network()));
+    let network = slow_networks(network.into_iter().flatten().collect(), &mut brief);
+    let mut all = with_hits(lasting, noisy_together(brief));
+    for mut own in network {
+        let rank = own.ranks().next().unwrap_or_default();
+        // Slow calls add up along a chain of ranks, so no one rank's excess bounds their cost.
+        own.cost_ns = spell::felt_ns((run, books, ideal), rank, &own.span(), ideal.gain_ns as f32);
+        all.push(own);
+    }
+    all.retain(is_notable);
+    all.sort_by(|a, b| b.cost_ns.total_cmp(&a.cost_ns));
+    all
+}
+
+/// Takes items in the order of their sizes, the largest first. Each joins the first group that it
+/// `fits`, of those whose smallest is under `gap` times its own size.
+fn chains<T>(
+    mut items: Vec<T>,
+    (size, gap): (impl Fn(&T) -> f32, f32),
+    fits: impl Fn(&[T], &T) -> bool,
+) -> Vec<Vec<T>> {
+    items.sort_by(|a, b| size(b).total_cmp(&size(a)));
+    let (mut open, mut closed) = (Vec::<Vec<T>>::new(), Vec::new());
+    for own in items {
+        closed.extend(open.extract_if(.., |it| size(&it[it.len() - 1]) > gap * size(&own)));
+        match open.iter().position(|it| fits(it, &own)) {
+            Some(at) => open[at].push(own),
+            None if open.len() < OPEN_GROUPS => open.push(vec![own]),
+            None => closed.push(vec![own]),
         }
-        // A rank that is ahead of the others, or behind them, is felt in the next step or the last.
-        let felt = phases.start.saturating_sub(1).max(group.start_up.0)
-            ..=phases.end.min(group.shut_down().0);
-        excess_ns.min(felt.map(|phase| ideal.lost_ns(run, Phase(phase)).max(0) as f32).sum())
+    }
+    closed.append(&mut open);
+    closed
+}
+
+fn split_by<T, K: Ord>(items: Vec<T>, key: impl Fn(&T) -> K) -> impl Iterator<Item = Vec<T>> {
+    let mut parts = BTreeMap::<K, Vec<T>>::new();
+    items.into_iter().for_each(|own| parts.entry(key(&own)).or_default().push(own));
+    parts.into_values()
+}
+
+/// The losses of several owners that are alike each time, and the other spells.
+fn joint<'a>(
+    spells: Vec<Spell<'a>>,
+    is_notable: impl Fn(&Loss) -> bool,
+) -> (Vec<Loss<'a>>, Vec<Spell<'a>>) {
+    let (mut rest, owned): (Vec<_>, Vec<_>) = spells.into_iter().partition(|it| it.owner.is_none());
+    let mut sizes = BTreeMap::<_, Vec<f32>>::new();
+    owned.iter().for_each(|own| sizes.entry(own.owner).or_default().push(own.size));
+    let mut occasions = Vec::new();
+    for near in split_by(owned, |own| own.moment) {
+        let fits = |group: &[Spell], own: &Spell| coincide(&group[0].phases, &own.phases);
+        for group in chains(near, (|own| own.size, ALIKE), fits) {
+            match BTreeSet::from_iter(group.iter().map(|own| own.owner)) {
+                owners if owners.len() > 1 => occasions.push((owners, group)),
+                _ => rest.extend(group),
+            }
+        }
+    }
+    type Occasion<'a> = (BTreeSet<Option<RankId>>, Vec<Spell<'a>>);
+    let has_same_owners = |series: &[Occasion], own: &Occasion| {
+        let both = series[0].0.intersection(&own.0).count();
+        2 * both > series[0].0.len() + own.0.len() - both
     };
-    let mut all = Vec::new();
-    for own in joined(slowdowns.cloned().collect()) {
-        let phases = own.phases.start().0..own.phases.end().0 + 1;
-        all.push(Loss {
-            owners: own.owner.into_iter().collect(),
-            cost_ns: cost_ns(own.rank, &phases, own.excess_ns),
-            excess_ns: own.excess_ns,
-            times: phases.len().max(FEWEST),
-            phases: vec![phases],
-            least_pace: if own.is_throughout { own.overall_pace } else { 0. },
-            slowdowns: vec![own],
-            overruns: Vec::new(),
-        });
+    let mut found = Vec::new();
+    let all = chains(occasions, (|own| own.1[0].size, OTHER_KIND), has_same_owners);
+    for series in all.into_iter().flat_map(|own| repeated(own, |it| &it.1[0])) {
+        let (mut counts, times) = (BTreeMap::<_, usize>::new(), series.len());
+        series.iter().flat_map(|own| &own.0).for_each(|&own| *counts.entry(own).or_default() += 1);
+        counts.retain(|_, count| 2 * *count > times);
+        let (members, others): (Vec<_>, Vec<_>) =
+            series.into_iter().flat_map(|own| own.1).partition(|it| counts.contains_key(&it.owner));
+        rest.extend(others);
+        // Ranks that often lose so much do so at once now and then, by chance.
+        let size = crate::stats::median(members.iter().map(|own| own.size));
+        let is_no_chance = |(owner, count): &(&Option<RankId>, &usize)| {
+            let like = sizes[owner].iter().filter(|own| (size / ALIKE..size * ALIKE).contains(own));
+            TOGETHER_PARTS * **count >= like.count()
+        };
+        if counts.len() < 2 || 2 * counts.iter().filter(is_no_chance).count() <= counts.len() {
+            rest.extend(members);
+            continue;
+        }
+        match Loss::of(members) {
+            loss if is_notable(&loss) => found.push(loss),
+            loss => rest.extend(loss.spells),
+        }
     }
-    let mut hits = BTreeMap::<_, Vec<&Overrun>>::new();
-    for own in overruns.filter(|own| !own.is_tracer()) {
-        let moment = (plan.group_of(own.rank).steps.len() < FEWEST).then_some(own.window);
-        hits.entry((own.owner, plan.group_at(own.phase), *own.phases.start(), moment))
-            .or_default()
-            .push(own);
+    (found, rest)
+}
+
+/// A stall that came only twice is two stalls.
+fn repeated<'a, T>(series: Vec<T>, spell: impl Fn(&T) -> &Spell<'a>) -> Vec<Vec<T>> {
+    match series.len() < FEWEST && spell(&series[0]).slowdowns.is_empty() {
+        true => series.into_iter().map(|own| vec![own]).collect(),
+        false => vec![series],
     }
-    let mut hits = Vec::from_iter(
-        hits.into_iter().map(|((owner, group, ..), own)| (owner, group, size_ns(&own), own)),
-    );
-    hits.sort_by_key(|&(owner, group, ns, _)| (owner, group, Reverse(ns as i64)));
-    for kind in hits.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1) && a.2 < OTHER_KIND * b.2) {
-        for hits in kind.chunks(if kind.len() < FEWEST { 1 } else { kind.len() }) {
-            let mut loss = Loss {
-                owners: hits[0].0.into_iter().collect(),
-                times: hits.len(),
-                ..Loss::default()
+}
+
+/// Each owner's spells, divided at the gaps between their sizes. Those that are not notable by
+/// themselves go with the next smaller ones.
+fn by_owner<'a>(spells: Vec<Spell<'a>>, is_notable: impl Fn(&Loss) -> bool) -> Vec<Loss<'a>> {
+    let mut found = Vec::new();
+    for own in split_by(spells, |own| (own.owner, own.moment.0)) {
+        let mut slight = Vec::new();
+        let sorts = chains(own, (|own| own.size, OTHER_KIND), |_, _| true);
+        for mut sort in sorts.into_iter().flat_map(|own| repeated(own, |it| it)) {
+            sort.append(&mut slight);
+            match Loss::of(sort) {
+                loss if is_notable(&loss) || loss.times >= FEWEST => found.push(loss),
+                loss => slight = loss.spells,
+            }
+        }
+        found.extend((!slight.is_empty()).then(|| Loss::of(slight)));
+    }
+    found
+}
+
+/// Joins the ranks that are hit in most steps of one span, and by about as much in all, as on a
+/// noisy node. Two such may be chance.
+fn noisy_together(all: Vec<Loss>) -> Vec<Loss> {
+    let is_dense = |own: &Loss| own.times >= FEWEST && 2 * own.steps() > own.span().len();
+    let (dense, mut all): (Vec<_>, Vec<_>) = all.into_iter().partition(is_dense);
+    let fits = |group: &[Loss], own: &Loss| coincide(&group[0].span(), &own.span());
+    for group in chains(dense, (|own| own.excess_ns, ALIKE), fits) {
+        match group.len() < FEWEST {
+            true => all.extend(group),
+            false => all.push(Loss::of(group.into_iter().flat_map(|own| own.spells).collect())),
+        }
+    }
+    all
+}
+
+/// Gives each lasting loss the hits that are part of it: those of its owners, within it, that are
+/// frequent or small.
+fn with_hits<'a>(mut lasting: Vec<Loss<'a>>, brief: Vec<Loss<'a>>) -> Vec<Loss<'a>> {
+    lasting.sort_by_key(Loss::steps);
+    let (mut places, mut left) = (BTreeMap::<RankId, Vec<usize>>::new(), Vec::new());
+    for (at, own) in lasting.iter().enumerate() {
+        own.owners.iter().for_each(|&rank| places.entry(rank).or_default().push(at));
+    }
+    for Loss { mut spells, owners, .. } in brief {
+        for &at in owners.first().and_then(|rank| places.get(rank)).into_iter().flatten() {
+            let whole = &mut lasting[at];
+            let is_within = |own: &mut Spell| {
+                owners.is_subset(&whole.owners)
+                    && whole.phases.iter().any(|it| it.contains(&own.phases.start))
             };
-            for (_, _, ns, overruns) in hits {
-                let phases = overruns[0].phases.start().0..overruns[0].phases.end().0 + 1;
-                loss.excess_ns += ns;
-                loss.cost_ns += cost_ns(overruns[0].rank, &phases, *ns);
-                loss.phases.push(phases);
-                loss.overruns.extend(overruns);
+            let within = Vec::from_iter(spells.extract_if(.., is_within));
+            let Some(mut part) = (!within.is_empty()).then(|| Loss::of(within)) else { continue };
+            let is_small = part.excess_ns * (whole.steps() as f32)
+                < OTHER_KIND * whole.excess_ns * part.steps() as f32;
+            let is_frequent = part.times >= FEWEST && USUAL_PARTS * part.steps() >= whole.steps();
+            // What some of its owners lose beyond the others is their own.
+            let stays_alike =
+                owners == whole.owners || part.excess_ns < (ALIKE - 1.) * whole.excess_ns;
+            let is_part = (is_small || is_frequent) && stays_alike;
+            if is_part { &mut whole.spells } else { &mut spells }.append(&mut part.spells);
+        }
+        left.extend((!spells.is_empty()).then_some(spells));
+    }
+    lasting.into_iter().map(|own| own.spells).chain(left).map(Loss::of).collect()
+}
+
+/// Makes one loss of all the slow calls in a span, and takes in those of `others`.
+fn slow_networks<'a>(mut parts: Vec<Loss<'a>>, others: &mut Vec<Loss<'a>>) -> Vec<Loss<'a>> {
+    parts.sort_by(|a, b| b.cost_ns.total_cmp(&a.cost_ns).then(b.excess_ns.total_cmp(&a.excess_ns)));
+    let (mut found, count) = (Vec::<Loss>::new(), parts.len());
+    let calls = Vec::from_iter(others.extract_if(.., |own| own.is_in_calls()));
+    for (at, mut own) in parts.into_iter().chain(calls).enumerate() {
+        let span = own.span();
+        let holds = |whole: &&mut Loss| {
+            let near = whole.span().start.saturating_sub(1)..whole.span().end + 1;
+            2 * shared(&near, &span) > span.len()
+        };
+        match found.iter_mut().find(holds) {
+            Some(whole) => {
+                let all = whole.span().start.min(span.start)..whole.span().end.max(span.end);
+                (whole.phases, whole.excess_ns) = (vec![all], whole.excess_ns + own.excess_ns);
+                whole.spells.append(&mut own.spells);
             }
-            loss.phases.sort_by_key(|own| own.start);
-            loss.phases.dedup();
-            // A rank is not frozen in one call after another, but a network stays slow.
-            if loss.times >= FEWEST && loss.is_in_calls() {
-                loss.owners.clear();
-            }
-            all.push(loss);
+            None if at < count => found.push(Loss { owners: BTreeSet::new(), ..own }),
+            None => others.push(own),
         }
     }
-    all.sort_by(|a, b| b.cost_ns.total_cmp(&a.cost_ns).then(b.excess_ns.total_cmp(&a.excess_ns)));
-    let (network, others): (Vec<_>, Vec<_>) =
-        all.into_iter().partition(|own| own.owners.is_empty() && own.times >= FEWEST);
-    let mut losses = Vec::<Loss>::new();
-    for own in network.into_iter().chain(others) {
-        match losses.iter().position(|loss| loss.takes(&own, run)) {
-            Some(at) => losses[at].absorb(own),
-            None if losses.len() < MOST_LOSSES => losses.push(own),
-            None => {}
-        }
-    }
-    for loss in losses.iter_mut().filter(|own| own.owners.is_empty() && own.times >= FEWEST) {
-        loss.excess_ns =
-            size_ns(&loss.overruns) + loss.slowdowns.iter().map(|own| own.excess_ns).sum::<f32>();
-        let rank = loss.ranks().next().unwrap_or_default();
-        loss.cost_ns = cost_ns(rank, &loss.span(), f32::MAX).min(ideal.gain_ns as f32);
-    }
-    losses.sort_by(|a, b| b.cost_ns.total_cmp(&a.cost_ns));
-    losses
-}
-
-impl Loss<'_> {
-    /// Those whose work is in it, some of them several times.
-    pub fn ranks(&self) -> impl Iterator<Item = RankId> {
-        self.overruns.iter().map(|own| own.rank).chain(self.slowdowns.iter().map(|own| own.rank))
-    }
-}
-
-/// The most that one rank lost in some overruns.
-fn size_ns(overruns: &[&Overrun]) -> f32 {
-    let mut ranks = BTreeMap::<RankId, f32>::new();
-    overruns.iter().for_each(|own| *ranks.entry(own.rank).or_default() += own.excess_ns);
-    ranks.into_values().fold(0., f32::max)
-}
-
-/// Makes one of a rank's slowdowns that only the end of an epoch divides. They come in order.
-fn joined(mut slowdowns: Vec<Slowdown>) -> Vec<Slowdown> {
-    slowdowns.dedup_by(|next, own| {
-        let apart = next.phases.start().0.wrapping_sub(own.phases.end().0 + 1);
-        let goes_on = (own.rank, own.activity, own.region)
-            == (next.rank, next.activity, next.region)
-            && (apart <= next.steps() / 16 || own.phases == next.phases)
-            && (own.pace - next.pace).abs() < (own.pace - 1.) / 4.;
-        if goes_on {
-            own.phases = *own.phases.start()..=*next.phases.end();
-            own.excess_ns += next.excess_ns;
-        }
-        goes_on
-    });
-    slowdowns
+    found
 }

@@ -7,28 +7,32 @@
 mod losses;
 mod overheads;
 mod price;
+mod spell;
 mod suspect;
 mod words;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use ripplecast_sim::Scenario;
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{counted, time};
 
-use self::price::{Priced, Pricer, together};
+use self::losses::Loss;
+use self::price::{Priced, Pricer};
 use self::suspect::Suspect;
 use crate::answer::{Diagnosis, Finding, FindingKind};
-use crate::books::Scope;
+use crate::books::{Books, Scope};
 use crate::stats::median_ns;
-use crate::thresholds::{LEAST_PARTS, LONG_STALL_NS, SICK_NODE, SLIGHT_PARTS};
+use crate::thresholds::{ALIKE, FEWEST, LEAST_PARTS, LONG_STALL_NS, SICK_NODE, SLIGHT_PARTS};
 use crate::{Result, Run};
 
-/// How many losses are priced, and how many clauses they share. A scenario takes 256.
-const MOST_PRICED: usize = 6;
-const CLAUSES: usize = 200;
-const LEAST_CLAUSES: usize = 8;
+/// So many losses are priced.
+const MOST_PRICED: usize = 16;
+/// A scenario takes 256 clauses. The losses' mends have at most so many: all together, and each.
+const MOST_CLAUSES: usize = 240;
+const CLAUSES: RangeInclusive<usize> = 4..=64;
 
 impl Run {
     pub fn diagnose(&self) -> Result<Diagnosis> {
@@ -43,71 +47,58 @@ impl Run {
                 .any(|(key, &ns)| key.1.is_none() && overheads::is_uneven(summary, ns));
         let ideal = self.replay(amendments.clone(), has_others)?;
 
-        let mut losses = losses::gather(self, &books, &ideal);
-        losses.retain(|own| {
-            2 * own.cost_ns as i64
-                >= self.least_ns(if own.times == 1 {
-                    FindingKind::Stall
-                } else {
-                    FindingKind::Slow
-                })
+        let [stall_ns, other_ns] =
+            [FindingKind::Stall, FindingKind::Slow].map(|it| self.least_ns(it));
+        let mut losses = losses::gather((self, &books, &ideal), |own| {
+            (ALIKE * own.cost_ns) as i64 >= if own.times < FEWEST { stall_ns } else { other_ns }
         });
-        if let Some(more) = losses.len().checked_sub(MOST_PRICED).filter(|&more| more > 0) {
-            let more = counted(more as u64, "smaller stall");
+        // No finding is listed that one of the unpriced might outdo.
+        let unpriced = losses.split_off(MOST_PRICED.min(losses.len()));
+        let floor_ns = unpriced.first().map_or(0, |own| own.cost_ns as i64);
+        if !unpriced.is_empty() {
+            let (more, most) =
+                (counted(unpriced.len() as u64, "more delay"), time(Nanos(floor_ns)));
             notes.push(format!(
-                "At least {more} or slow stretches went unpriced. `stalls` lists stalls one by one."
+                "The list leaves out {more} of up to {most} each. `stalls` lists stalls one by one."
             ));
-            losses.truncate(MOST_PRICED);
         }
-        let all_ns: f32 = losses.iter().map(|own| own.cost_ns).sum();
-        let clauses = |ns: f32| {
-            LEAST_CLAUSES + ((CLAUSES - MOST_PRICED * LEAST_CLAUSES) as f32 * ns / all_ns) as usize
+        let least_ns = |own: &Suspect| match own.kind {
+            FindingKind::Stall => stall_ns.max(floor_ns),
+            kind => self.least_ns(kind).max(floor_ns),
         };
         let mut pricer = Pricer::new(self);
-        let mut found = pricer.price_all(
-            losses.iter().map(|own| Suspect::of(summary, &books, own, clauses(own.cost_ns))),
-        )?;
-        let hidden = pricer.hidden(&found, total.0 / LEAST_PARTS)?;
+        let suspects = losses.iter().map(|own| Suspect::of(summary, &books, own, *CLAUSES.end()));
+        let mut found = pricer.price_all(suspects)?;
+        let mut mend = self.mend_all(&books, &losses, &found);
+        let profiles = Vec::from_iter(losses.iter().map(|own| own.profile(summary.plan.phases())));
+        pricer.look_behind((&mut found, &profiles), least_ns)?;
 
-        let bottlenecks = if has_others {
-            overheads::bottlenecks(summary, excess, &ideal.account)
-        } else {
-            Vec::new()
-        };
-        let others =
-            bottlenecks.iter().map(|own| overheads::bottleneck(summary, own, &ideal.account));
+        let bottlenecks = overheads::bottlenecks(summary, excess, &ideal.account);
+        let others = bottlenecks.iter().map(|own| own.suspect(summary));
         found.extend(pricer.price_all(others.chain(overheads::tracer(excess)))?);
-        amendments.extend(
-            bottlenecks
-                .iter()
-                .flat_map(|own| own.ranks.iter().map(|&rank| self.scaled(rank, own.region, 0.))),
-        );
-        let lost_ns = if bottlenecks.is_empty() {
-            ideal.gain_ns
-        } else {
-            self.replay(amendments, false)?.gain_ns
+        mend = found[losses.len()..].iter().fold(mend, |all, own| all.and(&own.suspect.mend));
+        amendments.extend(bottlenecks.iter().flat_map(|own| own.amendments(self)));
+        let lost_ns = match bottlenecks.is_empty() {
+            true => ideal.gain_ns,
+            false => self.replay(amendments, false)?.gain_ns,
         };
-        let all = together(&found);
-        found.retain(|own| own.gain_ns >= self.least_ns(own.suspect.kind));
-        let mut mend = together(&found);
-        if let more_ns = pricer.gain_ns(&all)? - pricer.gain_ns(&mend)?
-            && more_ns >= total.0 / LEAST_PARTS
-        {
-            mend = all;
-            notes.extend(hidden.is_empty().then(|| format!("Mending all includes delays that are too small to list, and that cost {} together.", time(Nanos(more_ns)))));
-        }
-        found.extend(hidden);
-        let mended = found.len();
+        let is_listed = |own: &Priced| own.gain_ns >= least_ns(&own.suspect);
+        let known = Vec::from_iter(found.iter().filter(|own| is_listed(own)).map(|it| &it.suspect));
+        let (mended, mend) =
+            (known.len(), if known.is_empty() { Scenario::default() } else { mend });
         let gain_ns = pricer.gain_ns(&mend)?;
+        let slight_ns: i64 = found.iter().filter(|own| !is_listed(own)).map(|it| it.gain_ns).sum();
+        if mended > 0 && slight_ns >= other_ns {
+            notes.push("Mending all includes delays that are too small to list.".into());
+        }
 
-        let known = Vec::from_iter(found.iter().map(|own| &own.suspect));
+        let known = (&known[..], unpriced.iter().map(|own| own.excess_ns as i64).sum());
         let imbalance = has_others
-            .then(|| overheads::imbalance(summary, (excess, &ideal.account), &known, &mut notes));
-        let rest = pricer.price_all(
-            imbalance.flatten().into_iter().chain([overheads::communication(summary)]),
-        )?;
-        found.extend(rest.into_iter().filter(|own| own.gain_ns >= self.least_ns(own.suspect.kind)));
-        found.sort_by_key(|own| Reverse(own.gain_ns));
+            .then(|| overheads::imbalance(summary, (excess, &ideal.account), known, &mut notes));
+        let rest = imbalance.flatten().into_iter().chain([overheads::communication(summary)]);
+        found.extend(pricer.price_all(rest)?);
+        let mut order = Vec::from_iter((0..found.len()).filter(|&at| is_listed(&found[at])));
+        order.sort_by_key(|&at| Reverse(found[at].gain_ns));
         if !self.replayer.scenario().jitter.is_empty() {
             notes.push(
                 "The scenario's jitter is not among the findings. `compare` gives its cost.".into(),
@@ -115,6 +106,7 @@ impl Run {
         }
         let [lost_ns, gain_ns, unexplained_ns] =
             [lost_ns, gain_ns, (lost_ns - gain_ns).max(0)].map(Nanos);
+        let findings = Vec::from_iter(order.iter().map(|&at| self.finding(&found[at], &order)));
         Ok(Diagnosis {
             answer: words::answer([total, lost_ns, gain_ns, unexplained_ns], mended),
             total_ns: total,
@@ -122,9 +114,23 @@ impl Run {
             unexplained_ns,
             gain_ns,
             scenario: self.arguments(&mend),
-            exclude: self.sick_hosts(&found),
-            findings: found.into_iter().map(|own| self.finding(own)).collect(),
+            exclude: self.sick_hosts(&findings),
+            findings,
             notes,
+        })
+    }
+
+    /// The mends of all the losses. If they are too many, each has its cost's share of the clauses.
+    fn mend_all(&self, books: &Books, losses: &[Loss], priced: &[Priced]) -> Scenario {
+        let all = priced.iter().fold(Scenario::default(), |all, own| all.and(&own.suspect.mend));
+        if clauses(&all) <= MOST_CLAUSES {
+            return all;
+        }
+        let all_ns: f32 = losses.iter().map(|own| own.cost_ns).sum();
+        let spare = (MOST_CLAUSES - losses.len() * CLAUSES.start()) as f32;
+        losses.iter().fold(Scenario::default(), |all, own| {
+            let most = CLAUSES.start() + (spare * own.cost_ns / all_ns) as usize;
+            all.and(&Suspect::of(&self.summary, books, own, most.min(*CLAUSES.end())).mend)
         })
     }
 
@@ -143,9 +149,9 @@ impl Run {
         })
     }
 
-    fn sick_hosts(&self, found: &[Priced]) -> Vec<String> {
-        let slow = found.iter().filter(|own| own.suspect.kind == FindingKind::Slow);
-        let ranks: BTreeSet<_> = slow.flat_map(|own| &own.suspect.ranks).collect();
+    fn sick_hosts(&self, found: &[Finding]) -> Vec<String> {
+        let slow = found.iter().filter(|own| own.kind == FindingKind::Slow);
+        let ranks: BTreeSet<_> = slow.flat_map(|own| &own.ranks).collect();
         let nodes = words::nodes_of(&self.summary.plan, ranks.into_iter(), SICK_NODE);
         // Slurm knows a node by its name without the domain.
         let hosts = nodes.iter().filter_map(|(node, _)| node.host.split('.').next());
@@ -158,8 +164,10 @@ impl Run {
         Scenario { seed: own.seed.filter(|_| !own.jitter.is_empty()), ..own.then(mend) }.words()
     }
 
-    fn finding(&self, Priced { suspect, gain_ns }: Priced) -> Finding {
-        let summary = &*self.summary;
+    /// `order` has the places of those that are listed.
+    fn finding(&self, priced: &Priced, order: &[usize]) -> Finding {
+        let (summary, suspect) = (&*self.summary, &priced.suspect);
+        let behind = order.iter().position(|&at| Some(at) == priced.behind);
         let nodes: BTreeSet<_> =
             suspect.ranks.iter().map(|&rank| summary.plan.node_of(rank).id).collect();
         let region = suspect.region.filter(|&region| !summary.region_path(region).is_empty());
@@ -173,10 +181,20 @@ impl Run {
             first_step: suspect.steps.map(|steps| steps.0),
             last_step: suspect.steps.map(|steps| steps.1),
             period: suspect.period,
-            gain_ns: Nanos(gain_ns),
-            scenario: self.arguments(&suspect.mend),
-            ranks: suspect.ranks.into_iter().collect(),
-            text: suspect.text,
+            gain_ns: Nanos(priced.gain_ns),
+            behind: behind.map(|at| at as u32),
+            scenario: self.arguments(&priced.scenario()),
+            ranks: suspect.ranks.iter().copied().collect(),
+            text: match behind {
+                Some(at) => {
+                    format!("{}; this gains only once finding {} is mended", suspect.text, at + 1)
+                }
+                None => suspect.text.clone(),
+            },
         }
     }
+}
+
+fn clauses(mend: &Scenario) -> usize {
+    mend.trim.len() + mend.slow_compute.len() + mend.slow_comm.len()
 }

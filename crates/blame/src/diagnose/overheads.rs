@@ -6,69 +6,98 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use ripplecast_sim::{Activity, MAX_BALANCED};
+use ripplecast_sim::{Activity, Amendment, MAX_BALANCED};
 use ripplecast_trace::{RankId, Step};
 
 use super::suspect::Suspect;
 use super::words;
-use crate::Summary;
 use crate::account::Account;
 use crate::answer::FindingKind;
 use crate::excess::{Excess, Speciality};
 use crate::mend::Settings;
-use crate::thresholds::{LEAST_PARTS, ONE_REGION};
+use crate::thresholds::{HEADROOM, LEAST_PARTS, ONE_REGION};
+use crate::{Run, Summary};
 
 const MOST_BOTTLENECKS: usize = 3;
 
-/// The specialities that hold the path while others wait, with those that hold it longest first.
+/// The ordinary work of a few ranks, which most others wait for.
+pub(super) struct Bottleneck<'a> {
+    work: &'a Speciality,
+    /// How long it holds the critical path.
+    held_ns: i64,
+    /// The share of it that nobody would wait for.
+    kept: f32,
+}
+
+/// Those that hold the path longest come first. All of them together are a minority of the ranks.
 pub(super) fn bottlenecks<'a>(
     summary: &Summary,
     excess: &'a Excess,
     account: &Account,
-) -> Vec<&'a Speciality> {
-    let least_ns = summary.outline.total().0 / LEAST_PARTS;
-    let sum = |column: &[i64], own: &Speciality| {
-        own.ranks.iter().map(|rank| column[rank.index()]).sum::<i64>()
-    };
-    let held_ns = |own: &Speciality| sum(&account.path_ns, own).min(own.busy_ns);
-    let is_awaited = |own: &&Speciality| {
-        let others = i64::from(summary.plan.ranks()) - own.ranks.len() as i64;
-        held_ns(own) >= least_ns && 2 * sum(&account.caused_ns, own) >= least_ns * others
-    };
-    let mut found = Vec::from_iter(excess.specialities.iter().filter(is_awaited));
-    found.sort_by_key(|own| Reverse(held_ns(own)));
-    let mut kept = Vec::<&Speciality>::new();
-    for own in found {
-        let covers = |other: &&Speciality| {
-            other.region.is_none_or(|it| Some(it) == own.region)
-                && other.ranks.contains(&own.ranks[0])
+) -> Vec<Bottleneck<'a>> {
+    let (least_ns, all) = (summary.outline.total().0 / LEAST_PARTS, summary.plan.ranks() as usize);
+    let awaited = |work: &'a Speciality| {
+        let sum = |column: &[i64]| {
+            work.ranks.iter().filter_map(|rank| column.get(rank.index())).sum::<i64>()
         };
-        if kept.len() < MOST_BOTTLENECKS && !kept.iter().any(covers) {
+        let held_ns = sum(&account.path_ns).min(work.busy_ns);
+        let others = (all - work.ranks.len()) as i64;
+        let waited_ns = sum(&account.caused_ns).checked_div(others)?;
+        // A server's own waiting is charged to those who keep it idle, but its clients wait for it.
+        let most_ns = waited_ns.max(sum(&account.direct_ns) / others);
+        let keeps_up = 1. - most_ns as f32 * work.ranks.len() as f32 / work.busy_ns as f32;
+        let kept = HEADROOM * keeps_up.max(0.);
+        (held_ns >= least_ns && 2 * waited_ns >= least_ns).then_some(Bottleneck {
+            work,
+            held_ns,
+            kept,
+        })
+    };
+    let mut found = Vec::from_iter(excess.specialities.iter().filter_map(awaited));
+    found.sort_by_key(|own| Reverse(own.held_ns));
+    let (mut kept, mut few) = (Vec::<Bottleneck>::new(), BTreeSet::new());
+    for own in found {
+        let covers = |Bottleneck { work, .. }: &Bottleneck| {
+            work.region.is_none_or(|it| Some(it) == own.work.region)
+                && work.ranks.contains(&own.work.ranks[0])
+        };
+        let more = own.work.ranks.iter().filter(|&rank| !few.contains(rank)).count();
+        if kept.len() < MOST_BOTTLENECKS
+            && 2 * (few.len() + more) <= all
+            && !kept.iter().any(covers)
+        {
+            few.extend(own.work.ranks.iter().copied());
             kept.push(own);
         }
     }
     kept
 }
 
-pub(super) fn bottleneck(summary: &Summary, own: &Speciality, account: &Account) -> Suspect {
-    let mut suspect =
-        Suspect::new(FindingKind::Bottleneck, summary.plan.rank_group[own.ranks[0].index()].into());
-    (suspect.ranks, suspect.region) = (own.ranks.iter().copied().collect(), own.region);
-    let settings =
-        Settings::default().ranks(summary, own.ranks.iter().copied()).region(summary, own.region);
-    settings.scale(Activity::Compute, 0., &mut suspect.mend);
-    suspect.excess_ns =
-        own.ranks.iter().map(|rank| account.path_ns[rank.index()]).sum::<i64>().min(own.busy_ns);
-    suspect.text = words::bottleneck(summary, &suspect);
-    suspect
+impl Bottleneck<'_> {
+    pub fn suspect(&self, summary: &Summary) -> Suspect {
+        let Speciality { ranks, region, .. } = self.work;
+        let mut suspect =
+            Suspect::new(FindingKind::Bottleneck, summary.plan.rank_group[ranks[0].index()].into());
+        (suspect.ranks, suspect.region) = (ranks.iter().copied().collect(), *region);
+        let settings =
+            Settings::default().ranks(summary, ranks.iter().copied()).region(summary, *region);
+        settings.scale(Activity::Compute, self.kept.into(), &mut suspect.mend);
+        suspect.excess_ns = self.held_ns;
+        suspect.text = words::bottleneck(summary, &suspect);
+        suspect
+    }
+
+    pub fn amendments(&self, run: &Run) -> impl Iterator<Item = Amendment> {
+        self.work.ranks.iter().map(|&rank| run.scaled(rank, self.work.region, self.kept))
+    }
 }
 
 /// The region, or all compute, that may gain most from balancing among the ranks that have no
-/// finding. `found` are the faults and bottlenecks.
+/// finding. `found` are the faults and bottlenecks, and `unpriced_ns` is the excess of the rest.
 pub(super) fn imbalance(
     summary: &Summary,
     (excess, account): (&Excess, &Account),
-    found: &[&Suspect],
+    (found, unpriced_ns): (&[&Suspect], i64),
     notes: &mut Vec<String>,
 ) -> Option<Suspect> {
     let left = excess.uneven_ns.iter().map(|(&(group, region), &ns)| {
@@ -86,7 +115,7 @@ pub(super) fn imbalance(
         left.max_by_key(
             |&(ns, _, region)| if region.is_some() { (ns as f32 / ONE_REGION) as i64 } else { ns },
         )?;
-    let plan = &summary.plan;
+    let (plan, excess_ns) = (&summary.plan, excess_ns - unpriced_ns);
     let lasts = |own: &&&Suspect| own.kind != FindingKind::Stall;
     let faulty = BTreeSet::from_iter(found.iter().filter(lasts).flat_map(|own| &own.ranks));
     let ranks = Vec::from_iter(plan.group_ranks(group).filter(|rank| !faulty.contains(rank)));

@@ -1,17 +1,25 @@
-//! Prices suspects by simulating the run without them, and joins those that hide each other.
+//! Prices suspects by simulating the run without them: each alone, or behind one that hides it.
 
 use ripplecast_sim::Scenario;
 
+use super::MOST_CLAUSES;
 use super::suspect::Suspect;
+use crate::thresholds::{ALIKE, LEAST_PARTS};
 use crate::{Result, Run};
-
-/// How many pairs are tried together, if the gains do not add up.
-const MOST_PAIRS: usize = 3;
 
 #[derive(Clone, Debug)]
 pub(super) struct Priced {
     pub suspect: Suspect,
     pub gain_ns: i64,
+    /// The place of the one that must be mended first, and the mends of that and of all before it.
+    pub behind: Option<usize>,
+    pub before: Scenario,
+}
+
+impl Priced {
+    pub fn scenario(&self) -> Scenario {
+        self.before.and(&self.suspect.mend)
+    }
 }
 
 /// Prices scenarios, each only once.
@@ -34,45 +42,52 @@ impl<'a> Pricer<'a> {
         Ok(gain_ns)
     }
 
-    fn price(&mut self, suspect: Suspect) -> Result<Priced> {
-        Ok(Priced { gain_ns: self.gain_ns(&suspect.mend)?, suspect })
-    }
-
     pub fn price_all(&mut self, suspects: impl Iterator<Item = Suspect>) -> Result<Vec<Priced>> {
-        suspects.map(|own| self.price(own)).collect()
-    }
-
-    /// Findings for the faults that gain little alone, since another hides them. Each is joined with
-    /// the one that it gains most with.
-    pub fn hidden(&mut self, faults: &[Priced], least_ns: i64) -> Result<Vec<Priced>> {
-        let (listed, unlisted): (Vec<_>, Vec<_>) =
-            faults.iter().cloned().partition(|own| own.gain_ns >= least_ns);
-        let mut found = Vec::<Priced>::new();
-        if unlisted.is_empty()
-            || self.gain_ns(&together(faults))? - self.gain_ns(&together(&listed))? < least_ns
-        {
-            return Ok(found);
-        }
-        let pairs = unlisted.iter().flat_map(|own| faults.iter().map(move |other| (other, own)));
-        let hides = |(other, own): &(&Priced, &Priced)| {
-            other.suspect.excess_ns > own.suspect.excess_ns
-                && other.suspect.kind.is_fault()
-                && own.suspect.kind.is_fault()
+        let price = |suspect: Suspect| {
+            let gain_ns = self.gain_ns(&suspect.mend)?;
+            Ok(Priced { suspect, gain_ns, behind: None, before: Scenario::default() })
         };
-        for (other, own) in pairs.filter(hides).take(MOST_PAIRS) {
-            let mut both = other.suspect.clone();
-            both.absorb(own.suspect.clone());
-            let both = self.price(both)?;
-            let is_new =
-                !found.iter().any(|known| known.suspect.ranks.is_superset(&own.suspect.ranks));
-            found.extend(
-                (is_new && both.gain_ns - other.gain_ns - own.gain_ns >= least_ns).then_some(both),
-            );
-        }
-        Ok(found)
+        suspects.map(price).collect()
     }
-}
 
-pub(super) fn together(faults: &[Priced]) -> Scenario {
-    faults.iter().fold(Scenario::default(), |all, own| all.and(&own.suspect.mend))
+    /// Prices again each fault that gains too little alone, with the costlier one mended that
+    /// lost as much in the same steps. If that gains nothing alone either, the two are one finding.
+    /// `profiles` say what each lost in each phase, and `least_ns` what it must gain to be listed.
+    pub fn look_behind(
+        &mut self,
+        (faults, profiles): (&mut [Priced], &[Vec<f32>]),
+        least_ns: impl Fn(&Suspect) -> i64,
+    ) -> Result<()> {
+        let share_ns = self.run.summary.outline.total().0 / LEAST_PARTS;
+        // Where each has gone, if another took it in.
+        let mut places = Vec::from_iter(0..faults.len());
+        for at in 1..faults.len() {
+            let shared_ns =
+                Vec::from_iter(profiles[..at].iter().map(|other| {
+                    other.iter().zip(&profiles[at]).map(|(a, &b)| a.min(b)).sum::<f32>()
+                }));
+            let (own, most_ns) = (&faults[at], shared_ns.iter().copied().fold(0., f32::max));
+            // The last of several is itself behind the others.
+            let hider = shared_ns.iter().rposition(|ns| ns * ALIKE.sqrt() > most_ns);
+            let is_hidden =
+                own.gain_ns < least_ns(&own.suspect) && most_ns as i64 + own.gain_ns >= share_ns;
+            let Some(hider) = hider.filter(|_| is_hidden) else { continue };
+            let (hider, before) = (places[hider], faults[places[hider]].scenario());
+            let both = before.and(&own.suspect.mend);
+            if super::clauses(&both) > MOST_CLAUSES {
+                continue;
+            }
+            let gain_ns = self.gain_ns(&both)? - self.gain_ns(&before)?;
+            if faults[hider].gain_ns < least_ns(&faults[hider].suspect) {
+                let suspect = own.suspect.clone();
+                faults[hider].suspect.absorb(suspect);
+                faults[hider].gain_ns += gain_ns;
+                (faults[at].gain_ns, places[at]) = (0, hider);
+            } else if gain_ns >= share_ns.max(least_ns(&own.suspect)) {
+                (faults[at].gain_ns, faults[at].behind) = (gain_ns, Some(hider));
+                faults[at].before = before;
+            }
+        }
+        Ok(())
+    }
 }

@@ -58,14 +58,13 @@ impl Suspect {
         let kind = match (loss.owners.is_empty(), loss.times >= FEWEST) {
             (_, false) => FindingKind::Stall,
             (true, true) => FindingKind::Communication,
-            _ if loss.phases.len() == 1 && steps.is_empty() && loss.slowdowns.is_empty() => {
+            _ if loss.phases.len() == 1
+                && steps.is_empty()
+                && loss.slowdowns().next().is_none() =>
+            {
                 FindingKind::Recurring
             }
-            _ if 8 * loss.phases.iter().map(|own| own.len()).sum::<usize>()
-                >= 7 * loss.span().len() =>
-            {
-                FindingKind::Slow
-            }
+            _ if 8 * loss.steps() >= 7 * loss.span().len() => FindingKind::Slow,
             _ => FindingKind::Recurring,
         };
         let mut suspect = Self::new(kind, plan.group_at(Phase(loss.span().start)));
@@ -81,13 +80,10 @@ impl Suspect {
         (suspect.period, suspect.excess_ns) = (period(&steps), loss.excess_ns as i64);
         let is_own = |rank| loss.owners.is_empty() || loss.owners.contains(&rank);
         let overruns = loss
-            .overruns
-            .iter()
+            .overruns()
             .map(|own| (own.rank, own.activity, Some(own.region), own.cause, own.excess_ns));
-        let slowdowns = loss
-            .slowdowns
-            .iter()
-            .map(|own| (own.rank, own.activity, own.region, None, own.excess_ns));
+        let slowdowns =
+            loss.slowdowns().map(|own| (own.rank, own.activity, own.region, None, own.excess_ns));
         let own = overruns.chain(slowdowns).filter(|own| is_own(own.0));
         suspect.region = most(own.clone().map(|own| (own.2, own.4)), ONE_REGION).flatten();
         suspect.cause = most(own.clone().map(|own| (own.3, own.4)), 0.5).flatten();
@@ -101,13 +97,18 @@ impl Suspect {
                 );
                 all.scale(
                     Activity::Compute,
-                    farm.kept(loss.overruns.iter().copied(), loss.slowdowns.iter()),
+                    farm.kept(loss.overruns(), loss.slowdowns()),
                     &mut mend,
                 );
                 suspect.text += ", and the other workers made up for it";
                 mend
             }
-            _ => mend::scenario(summary, &loss.overruns, &loss.slowdowns, clauses),
+            _ => mend::scenario(
+                summary,
+                &Vec::from_iter(loss.overruns()),
+                &Vec::from_iter(loss.slowdowns().cloned()),
+                clauses,
+            ),
         };
         suspect
     }

@@ -69,7 +69,7 @@ pub(super) fn loss(summary: &Summary, suspect: &Suspect, loss: &Loss, in_calls: 
     let (each, during) =
         (time(Nanos(suspect.excess_ns / loss.times as i64)), during(summary, suspect));
     let average = if loss.times > 1 && suspect.period.is_none() { " on average" } else { "" };
-    let even_ns: f32 = loss.slowdowns.iter().map(|own| own.excess_ns).sum();
+    let even_ns: f32 = loss.slowdowns().map(|own| own.excess_ns).sum();
     let is_even = 2. * even_ns > loss.excess_ns * suspect.ranks.len() as f32;
     match suspect.cause {
         _ if suspect.kind == FindingKind::Communication => {
@@ -87,10 +87,8 @@ pub(super) fn loss(summary: &Summary, suspect: &Suspect, loss: &Loss, in_calls: 
         }
         None if in_calls => format!("{who} lost {each}{average} inside calls{place}{during}"),
         None if is_even => {
-            let paces = loss
-                .slowdowns
-                .iter()
-                .filter(|own| own.activity == ripplecast_sim::Activity::Compute);
+            let paces =
+                loss.slowdowns().filter(|own| own.activity == ripplecast_sim::Activity::Compute);
             let percents = paces.map(|own| {
                 (100. * (if suspect.region.is_some() { own.pace } else { own.overall_pace } - 1.))
                     .round() as u64

@@ -3,18 +3,24 @@
 //! `RIPPLECAST_DIAGNOSED=0..599` scores those seeds, and prints the counts and every miss.
 
 use std::collections::BTreeMap;
+use std::iter::successors;
 
 use ripplecast_blame::answer::{Diagnosis, FindingKind};
 use ripplecast_judge::{Mark, Mixed};
+use ripplecast_trace::Nanos;
 
 use crate::job::Job;
 use crate::judged::for_each_seed;
-use crate::support::{Built, MS, assert_near, real};
+use crate::support::{Built, MS, US, assert_near, real};
 
 /// A diagnosis, all of whose gains are what its scenarios give back.
 fn diagnosis(built: &Built) -> Diagnosis {
     let (diagnosis, recorded) = (built.run.diagnose().unwrap(), built.total_ns());
-    let each = diagnosis.findings.iter().map(|own| (&own.scenario, own.gain_ns));
+    let each = diagnosis.findings.iter().map(|own| {
+        let mended =
+            successors(Some(own), |it| it.behind.map(|at| &diagnosis.findings[at as usize]));
+        (&own.scenario, Nanos(mended.map(|it| it.gain_ns.0).sum()))
+    });
     for (words, gain) in each.chain([(&diagnosis.scenario, diagnosis.gain_ns)]) {
         let flags = Vec::from_iter(words.chunks(2).map(|pair| (&pair[0][2..], &*pair[1])));
         assert_eq!(recorded - built.under(&flags).total_ns(), gain.0, "{words:?}");
@@ -106,6 +112,65 @@ fn a_stall_behind_a_longer_one_in_the_same_step_is_one_finding_with_it() {
     let found = diagnosis(&Built::new(&trace));
     assert_eq!(outline(&found), [(FindingKind::Stall, vec![1, 3], Some(9), None)]);
     assert_near(found.gain_ns.0, 90 * MS, MS);
+}
+
+#[test]
+fn ranks_that_are_slow_at_once_by_unlike_shares_are_priced_one_behind_the_other() {
+    let found = diagnosis(&Built::new(&job(40, |rank, step| match (rank, step) {
+        (1, 10..30) => 8 * MS,
+        (4, 10..30) => 4 * MS,
+        _ => 0,
+    })));
+    let each = found.findings.iter().map(|own| (own.ranks[0].0, own.ranks.len(), own.behind));
+    let mut each = Vec::from_iter(each);
+    each.sort_unstable();
+    let first = found.findings.iter().position(|own| own.behind.is_none()).unwrap() as u32;
+    assert_eq!(each, [(1, 1, None), (4, 1, Some(first))]);
+    found.findings.iter().for_each(|own| assert_near(own.gain_ns.0, 80 * MS, MS));
+}
+
+#[test]
+fn ranks_that_stall_together_are_one_finding_among_their_other_stalls() {
+    let found = diagnosis(&Built::new(&job(400, |rank, step| match (rank, step % 20) {
+        (2 | 7, 3) => 16 * MS,
+        (2, 8) | (7, 12) => 9 * MS,
+        _ => 0,
+    })));
+    let mut lines = outline(&found);
+    lines[1..].sort_by_key(|own| own.2);
+    let line =
+        |ranks: &[u32], first| (FindingKind::Recurring, ranks.to_vec(), Some(first), Some(20));
+    assert_eq!(lines, [line(&[2, 7], 3), line(&[2], 8), line(&[7], 12)]);
+    assert_near(found.findings[0].gain_ns.0, 20 * 16 * MS, MS);
+}
+
+#[test]
+fn however_many_stalls_there_are_none_is_left_out_for_a_smaller_one() {
+    for count in [10, 24] {
+        let stall_ns = |at: u32| i64::from(40 + 2 * at) * MS;
+        let found = diagnosis(&Built::new(&job(100, |rank, step| {
+            let at = step / 4;
+            stall_ns(at) * i64::from(step % 4 == 2 && at < count && rank == at % 12)
+        })));
+        assert!(found.findings.len() >= 10, "{found:?}");
+        for (own, at) in found.findings.iter().zip((0..count).rev()) {
+            assert_near(own.gain_ns.0, stall_ns(at), US);
+        }
+        assert_eq!(found.unexplained_ns.0 < MS, count == 10);
+    }
+}
+
+#[test]
+fn ranks_that_take_turns_are_not_all_bottlenecks() {
+    let found = diagnosis(&Built::new(&Job::run(6, 30, |job| {
+        for (pair, region) in (0..).zip(["ice", "land", "sea"]) {
+            for rank in [2 * pair, 2 * pair + 1] {
+                job.rank(rank).region(region).compute(i64::from(5 - pair) * MS).region("talk");
+            }
+            job.allreduce();
+        }
+    })));
+    assert_eq!(outline(&found), [(FindingKind::Bottleneck, vec![0, 1], None, None)]);
 }
 
 #[test]
