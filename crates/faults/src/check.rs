@@ -32,7 +32,7 @@ impl Verdict {
         *self.counts.entry(name.into()).or_default() += amount as u64;
     }
 
-    pub(crate) fn check(&mut self, name: &str, entries: &[Entry], reference: &Reference) {
+    pub fn check(&mut self, name: &str, entries: &[Entry], reference: &Reference) {
         let facts = Facts::of(entries);
         for entry in entries {
             self.tally(entry, &facts);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use fastrand::Rng;
-use ripplecast_api::{RunId, RunRequest, RunState, TraceId};
+use ripplecast_api::{Client, RunId, RunRequest, RunState, TraceId};
 
 use crate::cluster::Cluster;
 use crate::history::{Call, Entry, History, Reply};
@@ -41,6 +41,19 @@ type Wanted = BTreeMap<Workload, BTreeMap<Job, BTreeSet<Question>>>;
 impl Reference {
     /// Covers all that was answered in these histories.
     pub fn make(binary: &Path, dir: &Path, histories: &[Vec<Entry>]) -> anyhow::Result<Self> {
+        let history = Arc::new(History::create(dir)?);
+        let cluster = Cluster::start(binary, dir, 2, false)?;
+        let both_up = || cluster.status().is_some_and(|status| status.servers.len() == 2);
+        ensure!(history.expect("two servers start", LIMIT, both_up), "no reference cluster");
+        Self::ask(&cluster.client, &history, histories)
+    }
+
+    /// The same from a cluster that is up, with a new `history` of its own.
+    pub fn ask(
+        client: &Client,
+        history: &Arc<History>,
+        histories: &[Vec<Entry>],
+    ) -> anyhow::Result<Self> {
         let mut wanted = Wanted::new();
         for entries in histories {
             let runs = runs_of(entries);
@@ -55,17 +68,13 @@ impl Reference {
                 }
             }
         }
-        let history = Arc::new(History::create(dir)?);
-        let cluster = Cluster::start(binary, dir, 2, false)?;
-        let both_up = || cluster.status().is_some_and(|status| status.servers.len() == 2);
-        ensure!(history.expect("two servers start", LIMIT, both_up), "no reference cluster");
         std::thread::scope(|scope| {
             for (workload, jobs) in &wanted {
-                let user = User::new(&cluster.client, history.clone(), Rng::new(), Arc::default());
+                let user = User::new(client, history.clone(), Rng::new(), Arc::default());
                 scope.spawn(move || ask_all(user, workload, jobs));
             }
         });
-        Self::of(&History::read(dir)?).context("the cluster without faults failed")
+        Self::of(&History::read(&history.dir)?).context("the cluster without faults failed")
     }
 
     pub fn of(entries: &[Entry]) -> anyhow::Result<Self> {

@@ -17,7 +17,7 @@ use crate::nemesis::Nemesis;
 use crate::reference::Reference;
 
 /// What takes longer than this without any fault counts as hung.
-pub(crate) const LIMIT: Duration = Duration::from_secs(180);
+pub const LIMIT: Duration = Duration::from_secs(180);
 
 #[derive(Clone, Debug)]
 pub struct Trial {

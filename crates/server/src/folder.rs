@@ -26,11 +26,12 @@ const WATCH_PERIOD: Duration = Duration::from_millis(500);
 
 pub struct Folder {
     path: PathBuf,
-    claim: Arc<Claim>,
+    /// None on disks that were given to it.
+    claim: Option<Arc<Claim>>,
     pub reserve: Arc<Reserve>,
-    pub(crate) control: Arc<RealDisk>,
-    pub(crate) packs: Arc<RealDisk>,
-    pub(crate) cache: Arc<RealDisk>,
+    pub(crate) control: Arc<dyn Disk>,
+    pub(crate) packs: Arc<dyn Disk>,
+    pub(crate) cache: Arc<dyn Disk>,
 }
 
 fn unusable(path: &Path, error: &io::Error) -> ApiError {
@@ -71,10 +72,16 @@ impl Folder {
             for name in [CONTROL, STORE] {
                 fs::set_permissions(path.join(name), Permissions::from_mode(0o700)).ok();
             }
-            let (packs, cache) = (Arc::new(packs), Arc::new(cache));
+            let (packs, cache, claim) = (Arc::new(packs), Arc::new(cache), Some(claim));
             Ok((Self { path: path.to_owned(), claim, reserve, control, packs, cache }, lock))
         };
         open().map_err(|error| unusable(path, &error))
+    }
+
+    /// A folder on other disks than the file system's: for the catalogue, the packs and the cache.
+    pub fn on_disks(path: &Path, [control, packs, cache]: [Arc<dyn Disk>; 3]) -> Self {
+        let reserve = Arc::new(Reserve::new(path.join("reserve")));
+        Self { path: path.to_owned(), claim: None, reserve, control, packs, cache }
     }
 
     /// Whether a data folder has been part of a cluster.
@@ -131,9 +138,10 @@ impl Folder {
 
     /// Resolves once the folder is no longer this server's.
     pub(crate) async fn lost(&self) -> ApiError {
+        let Some(claim) = &self.claim else { return std::future::pending().await };
         loop {
             tokio::time::sleep(WATCH_PERIOD).await;
-            let claim = self.claim.clone();
+            let claim = claim.clone();
             if tokio::task::spawn_blocking(move || claim.is_lost()).await.unwrap_or(false) {
                 let path = self.path.display();
                 return ApiError::conflict(format!(
@@ -145,7 +153,9 @@ impl Folder {
     }
 
     pub(crate) fn release(&self) {
-        self.claim.release();
-        self.reserve.fill(0);
+        if let Some(claim) = &self.claim {
+            claim.release();
+            self.reserve.fill(0);
+        }
     }
 }

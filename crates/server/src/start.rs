@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use ripplecast_api::ApiError;
 use ripplecast_control::{Control, Profile, Settings};
 use ripplecast_net::tcp::Tcp;
-use ripplecast_net::{Net, NetOptions, Stream};
+use ripplecast_net::{Dialer, Net, NetOptions, Stream};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -31,7 +31,7 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// What a server gives back when it stops.
 pub(crate) struct Held {
-    _lock: File,
+    _lock: Option<File>,
     control_thread: ControlThread,
 }
 
@@ -43,8 +43,10 @@ struct ControlThread {
 }
 
 impl ControlThread {
-    fn start() -> std::io::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    fn start(has_sockets: bool) -> std::io::Result<Self> {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime =
+            if has_sockets { runtime.enable_all() } else { runtime.enable_time() }.build()?;
         let handle = runtime.handle().clone();
         let ((stop, stopping), (done, stopped)) = (oneshot::channel(), oneshot::channel());
         std::thread::Builder::new().name("control".into()).spawn(move || {
@@ -69,20 +71,54 @@ impl Server {
         let path = config.data.clone();
         let opened = tokio::task::spawn_blocking(move || Folder::open(&path)).await;
         let (folder, lock) = opened.map_err(ApiError::internal)??;
-        let unreadable = |error| folder.unreadable(error);
         let (listener, address) = bind(socket, &config)?;
+        let tcp = Tcp { tls: access.tls.clone(), vouch: access.is_open().then_some(is_own_user) };
+        let server = Self::assemble(config, access, (folder, Some(lock)), (address, tcp.clone()))?;
+        tcp.listen(&server.net, listener, server.client_handler());
+        Ok(server)
+    }
+
+    /// Starts a server on a simulated disk and network, where `config.listen` is its address.
+    ///
+    /// The network hands peers' connections to [`Net::serve`], and others to [`Self::client_handler`].
+    pub fn start_on(
+        config: Config,
+        folder: Folder,
+        dialer: impl Dialer,
+    ) -> Result<Arc<Self>, ApiError> {
+        let (access, address) = (Access::for_server(&config, true)?, config.listen.clone());
+        Self::assemble(config, access, (folder, None), (address, dialer))
+    }
+
+    /// Serves a client's connection, which may be known to come from the server's own user.
+    pub fn client_handler(self: &Arc<Self>) -> impl Fn(Stream, bool) + Send + Sync + use<> {
+        let (router, net) = (crate::http::router(self.clone()), self.net.clone());
+        let own_router = router.clone().layer(axum::Extension(OwnUser));
+        move |client, is_own_user| {
+            let router = if is_own_user { own_router.clone() } else { router.clone() };
+            net.spawn(ripplecast_net::Lane::Bulk, serve_client(client, router));
+        }
+    }
+
+    /// Only a server on a real machine has a `lock`.
+    fn assemble(
+        config: Config,
+        access: Access,
+        (folder, lock): (Folder, Option<File>),
+        (address, dialer): (String, impl Dialer),
+    ) -> Result<Arc<Self>, ApiError> {
+        let unreadable = |error| folder.unreadable(error);
         let mut settings = settings(&config, &address);
         let identity = folder.identify(&mut settings).map_err(unreadable)?;
-
-        let control_thread = ControlThread::start().map_err(cannot("start a thread"))?;
-        let tcp = Tcp { tls: access.tls.clone(), vouch: access.is_open().then_some(is_own_user) };
+        let control_thread =
+            ControlThread::start(lock.is_some()).map_err(cannot("start a thread"))?;
         let options = NetOptions {
             secret: access.secret.clone(),
             delay: config.delay,
             control_runtime: Some(control_thread.handle.clone()),
         };
         let (id, compute) = (identity.id, worker_pool("compute", &config)?);
-        let net = Net::new(id, tcp.clone(), options);
+        let net = Net::new(id, dialer, options);
         let store =
             crate::collect::open_store(&config, &folder, net.clone()).map_err(unreadable)?;
         let control = Control::start(net.clone(), folder.control.clone(), identity, settings)
@@ -102,12 +138,6 @@ impl Server {
         });
 
         crate::register(&server);
-        let (router, net) = (crate::http::router(server.clone()), server.net.clone());
-        let own_router = router.clone().layer(axum::Extension(OwnUser));
-        tcp.listen(&server.net, listener, move |client, is_own_user| {
-            let router = if is_own_user { own_router.clone() } else { router.clone() };
-            net.spawn(ripplecast_net::Lane::Bulk, serve_client(client, router));
-        });
         let opening = server.clone();
         server.spawn(async move {
             opening.ready().await;

@@ -114,8 +114,8 @@ impl Transport {
             .timeout_connect(Some(Duration::from_secs(10)))
             .timeout_per_read(Some(SOCKET_TIMEOUT))
             .timeout_per_write(Some(SOCKET_TIMEOUT))
-            .build()
-            .new_agent();
+            .build();
+        let agent = (config.agent)(agent);
         let authorization = config.token.as_deref().map(bearer).transpose()?;
         let backups = Arc::new(Mutex::new(Budget::new(BACKUP_BURST)));
         Ok(Self { agent, authorization, version: Arc::default(), backups })

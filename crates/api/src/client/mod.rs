@@ -39,11 +39,14 @@ pub struct ClientConfig {
     pub ca_file: Option<PathBuf>,
     /// How long a call goes on retrying after its first failure.
     pub patience: Duration,
+    /// Makes what opens its connections. A simulation has its own network.
+    pub agent: fn(ureq::config::Config) -> ureq::Agent,
 }
 
 impl ClientConfig {
     pub fn new(url: impl Into<String>, token: Option<String>) -> Self {
-        Self { url: url.into(), token, ca_file: None, patience: Duration::from_secs(60) }
+        let (patience, agent) = (Duration::from_secs(60), ureq::Agent::new_with_config);
+        Self { url: url.into(), token, ca_file: None, patience, agent }
     }
 
     /// From `RIPPLECAST_URL`, `RIPPLECAST_TOKEN` and `RIPPLECAST_CA`, if the first is set.

@@ -1,0 +1,210 @@
+//! Real servers, each in a simulated process on a machine of its own, and what can befall them.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use ripplecast_api::Client;
+use ripplecast_faults::{History, LIMIT};
+use ripplecast_net::{Dialer, Lane, Stream};
+use ripplecast_server::{Config, Ended, Folder, Founding, Server};
+use ripplecast_store::disk::SimDisk;
+
+use crate::disk::Disks;
+use crate::kernel::Process;
+use crate::network::{self, Links, Socket};
+use crate::{client, log};
+
+/// Clients and newcomers know of so many servers.
+pub const CONTACTS: usize = 5;
+
+pub struct Machine {
+    pub disks: Disks,
+    /// Whether it starts with `--new-cluster`, and no `--join`.
+    pub is_first: bool,
+    is_slow: Arc<AtomicBool>,
+    process: Option<Running>,
+}
+
+struct Running {
+    process: Process,
+    server: Arc<OnceLock<Arc<Server>>>,
+    ended: Arc<OnceLock<Ended>>,
+}
+
+pub struct Cluster {
+    pub machines: Vec<Machine>,
+    pub client: Client,
+    settings: Settings,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub servers: usize,
+    pub threads: usize,
+    /// Lowered, a few servers form several teams.
+    pub team_size: Option<usize>,
+}
+
+struct Port(usize);
+
+impl Dialer for Port {
+    fn dial(&self, address: &str, lane: Lane) -> BoxFuture<'static, std::io::Result<Stream>> {
+        let connect = Socket::connect(self.0, network::machine_at(address), Some(lane));
+        Box::pin(async { Ok(Box::new(connect.await?) as Stream) })
+    }
+}
+
+impl Cluster {
+    pub fn start(settings: Settings) -> Self {
+        let config = client::config(0..settings.servers.min(CONTACTS));
+        let client = Client::new(&config).expect("the addresses are valid");
+        let mut cluster = Self { machines: Vec::new(), client, settings };
+        cluster.grow(settings.servers);
+        cluster
+    }
+
+    pub fn all(&self) -> std::ops::Range<usize> {
+        0..self.machines.len()
+    }
+
+    pub fn grow(&mut self, count: usize) {
+        for _ in 0..count {
+            let is_first = self.machines.is_empty();
+            let machine =
+                Machine { disks: Disks::empty(), is_first, is_slow: Arc::default(), process: None };
+            self.machines.push(machine);
+            self.revive(self.machines.len() - 1);
+        }
+    }
+
+    /// Starts the server unless it runs.
+    pub fn revive(&mut self, index: usize) {
+        let Settings { servers, threads, team_size } = self.settings;
+        let machine = &mut self.machines[index];
+        if machine.process.is_some() {
+            return;
+        }
+        let contacts =
+            (0..servers.min(CONTACTS)).filter(|&other| !machine.is_first && other != index);
+        let defaults = Config::new("/nonexistent/ripplecast", network::address(index));
+        let config = Config {
+            join: contacts.map(network::address).collect(),
+            founding: Founding::Now,
+            machine: Some(format!("m{index}")),
+            threads,
+            memory_bytes: 4 << 30,
+            team_size: team_size.unwrap_or(defaults.team_size),
+            delay: Duration::ZERO,
+            ..defaults
+        };
+        let folder = Folder::on_disks(&config.data, machine.disks.timed(&machine.is_slow));
+        let (server, ended) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
+        let (started, how) = (server.clone(), ended.clone());
+        let process = Process::spawn(move || {
+            let mut runtime = tokio::runtime::Builder::new_current_thread();
+            let runtime = runtime.enable_time().build().expect("it needs nothing of the system");
+            runtime.block_on(async {
+                how.set(match Server::start_on(config, folder, Port(index)) {
+                    Ok(server) => serve(index, started.get_or_init(|| server)).await,
+                    Err(error) => Ended::Failed(error),
+                })
+                .ok();
+                network::close_all(index);
+                Process::current().kill();
+                std::future::pending::<()>().await;
+            });
+        });
+        log::name(process, index);
+        machine.process = Some(Running { process, server, ended });
+    }
+
+    /// What was written stays, synced or not.
+    pub fn kill(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        if let Some(running) = machine.process.take() {
+            running.process.kill();
+            std::mem::forget(running);
+        }
+        network::close_all(index);
+        machine.disks = machine.disks.map(SimDisk::restart);
+    }
+
+    /// The machine falls silent until [`Self::heal`], and loses what it had not synced.
+    pub fn cut_power(&mut self, index: usize) {
+        network::change_links(|links| _ = links.off.insert(index));
+        self.kill(index);
+        self.machines[index].disks = self.machines[index].disks.map(SimDisk::power_loss);
+    }
+
+    pub fn pause(&self, index: usize) {
+        self.machines[index].process.as_ref().inspect(|running| running.process.pause());
+    }
+
+    pub fn slow_disk(&self, index: usize) {
+        self.machines[index].is_slow.store(true, Relaxed);
+    }
+
+    /// Undoes every fault but a server's death.
+    pub fn heal(&self) {
+        network::change_links(|links| *links = Links::default());
+        for machine in &self.machines {
+            machine.is_slow.store(false, Relaxed);
+            machine.disks.set_full(false);
+            machine.process.as_ref().inspect(|running| running.process.resume());
+        }
+    }
+
+    /// How the server ended, if it did so by itself.
+    pub fn ended(&self, index: usize) -> Option<&Ended> {
+        self.machines[index].process.as_ref()?.ended.get()
+    }
+
+    /// For aiming faults. Only clients' calls are judged.
+    pub fn server(&self, index: usize) -> Option<&Arc<Server>> {
+        self.machines[index].process.as_ref()?.server.get()
+    }
+
+    pub fn raft_leader(&self) -> Option<usize> {
+        let term = |index| {
+            let server = self.server(index)?;
+            let (_, term) = server.control.leader().filter(|lead| lead.0 == server.id)?;
+            Some((term, index))
+        };
+        self.all().filter_map(term).max().map(|(_, index)| index)
+    }
+
+    pub fn job_leaders(&self) -> Vec<usize> {
+        let leads = |server: &Arc<Server>| {
+            server.control.catalogue().jobs.values().any(|job| job.leader == Some(server.id))
+        };
+        self.all().filter(|&index| self.server(index).is_some_and(leads)).collect()
+    }
+
+    /// Waits until all servers are up, with three copies of everything.
+    pub fn expect_whole(&self, history: &History) -> bool {
+        let client = self.client.with_patience(Duration::ZERO);
+        history.expect("every server is up and every copy made", LIMIT, || {
+            std::thread::sleep(Duration::from_millis(200 + self.machines.len() as u64));
+            client.get("/v1/cluster", &()).is_ok_and(|status: ripplecast_api::ClusterStatus| {
+                status.under_replicated == 0
+                    && status.servers.len() == self.machines.len()
+                    && status.servers.iter().all(|server| server.alive && !server.draining)
+            })
+        })
+    }
+}
+
+async fn serve(index: usize, server: &Arc<Server>) -> Ended {
+    let (net, take_client) = (server.net.clone(), server.client_handler());
+    network::listen(index, move |socket, lane| match lane {
+        None => take_client(Box::new(socket), true),
+        Some(lane) => {
+            let own = net.clone();
+            // Connections end in errors by design here.
+            net.spawn(lane, async move { _ = own.serve(Box::new(socket), lane).await });
+        }
+    });
+    server.ended().await
+}

@@ -1,0 +1,130 @@
+//! One seed of the time that one lasting fault costs: the same work, first without it and then with it.
+//!
+//! Consecutive seeds go through every kind of work, fault and aim. The fault comes at a random moment
+//! of the work, and the client has been talking to the server that it hits in a third of them.
+
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use fastrand::Rng;
+use ripplecast_api::{Client, RunId, RunRequest, Scenario};
+use ripplecast_faults::{History, User};
+use ripplecast_synth::{Pattern, Spec};
+use serde_json::{Value, json};
+
+use crate::cluster::{CONTACTS, Cluster, Settings};
+use crate::fault::{Aim, Fault, Fault::*};
+use crate::{client, kernel};
+
+const MOST_LOST: Duration = Duration::from_secs(2);
+/// The fault is undone after this long, even if the client still waits.
+const LONGEST_FAULT: Duration = Duration::from_secs(60);
+const FAULTS: [Fault; 9] =
+    [Kill, Destroy, Pause, Isolate, Deafen, Mute, CutPair, SlowLink, SlowDisk];
+/// The engine allocates little, so a run needs this to last about a second.
+const RUN_SLOWDOWN: u64 = 300;
+const STALLED_STEP: u32 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Work {
+    /// From the seal to the end of the trace's first run.
+    Build,
+    Run,
+    /// `why` and then `waits`, of a run that has had no question.
+    Question,
+}
+
+pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
+    Settings { servers: servers.unwrap_or(5), threads: rng.usize(1..=2), team_size: None }
+}
+
+/// Says what it measured.
+pub fn run(
+    settings: Settings,
+    history: &Arc<History>,
+    seed: u64,
+    mut rng: Rng,
+) -> anyhow::Result<String> {
+    let seed = seed as usize;
+    let work = [Work::Build, Work::Run, Work::Question][seed % 3];
+    let (fault, aim) = (FAULTS[seed / 3 % FAULTS.len()], Aim::ALL[seed / 3 / FAULTS.len() % 3]);
+    let mut cluster = Cluster::start(settings);
+    ensure!(cluster.expect_whole(history), "the cluster did not start");
+    let contacts = 0..settings.servers.min(CONTACTS);
+    let client = Client::new(&client::config(contacts.clone()))?;
+    let mut user = User::new(&cluster.client, history.clone(), rng.fork(), Arc::default());
+    // Enough events for every server to take part in the build.
+    let spec = Spec::new(Pattern::Ocean, 256, 80, 5).with_stall(7, STALLED_STEP, 300_000_000);
+    let mut prepare =
+        |name: &'static str| -> anyhow::Result<Box<dyn FnOnce() -> anyhow::Result<Value> + Send>> {
+            let client = client.clone();
+            if work == Work::Build || name == "calm" {
+                user.send(name, &spec, true);
+            }
+            if work == Work::Build {
+                return Ok(Box::new(move || {
+                    Ok(json!(client.wait_for_trace(name, |_| {})?.summary))
+                }));
+            }
+            client.wait_for_trace("calm", |_| {})?;
+            // A first run warms the servers' caches.
+            let (first, _) = simulate(&client, 1)?;
+            Ok(match work {
+                Work::Run => {
+                    kernel::set_slowdown(RUN_SLOWDOWN);
+                    Box::new(move || Ok(simulate(&client, 8)?.1))
+                }
+                _ => Box::new(move || ask(&client, first)),
+            })
+        };
+
+    let calm = prepare("calm")?;
+    let begun = Instant::now();
+    let (expected, usual) = (calm()?, begun.elapsed());
+    let hit_work = prepare("hit")?;
+    let begun = Instant::now();
+    let working = std::thread::spawn(move || (hit_work(), begun.elapsed()));
+    sleep(usual.mul_f64(0.9 * rng.f64()));
+    let hit = aim.choose(&cluster, &mut rng);
+    if rng.u8(..3) == 0 && contacts.contains(&hit) {
+        client.move_to((hit..contacts.end).chain(0..hit).map(crate::network::address))?;
+    }
+    let onset = begun.elapsed();
+    fault.inject(&mut cluster, hit, &mut rng);
+    while !working.is_finished() && begun.elapsed() < LONGEST_FAULT {
+        sleep(Duration::from_millis(50));
+    }
+    cluster.heal();
+    cluster.revive(hit);
+    let (outcome, took) = working.join().expect("a client has a bug");
+    ensure!(outcome? == expected, "{fault:?} changed the outcome of {work:?}");
+    let lost = took.saturating_sub(usual);
+    let [usual, onset, lost_s] = [usual, onset, lost].map(|time| time.as_secs_f64());
+    let measured = format!(
+        "{work:?} {fault:?} {aim:?} lost {lost_s:.2} s: m{hit} at {onset:.2} of {usual:.2} s"
+    );
+    ensure!(lost <= MOST_LOST, "{measured}");
+    Ok(measured)
+}
+
+/// Gives the run and its digests.
+fn simulate(client: &Client, seeds: u32) -> anyhow::Result<(RunId, Value)> {
+    let mut scenario = Scenario::default();
+    scenario.add_flag("jitter", "share=2%")?;
+    scenario.add_flag("seeds", &seeds.to_string())?;
+    let request =
+        RunRequest { trace: "calm".into(), scenario, fresh: true, ..RunRequest::default() };
+    let run = client.wait_for_run(client.submit(&request)?, |_| {})?;
+    Ok((run.run, json!(run.summary.context("a published run has a summary")?.variants)))
+}
+
+fn ask(client: &Client, run: RunId) -> anyhow::Result<Value> {
+    let answer = |question| {
+        let mut answer: Value = client.get(&format!("/v1/runs/{run}/{question}"), &())?;
+        answer["run"].take();
+        anyhow::Ok(answer)
+    };
+    Ok(json!([answer(format!("why?step={STALLED_STEP}"))?, answer("waits".into())?]))
+}

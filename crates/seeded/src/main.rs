@@ -1,0 +1,200 @@
+//! One seed runs a whole cluster: real servers and clients, on simulated disks and a simulated
+//! network, with every thread in virtual time. The same binary repeats a seed exactly.
+//!
+//! ```text
+//! promises, delays  ->  cluster + fault  ->  network, disk, client  ->  kernel
+//! ```
+//!
+//! Each seed has a process of its own. It exits with 1 if any failed.
+
+mod client;
+mod cluster;
+mod delays;
+mod disk;
+mod fault;
+mod kernel;
+mod log;
+mod network;
+mod promises;
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode, Stdio};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use clap::{Parser, ValueEnum};
+use fastrand::Rng;
+use parking_lot::Mutex;
+use ripplecast_faults::{History, Reference, Verdict};
+
+use crate::cluster::{Cluster, Settings};
+
+/// One cluster without faults gives the right answers for so many seeds.
+const BATCH: usize = 256;
+/// Servers work so much slower than real ones, so that faults find small jobs under way.
+const SLOWDOWN: u64 = 20;
+
+/// Runs whole clusters in virtual time, one for each seed
+#[derive(Parser)]
+struct Cli {
+    check: Check,
+    /// One seed, or a range such as 0..200
+    #[arg(value_parser = seeds)]
+    seeds: Range<u64>,
+    /// [default: 3 to 66 by the seed for the promises, and 5 for delays]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..=2000))]
+    servers: Option<u16>,
+    /// How many seeds run side by side [default: one for each core]
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// A new folder in which to keep what the clients recorded
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// What this process is to do for the one that started it
+    #[arg(long, hide = true)]
+    part: Option<Part>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Check {
+    /// What clients see under load and faults keeps the promises
+    Promises,
+    /// One lasting fault costs a build, a run or a question at most 2 s
+    Delays,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Part {
+    Seed,
+    Verdict,
+}
+
+fn seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
+    match text.split_once("..") {
+        Some((first, end)) => Ok(first.parse()?..end.parse()?),
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1)),
+    }
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let cli = Cli::parse();
+    if let (Some(part), Some(dir)) = (cli.part, &cli.dir) {
+        let outcome = match part {
+            Part::Seed => cli.one_seed(dir),
+            Part::Verdict => cli.verdict(dir),
+        };
+        println!(
+            "{}",
+            outcome.as_ref().map_or_else(|error| format!("FAILED: {error:#}"), String::clone)
+        );
+        // The servers' threads never end.
+        std::process::exit(outcome.is_err().into());
+    }
+    if !kernel::fix_addresses() {
+        eprintln!("warning: addresses stay random here, so a seed may not repeat exactly");
+    }
+    let mut failures = 0;
+    for first in cli.seeds.clone().step_by(BATCH) {
+        let (batch, scratch) =
+            (first..cli.seeds.end.min(first + BATCH as u64), tempfile::tempdir()?);
+        let dir = cli.dir.as_deref().unwrap_or(scratch.path());
+        failures += cli.run_batch(batch.clone(), dir)?;
+        if cli.check == Check::Promises {
+            failures += usize::from(!cli.run_part("verdict", batch, dir)?);
+        }
+    }
+    println!("{} seeds, {failures} failures", cli.seeds.count());
+    Ok(ExitCode::from(u8::from(failures > 0)))
+}
+
+/// Begins the simulation on this thread.
+fn begin(seed: u64, slowdown: u64) {
+    std::panic::set_hook(Box::new(|panic| {
+        kernel::instantly(|| println!("FAILED: {panic}"));
+        std::process::exit(1);
+    }));
+    kernel::begin(seed, slowdown);
+    log::start();
+    network::start();
+    // It would otherwise belong to the first server that uses it, and die with that.
+    rayon::ThreadPoolBuilder::new().num_threads(1).build_global().expect("it is the first");
+}
+
+impl Cli {
+    /// Gives the number of seeds that failed.
+    fn run_batch(&self, seeds: Range<u64>, dir: &Path) -> anyhow::Result<usize> {
+        let jobs = self.jobs.unwrap_or(std::thread::available_parallelism()?.get());
+        let (seeds, failures) = (Mutex::new(seeds), Mutex::new(0));
+        let work = || {
+            while let Some(seed) = { seeds.lock().next() } {
+                let passed = self.run_part("seed", seed..seed + 1, dir)?;
+                *failures.lock() += usize::from(!passed);
+            }
+            anyhow::Ok(())
+        };
+        std::thread::scope(|scope| {
+            let workers = Vec::from_iter((0..jobs).map(|_| scope.spawn(work)));
+            workers.into_iter().try_for_each(|worker| worker.join().expect("it does not panic"))
+        })?;
+        Ok(failures.into_inner())
+    }
+
+    fn run_part(
+        &self,
+        part: &str,
+        Range { start, end }: Range<u64>,
+        dir: &Path,
+    ) -> anyhow::Result<bool> {
+        let mut command = Command::new(std::env::current_exe()?);
+        let check = self.check.to_possible_value().expect("none is hidden");
+        command
+            .args([check.get_name(), &format!("{start}..{end}"), "--part", part, "--dir"])
+            .arg(dir);
+        command.args(self.servers.map(|count| format!("--servers={count}")));
+        let output = command.stderr(Stdio::inherit()).output().context("cannot run a seed")?;
+        let said = String::from_utf8_lossy(&output.stdout);
+        let said = if said.is_empty() { format!("FAILED: {}", output.status).into() } else { said };
+        let name = if part == "seed" { format!("seed {start}: ") } else { String::new() };
+        println!("{name}{}", said.trim_end());
+        Ok(output.status.success())
+    }
+
+    fn one_seed(&self, dir: &Path) -> anyhow::Result<String> {
+        let (seed, servers) = (self.seeds.start, self.servers.map(usize::from));
+        let mut rng = Rng::with_seed(seed);
+        begin(rng.u64(..), SLOWDOWN);
+        let history = Arc::new(History::create(&dir.join(seed.to_string()))?);
+        let measured = match self.check {
+            Check::Promises => {
+                let settings = promises::settings(&mut rng, servers);
+                promises::run(settings, &history, rng)?;
+                format!("{} servers", settings.servers)
+            }
+            Check::Delays => delays::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
+        };
+        history.close();
+        let ((schedule, turns), seconds) = (kernel::schedule(), kernel::now().as_secs_f64());
+        let record = std::fs::read(history.dir.join("history.jsonl"))?;
+        let hash = std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, (schedule, record));
+        Ok(format!("{measured}; {seconds:.1} s in {turns} turns, hash {hash:016x}"))
+    }
+
+    /// Holds the seeds' histories against a cluster without faults.
+    fn verdict(&self, dir: &Path) -> anyhow::Result<String> {
+        begin(0, 0);
+        let read = |seed: u64| History::read(&dir.join(seed.to_string()));
+        let histories = self.seeds.clone().map(read).collect::<Result<Vec<_>, _>>()?;
+        let history =
+            Arc::new(History::create(&dir.join(format!("reference-{}", self.seeds.start)))?);
+        let cluster = Cluster::start(Settings { servers: 2, threads: 1, team_size: None });
+        ensure!(cluster.expect_whole(&history), "the cluster without faults did not start");
+        let reference = Reference::ask(&cluster.client, &history, &histories)?;
+        let mut verdict = Verdict::default();
+        for (seed, entries) in self.seeds.clone().zip(&histories) {
+            verdict.check(&format!("seed {seed}"), entries, &reference);
+        }
+        ensure!(verdict.violations.is_empty(), "\n{verdict}");
+        Ok(verdict.to_string())
+    }
+}

@@ -1,0 +1,43 @@
+//! Runs as many seeds as the machine's cores can in about a minute. `RIPPLECAST_SEEDS` gives a range.
+
+#![cfg(all(target_os = "linux", target_env = "gnu"))]
+
+use std::process::{Command, Output};
+
+fn run(arguments: &[&str]) -> (String, String) {
+    let command = Command::new(env!("CARGO_BIN_EXE_ripplecast-seeded")).args(arguments).output();
+    let Output { status, stdout, stderr } = command.unwrap();
+    let [said, complaints] = [stdout, stderr].map(|text| String::from_utf8(text).unwrap());
+    assert!(status.success(), "{said}{complaints}");
+    (said, complaints)
+}
+
+fn seeds(for_each_core: usize) -> String {
+    let count = for_each_core * std::thread::available_parallelism().unwrap().get();
+    std::env::var("RIPPLECAST_SEEDS").unwrap_or(format!("0..{count}"))
+}
+
+#[test]
+fn clients_see_the_promises_kept_through_every_seeds_faults() {
+    let (said, _) = run(&["promises", &seeds(3)]);
+    for checked in ["answers", "chunks read back", "faults", "runs published"] {
+        let count = |line: &str| line.split_once(&format!("  {checked} ("))?.0.trim().parse().ok();
+        assert!(said.lines().find_map(count) > Some(0u64), "no {checked}: {said}");
+    }
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    let hash = |seed| {
+        let (said, complaints) = run(&["promises", seed]);
+        let hash = said.split_once("hash ").unwrap().1[..16].to_owned();
+        complaints.is_empty().then_some(hash).ok_or(complaints)
+    };
+    match hash("1") {
+        Ok(first) => assert_eq!(Ok(first), hash("1")),
+        Err(complaints) => {
+            assert!(std::env::var("CI").as_deref() != Ok("true"), "{complaints}");
+            eprintln!("skipped: {complaints}");
+        }
+    }
+}
