@@ -69,9 +69,9 @@ impl Calibration {
         let model = Model::new(plan.clone(), &by_model)?;
         let sample = sample(&model);
         let steps = |model| steps_ns(&Arc::new(model), &sample, source);
-        let replay = |own: Self| steps(Model::new(own.applied_to(plan), &by_model)?);
-        let recorded = steps(Model::new(plan.clone(), &Scenario::default())?)?;
-        let mut best = Try { calibration: Self::NONE, steps_ns: steps(model)? };
+        let replay = |own: Self| Ok(steps(Model::new(own.applied_to(plan), &by_model)?)?.1);
+        let (phases, recorded) = steps(Model::new(plan.clone(), &Scenario::default())?)?;
+        let mut best = Try { calibration: Self::NONE, steps_ns: steps(model)?.1 };
         let search = |from, knob| Search { recorded: &recorded, replay: &replay, knob }.from(from);
         // The model counts a queue twice if the flights that G was fitted to were in it.
         if plan.nodes.len() > 1 && sum(&best.steps_ns) > sum(&recorded) {
@@ -84,10 +84,10 @@ impl Calibration {
             let calibration = Self { keeps_node_stalls: true, ..best.calibration };
             let kept = Try { calibration, steps_ns: replay(calibration)? };
             if lacks(&kept) < lacks(&best) / 2. {
-                return Ok(search(kept, Knob::All)?.judged(&recorded));
+                return Ok(search(kept, Knob::All)?.judged(&phases, &recorded));
             }
         }
-        Ok(scaled.judged(&recorded))
+        Ok(scaled.judged(&phases, &recorded))
     }
 
     /// A warning, if no factors make the model describe the trace.
@@ -180,12 +180,12 @@ fn sample(model: &Model) -> Vec<Range<u32>> {
     (0..count).filter_map(prefix).collect()
 }
 
-/// The length of each step, or part of one, in the sample.
+/// The phase and the length of each step, or part of one, in the sample.
 fn steps_ns(
     model: &Arc<Model>,
     sample: &[Range<u32>],
     source: &dyn Source,
-) -> Result<Vec<f64>, SimError> {
+) -> Result<(Vec<Phase>, Vec<f64>), SimError> {
     let (plan, mut lengths) = (model.plan(), Vec::new());
     for windows in sample {
         let task = task(model, windows.clone(), rayon::current_num_threads());
@@ -203,11 +203,12 @@ fn steps_ns(
         }
         let mut before_ns = 0;
         for (&phase, &end_ns) in ends.range(plan.main_group().phases()) {
-            lengths.extend(counts(plan, phase).then_some((end_ns - before_ns).max(0) as f64));
+            lengths
+                .extend(counts(plan, phase).then_some((phase, (end_ns - before_ns).max(0) as f64)));
             before_ns = before_ns.max(end_ns);
         }
     }
-    Ok(lengths)
+    Ok(lengths.into_iter().unzip())
 }
 
 #[derive(Clone)]
@@ -217,11 +218,16 @@ struct Try {
 }
 
 impl Try {
-    fn judged(self, recorded: &[f64]) -> Calibration {
+    fn judged(self, phases: &[Phase], recorded: &[f64]) -> Calibration {
         let error =
             |ns: f64, real_ns: f64| libm::round(100. * (ns - real_ns) / real_ns.max(1.)) as i32;
-        let steps = self.steps_ns.iter().zip(recorded);
-        let mut each = Vec::from_iter(steps.map(|(&ns, &real_ns)| error(ns, real_ns).abs()));
+        let mut steps = BTreeMap::<Phase, [f64; 2]>::new();
+        for ((&phase, ns), real_ns) in phases.iter().zip(&self.steps_ns).zip(recorded) {
+            let sums = steps.entry(phase).or_default();
+            *sums = [sums[0] + ns, sums[1] + real_ns];
+        }
+        let mut each =
+            Vec::from_iter(steps.values().map(|&[ns, real_ns]| error(ns, real_ns).abs()));
         each.sort_unstable();
         let of_sum = error(sum(&self.steps_ns), sum(recorded));
         let errors = each.get(each.len() / 2).map(|&typical| [of_sum, typical]);

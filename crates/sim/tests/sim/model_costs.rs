@@ -189,9 +189,13 @@ fn a_blocking_send_pays_its_overhead_once() {
 
 /// Two nodes of 16 ranks swap messages. `flight_ns` gives their time in each step.
 fn swaps(bytes: u64, flight_ns: impl Fn(u32) -> i64) -> MemoryGraph {
+    swaps_in(|turn| turn, bytes, flight_ns)
+}
+
+fn swaps_in(step_of: fn(u32) -> u32, bytes: u64, flight_ns: impl Fn(u32) -> i64) -> MemoryGraph {
     let mut trace = TraceBuilder::new(32).ranks_per_node(16);
     for (step, rank) in (0..24).flat_map(|step| (0..32).map(move |rank| (step, rank))) {
-        let own = trace.rank(rank).step(step).compute(MS).bytes(bytes);
+        let own = trace.rank(rank).step(step_of(step)).compute(MS).bytes(bytes);
         let (now_ns, peer) = (own.now_ns(), rank ^ 16);
         own.irecv(peer, 0, now_ns + 250).isend(peer, 1, now_ns + 500);
         let done_ns = now_ns + 5000 + flight_ns(step);
@@ -236,6 +240,9 @@ fn a_model_that_no_factor_fits_to_the_steps_says_by_how_much_it_misses() {
         stalled.contains("step by 0%, and the steps' sum by -91%. The recording has stalls"),
         "{stalled}"
     );
+    // One step is right if its sum is, however many segments it spans.
+    let one_step = swaps_in(|_| 0, 131_072, |turn| [MS, MS, 4 * MS][turn as usize % 3]);
+    assert_eq!(note(one_step), None);
     // Steps of 2, 2 and 5 ms all take 3.
     let uneven = note(swaps(131_072, |step| [MS, MS, 4 * MS][step as usize % 3])).unwrap();
     assert!(uneven.contains("step by 50%, and the steps' sum by +0%. Its transfers"), "{uneven}");
