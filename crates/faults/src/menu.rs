@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Size {
+    /// Up to 136 ranks, and each seed has about half of the clients.
+    Tiny,
     /// Up to 256 ranks.
     Small,
     /// Up to 4,096 ranks, which the planner itself spreads over several servers.
@@ -45,6 +47,7 @@ impl Workload {
     /// Largest first. `split` and `coupled` have few cuts or none.
     pub fn all(size: Size) -> Vec<Self> {
         let table: &[(&str, u32, u32)] = match size {
+            Size::Tiny => &[("ocean", 136, 8), ("coupled", 64, 4), ("ring", 64, 64)],
             Size::Small => &[("ocean", 256, 12), ("coupled", 128, 8), ("split", 64, 4)],
             Size::Medium => &[
                 ("ocean", 4096, 8),

@@ -39,12 +39,14 @@ pub struct Cluster {
     settings: Settings,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Settings {
     pub servers: usize,
     pub threads: usize,
     /// Lowered, a few servers form several teams.
     pub team_size: Option<usize>,
+    /// Lowered, several servers build a small trace.
+    pub server_events: Option<u64>,
 }
 
 struct Port(usize);
@@ -81,7 +83,7 @@ impl Cluster {
 
     /// Starts the server unless it runs.
     pub fn revive(&mut self, index: usize) {
-        let Settings { servers, threads, team_size } = self.settings;
+        let Settings { servers, threads, team_size, server_events } = self.settings;
         let machine = &mut self.machines[index];
         if machine.process.is_some() {
             return;
@@ -96,6 +98,7 @@ impl Cluster {
             threads,
             memory_bytes: 4 << 30,
             team_size: team_size.unwrap_or(defaults.team_size),
+            server_events: server_events.unwrap_or(defaults.server_events),
             delay: Duration::ZERO,
             ..defaults
         };

@@ -37,7 +37,7 @@ enum Work {
 }
 
 pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
-    Settings { servers: servers.unwrap_or(5), threads: rng.usize(1..=2), team_size: None }
+    Settings { servers: servers.unwrap_or(5), threads: rng.usize(1..=2), ..Settings::default() }
 }
 
 /// Says what it measured.

@@ -32,8 +32,6 @@ use crate::cluster::{Cluster, Settings};
 
 /// One cluster without faults gives the right answers for so many seeds.
 const BATCH: usize = 256;
-/// Servers work so much slower than real ones, so that faults find small jobs under way.
-const SLOWDOWN: u64 = 20;
 
 /// Runs whole clusters in virtual time, one for each seed
 #[derive(Parser)]
@@ -163,7 +161,8 @@ impl Cli {
     fn one_seed(&self, dir: &Path) -> anyhow::Result<String> {
         let (seed, servers) = (self.seeds.start, self.servers.map(usize::from));
         let mut rng = Rng::with_seed(seed);
-        begin(rng.u64(..), SLOWDOWN);
+        // Servers work so much slower than real ones that faults find small jobs under way.
+        begin(rng.u64(..), if self.check == Check::Delays { 20 } else { 100 });
         let history = Arc::new(History::create(&dir.join(seed.to_string()))?);
         let measured = match self.check {
             Check::Promises => {
@@ -187,7 +186,7 @@ impl Cli {
         let histories = self.seeds.clone().map(read).collect::<Result<Vec<_>, _>>()?;
         let history =
             Arc::new(History::create(&dir.join(format!("reference-{}", self.seeds.start)))?);
-        let cluster = Cluster::start(Settings { servers: 2, threads: 1, team_size: None });
+        let cluster = Cluster::start(Settings { servers: 2, threads: 1, ..Settings::default() });
         ensure!(cluster.expect_whole(&history), "the cluster without faults did not start");
         let reference = Reference::ask(&cluster.client, &history, &histories)?;
         let mut verdict = Verdict::default();

@@ -53,7 +53,8 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
     };
     let servers = servers.unwrap_or(drawn);
     let team_size = Some(3).filter(|_| rng.bool() && (7..100).contains(&servers));
-    Settings { servers, threads: rng.usize(1..=2), team_size }
+    let server_events = Some(1000).filter(|_| rng.u8(..4) > 0);
+    Settings { servers, threads: rng.usize(1..=2), team_size, server_events }
 }
 
 pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<()> {
@@ -62,7 +63,7 @@ pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::
         return Ok(());
     }
     let config = client::config(0..settings.servers.min(CONTACTS));
-    let load = Load::start(&config, history.clone(), Size::Small, rng.u64(..))?;
+    let load = Load::start(&config, history.clone(), Size::Tiny, rng.u64(..))?;
     let mut trial = Trial { backups: Vec::new(), cluster, history, rng };
     if (0..ROUNDS).all(|round| trial.round(round % 2 == 1)) {
         load.finish(LIMIT);

@@ -32,6 +32,8 @@ pub struct Config {
     pub embedded: bool,
     /// The most servers in a team, which has one head in a run. Tests lower it to get several.
     pub team_size: usize,
+    /// A build takes one server for so many events. Tests lower it to spread small traces.
+    pub server_events: u64,
     /// For measurements: added to everything that it sends to a peer.
     pub delay: Duration,
 }
@@ -56,6 +58,7 @@ impl Config {
             access: None,
             embedded: false,
             team_size: team_size.unwrap_or(crate::build::Placement::TEAM_SERVERS),
+            server_events: crate::build::SERVER_EVENTS,
             delay: Duration::from_micros(delay_us.unwrap_or(0)),
         }
     }

@@ -45,6 +45,9 @@ impl Load {
         let mut load = Self { history, team: Arc::default(), threads: Vec::new() };
         let mut rng = Rng::with_seed(seed);
         let mut spawn = |work: Box<dyn FnOnce(User) + Send>| {
+            if size == Size::Tiny && rng.bool() {
+                return;
+            }
             let user = User::new(client, load.history.clone(), rng.fork(), load.team.clone());
             load.threads.push(std::thread::spawn(move || work(user)));
         };
@@ -56,8 +59,8 @@ impl Load {
             let split = workloads[1].clone();
             spawn(Box::new(move |user| runs::keep_relaying(user, &split)));
         }
-        let (lasting, passing) =
-            (workloads[0].derived(), Workload::all(Size::Small).swap_remove(0));
+        let smallest = if size == Size::Tiny { size } else { Size::Small };
+        let (lasting, passing) = (workloads[0].derived(), Workload::all(smallest).swap_remove(0));
         spawn(Box::new(move |user| runs::keep_importing(user, &workloads[1..])));
         spawn(Box::new(chunks::keep_uploading));
         spawn(Box::new(chunks::keep_uploading));

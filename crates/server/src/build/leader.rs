@@ -35,7 +35,7 @@ const MAX_COLLECTIONS: usize = 6;
 /// Servers that have not been handed the graph by then read it from the store.
 const HANDING_OUT: Duration = Duration::from_millis(500);
 /// Less work than this is not worth another server.
-pub(super) const SERVER_EVENTS: u64 = 250_000;
+pub(crate) const SERVER_EVENTS: u64 = 250_000;
 
 struct Leader {
     server: Arc<Server>,
@@ -163,7 +163,9 @@ impl Leader {
         servers.sort_by_key(|member| {
             (member.id != self.server.id, peers::draw(member.id, self.trace.0))
         });
-        match (self.events.div_ceil(SERVER_EVENTS).max(1) as usize).min(servers.len()) {
+        match (self.events.div_ceil(self.server.config.server_events).max(1) as usize)
+            .min(servers.len())
+        {
             0 => Err(BuildError::Unavailable("no server is up".into())),
             count => Ok((servers, count)),
         }

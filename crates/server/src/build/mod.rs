@@ -40,6 +40,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
 use self::gather::Sliced;
+pub(crate) use self::leader::SERVER_EVENTS;
 pub(crate) use self::peers::usable_workers;
 pub(crate) use self::placement::{CREW_SERVERS, SERVER_RANKS};
 pub use self::placement::{Cell, Placement, Row};
