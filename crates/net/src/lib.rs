@@ -8,6 +8,7 @@
 mod buffer;
 mod coalesce;
 mod connection;
+mod hedge;
 pub mod memory;
 mod net;
 pub mod tcp;
@@ -24,6 +25,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use buffer::Buffer;
 pub use coalesce::Coalescer;
+pub use hedge::hedge;
 pub use net::{Net, NetOptions, Outlet, Traffic};
 pub use wire::{MAX_FRAME_BYTES, Payload};
 
@@ -81,6 +83,10 @@ pub enum NetError {
     TooLarge(usize),
     #[error("a message could not be handled: {0}")]
     Malformed(String),
+    #[error("server {0} answers slowly or not at all")]
+    Silent(ServerId),
+    #[error("server {0} went down")]
+    Down(ServerId),
 }
 
 impl From<NetError> for ApiError {

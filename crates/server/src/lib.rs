@@ -6,9 +6,11 @@
 pub mod access;
 pub mod auth;
 pub mod build;
+mod calls;
 pub mod collect;
 mod config;
 mod context;
+mod dispatch;
 mod folder;
 pub mod http;
 mod memory;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::stream::{self, FuturesUnordered, StreamExt};
+use futures::stream::{self, StreamExt};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
@@ -46,21 +46,14 @@ pub(crate) struct Wanted<'a> {
 /// Tries `servers` in order until `take` is satisfied by a reply, and says whether it was.
 ///
 /// The next is asked as soon as one disappoints or `delay` passes, so a paused server costs little.
-pub(crate) async fn hedge<T, F: Future<Output = T>>(
+pub(crate) async fn ask_in_turn<T, F: Future<Output = T>>(
     servers: Vec<ServerId>,
     delay: Duration,
     ask: impl Fn(ServerId) -> F,
     mut take: impl FnMut(T) -> bool,
 ) -> bool {
-    let (mut rest, mut asked) = (servers.into_iter(), FuturesUnordered::new());
-    loop {
-        asked.extend(rest.next().map(&ask));
-        match timeout(delay, asked.next()).await.map(|reply| reply.map(&mut take)) {
-            Ok(Some(true)) => return true,
-            Ok(None) => return false,
-            Ok(Some(false)) | Err(_) => {}
-        }
-    }
+    let take = |_, reply| take(reply).then_some(());
+    ripplecast_net::hedge(servers, ask, |_| tokio::time::sleep(delay), take).await.is_some()
 }
 
 impl Store {
@@ -142,7 +135,7 @@ impl Store {
         };
         let ask = |server| self.read_from(server, wanted);
         let delay = Duration::from_millis(150 + wanted.size_bytes as u64 / 8_000);
-        if !hedge(near.clone(), delay, ask, &mut take).await {
+        if !ask_in_turn(near.clone(), delay, ask, &mut take).await {
             let _turn = self.0.wide_searches.acquire().await;
             let mut others = layout.ranking(group);
             others.retain(|server| !near.contains(server));

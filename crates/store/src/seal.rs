@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::Sources;
 use crate::manifest::{self, GroupSeal, Verdict};
-use crate::read::{Wanted, hedge};
+use crate::read::{Wanted, ask_in_turn};
 use crate::record::{GROUP_RANKS, Group, Id, Key, Record, batches};
 use crate::spread::MAX_DIRECT;
 use crate::store::BULK_PATIENCE;
@@ -116,7 +116,7 @@ impl Store {
             outcome = reply.flatten();
             !outcome.as_ref().is_err_and(StoreError::is_transient)
         };
-        hedge(servers, delay, ask, take).await;
+        ask_in_turn(servers, delay, ask, take).await;
         outcome
     }
 

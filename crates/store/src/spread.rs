@@ -10,7 +10,7 @@ use ripplecast_net::Request;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
-use crate::read::hedge;
+use crate::read::ask_in_turn;
 use crate::{Store, StoreError};
 
 /// Up to this many servers are called directly.
@@ -79,7 +79,7 @@ impl Store {
             replies = reply.ok();
             replies.is_some()
         };
-        hedge(relays, HEDGE_DELAY, |server| self.call(server, &relay, timeout), take).await;
+        ask_in_turn(relays, HEDGE_DELAY, |server| self.call(server, &relay, timeout), take).await;
         match replies {
             Some(replies) => replies,
             None => self.ask_directly(&relay.requests, relay.timeout).await,

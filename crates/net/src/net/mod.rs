@@ -59,10 +59,22 @@ pub struct Traffic {
     pub sent_bytes: AtomicU64,
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Target {
     Server(ServerId),
     Address(String),
+}
+
+/// Logs a slow call, however it ends.
+struct Timer(&'static str, Target, tokio::time::Instant);
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        let took = self.2.elapsed();
+        if took > Duration::from_millis(150) {
+            tracing::trace!(call = self.0, to = ?self.1, ?took, "a slow call ended");
+        }
+    }
 }
 
 /// Cheap to clone, and usable from any thread.
@@ -217,6 +229,7 @@ impl Net {
         patience: Duration,
     ) -> Result<R::Reply, NetError> {
         let message = Message::encode(request)?;
+        let _timer = Timer(R::NAME, target.clone(), tokio::time::Instant::now());
         let connection = self.connection(target, R::LANE)?;
         let kind = if R::CANCELLABLE { Kind::CancellableRequest } else { Kind::Request };
         let Ok(reply) = timeout(patience, connection.call(kind, method_of(R::NAME), message)).await

@@ -5,11 +5,10 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use ripplecast_graph::BuildError;
-use ripplecast_net::Request;
+use ripplecast_net::{Request, hedge};
 use ripplecast_trace::ServerId;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::peers;
@@ -37,50 +36,51 @@ where
     net.health(|health, _| health.backups.handle_request());
     net.sort_by_health(&mut holders);
     holders.sort_by_key(|&holder| !peers::is_usable(server, holder));
-    let (begun, mut unasked) = (Instant::now(), holders.clone().into_iter());
+    let (begun, waiting) = (Instant::now(), watch::Sender::new(holders.clone()));
     let is_worth_waiting_for = |&holder: &ServerId| match server.store.is_live(holder) {
         true => begun.elapsed() < SILENT_HOLDER_WAIT,
         false => server.store.is_awaited(holder),
     };
-    let mut asked = FuturesUnordered::new();
-    while holders.iter().any(is_worth_waiting_for) {
-        asked.extend(unasked.next().map(|holder| ask(server, holder, request)));
-        let mut reply = timeout(EARLY_HEDGE_DELAY, asked.next()).await;
-        if reply.is_err() {
-            holders[..holders.len() - unasked.len()].iter().for_each(|&late| net.check_on(late));
-            if unasked.len() == 0 || !net.health(|health, _| health.backups.poll_backup()) {
-                reply = timeout(HEDGE_DELAY - EARLY_HEDGE_DELAY, asked.next()).await;
+    let is_hopeless = || !waiting.borrow().iter().any(is_worth_waiting_for);
+    let is_late = async |holder| {
+        if !is_hopeless() {
+            sleep(EARLY_HEDGE_DELAY).await;
+            net.check_on(holder);
+            if holders.last() != Some(&holder) && !net.health(|it, _| it.backups.poll_backup()) {
+                sleep(HEDGE_DELAY - EARLY_HEDGE_DELAY).await;
             }
         }
-        match reply {
-            Ok(Some((holder, Some(found)))) => {
-                holders
-                    .iter()
-                    .take_while(|&&it| it != holder)
-                    .for_each(|&it| net.note_overtaken(it));
-                return Ok(found);
-            }
-            Ok(Some((lacking, None))) => holders.retain(|&holder| holder != lacking),
-            Ok(None) | Err(_) => {}
+    };
+    let take = |holder, found: Option<T>| {
+        if found.is_some() {
+            let overtaken = waiting.borrow().clone().into_iter().take_while(|&it| it != holder);
+            overtaken.for_each(|late| net.note_overtaken(late));
         }
-    }
-    asked.extend(unasked.map(|holder| ask(server, holder, request)));
-    let mut late = asked.filter_map(|(_, found)| std::future::ready(found));
+        waiting.send_modify(|waiting| waiting.retain(|&other| other != holder));
+        found
+    };
+    let made = async {
+        let mut replies = waiting.subscribe();
+        while !is_hopeless() {
+            timeout(HEDGE_DELAY, replies.changed()).await.ok();
+        }
+        remake.await
+    };
     tokio::select! {
         biased;
-        Some(found) = late.next() => Ok(found),
-        made = remake => made,
+        Some(found) = hedge(holders.clone(), |it| ask(server, it, request), &is_late, take) => Ok(found),
+        made = made => made,
     }
 }
 
 /// Asks until the holder says whether it has the data.
-async fn ask<R, T>(server: &Server, holder: ServerId, request: &R) -> (ServerId, Option<T>)
+async fn ask<R, T>(server: &Server, holder: ServerId, request: &R) -> Option<T>
 where
     R: Request<Reply = Result<Option<T>, BuildError>>,
 {
     loop {
         match server.net.call(holder, request, CALL_TIMEOUT).await {
-            Ok(reply) => return (holder, reply.ok().flatten()),
+            Ok(reply) => return reply.ok().flatten(),
             Err(_) => peers::shun(server, holder),
         }
         sleep(RETRY_PAUSE).await;

@@ -7,20 +7,19 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{AbortHandle, abortable};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use ripplecast_api::Progress;
 use ripplecast_control::Attempt;
 use ripplecast_graph::BuildError;
-use ripplecast_schedule::{Action, Limits, Link, Scheduler, Sizes, Spread, Window, WorkerGroup};
+use ripplecast_schedule::{Limits, Link, Scheduler, Sizes, Spread, Window, WorkerGroup};
 use ripplecast_trace::ServerId;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use super::peers;
 use super::tasks::{Done, RunTask, StageId, Work};
 use super::teams::{self, Route};
 use crate::Server;
+use crate::dispatch::Dispatcher;
 
 /// A task that has failed this often fails the attempt.
 const MAX_TRIES: u32 = 6;
@@ -89,36 +88,27 @@ impl Pass<'_> {
         let least_leniency = if routes.len() > teams::MAX_DIRECT { 2 } else { 0 };
         let mut seated = self.seated(first_spare, &errors)?;
         let whole = |&size: &u32| Window { events: size.into(), starts_segment: true };
-        let mut scheduler = Scheduler::new(
+        let mut running = Dispatcher::new(Scheduler::new(
             &Vec::from_iter(sizes.iter().map(whole)),
             &Vec::from_iter(done.iter().map(|&task| task..task + 1)),
             Sizes { least: 1, most: 1, longest_segment: u64::MAX },
             self.groups(&seated),
-        );
+        ));
         let total = sizes.iter().copied().map(u64::from).sum();
         let mut progress = Progress { doing: self.doing.into(), done: 0, total };
         progress.done = done.iter().map(|&task| u64::from(sizes[task as usize])).sum();
-        let (mut running, mut aborts) =
-            (FuturesUnordered::new(), BTreeMap::<_, AbortHandle>::new());
         let (mut regroup_at, mut started) = (began + REGROUP_EVERY, 0);
-        while !scheduler.is_finished() {
+        while !running.scheduler.is_finished() {
             self.attempt.report(progress.clone());
             if regroup_at <= Instant::now() {
                 regroup_at = Instant::now() + REGROUP_EVERY;
                 let fit = self.seated(first_spare, &errors)?;
                 if fit != seated {
-                    scheduler.handle_groups(self.groups(&fit));
+                    running.scheduler.handle_groups(self.groups(&fit));
                     seated = fit;
                 }
             }
-            while let Some(action) = scheduler.poll_action(Instant::now().into_std()) {
-                let task = match action {
-                    Action::Start(task) => task,
-                    Action::Cancel(id) => {
-                        aborts.remove(&id).inspect(|call| call.abort());
-                        continue;
-                    }
-                };
+            while let Some(task) = running.poll_start(drop) {
                 let number = task.windows.start;
                 let seat = seated[match task.spread {
                     Spread::Group(group) => group,
@@ -128,43 +118,33 @@ impl Pass<'_> {
                     (self.seats[seat].server, task.limits.leniency.max(least_leniency));
                 let work = tasks.work(number, (seat as u32, &self.seats[seat]));
                 let request = RunTask { stage: self.stage, number, worker, leniency, work };
-                let (call, abort) = abortable(send(server, routes.get(&worker), request));
-                running
-                    .push(call.map(move |reply| (task.id, number, task.failures, worker, reply)));
-                aborts.insert(task.id, abort);
+                let call = send(server, routes.get(&worker), request);
+                running.send(task.id, (number, task.failures, worker), call);
                 started += 1;
             }
-            let due = scheduler.poll_timeout().map_or(regroup_at, |due| regroup_at.min(due.into()));
-            let mut ended = tokio::select! {
-                Some(ended) = running.next() => Some(ended),
-                () = sleep_until(due) => None,
-            };
-            while let Some((id, number, failures, worker, reply)) = ended {
-                let now = Instant::now();
-                match reply.ok().filter(|_| aborts.remove(&id).is_some()) {
-                    None => {}
-                    Some(Ok(done)) => {
-                        // Its twin may have won a moment ago.
-                        let counts = scheduler.handle_success(now.into_std(), id);
-                        if counts {
+            let mut ended = timeout_at(regroup_at, running.next()).await.ok().flatten();
+            while let Some((id, reply)) = ended {
+                let &(number, failures, worker) = running.note(id).expect("it was not cancelled");
+                match reply {
+                    Ok(done) => {
+                        if running.succeed(id).is_some() {
                             progress.done += u64::from(sizes[number as usize]);
                             tasks.accept(number, worker, done);
                         }
                     }
-                    Some(Err(refusal @ BuildError::Refused { .. })) => return Err(refusal),
-                    Some(Err(error)) => {
+                    Err(refusal @ BuildError::Refused { .. }) => return Err(refusal),
+                    Err(error) => {
                         tracing::info!(task = number, server = %worker, %error, "trying another server");
                         errors.push((worker, error));
                         if failures + 1 >= MAX_TRIES {
                             return Err(peers::verdict(errors.iter().map(|it| &it.1)));
                         }
                         self.set_aside.add(worker);
-                        scheduler.handle_failure(now.into_std(), id);
-                        // The task's cancellation names no group, and may wait until they are new.
-                        regroup_at = now;
+                        running.fail(id);
+                        regroup_at = Instant::now();
                     }
                 }
-                ended = running.next().now_or_never().flatten();
+                ended = running.next_reply().now_or_never();
             }
         }
         let (job, took_ms) = (self.stage.fence.job, began.elapsed().as_millis() as u64);

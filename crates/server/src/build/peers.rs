@@ -4,7 +4,6 @@
 //! made again only once.
 
 use std::hash::BuildHasher;
-use std::time::Duration;
 
 use ripplecast_graph::BuildError;
 use ripplecast_net::Request;
@@ -14,14 +13,10 @@ use rustc_hash::FxBuildHasher;
 
 use super::build_error;
 use crate::Server;
+use crate::calls::Until;
 
 /// For a call whose failure costs more than a moment's wait.
 pub(super) const PATIENT: Limits = Limits { leniency: 1 };
-/// A call that ends sooner costs no ping.
-const FIRST_LOOK: Duration = Duration::from_millis(200);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// Work may take this long on a server that answers pings.
-const LONGEST_CALL: Duration = Duration::from_secs(6 * 3600);
 
 /// Whether a server is worth calling now. One that failed a call is passed over for a while, in
 /// case only the path to it is cut.
@@ -52,24 +47,8 @@ pub(super) async fn reach<R: Request>(
     request: &R,
     limits: Limits,
 ) -> Result<R::Reply, BuildError> {
-    let silence = async {
-        tokio::time::sleep(FIRST_LOOK).await;
-        loop {
-            server.net.check_on(id);
-            tokio::time::sleep(LOOK_EVERY).await;
-            if server.net.health(|health, _| health.is_silent(id, limits)) {
-                return;
-            }
-        }
-    };
-    let unavailable = |why| Err(BuildError::Unavailable(format!("server {id} {why}")));
-    let reply = tokio::select! {
-        biased;
-        reply = server.net.call(id, request, LONGEST_CALL) => reply.map_err(build_error),
-        _ = server.control.lost(&[id]), if id != server.id => unavailable("went down"),
-        () = silence, if id != server.id => unavailable("does not answer"),
-    };
-    reply.inspect_err(|_| shun(server, id))
+    let reply = server.call(id, request, Until::LaterSilent(limits)).await;
+    reply.inspect_err(|_| shun(server, id)).map_err(build_error)
 }
 
 /// The same, with no difference between the call's failure and the work's.

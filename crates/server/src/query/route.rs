@@ -9,25 +9,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use ripplecast_api::queries::{
     DiagnosisQuery, HeatMapQuery, Interval, StallsQuery, StepsQuery, TimelinesQuery, WaitsQuery,
     WhyQuery,
 };
 use ripplecast_api::{ApiError, ErrorKind, RunId};
 use ripplecast_blame::WHOLE_EVENTS;
-use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_net::{Lane, Payload, Request, hedge};
 use ripplecast_schedule::Link;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use super::opened::Opened;
 use super::shares;
 use crate::Server;
+use crate::calls::NO_TIMEOUT;
 
-/// A question may take this long. The death of its server is noticed much sooner.
-pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 /// After this long the second holder is asked too, in case the first has a slow disk.
 const HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 
@@ -136,7 +134,7 @@ pub async fn answer(server: &Arc<Server>, run: RunId, query: Query) -> Result<By
         async move {
             match id == server.id {
                 true => request.query.clone().answer_here(server, run).await,
-                false => Ok(server.net.call(id, request, CALL_TIMEOUT).await??.0),
+                false => Ok(server.net.call(id, request, NO_TIMEOUT).await??.0),
             }
         }
     };
@@ -153,36 +151,46 @@ async fn ask_in_turn<T, A: Future<Output = Result<T, ApiError>>, S: Future<Outpu
     ask: impl Fn(ServerId) -> A,
     silence: impl Fn(ServerId) -> S,
 ) -> Result<T, ApiError> {
-    let (mut asked, mut awaited) = (FuturesUnordered::new(), Vec::new());
+    let failed = watch::Sender::new(Vec::new());
     let (mut own_error, mut passing_error) = (None, None);
-    for (at, &id) in servers.iter().enumerate() {
-        asked.push(ask(id).map(move |reply| (id, reply)));
-        awaited.push(id);
-        let is_last = at + 1 == servers.len();
-        let mut late = std::pin::pin!(tokio::time::sleep(HEDGE_DELAY));
-        while is_last || awaited.contains(&id) {
-            let watched = if is_last { &awaited[..] } else { &[id] };
-            let all_silent = join_all(watched.iter().map(|&id| silence(id)));
-            let (from, error) = tokio::select! {
-                biased;
-                Some((from, reply)) = asked.next() => match reply {
-                    Err(error) if error.kind != ErrorKind::Invalid => (from, error),
-                    reply => return reply,
-                },
-                _ = all_silent => break,
-                () = &mut late, if at < hedged => break,
-            };
-            tracing::info!(server = %from, %error, "a server did not answer a question");
-            awaited.retain(|&id| id != from);
-            if from == own {
-                own_error = Some(error);
-            } else if error.is_transient() {
-                passing_error = Some(error);
-            }
+    let is_late = async |id| {
+        tokio::select! {
+            () = silence(id) => {}
+            () = tokio::time::sleep(HEDGE_DELAY), if servers[..hedged].contains(&id) => {}
         }
+    };
+    let take = |from, reply: Result<T, ApiError>| {
+        let error = match reply {
+            Err(error) if error.kind != ErrorKind::Invalid => error,
+            reply => return Some(reply),
+        };
+        tracing::info!(server = %from, %error, "a server did not answer a question");
+        failed.send_modify(|failed| failed.push(from));
+        if from == own {
+            own_error = Some(error);
+        } else if error.is_transient() {
+            passing_error = Some(error);
+        }
+        None
+    };
+    let hopeless = async {
+        let fails = async |id| _ = failed.subscribe().wait_for(|it| it.contains(&id)).await;
+        fails(own).await;
+        join_all(
+            servers
+                .iter()
+                .map(async |&id| tokio::select! { () = fails(id) => {}, () = silence(id) => {} }),
+        )
+        .await;
+    };
+    tokio::select! {
+        biased;
+        Some(reply) = hedge(servers.iter().copied(), ask, &is_late, take) => return reply,
+        () = hopeless => {}
     }
     let unanswered = || ApiError::unavailable("no server that holds the steps answered");
-    let passing_error = passing_error.or_else(|| (!awaited.is_empty()).then(unanswered));
+    let passing_error =
+        passing_error.or_else(|| (failed.borrow().len() < servers.len()).then(unanswered));
     match (own_error, passing_error) {
         // This server will never have the room, but another may.
         (Some(error), Some(other)) if error.kind == ErrorKind::Full && !error.is_transient() => {

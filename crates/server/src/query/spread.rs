@@ -6,30 +6,29 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, abortable};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use ripplecast_api::{ApiError, ErrorKind, RunId};
 use ripplecast_blame::{BlameError, Cluster, Outcome, Task};
 use ripplecast_net::{Lane, Payload, Request};
-use ripplecast_schedule::{Action, Scheduler, Sizes, Spread, Window, WorkerGroup};
+use ripplecast_schedule::{Scheduler, Sizes, Spread, Window, WorkerGroup};
 use ripplecast_trace::ServerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::desk::{Question, Work};
 use super::opened::Opened;
-use super::route::{self, CALL_TIMEOUT};
+use super::route;
 use super::shares::{self, Share};
 use crate::Server;
+use crate::calls::NO_TIMEOUT;
+use crate::dispatch::Dispatcher;
 use crate::run::{source_failure, stopping};
 
 /// Each of the scheduler's tasks is one share.
 const ONE_SHARE: Sizes = Sizes { least: 1, most: 1, longest_segment: u64::MAX };
-const IDLE_LOOK: Duration = Duration::from_secs(1);
 
 /// Asks for the encoded [`Outcome`] of an encoded [`Task`].
 #[derive(Serialize, Deserialize)]
@@ -86,10 +85,10 @@ struct Gathering {
 }
 
 /// What became of one try at a share.
-enum News {
+enum News<'a> {
     Ended(Result<Bytes, ApiError>),
     /// Its server has fallen silent. It may still answer.
-    Silence,
+    Silence(BoxFuture<'a, Result<Bytes, ApiError>>),
 }
 
 impl Gathering {
@@ -127,7 +126,7 @@ impl Gathering {
                     let (version, task) =
                         (server.control.catalogue().version, Payload(encode(&task)));
                     let request = Perform { run, version, task, as_leader };
-                    Ok(server.net.call(to, &request, CALL_TIMEOUT).await??.0)
+                    Ok(server.net.call(to, &request, NO_TIMEOUT).await??.0)
                 }
             }
         })
@@ -155,59 +154,36 @@ impl Gathering {
         let windows = Vec::from_iter(sorted.iter().map(window));
         let mut failed = BTreeSet::new();
         let mut workers = groups(&failed);
-        let mut scheduler = Scheduler::new(&windows, &[], ONE_SHARE, workers.clone());
-        // The scheduler's tasks that have not ended, each with its share and what stops it.
-        let (mut news, mut stops) =
-            (FuturesUnordered::new(), BTreeMap::<u32, (usize, [_; 2])>::new());
+        let mut tasks = Dispatcher::new(Scheduler::new(&windows, &[], ONE_SHARE, workers.clone()));
         let (mut all, mut merged, mut early) = (Outcome::default(), 0, BTreeMap::new());
         while merged < shares.len() {
-            while let Some(action) = scheduler.poll_action(Instant::now()) {
-                let own = match action {
-                    Action::Start(own) => own,
-                    Action::Cancel(id) => {
-                        stops
-                            .remove(&id)
-                            .iter()
-                            .flat_map(|(_, stops)| stops)
-                            .for_each(futures::future::AbortHandle::abort);
-                        continue;
-                    }
-                };
-                let (id, at) = (own.id, order[own.windows.start as usize]);
+            while let Some(own) = tasks.poll_start(drop) {
+                let at = order[own.windows.start as usize];
                 if at < merged || early.contains_key(&at) {
-                    scheduler.handle_success(Instant::now(), id);
+                    tasks.succeed(own.id);
                     continue;
                 }
                 let to = match own.spread {
                     Spread::Group(group) => workers[group].servers[0],
                     Spread::Server(_) | Spread::Partition(_) => server.id,
                 };
-                let ended = self.try_on(to, task.only(plan, shares[at].parts.clone()), are_teams);
-                let silence = route::silence(server, to).map(|()| News::Silence);
-                stops.insert(
-                    id,
-                    (
-                        at,
-                        [ended.map(News::Ended).boxed(), silence.boxed()].map(|own| {
-                            let (own, stop) = abortable(own);
-                            news.push(own.map(move |own| own.ok().map(|own| (id, at, to, own))));
-                            stop
-                        }),
-                    ),
-                );
+                let mut call =
+                    self.try_on(to, task.only(plan, shares[at].parts.clone()), are_teams);
+                tasks.send(own.id, (own.id, at), async move {
+                    tokio::select! {
+                        biased;
+                        reply = &mut call => (at, to, News::Ended(reply)),
+                        () = route::silence(server, to) => (at, to, News::Silence(call)),
+                    }
+                });
             }
-            let due = scheduler.poll_timeout().unwrap_or_else(|| Instant::now() + IDLE_LOOK);
-            let (id, at, from, what) = tokio::select! {
-                Some(own) = news.next() => match own { Some(own) => own, None => continue },
-                () = tokio::time::sleep_until(due.into()) => continue,
-            };
-            stops.remove(&id).inspect(|(_, [_, silence])| silence.abort());
+            let Some((id, (at, from, what))) = tasks.next().await else { continue };
             let is_last_try = at >= merged
                 && !early.contains_key(&at)
-                && stops.values().all(|(other, _)| *other != at);
+                && tasks.notes().all(|&(other, share)| other == id || share != at);
             match what {
                 News::Ended(Ok(outcome)) => {
-                    scheduler.handle_success(Instant::now(), id);
+                    tasks.succeed(id);
                     early.extend((at >= merged).then_some((at, outcome)));
                     while let Some(next) = early.remove(&merged) {
                         let merge = move || decode(&next).map(|next| (all.merge(next), all).1);
@@ -224,13 +200,18 @@ impl Gathering {
                     return Err(error);
                 }
                 failure => {
-                    let error =
-                        if let News::Ended(Err(error)) = failure { Some(error) } else { None };
+                    let error = match failure {
+                        News::Ended(reply) => reply.err(),
+                        News::Silence(call) => {
+                            tasks.listen(id, call.map(move |reply| (at, from, News::Ended(reply))));
+                            None
+                        }
+                    };
                     tracing::info!(server = %from, ?error, "a share of a question goes elsewhere");
                     failed.extend(error.map(|_| from));
                     workers = groups(&failed);
-                    scheduler.handle_groups(workers.clone());
-                    scheduler.handle_failure(Instant::now(), id);
+                    tasks.scheduler.handle_groups(workers.clone());
+                    tasks.fail(id);
                 }
             }
         }

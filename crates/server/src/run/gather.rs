@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, TryStreamExt};
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Limits;
@@ -21,10 +21,10 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::member::UNHURRIED;
 use super::record::{self, Stretch, Sums};
 use super::{PublishedRun, failure, stopping};
 use crate::Server;
+use crate::calls::Until;
 
 const KIND: u32 = u32::from_be_bytes(*b"totl");
 /// With more holders than this, some of them add up the others' sums.
@@ -118,17 +118,12 @@ impl Gather {
 
     /// If that server fails or is slow to answer pings, this one stands in.
     async fn at_first_holder(mut self, server: &Arc<Server>) -> Result<Totals, ApiError> {
-        let (holder, limits) = ([self.shares[0].0], Limits { leniency: 0 });
-        if holder != [server.id] {
-            let mut replies =
-                std::pin::pin!(server.net.call(holder[0], &self, UNHURRIED).into_stream());
-            tokio::select! {
-                Some(reply) = replies.next() => match reply {
-                    Ok(Ok(Payload(sum))) => return server.compute(move || record::decode(&sum)).await,
-                    Ok(Err(error)) if !error.is_transient() => return Err(error),
-                    _ => {}
-                },
-                () = server.net.watch(&holder, |it, _| it.exceeds(holder[0], limits).then_some(())) => {}
+        let holder = self.shares[0].0;
+        if holder != server.id {
+            match server.call(holder, &self, Until::SlowOrSilent(Limits { leniency: 0 })).await {
+                Ok(Ok(Payload(sum))) => return server.compute(move || record::decode(&sum)).await,
+                Ok(Err(error)) if !error.is_transient() => return Err(error),
+                _ => {}
             }
         }
         self.shares[0].0 = server.id;

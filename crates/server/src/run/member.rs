@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use futures::FutureExt;
@@ -33,10 +32,9 @@ use super::relay::Batons;
 use super::stopping::given_up;
 use crate::Server;
 use crate::build::{self, Graph};
+use crate::calls::{NO_TIMEOUT, Until};
 use crate::memory::{self, User};
 
-/// Calls end when a server is lost or a partition times out, never by this clock.
-pub(super) const UNHURRIED: Duration = Duration::from_secs(24 * 3600);
 /// A partition with this many unread frames has its task ended. Peers run only a few segments ahead.
 const MAX_UNREAD_FRAMES: usize = 1 << 20;
 
@@ -132,18 +130,15 @@ pub(super) fn register(server: &Arc<Server>) {
 
 /// Sends an assignment to the head of its group, and waits until it is done or a member is lost.
 pub(super) async fn dispatch(server: &Server, assignment: &Assignment) -> Result<Report, Failure> {
-    let (heads, limits) = (&assignment.servers[..1], assignment.limits());
-    let head = heads[0];
-    let unreachable = |error: NetError| Failure { error: error.into(), blame: Blame::Server(head) };
+    // A slow link to the head costs a task only one round trip.
+    let (head, until) = (assignment.servers[0], Until::Silent(assignment.limits()));
     tokio::select! {
         biased;
-        reply = server.net.call(head, assignment, UNHURRIED) => reply.map_err(unreachable)?,
-        lost = server.control.lost(&Vec::from_iter(assignment.members())) => {
-            Err(Failure::unavailable(Blame::Nobody, format!("server {lost} was lost")))
+        reply = server.call(head, assignment, until) => {
+            reply.map_err(Failure::of_call(server.id, head))?
         }
-        // A slow link to the head costs a task only one round trip.
-        () = server.net.watch(heads, |health, _| health.is_silent(head, limits).then_some(())) => {
-            Err(Failure::of_link(server.id, head)(NetError::TimedOut))
+        lost = server.control.lost(&Vec::from_iter(assignment.members())) => {
+            Err(Failure::of_call(server.id, lost)(NetError::Down(lost)))
         }
     }
 }
@@ -171,7 +166,7 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
                 .await
                 .map(|(own, effort)| (own, (member, effort)));
         }
-        let reply = server.net.call(member, &Share(assignment.clone()), UNHURRIED).await;
+        let reply = server.net.call(member, &Share(assignment.clone()), NO_TIMEOUT).await;
         let (Payload(bytes), effort) = reply.map_err(Failure::of_link(server.id, member))??;
         Ok((server.compute(move || record::decode(&bytes)).await?, (member, effort)))
     };

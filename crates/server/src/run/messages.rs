@@ -138,9 +138,18 @@ impl Failure {
         move |error| {
             let blame = match error {
                 NetError::Refused(_) | NetError::Replaced(_) => Blame::Server(peer),
+                NetError::Down(_) => Blame::Nobody,
                 _ => Blame::Link { reporter, peer },
             };
             Self { error: error.into(), blame }
+        }
+    }
+
+    /// The same for a task's leader, which blames a server that it cannot reach at all.
+    pub fn of_call(leader: ServerId, to: ServerId) -> impl Fn(NetError) -> Self {
+        move |error| match error {
+            NetError::Silent(_) | NetError::Down(_) => Self::of_link(leader, to)(error),
+            _ => Self { error: error.into(), blame: Blame::Server(to) },
         }
     }
 

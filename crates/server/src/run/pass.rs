@@ -6,18 +6,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
-use futures::future::{
-    AbortHandle, Abortable, BoxFuture, Fuse, FusedFuture, FutureExt, OptionFuture,
-};
-use futures::stream::FuturesUnordered;
+use futures::future::{Fuse, FusedFuture, FutureExt, OptionFuture};
 use ripplecast_api::ApiError;
-use ripplecast_schedule::{Action, Scheduler, Spread, Workers};
+use ripplecast_schedule::{Scheduler, Spread, Workers};
 use ripplecast_sim::{Model, Task};
 use ripplecast_store::{BlobRef, Owner};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{MissedTickBehavior, interval, sleep_until};
+use tokio::time::{MissedTickBehavior, interval};
 
 use super::leader::{Leader, Role};
 use super::member::dispatch;
@@ -26,6 +22,8 @@ use super::planner::{GroupPlan, Shape};
 use super::record::Stretch;
 use super::relay::{self, RelayPlan, Sweeps};
 use super::resume::until_saving_works;
+use crate::Server;
+use crate::dispatch::Dispatcher;
 
 /// How long a partition waits for a frame from peers that seem well. It doubles with each failure.
 const FRAME_TIMEOUT: Duration = Duration::from_secs(8);
@@ -67,10 +65,17 @@ struct Sent {
     baton: Option<BlobRef>,
     events: u64,
     failures: u32,
-    abort: AbortHandle,
 }
 
-type Reply = (u32, Result<Report, Failure>);
+impl Sent {
+    fn give_up(&self, server: &Server) {
+        for member in self.assignment.members() {
+            // A member that does not hear this times out instead.
+            let outlet = server.net.outlet(member);
+            outlet.and_then(|outlet| outlet.send(&GiveUp(self.assignment.address()))).ok();
+        }
+    }
+}
 
 struct Pass<'a> {
     leader: &'a Leader<'a>,
@@ -79,14 +84,12 @@ struct Pass<'a> {
     shape: Shape,
     /// The stretches of the run as recorded, if it simulates only what differs from them.
     recorded: &'a [Stretch],
-    scheduler: Scheduler,
+    tasks: Dispatcher<'static, Sent, Result<Report, Failure>>,
     sweeps: Option<Sweeps<'a>>,
     workers: Workers,
     groups: Vec<GroupPlan>,
     /// Whether the groups were planned with all that is known of speeds.
     knows_speeds: bool,
-    sent: BTreeMap<u32, Sent>,
-    replies: FuturesUnordered<Abortable<BoxFuture<'static, Reply>>>,
     /// By first window.
     done: BTreeMap<u32, Stretch>,
 }
@@ -118,20 +121,17 @@ impl<'a> Pass<'a> {
         let sweeps =
             relay.map(|plan| Sweeps::new((leader, number), plan, ends.collect(), &workers));
         let done = done.into_iter().map(|stretch| (stretch.windows.start, stretch)).collect();
-        let (sent, replies, knows_speeds) = (BTreeMap::new(), FuturesUnordered::new(), true);
         Ok(Self {
             leader,
             number,
             model,
             shape,
             recorded,
-            scheduler,
+            tasks: Dispatcher::new(scheduler),
             sweeps,
             workers,
             groups,
-            knows_speeds,
-            sent,
-            replies,
+            knows_speeds: true,
             done,
         })
     }
@@ -142,19 +142,22 @@ impl<'a> Pass<'a> {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut unsaveable = pin!(Fuse::terminated());
-        while !self.scheduler.is_finished() {
+        while !self.tasks.scheduler.is_finished() {
             let may_start = unsaveable.is_terminated();
             if may_start {
                 self.act()?;
             }
-            let due = self.scheduler.poll_timeout().filter(|_| may_start);
+            let tasks = &mut self.tasks;
+            let reply = async {
+                if may_start { tasks.next().await } else { Some(tasks.next_reply().await) }
+            };
             tokio::select! {
-                Some(reply) = self.replies.next() => match reply {
-                    Err(_cancelled) => {}
-                    Ok((id, Ok(report))) => self.finish(id, report)?,
-                    Ok((_, Err(Failure { blame: Blame::TooWide, .. }))) => break,
-                    Ok((id, Err(failure))) => {
-                        if self.sent.get(&id).is_some_and(|sent| sent.failures >= DOUBT_AFTER)
+                reply = reply => match reply {
+                    None => {}
+                    Some((id, Ok(report))) => self.finish(id, report)?,
+                    Some((_, Err(Failure { blame: Blame::TooWide, .. }))) => break,
+                    Some((id, Err(failure))) => {
+                        if self.tasks.note(id).is_some_and(|sent| sent.failures >= DOUBT_AFTER)
                             && let Role::Run(attempt, _) = role
                         {
                             unsaveable.set(until_saving_works(server, attempt).fuse());
@@ -163,30 +166,26 @@ impl<'a> Pass<'a> {
                     }
                 },
                 Some(start) = OptionFuture::from(self.sweeps.as_mut().map(Sweeps::next)) => {
-                    self.scheduler.handle_start(start?);
+                    self.tasks.scheduler.handle_start(start?);
                 }
                 () = &mut unsaveable, if !may_start => {}
-                () = sleep_until(due.unwrap_or_else(Instant::now).into()), if due.is_some() => {}
                 _ = ticks.tick(), if may_start => {
                     self.replan()?;
                     self.report_progress();
                 }
             }
         }
-        Vec::from_iter(self.sent.keys().copied()).into_iter().for_each(|id| self.cancel(id));
+        self.tasks.notes().for_each(|sent| sent.give_up(server));
         Ok(self.done.into_values().collect())
     }
 
     fn act(&mut self) -> Result<(), ApiError> {
         // A server that has nobody to hand over to must put up with its own disk.
         if self.workers.is_crowded || self.leader.server.config.embedded {
-            self.scheduler.handle_crowding(Instant::now());
+            self.tasks.scheduler.handle_crowding(Instant::now());
         }
-        while let Some(action) = self.scheduler.poll_action(Instant::now()) {
-            match action {
-                Action::Start(task) => self.start(task)?,
-                Action::Cancel(id) => self.cancel(id),
-            }
+        while let Some(task) = self.tasks.poll_start(|sent| sent.give_up(self.leader.server)) {
+            self.start(task)?;
         }
         Ok(())
     }
@@ -197,7 +196,7 @@ impl<'a> Pass<'a> {
             self.groups = self
                 .leader
                 .planning(self.model, &self.shape, &workers, |planner| planner.groups())?;
-            self.scheduler.handle_groups(self.groups.iter().map(GroupPlan::group).collect());
+            self.tasks.scheduler.handle_groups(self.groups.iter().map(GroupPlan::group).collect());
             self.sweeps.iter_mut().for_each(|sweeps| sweeps.handle_workers(&workers));
             (self.workers, self.knows_speeds) = (workers, true);
         }
@@ -252,32 +251,18 @@ impl<'a> Pass<'a> {
             leniency: limits.leniency,
         });
         let (server, sent) = (leader.server.clone(), assignment.clone());
-        let (abort, registration) = AbortHandle::new_pair();
-        let reply = async move { (number, dispatch(&server, &sent).await) };
-        self.replies.push(Abortable::new(reply.boxed(), registration));
-        self.sent.insert(number, Sent { assignment, baton, events, failures, abort });
+        let call = async move { dispatch(&server, &sent).await };
+        self.tasks.send(number, Sent { assignment, baton, events, failures }, call);
         Ok(())
     }
 
-    fn cancel(&mut self, id: u32) {
-        let Some(Sent { assignment, abort, .. }) = self.sent.remove(&id) else { return };
-        abort.abort();
-        for member in assignment.members() {
-            // A member that does not hear this times out instead.
-            let outlet = self.leader.server.net.outlet(member);
-            outlet.and_then(|outlet| outlet.send(&GiveUp(assignment.address()))).ok();
-        }
-    }
-
     fn finish(&mut self, id: u32, mut report: Report) -> Result<(), ApiError> {
-        if !self.scheduler.handle_success(Instant::now(), id) {
+        let Some(Sent { assignment, baton, events, .. }) = self.tasks.succeed(id) else {
             return Ok(());
-        }
+        };
         if let Some((sweeps, end)) = self.sweeps.as_mut().zip(report.stretch.end) {
             sweeps.handle_start(report.stretch.windows.end, end)?;
         }
-        let Sent { assignment, baton, events, .. } =
-            self.sent.remove(&id).expect("the task was sent");
         report.stretch.baton = baton;
         let mut shared = self.leader.shared.lock();
         if self.recorded.is_empty() && assignment.members().len() > 1 {
@@ -290,19 +275,19 @@ impl<'a> Pass<'a> {
     }
 
     fn fail(&mut self, id: u32, Failure { error, blame }: Failure) -> Result<(), ApiError> {
-        let Some(sent) = self.sent.get(&id) else { return Ok(()) };
+        let Some(sent) = self.tasks.note(id) else { return Ok(()) };
         if !error.is_transient() {
             return Err(error);
         }
         let windows = &sent.assignment.task.windows;
         tracing::warn!(run = %self.leader.terms.run, ?windows, ?blame, %error, "a task failed");
         blame.record(self.leader.server);
-        self.scheduler.handle_failure(Instant::now(), id);
+        self.tasks.fail(id);
         self.replan()
     }
 
     fn report_progress(&self) {
-        let oldest = self.scheduler.oldest();
+        let oldest = self.tasks.scheduler.oldest();
         let doing = match oldest.filter(|(since, _)| since.elapsed() > FRAME_TIMEOUT / 2) {
             Some((_, servers)) => {
                 let servers: Vec<_> = servers.iter().map(ServerId::to_string).collect();

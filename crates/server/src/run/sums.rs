@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::ApiError;
-use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_net::{Lane, Payload, Request, hedge};
+use ripplecast_schedule::Limits;
 use ripplecast_sim::Totals;
 use ripplecast_store::BlobRef;
 use ripplecast_trace::ServerId;
@@ -14,13 +15,14 @@ use serde::{Deserialize, Serialize};
 use super::record;
 use crate::Server;
 use crate::build::usable_workers;
+use crate::calls::Until;
 
 /// How many totals a server fetches and decodes at once.
 const LOADS_AHEAD: usize = 4;
 /// With fewer in a share, another server would save no time.
 const LEAST_SHARE: usize = 2;
 /// After this long, the server that asked adds a share up too.
-const PATIENCE: Duration = Duration::from_secs(5);
+const LATE_AFTER: Duration = Duration::from_secs(5);
 
 /// Asks for the sum of some stored totals.
 #[derive(Serialize, Deserialize)]
@@ -70,16 +72,15 @@ impl AddUp {
         adder: Option<ServerId>,
     ) -> Result<Totals, ApiError> {
         let Some(adder) = adder else { return self.here(server).await };
-        let ids = [adder];
-        tokio::select! {
-            Ok(Ok(Payload(sum))) = server.net.call(adder, &self, 12 * PATIENCE) => {
-                server.compute(move || record::decode(&sum)).await
-            }
-            sum = async {
-                tokio::time::timeout(PATIENCE, server.control.lost(&ids)).await.ok();
-                self.here(server).await
-            } => sum,
-        }
+        let until = Until::SlowOrSilent(Limits { leniency: 0 });
+        let ask = async |by: Option<ServerId>| {
+            let Some(adder) = by else { return self.here(server).await };
+            let Payload(sum) = server.call(adder, &self, until).await??;
+            server.compute(move || record::decode(&sum)).await
+        };
+        let take = |by: Option<_>, sum: Result<_, _>| (sum.is_ok() || by.is_none()).then_some(sum);
+        let sum = hedge([Some(adder), None], &ask, |_| tokio::time::sleep(LATE_AFTER), take);
+        sum.await.expect("this server's own outcome is taken")
     }
 
     async fn here(&self, server: &Server) -> Result<Totals, ApiError> {

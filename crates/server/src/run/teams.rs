@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunId};
-use ripplecast_net::{NetError, Request};
+use ripplecast_net::Request;
 use ripplecast_schedule::{Backoff, Limits, Link};
 use ripplecast_sim::Model;
 use ripplecast_tile::WindowId;
@@ -22,13 +22,14 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use super::leader::{Leader, Role};
-use super::member::{self, UNHURRIED};
-use super::messages::{Blame, Failure, Terms};
+use super::member;
+use super::messages::{Failure, Terms};
 use super::pass::{self, Work};
 use super::planner::Shape;
 use super::record::{Stretch, TaskId};
 use super::results::Results;
 use crate::Server;
+use crate::calls::Until;
 
 /// What a head has not yet sent is lost with it.
 const NEWS_EVERY: Duration = Duration::from_millis(250);
@@ -209,20 +210,9 @@ async fn follow(
     let (sender, mut news) = mpsc::unbounded_channel();
     let listening = Listening(server.state(), (lead.terms.run, lead.id));
     listening.0.0.lock().insert(listening.1, sender);
-    let heads = [head];
     let mut ended = std::pin::pin!(async {
-        tokio::select! {
-            biased;
-            reply = server.net.call(head, lead, UNHURRIED) => {
-                reply.map_err(Failure::of_link(server.id, head))?
-            }
-            _ = server.control.lost(&heads), if head != server.id => {
-                Err(Failure::unavailable(Blame::Nobody, format!("server {head} was lost")))
-            }
-            () = server.net.watch(&heads, |health, _| health.exceeds(head, limits).then_some(())) => {
-                Err(Failure::of_link(server.id, head)(NetError::TimedOut))
-            }
-        }
+        let reply = server.call(head, lead, Until::SlowOrSilent(limits)).await;
+        reply.map_err(Failure::of_link(server.id, head))?
     });
     let last = loop {
         tokio::select! {

@@ -24,8 +24,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Server;
 use crate::build::Graph;
+use crate::calls::NO_TIMEOUT;
 use crate::memory::{self, User};
-use crate::run::member::{Prepared, UNHURRIED, mailboxes};
+use crate::run::member::{Prepared, mailboxes};
 use crate::run::messages::{Address, Failure, Terms};
 use crate::run::planner::window_bytes;
 use crate::run::stopping::given_up;
@@ -264,7 +265,7 @@ impl Sweeper<'_> {
             return Ok(None);
         }
         let ask = |from| async move {
-            match server.net.call(from, &GetBaton(*first), UNHURRIED).await {
+            match server.net.call(from, &GetBaton(*first), NO_TIMEOUT).await {
                 Ok(baton) => baton,
                 Err(_) => pending().await,
             }

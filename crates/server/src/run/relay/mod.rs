@@ -18,7 +18,6 @@ use futures::StreamExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use ripplecast_api::ApiError;
-use ripplecast_net::NetError;
 use ripplecast_schedule::{Limits, Relay, RelayAction, Sweep, Workers};
 use ripplecast_store::BlobRef;
 use tokio::time::sleep_until;
@@ -27,10 +26,10 @@ pub(super) use self::member::{Batons, register};
 use self::member::{Known, Place, SweepSlab, Swept};
 pub(super) use self::plan::{RelayPlan, plan};
 use super::leader::Leader;
-use super::member::UNHURRIED;
-use super::messages::{Blame, Failure};
+use super::messages::Failure;
 use super::record::Stretch;
 use crate::Server;
+use crate::calls::Until;
 
 /// A sweep that straggles gets a backup, so silence need not end one soon.
 const LIMITS: Limits = Limits { leniency: 2 };
@@ -176,16 +175,8 @@ impl<'a> Sweeps<'a> {
 }
 
 async fn send(server: &Server, sweep: &Sweep, request: &SweepSlab) -> Result<Swept, Failure> {
-    let to = [sweep.server];
-    let unreachable =
-        |error: NetError| Failure { error: error.into(), blame: Blame::Server(to[0]) };
-    tokio::select! {
-        biased;
-        reply = server.net.call(to[0], request, UNHURRIED) => reply.map_err(unreachable)?,
-        () = server.net.watch(&to, |health, _| health.is_silent(to[0], LIMITS).then_some(())) => {
-            Err(Failure::of_link(server.id, to[0])(NetError::TimedOut))
-        }
-    }
+    let reply = server.call(sweep.server, request, Until::Silent(LIMITS)).await;
+    reply.map_err(Failure::of_call(server.id, sweep.server))?
 }
 
 #[cfg(test)]
