@@ -10,6 +10,9 @@ use ripplecast_trace::ServerId;
 
 use super::{Caller, Catalogue, Kernel, Member, Profile};
 
+/// In `retired`, for a server that was down as its drain ended. Whichever start of it calls next ends.
+const ANY_BOOT: u64 = 0;
+
 impl Catalogue {
     pub(super) fn member_mut(&mut self, id: ServerId) -> Result<&mut Member, ApiError> {
         let member = self.members.get_mut(&id).map(Arc::make_mut);
@@ -24,6 +27,9 @@ impl Catalogue {
         unix_ms: u64,
     ) {
         let id = profile.id;
+        if let Some(boot @ &mut ANY_BOOT) = self.retired.get_mut(&id) {
+            *boot = profile.boot;
+        }
         let earlier = self.members.get(&id);
         if earlier.is_some_and(|m| m.profile == profile)
             || self.retired.get(&id) == Some(&profile.boot)
@@ -109,7 +115,7 @@ impl Catalogue {
             return Err(ApiError::conflict(cause).cure("add a server on another machine first"));
         }
         self.member_mut(server)?.draining = draining;
-        if draining {
+        if draining && self.rules < super::Rules::V3 {
             self.forget(server);
         }
         self.members_changed();
@@ -164,6 +170,11 @@ impl Catalogue {
 
     fn members_changed(&mut self) {
         self.members_version = self.version;
+        if self.rules >= super::Rules::V3 {
+            let drained =
+                self.members.values().filter(|it| it.covered && it.draining && !it.replaced);
+            self.retired.extend(drained.map(|member| (member.id, ANY_BOOT)));
+        }
         if self.upgraded() {
             self.members.retain(|_, it| !(it.covered && (it.replaced || it.draining)));
         } else if self.members.values().any(|member| !member.alive) {

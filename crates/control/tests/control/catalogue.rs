@@ -398,3 +398,25 @@ fn containers_take_the_name_of_their_kernel_and_cloned_machines_keep_their_own()
     assert_eq!(join(3, "host", 7, false), "host a host");
     assert_eq!(join(4, "twin", 7, false), "host a host twin");
 }
+
+#[test]
+fn a_server_that_was_down_as_its_drain_ended_is_retired_when_it_returns() {
+    let mut catalogue = catalogue();
+    let join = |id, boot| {
+        let (address, machine) = (format!("address-{id}"), format!("machine-{id}"));
+        let profile = Profile { id: ServerId(id), boot, address, machine, ..Profile::default() };
+        Command::Join { profile, free_disk_bytes: 0 }
+    };
+    let (server, by) = (ServerId(3), Caller::admin());
+    let down = Command::SetAlive { server, boot: 7, alive: false };
+    for command in [join(2, 7), join(3, 7), Command::Drain { by, server, draining: true }, down] {
+        apply(&mut catalogue, command).unwrap();
+    }
+    let members_version = catalogue.members_version;
+    apply(&mut catalogue, Command::Cover { members_version }).unwrap();
+    apply(&mut catalogue, join(3, 8)).unwrap();
+    assert!(!catalogue.members.contains_key(&server) && catalogue.retired[&server] == 8);
+    // Its operator starts it again.
+    apply(&mut catalogue, join(3, 9)).unwrap();
+    assert!(catalogue.is_alive(server));
+}
