@@ -11,7 +11,7 @@ use ripplecast_store::BlobRef;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
-use super::peers::{self, PATIENT};
+use super::peers::PATIENT;
 use super::slices::{self, BINS, Basis};
 use super::teams::{self, Route};
 use super::{Graph, blocking, decode, remembered};
@@ -34,13 +34,11 @@ impl Request for Finish {
 pub(super) async fn finish(server: Arc<Server>, request: Finish) -> Result<(), BuildError> {
     let (server, Finish { basis, graph, servers }) = (&server, &request);
     let tell = |route: Route| async move {
-        let to = match route.targets[..] {
-            [own] if own == server.id => return finish_here(server, *basis, graph.clone()).await,
-            [target] => target,
-            _ => route.relays(server)[0],
-        };
-        let onward = Finish { basis: *basis, graph: graph.clone(), servers: route.targets };
-        peers::call(server, to, &onward, PATIENT).await.ok();
+        if route.targets == [server.id] {
+            return finish_here(server, *basis, graph.clone()).await;
+        }
+        let onward = Finish { basis: *basis, graph: graph.clone(), servers: route.targets.clone() };
+        route.ask(server, (&onward, PATIENT), None, |_| true).await.ok();
     };
     join_all(teams::routes(server, servers).into_iter().map(tell)).await;
     Ok(())

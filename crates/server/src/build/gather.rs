@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{select_ok, try_join_all};
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
 use ripplecast_graph::{BLOCK_WINDOWS, BuildError};
-use ripplecast_net::{Lane, Request};
+use ripplecast_net::{Lane, Request, hedge};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -121,36 +121,10 @@ impl Replaced {
 }
 
 impl Gather {
-    /// Asks a second relay too if the first is late, and the slicers themselves if both fail.
     async fn ask_team(&self, server: &Server, route: &Route, lateness: &Lateness) -> Gathered {
         let shares = route.targets.iter().map(|id| (*id, self.shares[id].clone())).collect();
         let request = Self { shares, windows: self.windows.clone(), ..*self };
-        let ask = |relay| peers::call(server, relay, &request, PATIENT);
-        let relays = route.relays(server);
-        let mut first = ask(relays[0]).boxed();
-        let failed = tokio::select! {
-            biased;
-            reply = &mut first => match reply {
-                Ok(parcels) => return Ok(parcels),
-                Err(error) => Some(error),
-            },
-            () = lateness.may_hedge() => None,
-        };
-        let rest = async {
-            let mut reply = Err(failed.clone().unwrap_or_else(abandoned));
-            for &relay in &relays[1..] {
-                reply = ask(relay).await;
-                if reply.is_ok() {
-                    server.net.note_overtaken(relays[0]);
-                    break;
-                }
-            }
-            reply
-        };
-        match failed {
-            Some(_) => rest.await,
-            None => select_ok([first, rest.boxed()]).await.map(|(parcels, _)| parcels),
-        }
+        route.ask(server, (&request, PATIENT), Some(lateness), Result::is_ok).await
     }
 
     async fn ask_slicer(
@@ -165,29 +139,39 @@ impl Gather {
         if replaced.has(key) || !peers::is_usable(server, slicer) {
             return ask_stand_ins(server, slicer, &wanted).await;
         }
-        let mut own = ask_server(server, slicer, &wanted).boxed();
-        tokio::select! {
-            biased;
-            reply = &mut own => return match reply {
-                Err(BuildError::Refused { .. }) | Ok(_) => reply,
-                Err(_) => ask_stand_ins(server, slicer, &wanted).await,
-            },
-            () = lateness.may_hedge() => {}
-        }
-        // They finish even if the slicer answers first, or a slow one would be waited for each time.
-        tracing::info!(trace = %key.0, %slicer, "a server is late, so others slice its groups too");
-        let ((sender, others), asker, wanted) =
-            (oneshot::channel(), server.clone(), wanted.clone());
-        server.spawn(async move {
-            let parcels = ask_stand_ins(&asker, slicer, &wanted).await;
-            if parcels.is_ok() {
-                replaced.0.lock().insert(key, Instant::now());
+        let ask = |by_stand_ins| match by_stand_ins {
+            false => ask_server(server, slicer, &wanted).boxed(),
+            true => replace(server, slicer, wanted.clone()).boxed(),
+        };
+        let mut failure = abandoned();
+        let take = |_, reply| match reply {
+            Err(BuildError::Refused { .. }) | Ok(_) => Some(reply),
+            Err(error) => {
+                failure = error;
+                None
             }
-            sender.send(parcels).ok();
-        });
-        let others = others.unwrap_or_else(|_| Err(abandoned()));
-        select_ok([own, others.boxed()]).await.map(|(parcels, _)| parcels)
+        };
+        let is_late = async |by_stand_ins| match by_stand_ins {
+            false => lateness.may_hedge().await,
+            true => std::future::pending().await,
+        };
+        hedge([false, true], ask, &is_late, take).await.unwrap_or(Err(failure))
     }
+}
+
+/// The stand-ins finish even if the slicer answers first, or a slow one would be waited for each time.
+async fn replace(server: &Arc<Server>, slicer: ServerId, wanted: GetSlices) -> Gathered {
+    let (trace, (sender, parcels), asker) =
+        (wanted.basis.trace, oneshot::channel(), server.clone());
+    tracing::info!(%trace, %slicer, "a server is late, so others slice its groups too");
+    server.spawn(async move {
+        let parcels = ask_stand_ins(&asker, slicer, &wanted).await;
+        if parcels.is_ok() {
+            asker.state::<Replaced>().0.lock().insert((trace, slicer), Instant::now());
+        }
+        sender.send(parcels).ok();
+    });
+    parcels.await.unwrap_or_else(|_| Err(abandoned()))
 }
 
 async fn ask_server(server: &Server, id: ServerId, wanted: &GetSlices) -> Gathered {

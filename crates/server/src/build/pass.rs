@@ -205,13 +205,8 @@ impl Pass<'_> {
 /// Sends a task through the first relay that answers, or else straight to its worker.
 async fn send(server: &Server, route: Option<&Route>, task: RunTask) -> Result<Done, BuildError> {
     let limits = Limits { leniency: task.leniency };
-    let relays = route.map(|route| route.relays(server)).unwrap_or_default();
-    for relay in relays.into_iter().take_while(|&relay| relay != server.id) {
-        match peers::reach(server, relay, &task, limits).await {
-            Ok(reply) => return reply,
-            Err(error) if relay == task.worker => return Err(error),
-            Err(_) => {}
-        }
+    match route {
+        Some(route) => route.ask(server, (&task, limits), None, |_| true).await,
+        None => peers::call(server, task.worker, &task, limits).await,
     }
-    peers::call(server, task.worker, &task, limits).await
 }

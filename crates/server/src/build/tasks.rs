@@ -220,15 +220,12 @@ pub(super) async fn collect(
     let lateness = Lateness::new(routes.len(), LEAST_COLLECTION * if is_relayed { 3 } else { 1 });
     let (server, shares) = (&server, &shares);
     let mut calls = FuturesUnordered::from_iter(routes.iter().map(|route| async move {
-        let to = match route.targets[..] {
-            [own] if own == server.id => {
-                return take_surveys(server, id, shares[&own].clone()).await;
-            }
-            [target] => target,
-            _ => route.relays(server)[0],
-        };
+        if route.targets == [server.id] {
+            return take_surveys(server, id, shares[&server.id].clone()).await;
+        }
         let shares = route.targets.iter().map(|target| (*target, shares[target].clone()));
-        peers::call(server, to, &Collect(id, shares.collect()), PATIENT).await
+        // A survey is taken only once, so two relays at a time would each get a part.
+        route.ask(server, (&Collect(id, shares.collect()), PATIENT), None, |_| true).await
     }));
     let mut all = Collected::default();
     loop {

@@ -3,9 +3,13 @@
 //! Those servers are divided into teams. A server asks those who have its own place in
 //! their teams, and they ask it, so its peers are one for each team and its own team.
 
-use ripplecast_schedule::Link;
+use futures::future::OptionFuture;
+use ripplecast_graph::BuildError;
+use ripplecast_net::{Request, hedge};
+use ripplecast_schedule::{Limits, Link};
 use ripplecast_trace::ServerId;
 
+use super::late::Lateness;
 use super::peers;
 use crate::Server;
 
@@ -21,8 +25,44 @@ pub(super) struct Route {
 }
 
 impl Route {
+    /// Sends a request for all the targets to one server after another that can pass it on, until
+    /// a reply `is_final`. With a `lateness`, the next is also asked when one is late.
+    pub async fn ask<R, T>(
+        &self,
+        server: &Server,
+        (request, limits): (&R, Limits),
+        lateness: Option<&Lateness>,
+        is_final: impl Fn(&R::Reply) -> bool,
+    ) -> Result<T, BuildError>
+    where
+        R: Request<Reply = Result<T, BuildError>>,
+    {
+        let (ways, mut failure) = (self.ways(server), None);
+        let ask = |way| peers::reach(server, way, request, limits);
+        let is_late = |_| async move {
+            if OptionFuture::from(lateness.map(Lateness::may_hedge)).await.is_none() {
+                std::future::pending().await
+            }
+        };
+        let take = |way, reply: Result<R::Reply, BuildError>| match reply {
+            Ok(reply) if is_final(&reply) => {
+                (way != ways[0]).then(|| server.net.note_overtaken(ways[0]));
+                Some(reply)
+            }
+            reply => {
+                failure = Some(reply.flatten());
+                None
+            }
+        };
+        let reply = hedge(ways.iter().copied(), ask, is_late, take).await;
+        reply.or(failure).expect("there is a way")
+    }
+
     /// The relays that are worth calling now, in order. The last resort is this server itself.
-    pub fn relays(&self, server: &Server) -> Vec<ServerId> {
+    fn ways(&self, server: &Server) -> Vec<ServerId> {
+        if self.relays.is_empty() {
+            return self.targets.clone();
+        }
         let mut relays = self.relays.clone();
         relays.retain(|&id| peers::is_usable(server, id));
         let is_troubled =

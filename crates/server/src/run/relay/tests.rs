@@ -31,6 +31,7 @@ async fn a_saved_slab_that_began_from_a_wrong_baton_is_never_published() {
     let config = Config { embedded: true, founding: Founding::Now, threads: 4, ..config };
     let server = Server::start(config).await.unwrap();
     server.ready().await;
+    server.declare_new();
     let trace = ripplecast_synth::Spec::new(Pattern::Split, 96, 70, 5).in_memory();
     tokio::task::block_in_place(|| upload(&server, &trace));
     let ready = |all: &Arc<Catalogue>| {
