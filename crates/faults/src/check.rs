@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use ripplecast_api::{ApiError, ErrorKind, RunId, RunState, TraceId};
+use ripplecast_api::{ApiError, ErrorKind, Refusal, RunId, RunState, TraceId};
 
 use crate::history::{Call, Entry, Key, Reply};
 use crate::menu::Job;
@@ -303,10 +303,25 @@ impl<'a> Facts<'a> {
         )
     }
 
+    /// Whether a refusal's figures are over its limit, and so many runs may really have been queued.
+    fn may_be_queued(&self, refusal: &Refusal, entry: &Entry) -> bool {
+        let may_wait = |run: &&RunId| {
+            let mut calls = self.about.get(run).into_iter().flatten();
+            calls.any(|it| it.begin_us < entry.end_us) && self.ended_before(**run, entry).is_none()
+        };
+        refusal.usage + refusal.request > refusal.limit
+            && self.runs.keys().filter(may_wait).count() as u64 >= refusal.usage
+    }
+
     fn excuses(&self, entry: &Entry, error: &ApiError) -> bool {
         let run = run_of(entry);
         let deleted = run.is_some_and(|run| self.may_be_deleted(run, entry));
+        let queue =
+            error.refusal.as_ref().filter(|it| it.resource.starts_with("places in the queue"));
         match (error.kind, &entry.call) {
+            (ErrorKind::Full, Call::Submit { .. }) if queue.is_some() => {
+                queue.is_some_and(|refusal| self.may_be_queued(refusal, entry))
+            }
             (
                 ErrorKind::Full,
                 Call::Upload { .. }

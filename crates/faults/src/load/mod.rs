@@ -71,6 +71,9 @@ impl Load {
             let url = client.servers()[index].clone();
             spawn(Box::new(move |user| stale::keep_asking(user.pinned(&url))));
         }
+        if size == Size::Tiny && seed.is_multiple_of(8) {
+            spawn(Box::new(move |user| runs::flood(user, &Workload::all(size)[1])));
+        }
         Ok(load)
     }
 

@@ -13,6 +13,8 @@ use crate::menu::{Job, Workload};
 const KEPT_RUNS: usize = 4;
 /// More than run at once, so that some must queue.
 const BURST_RUNS: usize = 10;
+/// More than one user may have in the queue.
+const FLOOD_RUNS: usize = 240;
 
 /// Works on traces that stay to the end, and so outlive the disks that they were built on.
 pub(super) fn keep_running(mut user: User, workloads: &[Workload]) {
@@ -50,6 +52,24 @@ pub(super) fn keep_relaying(mut user: User, workload: &Workload) {
         let job = Job::draw_with_one_clock(workload.clone(), &mut user.rng);
         run_as_planned(&mut user, &trace, &job);
     }
+    user.delete_trace(&trace.name, trace.id);
+}
+
+/// Fills the queue. It then cancels all but the last few, which waited longest for a place.
+pub(super) fn flood(mut user: User, workload: &Workload) {
+    let Some(trace) = user.import(workload) else { return };
+    let half = |user: &mut User| {
+        let mut one = || {
+            let job = Job::draw(trace.workload.clone(), &mut user.rng);
+            user.submit(&trace, &job, &User::plain_request(&trace, &job))
+        };
+        Vec::from_iter((0..FLOOD_RUNS / 2).filter_map(|_| one()))
+    };
+    let mut runs = <[_; 2]>::from(user.race(half, half)).concat();
+    runs.sort_unstable();
+    user.list_runs(&trace);
+    runs.iter().rev().skip(KEPT_RUNS).for_each(|&run| user.cancel(run));
+    runs.into_iter().for_each(|run| user.await_run(run));
     user.delete_trace(&trace.name, trace.id);
 }
 
