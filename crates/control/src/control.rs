@@ -79,6 +79,8 @@ pub(crate) struct Node {
     pub log: Log,
     pub replica: Arc<Replica>,
     pub known: Mutex<Known>,
+    /// Held over each write of the identity.
+    pub saving: Arc<tokio::sync::Mutex<()>>,
     pub leader: watch::Sender<Option<Lead>>,
     /// The leader before that one.
     pub ousted: Mutex<Option<ServerId>>,
@@ -189,6 +191,7 @@ impl Control {
                 hints: BTreeMap::new(),
                 offer: None,
             }),
+            saving: Arc::default(),
             leader: watch::Sender::default(),
             ousted: Mutex::default(),
             raft: watch::Sender::default(),

@@ -118,8 +118,10 @@ async fn enter(node: &Node, cluster: ServerId) -> Result<(), ApiError> {
 }
 
 async fn save(node: &Node, identity: Identity) -> std::io::Result<()> {
-    let disk = node.disk.clone();
-    let saved = offload(&node.disk, move || identity.save(&*disk).map(|()| identity)).await?;
+    // A write goes on if this is dropped, and must not meet or overtake the next.
+    let (disk, turn) = (node.disk.clone(), node.saving.clone().lock_owned().await);
+    let write = move || (identity.save(&*disk), turn).0.map(|()| identity);
+    let saved = offload(&node.disk, write).await?;
     node.known.lock().identity = saved;
     Ok(())
 }
