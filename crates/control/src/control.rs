@@ -25,7 +25,7 @@ use crate::replica::Replica;
 use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, follow, life};
 
 /// How long a read or a proposal looks for a leader. It outlasts an election or two.
-const LEADER_PATIENCE: Duration = Duration::from_secs(8);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(8);
 const PROMPT: Duration = Duration::from_millis(250);
 const NEWCOMERS_AT_ONCE: usize = 32;
 const UNPACED_MEMBERS: usize = 16;
@@ -140,7 +140,7 @@ impl Node {
                 let pause = backoff.next_pause();
                 let attempt = async {
                     if let Some(target) = target {
-                        let reply = self.net.call(target, &ask, LEADER_PATIENCE).await;
+                        let reply = self.net.call(target, &ask, LEADER_TIMEOUT).await;
                         if let Ok(Some(answer)) = reply {
                             return Some(answer);
                         }
@@ -158,7 +158,7 @@ impl Node {
                 }
             }
         };
-        timeout(LEADER_PATIENCE, tries).await.unwrap_or_else(|_| Err(no_majority()))
+        timeout(LEADER_TIMEOUT, tries).await.unwrap_or_else(|_| Err(no_majority()))
     }
 }
 
@@ -287,7 +287,7 @@ impl Control {
             *self.0.next_read.lock() = Instant::now() + PACE_PER_MEMBER * paced as u32;
             self.0.ask_leader(None).await.map(drop)
         };
-        timeout(LEADER_PATIENCE, self.0.reads.run(read)).await.map_err(|_| no_majority())??;
+        timeout(LEADER_TIMEOUT, self.0.reads.run(read)).await.map_err(|_| no_majority())??;
         Ok(self.catalogue())
     }
 

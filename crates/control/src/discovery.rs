@@ -22,7 +22,7 @@ use crate::raft::Standing;
 
 /// How long a server that seems to be alone listens for a cluster that knows better.
 pub(crate) const CLAIM_WAIT: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// How many contacts one round asks.
 const FAN_OUT: usize = 5;
 const MAX_BACKOFF: u64 = 8;
@@ -214,7 +214,7 @@ impl Node {
             wants_standing,
         };
         self.known.lock().hints.retain(|_, hint| hint != to);
-        let view = match self.net.call_address(&to.address, &greeting, PATIENCE).await {
+        let view = match self.net.call_address(&to.address, &greeting, TIMEOUT).await {
             Ok(view) => view,
             Err(error) => {
                 if matches!(error, NetError::Denied(_)) {
@@ -270,7 +270,7 @@ impl Node {
         loop {
             let idle = tokio::time::Instant::now();
             self.lost_touch.notified().await;
-            backoff = if idle.elapsed() > PATIENCE { 1 } else { (2 * backoff).min(MAX_BACKOFF) };
+            backoff = if idle.elapsed() > TIMEOUT { 1 } else { (2 * backoff).min(MAX_BACKOFF) };
             let mut contacts = self.contacts();
             while contacts.len() > FAN_OUT {
                 contacts.swap_remove(self.dice.below(contacts.len() as u64) as usize);

@@ -120,7 +120,7 @@ impl MemoryNetwork {
         }
     }
 
-    async fn relay(
+    async fn carry(
         &self,
         link: (String, String),
         mut from: impl AsyncRead + Unpin,
@@ -176,8 +176,8 @@ impl Dialer for Port {
                     biased;
                     () = ours.cancelled() => {}
                     () = theirs.cancelled() => {}
-                    _ = network.relay(out, near_in, far_out) => {}
-                    _ = network.relay(back, far_in, near_out) => {}
+                    _ = network.carry(out, near_in, far_out) => {}
+                    _ = network.carry(back, far_in, near_out) => {}
                 }
             });
             host.clone().spawn(lane, async move {

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use crate::Server;
 
 /// Progress is only for show, so a slow leader must not hold up a reply.
-const PROGRESS_PATIENCE: Duration = Duration::from_millis(300);
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(300);
 
 type Runner = Arc<
     dyn Fn(Arc<Server>, Attempt) -> BoxFuture<'static, Result<Finished, ApiError>> + Send + Sync,
@@ -111,7 +111,7 @@ impl Server {
         let job = catalogue.jobs.get(&id)?;
         let doing = match job.leader {
             Some(leader) => {
-                match self.net.call(leader, &HowFar(job.fence()), PROGRESS_PATIENCE).await {
+                match self.net.call(leader, &HowFar(job.fence()), PROGRESS_TIMEOUT).await {
                     Ok(Some(progress)) => return Some(progress),
                     Ok(None) => job
                         .setback

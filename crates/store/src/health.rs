@@ -16,11 +16,11 @@ use tokio::time::{Instant, sleep};
 use crate::record::{Group, Id, mix};
 use crate::repair::Difference;
 use crate::spread::Spread;
-use crate::store::ASK_PATIENCE;
+use crate::store::ASK_TIMEOUT;
 use crate::{Owner, Standing, Store};
 
-const COMPARE_PATIENCE: Duration = Duration::from_millis(1500);
-const SURVEY_PATIENCE: Duration = Duration::from_millis(2500);
+const COMPARE_TIMEOUT: Duration = Duration::from_millis(1500);
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// While many servers join, no count may find them all at one epoch.
 const RECOUNT_WITHIN: Duration = Duration::from_secs(1);
 
@@ -66,7 +66,7 @@ pub(crate) struct Findings {
 }
 
 impl Spread for Survey {
-    const RELAYED: &'static str = "store.survey.relayed";
+    const PROXIED: &'static str = "store.survey.proxied";
 }
 
 impl Request for Survey {
@@ -76,7 +76,7 @@ impl Request for Survey {
 }
 
 /// Ends a doubt of at least this age. One that began since is younger, if the message is prompt.
-/// A relay may pass it on to a server that has restarted, which then has another epoch.
+/// A proxy may pass it on to a server that has restarted, which then has another epoch.
 #[derive(Clone, Serialize, Deserialize)]
 struct Settle {
     epoch: u64,
@@ -84,7 +84,7 @@ struct Settle {
 }
 
 impl Spread for Settle {
-    const RELAYED: &'static str = "store.settle.relayed";
+    const PROXIED: &'static str = "store.settle.proxied";
 }
 
 impl Request for Settle {
@@ -102,8 +102,8 @@ impl Store {
     }
 
     pub(crate) fn serve_health(&self) {
-        self.serve_relay::<Survey>();
-        self.serve_relay::<Settle>();
+        self.serve_proxy::<Survey>();
+        self.serve_proxy::<Settle>();
         self.handle(|store, Survey| async move { store.0.surveys.run(store.survey()).await });
         self.handle(|store, Settle { epoch, age }| async move {
             if store.layout().epoch == epoch && store.doubt().is_some_and(|own| own >= age) {
@@ -125,7 +125,7 @@ impl Store {
             .map(|(peer, shared)| async move {
                 let nothing =
                     |_| shared.iter().map(|held| Difference { held, their_records: 0 }).collect();
-                (peer, self.compare(peer, &shared, COMPARE_PATIENCE).await.unwrap_or_else(nothing))
+                (peer, self.compare(peer, &shared, COMPARE_TIMEOUT).await.unwrap_or_else(nothing))
             })
             .collect();
         let mut comparisons = stream::iter(comparisons).buffer_unordered(256);
@@ -167,7 +167,7 @@ impl Store {
     /// Also says whether all servers that answered had the same layout.
     async fn count(&self) -> (Health, bool) {
         let (layout, begun) = (self.layout(), Instant::now());
-        let replies = self.ask_all(layout.live(), &Survey, SURVEY_PATIENCE).await;
+        let replies = self.ask_all(layout.live(), &Survey, SURVEY_TIMEOUT).await;
         let took = begun.elapsed();
         let (mut missing, mut silent, mut doubters) = (BTreeMap::new(), Vec::new(), Vec::new());
         let (mut agreed, mut chunks) = (layout.epoch > 0, BTreeMap::new());
@@ -210,7 +210,7 @@ impl Store {
                 settled.map(|(id, age)| (id, Settle { epoch: layout.epoch, age })).collect(),
             );
             // If one is lost, that server stays in doubt and counts for itself.
-            tokio::spawn(async move { store.ask_each(requests, ASK_PATIENCE).await });
+            tokio::spawn(async move { store.ask_each(requests, ASK_TIMEOUT).await });
         }
         let epoch = layout.epoch;
         (Health { under_replicated, silent, epoch, complete, in_doubt, reachable_chunks }, agreed)

@@ -6,11 +6,11 @@
 
 mod blob;
 mod cache;
-mod census;
 mod copysets;
 pub mod disk;
 mod error;
 mod health;
+mod inventory;
 mod keep;
 mod layout;
 mod manifest;

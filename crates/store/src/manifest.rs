@@ -8,7 +8,7 @@ use ripplecast_trace::{ChunkHash, RankDeclaration, RankHasher, RankId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::census::Sightings;
+use crate::inventory::Sightings;
 use crate::record::{Id, Key};
 use crate::{ChunkInfo, RankManifest, StoreError};
 

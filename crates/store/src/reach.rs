@@ -13,7 +13,7 @@ use crate::record::Group;
 use crate::{GROUP_RANKS, Owner, Store, StoreError};
 
 const QUIET_BEFORE_PING: Duration = Duration::from_millis(1500);
-const PING_PATIENCE: Duration = Duration::from_millis(2500);
+const PING_TIMEOUT: Duration = Duration::from_millis(2500);
 
 impl Store {
     /// Does a client's `work` on these ranks, but gives it up once too few of their holders answer.
@@ -49,7 +49,7 @@ impl Store {
             groups.iter().map(|&number| layout.holders(Group { owner, number })).collect();
         let mut silent: BTreeSet<_> = holders.iter().flatten().copied().collect();
         silent.remove(&self.id());
-        let ping = |&server| async move { (server, self.0.net.ping(server, PING_PATIENCE).await) };
+        let ping = |&server| async move { (server, self.0.net.ping(server, PING_TIMEOUT).await) };
         let mut replies: FuturesUnordered<_> = silent.iter().map(ping).collect();
         while let Some((server, has_answered)) = replies.next().await {
             if has_answered {

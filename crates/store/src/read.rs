@@ -13,9 +13,9 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::census::changing;
+use crate::inventory::changing;
 use crate::record::{Group, Id};
-use crate::store::{ASK_PATIENCE, BULK_PATIENCE, persist};
+use crate::store::{ASK_TIMEOUT, BULK_TIMEOUT, persist};
 use crate::write::SMALL_BYTES;
 use crate::{Owner, Store, StoreError};
 
@@ -99,11 +99,11 @@ impl Store {
         };
         if size_bytes <= SMALL_BYTES {
             let fetch = Fetch::<true> { owner, ids };
-            let found = self.call(server, &fetch, ASK_PATIENCE).await??;
+            let found = self.call(server, &fetch, ASK_TIMEOUT).await??;
             return Ok(verify(fetch.ids, found));
         }
         let fetch = Fetch::<false> { owner, ids };
-        let found = self.call(server, &fetch, BULK_PATIENCE).await??;
+        let found = self.call(server, &fetch, BULK_TIMEOUT).await??;
         Ok(self.offload(move || verify(fetch.ids, found)).await)
     }
 
@@ -140,7 +140,7 @@ impl Store {
             let mut others = layout.ranking(group);
             others.retain(|server| !near.contains(server));
             let ask = |server| {
-                let limit = if layout.is_live(server) { Duration::MAX } else { ASK_PATIENCE };
+                let limit = if layout.is_live(server) { Duration::MAX } else { ASK_TIMEOUT };
                 timeout(limit, ask(server))
                     .map(move |it| it.unwrap_or_else(|_| Err(StoreError::Away(server))))
             };

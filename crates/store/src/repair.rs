@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::layout::Layout;
 use crate::pull::{Pull, RIVAL_DELAY};
 use crate::record::{Digest, Entry, Group, batches, mix};
-use crate::store::{ASK_PATIENCE, BULK_PATIENCE};
+use crate::store::{ASK_TIMEOUT, BULK_TIMEOUT};
 use crate::{Owner, Store, StoreError};
 
 const GROUPS_PER_PEER: usize = 8;
@@ -104,10 +104,10 @@ impl Store {
         &self,
         peer: ServerId,
         shared: &[&'a Held],
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<Vec<Difference<'a>>, StoreError> {
         let request = Compare(shared.iter().map(|held| (held.group, held.digest)).collect());
-        let differing = self.call(peer, &request, patience).await?.into_iter();
+        let differing = self.call(peer, &request, time_limit).await?.into_iter();
         let difference = |(position, their_records): (u32, u64)| {
             Some(Difference { held: shared.get(position as usize)?, their_records })
         };
@@ -168,7 +168,7 @@ impl Store {
     }
 
     async fn mend(&self, peer: ServerId, shared: Vec<&Held>, transfers: &Semaphore) -> bool {
-        let Ok(differences) = self.compare(peer, &shared, ASK_PATIENCE).await else { return false };
+        let Ok(differences) = self.compare(peer, &shared, ASK_TIMEOUT).await else { return false };
         let offers: Vec<_> = differences
             .iter()
             .map(|Difference { held, .. }| async move {
@@ -187,7 +187,7 @@ impl Store {
         entries: Vec<Entry>,
         transfers: &Semaphore,
     ) -> Result<u64, StoreError> {
-        let (epoch, lacking) = self.call(peer, &Lacks(group.owner, entries), BULK_PATIENCE).await?;
+        let (epoch, lacking) = self.call(peer, &Lacks(group.owner, entries), BULK_TIMEOUT).await?;
         if self.0.packs.any_unwanted(group.owner, &lacking) {
             // Once it has spread, it no longer gives way to other bytes that are on their way.
             sleep(RIVAL_DELAY).await;
@@ -195,7 +195,7 @@ impl Store {
         for batch in batches(&lacking, Entry::weight_bytes) {
             let _turn = transfers.acquire().await;
             let pull = Pull { from: self.id(), group, entries: batch.to_vec() };
-            self.call(peer, &pull, BULK_PATIENCE).await??;
+            self.call(peer, &pull, BULK_TIMEOUT).await??;
         }
         Ok(epoch)
     }

@@ -13,12 +13,12 @@ use ripplecast_net::{Payload, Request};
 use ripplecast_trace::{RankDeclaration, RankId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::census::Sources;
+use crate::inventory::Sources;
 use crate::manifest::{self, GroupSeal, Verdict};
 use crate::read::{Wanted, ask_in_turn};
 use crate::record::{GROUP_RANKS, Group, Id, Key, Record, batches};
 use crate::spread::MAX_DIRECT;
-use crate::store::BULK_PATIENCE;
+use crate::store::BULK_TIMEOUT;
 use crate::vote::Ballot;
 use crate::{Owner, Seal, Store, StoreError};
 
@@ -111,7 +111,7 @@ impl Store {
         request: &R,
     ) -> Result<T, StoreError> {
         let mut outcome = Err(StoreError::Unavailable("no server takes data now".into()));
-        let ask = |server| self.call(server, request, BULK_PATIENCE);
+        let ask = |server| self.call(server, request, BULK_TIMEOUT);
         let take = |reply: Result<R::Reply, StoreError>| {
             outcome = reply.flatten();
             !outcome.as_ref().is_err_and(StoreError::is_transient)
@@ -181,7 +181,7 @@ impl Store {
             _ => whole.clone(),
         };
         if waiting.is_some() {
-            let sources = self.census(owner, remaining(whole)).await?;
+            let sources = self.inventory(owner, remaining(whole)).await?;
             let requests = sources.into_iter().map(|(number, from)| check(number, Some(from)));
             if let Some(reason) = self.check(requests.collect(), &mut groups).await? {
                 return Ok(Sealing::Waiting(reason));

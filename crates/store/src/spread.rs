@@ -1,7 +1,7 @@
-//! Putting a question to every server, through relays if there are many.
+//! Putting a question to every server, through proxies if there are many.
 //!
 //! The asker then calls about √N servers, and each of those √N more. Every reply is made after the
-//! question was put, and a server that its relay cannot reach counts as silent.
+//! question was put, and a server that its proxy cannot reach counts as silent.
 
 use std::time::Duration;
 
@@ -15,34 +15,34 @@ use crate::{Store, StoreError};
 
 /// Up to this many servers are called directly.
 pub(crate) const MAX_DIRECT: usize = 48;
-/// How many relays are tried for one share, each this long after the last.
-const RELAYS: usize = 3;
+/// How many proxies are tried for one share, each this long after the last.
+const PROXIES: usize = 3;
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
-/// What a relay gets beyond the time of those that it asks.
-const RELAY_SLACK: Duration = Duration::from_secs(1);
+/// What a proxy gets beyond the time of those that it asks.
+const PROXY_SLACK: Duration = Duration::from_secs(1);
 
-/// A request that may go through relays.
+/// A request that may go through proxies.
 pub(crate) trait Spread: Request + Clone {
-    const RELAYED: &'static str;
+    const PROXIED: &'static str;
 }
 
 type Replies<R> = Vec<(ServerId, Result<<R as Request>::Reply, StoreError>)>;
 
 #[derive(Serialize, Deserialize)]
-struct Relay<R> {
+struct Proxied<R> {
     requests: Vec<(ServerId, R)>,
     timeout: Duration,
 }
 
-impl<R: Spread> Request for Relay<R> {
-    const NAME: &'static str = R::RELAYED;
+impl<R: Spread> Request for Proxied<R> {
+    const NAME: &'static str = R::PROXIED;
     const CANCELLABLE: bool = R::CANCELLABLE;
     type Reply = Replies<R>;
 }
 
 impl Store {
-    pub(crate) fn serve_relay<R: Spread>(&self) {
-        self.handle(|store, Relay::<R> { requests, timeout }| async move {
+    pub(crate) fn serve_proxy<R: Spread>(&self) {
+        self.handle(|store, Proxied::<R> { requests, timeout }| async move {
             store.ask_directly(&requests, timeout).await
         });
     }
@@ -65,24 +65,24 @@ impl Store {
             return self.ask_directly(&requests, timeout).await;
         }
         let shares = requests.chunks(requests.len().isqrt());
-        let relays = shares.map(|share| Relay { requests: share.to_vec(), timeout });
-        let replies = join_all(relays.map(|relay| self.ask_through_relay(relay))).await;
+        let proxies = shares.map(|share| Proxied { requests: share.to_vec(), timeout });
+        let replies = join_all(proxies.map(|proxy| self.ask_through_proxy(proxy))).await;
         replies.into_iter().flatten().collect()
     }
 
-    async fn ask_through_relay<R: Spread>(&self, relay: Relay<R>) -> Replies<R> {
-        let mut relays: Vec<_> = relay.requests.iter().map(|(id, _)| *id).collect();
-        self.0.net.sort_by_health(&mut relays);
-        relays.truncate(RELAYS);
-        let (mut replies, timeout) = (None, relay.timeout + RELAY_SLACK);
+    async fn ask_through_proxy<R: Spread>(&self, proxy: Proxied<R>) -> Replies<R> {
+        let mut proxies: Vec<_> = proxy.requests.iter().map(|(id, _)| *id).collect();
+        self.0.net.sort_by_health(&mut proxies);
+        proxies.truncate(PROXIES);
+        let (mut replies, timeout) = (None, proxy.timeout + PROXY_SLACK);
         let take = |reply: Result<Replies<R>, StoreError>| {
             replies = reply.ok();
             replies.is_some()
         };
-        ask_in_turn(relays, HEDGE_DELAY, |server| self.call(server, &relay, timeout), take).await;
+        ask_in_turn(proxies, HEDGE_DELAY, |server| self.call(server, &proxy, timeout), take).await;
         match replies {
             Some(replies) => replies,
-            None => self.ask_directly(&relay.requests, relay.timeout).await,
+            None => self.ask_directly(&proxy.requests, proxy.timeout).await,
         }
     }
 

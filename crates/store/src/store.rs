@@ -23,9 +23,9 @@ use crate::write::Gate;
 use crate::{Cache, Era, Health, Owner, StoreError};
 
 /// How long a server may take over a question that needs no fsync.
-pub(crate) const ASK_PATIENCE: Duration = Duration::from_secs(5);
+pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long it may take over a transfer.
-pub(crate) const BULK_PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const BULK_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -120,7 +120,7 @@ impl Store {
         }));
         store.serve_writes();
         store.serve_reads();
-        store.serve_census();
+        store.serve_inventory();
         store.serve_seals();
         store.serve_repair();
         store.serve_pulls();
@@ -243,9 +243,9 @@ impl Store {
         &self,
         to: ServerId,
         request: &R,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<R::Reply, StoreError> {
-        self.0.net.call(to, request, patience).await.map_err(|error| {
+        self.0.net.call(to, request, time_limit).await.map_err(|error| {
             StoreError::Unavailable(format!("server {to} cannot be reached ({error})"))
         })
     }

@@ -32,7 +32,7 @@ pub(crate) struct Leases {
 struct Hold(Vec<Owner>);
 
 impl Spread for Hold {
-    const RELAYED: &'static str = "store.hold.relayed";
+    const PROXIED: &'static str = "store.hold.proxied";
 }
 
 impl Request for Hold {
@@ -60,7 +60,7 @@ impl Store {
     }
 
     pub(crate) fn serve_holds(&self) {
-        self.serve_relay::<Hold>();
+        self.serve_proxy::<Hold>();
         self.handle(|store, Hold(owners)| async move {
             let until = Instant::now() + GRACE;
             store.0.leases.lock().expiries.extend(owners.into_iter().map(|owner| (owner, until)));

@@ -19,15 +19,15 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::record::{Group, Id, Key, Record};
-use crate::store::{ASK_PATIENCE, BULK_PATIENCE};
+use crate::store::{ASK_TIMEOUT, BULK_TIMEOUT};
 use crate::vote::{Ballot, Votes};
 use crate::{Owner, SealedTrace, Store, StoreError};
 
 /// Messages up to this size go by the fast lane.
 pub(crate) const SMALL_BYTES: usize = 256 << 10;
-const ADMISSION_PATIENCE: Duration = Duration::from_secs(1);
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long, after the acknowledgement, a third copy waits its turn before it is left to repair.
-const THIRD_COPY_PATIENCE: Duration = Duration::from_secs(1);
+const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks a holder to store records.
 #[derive(Serialize, Deserialize)]
@@ -126,7 +126,7 @@ impl Store {
     pub async fn admit(&self, bytes: u64) -> Result<Admission, StoreError> {
         let (budget, limit_bytes) = (&self.0.uploads, u64::from(self.0.settings.admitted_bytes));
         let turn = budget.clone().acquire_many_owned(bytes.min(limit_bytes) as u32);
-        let permit = tokio::time::timeout(ADMISSION_PATIENCE, turn).await.ok().and_then(Result::ok);
+        let permit = tokio::time::timeout(ADMISSION_TIMEOUT, turn).await.ok().and_then(Result::ok);
         permit.map(Arc::new).map(Admission).ok_or_else(|| self.busy(budget, bytes))
     }
 
@@ -271,7 +271,7 @@ impl Store {
         }
         // A copy that stays only lets these bytes be taken as well.
         let ask = |(voter, ids)| async move {
-            self.call(voter, &Withdraw { owner, ids, lost }, ASK_PATIENCE).await
+            self.call(voter, &Withdraw { owner, ids, lost }, ASK_TIMEOUT).await
         };
         join_all(voters.into_iter().map(ask)).await;
     }
@@ -286,7 +286,8 @@ impl Store {
         let mut groups = BTreeMap::<u32, Vec<Id>>::new();
         unseen.for_each(|id| groups.entry(id.group()).or_default().push(id));
         if !groups.is_empty() {
-            for (number, sources) in self.census(owner, groups.keys().copied().collect()).await? {
+            for (number, sources) in self.inventory(owner, groups.keys().copied().collect()).await?
+            {
                 for id in &groups[&number] {
                     let seen = self.list_all(Group { owner, number }, Some(id.key), &sources);
                     if !seen.await?.0.contains_key(id) {
@@ -309,7 +310,7 @@ impl Store {
         if charge_bytes <= SMALL_BYTES && write.ballot == Ballot::None {
             let Write { owner, records, ballot } = write;
             return self
-                .call(holder, &Write::<true> { owner, records, ballot }, BULK_PATIENCE)
+                .call(holder, &Write::<true> { owner, records, ballot }, BULK_TIMEOUT)
                 .await?;
         }
         let limit_bytes = self.0.settings.admitted_bytes as usize / 3;
@@ -317,8 +318,8 @@ impl Store {
             || Arc::new(Gate { bytes: Semaphore::new(limit_bytes), heard: Instant::now().into() });
         let gate = self.0.gates.lock().entry(holder).or_insert_with(new_gate).clone();
         let too_late = async {
-            tokio::time::timeout(BULK_PATIENCE, decided.cancelled()).await.ok();
-            tokio::time::sleep(THIRD_COPY_PATIENCE).await;
+            tokio::time::timeout(BULK_TIMEOUT, decided.cancelled()).await.ok();
+            tokio::time::sleep(THIRD_COPY_TIMEOUT).await;
         };
         let _turn = tokio::select! {
             biased;
@@ -330,14 +331,14 @@ impl Store {
         // On a slow link a write may queue for long, so only silence counts against the holder.
         let silence = async {
             let mut since = Instant::now();
-            while since.elapsed() < BULK_PATIENCE {
-                tokio::time::sleep_until(since + BULK_PATIENCE).await;
+            while since.elapsed() < BULK_TIMEOUT {
+                tokio::time::sleep_until(since + BULK_TIMEOUT).await;
                 since = *gate.heard.lock();
             }
         };
         tokio::select! {
             biased;
-            reply = self.call(holder, &write, 20 * BULK_PATIENCE) => {
+            reply = self.call(holder, &write, 20 * BULK_TIMEOUT) => {
                 *gate.heard.lock() = Instant::now();
                 reply?
             }

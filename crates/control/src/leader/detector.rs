@@ -28,8 +28,8 @@ use crate::{Command, Control, JobId, Member};
 const TICK: Duration = Duration::from_millis(200);
 /// Bounds the leader's idle load, whatever the cluster's size.
 const PROBES_PER_TICK: u64 = 50;
-const FIRST_PATIENCE: Duration = Duration::from_millis(1500);
-const SECOND_PATIENCE: Duration = Duration::from_millis(600);
+const FIRST_TIMEOUT: Duration = Duration::from_millis(1500);
+const SECOND_TIMEOUT: Duration = Duration::from_millis(600);
 /// The same two for a server that leads a run, which stands still until the verdict.
 const RUN_LEADER_TIMEOUTS: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(400)];
 /// A server that answers again within this time was only slow, or the network was.
@@ -171,7 +171,7 @@ impl Prober<'_> {
     /// Whether a server that counts as up should be marked down.
     async fn has_failed(&self, member: &Member, is_ousted: bool, slack: Duration) -> bool {
         let begun = Instant::now();
-        let mut timeout = if is_ousted { TICK } else { FIRST_PATIENCE + slack };
+        let mut timeout = if is_ousted { TICK } else { FIRST_TIMEOUT + slack };
         loop {
             let asked = Instant::now();
             if self.probe(member, timeout).await == Reply::Answered
@@ -179,17 +179,17 @@ impl Prober<'_> {
             {
                 return false;
             }
-            match self.probe(member, SECOND_PATIENCE + slack).await {
+            match self.probe(member, SECOND_TIMEOUT + slack).await {
                 Reply::Silent => {}
                 reply => return reply == Reply::Gone,
             }
             let delay = self.suspicion.lock().delay(Instant::now());
-            let left = (FIRST_PATIENCE + delay).saturating_sub(begun.elapsed());
+            let left = (FIRST_TIMEOUT + delay).saturating_sub(begun.elapsed());
             if delay.is_zero() || left.is_zero() {
                 return true;
             }
             timeout = left.min(LONGEST_PROBE);
-            sleep_until(asked + SECOND_PATIENCE).await;
+            sleep_until(asked + SECOND_TIMEOUT).await;
         }
     }
 

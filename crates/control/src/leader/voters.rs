@@ -17,7 +17,7 @@ use crate::{Catalogue, MAX_VOTERS};
 
 /// A voter that only restarts is back within this time.
 const GRACE: Duration = Duration::from_secs(4);
-const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 const RECHECK: Duration = Duration::from_millis(500);
 
 pub(super) async fn run(node: &Node, raft: &Raft) {
@@ -88,7 +88,7 @@ async fn teach(raft: &Raft, catalogue: &Catalogue, newcomers: &[ServerId]) -> Ve
         newcomers.iter().filter(is_late).copied().collect()
     };
     let caught_up = async { while !late().is_empty() && metrics.changed().await.is_ok() {} };
-    timeout(CATCH_UP_PATIENCE, caught_up).await.ok();
+    timeout(CATCH_UP_TIMEOUT, caught_up).await.ok();
     late()
 }
 

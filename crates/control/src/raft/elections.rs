@@ -1,7 +1,7 @@
 //! Decides when this server stands for election.
 //!
 //! Openraft's own timeouts are fixed. An election takes several writes in a row, so on disks that
-//! need half a second for one, candidates would interrupt each other for ever. Here the patience
+//! need half a second for one, candidates would interrupt each other for ever. Here the timeout
 //! grows with the disk's latency and with each term that has brought no leader.
 
 use std::time::Duration;
@@ -37,8 +37,8 @@ pub(super) async fn stand_when_leaderless(node: &Node, raft: &Raft) -> Fatal<Typ
             term.saturating_sub(last_led_term.unwrap_or(term) + 1).min(MAX_FAILED_TERMS);
         let write_ms = node.log.write_time().as_millis() as u64;
         let spread_ms = SPREAD_MS * (1 + failed_terms) + 2 * write_ms;
-        let patience = Duration::from_millis(LEASE_MS + 3 * write_ms + luck % spread_ms);
-        if stood.max(*node.last_courted.lock()).elapsed() > patience {
+        let time_limit = Duration::from_millis(LEASE_MS + 3 * write_ms + luck % spread_ms);
+        if stood.max(*node.last_courted.lock()).elapsed() > time_limit {
             if let Err(fatal) = raft.trigger().elect(true).await {
                 return fatal;
             }

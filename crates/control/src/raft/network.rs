@@ -23,11 +23,11 @@ use crate::control::Node;
 use crate::identity::Contact;
 
 /// Long enough for a slow disk. A dead link is found sooner, by the heartbeats on it.
-const PATIENCE: Duration = Duration::from_secs(10);
-const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(2 * super::LEASE_MS);
+const TIMEOUT: Duration = Duration::from_secs(10);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(2 * super::LEASE_MS);
 /// After this, a heartbeat is answered without Raft, which is then waiting for the disk.
 const HEARTBEAT_SHORTCUT: Duration = Duration::from_millis(50);
-const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(30);
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A message with its sender, whom a server with an old disk may never have heard of.
 #[derive(Serialize, Deserialize)]
@@ -167,12 +167,12 @@ impl Link {
         node.ok_or_else(|| unreachable("this server cannot write its log"))
     }
 
-    async fn call<T, R>(&self, message: T, patience: Duration) -> Result<R, Unreachable<Types>>
+    async fn call<T, R>(&self, message: T, time_limit: Duration) -> Result<R, Unreachable<Types>>
     where
         Signed<T>: Request<Reply = Option<R>>,
     {
         let node = self.node()?;
-        match node.net.call(self.target, &Signed(node.contact.clone(), message), patience).await {
+        match node.net.call(self.target, &Signed(node.contact.clone(), message), time_limit).await {
             Ok(reply) => reply.ok_or_else(|| unreachable("the server is still recovering")),
             Err(error) => {
                 if matches!(error, NetError::Replaced(_)) {
@@ -192,7 +192,7 @@ impl Link {
             return Err(unreachable("this server has not caught up").into());
         }
         Ok(self
-            .call(Ballot { request, trial }, if trial { HEARTBEAT_PATIENCE } else { PATIENCE })
+            .call(Ballot { request, trial }, if trial { HEARTBEAT_TIMEOUT } else { TIMEOUT })
             .await?)
     }
 }
@@ -219,14 +219,14 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         if self.heartbeats {
-            return Ok(self.call(Heartbeat(request), HEARTBEAT_PATIENCE).await?.into());
+            return Ok(self.call(Heartbeat(request), HEARTBEAT_TIMEOUT).await?.into());
         }
         if !request.entries.is_empty() {
             // Else a learner could hold more than any voter after a power loss, and recovery
             // could set a floor that no candidate reaches.
             self.node()?.log.flushed().await;
         }
-        Ok(self.call(request, PATIENCE).await?.into())
+        Ok(self.call(request, TIMEOUT).await?.into())
     }
 
     async fn vote(
@@ -256,7 +256,7 @@ impl RaftNetworkV2<Types> for Link {
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            reply = self.call(install, SNAPSHOT_PATIENCE) => Ok(reply?),
+            reply = self.call(install, SNAPSHOT_TIMEOUT) => Ok(reply?),
         }
     }
 
@@ -265,6 +265,6 @@ impl RaftNetworkV2<Types> for Link {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.call(request, PATIENCE).await?)
+        Ok(self.call(request, TIMEOUT).await?)
     }
 }

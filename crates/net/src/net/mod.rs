@@ -194,21 +194,21 @@ impl Net {
         assert!(earlier.is_none(), "{} has two handlers", F::NAME);
     }
 
-    /// Sends a request once, and waits up to `patience` for its reply.
+    /// Sends a request once, and waits up to `time_limit` for its reply.
     pub async fn call<R: Request>(
         &self,
         to: ServerId,
         request: &R,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<R::Reply, NetError> {
         if to != self.0.id {
-            return self.call_target(Target::Server(to), request, patience).await;
+            return self.call_target(Target::Server(to), request, time_limit).await;
         }
         let answer = self.dispatch(to, method_of(R::NAME), Message::encode(request)?);
         let wanted = self.0.closed.child_token();
         let _leave = R::CANCELLABLE.then(|| wanted.clone().drop_guard());
         let task = self.runtime(R::LANE).spawn(wanted.run_until_cancelled_owned(answer));
-        let ended = timeout(patience, task).await.map_err(|_| NetError::TimedOut)?;
+        let ended = timeout(time_limit, task).await.map_err(|_| NetError::TimedOut)?;
         ended.ok().flatten().ok_or(NetError::NotReady)??.decode()
     }
 
@@ -217,24 +217,25 @@ impl Net {
         &self,
         address: &str,
         request: &R,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<R::Reply, NetError> {
-        self.call_target(Target::Address(address.to_owned()), request, patience).await
+        self.call_target(Target::Address(address.to_owned()), request, time_limit).await
     }
 
     async fn call_target<R: Request>(
         &self,
         target: Target,
         request: &R,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<R::Reply, NetError> {
         let message = Message::encode(request)?;
         let _timer = Timer(R::NAME, target.clone(), tokio::time::Instant::now());
         let connection = self.connection(target, R::LANE)?;
         let kind = if R::CANCELLABLE { Kind::CancellableRequest } else { Kind::Request };
-        let Ok(reply) = timeout(patience, connection.call(kind, method_of(R::NAME), message)).await
+        let Ok(reply) =
+            timeout(time_limit, connection.call(kind, method_of(R::NAME), message)).await
         else {
-            if R::LANE == Lane::Control && connection.silence() >= STALE_AFTER.max(patience) {
+            if R::LANE == Lane::Control && connection.silence() >= STALE_AFTER.max(time_limit) {
                 connection.fail(NetError::TimedOut);
             }
             return Err(NetError::TimedOut);

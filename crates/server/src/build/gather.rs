@@ -31,9 +31,9 @@ use crate::Server;
 pub(super) const SPAN_WINDOWS: u32 = BLOCK_WINDOWS / 2;
 /// So many groups' slices are a few megabytes, which one request brings and one thread reads.
 const GROUPS_AT_ONCE: usize = 256;
-const LEAST_PATIENCE: Duration = Duration::from_millis(400);
-/// Through relays, calls queue behind more of each other, and a relay has few to compare.
-const RELAYED_PATIENCE: u32 = 3;
+const LEAST_TIMEOUT: Duration = Duration::from_millis(400);
+/// Through proxies, calls queue behind more of each other, and a proxy has few to compare.
+const PROXIED_TIMEOUT: u32 = 3;
 const REPLACED_FOR: Duration = Duration::from_secs(120);
 const MAX_STAND_INS: usize = 5;
 
@@ -62,10 +62,10 @@ impl Sliced {
         server: &Arc<Server>,
         windows: Range<u32>,
     ) -> Result<Vec<Bytes>, BuildError> {
-        let (shares, patience) = (self.by_slicer(), (self.took / 4).max(LEAST_PATIENCE));
-        let patience =
-            patience * if shares.len() > teams::MAX_DIRECT { RELAYED_PATIENCE } else { 1 };
-        let request = Gather { basis: self.basis, windows, patience, shares };
+        let (shares, time_limit) = (self.by_slicer(), (self.took / 4).max(LEAST_TIMEOUT));
+        let time_limit =
+            time_limit * if shares.len() > teams::MAX_DIRECT { PROXIED_TIMEOUT } else { 1 };
+        let request = Gather { basis: self.basis, windows, time_limit, shares };
         let mut slices = vec![Bytes::new(); self.slicers.len()];
         for parcel in gather(server.clone(), request).await? {
             parcel.unpack().for_each(|(group, slice)| slices[group as usize] = slice);
@@ -79,7 +79,7 @@ pub(super) struct Gather {
     basis: Basis,
     windows: Range<u32>,
     /// No slicer is late sooner.
-    patience: Duration,
+    time_limit: Duration,
     /// Each slicer's groups.
     shares: BTreeMap<ServerId, Vec<u32>>,
 }
@@ -95,7 +95,7 @@ type Gathered = Result<Vec<Parcel>, BuildError>;
 
 pub(super) async fn gather(server: Arc<Server>, all: Gather) -> Gathered {
     let routes = teams::routes(&server, &Vec::from_iter(all.shares.keys().copied()));
-    let lateness = Lateness::new(routes.len(), all.patience);
+    let lateness = Lateness::new(routes.len(), all.time_limit);
     let (server, all, lateness) = (&server, &all, &lateness);
     let along = |route: Route| async move {
         let parcels = match route.targets[..] {

@@ -202,7 +202,7 @@ impl Pass<'_> {
     }
 }
 
-/// Sends a task through the first relay that answers, or else straight to its worker.
+/// Sends a task through the first proxy that answers, or else straight to its worker.
 async fn send(server: &Server, route: Option<&Route>, task: RunTask) -> Result<Done, BuildError> {
     let limits = Limits { leniency: task.leniency };
     match route {

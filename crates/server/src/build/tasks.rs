@@ -216,15 +216,15 @@ pub(super) async fn collect(
     Collect(id, shares): Collect,
 ) -> Result<Collected, BuildError> {
     let routes = teams::routes(&server, &Vec::from_iter(shares.keys().copied()));
-    let is_relayed = routes.len() < shares.len();
-    let lateness = Lateness::new(routes.len(), LEAST_COLLECTION * if is_relayed { 3 } else { 1 });
+    let is_proxied = routes.len() < shares.len();
+    let lateness = Lateness::new(routes.len(), LEAST_COLLECTION * if is_proxied { 3 } else { 1 });
     let (server, shares) = (&server, &shares);
     let mut calls = FuturesUnordered::from_iter(routes.iter().map(|route| async move {
         if route.targets == [server.id] {
             return take_surveys(server, id, shares[&server.id].clone()).await;
         }
         let shares = route.targets.iter().map(|target| (*target, shares[target].clone()));
-        // A survey is taken only once, so two relays at a time would each get a part.
+        // A survey is taken only once, so two proxies at a time would each get a part.
         route.ask(server, (&Collect(id, shares.collect()), PATIENT), None, |_| true).await
     }));
     let mut all = Collected::default();

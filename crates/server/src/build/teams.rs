@@ -1,4 +1,4 @@
-//! Bounds the peers of a server that has to reach many, by going through one relay for each team.
+//! Bounds the peers of a server that has to reach many, by going through one proxy for each team.
 //!
 //! Those servers are divided into teams. A server asks those who have its own place in
 //! their teams, and they ask it, so its peers are one for each team and its own team.
@@ -21,7 +21,7 @@ pub(super) const MAX_DIRECT: usize = 64;
 pub(super) struct Route {
     pub targets: Vec<ServerId>,
     /// Those who can pass a call on, the usual one first. None if the one target is called directly.
-    relays: Vec<ServerId>,
+    proxies: Vec<ServerId>,
 }
 
 impl Route {
@@ -58,20 +58,20 @@ impl Route {
         reply.or(failure).expect("there is a way")
     }
 
-    /// The relays that are worth calling now, in order. The last resort is this server itself.
+    /// The proxies that are worth calling now, in order. The last resort is this server itself.
     fn ways(&self, server: &Server) -> Vec<ServerId> {
-        if self.relays.is_empty() {
+        if self.proxies.is_empty() {
             return self.targets.clone();
         }
-        let mut relays = self.relays.clone();
-        relays.retain(|&id| peers::is_usable(server, id));
+        let mut proxies = self.proxies.clone();
+        proxies.retain(|&id| peers::is_usable(server, id));
         let is_troubled =
             |&id: &ServerId| server.net.health(|it, now| it.link(now, id) != Link::Good);
-        relays.sort_by_key(is_troubled);
-        relays.truncate(2);
-        relays.push(server.id);
-        relays.dedup();
-        relays
+        proxies.sort_by_key(is_troubled);
+        proxies.truncate(2);
+        proxies.push(server.id);
+        proxies.dedup();
+        proxies
     }
 }
 
@@ -87,7 +87,7 @@ pub(super) fn routes(server: &Server, targets: &[ServerId]) -> Vec<Route> {
 }
 
 fn direct(&target: &ServerId) -> Route {
-    Route { targets: vec![target], relays: Vec::new() }
+    Route { targets: vec![target], proxies: Vec::new() }
 }
 
 /// Teams are dealt like cards, so that none is short of members and has to serve more.
@@ -102,9 +102,9 @@ fn through_teams(own: ServerId, askers: usize, targets: &[ServerId]) -> Vec<Rout
         if own_team == Some(team) {
             routes.extend(targets.iter().map(direct));
         } else {
-            let mut relays = targets.clone();
-            relays.rotate_left(place % targets.len());
-            routes.push(Route { targets, relays });
+            let mut proxies = targets.clone();
+            proxies.rotate_left(place % targets.len());
+            routes.push(Route { targets, proxies });
         }
     }
     routes
@@ -132,10 +132,10 @@ mod tests {
                 let mut reached = Vec::from_iter(routes.iter().flat_map(|it| it.targets.clone()));
                 reached.sort_unstable();
                 assert_eq!(reached, workers);
-                for Route { targets, relays } in routes {
-                    let relay = relays.first().copied().unwrap_or(own);
-                    meet(own, relay);
-                    targets.iter().for_each(|&target| meet(relay, target));
+                for Route { targets, proxies } in routes {
+                    let proxy = proxies.first().copied().unwrap_or(own);
+                    meet(own, proxy);
+                    targets.iter().for_each(|&target| meet(proxy, target));
                 }
             }
             let most = peers.values().map(BTreeSet::len).max().unwrap();

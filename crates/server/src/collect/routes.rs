@@ -31,7 +31,7 @@ use crate::http::{Answer, Failure, Routes};
 
 const COLLECTORS: usize = 8;
 /// A client that stalls in mid-body gives its admission back after this long.
-const BODY_PATIENCE: Duration = Duration::from_secs(30);
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How old the leader's word on a token may be before a batch is stored. It is asked again after.
 const TOKEN_AGE: Duration = Duration::from_secs(1);
 /// What a server's bookkeeping for one item takes, and the least that an item takes in a body.
@@ -161,7 +161,7 @@ async fn read_body(body: Body, mut take: impl FnMut(&[u8])) -> Result<(), ApiErr
     let (mut pieces, mut size_bytes) = (body.into_data_stream(), 0);
     let stalled = |_| ApiError::unavailable("the upload stalled");
     while let Some(piece) =
-        tokio::time::timeout(BODY_PATIENCE, pieces.next()).await.map_err(stalled)?
+        tokio::time::timeout(BODY_TIMEOUT, pieces.next()).await.map_err(stalled)?
     {
         let piece =
             piece.map_err(|error| ApiError::unavailable(format!("the upload broke: {error}")))?;

@@ -20,7 +20,7 @@ use crate::Server;
 use crate::auth::{Auth, LocalAuth};
 use crate::collect::{Unreachable, unreachable};
 
-const MAJORITY_PATIENCE: Duration = Duration::from_secs(2);
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(2);
 const NO_MAJORITY: &str = "this server cannot reach a majority of the cluster's voters";
 const NEEDED: &str = "the servers that are down may hold the only copy of some data, so start them; \
     `ripplecast cluster forget SERVER` gives up one whose disk is gone for good";
@@ -91,7 +91,7 @@ async fn status(
     Query(Freshness { stale }): Query<Freshness>,
 ) -> Answer<ClusterStatus> {
     caller.may_read()?;
-    let confirmed = matches!(timeout(MAJORITY_PATIENCE, server.control.read()).await, Ok(Ok(_)));
+    let confirmed = matches!(timeout(MAJORITY_TIMEOUT, server.control.read()).await, Ok(Ok(_)));
     if !confirmed && !stale {
         return Err(ApiError::unavailable(NO_MAJORITY).into());
     }

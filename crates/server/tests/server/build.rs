@@ -95,7 +95,7 @@ async fn a_server_that_dies_in_mid_build_costs_only_time() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_that_needs_relays_builds_the_same_graph() {
+async fn a_cluster_that_needs_proxies_builds_the_same_graph() {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let folder = tempfile::tempdir().unwrap();

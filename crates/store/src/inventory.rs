@@ -1,6 +1,6 @@
 //! Finding out what an open trace holds, when no seal says what to look for.
 //!
-//! Only a census may conclude that something is absent. It hears from every member, or from all
+//! Only an inventory may conclude that something is absent. It hears from every member, or from all
 //! but one machine if none of the others is in doubt about its own disk. Since two machines
 //! fsynced whatever was acknowledged, it then hears of all of it. A member that is down counts,
 //! for however long, until it is covered.
@@ -18,11 +18,11 @@ use tokio::time::{Instant, timeout_at};
 use crate::read::Wanted;
 use crate::record::{Entry, GROUP_RANKS, Group, Id, Key};
 use crate::spread::Spread;
-use crate::store::ASK_PATIENCE;
+use crate::store::ASK_TIMEOUT;
 use crate::{Owner, Store, StoreError};
 
 /// How long the last holder is waited for, once a quorum has answered.
-const STRAGGLER_PATIENCE: Duration = Duration::from_millis(250);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Asks which of an owner's groups a server has records of.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,7 +36,7 @@ struct Held {
 }
 
 impl Spread for Holdings {
-    const RELAYED: &'static str = "store.holdings.relayed";
+    const PROXIED: &'static str = "store.holdings.proxied";
 }
 
 impl Request for Holdings {
@@ -99,8 +99,8 @@ pub(crate) fn changing() -> StoreError {
 }
 
 impl Store {
-    pub(crate) fn serve_census(&self) {
-        self.serve_relay::<Holdings>();
+    pub(crate) fn serve_inventory(&self) {
+        self.serve_proxy::<Holdings>();
         self.handle(|store, Holdings(owner)| async move {
             let groups = store.0.packs.log(owner).map(|log| log.index.read().groups());
             let (epoch, in_doubt) = (store.layout().epoch, store.doubt().is_some());
@@ -123,11 +123,11 @@ impl Store {
 
     /// Succeeds if enough servers answer to tell all that was acknowledged of `owner`.
     pub async fn check_reachable(&self, owner: Owner) -> Result<(), StoreError> {
-        self.census(owner, Vec::new()).await.map(drop)
+        self.inventory(owner, Vec::new()).await.map(drop)
     }
 
     /// The sources of each of the groups `numbers`.
-    pub(crate) async fn census(
+    pub(crate) async fn inventory(
         &self,
         owner: Owner,
         numbers: Vec<u32>,
@@ -135,7 +135,7 @@ impl Store {
         let layout = self.layout();
         let (mut silent, mut in_doubt) = (layout.down(), false);
         let mut havers = BTreeMap::<u32, Vec<ServerId>>::new();
-        for (server, reply) in self.ask_all(layout.live(), &Holdings(owner), ASK_PATIENCE).await {
+        for (server, reply) in self.ask_all(layout.live(), &Holdings(owner), ASK_TIMEOUT).await {
             match reply {
                 Ok(held) if held.epoch == layout.epoch => {
                     in_doubt |= held.in_doubt;
@@ -161,7 +161,7 @@ impl Store {
         Ok(sources.collect())
     }
 
-    /// What a group's sources have, which includes all that was acknowledged before the census.
+    /// What a group's sources have, which includes all that was acknowledged before the inventory.
     pub(crate) async fn list_all(
         &self,
         group: Group,
@@ -170,7 +170,7 @@ impl Store {
     ) -> Result<Sightings, StoreError> {
         let mut sightings = Sightings::default();
         for &server in &sources.servers {
-            let (epoch, entries) = self.call(server, &List { group, only }, ASK_PATIENCE).await?;
+            let (epoch, entries) = self.call(server, &List { group, only }, ASK_TIMEOUT).await?;
             if epoch != sources.epoch {
                 return Err(changing());
             }
@@ -186,17 +186,17 @@ impl Store {
         only: Option<Key>,
     ) -> Result<Sightings, StoreError> {
         let request = &List { group, only };
-        let ask = |server| async move { (server, self.call(server, request, ASK_PATIENCE).await) };
+        let ask = |server| async move { (server, self.call(server, request, ASK_TIMEOUT).await) };
         let mut replies: FuturesUnordered<_> =
             self.layout().holders(group).into_iter().map(ask).collect();
         let (mut sightings, mut answers) = (Sightings::default(), 0);
-        let mut deadline = Instant::now() + 2 * ASK_PATIENCE;
+        let mut deadline = Instant::now() + 2 * ASK_TIMEOUT;
         while let Ok(Some((server, reply))) = timeout_at(deadline, replies.next()).await {
             let Ok((_, entries)) = reply else { continue };
             sightings.add(server, entries);
             answers += 1;
             if answers == self.quorum() {
-                deadline = Instant::now() + STRAGGLER_PATIENCE;
+                deadline = Instant::now() + STRAGGLER_TIMEOUT;
             }
         }
         if answers < self.quorum() {
@@ -237,7 +237,7 @@ impl Store {
         let nearby = self.list_holders(group, Some(key)).await.unwrap_or_default();
         let mut found = choose(&nearby, self.quorum())?;
         if found.is_none() {
-            let sources = &self.census(owner, vec![group.number]).await?[&group.number];
+            let sources = &self.inventory(owner, vec![group.number]).await?[&group.number];
             found = choose(&self.list_all(group, Some(key), sources).await?, 0)?;
         }
         let Some((id, size_bytes)) = found else {
