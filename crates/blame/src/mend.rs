@@ -55,9 +55,13 @@ impl Settings {
         self.set(if is_plain { "region" } else { "only" }, path)
     }
 
+    fn by(self, kept: f64) -> Self {
+        self.set("by", format!("-{}%", (1e6 * (1. - kept.clamp(0., 1.))).round() / 1e4))
+    }
+
     /// Adds the clause that leaves `kept`, a share, of an activity's time.
     pub fn scale(self, activity: Activity, kept: f64, to: &mut Scenario) {
-        let own = self.set("by", format!("-{}%", (1e6 * (1. - kept.clamp(0., 1.))).round() / 1e4));
+        let own = self.by(kept);
         match activity {
             Activity::Calls => to.slow_comm.push(own.set("kind", "residual").0),
             _ => to.slow_compute.push(own.0),
@@ -121,7 +125,7 @@ pub(crate) fn scenario(
         let (region, pace) =
             if coarseness < 0.1 { (own.region, own.pace) } else { (None, own.overall_pace) };
         (
-            own.activity,
+            (own.activity, own.has_transfers()),
             summary.plan.group_at(*own.phases.start()),
             place(own.phases.start()),
             place(own.phases.end()),
@@ -148,11 +152,16 @@ pub(crate) fn scenario(
             .ranks(summary, BTreeSet::from_iter(set.iter().map(|own| own.rank)))
             .region(summary, region);
         let settings = if is_all { settings } else { settings.steps(summary, steps) };
-        settings.scale(set[0].activity, set.len() as f64 / paces.sum::<f64>(), &mut mend);
+        match set.len() as f64 / paces.sum::<f64>() {
+            kept if set[0].has_transfers() => mend.slow_comm.push(settings.by(kept).0),
+            kept => settings.scale(set[0].activity, kept, &mut mend),
+        }
     }
     let key = |own: &Overrun, coarseness: f32| {
         let (is_trim, size) = match own.by {
-            Shortening::Scale(kept) => (false, kept.ln() / coarseness.min(0.4)),
+            Shortening::Scale(kept) | Shortening::Transfers(kept) => {
+                (false, kept.ln() / coarseness.min(0.4))
+            }
             Shortening::Trim { to_ns, .. } => {
                 (true, (to_ns + own.excess_ns / 4.).ln() / coarseness)
             }
@@ -178,7 +187,7 @@ pub(crate) fn scenario(
         let has_steps = settings.0.0.contains_key("step");
         let of = |value: &dyn Fn(&Overrun, [f32; 2]) -> f32, share: f32| {
             let values = set.iter().map(|own| match own.by {
-                Shortening::Scale(kept) => kept,
+                Shortening::Scale(kept) | Shortening::Transfers(kept) => kept,
                 Shortening::Trim { over_ns, to_ns } => value(own, [over_ns, to_ns]),
             });
             quantile(&mut Vec::from_iter(values), share)
@@ -193,7 +202,7 @@ pub(crate) fn scenario(
                 settings.scale(activity, to.into(), &mut mend);
                 continue;
             }
-            (Shortening::Scale(_), _) => continue,
+            (Shortening::Scale(_) | Shortening::Transfers(_), _) => continue,
             (_, Activity::Compute) => settings.set("of", "work"),
             (_, Activity::Calls) => settings.set("of", "calls"),
             (_, Activity::Away) => {

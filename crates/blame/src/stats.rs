@@ -1,10 +1,6 @@
 //! Statistics that hold while a large minority of the values is disturbed. Faults only add time.
 
-use std::ops::Range;
-
-use crate::thresholds::{
-    DEVIATIONS, ERRORS, FEWEST, KNOWN_ERROR, SLOW_DEVIATIONS, SLOW_GAP, SLOW_SHARE, USUAL_PARTS,
-};
+use crate::thresholds::{FEW_RANKS, FEWEST, KNOWN_ERROR, SLOW_DEVIATIONS, SLOW_GAP, USUAL_PARTS};
 
 /// The lower one, where it falls between two. Zero if there are no values.
 pub fn quantile(values: &mut [f32], share: f32) -> f32 {
@@ -60,66 +56,10 @@ pub fn usual(mut values: Vec<f32>, noise: f32) -> f32 {
     }
 }
 
-/// The consecutive values that lie above the others by `least`, a share, and by more than chance.
-/// `deviation` is that of one value, as a share.
-pub fn raised(values: &[f32], deviation: f32, least: f32) -> Option<Range<usize>> {
-    let others = (values.len() / USUAL_PARTS).max(2);
-    if values.len() < FEWEST + others {
-        return None;
-    }
-    let mut sorted = values.to_vec();
-    let [low, middle, high] = [0.07, 0.5, 0.98].map(|share| quantile(&mut sorted, share));
-    if high < low * (1. + least) {
-        return None;
-    }
-    let sides = |steps: &Range<usize>| {
-        let outside = values[..steps.start].iter().chain(&values[steps.end..]);
-        (median(values[steps.clone()].iter().copied()), median(outside.copied()))
-    };
-    // Each value votes, so that no stall outvotes the steps around it.
-    let above = |bar: f32| {
-        let reach = (deviation * bar).max(least * bar / 4.);
-        highest_sum(values.iter().map(|value| (value - bar).clamp(-reach, reach)))
-    };
-    let near = middle * (1. + (deviation / 2.).max(least / 2.));
-    let found = [low.midpoint(middle), middle, near].into_iter().filter_map(|bar| {
-        let (inside, outside) = sides(&above(bar));
-        let steps = above(inside.midpoint(outside));
-        let ((inside, outside), count) = (sides(&steps), steps.len());
-        let (rest, rise) = (values.len() - count, inside / outside - 1.);
-        // A median's standard error is a quarter more than a mean's.
-        let errors =
-            rise / (1.25 * deviation.max(1e-4) * (1. / count as f32 + 1. / rest as f32).sqrt());
-        // Stalls that come often are next to each other now and then.
-        let is_up = |value: &&f32| **value > inside.midpoint(outside);
-        let up = values[steps.clone()].iter().filter(is_up).count();
-        let is_like = |value: &&f32| is_up(value) && **value < 2. * inside - outside;
-        let elsewhere = values[..steps.start].iter().chain(&values[steps.end..]).filter(is_like);
-        let is_chance =
-            rise > DEVIATIONS * deviation && (4 * up < 3 * count || 4 * elsewhere.count() > count);
-        let holds = count >= FEWEST && rest >= others && rise >= least && errors >= ERRORS;
-        (holds && !is_chance).then_some((errors, steps))
-    });
-    found.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, steps)| steps)
-}
-
-/// By Kadane's algorithm.
-fn highest_sum(values: impl Iterator<Item = f32>) -> Range<usize> {
-    let (mut best, mut start, mut sum) = ((0., 0..0), 0, 0.);
-    for (at, value) in values.enumerate() {
-        sum += value;
-        if sum <= 0. {
-            (start, sum) = (at + 1, 0.);
-        } else if sum > best.0 {
-            best = (sum, start..at + 1);
-        }
-    }
-    best.1
-}
-
 /// If up to half of some loads stand out above the others: the least of them, and the middle of
-/// the others. Each load is known to within `error`, a share.
-pub fn outliers(mut loads: Vec<f32>, error: f32) -> Option<(f32, f32)> {
+/// the others. Each load is known to within `error`, and must stand out by `least`. Both
+/// are shares.
+pub fn outliers(mut loads: Vec<f32>, [error, least]: [f32; 2]) -> Option<(f32, f32)> {
     loads.sort_by(f32::total_cmp);
     // The largest of n normal values lies about sqrt(2 ln n) deviations out.
     let deviations = SLOW_DEVIATIONS.max(1.5 + (2. * (loads.len() as f32).ln()).sqrt());
@@ -129,9 +69,11 @@ pub fn outliers(mut loads: Vec<f32>, error: f32) -> Option<(f32, f32)> {
             loads[(first * 84 / 100).min(first - 1)],
         );
         let [spread, chance] = [high - middle, error * middle];
-        let bar =
-            deviations * (spread - (1. - KNOWN_ERROR) * 2. * chance).max(KNOWN_ERROR * chance);
-        let bar = bar.max(SLOW_SHARE * middle);
+        // What few ranks differ by beyond chance says little of what the next one may.
+        let doubt = (spread - 2. * chance).max(0.) * (FEW_RANKS / (first * first) as f32);
+        let bar = deviations
+            * (spread + doubt - (1. - KNOWN_ERROR) * 2. * chance).max(KNOWN_ERROR * chance);
+        let bar = bar.max(least * middle);
         let gap = loads[first - 1] * SLOW_GAP.max(deviations * error);
         let stands_out = loads[first] > (middle + bar).min(loads[first - 1] + gap);
         (stands_out && middle > 0.).then_some((loads[first], middle))
@@ -165,19 +107,10 @@ mod tests {
     }
 
     #[test]
-    fn steps_in_a_row_stand_out_from_a_scatter_that_would_hide_one() {
-        for hit in [0..0, 20..60, 84..207, 60..300] {
-            let value = |at| 1. + 0.3 * scatter(at) + if hit.contains(&at) { 0.2 } else { 0. };
-            let found = raised(&Vec::from_iter((0..300).map(value)), 0.1, 0.02).unwrap_or(0..0);
-            assert!(found.start.abs_diff(hit.start) + found.end.abs_diff(hit.end) < 8, "{found:?}");
-        }
-    }
-
-    #[test]
     fn nearly_half_of_the_loads_can_stand_out_and_scatter_does_not() {
         for slow in [0, 1, 45] {
             let load = |at| 1. + 0.05 * scatter(at) + if at < slow { 0.2 } else { 0. };
-            let bar = outliers((0..100).map(load).collect(), 0.).map_or(2., |(bar, _)| bar);
+            let bar = outliers((0..100).map(load).collect(), [0., 0.02]).map_or(2., |(bar, _)| bar);
             assert_eq!((0..100).filter(|&at| load(at) >= bar).count(), slow);
         }
     }

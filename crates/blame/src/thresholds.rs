@@ -9,9 +9,12 @@
 pub const DEVIATIONS: f32 = 4.;
 /// A stretch of steps is over it by this many standard errors. It is the best of many that were tried.
 pub const ERRORS: f32 = 6.;
-/// And by this share of a usual step, since less would not be worth anybody's time.
+/// If each of its steps stands out, stalls that come often must be less likely than this to fall
+/// next to each other so.
+pub const CHANCE: f32 = 0.05;
+/// An excess must also be this share of a usual step, since less would not be worth anybody's time.
 pub const LEAST_STEP_SHARE: f32 = 0.01;
-/// And by this long, which any interrupt takes.
+/// And this long, which any interrupt takes.
 pub const LEAST_NS: f32 = 5_000.;
 /// One piece of work stands out by itself, however its step varies, at so many times its usual
 /// length. Caches and clock speeds alone can double it.
@@ -37,6 +40,9 @@ pub const SLOW_SHARE: f32 = 0.02;
 /// number, or else is this share above the heaviest of them.
 pub const SLOW_DEVIATIONS: f32 = 4.;
 pub const SLOW_GAP: f32 = 0.12;
+/// The spread of n ranks counts for so many times more, over n squared. That is about how much
+/// further out Student's distribution reaches than the normal one.
+pub const FEW_RANKS: f32 = 24.;
 /// The part of that spread which is only the scatter of the steps is known, and not estimated from a
 /// few ranks. It counts for this share, which names a rank once in some hundred clean runs.
 pub const KNOWN_ERROR: f32 = 0.8;
@@ -46,6 +52,8 @@ pub const OWN_WORK_SHARE: f32 = 1. / 64.;
 /// Calls are slow for a stretch if they take this share longer. Their own time is small, and varies
 /// with who comes first.
 pub const SLOW_CALLS_SHARE: f32 = 0.2;
+/// All ranks' calls together show a slower network from this share on.
+pub const SLOW_NETWORK_SHARE: f32 = 0.1;
 /// Without steps, a piece overran at so many times the longest that is common for it, or less where
 /// pieces scatter little.
 pub const LONG_PIECE: f32 = 1.5;

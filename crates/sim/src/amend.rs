@@ -7,8 +7,9 @@ use std::mem::take;
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
 
+use ripplecast_tile::edges::EdgeReader;
 use ripplecast_tile::packed::{self, Pack};
-use ripplecast_tile::program::{Class, Code, LANES, Mask, lanes_of};
+use ripplecast_tile::program::{Class, Code, LANES, Mask, Preamble, lanes_of};
 use ripplecast_tile::{GraphPlan, Phase, Program, RegionId, ShardId, WindowId, WorkKind};
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,8 @@ impl Activity {
 pub enum Shortening {
     /// Keeps this share of every piece.
     Scale(f32),
+    /// Keeps this share of every call that communicates, and of the transfers that it waits for.
+    Transfers(f32),
     /// Cuts the pieces that are over one length to another.
     Trim { over_ns: f32, to_ns: f32 },
 }
@@ -62,13 +65,17 @@ pub struct Amendment {
 
 impl Amendment {
     pub fn covers(&self, class: Class) -> bool {
-        self.activity == Activity::of(class.kind) && self.region.is_none_or(|it| it == class.region)
+        self.activity == Activity::of(class.kind)
+            && self.region.is_none_or(|it| it == class.region)
+            && (class.kind != WorkKind::LocalCall || !matches!(self.by, Shortening::Transfers(_)))
     }
 
     /// What is left of a piece that it covers.
     pub fn left_ns(&self, ns: i64) -> i64 {
         match self.by {
-            Shortening::Scale(kept) => (ns as f64 * f64::from(kept.min(1.))) as i64,
+            Shortening::Scale(kept) | Shortening::Transfers(kept) => {
+                (ns as f64 * f64::from(kept.min(1.))) as i64
+            }
             Shortening::Trim { over_ns, to_ns } if ns > over_ns as i64 => ns.min(to_ns as i64),
             Shortening::Trim { .. } => ns,
         }
@@ -82,6 +89,7 @@ pub struct Amendments {
     all: Vec<(Amendment, Phase)>,
     /// For each shard, the phases in which it has any: ascending, and apart.
     reach: Vec<Vec<RangeInclusive<Phase>>>,
+    has_transfers: bool,
 }
 
 impl Amendments {
@@ -96,7 +104,8 @@ impl Amendments {
             reach[places[all[at].1.rank.index()].0.index()].push(all[at].1.phases.clone());
         }
         let reach = reach.into_iter().map(disjoint).collect();
-        Self { all: all.into_iter().map(|(last, own)| (own, last)).collect(), reach }
+        let has_transfers = all.iter().any(|own| matches!(own.1.by, Shortening::Transfers(_)));
+        Self { all: all.into_iter().map(|(last, own)| (own, last)).collect(), reach, has_transfers }
     }
 
     pub fn list(&self) -> Vec<Amendment> {
@@ -113,7 +122,7 @@ impl Amendments {
             .take_while(|(own, last)| own.rank == rank && *last >= phase);
         let mut found =
             Vec::from_iter(near.map(|(own, _)| own).filter(|own| own.phases.contains(&phase)));
-        found.sort_by_key(|own| matches!(own.by, Shortening::Scale(_)));
+        found.sort_by_key(|own| !matches!(own.by, Shortening::Trim { .. }));
         found
     }
 
@@ -135,7 +144,18 @@ impl Amendments {
 
     /// The program of a tile with these ranks, amended.
     pub(crate) fn apply(&self, ranks: &[RankId], program: Program) -> Program {
-        rewrite((ranks, program), |rank, phase| self.of(rank, phase), Self::left_ns)
+        rewrite(
+            (ranks, program),
+            |rank, phase| self.of(rank, phase),
+            |own, class, ns| match class {
+                Some(class) => Self::left_ns(own, class, ns),
+                None => {
+                    let each = own.iter().filter(|it| matches!(it.by, Shortening::Transfers(_)));
+                    each.fold(ns, |ns, it| it.left_ns(ns))
+                }
+            },
+            self.has_transfers,
+        )
     }
 }
 
@@ -166,24 +186,33 @@ impl Rules {
             };
             trims.iter().filter(holds).copied().collect()
         };
-        rewrite((&plan.shards[shard.index()].ranks, program), of, |own, class, ns| {
-            own.iter().fold(ns, |ns, &(rule, (of, over_ns, to_ns))| {
-                let is_cut = ns > over_ns
-                    && of == Activity::of(class.kind)
-                    && rule.selection.has_region(class.region);
-                if is_cut { to_ns } else { ns }
-            })
-        })
+        rewrite(
+            (&plan.shards[shard.index()].ranks, program),
+            of,
+            |own, class, ns| {
+                own.iter().fold(ns, |ns, &(rule, (of, over_ns, to_ns))| {
+                    let is_cut = ns > over_ns
+                        && class.is_some_and(|it| {
+                            of == Activity::of(it.kind) && rule.selection.has_region(it.region)
+                        });
+                    if is_cut { to_ns } else { ns }
+                })
+            },
+            false,
+        )
     }
 }
 
 /// Gives each piece of work the length that is left of it by the changes `of` its rank and phase.
+/// `with_edges`, so it does with the cost of each edge, which has no class.
 fn rewrite<T: Clone>(
     (ranks, program): (&[RankId], Program),
     of: impl Fn(RankId, Phase) -> Vec<T>,
-    left_of: impl Fn(&[T], Class, i64) -> i64,
+    left_of: impl Fn(&[T], Option<Class>, i64) -> i64,
+    with_edges: bool,
 ) -> Program {
-    let (wiring, mut rest) = (&*program.wiring, program.preamble().rest);
+    let (wiring, Preamble { link_cost_ns, mut rest, .. }) = (&*program.wiring, program.preamble());
+    let mut edges = EdgeReader { stream: &wiring.edge_stream, lowest: 0 };
     for bundle in ranks.chunks(LANES) {
         Pack::take(&mut rest, bundle.len() as u32);
     }
@@ -200,6 +229,9 @@ fn rewrite<T: Clone>(
             continue;
         }
         let (first, pack) = (place(rest), Pack::take(&mut rest, mask.count_ones()));
+        let links = (with_edges && matches!(code, Code::Edge | Code::Cut))
+            .then(|| edges.take(mask).1)
+            .filter(|_| code == Code::Edge);
         if code == Code::Enter {
             for (lane, at) in lanes_of(mask).zip(0..) {
                 let Some(&rank) = ranks.get(bundle * LANES + lane) else { continue };
@@ -207,12 +239,16 @@ fn rewrite<T: Clone>(
                 masks[bundle] = masks[bundle] & !(1 << lane) | Mask::from(!own.is_empty()) << lane;
                 active[bundle * LANES + lane] = own;
             }
-        } else if code == Code::Work && mask & masks[bundle] != 0 {
-            let class = wiring.classes[instruction.operand as usize];
+        } else if (code == Code::Work || links.is_some()) && mask & masks[bundle] != 0 {
+            let class = links.is_none().then(|| wiring.classes[instruction.operand as usize]);
             let (mut values, mut changed) = ([0; LANES], false);
             for ((lane, at), left_ns) in lanes_of(mask).zip(0..).zip(&mut values) {
-                let ns = pack.get(at);
-                *left_ns = left_of(&active[bundle * LANES + lane], class, ns);
+                let (ns, own) = (pack.get(at), &active[bundle * LANES + lane]);
+                let link = links.map(|own| own.of_lane(mask, lane as u32) as usize);
+                *left_ns = match link.and_then(|link| link_cost_ns.get(link)) {
+                    Some(dearest_ns) => dearest_ns - left_of(own, None, (dearest_ns - ns).max(0)),
+                    None => left_of(own, class, ns),
+                };
                 changed |= *left_ns != ns;
             }
             if changed {

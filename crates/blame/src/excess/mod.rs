@@ -7,11 +7,14 @@
 
 mod epoch;
 mod farm;
+mod network;
+mod noise;
 mod owners;
 mod peers;
 mod pieces;
 mod roles;
 mod series;
+mod spells;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -25,6 +28,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::epoch::Epoch;
 use self::epoch::{Cell, Track};
 use self::farm::{Farm, Totals};
+use self::network::Traffic;
 use self::peers::{Peers, Role};
 use self::series::Series;
 use crate::answer::OffCpuCause;
@@ -73,7 +77,7 @@ pub(crate) struct Slowdown {
     /// Where it loses most.
     pub main_region: RegionId,
     pub phases: RangeInclusive<Phase>,
-    /// How many steps or tasks it has, and how many pieces each of those.
+    /// How many steps or tasks it has, and how many pieces each of those. The network's has none.
     pub repeats: u32,
     pub pieces: u32,
     /// Its time as a share of its expectation: in the region, and in all.
@@ -194,13 +198,13 @@ impl Overrun {
 impl Slowdown {
     pub fn amendment(&self) -> Amendment {
         let &Self { rank, activity, region, pace, .. } = self;
-        Amendment {
-            rank,
-            phases: self.phases.clone(),
-            region,
-            activity,
-            by: Shortening::Scale(1. / pace),
-        }
+        let by = if self.has_transfers() { Shortening::Transfers } else { Shortening::Scale };
+        Amendment { rank, phases: self.phases.clone(), region, activity, by: by(1. / pace) }
+    }
+
+    /// Whether the transfers that its calls waited for were as slow.
+    pub fn has_transfers(&self) -> bool {
+        self.pieces == 0 && self.activity == Activity::Calls
     }
 
     pub fn steps(&self) -> u32 {
@@ -325,24 +329,25 @@ impl Excess {
                 found.merge(own);
                 loads.push(load);
             }
-            Ok((found, loads))
+            Ok((found, loads, Traffic::of(epoch, tracks)))
         };
         let examine_all =
             |shards: Vec<ShardId>, pace_of: &(dyn Fn(RankId) -> Option<f32> + Sync)| {
                 let parts = shards.into_par_iter().map(|shard| examine(shard, pace_of));
-                let (mut found, mut loads) = (Self::default(), Vec::new());
-                for (own, more) in parts.collect::<Result<Vec<_>>>()? {
+                let (mut found, mut loads, mut traffic) = <(Self, Vec<_>, Traffic)>::default();
+                for (own, more, calls) in parts.collect::<Result<Vec<_>>>()? {
+                    traffic.merge(calls);
                     found.merge(own);
                     loads.extend(more);
                 }
-                Ok::<_, crate::BlameError>((found, loads))
+                Ok::<_, crate::BlameError>((found, loads, traffic))
             };
         let is_wanted =
             |shard: &ShardId| focus.is_none_or(|own| own.contains(shard) || sample.contains(shard));
-        let (mut found, mut loads) =
+        let (mut found, mut loads, traffic) =
             examine_all(epoch.shards.iter().copied().filter(is_wanted).collect(), &|_| Some(1.))?;
         loads.sort_by_key(|own| own.rank);
-        let paces = roles::slow_ranks(plan, &loads);
+        let paces = roles::slow_ranks(plan, &peers, &loads);
         let mut shards = Vec::from_iter(paces.keys().map(|&rank| run.summary.place_of(rank).0));
         shards.sort_unstable();
         shards.dedup();
@@ -358,6 +363,9 @@ impl Excess {
         }
         found.add_causes(run)?;
         found.settle(epoch, plan.groups[epoch.group].phase_at(0));
+        if epoch.has_rows() && epoch.shards.iter().all(is_wanted) {
+            found.add_network(&run.summary, epoch, &traffic);
+        }
         Ok(found)
     }
 

@@ -5,21 +5,22 @@
 
 use std::collections::BTreeMap;
 
-use rayon::prelude::*;
 use ripplecast_sim::Activity;
 use ripplecast_tile::RegionId;
 use rustc_hash::FxHashMap;
 
 use super::Heavier;
 use super::epoch::{Epoch, Track};
-use super::series::Series;
-use crate::stats::{deviations, median, quantile, spread, usual};
-use crate::thresholds::{FEWEST, SAME_ROLE, USUAL_STEP_SHARE};
+use super::noise::Noise;
+use super::spells::flutter;
+use crate::stats::{median, quantile, spread, usual};
+use crate::thresholds::{DEVIATIONS, FEWEST, SAME_ROLE, SLOW_SHARE, USUAL_PARTS, USUAL_STEP_SHARE};
 
 const MOST_ROLES: usize = 16;
-/// So many ranks of a role show its middle, and so many its scatter.
+/// So many ranks of a role show its middle.
 const LEVEL_RANKS: usize = 255;
-const SCATTER_RANKS: usize = 15;
+/// Loads and levels are fitted to each other so many times.
+const POLISHES: usize = 2;
 
 /// What the middle rank of a role computes in a region and row. Without rows, `ns` is its middle piece.
 #[derive(Clone, Copy, Debug, Default)]
@@ -76,8 +77,8 @@ pub(crate) struct Role {
     pub levels: FxHashMap<(u32, RegionId), Level>,
     /// How many rows its middle rank has.
     pub rows: usize,
-    /// For compute and for calls: the standard deviation of a row about its expectation, as a share.
-    pub scatter: [f32; 2],
+    /// Of compute, and of calls.
+    pub noise: [Noise; 2],
     /// By region, and for all compute: how much longer the busiest rank works than the mean,
     /// summed over the steps.
     pub uneven_ns: BTreeMap<Option<RegionId>, f64>,
@@ -124,6 +125,43 @@ impl Peers {
     }
 }
 
+/// Fits the compute of each member in each row as its load times the row's level. Gives the loads,
+/// and how far each lies from that, as a share.
+///
+/// Faults only add time. So a load is low among a member's rows. And a row is as near to the usual
+/// level as its quickest third and its middle member allow.
+fn offsets(rows: &[Vec<(usize, f32)>], members: usize) -> (Vec<f32>, Vec<Vec<f32>>) {
+    let (mut loads, mut levels) = (vec![1.; members], Vec::new());
+    for round in 0..=POLISHES {
+        let each = rows.iter().map(|row| {
+            let mut all = Vec::from_iter(row.iter().map(|own| own.1 / loads[own.0]));
+            [1. / 3., 0.5].map(|share| quantile(&mut all, share))
+        });
+        let bounds = Vec::from_iter(each);
+        let usual_ns = if round == 0 { f32::MAX } else { median(bounds.iter().map(|own| own[0])) };
+        levels = Vec::from_iter(bounds.iter().map(|&[low, middle]| usual_ns.clamp(low, middle)));
+        if round < POLISHES {
+            let mut shares = vec![Vec::new(); members];
+            for (row, level) in rows.iter().zip(&levels) {
+                row.iter().for_each(|&(member, ns)| shares[member].push(ns / level));
+            }
+            let low = |mut own: Vec<f32>| {
+                let reach = 1. + DEVIATIONS * flutter(&own);
+                let most = reach * quantile(&mut own, 1. / USUAL_PARTS as f32);
+                median(own.into_iter().filter(|&share| share <= most))
+            };
+            loads = shares.into_iter().map(low).collect();
+            let middle = median(loads.iter().copied());
+            loads.iter_mut().for_each(|own| *own /= middle);
+        }
+    }
+    let of_row = |(row, level): (&Vec<(usize, f32)>, f32)| {
+        row.iter().map(|own| (own.1 / loads[own.0] / level - 1.).abs()).collect()
+    };
+    let offsets = rows.iter().zip(levels).map(of_row).collect();
+    (loads, offsets)
+}
+
 impl Role {
     fn of(epoch: &Epoch, members: &[&Track]) -> Self {
         let mut role = Self::default();
@@ -132,32 +170,15 @@ impl Role {
             (true, false) => role.add_pieces(members),
             (false, _) => {}
         }
-        let scatter = |activity| {
-            let sample = Vec::from_iter(spread(members, SCATTER_RANKS));
-            let each =
-                sample.par_iter().map(|track| Series::new(epoch, track, &role, activity).paces());
-            let (mut upper, mut all) = (Vec::new(), Vec::new());
-            for mut paces in each.collect::<Vec<_>>().into_iter().filter(|own| own.len() >= FEWEST)
-            {
-                let (middle, [_, above]) = deviations(&mut paces);
-                // The tail of an even scatter among few ranks is longer than its shoulder shows.
-                let above = above.max((quantile(&mut paces, 0.95) - middle) / 1.645);
-                upper.push(above / middle.max(f32::MIN_POSITIVE));
-                all.extend(paces.iter().map(|pace| pace / middle.max(f32::MIN_POSITIVE)));
-            }
-            // A lone rank's faults, and a slow network, would pass for scatter above the middle.
-            let is_plain = activity == Activity::Compute && upper.len() > 1;
-            // Among few ranks each is often the middle one itself, and then shows no scatter.
-            let few = if is_plain { 1. + 0.5 / (members.len() - 1) as f32 } else { 1. };
-            few * deviations(&mut all).1[0].max(if is_plain { median(upper) } else { 0. })
-        };
         if epoch.has_rows() {
-            role.scatter = [Activity::Compute, Activity::Calls].map(scatter);
+            let noise = |activity| Noise::of(epoch, members, &role, activity);
+            role.noise = [Activity::Compute, Activity::Calls].map(noise);
         }
         role
     }
 
-    /// Each rank's times count as if it had the middle rank's load, so a fault on one moves no level.
+    /// Each rank's times count as if it had the middle rank's load, and not at all in the rows in which
+    /// it is far from the others. So a fault moves no level, even if it is on many ranks.
     fn add_levels(&mut self, epoch: &Epoch, members: &[&Track]) {
         let mut rows = vec![Vec::new(); epoch.step_rows().end as usize + 1];
         for (member, track) in members.iter().enumerate() {
@@ -166,13 +187,13 @@ impl Role {
                 rows[cells[0].row as usize].push((member, total_ns, cells));
             }
         }
-        let mut shares = vec![Vec::new(); members.len()];
-        for row in &rows {
-            let middle_ns = median(row.iter().map(|own| own.1));
-            row.iter().for_each(|&(member, ns, _)| shares[member].push(ns / middle_ns));
-        }
-        self.rows = median(shares.iter().map(|own| own.len() as f32)) as usize;
-        let loads = Vec::from_iter(shares.into_iter().map(median));
+        self.rows =
+            median(members.iter().map(|own| own.rows(Activity::Compute).count() as f32)) as usize;
+        let totals = |row: &Vec<(usize, f32, _)>| row.iter().map(|own| (own.0, own.1)).collect();
+        let (loads, offsets) = offsets(&Vec::from_iter(rows.iter().map(totals)), members.len());
+        let apart = offsets.iter().flatten().copied().filter(|&own| own > 0.);
+        // Half of them may be those of faults.
+        let far = SLOW_SHARE.max(2. * DEVIATIONS * quantile(&mut Vec::from_iter(apart), 0.25));
         let (mut regions, mut values) = (FxHashMap::<RegionId, Vec<_>>::default(), Vec::new());
         let uneven_ns = |all: &mut dyn Iterator<Item = f32>| {
             let (most, sum, count) = all.fold((0f32, 0., 0.), |(most, sum, count), ns| {
@@ -181,12 +202,17 @@ impl Role {
             f64::from(most - sum / count)
         };
         for (number, row) in (0..).zip(&rows).filter(|(_, row)| !row.is_empty()) {
-            let mut present = Vec::new();
-            for (member, cell) in row.iter().flat_map(|own| own.2.iter().map(|cell| (own.0, cell)))
+            let (mut present, offsets) = (Vec::new(), &offsets[number as usize]);
+            let far =
+                far.max(DEVIATIONS * quantile(&mut offsets.clone(), 0.34 + 0.5 / row.len() as f32));
+            let near = offsets.iter().filter(|&&own| own <= far).count();
+            let each = row.iter().zip(offsets);
+            for (member, offset, cell) in
+                each.flat_map(|(own, &offset)| own.2.iter().map(move |cell| (own.0, offset, cell)))
             {
                 let cells = regions.entry(cell.region).or_default();
                 present.extend(cells.is_empty().then_some(cell.region));
-                cells.push((cell, loads[member]));
+                cells.push((cell, loads[member], offset <= far));
             }
             let is_step = epoch.step_rows().contains(&number);
             if is_step {
@@ -200,7 +226,8 @@ impl Role {
                         uneven_ns(&mut cells.iter().map(|own| own.0.ns));
                 }
                 // Ranks that lack the region count as zeros.
-                if let Some(middle) = ((row.len() - 1) / 2).checked_sub(row.len() - cells.len()) {
+                cells.retain(|own| own.2);
+                if let Some(middle) = ((near - 1) / 2).checked_sub(near - cells.len()) {
                     let mut level = |of: &dyn Fn(usize) -> f32| {
                         values.clear();
                         values.extend((0..cells.len()).map(of));

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use ripplecast_sim::Activity;
 use ripplecast_tile::{GraphPlan, RegionId};
 use ripplecast_trace::RankId;
 
+use super::peers::Peers;
 use super::{Excess, Load, Speciality, Totals};
 use crate::stats::{deviations, median, outliers};
 use crate::thresholds::{FEWEST, SAME_ROLE, SLOW_DEVIATIONS, SLOW_SHARE};
@@ -16,16 +18,18 @@ fn by_role(loads: &[Load]) -> impl Iterator<Item = Vec<&Load>> {
 }
 
 /// The ranks that are slow all through an epoch, with their paces.
-pub(super) fn slow_ranks(plan: &GraphPlan, loads: &[Load]) -> BTreeMap<RankId, f32> {
+pub(super) fn slow_ranks(plan: &GraphPlan, peers: &Peers, loads: &[Load]) -> BTreeMap<RankId, f32> {
     let mut paces = BTreeMap::new();
     for mut role in by_role(loads) {
+        let noise = role[0].role.map(|at| &peers.roles[at].noise[Activity::Compute as usize]);
+        let least = noise.map_or(SLOW_SHARE, |own| own.least_share(Activity::Compute));
         role.retain(|own| own.share > 0. && own.repeats >= FEWEST);
-        add_slow(plan, role, &mut paces);
+        add_slow(plan, (role, least), &mut paces);
     }
     paces
 }
 
-fn add_slow(plan: &GraphPlan, role: Vec<&Load>, paces: &mut BTreeMap<RankId, f32>) {
+fn add_slow(plan: &GraphPlan, (role, least): (Vec<&Load>, f32), paces: &mut BTreeMap<RankId, f32>) {
     let error = median(role.iter().map(|own| own.error));
     let node = |own: &Load| plan.rank_node[own.rank.index()];
     let mut nodes = BTreeMap::<u32, Vec<f32>>::new();
@@ -39,7 +43,7 @@ fn add_slow(plan: &GraphPlan, role: Vec<&Load>, paces: &mut BTreeMap<RankId, f32
     ));
     let node_error = error.max(median(nodes.values().map(|own| own.1 / own.2.sqrt())));
     let within = SLOW_SHARE + SLOW_DEVIATIONS * error.max(median(nodes.values().map(|own| own.1)));
-    let slow_nodes = outliers(nodes.values().map(|own| own.0).collect(), node_error);
+    let slow_nodes = outliers(nodes.values().map(|own| own.0).collect(), [node_error, least]);
     let of_node = |own: &Load| match (nodes.get(&node(own)), slow_nodes) {
         (Some(&(share, ..)), Some((bar, middle)))
             if share >= bar && own.share * (1. + within) > share =>
@@ -48,7 +52,8 @@ fn add_slow(plan: &GraphPlan, role: Vec<&Load>, paces: &mut BTreeMap<RankId, f32
         }
         _ => 1.,
     };
-    let slow_ranks = outliers(role.iter().map(|own| own.share / of_node(own)).collect(), error);
+    let slow_ranks =
+        outliers(role.iter().map(|own| own.share / of_node(own)).collect(), [error, least]);
     let pace = |own: &Load| match slow_ranks {
         Some((bar, middle)) if own.share / of_node(own) >= bar => own.share / middle,
         _ => of_node(own),
@@ -63,7 +68,7 @@ fn add_slow(plan: &GraphPlan, role: Vec<&Load>, paces: &mut BTreeMap<RankId, f32
     let is_apart =
         slow.len() > 1 && 4 * slow.len() > role.len() && (b < SAME_ROLE * c || d < SAME_ROLE * a);
     if is_apart {
-        [slow, others].into_iter().for_each(|part| add_slow(plan, part, paces));
+        [slow, others].into_iter().for_each(|part| add_slow(plan, (part, least), paces));
     } else {
         paces.extend(slow.iter().map(|own| (own.rank, pace(own))));
     }

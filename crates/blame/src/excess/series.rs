@@ -11,15 +11,15 @@ use ripplecast_tile::RegionId;
 use rustc_hash::FxHashMap;
 
 use super::epoch::{Cell, Epoch, Track};
+use super::noise::Noise;
 use super::peers::Role;
+use super::spells::{self, Spell};
 use super::{Excess, Load, Overrun, Slowdown};
 use crate::stats::{self, deviations, median, quantile, spread};
 use crate::thresholds::*;
 
 /// So many cells of a region show what is usual there.
 const USUAL_CELLS: usize = 63;
-/// A rank has at most so many stretches in an epoch. Any others are overruns.
-const MOST_STRETCHES: usize = 3;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Expected {
@@ -57,6 +57,7 @@ pub(super) struct Series<'a> {
     track: &'a Track,
     activity: Activity,
     has_peers: bool,
+    noise: &'a Noise,
     scatter: f32,
     cells: &'a [Cell],
     expected: Vec<Expected>,
@@ -68,7 +69,7 @@ pub(super) struct Series<'a> {
 }
 
 impl<'a> Series<'a> {
-    pub fn new(epoch: &'a Epoch, track: &'a Track, role: &Role, activity: Activity) -> Self {
+    pub fn new(epoch: &'a Epoch, track: &'a Track, role: &'a Role, activity: Activity) -> Self {
         // A rank that lacks many of the steps that were found has others of its own.
         let is_in_step = track.rows(activity).count() as f32 >= SAME_ROLE * role.rows as f32;
         let (cells, has_peers) = (
@@ -106,13 +107,14 @@ impl<'a> Series<'a> {
         }
         let outside =
             outside.into_iter().map(|at| (at, places.get(&cells[at].region).copied())).collect();
-        let (scatter, expected) = (role.scatter[activity as usize], expected.collect());
+        let (noise, expected) = (&role.noise[activity as usize], expected.collect());
         let mut series = Self {
             epoch,
             track,
             activity,
             has_peers,
-            scatter,
+            noise,
+            scatter: noise.scatter,
             cells,
             expected,
             rows,
@@ -202,34 +204,40 @@ impl<'a> Series<'a> {
         self.rows.iter().filter(|row| row.counts).map(|row| row.ns / row.expected_ns).collect()
     }
 
-    /// Fits again without the rows that were slow. Gives the stretches of those, the plainest first.
-    fn refit(&mut self) -> Vec<Range<usize>> {
-        let (mut paces, mut stretches) = (self.paces(), Vec::new());
-        let least = if self.activity == Activity::Calls {
-            SLOW_CALLS_SHARE
-        } else {
-            SLOW_SHARE.max(self.scatter)
+    /// For each region that most rows have, its cells' times as shares of their expectations at
+    /// the levels of their spells.
+    pub fn region_paces(&self, spells: &[Spell]) -> impl Iterator<Item = (RegionId, Vec<f32>)> {
+        let mut each = spells.iter().flat_map(|own| own.steps.clone().map(|_| own.level));
+        let levels = Vec::from_iter(self.rows.iter().map(|row| row.counts.then(|| each.next())?));
+        let pace = move |&(at, row): &(u32, u32)| {
+            let expected_ns = levels[row as usize]? * self.expected[at as usize].ns;
+            (expected_ns > 0.).then(|| self.cells[at as usize].ns / expected_ns)
         };
-        // Neighbouring steps differ by the scatter alone, whatever lasts.
-        let own =
-            median(paces.windows(2).map(|pair| {
-                (pair[1] - pair[0]).abs() / pair[0].min(pair[1]).max(f32::MIN_POSITIVE)
-            }));
-        let deviation = self.scatter.max(own.min(2. * self.scatter + least));
-        let mut left = Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].counts));
-        let others = left.len() / USUAL_PARTS;
-        while let Some(own) = stats::raised(&paces, deviation, least)
-            .filter(|own| stretches.len() < MOST_STRETCHES && paces.len() - own.len() >= others)
-        {
-            stretches.push(left[own.start]..left[own.end - 1] + 1);
-            paces.drain(own.clone());
-            left.drain(own);
+        let regular = self.regions.iter().filter(|own| 2 * own.1.len() >= self.rows.len());
+        regular.map(move |own| (own.0, spread(&own.1, 4 * USUAL_CELLS).filter_map(&pace).collect()))
+    }
+
+    /// Fits again without the rows that were slow or quick. Gives the stretches of slow ones.
+    fn refit(&mut self) -> Vec<Range<usize>> {
+        let (paces, least) = (self.paces(), self.noise.least_share(self.activity));
+        let flutter = self.noise.flutter;
+        let deviation = flutter.max(spells::flutter(&paces).min(2. * flutter + least));
+        let all = spells::spells(&paces, deviation);
+        let [own_ns, peers_ns] = self.shared_sums();
+        let usual = spells::usual(&all, least, (peers_ns > 0.).then(|| peers_ns / own_ns));
+        let slow = spells::slow((&paces, &all), usual, [deviation, least]);
+        let quick = all.iter().filter(|own| own.level * (1. + least) < usual);
+        let counted = Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].counts));
+        let rows_of = |own: &Range<usize>| counted[own.start]..counted[own.end - 1] + 1;
+        let mut changed = 0;
+        for at in slow.iter().chain(quick.map(|own| &own.steps)).flat_map(rows_of) {
+            changed += usize::from(std::mem::take(&mut self.rows[at].is_quiet));
         }
         let noise = (DEVIATIONS * self.scatter).max(least);
-        let (usual, mut changed) = (stats::usual(paces, noise), 0);
-        for (at, row) in self.rows.iter_mut().enumerate().filter(|(_, row)| row.is_quiet) {
-            row.is_quiet = !stretches.iter().any(|own| own.contains(&at))
-                && (!row.counts || row.ns <= row.expected_ns * usual * (1. + noise / 2.));
+        let left = counted.iter().zip(paces).filter(|own| self.rows[*own.0].is_quiet);
+        let usual = stats::usual(left.map(|own| own.1).collect(), noise);
+        for row in self.rows.iter_mut().filter(|row| row.is_quiet && row.counts) {
+            row.is_quiet = row.ns <= row.expected_ns * usual * (1. + noise / 2.);
             changed += usize::from(!row.is_quiet);
         }
         if USUAL_PARTS * changed > self.rows.len() {
@@ -244,7 +252,7 @@ impl<'a> Series<'a> {
             self.expected.iter_mut().for_each(|own| own.ns *= middle);
             self.rows.iter_mut().for_each(|row| row.expected_ns *= middle);
         }
-        stretches
+        slow.iter().map(rows_of).collect()
     }
 
     /// Adds what lies above the expectation. A rank that is slow throughout has a `pace` over 1.
@@ -254,17 +262,14 @@ impl<'a> Series<'a> {
         if pace > 1. {
             self.expect_peers_pace(pace);
         }
-        // A stretch may lie within one that is found after it, and is then slower still.
-        let all = (pace > 1.).then_some((0..self.rows.len(), stretches.len()));
-        for (rows, inner) in all
-            .into_iter()
-            .chain(stretches.iter().cloned().enumerate().rev().map(|(at, own)| (own, at)))
+        let all = (pace > 1.).then_some((0..self.rows.len(), &stretches[..], true));
+        for (rows, inner, is_throughout) in
+            all.into_iter().chain(stretches.iter().map(|own| (own.clone(), &[][..], false)))
         {
-            let own =
-                rows.clone().filter(|at| !stretches[..inner].iter().any(|own| own.contains(at)));
+            let own = rows.clone().filter(|at| !inner.iter().any(|own| own.contains(at)));
             if let Some(slow) = self.slowdown(own.map(|at| &self.rows[at]).collect(), &rows) {
                 self.scale(rows, slow.region, slow.pace);
-                found.slowdowns.push(Slowdown { is_throughout: inner == stretches.len(), ..slow });
+                found.slowdowns.push(Slowdown { is_throughout, ..slow });
             }
         }
         let usual_ns = median(spread(&self.rows, USUAL_CELLS).map(|row| row.expected_ns));
@@ -305,9 +310,20 @@ impl<'a> Series<'a> {
             .map_or(1. / pace, |own| (1. - excess_ns / own.1[0]).max(own.1[1] / own.1[0] / 2.));
         self.scale(0..self.rows.len(), alone.map(|own| own.0), kept);
         // Its own longest pieces may be those that it was kept from running in.
-        for own in self.expected.iter_mut().filter(|own| own.base[0] > OWN_WORK_SHARE * own.ns) {
-            own.longest_ns = own.longest_ns.min(own.base[1] * (own.ns / own.base[0]).max(1.));
+        for row in &self.rows {
+            let each = self.expected[row.cells.clone()].iter_mut();
+            for own in each.filter(|own| own.base[0] > OWN_WORK_SHARE * own.ns) {
+                let least_ns = own.longest_ns - row.expected_ns * (pace - 1.);
+                let peers_ns = own.base[1] * (own.ns / own.base[0]).max(1.);
+                own.longest_ns = own.longest_ns.min(peers_ns.max(least_ns));
+            }
         }
+    }
+
+    /// What is expected of the rank in the work that its peers have too, and of those.
+    fn shared_sums(&self) -> [f32; 2] {
+        let shared = self.region_sums().filter(|own| !is_own_work(own.1));
+        shared.fold([0.; 2], |sum, own| [sum[0] + own.1[0], sum[1] + own.1[1]])
     }
 
     /// For each region, what is expected of the rank in all its steps, and of its peers.
@@ -414,7 +430,11 @@ impl<'a> Series<'a> {
                         && own.ns > 0.
                 }
             };
-            let stands_out = cell.longest_ns > SPIKE * own.longest_ns && spike_ns > least_ns;
+            let is_beyond = |scatter: &f32| {
+                excess_ns > least_ns.max(ERRORS * scatter * own.ns * expected_ns / row.expected_ns)
+            };
+            let stands_out = cell.longest_ns > SPIKE * own.longest_ns && spike_ns > least_ns
+                || is_step && self.noise.regions.get(&cell.region).is_some_and(is_beyond);
             if !is_plain
                 || !(is_over && excess_ns > row_ns / 64.
                     || stands_out
@@ -461,11 +481,9 @@ impl<'a> Series<'a> {
 
     fn load(&self, stretches: &[Range<usize>]) -> Load {
         let mut load = Load::new(self.track, self.rows.iter().filter(|row| row.counts).count());
-        let (own, shared): (Vec<_>, Vec<_>) =
-            self.region_sums().partition(|own| is_own_work(own.1));
-        let mut own_work = FxHashMap::from_iter(own.into_iter().map(|own| (own.0, own.1[0])));
-        let sums =
-            shared.into_iter().fold([0.; 2], |sum, own| [sum[0] + own.1[0], sum[1] + own.1[1]]);
+        let own = self.region_sums().filter(|own| is_own_work(own.1));
+        let mut own_work = FxHashMap::from_iter(own.map(|own| (own.0, own.1[0])));
+        let sums = self.shared_sums();
         let first =
             self.rows.iter().take_while(|row| row.number <= 1).flat_map(|row| row.cells.clone());
         let last = self.rows.last().filter(|row| row.number == self.epoch.step_rows().end);

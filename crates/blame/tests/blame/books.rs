@@ -237,3 +237,20 @@ fn a_trim_of_whole_pieces_is_the_same_on_programs_as_on_single_events() {
         assert_eq!(built.under(&trims).total_ns(), built.under(&in_detail).total_ns());
     }
 }
+
+#[test]
+fn a_lasting_fault_on_nearly_half_of_the_ranks_does_not_move_its_own_yardstick() {
+    for hit in [20..40, 50..130, 30..150] {
+        let lost_ns = |added_ms: i64| {
+            let built = Built::new(&job(7, 150, |rank, step| {
+                let usual_ns = if rank == 1 && step > 60 { 6 * MS } else { 10 * MS };
+                let is_hit = rank >= 4 && hit.contains(&step);
+                usual_ns + scatter_ns([2, rank, step], 100 * US) + added_ms * MS * i64::from(is_hit)
+            }));
+            (built.total_ns(), built.run.diagnose().unwrap().lost_ns.0)
+        };
+        let (clean, slowed) = (lost_ns(0), lost_ns(2));
+        assert_eq!(clean.1, 0);
+        assert_near(slowed.1, slowed.0 - clean.0, (slowed.0 - clean.0) / 20);
+    }
+}

@@ -1,0 +1,118 @@
+//! Finds the stretches in which all ranks' calls and transfers took longer, as on a congested network.
+//!
+//! The graph keeps a transfer's time in a residual or in an edge, as its fit decides. So the calls'
+//! own times only say when. How much follows from the ranks' time that is neither work nor waiting.
+
+use ripplecast_sim::Activity;
+use ripplecast_tile::{Phase, RegionId};
+
+use super::epoch::{Epoch, Track};
+use super::{Excess, Slowdown, spells};
+use crate::Summary;
+use crate::stats::median;
+use crate::thresholds::SLOW_NETWORK_SHARE;
+
+/// One row, summed over the ranks.
+#[derive(Clone, Copy, Debug, Default)]
+struct Sums {
+    /// Of their time outside calls.
+    work_ns: f64,
+    calls: f64,
+    /// Of the logarithm of a call's mean time, over so many cells. A few long calls do not move it.
+    logs: f64,
+    cells: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Traffic(Vec<Sums>);
+
+impl Traffic {
+    pub fn of(epoch: &Epoch, tracks: &[Track]) -> Self {
+        let mut rows = vec![Sums::default(); epoch.step_rows().end as usize + 1];
+        for track in tracks.iter().filter(|_| epoch.has_rows()) {
+            for cell in track.of(Activity::Compute).iter().chain(track.of(Activity::Away)) {
+                rows[cell.row as usize].work_ns += f64::from(cell.ns);
+            }
+            for cell in track.of(Activity::Calls) {
+                let (own, pieces) = (&mut rows[cell.row as usize], cell.pieces as f32);
+                own.logs += f64::from((cell.ns / pieces + 1.).ln());
+                (own.calls, own.cells) = (own.calls + f64::from(pieces), own.cells + 1.);
+            }
+        }
+        Self(rows)
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.0.resize(other.0.len(), Sums::default());
+        for (own, other) in self.0.iter_mut().zip(other.0) {
+            (own.work_ns, own.calls) = (own.work_ns + other.work_ns, own.calls + other.calls);
+            (own.logs, own.cells) = (own.logs + other.logs, own.cells + other.cells);
+        }
+    }
+}
+
+impl Excess {
+    /// Adds what the network took beyond the entries for single ranks' calls. `traffic` is that of
+    /// all the group's ranks.
+    pub(super) fn add_network(&mut self, summary: &Summary, epoch: &Epoch, traffic: &Traffic) {
+        let rows =
+            Vec::from_iter(epoch.step_rows().filter(|&at| traffic.0[at as usize].cells > 0.));
+        let sums = |at: usize| traffic.0[rows[at] as usize];
+        let paces = (0..rows.len()).map(|at| (sums(at).logs / sums(at).cells).exp() as f32);
+        let paces = Vec::from_iter(paces);
+        let deviation = spells::flutter(&paces);
+        let all = spells::spells(&paces, deviation);
+        let usual = spells::usual(&all, SLOW_NETWORK_SHARE, None);
+        let slow = spells::slow((&paces, &all), usual, [deviation, SLOW_NETWORK_SHARE]);
+        if slow.is_empty() {
+            return;
+        }
+        let ranks = Vec::from_iter(summary.plan.group_ranks(epoch.group));
+        let left_ns = self.transfers_ns(summary, (epoch, ranks.len()), traffic);
+        let a_call_ns = |at: usize| (left_ns[rows[at] as usize] / sums(at).calls) as f32;
+        let others = (0..rows.len()).filter(|at| !slow.iter().any(|own| own.contains(at)));
+        let usual_ns = median(others.map(a_call_ns));
+        for own in slow.iter().filter(|_| usual_ns > 0.) {
+            // A step's end is its last rank's, so ranks that drift apart would pass for transfers.
+            let most = median(paces[own.clone()].iter().copied()) / usual;
+            let pace = (median(own.clone().map(a_call_ns)) / usual_ns).min(most * most);
+            let calls = own.clone().map(|at| sums(at).calls as f32).sum::<f32>();
+            let excess_ns = (pace - 1.) * usual_ns * calls / ranks.len() as f32;
+            let is_felt = excess_ns > epoch.least_ns * own.len() as f32 / 2.;
+            self.slowdowns.extend(ranks.iter().filter(|_| is_felt).map(|&rank| Slowdown {
+                rank,
+                owner: None,
+                activity: Activity::Calls,
+                region: None,
+                main_region: RegionId(0),
+                phases: epoch.phases_of(rows[own.start]..=rows[own.end - 1]),
+                repeats: own.len() as u32 * epoch.row_steps,
+                pieces: 0,
+                pace,
+                overall_pace: pace,
+                excess_ns,
+                is_throughout: false,
+                is_ordinary: false,
+            }));
+        }
+    }
+
+    /// For each row, the time of so many ranks that is not work, waiting or an entry already.
+    fn transfers_ns(&self, summary: &Summary, of: (&Epoch, usize), traffic: &Traffic) -> Vec<f64> {
+        let ((epoch, ranks), phases) = (of, &summary.outline.phases);
+        let mut left_ns = Vec::from_iter(traffic.0.iter().map(|own| -own.work_ns));
+        let mut add = |phase: u32, ns: f64| left_ns[epoch.row_of(Phase(phase)) as usize] += ns;
+        for phase in epoch.steps.clone() {
+            let [before, own] = [phase - 1, phase].map(|at| &phases[at as usize]);
+            add(phase, (own.end - before.end).0 as f64 * ranks as f64 - own.waits.total().0 as f64);
+        }
+        for own in self.overruns.iter().filter(|own| own.activity == Activity::Calls) {
+            add(own.phase.0, -f64::from(own.excess_ns));
+        }
+        for own in self.slowdowns.iter().filter(|own| own.activity == Activity::Calls) {
+            (own.phases.start().0..=own.phases.end().0)
+                .for_each(|phase| add(phase, -f64::from(own.a_step_ns())));
+        }
+        left_ns
+    }
+}
