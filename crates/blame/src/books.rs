@@ -249,7 +249,8 @@ impl Run {
             segments.filter(|own| is_whole || amendments.touch(plan, own.clone())).collect();
         let phases = is_whole.then(|| self.summary.phases(None)).transpose()?;
         let (tally, account) = self.account_of((parts, &amendments), phases, None)?;
-        let account = if is_sampled { self.sampled_account(&amendments)? } else { account };
+        let account =
+            if is_sampled { self.sampled_account(&amendments, WHOLE_EVENTS)? } else { account };
         let ends = self.replayer.phase_ends(&tally);
         let gain = outline.total() - ends.iter().copied().max().unwrap_or_default();
         let earlier_ns =
@@ -258,8 +259,8 @@ impl Run {
     }
 
     /// An estimate of the whole run's account: that of its two ends, which are like no other
-    /// segments, and a multiple of that of a sample of those between.
-    fn sampled_account(&self, amendments: &Arc<Amendments>) -> Result<Account> {
+    /// segments, and a multiple of that of a sample of those between, with about `budget` events.
+    fn sampled_account(&self, amendments: &Arc<Amendments>, budget: u64) -> Result<Account> {
         let (all, phases) =
             (Vec::from_iter(self.replayer.model().segments()), self.summary.phases(None)?);
         let account = |parts| {
@@ -273,7 +274,7 @@ impl Run {
         let between = &all[1..all.len() - 1];
         // Runs of segments, so that work which comes every few steps has its share.
         let runs = Vec::from_iter(between.chunks(SAMPLED_SEGMENTS / 8));
-        let count = (runs.len() as u64 * WHOLE_EVENTS / self.summary.events).max(8) as usize;
+        let count = (runs.len() as u64 * budget / self.summary.events).max(8) as usize;
         let sample = Vec::from_iter(spread(&runs, count).flat_map(|own| own.iter().cloned()));
         let factor = events(between) as f64 / events(&sample).max(1) as f64;
         let mut sum = account(sample)?.times(factor);
@@ -288,5 +289,60 @@ impl Replay {
         let is_first = run.summary.plan.groups[run.summary.plan.group_at(phase)].start_up == phase;
         self.earlier_ns[phase.index()]
             - if is_first { 0 } else { self.earlier_ns[phase.index() - 1] }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_graph::{Tuning, build_in_memory_with};
+    use ripplecast_sim::{MemoryGraph, Protocol, Scenario};
+    use ripplecast_trace::TraceBuilder;
+
+    use super::*;
+
+    /// Four ranks meet after each of 30,000 steps. Rank 1 is last in every fifth, and else rank 2.
+    fn run() -> Run {
+        let (mut trace, mut now_ns) = (TraceBuilder::new(4), 0);
+        for step in 0..30_000 {
+            let (last, late_ns) = if step % 5 == 0 { (1, 900_000) } else { (2, 200_000) };
+            now_ns += 1_000_000 + late_ns + 50_000;
+            for rank in 0..4 {
+                let work_ns = 1_000_000 + if rank == last { late_ns } else { 0 };
+                trace.rank(rank).step(step).compute(work_ns).allreduce(now_ns);
+            }
+        }
+        let tuning = Tuning { window_events: Some(256), ..Tuning::default() };
+        let built = build_in_memory_with(&trace.finish(), tuning).unwrap();
+        let graph = MemoryGraph::encoded(built.plan, built.tiles);
+        Run::alone(graph.run(&Scenario::default(), 1, Protocol::Ahead).unwrap().replayer)
+    }
+
+    #[test]
+    fn a_sample_of_the_segments_gives_the_account_of_all() {
+        let run = run();
+        assert!(run.replayer.model().segments().len() > SAMPLED_SEGMENTS + 2);
+        let sampled = run.sampled_account(&Arc::default(), 0).unwrap();
+        assert_ne!(sampled, run.replay(Vec::new(), true).unwrap().account);
+        for (rank, waited_ns) in [(1, 6_000 * 3 * 900_000i64), (2, 24_000 * 3 * 200_000)] {
+            assert!((sampled.caused_ns[rank] - waited_ns).abs() < waited_ns / 20, "{sampled:?}");
+        }
+    }
+
+    #[test]
+    fn transfers_are_amended_as_a_scenario_changes_them() {
+        let (run, mut mend) = (run(), Scenario::default());
+        mend.add_flag("slow-comm", "by=-50%,step=100..299").unwrap();
+        let group = run.summary.group();
+        let amendment = |rank| Amendment {
+            rank: RankId(rank),
+            phases: group.phase_at(100)..=group.phase_at(299),
+            region: None,
+            activity: Activity::Calls,
+            by: Shortening::Transfers(0.5),
+        };
+        let amended = run.replay((0..4).map(amendment).collect(), false).unwrap();
+        for gain_ns in [amended.gain_ns, run.gain_ns(&mend).unwrap()] {
+            assert!((gain_ns - 200 * 25_000).abs() <= 400, "{gain_ns}");
+        }
     }
 }

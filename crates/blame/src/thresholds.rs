@@ -7,6 +7,8 @@
 /// Work is over its expectation if it is so by this many of the job's own standard deviations. A
 /// normal distribution leaves one step in 30,000 above that.
 pub const DEVIATIONS: f32 = 4.;
+/// One that only n steps of all ranks show counts for so many times more, over n, as it may be too low.
+pub const FEW_ROWS: f32 = 16.;
 /// A stretch of steps is over it by this many standard errors. It is the best of many that were tried.
 pub const ERRORS: f32 = 6.;
 /// If each of its steps stands out, stalls that come often must be less likely than this to fall

@@ -377,7 +377,9 @@ impl Excess {
             Series::new(epoch, track, role, Activity::Calls).examine(1., &mut found);
             Series::new(epoch, track, role, Activity::Compute).examine(pace, &mut found)
         } else {
-            pieces::examine(epoch, track, role, pace, &mut found)
+            let load = pieces::examine(epoch, track, role, pace, &mut found);
+            found.add_slow_calls(epoch, track);
+            load
         };
         // No time away is expected.
         for cell in track.of(Activity::Away).iter().filter(|cell| cell.ns > epoch.least_ns) {
@@ -421,5 +423,45 @@ fn keep_largest<T>(all: &mut Vec<T>, size: impl Fn(&T) -> f32) {
             size(own) > bar
                 || size(own) == bar && ties.checked_sub(1).map(|left| ties = left).is_some()
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A table with half as many entries as one keeps, many of them of one size.
+    fn table(part: u32) -> Excess {
+        let heavier = (0..MOST_ENTRIES as u32 / 2).map(|at| Heavier {
+            phases: Phase(part)..=Phase(at),
+            region: RegionId(0),
+            excess_ns: (at * (part + 3) % 7) as f32,
+            pieces: 1,
+            usual_pieces: 1,
+        });
+        let (rank, ns) = (RankId(part % 2), 1 << part);
+        Excess {
+            heavier: heavier.collect(),
+            specialities: vec![Speciality { ranks: vec![rank], region: None, busy_ns: ns }],
+            totals: [(rank, Totals { busy_ns: ns, ..Totals::default() })].into(),
+            uneven_ns: [((0, None), ns)].into(),
+            ..Excess::default()
+        }
+    }
+
+    #[test]
+    fn tables_merge_alike_in_any_grouping() {
+        let merged = |mut all: Excess, other| {
+            all.merge(other);
+            all
+        };
+        let in_turn = (1..5).map(table).fold(table(0), merged);
+        let from_the_end = (0..4).rev().map(table).fold(table(4), |all, own| merged(own, all));
+        let halves = [0..2, 2..5].map(|own| own.map(table).fold(Excess::default(), merged));
+        assert!(in_turn == from_the_end && halves.into_iter().reduce(merged).unwrap() == in_turn);
+        assert_eq!(in_turn.heavier.len(), MOST_ENTRIES);
+        assert!(in_turn.heavier.iter().all(|own| own.excess_ns >= 3.));
+        assert_eq!(in_turn.uneven_ns[&(0, None)], 31);
+        assert_eq!((in_turn.totals[&RankId(1)].busy_ns, in_turn.specialities[0].busy_ns), (10, 21));
     }
 }

@@ -3,14 +3,17 @@
 //! The graph keeps a transfer's time in a residual or in an edge, as its fit decides. So the calls'
 //! own times only say when. How much follows from the ranks' time that is neither work nor waiting.
 
-use ripplecast_sim::Activity;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ripplecast_sim::{Activity, Shortening};
 use ripplecast_tile::{Phase, RegionId};
 
 use super::epoch::{Epoch, Track};
-use super::{Excess, Slowdown, spells};
+use super::{Excess, Overrun, Slowdown, spells};
 use crate::Summary;
 use crate::stats::median;
-use crate::thresholds::SLOW_NETWORK_SHARE;
+use crate::thresholds::{LEAST_NS, SLOW_NETWORK_SHARE, SPIKE};
 
 /// One row, summed over the ranks.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,7 +54,45 @@ impl Traffic {
     }
 }
 
+/// The usual one of some times, and the stretches of longer ones.
+fn stretches(times: &[f32]) -> (f32, Vec<Range<usize>>) {
+    let deviation = spells::flutter(times);
+    let all = spells::spells(times, deviation);
+    let usual = spells::usual(&all, SLOW_NETWORK_SHARE, None);
+    (usual, spells::slow((times, &all), usual, [deviation, SLOW_NETWORK_SHARE]))
+}
+
 impl Excess {
+    /// Adds the long calls that come in a row on a rank without steps, however many they are. Its
+    /// other overruns must be in the table.
+    pub(super) fn add_slow_calls(&mut self, epoch: &Epoch, track: &Track) {
+        let mut regions = BTreeMap::<_, Vec<_>>::new();
+        track
+            .of(Activity::Calls)
+            .iter()
+            .for_each(|it| regions.entry(it.region).or_default().push(it));
+        for (region, cells) in regions {
+            let is_here = |own: &&Overrun| (own.activity, own.region) == (Activity::Calls, region);
+            let known = self.overruns.iter().filter(is_here).map(|own| own.longest_ns);
+            let unknown_ns = epoch.least_ns..known.fold(f32::MAX, f32::min);
+            if !cells.iter().any(|own| unknown_ns.contains(&own.ns)) {
+                continue;
+            }
+            let lengths = Vec::from_iter(cells.iter().map(|own| own.ns + LEAST_NS));
+            let deviation = spells::flutter(&lengths);
+            let all = spells::spells(&lengths, deviation);
+            let usual_ns = spells::usual(&all, SPIKE - 1., None);
+            let slow = spells::slow((&lengths, &all), usual_ns, [deviation, SPIKE - 1.]);
+            for cell in slow.into_iter().flat_map(|own| &cells[own]) {
+                let (to_ns, of) = ((usual_ns - LEAST_NS).max(0.), (track.rank, Activity::Calls));
+                let by = Shortening::Trim { over_ns: to_ns.midpoint(cell.ns), to_ns };
+                if unknown_ns.contains(&cell.ns) && cell.ns > SPIKE * to_ns {
+                    self.overruns.push(Overrun::new(epoch, of, cell, by, cell.ns - to_ns));
+                }
+            }
+        }
+    }
+
     /// Adds what the network took beyond the entries for single ranks' calls. `traffic` is that of
     /// all the group's ranks.
     pub(super) fn add_network(&mut self, summary: &Summary, epoch: &Epoch, traffic: &Traffic) {
@@ -60,16 +101,17 @@ impl Excess {
         let sums = |at: usize| traffic.0[rows[at] as usize];
         let paces = (0..rows.len()).map(|at| (sums(at).logs / sums(at).cells).exp() as f32);
         let paces = Vec::from_iter(paces);
-        let deviation = spells::flutter(&paces);
-        let all = spells::spells(&paces, deviation);
-        let usual = spells::usual(&all, SLOW_NETWORK_SHARE, None);
-        let slow = spells::slow((&paces, &all), usual, [deviation, SLOW_NETWORK_SHARE]);
-        if slow.is_empty() {
-            return;
-        }
         let ranks = Vec::from_iter(summary.plan.group_ranks(epoch.group));
         let left_ns = self.transfers_ns(summary, (epoch, ranks.len()), traffic);
         let a_call_ns = |at: usize| (left_ns[rows[at] as usize] / sums(at).calls) as f32;
+        let (usual, mut slow) = stretches(&paces);
+        // Residuals that are mostly nothing scatter too much to show a stretch, but can bear one out.
+        for own in stretches(&Vec::from_iter((0..rows.len()).map(|at| a_call_ns(at).max(1.)))).1 {
+            let others = median(paces[..own.start].iter().chain(&paces[own.end..]).copied());
+            let longer = paces[own.clone()].iter().filter(|&&it| it > SPIKE * others).count();
+            let is_new = slow.iter().all(|it| it.end <= own.start || own.end <= it.start);
+            slow.extend((is_new && 2 * longer > own.len()).then_some(own));
+        }
         let others = (0..rows.len()).filter(|at| !slow.iter().any(|own| own.contains(at)));
         let usual_ns = median(others.map(a_call_ns));
         for own in slow.iter().filter(|_| usual_ns > 0.) {

@@ -70,9 +70,10 @@ impl Noise {
             }
         }
         let (below, above) = (deviations(&mut pooled).1[0], median(uppers));
+        let doubt = 1. + FEW_ROWS / pooled.len().max(FEWEST) as f32;
         Self {
             flutter: few * flutter,
-            scatter: few * if is_plain { below.max(above) } else { below },
+            scatter: few * if is_plain { doubt * below.max(above) } else { below },
             wander: if is_plain { quantile(&mut wanders, 1. / 3.) } else { 0. },
             regions: regions.into_iter().map(|(region, own)| (region, few * median(own))).collect(),
         }

@@ -188,3 +188,26 @@ fn each_part_of_a_coupled_job_is_compared_with_itself() {
         always_slow(&coupled(ratio, 10), &[]);
     }
 }
+
+#[test]
+fn a_slower_network_is_lost_time_in_however_many_steps() {
+    for slow in [40..50, 20..120] {
+        let built = Built::new(&Job::run(8, 120, |job| {
+            job.work("work", &[]);
+            let (step, last_ns) = (job.step, job.now(0));
+            let flight_ns = if slow.contains(&step) { 3 * MS } else { MS };
+            for rank in 0..8 {
+                job.rank(rank).allreduce(last_ns + flight_ns + scatter(rank, step) * 20);
+            }
+        }));
+        let lost_ns = 2 * MS * slow.len() as i64;
+        assert_near(built.run.diagnose().unwrap().lost_ns.0, lost_ns, lost_ns / 10);
+    }
+}
+
+#[test]
+fn so_is_one_that_only_a_server_without_steps_waits_for() {
+    let case = ripplecast_judge::Mixed::draw(30362);
+    let found = Built::new(&case.execution.table.import().unwrap()).run.diagnose().unwrap();
+    assert_near(found.findings[0].gain_ns.0, 143 * MS, 14 * MS);
+}
