@@ -19,7 +19,7 @@ use ripplecast_graph::Accepted;
 
 use crate::{Server, build, collect, run};
 
-/// Shorter than a client's time_limit with a silent connection.
+/// Shorter than a client's timeout for a silent connection.
 const LONGEST_WAIT: Duration = Duration::from_secs(240);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const REFUSED_HERE: &str =
