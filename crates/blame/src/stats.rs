@@ -1,6 +1,6 @@
 //! Statistics that hold while a large minority of the values is disturbed. Faults only add time.
 
-use crate::thresholds::{FEW_RANKS, FEWEST, KNOWN_ERROR, SLOW_DEVIATIONS, SLOW_GAP, USUAL_PARTS};
+use crate::thresholds::{FEWEST, KNOWN_ERROR, SLOW_DEVIATIONS, SLOW_GAP, USUAL_PARTS};
 
 /// The lower one, where it falls between two. Zero if there are no values.
 pub fn quantile(values: &mut [f32], share: f32) -> f32 {
@@ -69,10 +69,8 @@ pub fn outliers(mut loads: Vec<f32>, [error, least]: [f32; 2]) -> Option<(f32, f
             loads[(first * 84 / 100).min(first - 1)],
         );
         let [spread, chance] = [high - middle, error * middle];
-        // What few ranks differ by beyond chance says little of what the next one may.
-        let doubt = (spread - 2. * chance).max(0.) * (FEW_RANKS / (first * first) as f32);
-        let bar = deviations
-            * (spread + doubt - (1. - KNOWN_ERROR) * 2. * chance).max(KNOWN_ERROR * chance);
+        let bar =
+            deviations * (spread - (1. - KNOWN_ERROR) * 2. * chance).max(KNOWN_ERROR * chance);
         let bar = bar.max(least * middle);
         let gap = loads[first - 1] * SLOW_GAP.max(deviations * error);
         let stands_out = loads[first] > (middle + bar).min(loads[first - 1] + gap);

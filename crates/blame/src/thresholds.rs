@@ -42,9 +42,6 @@ pub const SLOW_SHARE: f32 = 0.02;
 /// number, or else is this share above the heaviest of them.
 pub const SLOW_DEVIATIONS: f32 = 4.;
 pub const SLOW_GAP: f32 = 0.12;
-/// The spread of n ranks counts for so many times more, over n squared. That is about how much
-/// further out Student's distribution reaches than the normal one.
-pub const FEW_RANKS: f32 = 24.;
 /// The part of that spread which is only the scatter of the steps is known, and not estimated from a
 /// few ranks. It counts for this share, which names a rank once in some hundred clean runs.
 pub const KNOWN_ERROR: f32 = 0.8;
