@@ -374,7 +374,7 @@ impl Excess {
             (peers.role_of(track, epoch), Role::default(), Self::default());
         let role = number.map_or(&alone, |at| &peers.roles[at]);
         let load = if epoch.has_rows() {
-            Series::new(epoch, track, role, Activity::Calls).examine(1., &mut found);
+            Series::new(epoch, track, role, Activity::Calls).examine(pace, &mut found);
             Series::new(epoch, track, role, Activity::Compute).examine(pace, &mut found)
         } else {
             let load = pieces::examine(epoch, track, role, pace, &mut found);

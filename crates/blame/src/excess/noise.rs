@@ -28,6 +28,8 @@ pub(crate) struct Noise {
     pub wander: f32,
     /// Of one region's compute in a row, where enough rows show it.
     pub regions: FxHashMap<RegionId, f32>,
+    /// What they are shares of in calls: the middle rank's mean and longest piece in each region.
+    pub calls_ns: FxHashMap<RegionId, [f32; 2]>,
 }
 
 /// The standard deviation that the values above the middle show. The tail of an even scatter among
@@ -53,7 +55,9 @@ impl Noise {
         let flutter = median(all.iter().map(|own| flutter(&own.0)));
         let (mut uppers, mut wanders, mut pooled) = (Vec::new(), Vec::new(), Vec::new());
         let mut regions = FxHashMap::<RegionId, Vec<f32>>::default();
+        let mut calls = FxHashMap::<RegionId, Vec<[f32; 2]>>::default();
         for (mut paces, series) in all {
+            series.usual_calls().for_each(|(region, ns)| calls.entry(region).or_default().push(ns));
             let (spells, count) = (spells(&paces, few * flutter), paces.len());
             for own in &spells {
                 let level = own.level.max(f32::MIN_POSITIVE);
@@ -71,7 +75,9 @@ impl Noise {
         }
         let (below, above) = (deviations(&mut pooled).1[0], median(uppers));
         let doubt = 1. + FEW_ROWS / pooled.len().max(FEWEST) as f32;
+        let middle = |all: Vec<[f32; 2]>| [0, 1].map(|at| median(all.iter().map(|own| own[at])));
         Self {
+            calls_ns: calls.into_iter().map(|(region, all)| (region, middle(all))).collect(),
             flutter: few * flutter,
             scatter: few * if is_plain { doubt * below.max(above) } else { below },
             wander: if is_plain { quantile(&mut wanders, 1. / 3.) } else { 0. },

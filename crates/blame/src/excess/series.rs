@@ -259,9 +259,12 @@ impl<'a> Series<'a> {
     pub fn examine(mut self, pace: f32, found: &mut Excess) -> Load {
         let stretches = self.refit();
         let load = self.load(&stretches);
-        if pace > 1. {
-            self.expect_peers_pace(pace);
+        match (pace > 1., self.activity) {
+            (true, Activity::Calls) => self.expect_peers_calls(),
+            (true, _) => self.expect_peers_pace(pace),
+            _ => {}
         }
+        let pace = if self.activity == Activity::Calls { 1. } else { pace };
         let all = (pace > 1.).then_some((0..self.rows.len(), &stretches[..], true));
         for (rows, inner, is_throughout) in
             all.into_iter().chain(stretches.iter().map(|own| (own.clone(), &[][..], false)))
@@ -316,6 +319,29 @@ impl<'a> Series<'a> {
                 let least_ns = own.longest_ns - row.expected_ns * (pace - 1.);
                 let peers_ns = own.base[1] * (own.ns / own.base[0]).max(1.);
                 own.longest_ns = own.longest_ns.min(peers_ns.max(least_ns));
+            }
+        }
+    }
+
+    /// For each region, the mean and the longest call that are expected there.
+    pub fn usual_calls(&self) -> impl Iterator<Item = (RegionId, [f32; 2])> {
+        self.regions.iter().filter(|_| self.activity == Activity::Calls).map(|(region, cells)| {
+            let own = &self.expected[cells[0].0 as usize];
+            (*region, [own.ns / own.base[0], own.longest_ns])
+        })
+    }
+
+    /// A rank that shares its core throughout is kept from running in calls too, in all its history.
+    fn expect_peers_calls(&mut self) {
+        for row in &mut self.rows {
+            for at in row.cells.clone() {
+                let (cell, own) = (&self.cells[at], &mut self.expected[at]);
+                if let Some(&[mean_ns, longest_ns]) = self.noise.calls_ns.get(&cell.region)
+                    && own.ns > SPIKE * mean_ns * cell.pieces as f32
+                {
+                    row.expected_ns -= own.ns - mean_ns * cell.pieces as f32;
+                    (own.ns, own.longest_ns) = (mean_ns * cell.pieces as f32, longest_ns);
+                }
             }
         }
     }

@@ -211,3 +211,19 @@ fn so_is_one_that_only_a_server_without_steps_waits_for() {
     let found = Built::new(&case.execution.table.import().unwrap()).run.diagnose().unwrap();
     assert_near(found.findings[0].gain_ns.0, 143 * MS, 14 * MS);
 }
+
+#[test]
+fn a_rank_that_always_shares_its_core_loses_its_time_in_calls_too() {
+    let built = Built::new(&Job::run(8, 60, |job| {
+        let step = job.step;
+        job.work("work", &[(3, step, 4 * MS)]);
+        let done_ns = job.now(3) + 2 * MS;
+        job.rank(3).collective(ripplecast_trace::Collective::Reduce, Some(0), done_ns);
+        for rank in (0..8).filter(|&rank| rank != 3) {
+            let end_ns = if rank == 0 { done_ns - 2 * MS } else { job.now(rank) } + 5 * US;
+            job.rank(rank).collective(ripplecast_trace::Collective::Reduce, Some(0), end_ns);
+        }
+        job.allreduce();
+    }));
+    assert_near(built.run.diagnose().unwrap().lost_ns.0, 60 * 6 * MS, 10 * MS);
+}
