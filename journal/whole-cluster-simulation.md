@@ -69,3 +69,31 @@ The patches are in `paths/`, against `cca5646`. Each ran on seeds 0 to 63.
 
 The client that fills the queue first failed seed 37 by its own fault: it cancelled runs that had been published, and never looked at them,
 so the checker had no excuse for the refusal. It now awaits every run.
+
+After both mends, seeds 1,280 to 2,303 passed at `b6e68d3`. Seeds 768 to 1,279 had passed between the two. The 10,000 have not been run:
+they need about 13 CPU hours in the test profile.
+
+## The 2 s
+
+`delays` fails 14 of 81 seeds, so it is not yet in the suite. [promises.md](../docs/promises.md#the-whole-cluster-from-one-seed) has the table.
+The causes are read from the logs of nine of them. None is mended.
+
+| Seeds | Cause | Remedy |
+|---|---|---|
+| 9, 12, 30; by their aim also 57, 60, 63, 66, 69 | A build's leader is marked down after 2.1 to 2.3 s, where a run's takes 0.9. The new attempt then does every stage again | [A patch](paths/build-checkpoints.patch), never compiled. Stages are functions of their inputs, so two standbys keep their results in memory under that hash |
+| 21, 48, 50 | The Raft leader has the slow link, so each commit takes 0.4 to 0.7 s, and a read behind tiles 1.8 s | [Handing over the lead](paths/control-handover.patch), which this simulation can now try |
+| 41, 65 | A question waits 1 s for an election, and is then forwarded to the ousted leader, whose silence it has to find again | In the first patch: a leader that kept a call waiting counts as failed |
+| 62 | Each of two questions finds the paused server for itself, on different servers | Not designed. A forwarded question could name the servers that its sender knows to be silent |
+
+The 3.1 s that a real build lost to a slow disk did not show: the worst here was 1.4 s. This trace's tiles may be too few for it.
+
+## Written once
+
+The simulation guarded these changes. The same 14 seeds of `delays` failed before and after.
+
+| Was | Now | Left |
+|---|---|---|
+| Three drivers of the scheduler | `Dispatcher` | A build still has its own leader, which turns stages into tasks |
+| Calls until silent in builds, runs, teams, totals, sums and the relay | `Server::call` | Questions keep a silent server's call going, and so watch it apart |
+| Hedging in the store, for tiles, slices, sums and questions | `hedge` | |
+| Four ways through a build's teams | `Route::ask` | Runs, totals, questions and the store each still form their own tree |
