@@ -19,7 +19,7 @@ fn seeds(for_each_core: usize) -> String {
 
 #[test]
 fn clients_see_the_promises_kept_through_every_seeds_faults() {
-    let (said, _) = run(&["promises", &seeds(3)]);
+    let (said, _) = run(&["promises", &seeds(7)]);
     for checked in ["answers", "chunks read back", "faults", "runs published"] {
         let count = |line: &str| line.split_once(&format!("  {checked} ("))?.0.trim().parse().ok();
         assert!(said.lines().find_map(count) > Some(0u64), "no {checked}: {said}");
