@@ -10,7 +10,7 @@ use ripplecast_trace::RankId;
 use crate::Run;
 use crate::books::{Books, Replay};
 use crate::excess::{Overrun, Slowdown};
-use crate::thresholds::FEWEST;
+use crate::thresholds::{FEWEST, SLOW_GAP};
 
 #[derive(Clone, Debug)]
 pub(super) struct Spell<'a> {
@@ -33,7 +33,9 @@ pub(super) struct Spell<'a> {
 pub(super) enum Moment {
     /// Without steps, only the window says which overruns may have come together.
     Hit(Phase, Option<WindowId>),
-    Stretch(Activity),
+    /// Of ranks that are slow throughout, those above a gap in the paces have a fault of their own.
+    /// It says how many such gaps lie below.
+    Stretch(Activity, usize),
 }
 
 impl Spell<'_> {
@@ -45,13 +47,17 @@ impl Spell<'_> {
 /// The hits, and the stretches. `ideal` has all work as expected.
 pub(super) fn all<'a>(run: &Run, books: &'a Books, ideal: &Replay) -> [Vec<Spell<'a>>; 2] {
     let (plan, (overruns, slowdowns)) = (&run.summary.plan, books.excess.faults());
-    let mut hits = BTreeMap::<_, Vec<&Overrun>>::new();
+    let (mut hits, mut calls) = (BTreeMap::<_, Vec<&Overrun>>::new(), BTreeMap::new());
     for own in overruns.filter(|own| !own.is_tracer()) {
         let window = (plan.group_of(own.rank).steps.len() < FEWEST).then_some(own.window);
         let moment = (plan.group_at(own.phase), Moment::Hit(*own.phases.start(), window));
-        hits.entry((own.owner, moment)).or_default().push(own);
+        // Without steps, each of a rank's calls is a time of its own.
+        let is_call = window.is_some() && own.activity == Activity::Calls;
+        let turn = is_call
+            .then(|| *calls.entry((own.rank, moment)).and_modify(|it| *it += 1).or_insert(0));
+        hits.entry((own.owner, moment, turn.unwrap_or(0))).or_default().push(own);
     }
-    let hits = hits.into_iter().map(|((owner, moment), overruns)| {
+    let hits = hits.into_iter().map(|((owner, moment, _), overruns)| {
         let mut ranks = BTreeMap::<RankId, f32>::new();
         overruns.iter().for_each(|own| *ranks.entry(own.rank).or_default() += own.excess_ns);
         let (first, excess_ns) = (overruns[0], ranks.into_values().fold(0., f32::max));
@@ -69,12 +75,18 @@ pub(super) fn all<'a>(run: &Run, books: &'a Books, ideal: &Replay) -> [Vec<Spell
             overruns,
         }
     });
-    let stretches = joined(slowdowns.cloned().collect()).into_iter().map(|own| {
+    let all = joined(slowdowns.cloned().collect());
+    let mut paces =
+        Vec::from_iter(all.iter().filter(|it| it.is_throughout).map(|it| it.overall_pace));
+    paces.sort_by(f32::total_cmp);
+    let gaps = Vec::from_iter(paces.windows(2).filter(|it| it[1] > it[0] * (1. + SLOW_GAP)));
+    let stretches = all.into_iter().map(|own| {
+        let below = gaps.iter().filter(|it| own.is_throughout && it[0] < own.overall_pace).count();
         let phases = own.phases.start().0..own.phases.end().0 + 1;
         Spell {
             owner: own.owner,
             activity: own.activity,
-            moment: (plan.group_at(*own.phases.start()), Moment::Stretch(own.activity)),
+            moment: (plan.group_at(*own.phases.start()), Moment::Stretch(own.activity, below)),
             size: own.overall_pace - 1.,
             excess_ns: own.excess_ns,
             cost_ns: felt_ns((run, books, ideal), own.rank, &phases, own.excess_ns),

@@ -1,6 +1,6 @@
 //! Time that is lost often, for a while, or throughout.
 
-use ripplecast_blame::answer::{CauseKind, Verdict};
+use ripplecast_blame::answer::{CauseKind, FindingKind, Verdict};
 use ripplecast_trace::MemoryTrace;
 
 use crate::job::Job;
@@ -209,6 +209,7 @@ fn a_slower_network_is_lost_time_in_however_many_steps() {
 fn so_is_one_that_only_a_server_without_steps_waits_for() {
     let case = ripplecast_judge::Mixed::draw(30362);
     let found = Built::new(&case.execution.table.import().unwrap()).run.diagnose().unwrap();
+    assert_eq!(found.findings[0].kind, FindingKind::Communication);
     assert_near(found.findings[0].gain_ns.0, 143 * MS, 14 * MS);
 }
 
@@ -226,4 +227,11 @@ fn a_rank_that_always_shares_its_core_loses_its_time_in_calls_too() {
         job.allreduce();
     }));
     assert_near(built.run.diagnose().unwrap().lost_ns.0, 60 * 6 * MS, 10 * MS);
+}
+
+#[test]
+fn a_rank_far_above_others_that_are_slow_has_a_finding_of_its_own() {
+    let work_us = |rank| [1_850, 1_600, 1_500, 1_400].get(rank as usize).unwrap_or(&1_000);
+    let found = Built::new(&job(12, 40, |rank, _| work_us(rank) * US)).run.diagnose().unwrap();
+    assert!(found.findings.iter().any(|own| own.ranks.len() == 1 && own.ranks[0].0 == 0));
 }
