@@ -58,6 +58,15 @@ So one instance that shows it now decides for all of its kind on that communicat
 A member of a sparse all-to-all does not know who came last, and the last does not know who needs it. Each member
 gives a mask of the ranks that it spares, modulo 64, which can miss a proof and cannot invent one.
 
+This looked like a regression on a program in which ranks 0 and 1 exchange, and so do 2 and 3: a delay of 100 ms on
+rank 1 was expected to cost nothing, and was now priced at 98 ms. The expectation came from the standard and had never
+been run. Putting the delay into the program settles it (Open MPI 4.1.4, three runs each, ms):
+
+| Call | Loop | With the delay | Predicted change |
+|---|---|---|---|
+| `Alltoallv`: by default, with the linear algorithm, and without `coll/tuned` | 251 to 252 | 349 to 353 | 97.8 to 98.0 |
+| `Ialltoallv` and a wait | 252 | 252 | 0 |
+
 ## Cancels that come too late
 
 Reviving a cancelled receive whenever its channel has a send left over was rejected: a job that cancels in

@@ -112,3 +112,26 @@ fn one_instance_tells_whether_all_wait_for_an_empty_member() {
         }
     }
 }
+
+/// Ranks 0 and 1 exchange, and so do 2 and 3. Rank 1 comes first and rank 3 last.
+#[test]
+fn pairs_wait_for_each_other_only_where_the_library_holds_them() {
+    for (exits_us, expected) in
+        [([3103; 4], vec![0, 1, 2, 3]), ([3003, 3003, 3103, 3103], vec![0, 1])]
+    {
+        let mut trace = TraceBuilder::new(4);
+        for (rank, (entry_us, exit_us)) in
+            (0..).zip([3000, 1000, 3050, 3100].into_iter().zip(exits_us))
+        {
+            let peer = |kind| Part { peer: RankId(rank ^ 1), bytes: 4, ..Part::new(kind) };
+            let own = Part::new(PartKind::SparseAlltoall).with_size(4);
+            let parts = [own, peer(PartKind::From), peer(PartKind::To)];
+            let op = Op::Collective(Collective::Alltoall);
+            trace.rank(rank).compute_until(entry_us * US).call(op, &parts, exit_us * US);
+        }
+        let graph = build(&trace.finish(), None);
+        let after = replay(&graph, &|rank, event| i64::from((rank, event) == (1, 0)) * 9000 * US);
+        assert_eq!(Vec::from_iter((0..4).filter(|&rank| after[rank][1].end > 9000 * US)), expected);
+        assert_eq!(graph.plan.unmodelled, [""; 0]);
+    }
+}
