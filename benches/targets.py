@@ -177,13 +177,15 @@ class Targets:
         return runs[0]
 
     def _model(self, sites: list[Cluster], name: str, trace: str) -> None:
-        """Also checks the model without noise, which could hide its error."""
+        """Also checks the model without noise. Its mean step is fitted, so the median is the test."""
         self._rate(sites, name, f"{trace} {JITTER} {MODEL}")
-        mean_step = sites[0].call(f"run {trace} {MODEL}").reply["against_recording"]["mean_step"]
-        error = mean_step["change_percent"]
-        print(f"{name}: the mean step is {error:+.2f}% off the recording", flush=True)
-        if abs(error) > 100 * DIFFERENCES["--jitter"]:
-            self.failures.append(f"FAILED {name}: {error:+.2f}% off the recording")
+        against = sites[0].call(f"run {trace} {MODEL}").reply["against_recording"]
+        for kind in "mean", "median":
+            error = against[f"{kind}_step"]["change_percent"]
+            verdict = f"{name}: the {kind} step is {error:+.2f}% off the recording"
+            print(verdict, flush=True)
+            if abs(error) > 100 * DIFFERENCES["--jitter"]:
+                self.failures.append(f"FAILED {verdict}")
 
     def _local(self, sites: list[Cluster], trace: Trace, dense: Timed) -> None:
         for name, scenario in ("node", self.node), ("rank", SLOW_RANK):

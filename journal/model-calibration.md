@@ -53,3 +53,9 @@ Neither is a fault of the search. In SST/macro's test one alltoall takes 23.3 ms
 its neighbours agree with the model. Without that stall the sum is right. Its small steps take 20 us against 5, of which only 1 us
 follows any cost. The stencil's four steps send the same messages and take 779, 276, 1,311 and 335 us, so any model without
 residuals gives one length for all. The calibration now keeps its own errors, and a run warns of them whatever else it changes.
+
+## What the note claimed
+
+A run said that the mean step's difference "is the model's error", and on most traces that is 0.00% by construction. It also said that
+every call's recorded length was ignored, where Jacobi's stalls were kept. Each run now says that the sum was fitted, gives the error of
+a typical step, which nothing was fitted to, and names kept stalls. `benches/targets.py` checked only the fitted mean, and now checks the median too.

@@ -90,6 +90,19 @@ impl Calibration {
         Ok(scaled.judged(&phases, &recorded))
     }
 
+    /// What every run with these costs has to say of them.
+    pub fn in_words(self) -> Option<String> {
+        let [_, typical] = self.errors?;
+        let kept = match self.keeps_node_stalls {
+            true => " Calls within a node keep their recorded stalls, which no cost explains.",
+            false => "",
+        };
+        Some(format!(
+            "The costs were fitted to the sum of some steps, so the mean step is no test of them. With \
+             no change to the trace, they miss a typical step by {typical}%.{kept}"
+        ))
+    }
+
     /// A warning, if no factors make the model describe the trace.
     pub fn note(self) -> Option<String> {
         let Some([sum, typical]) = self.errors else {

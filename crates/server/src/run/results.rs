@@ -85,7 +85,8 @@ impl Results {
         let mut outlines = tallies.iter().map(join).collect::<Result<Vec<_>, _>>()?;
         let mut summary = self.summary(spec, &passes[0], &outlines)?;
         summary.notes.extend(model_note(&passes[0], &summary, base));
-        summary.notes.extend(spec.calibration.and_then(|(_, own)| own.note()));
+        let calibration = spec.calibration.iter().flat_map(|(_, own)| [own.in_words(), own.note()]);
+        summary.notes.extend(calibration.flatten());
         summary.notes.extend(Tally::note(tallies.values()));
         outlines.truncate(summary.variants.len());
         let variant_steps = match outlines.len() {
@@ -189,7 +190,7 @@ fn model_note(model: &Model, run: &RunSummary, recorded: Option<&RunSummary>) ->
     };
     let path = *model.network().path(model.plan().nodes.len() > 1);
     Some(format!(
-        "Model costs ignore the recorded length of every call, and use L={}ns, o={}ns, g={}ns, \
+        "Model costs replace the recorded lengths of transfers with L={}ns, o={}ns, g={}ns, \
          G={}ns, S={}. {difference}; with no other change, that is the model's error.",
         path.latency_ns,
         path.overhead_ns,

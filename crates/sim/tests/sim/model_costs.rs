@@ -285,6 +285,11 @@ fn stalls_that_are_usual_within_a_node_are_not_taken_for_a_slow_network() {
     }
     let graph = graph(&trace.finish());
     assert_total(&graph, "", &graph);
+    let words = Calibration::of(&graph.plan, &graph).unwrap().in_words().unwrap();
+    assert!(
+        words.contains("step by 0%. Calls within a node keep their recorded stalls"),
+        "{words}"
+    );
     let total_ns =
         |flags| graph.run(&scenario(flags), 1, Protocol::Ahead).unwrap().outlines[0].total().0;
     assert_eq!(total_ns("--costs model --loggp L=1us,o=1us,G=0"), 60 * (MS + 3000));
