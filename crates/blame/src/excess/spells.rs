@@ -131,26 +131,33 @@ mod tests {
         (mixed >> 40) as f32 / (1 << 24) as f32 - 0.5
     }
 
-    fn stretches(pace: impl Fn(usize) -> f32, deviation: f32) -> Vec<(usize, usize)> {
+    fn stretches(
+        pace: impl Fn(usize) -> f32,
+        deviation: f32,
+        peers: Option<f32>,
+    ) -> Vec<(usize, usize)> {
         let paces = Vec::from_iter((0..300).map(|at| pace(at) + 3. * deviation * scatter(at)));
         let all = spells(&paces, deviation);
-        let found = slow((&paces, &all), usual(&all, 0.02, Some(1.)), [deviation, 0.02]);
+        let found = slow((&paces, &all), usual(&all, 0.02, peers), [deviation, 0.02]);
         found.into_iter().map(|own| (own.start, own.end)).collect()
     }
 
     #[test]
     fn steps_in_a_row_stand_out_from_a_scatter_that_would_hide_one() {
-        assert_eq!(stretches(|_| 1., 0.1), []);
-        for hit in [20..60, 84..207, 60..300] {
-            let found = stretches(|at| if hit.contains(&at) { 1.2 } else { 1. }, 0.1);
-            let off = |own: &(usize, usize)| own.0.abs_diff(hit.start) + own.1.abs_diff(hit.end);
-            assert!(found.len() == 1 && off(&found[0]) < 8, "{found:?}");
+        for peers in [None, Some(1.)] {
+            assert_eq!(stretches(|_| 1., 0.1, peers), []);
+            for hit in [20..60, 84..207, 60..300] {
+                let found = stretches(|at| if hit.contains(&at) { 1.2 } else { 1. }, 0.1, peers);
+                let off =
+                    |own: &(usize, usize)| own.0.abs_diff(hit.start) + own.1.abs_diff(hit.end);
+                assert!(found.len() == 1 && off(&found[0]) < 8, "{found:?}");
+            }
         }
     }
 
     #[test]
     fn running_ahead_of_the_peers_makes_no_other_step_slow() {
         let pace = |at| [1., 0.55, 0.55, 1.9, 1.][at / 60];
-        assert_eq!(stretches(pace, 0.01), [(180, 240)]);
+        assert_eq!(stretches(pace, 0.01, Some(1.)), [(180, 240)]);
     }
 }

@@ -174,7 +174,7 @@ fn a_rank_that_is_a_tenth_slower_mostly_shows_through_three_tenths_of_scatter() 
         };
         let (named, clean) = (count(MS, &[1]), count(0, &[]));
         println!("{ranks} ranks: named in {named} of 200, and {clean} clean runs name nobody");
-        assert!(named > 100 && clean >= 194);
+        assert!(named > 100 && clean >= 195);
     }
 }
 

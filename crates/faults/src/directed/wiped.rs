@@ -1,4 +1,4 @@
-//! The first server loses its disk, and starts as it first did while it is cut off.
+//! The first server loses its disk, and starts while it is cut off, with and without its first flag.
 
 use std::time::Duration;
 
@@ -39,11 +39,16 @@ fn call_all(client: &Client) -> anyhow::Result<Vec<(String, Result<Value, ApiErr
 pub(super) fn first_server(cluster: &mut Cluster) -> anyhow::Result<()> {
     Trace::create(cluster, "kept")?;
     let ana = holder_of_new_token(cluster, 0)?;
+    wipe(cluster, &ana, &[])?;
+    wipe(cluster, &ana, &["--new-cluster".into()])
+}
+
+fn wipe(cluster: &mut Cluster, ana: &Client, flags: &[String]) -> anyhow::Result<()> {
     let links = (1..cluster.servers.len()).flat_map(|other| [(0, other), (other, 0)]);
     cluster.network.links.send_modify(|it| it.cut.extend(links));
     cluster.kill(0);
     std::fs::remove_dir_all(&cluster.servers[0].data)?;
-    cluster.spawn(0, &["--new-cluster".into()])?;
+    cluster.spawn(0, flags)?;
     // This client knows of no other server.
     let config = ClientConfig::new(cluster.servers[0].listen.to_string(), None);
     let wiped = Client::new(&config)?.with_patience(Duration::ZERO);

@@ -37,6 +37,7 @@ mod tests {
     #[test]
     fn every_flag_is_described_with_the_settings_that_it_reads() {
         let kinds = Scenario::kinds();
+        assert_eq!(kinds.len(), Scenario::CLAUSE_FLAGS.len());
         for (kind, flag) in kinds.iter().zip(Scenario::CLAUSE_FLAGS) {
             let (mut by_flag, text) = (Scenario::default(), kind.example.to_string());
             by_flag.add_flag(flag, &text).unwrap();
