@@ -11,7 +11,8 @@ use super::{Lanes, Narrow, Vector, Word};
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Single<W = i64>(pub W);
 
-/// Loops of a fixed length, for processors that have no vector of their own here.
+/// Loops of a fixed length, for processors that have no vector of their own here. Forcing them
+/// inline would have each copy optimised by itself, which takes minutes.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Portable<W>(Lanes<W>);
 
@@ -29,7 +30,7 @@ macro_rules! lanewise {
 
         impl<W: Word> $trait<$other> for Portable<W> {
             type Output = Self;
-            #[inline(always)]
+            #[inline]
             fn $name(self, other: $other) -> Self {
                 Self(Lanes::of(|lane| {
                     let ($a, $b) = (self.get(lane), other.$of(lane));
@@ -60,6 +61,11 @@ lanewise!(
     Shr shr(a, bits: u32) bits { ((a as u64 & u64::MAX >> (64 - W::BITS)) >> bits) as i64 }
 );
 
+#[inline(never)]
+fn call<T>(work: impl FnOnce() -> T) -> T {
+    work()
+}
+
 #[inline(always)]
 fn only(mask: Mask) -> usize {
     mask.trailing_zeros() as usize % LANES
@@ -86,7 +92,7 @@ impl<W: Word> Vector for Single<W> {
 
     #[inline(always)]
     fn apart<T>(work: impl FnOnce() -> T) -> T {
-        work()
+        call(work)
     }
 
     #[inline(always)]
@@ -199,7 +205,7 @@ impl Narrow for Single<i32> {
 }
 
 impl<W: Word> Portable<W> {
-    #[inline(always)]
+    #[inline]
     fn test(self, other: Self, holds: impl Fn(W, W) -> bool) -> Mask {
         let bit = |lane: usize| i64::from(holds(self.0.0[lane], other.0.0[lane])) << lane;
         Lanes::<W>::of(bit).0.iter().fold(0, |mask, &bit| mask | bit.into() as Mask)
@@ -210,63 +216,63 @@ impl<W: Word> Vector for Portable<W> {
     type Word = W;
     type Narrow = Portable<i32>;
 
-    #[inline(always)]
+    #[inline]
     fn splat(value: i64) -> Self {
         Self(Lanes::splat(value))
     }
 
-    #[inline(always)]
+    #[inline]
     fn load(from: &Lanes<W>, _: Mask) -> Self {
         Self(*from)
     }
 
-    #[inline(always)]
+    #[inline]
     fn lanes(self) -> Lanes<W> {
         self.0
     }
 
-    #[inline(always)]
+    #[inline]
     fn apart<T>(work: impl FnOnce() -> T) -> T {
-        work()
+        call(work)
     }
 
-    #[inline(always)]
+    #[inline]
     fn of_narrow(narrow: Portable<i32>) -> Self {
         Self(narrow.0.map(|word| (word as u32).into()))
     }
 
-    #[inline(always)]
+    #[inline]
     fn to_narrow(self) -> Portable<i32> {
         Portable(self.0.map(|word| word))
     }
 
-    #[inline(always)]
+    #[inline]
     fn max(self, other: Self) -> Self {
         Self(Lanes::of(|lane| self.0.0[lane].max(other.0.0[lane]).into()))
     }
 
-    #[inline(always)]
+    #[inline]
     fn min(self, other: Self) -> Self {
         Self(Lanes::of(|lane| self.0.0[lane].min(other.0.0[lane]).into()))
     }
 
-    #[inline(always)]
+    #[inline]
     fn less(self, other: Self, mask: Mask) -> Mask {
         self.test(other, |a, b| a < b) & mask
     }
 
-    #[inline(always)]
+    #[inline]
     fn equal(self, other: Self, mask: Mask) -> Mask {
         self.test(other, |a, b| a == b) & mask
     }
 
-    #[inline(always)]
+    #[inline]
     fn with(self, other: Self, mask: Mask) -> Self {
         let taken = Self(Lanes::of(|lane| -i64::from(i32::from(mask) & (1 << lane) != 0)));
         self ^ ((self ^ other) & taken)
     }
 
-    #[inline(always)]
+    #[inline]
     fn unpack(pack: Short<'_>, mask: Mask) -> Self {
         let base = i64::from(pack.base);
         match pack.width {
@@ -277,7 +283,7 @@ impl<W: Word> Vector for Portable<W> {
 }
 
 impl Narrow for Portable<i32> {
-    #[inline(always)]
+    #[inline]
     fn map_words(self, map: impl Fn(u32) -> f32) -> Self {
         Self(self.0.map(|word| (map(word as u32) as i32).into()))
     }
