@@ -67,6 +67,10 @@ been run. Putting the delay into the program settles it (Open MPI 4.1.4, three r
 | `Alltoallv`: by default, with the linear algorithm, and without `coll/tuned` | 251 to 252 | 349 to 353 | 97.8 to 98.0 |
 | `Ialltoallv` and a wait | 252 | 252 | 0 |
 
+The model's rule is still that a collective makes nobody wait for data that it does not move, and 0.2.0 predicts 0 for both
+rows. So the edges were taken out again, and the verdict only tells runs what the trace shows. That leaves the first row 98 ms too
+low under this library. [The edges](paths/library-holds-empty-members.patch) are the better choice if the rule is ever relaxed.
+
 ## Cancels that come too late
 
 Reviving a cancelled receive whenever its channel has a send left over was rejected: a job that cancels in

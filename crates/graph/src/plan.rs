@@ -10,7 +10,7 @@ use crate::recipe::Communicator;
 use crate::survey::RankSurvey;
 use crate::{Recipe, Survey, SurveySpec, shards, steps, windows};
 
-pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -> Recipe {
+pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Recipe {
     let present = survey.ranks.iter().filter(|rank| rank.events > 0);
     let origin_ns = present.map(|rank| rank.start_ns).min().unwrap_or(0);
     let start =
@@ -34,16 +34,7 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
     // A tight loop is interrupted now and then too.
     let pauses = (survey.long_pauses > survey.polling_loops / 16)
         .then_some("long pauses between polls, which make a wait end only at the next poll");
-    let (holding, open) = survey.holding.verdict(&survey.ranks);
-    spec.reading.holding = holding;
-    let kinds = Vec::from_iter(open.iter().map(|kind| format!("{kind:?}").to_lowercase()));
-    let open = (!kinds.is_empty()).then(|| {
-        format!(
-            "whether the library makes the members of {} calls wait for one with no data for them, \
-             which the trace leaves open",
-            kinds.join(" and ")
-        )
-    });
+    let holding = survey.holding.caveats(&survey.ranks);
     let plan = GraphPlan {
         origin: Nanos(origin_ns),
         rank_start: survey.ranks.iter().map(start).collect(),
@@ -56,7 +47,7 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
         evidence: Vec::new(),
         rivals: Vec::new(),
         keeps_node_stalls: false,
-        unmodelled: unmodelled.chain(pauses).map(str::to_owned).chain(open).collect(),
+        unmodelled: unmodelled.chain(pauses).map(str::to_owned).chain(holding).collect(),
         steps_are_found: spec.reading.rule.is_some(),
         clocks_are_estimated: spec.reading.clocks.iter().any(|clock| !clock.estimated.is_zero()),
         rank_node,

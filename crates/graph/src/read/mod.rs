@@ -27,7 +27,6 @@ pub use self::source::Chunks;
 pub(crate) use self::source::{Reading, Source};
 use crate::BuildError;
 use crate::health::Waits;
-use crate::survey::Series;
 use crate::table::{mix, mix_first, mix_second};
 
 /// A batch is a whole chunk, unless it reaches this many halves.
@@ -546,11 +545,7 @@ impl<'a> Reader<'a> {
         let channel = role.line(tag, comm).channel(role.ends(rank, peer));
         let has_request = part.request.is_some();
         let mut route = Route { role, peer, tag, comm, bytes, channel, has_request, ..VOID };
-        let holds =
-            |kind| reading.holding.binary_search(&Series { comm, kind, has_request }).is_ok();
         match part.kind {
-            PartKind::Collective(kind) if holds(kind) => route.tag = 0,
-            PartKind::SparseAlltoall if holds(Collective::Alltoall) => route.tag = 0,
             PartKind::SparseAlltoall => route.peer = SPARSE,
             PartKind::MatchedProbe | PartKind::MatchedRecv => route.message = part.request,
             _ => {}

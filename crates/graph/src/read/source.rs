@@ -11,7 +11,6 @@ use super::Fates;
 use crate::BuildError;
 use crate::clock::Clock;
 use crate::steps::{Labeller, Rule};
-use crate::survey::Series;
 
 /// Further from zero than this, differences between times could overflow.
 const MAX_TIME_NS: i64 = 1 << 61;
@@ -36,8 +35,6 @@ pub(crate) struct Reading {
     /// For channels whose sides differ in length, how many of their halves have partners.
     pub limits: FxHashMap<u64, u32>,
     pub fates: Fates,
-    /// Ascending. In these, every member counts as having data for every other.
-    pub holding: Vec<Series>,
 }
 
 #[derive(Clone)]

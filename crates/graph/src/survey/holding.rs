@@ -1,5 +1,6 @@
 //! Tells whether the library holds the members of a gather, allgather or all-to-all for one that has
 //! no data for them. MPI allows either, and only an instance to which that one came last can show which.
+//! The graph has no such edges, so runs are told unless the trace shows that the library has none either.
 //!
 //! The instances with the lowest keys are kept, so all ranks keep the same and surveys merge in any order.
 
@@ -17,10 +18,10 @@ const INSTANCES: (usize, usize) = (1 << 16, 1 << 25);
 
 /// Collectives that one algorithm of the library serves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Series {
-    pub comm: u64,
-    pub kind: Collective,
-    pub has_request: bool,
+struct Series {
+    comm: u64,
+    kind: Collective,
+    has_request: bool,
 }
 
 /// What some members saw of one instance.
@@ -94,8 +95,8 @@ impl Holding {
         }
     }
 
-    /// The series that hold all members, ascending, and the kinds of those that the trace leaves open.
-    pub fn verdict(&self, ranks: &[RankSurvey]) -> (Vec<Series>, BTreeSet<Collective>) {
+    /// What a prediction leaves out: the holding that the trace shows, and that which it leaves open.
+    pub fn caveats(&self, ranks: &[RankSurvey]) -> Vec<String> {
         let mut counts: BTreeMap<_, _> = self.uneven.iter().map(|&it| (it, [0u32; 2])).collect();
         for instance in self.instances.values() {
             if let (Some(counts), Some(holds)) =
@@ -109,9 +110,20 @@ impl Holding {
             members.entry(*comm).and_modify(|count| *count += 1);
         }
         counts.retain(|series, _| members[&series.comm] > 1);
-        let holding = counts.iter().filter(|&(_, &[free, held])| held >= free.max(1));
-        let open = counts.iter().filter(|&(_, &[free, held])| (free > 0) == (held > 0));
-        (holding.map(|(&it, _)| it).collect(), open.map(|(it, _)| it.kind).collect())
+        let caveat = |is_wanted: fn([u32; 2]) -> bool, state: &str| {
+            let wanted = counts.iter().filter(|&(_, &counts)| is_wanted(counts));
+            let kinds = BTreeSet::from_iter(wanted.map(|(series, _)| series.kind));
+            let kinds = Vec::from_iter(kinds.iter().map(|it| format!("{it:?}").to_lowercase()));
+            (!kinds.is_empty()).then(|| {
+                format!(
+                    "the library making the members of {} calls wait for one with no data for \
+                     them, which the trace {state}",
+                    kinds.join(" and ")
+                )
+            })
+        };
+        let shown = caveat(|[_, held]| held > 0, "shows");
+        shown.into_iter().chain(caveat(|counts| counts == [0; 2], "leaves open")).collect()
     }
 }
 

@@ -16,7 +16,6 @@ use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepCho
 use serde::{Deserialize, Serialize};
 
 use self::holding::Holding;
-pub(crate) use self::holding::Series;
 pub(crate) use self::lulls::Lull;
 use self::lulls::Turns;
 pub use self::partners::Partners;

@@ -61,11 +61,11 @@ fn empty_shares_and_early_leavers_give_one_graph_whatever_the_windows() {
 
 /// Rank 2 has no data for anybody, and comes first in turn 0. In turn 1 it comes at `late_us`, and
 /// the others leave at `leave_us`. Gives the ranks that a delay of it in turn 0 holds up there, and
-/// whether runs are warned.
+/// what runs are told that the trace does.
 fn held_by_an_empty_member(
     (kind, request): (PartKind, Option<u64>),
     [late_us, leave_us]: [i64; 2],
-) -> (Vec<usize>, bool) {
+) -> (Vec<usize>, String) {
     let collective = if let PartKind::Collective(it) = kind { it } else { Collective::Alltoall };
     let peer = if collective == Collective::Gather { RankId(0) } else { RankId::NONE };
     let mut trace = TraceBuilder::new(3);
@@ -95,19 +95,23 @@ fn held_by_an_empty_member(
     let graph = build(&trace, None);
     let after = replay(&graph, &|rank, event| i64::from((rank, event) == (2, 0)) * 5000 * US);
     let is_held = |&rank: &usize| after[rank][1 + usize::from(request.is_some())].end > 5000 * US;
-    let is_warned = graph.plan.unmodelled.iter().any(|what| what.contains("no data for them"));
-    ((0..2).filter(is_held).collect(), is_warned)
+    ((0..2).filter(is_held).collect(), told(&graph.plan.unmodelled))
+}
+
+fn told(unmodelled: &[String]) -> String {
+    let ends = unmodelled.iter().map(|it| it.split_once("no data for them, which the trace "));
+    ends.map(|parts| parts.unwrap().1).collect()
 }
 
 #[test]
-fn one_instance_tells_whether_all_wait_for_an_empty_member() {
+fn one_instance_tells_whether_the_library_waits_for_an_empty_member() {
     use Collective::{Allgather, Alltoall, Gather};
     let kinds = [Gather, Allgather, Alltoall].map(PartKind::Collective);
     for kind in kinds.into_iter().chain([PartKind::SparseAlltoall]) {
-        let all = if kind == PartKind::Collective(Gather) { vec![0] } else { vec![0, 1] };
         for form in [(kind, None), (kind, Some(1))] {
             let seen = [[2000, 2003], [2000, 1003], [500, 1003], [1100, 2000]];
-            let expected = [(all.clone(), false), (vec![], false), (vec![], true), (vec![], true)];
+            let expected =
+                ["shows", "", "leaves open", "leaves open"].map(|it| (vec![], it.into()));
             assert_eq!(seen.map(|us| held_by_an_empty_member(form, us)), expected, "{form:?}");
         }
     }
@@ -115,10 +119,8 @@ fn one_instance_tells_whether_all_wait_for_an_empty_member() {
 
 /// Ranks 0 and 1 exchange, and so do 2 and 3. Rank 1 comes first and rank 3 last.
 #[test]
-fn pairs_wait_for_each_other_only_where_the_library_holds_them() {
-    for (exits_us, expected) in
-        [([3103; 4], vec![0, 1, 2, 3]), ([3003, 3003, 3103, 3103], vec![0, 1])]
-    {
+fn a_delay_stays_in_its_pair_and_runs_are_told_where_the_library_holds_all() {
+    for (exits_us, expected) in [([3103; 4], "shows"), ([3003, 3003, 3103, 3103], "")] {
         let mut trace = TraceBuilder::new(4);
         for (rank, (entry_us, exit_us)) in
             (0..).zip([3000, 1000, 3050, 3100].into_iter().zip(exits_us))
@@ -131,7 +133,7 @@ fn pairs_wait_for_each_other_only_where_the_library_holds_them() {
         }
         let graph = build(&trace.finish(), None);
         let after = replay(&graph, &|rank, event| i64::from((rank, event) == (1, 0)) * 9000 * US);
-        assert_eq!(Vec::from_iter((0..4).filter(|&rank| after[rank][1].end > 9000 * US)), expected);
-        assert_eq!(graph.plan.unmodelled, [""; 0]);
+        assert_eq!(Vec::from_iter((0..4).filter(|&rank| after[rank][1].end > 9000 * US)), [0, 1]);
+        assert_eq!(told(&graph.plan.unmodelled), expected);
     }
 }
