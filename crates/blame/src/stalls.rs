@@ -13,10 +13,10 @@ use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::{CauseKind, Stall, StallKind, Stalls, StallsQuery, Verdict, Why};
 use crate::books::Books;
-use crate::excess::Overrun;
+use crate::excess::{Overrun, Speciality};
 use crate::rhythm::least_ns;
 use crate::stats::{median_ns, period};
-use crate::thresholds::{FEWEST, OTHER_KIND};
+use crate::thresholds::{FEWEST, OTHER_KIND, SLOW_GAP};
 use crate::why::Incident;
 use crate::{BlameError, Result, Run, Summary, words};
 
@@ -156,7 +156,7 @@ impl Run {
             (books.notable_ns(lengths.usual_ns), Vec::new(), Vec::new());
         let longest = |step: usize| summary.outline.phases[group.phase_at(step).index()].longest;
         let usual_wait_ns = median_ns((0..group.steps.len()).map(|step| longest(step).length.0));
-        for step in steps {
+        for step in steps.clone() {
             let phase = group.phase_at(step);
             let lost_ns = |phase| replay.as_ref().map_or(0, |own| own.lost_ns(self, phase));
             let (own_ns, waited_ns) = (lost_ns(phase), longest(step).length.0 - usual_wait_ns);
@@ -189,7 +189,8 @@ impl Run {
             } else if lengths.is_over(step, notable_ns) {
                 long.push(step);
             } else if !is_network
-                && size_ns >= notable_ns
+                // It cost no step anything, so it must be more than any machine's hiccup.
+                && size_ns >= crate::rhythm::notable_ns(lengths.usual_ns)
                 && 2 * waited_ns >= size_ns
                 && 2 * lost_ns(group.phase_at(step + 1)) < size_ns
             {
@@ -216,6 +217,18 @@ impl Run {
             } else if !is_known {
                 listing.entries.extend(sort.iter().map(|&step| summary.long_step(step)));
             }
+        }
+        // A heavier stage among the group's own ranks holds up every step, so that none stands out.
+        let is_heavier = |own: &Speciality| {
+            own.region.is_none()
+                && summary.plan.group_of(own.ranks[0]) == group
+                && own.beyond() > f64::from(SLOW_GAP)
+        };
+        if is_known
+            && listing.entries.is_empty()
+            && books.excess.specialities.iter().any(is_heavier)
+        {
+            listing.judge(self, &Vec::from_iter(steps), is_known)?;
         }
         Ok(listing)
     }
@@ -308,7 +321,11 @@ impl Listing {
     /// Judges steps of one sort by a typical one. `is_known` if the books have all their incidents.
     fn judge(&mut self, run: &Run, sort: &[usize], is_known: bool) -> Result<()> {
         let (summary, mut alike) = (&*run.summary, sort.to_vec());
-        let entry = summary.long_step(sort[sort.len() / 2]);
+        let mut entry = summary.long_step(sort[sort.len() / 2]);
+        if self.explain(run, &entry)?.verdict == Verdict::Healthy {
+            let worst = sort.iter().max_by_key(|&&step| summary.lengths.excess_ns(step));
+            entry = summary.long_step(*worst.unwrap_or(&entry.step));
+        }
         let why = self.explain(run, &entry)?;
         if why.verdict == Verdict::Origin || !is_known && why.verdict == Verdict::Undecided {
             self.entries.extend(sort.iter().map(|&step| summary.long_step(step)));

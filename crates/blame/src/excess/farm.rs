@@ -28,6 +28,8 @@ pub(crate) struct Totals {
 pub(crate) struct Farm {
     /// Each with its time in overruns.
     pub workers: BTreeMap<RankId, (Totals, f64)>,
+    /// The mean task of the workers that are not slow.
+    task_ns: f64,
 }
 
 impl Excess {
@@ -35,26 +37,37 @@ impl Excess {
     /// unlike numbers of tasks in about the same time.
     pub(super) fn find_farm(&self) -> Option<Farm> {
         let (&master, own) = self.totals.iter().max_by_key(|own| own.1.calls)?;
-        let others =
-            self.totals.iter().filter(|it| *it.0 != master && it.1.calls > 2 * FEWEST as u64);
-        let mut workers = BTreeMap::from_iter(others.map(|(&rank, &totals)| (rank, (totals, 0.))));
+        let mut stalled_ns = BTreeMap::<RankId, f64>::new();
         for own in self.overruns.iter().filter(|own| own.activity == Activity::Compute) {
-            workers.entry(own.rank).and_modify(|(_, ns)| *ns += f64::from(own.excess_ns));
+            *stalled_ns.entry(own.rank).or_default() += f64::from(own.excess_ns);
         }
+        // A stall may have left a worker no time for more than one task.
+        let worker = |(&rank, &totals): (&RankId, &Totals)| {
+            let stalled_ns = stalled_ns.get(&rank).copied().unwrap_or(0.);
+            let takes_part =
+                totals.calls > 2 * FEWEST as u64 || totals.calls > 0 && stalled_ns > 0.;
+            (rank != master && takes_part).then_some((rank, (totals, stalled_ns)))
+        };
+        let workers = BTreeMap::from_iter(self.totals.iter().filter_map(worker));
         let calls: u64 = workers.values().map(|it| it.0.calls).sum();
         let busy_ns = f64::from(median(workers.values().map(|it| it.0.busy_ns as f32)));
         let keeps_up = |(it, stalled_ns): &(Totals, f64)| {
             (it.busy_ns as f64 - stalled_ns) * (1. - 4. / it.calls as f64) <= 1.1 * busy_ns
         };
         let is_farm = own.calls.min(calls) as f32 >= SAME_ROLE * own.calls.max(calls) as f32
-            && 2 * own.usual_ns < busy_ns as i64
+            && 2 * own.usual_ns.min(own.busy_ns) < busy_ns as i64 * workers.len() as i64
             && workers.values().any(|it| it.0.calls * workers.len() as u64 != calls)
             && workers.values().all(keeps_up);
-        is_farm.then_some(Farm { workers })
+        let plain = workers.iter().filter(|own| self.slowdowns.iter().all(|it| it.rank != *own.0));
+        let [ns, tasks] = plain.fold([0.; 2], |[ns, tasks], (_, (own, stalled_ns))| {
+            [ns + own.busy_ns as f64 - stalled_ns, tasks + own.repeats as f64]
+        });
+        is_farm.then_some(Farm { workers, task_ns: ns / tasks.max(1.) })
     }
 }
 
 /// A worker whose tasks all take equally long, but for one stall.
+#[derive(Clone, PartialEq)]
 struct Worker {
     task_ns: f64,
     stalled_ns: f64,
@@ -73,20 +86,32 @@ impl Farm {
         };
         let mut workers =
             BTreeMap::from_iter(self.workers.iter().map(|(&rank, own)| (rank, worker(own))));
-        let was_ns = self.dealt_ns(&workers);
+        let was = workers.clone();
         for own in overruns.filter(|own| own.activity == Activity::Compute) {
             workers.entry(own.rank).and_modify(|it| it.stalled_ns -= f64::from(own.excess_ns));
         }
         for own in slowdowns.filter(|own| own.activity == Activity::Compute) {
             let tasks = self.workers.get(&own.rank).map_or(1, |it| it.0.repeats.max(1));
-            workers
-                .entry(own.rank)
-                .and_modify(|it| it.task_ns -= f64::from(own.excess_ns) / tasks as f64);
+            workers.entry(own.rank).and_modify(|it| match own.is_throughout {
+                true => it.task_ns = it.task_ns.min(self.task_ns),
+                false => it.task_ns -= f64::from(own.excess_ns) / tasks as f64,
+            });
         }
-        // A stall in a worker's last task leaves the others nothing to make up for.
-        let busy_ns =
-            self.workers.values().filter(|own| own.1 > 0.).map(|own| own.0.busy_ns as f64);
-        (self.dealt_ns(&workers) / busy_ns.fold(was_ns, f64::max)).min(1.)
+        if workers == was {
+            return 1.;
+        }
+        // The real farm's end counts, since a stall or a slow worker may have had the last task.
+        let busy_ns = |own: &(Totals, f64)| own.0.busy_ns as f64;
+        let end_ns = self.workers.values().map(busy_ns).fold(1., f64::max);
+        // No worker stood idle while tasks were left, so one that computed less took longer to fetch them.
+        let plain = self.workers.values().filter(|own| own.1 == 0.);
+        let dealing_ns = plain.map(busy_ns).fold(0., f64::max);
+        let last_ns = was.values().map(|own| own.task_ns).fold(0., f64::max);
+        for (worker, own) in workers.values_mut().zip(self.workers.values()) {
+            worker.task_ns +=
+                (dealing_ns - last_ns - busy_ns(own)).max(0.) / own.0.repeats.max(1) as f64;
+        }
+        (self.dealt_ns(&workers) / end_ns).min(1.)
     }
 
     /// How long the tasks take if each goes to the first worker that is free.

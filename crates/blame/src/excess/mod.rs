@@ -97,6 +97,8 @@ pub(crate) struct Speciality {
     pub region: Option<RegionId>,
     /// Summed over the ranks.
     pub busy_ns: i64,
+    /// The part of that which the others have no work to set against.
+    pub beyond_ns: i64,
 }
 
 /// Compute that all ranks of a role have more of in some steps than they usually do.
@@ -139,6 +141,12 @@ struct Load {
     busy_ns: f64,
     /// The regions in which it has work that its peers lack, with its time there.
     own_work: Vec<(RegionId, f32)>,
+}
+
+impl Speciality {
+    pub fn beyond(&self) -> f64 {
+        self.beyond_ns as f64 / self.busy_ns.max(1) as f64
+    }
 }
 
 impl Load {
@@ -231,7 +239,10 @@ impl Excess {
                 .iter_mut()
                 .find(|it| (&it.ranks, it.region) == (&own.ranks, own.region))
             {
-                Some(known) => known.busy_ns += own.busy_ns,
+                Some(known) => {
+                    known.busy_ns += own.busy_ns;
+                    known.beyond_ns += own.beyond_ns;
+                }
                 None => self.specialities.push(own),
             }
         }
@@ -442,7 +453,12 @@ mod tests {
         let (rank, ns) = (RankId(part % 2), 1 << part);
         Excess {
             heavier: heavier.collect(),
-            specialities: vec![Speciality { ranks: vec![rank], region: None, busy_ns: ns }],
+            specialities: vec![Speciality {
+                ranks: vec![rank],
+                region: None,
+                busy_ns: ns,
+                beyond_ns: 0,
+            }],
             totals: [(rank, Totals { busy_ns: ns, ..Totals::default() })].into(),
             uneven_ns: [((0, None), ns)].into(),
             ..Excess::default()

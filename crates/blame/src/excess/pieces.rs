@@ -12,7 +12,7 @@ use super::epoch::{Cell, Epoch, Track};
 use super::peers::Role;
 use super::{Excess, Load, Overrun, Slowdown};
 use crate::stats::{deviations, quantile};
-use crate::thresholds::{FEWEST, LONG_PIECE, SLOW_SHARE, SPIKE, USUAL_PARTS};
+use crate::thresholds::{FEWEST, LEAST_NS, LONG_PIECE, SLOW_SHARE, SPIKE, USUAL_PARTS};
 
 pub(super) fn by_region(cells: &[Cell]) -> BTreeMap<RegionId, Vec<f32>> {
     let mut regions = BTreeMap::<_, Vec<f32>>::new();
@@ -73,9 +73,15 @@ pub(super) fn examine(
                 load.error = 1.25 * below_ns / middle_ns / (count as f32).sqrt();
             }
         }
-        for cell in track.of(activity) {
-            let Some(&(over_ns, usual_ns)) = bars.get(&cell.region) else { continue };
-            if cell.ns > over_ns && cell.ns - usual_ns > epoch.least_ns {
+        let long = track.of(activity).iter().filter_map(|cell| {
+            bars.get(&cell.region).filter(|bar| cell.ns > bar.0).map(|&bar| (cell, bar))
+        });
+        // Slight overruns count if they add up to what would make the rank slow beside its peers.
+        let all_ns: f32 = long.clone().map(|(cell, (_, usual_ns))| cell.ns - usual_ns).sum();
+        let recur =
+            activity == Activity::Compute && load.share > 0. && all_ns > SLOW_SHARE * main.0;
+        for (cell, (over_ns, usual_ns)) in long {
+            if cell.ns - usual_ns > if recur { LEAST_NS } else { epoch.least_ns } {
                 let over_ns = over_ns.midpoint(cell.ns);
                 let by = Shortening::Trim { over_ns, to_ns: usual_ns };
                 found.overruns.push(Overrun::new(

@@ -93,11 +93,11 @@ impl Excess {
         for role in by_role(loads) {
             let ranks = Vec::from_iter(role.iter().map(|own| own.rank));
             if 2 * ranks.len() < plan.ranks() as usize && is_whole {
-                self.specialities.push(Speciality {
-                    ranks,
-                    region: None,
-                    busy_ns: role.iter().map(|own| own.busy_ns as i64).sum(),
-                });
+                let busy_ns = role.iter().map(|own| own.busy_ns as i64).sum();
+                let others = loads.iter().filter(|own| own.role != role[0].role);
+                let most_ns = others.map(|own| own.busy_ns as i64).max().unwrap_or(0);
+                let beyond_ns = busy_ns - most_ns * ranks.len() as i64;
+                self.specialities.push(Speciality { ranks, region: None, busy_ns, beyond_ns });
             }
             for (rank, (region, ns)) in
                 role.iter().flat_map(|own| own.own_work.iter().map(|it| (own.rank, it)))
@@ -109,7 +109,8 @@ impl Excess {
         }
         for (region, (mut ranks, busy_ns)) in regions {
             ranks.sort_unstable();
-            self.specialities.push(Speciality { ranks, region: Some(region), busy_ns });
+            let (region, beyond_ns) = (Some(region), busy_ns);
+            self.specialities.push(Speciality { ranks, region, busy_ns, beyond_ns });
         }
     }
 }

@@ -23,7 +23,7 @@ use self::search::{Heading, Search, weigh};
 use self::suspect::Finding;
 pub(crate) use self::suspect::Incident;
 use self::target::Target;
-use crate::answer::{Origin, Unexplained, Verdict, Why};
+use crate::answer::{Origin, OriginKind, Unexplained, Verdict, Why};
 use crate::books::Books;
 use crate::excess::Overrun;
 use crate::rhythm::least_ns;
@@ -80,6 +80,15 @@ impl Run {
         let is_beside = found.is_none() && target.wait.is_none();
         if is_beside {
             found = self.stall_meanwhile(&search.books, target)?;
+        }
+        if is_beside && found.is_none() && self.summary.plan.clocks_are_estimated {
+            // The slack that seems to absorb a stall is then an estimate too.
+            let is_own = |own: &Finding| {
+                (own.piece.phase, own.kind) == (target.phase, OriginKind::Compute)
+                    && own.excess_ns >= search.notable_ns()
+                    && search.books.stands_out(own.rank())
+            };
+            found = search.tried.iter().position(is_own).map(|at| search.tried.remove(at));
         }
         let is_beside = is_beside && found.is_some();
         if found.is_none() && self.summary.always_slow(&search.books).is_empty() {

@@ -354,13 +354,14 @@ impl<'a> Search<'a> {
                     ns -= lost_ns;
                 }
             }
-            let is_asked = usize::from(plan.rank_group[rank.index()]) == run.summary.group_index;
             let speciality = excess.specialities.iter().position(|own| {
-                own.region.map_or(!is_asked, |it| it == piece.region)
+                own.beyond_ns > 0
+                    && own.region.is_none_or(|it| it == piece.region)
                     && own.ranks.binary_search(&rank).is_ok()
             });
             if let Some(at) = speciality.filter(|_| activity == Activity::Compute) {
-                add(Heading::Bottleneck(at), ns.min(piece.within_ns(&self.target.span_ns)));
+                let ns = ns.min(piece.within_ns(&self.target.span_ns)) as f64;
+                add(Heading::Bottleneck(at), (ns * excess.specialities[at].beyond()) as i64);
             }
         }
         Ok(shares)

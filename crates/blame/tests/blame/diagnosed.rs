@@ -41,9 +41,7 @@ fn costly_faults_are_found_and_priced_and_none_is_invented() {
             *counts.lock().entry((own.class, own.mark)).or_default() += 1;
             // A slower network's price, and so that of what it hides, is often off by over a tenth.
             let has_network = job.faults.iter().any(|fault| fault.culprits().is_empty());
-            // In a farm, so is that of anything that costs only a task or two.
-            let worst =
-                if has_network || own.class == "farm" { Mark::Mispriced } else { Mark::Clean };
+            let worst = if has_network { Mark::Mispriced } else { Mark::Clean };
             *failures.lock() += u32::from(own.mark > worst);
             if own.mark > Mark::Clean {
                 let lines =
