@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::replay::task;
 use crate::scenario::changes::Changes;
-use crate::{Costs, Model, Scenario, SimError, Source, run_task};
+use crate::{Costs, Keeps, Model, Scenario, SimError, Source, Task, run_task};
 
 /// About so many events are replayed in each try, from at most so many places in the trace.
 const SAMPLED_EVENTS: u64 = 1_000_000;
@@ -202,6 +202,7 @@ fn steps_ns(
     let (plan, mut lengths) = (model.plan(), Vec::new());
     for windows in sample {
         let task = task(model, windows.clone(), rayon::current_num_threads());
+        let task = Task { keeps: Keeps::Tallies, ..task };
         let tally = run_task(model, task, None, source)?.0.tallies.swap_remove(0);
         // Anchored costs have more segments, each with its own clock.
         let (mut ends, mut base_ns, mut latest_ns) = (BTreeMap::<Phase, i64>::new(), 0, 0);

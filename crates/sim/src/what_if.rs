@@ -10,7 +10,7 @@ use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;
 
 use crate::replay::task;
-use crate::{Model, Replayer, Scenario, SimError, run_task};
+use crate::{Keeps, Model, Replayer, Scenario, SimError, Task, run_task};
 
 /// Fewer events do not pay for a task's start, and more would delay its being stopped.
 const TASK_EVENTS: Range<u64> = 250_000..40_000_000;
@@ -56,8 +56,8 @@ impl Replayer {
         let threads = threads / tasks.len().max(1);
         let gain = |windows: Range<u32>| {
             go_on()?;
-            let (output, _) =
-                run_task(&model, task(&model, windows.clone(), threads), None, &*self.source)?;
+            let task = Task { keeps: Keeps::Tallies, ..task(&model, windows.clone(), threads) };
+            let (output, _) = run_task(&model, task, None, &*self.source)?;
             let (ends, outline) = (&output.tallies[0].windows, self.outline());
             let mut gain = outline.window_start(WindowId(windows.end))
                 - outline.window_start(WindowId(windows.start));

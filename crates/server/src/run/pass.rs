@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::future::{Fuse, FusedFuture, FutureExt, OptionFuture};
 use ripplecast_api::ApiError;
 use ripplecast_schedule::{Scheduler, Spread, Workers};
-use ripplecast_sim::{Model, Task};
+use ripplecast_sim::{Keeps, Model, Task};
 use ripplecast_store::{BlobRef, Owner};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
@@ -221,30 +221,28 @@ impl<'a> Pass<'a> {
             .recorded
             .iter()
             .filter(|own| own.windows.start < windows.end && windows.start < own.windows.end);
-        let recorded = holding.filter_map(|own| own.baseline).collect();
+        let recorded = Vec::from_iter(holding.filter_map(|own| own.baseline));
         let before = self.done.range(..windows.start).next_back().map(|(_, before)| before);
         let start = before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end);
         let swept = self.sweeps.as_ref().and_then(|sweeps| sweeps.start_of(windows.start));
         let (start, baton) = (start.or(swept), swept.filter(|_| start.is_none()));
-        // Most questions are about the run as recorded, and a lone server would be slow to make
-        // a run's totals again.
+        // Totals add up to half to a dense task, and most questions are about the run as recorded.
+        // A difference has them for next to nothing, and would need a dense task to make them again.
+        let is_cheap = self.workers.together.len() == 1
+            || events >= TOTALS_RANK_EVENTS * u64::from(self.model.plan().ranks());
         let has_totals = self.number == 0
-            && (matches!(leader.terms.owner, Owner::Trace(_))
-                || self.workers.together.len() == 1
-                || events >= TOTALS_RANK_EVENTS * u64::from(self.model.plan().ranks()));
+            && (matches!(leader.terms.owner, Owner::Trace(_)) || is_cheap && !recorded.is_empty());
+        let keeps = match leader.terms.keeps {
+            Keeps::Summaries if !has_totals => Keeps::Tallies,
+            keeps => keeps,
+        };
         let assignment = Arc::new(Assignment {
             terms: leader.terms.clone(),
             id: leader.next_task(),
             has_totals,
             pass: self.number,
             start,
-            task: Task {
-                windows,
-                bounds,
-                protocol: leader.spec.protocol(),
-                in_flight,
-                keeps: leader.terms.keeps,
-            },
+            task: Task { windows, bounds, protocol: leader.spec.protocol(), in_flight, keeps },
             recorded,
             servers,
             timeout: FRAME_TIMEOUT * 2u32.pow(failures.min(6)),

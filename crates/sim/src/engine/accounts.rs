@@ -1,8 +1,9 @@
 //! Where the time went: by span while a tile runs, and by rank, region and node for a partition.
 
 use std::collections::BTreeMap;
+use std::hint::cold_path;
 
-use ripplecast_tile::program::{LANES, Mask, lanes_of};
+use ripplecast_tile::program::{Class, LANES, Mask, lanes_of};
 use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId, WaitKind, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
@@ -15,15 +16,15 @@ use crate::{Digest, LongestWait, PhaseOutline, Probe, RankTotals, RegionTotals, 
 const CAUSES: usize = 256;
 
 /// The waiting of one row.
-pub(super) struct Waiting<V> {
+pub(super) struct Waiting<V: Vector> {
     pub start: V,
-    /// Until the start of the latest cause. It is zero outside `late`.
-    pub length: V,
+    /// The start of the latest cause, which is after `start` in the lanes that are `late`.
+    pub latest: V,
     pub late: Mask,
     /// A bit for each [`WaitKind`] among the edges.
     pub kinds: u8,
-    /// That of the latest cause, and whether it is the same in all lanes.
-    pub origin: (V, bool),
+    /// That of the latest cause.
+    pub slot: V::Narrow,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -48,6 +49,8 @@ pub(super) struct Ledger {
     heat: BTreeMap<Phase, Vec<(u32, Nanos)>>,
     naming: Origins,
     pub probe: Option<Probe>,
+    /// If not, nothing is added to it.
+    pub has_totals: bool,
 }
 
 impl Ledger {
@@ -62,47 +65,29 @@ impl Ledger {
             heat: BTreeMap::new(),
             naming: Origins::of(plan),
             probe: None,
+            has_totals: true,
         }
     }
 
-    pub fn probed(self, probe: Option<Probe>) -> Self {
-        Self { probe, ..self }
+    pub fn probed(self, probe: Option<Probe>, has_totals: bool) -> Self {
+        let has_totals = has_totals && probe.as_ref().is_none_or(Probe::counts_any);
+        Self { probe, has_totals, ..self }
     }
 
-    /// Books some waiting, all of it to its latest cause. If its edges are of several kinds,
-    /// `by_kind` has the latest of each.
+    /// Books waiting, which is zero outside `late` and `sum_ns` in all, to the origins of some slots.
     #[inline(always)]
-    pub fn book_wait<V: Vector>(
+    fn book_causes<V: Vector>(
         &mut self,
-        (bundle, by_kind): (&mut Bundle<V::Word>, &ByKind<V::Word>),
-        region: RegionId,
-        Waiting { start, length, late, kinds, origin: (origin, is_one) }: Waiting<V>,
+        (origins, slot): (&[V::Word], V::Narrow),
+        (length, sum_ns): (V, i64),
+        late: Mask,
     ) {
-        let (waits, sum_ns) = (&mut self.regions[region.index()].waits.0, length.sum());
-        bundle.kinds |= kinds;
-        if kinds.is_power_of_two() {
-            let kind = kinds.ilog2() as usize;
-            bundle.waits[kind].add(length, late);
-            waits[kind].0 = waits[kind].0.wrapping_add(sum_ns);
-        } else {
-            let mut reached = start;
-            for kind in lanes_of(kinds.into()) {
-                let more = (reached.max(V::load(&by_kind[kind], late)) - reached).only(late);
-                bundle.waits[kind].add(more, late);
-                waits[kind].0 = waits[kind].0.wrapping_add(more.sum());
-                reached = reached + more;
-            }
-        }
-        let longest_ns = V::load(&bundle.longest_ns, late);
-        let longest_origin =
-            V::load(&bundle.longest_origin, late).with_where_less(origin, longest_ns, length);
-        longest_origin.store_all(&mut bundle.longest_origin, late);
-        longest_ns.max(length).store_all(&mut bundle.longest_ns, late);
-
-        if is_one {
-            let (rank, region) = self.naming.split(origin.get(late.trailing_zeros() as usize));
+        let first = slot.get(late.trailing_zeros() as usize);
+        if slot.equal(V::Narrow::splat(first), late) == late {
+            let (rank, region) = self.naming.split(origin_at(origins, first));
             return self.add_caused(rank, region, sum_ns);
         }
+        let origin = V::look_up(origins, slot, late);
         let bits = self.naming.region_bits;
         let (ranks, lane) = ((origin >> bits).to_narrow(), late.trailing_zeros() as usize);
         let first = ranks.get(lane) - lane as i64;
@@ -169,6 +154,9 @@ impl Ledger {
     }
 
     pub fn into_totals(mut self) -> Totals {
+        if !self.has_totals {
+            return Totals::default();
+        }
         self.add_causes();
         let caused = |ns: &i64| RankTotals { caused: Nanos(*ns), ..RankTotals::default() };
         let mut places = vec![(u32::MAX, 0); self.plan.rank_node.len()];
@@ -209,12 +197,90 @@ pub(super) struct Accounts {
     pub wait_digest: Lanes,
     phase_digest: Lanes,
     phases: Vec<(Phase, PhaseOutline)>,
+    /// The one of those that was used last, if any still is.
+    recent: usize,
 }
 
 impl Accounts {
     pub fn new(window: WindowId, shard: ShardId, zero_ns: i64, counts_waiting: bool) -> Self {
         let (wait_digest, phase_digest, phases) = Default::default();
-        Self { window, shard, zero_ns, counts_waiting, wait_digest, phase_digest, phases }
+        Self {
+            window,
+            shard,
+            zero_ns,
+            counts_waiting,
+            wait_digest,
+            phase_digest,
+            phases,
+            recent: 0,
+        }
+    }
+
+    #[inline(always)]
+    fn outline(&mut self, phase: Phase) -> &mut PhaseOutline {
+        if self.phases.get(self.recent).is_none_or(|own| own.0 != phase) {
+            self.find(phase);
+        }
+        &mut self.phases[self.recent].1
+    }
+
+    #[inline(never)]
+    fn find(&mut self, phase: Phase) {
+        let found = self.phases.binary_search_by_key(&phase, |&(own, _)| own);
+        self.recent = found.unwrap_or_else(|at| {
+            self.phases.insert(at, (phase, PhaseOutline::default()));
+            at
+        });
+    }
+
+    /// Books the waiting of a call of some class, all of it to its latest cause. If its edges are of
+    /// several kinds, `by_kind` has the latest of each.
+    #[inline(always)]
+    pub fn book_wait<V: Vector>(
+        &mut self,
+        ledger: &mut Ledger,
+        (bundle, class): (&mut Bundle<V::Word>, u32),
+        (by_kind, origins, classes): (&ByKind<V::Word>, &[V::Word], &[Class]),
+        Waiting { start, latest, mut late, kinds, slot }: Waiting<V>,
+    ) {
+        while late != 0 {
+            let (phase, same) = first_phase::<V>(bundle, late);
+            late &= !same;
+            if ledger.probe.as_ref().is_some_and(|probe| !probe.counts(phase)) {
+                continue;
+            }
+            let (window, length) = (self.window, (latest - start).only(same));
+            let (outline, mut reached, mut sum_ns) = (self.outline(phase), start, 0i64);
+            for kind in lanes_of(kinds.into()) {
+                let mut more = length;
+                if !kinds.is_power_of_two() {
+                    more = (reached.max(V::load(&by_kind[kind], same)) - reached).only(same);
+                    reached = reached + more;
+                }
+                let more_ns = more.sum();
+                outline.waits.0[kind].0 = outline.waits.0[kind].0.wrapping_add(more_ns);
+                if ledger.has_totals {
+                    let region = classes[class as usize].region.index();
+                    let of_region = &mut ledger.regions[region].waits.0[kind];
+                    (of_region.0, sum_ns) =
+                        (of_region.0.wrapping_add(more_ns), sum_ns.wrapping_add(more_ns));
+                    bundle.waits[kind].add(more, same);
+                }
+            }
+            if length.less(V::splat(outline.longest.length.0.min(V::Word::MAX)), same) != same {
+                cold_path();
+                let longest_ns = length.greatest(same);
+                let lane = length.equal(V::splat(longest_ns), same).trailing_zeros() as usize;
+                let [rank, cause] = [bundle.origin.get(lane), origin_at(origins, slot.get(lane))]
+                    .map(|origin| ledger.naming.split(origin).0);
+                let length = Nanos(longest_ns);
+                outline.longest.keep_longer(LongestWait { length, rank, cause, window });
+            }
+            if ledger.has_totals {
+                bundle.kinds |= kinds;
+                ledger.book_causes((origins, slot), (length, sum_ns), same);
+            }
+        }
     }
 
     /// Books some lanes' spans as far as their clocks.
@@ -227,28 +293,24 @@ impl Accounts {
     ) {
         let mut left = mask;
         while left != 0 {
-            let phase = bundle.phase.get(left.trailing_zeros() as usize);
-            let own = V::Narrow::splat(phase);
-            let same = V::Narrow::load(&bundle.phase, left).equal(own, left);
+            let (phase, same) = first_phase::<V>(bundle, left);
+            let own = V::Narrow::splat(phase.0.into());
             let clock = V::load(&bundle.clock, same);
             let weights = weight(V::Narrow::load(&bundle.salt, same) + own);
             let length = (clock - V::load(&bundle.booked, same)).only(same);
             length.add_weighted(weights, &mut self.phase_digest);
             clock.store(&mut bundle.booked, same);
-            let phase = Phase(phase as u32);
-            let at =
-                self.phases.binary_search_by_key(&phase, |&(own, _)| own).unwrap_or_else(|at| {
-                    self.phases.insert(at, (phase, PhaseOutline::default()));
-                    at
-                });
-            let outline = &mut self.phases[at].1;
-            outline.end = outline.end.max(Nanos(self.zero_ns.wrapping_add(clock.greatest(same))));
-            let busy_ns = take::<V>(&mut bundle.busy_ns, same);
-            if self.counts_waiting && ledger.probe.as_ref().is_none_or(|own| own.counts(phase)) {
-                busy_ns.add_into(&mut ledger.totals_of(self.shard, index).busy_ns.0, same);
-            }
-            if bundle.kinds != 0 {
-                self.book_waiting::<V>(ledger, (index, bundle), at, same);
+            let end = Nanos(self.zero_ns.wrapping_add(clock.greatest(same)));
+            let outline = self.outline(phase);
+            outline.end = outline.end.max(end);
+            if ledger.has_totals && self.counts_waiting {
+                let busy_ns = take::<V>(&mut bundle.busy_ns, same);
+                if ledger.probe.as_ref().is_none_or(|own| own.counts(phase)) {
+                    busy_ns.add_into(&mut ledger.totals_of(self.shard, index).busy_ns.0, same);
+                }
+                if bundle.kinds != 0 {
+                    self.book_waiting::<V>(ledger, (index, bundle), phase, same);
+                }
             }
             left &= !same;
         }
@@ -262,31 +324,21 @@ impl Accounts {
         &mut self,
         ledger: &mut Ledger,
         (index, bundle): (usize, &mut Bundle<V::Word>),
-        at: usize,
+        phase: Phase,
         mask: Mask,
     ) {
-        let (phase, outline) = &mut self.phases[at];
-        let (totals, mut waited, mut sum_ns) =
-            (ledger.totals_of(self.shard, index), V::splat(0), 0);
+        let (totals, mut waited) = (ledger.totals_of(self.shard, index), V::splat(0));
         for kind in lanes_of(bundle.kinds.into()) {
             let own = take::<V>(&mut bundle.waits[kind], mask);
             own.add_into(&mut totals.waits[kind].0, mask);
-            outline.waits.0[kind].0 = outline.waits.0[kind].0.wrapping_add(own.sum());
-            (waited, sum_ns) = (waited + own, own.sum().wrapping_add(sum_ns));
+            waited = waited + own;
         }
-        let lengths = take::<V>(&mut bundle.longest_ns, mask);
+        let sum_ns = waited.sum();
         if sum_ns == 0 {
             return;
         }
-        if lengths.less(V::splat(outline.longest.length.0.min(V::Word::MAX)), mask) != mask {
-            let length = Nanos(lengths.greatest(mask));
-            let lane = lengths.equal(V::splat(length.0), mask).trailing_zeros() as usize;
-            let [rank, cause] = [&bundle.origin, &bundle.longest_origin]
-                .map(|of| ledger.naming.split(of.get(lane)).0);
-            outline.longest.keep_longer(LongestWait { length, rank, cause, window: self.window });
-        }
         let (heat, node) = (
-            ledger.heat.entry(*phase).or_default(),
+            ledger.heat.entry(phase).or_default(),
             bundle.node.get(mask.trailing_zeros() as usize),
         );
         if V::Narrow::load(&bundle.node, mask).equal(V::Narrow::splat(node), mask) != mask {
@@ -308,7 +360,9 @@ impl Accounts {
         bundles: &mut [Bundle<V::Word>],
     ) -> Booked {
         for (index, bundle) in bundles.iter_mut().enumerate() {
-            prefetch(&ledger.ranks[self.shard.index()], index + 2, size_of::<BundleTotals>());
+            if ledger.has_totals {
+                prefetch(&ledger.ranks[self.shard.index()], index + 2, size_of::<BundleTotals>());
+            }
             let mask = bundle.in_span;
             self.book_spans::<V>(ledger, (index, bundle), mask);
         }
@@ -316,6 +370,19 @@ impl Accounts {
             .map(|lanes| std::mem::take(lanes).0.into_iter().fold(0, i64::wrapping_add));
         Booked { digest: Digest { waits, phases }, phases: std::mem::take(&mut self.phases) }
     }
+}
+
+/// The phase of the first of some lanes, and all of them that are in it.
+#[inline(always)]
+fn first_phase<V: Vector>(bundle: &Bundle<V::Word>, mask: Mask) -> (Phase, Mask) {
+    let phase = bundle.phase.get(mask.trailing_zeros() as usize);
+    (Phase(phase as u32), V::Narrow::load(&bundle.phase, mask).equal(V::Narrow::splat(phase), mask))
+}
+
+/// A damaged tile may name any slot.
+#[inline(always)]
+fn origin_at<W: Word>(origins: &[W], slot: i64) -> i64 {
+    origins.get(slot as usize).copied().unwrap_or_default().into()
 }
 
 fn fold(heat: &mut Vec<(u32, Nanos)>) {

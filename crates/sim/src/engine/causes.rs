@@ -18,8 +18,8 @@ pub(super) struct Causes<V: Vector> {
     pub ready: V,
     /// The latest start of a cause, or else of the wait itself.
     pub latest: V,
-    /// The latest cause's origin, in the lanes that are late, and whether it is the same in all lanes.
-    pub origin: (V, bool),
+    /// The latest cause's, in the lanes that are late.
+    pub slot: V::Narrow,
     /// A bit for each kind of wait among the edges.
     pub kinds: u8,
 }
@@ -46,6 +46,13 @@ pub(super) fn in_runs<V: Vector>(table: &[V::Word], Runs { starts, turn }: Runs,
     V::load(&second, mask).with_where_less(V::load(&first, mask), lanes, V::splat(turn.into()))
 }
 
+#[inline(always)]
+fn slots_of<N: Vector>(Runs { starts, turn }: Runs, mask: Mask) -> N {
+    let lanes = N::load(&Lanes::of(|lane| lane as i64), mask);
+    let (first, second) = (N::splat(starts[0].into()), N::splat(starts[1].into()));
+    lanes + second.with_where_less(first, lanes, N::splat(turn.into()))
+}
+
 /// When a wait ends, given one more of its edges.
 #[inline(always)]
 pub(super) fn after_edge<V: Vector>(ready: V, cause: V, cost_ns: V) -> V {
@@ -67,44 +74,36 @@ pub(super) fn cost_ns<V: Vector, const PART: bool, const PLAIN: bool>(
     cost_ns
 }
 
-/// Reads the edges of a wait, given the times and origins of slots and the costs of links. If they are of several kinds, `by_kind` gets the latest of each. It
-/// may be `PLAIN` unless the prices [change edges](Prices::changes_edges).
+/// Reads the edges of a wait, given the times of slots and the costs of links. If they are of several
+/// kinds, `by_kind` gets the latest of each. It may be `PLAIN` unless the prices [change edges](Prices::changes_edges).
 #[inline(always)]
 pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
     outer: &mut Tape<'_, PART>,
-    ([times, origins, link_ns], prices): ([&[V::Word]; 3], &Prices),
+    ([times, link_ns], prices): ([&[V::Word]; 2], &Prices),
     (bundle, wait): (&Bundle<V::Word>, Instruction),
     start: V,
     by_kind: &mut ByKind<V::Word>,
 ) -> Causes<V> {
-    let origins = &origins[..times.len()];
     let (mut tape, never) = (*outer, V::splat(V::Word::MIN));
     assert!(times.len().min(link_ns.len()) >= LANES, "tables have a row more than their entries");
-    let (mut ready, mut latest, mut origin, mut kinds) = (start, never, V::splat(0), 0u8);
+    let (mut ready, mut latest, mut slot, mut kinds) = (start, never, V::Narrow::splat(0), 0u8);
     if wait.code == Code::Cut {
         let slot = outer.edges(wait.mask).0.of_lane(1, 0);
         let ready = start.with(start.max(V::splat(row_of(times, slot)[0].into())), wait.mask);
-        let origin = (V::splat(row_of(origins, slot)[0].into()), true);
-        return Causes { ready, latest: ready, origin, kinds: 1 << wait.kind as u8 };
+        let slot = V::Narrow::splat(slot.into());
+        return Causes { ready, latest: ready, slot, kinds: 1 << wait.kind as u8 };
     }
-    // An origin that needs a look-up is noted as its slot, with all bits flipped.
-    let mut is_one = false;
     while tape.code() == Code::Edge {
         let edge = tape.take();
         let (mut mask, (sources, links)) = (edge.mask, tape.edges(edge.mask));
-        is_one = kinds == 0 && matches!(sources, Sources::One(_));
-        let (mut time, own_origin) = match sources {
+        let (mut time, own_slot) = match sources {
             Sources::One(slot) => {
-                (V::splat(row_of(times, slot)[0].into()), V::splat(row_of(origins, slot)[0].into()))
+                (V::splat(row_of(times, slot)[0].into()), V::Narrow::splat(slot.into()))
             }
-            Sources::Runs(runs) => (in_runs(times, runs, mask), in_runs(origins, runs, mask)),
+            Sources::Runs(runs) => (in_runs(times, runs, mask), slots_of(runs, mask)),
             Sources::Any(pack) => {
                 let slots = V::Narrow::unpack(pack, mask);
-                let origin = match pack.width <= V::NEAR_BITS {
-                    true => V::look_up_near(origins, (pack, slots), mask),
-                    false => V::splat(-1) - V::of_narrow(slots),
-                };
-                (V::look_up_near(times, (pack, slots), mask), origin)
+                (V::look_up_near(times, (pack, slots), mask), slots)
             }
         };
         let link_ns = entries::<V>(link_ns, links, mask);
@@ -125,14 +124,9 @@ pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
             let before = if kinds & kind == 0 { never } else { V::load(own, wait.mask) };
             before.max(time).store_all(own, wait.mask);
         }
-        origin = origin.with_where_less(own_origin, latest, time);
+        slot = latest.choose_where_less(time, [slot, own_slot]);
         (latest, kinds) = (latest.max(time), kinds | kind);
     }
     *outer = tape;
-    let unknown = origin.less(V::splat(0), start.less(latest, wait.mask));
-    if unknown != 0 {
-        let slots = (V::splat(-1) - origin).only(unknown).to_narrow();
-        origin = origin.with(V::look_up(origins, slots, unknown), unknown);
-    }
-    Causes { ready, latest: latest.max(start), origin: (origin, is_one), kinds }
+    Causes { ready, latest: latest.max(start), slot, kinds }
 }

@@ -50,14 +50,17 @@ impl<const PART: bool> Vectorised for Execute<'_, PART> {
 
     #[inline(always)]
     fn run<V: Vector<Word = i64>>(self) {
-        if PART { self.either::<Single, Single>() } else { self.either::<V, Portable<i64>>() }
+        match PART {
+            true => self.either::<Single, Single, V>(),
+            false => self.either::<V, Portable<i64>, V>(),
+        }
     }
 }
 
 impl<const PART: bool> Execute<'_, PART> {
-    /// `R` takes the rest of a row that overflows.
+    /// `R` takes the rest of a row that overflows, and `A` has the processor's instructions.
     #[inline(always)]
-    fn either<V: Vector<Word = i64>, R: Vector<Word = i64>>(self) {
+    fn either<V: Vector<Word = i64>, R: Vector<Word = i64>, A: Vector>(self) {
         let Self {
             run: TileRun { program, memory, state, .. },
             rules,
@@ -72,7 +75,7 @@ impl<const PART: bool> Execute<'_, PART> {
         if let Width::Narrow(memory) = memory {
             let (kernel, bundles) =
                 Kernel::new((wiring, rules, ledger, until), state, memory, &mut overflow);
-            tape = V::apart(
+            tape = A::apart(
                 #[inline(always)]
                 || kernel.rows::<V::Narrow, PART>(tape, bundles, cursor),
             );
@@ -87,7 +90,7 @@ impl<const PART: bool> Execute<'_, PART> {
             if let Some(rest) = rest {
                 tape = kernel.resume::<R, PART>(tape, bundles, &rest);
             }
-            tape = V::apart(
+            tape = A::apart(
                 #[inline(always)]
                 || kernel.rows::<V, PART>(tape, bundles, cursor),
             );
@@ -111,6 +114,8 @@ struct Kernel<'a, W> {
     /// Where the slots of posts end, and how many sources of noise each bundle has.
     posts: usize,
     sources: usize,
+    /// How many of the classes count as busy: those of compute, if there are totals.
+    computes: u32,
     until: u32,
 }
 
@@ -131,10 +136,12 @@ impl<'a, W: Word> Kernel<'a, W> {
     ) -> (Self, &'a mut [Bundle<W>]) {
         let sources = if detours.is_empty() { 0 } else { rules.patterns.len() };
         let posts = *posts_end as usize;
+        let computes =
+            if ledger.has_totals && accounts.counts_waiting { prices.computes } else { 0 };
         #[rustfmt::skip]
         let kernel = Self {
             wiring, rules, ledger, slots, link_ns, by_kind, prices, accounts, ready_log, overflow,
-            detours, posts, sources, until,
+            detours, posts, sources, computes, until,
         };
         (kernel, bundles)
     }
@@ -151,9 +158,10 @@ impl<'a, W: Word> Kernel<'a, W> {
         let mut read = std::mem::replace(&mut cursor.stage_post, cursor.post);
         // A tile that waits for no other runs in one go, and so stays in the cache.
         let is_cold = !PART && !self.wiring.inlets.is_empty();
+        let has_totals = self.ledger.has_totals;
         if is_cold {
             tape.prefetch(0, 256);
-            (0..2).for_each(|index| prefetch(bundles, index, Bundle::<W>::HOT_BYTES));
+            (0..2).for_each(|index| Bundle::prefetch(bundles, index, has_totals));
             self.slots.prefetch(read, 4 * ROW_SLOTS);
             read += 4 * ROW_SLOTS;
         }
@@ -166,11 +174,18 @@ impl<'a, W: Word> Kernel<'a, W> {
             }
             debug_assert!(code == Code::Row, "wiring is checked");
             if is_cold {
-                prefetch(bundles, operand as usize + 2, Bundle::<W>::HOT_BYTES);
+                Bundle::prefetch(bundles, operand as usize + 2, has_totals);
                 prefetch(self.detours, (operand as usize + 2) * self.sources, 128);
                 tape.prefetch(256, 128);
                 self.slots.prefetch(tape.post + 2 * ROW_SLOTS, ROW_SLOTS);
-                self.slots.prefetch(read, ROW_SLOTS);
+                prefetch(&self.slots.times, read as usize, ROW_SLOTS as usize * size_of::<W>());
+                if has_totals {
+                    prefetch(
+                        &self.slots.origins,
+                        read as usize,
+                        ROW_SLOTS as usize * size_of::<W>(),
+                    );
+                }
                 read = (read + ROW_SLOTS).min(cursor.post);
             }
             let mut row =
@@ -272,7 +287,7 @@ impl<'a, W: Word> Kernel<'a, W> {
         mut clock: V,
     ) -> Option<(Instruction, V)> {
         let (mut tape, bundle, prices, mask) = (*outer, &mut **bundle, &*self.prices, *mask);
-        let (quiet_ns, computes) = (V::load(&bundle.quiet_ns, mask), prices.computes);
+        let (quiet_ns, computes) = (V::load(&bundle.quiet_ns, mask), self.computes);
         let Slots { times, origins, .. } = &mut *self.slots;
         let (times, origins) = (&mut times[..self.posts], &mut origins[..self.posts]);
         let hit = loop {
@@ -331,7 +346,7 @@ impl<'a, W: Word> Kernel<'a, W> {
                 Some(Overflow { row: (row.index, row.mask), work, work_ns, has_waited });
             return false;
         }
-        if work.operand < self.prices.computes {
+        if work.operand < self.computes {
             row.bundle.busy_ns.add(end - start, row.mask);
         }
         end.store_all(&mut row.bundle.clock, row.mask);
@@ -350,18 +365,19 @@ impl<'a, W: Word> Kernel<'a, W> {
         let (bundle, mask) = (&mut *row.bundle, wait.mask);
         let event = V::Narrow::load(&bundle.event, mask) + tape.even_times(mask);
         event.store_all(&mut bundle.event, mask);
-        let tables = ([&self.slots.times[..], &self.slots.origins, self.link_ns], &*self.prices);
-        let Causes { ready, latest, origin, kinds } = match self.prices.changes_edges() {
+        let tables = ([&self.slots.times[..], self.link_ns], &*self.prices);
+        let Causes { ready, latest, slot, kinds } = match self.prices.changes_edges() {
             true => causes::<V, PART, false>(tape, tables, (bundle, wait), start, self.by_kind),
             false => causes::<V, PART, true>(tape, tables, (bundle, wait), start, self.by_kind),
         };
         (ready - start).add_weighted(weight(event), &mut self.accounts.wait_digest);
-        let (mut late, mut length) = (start.less(latest, mask), latest - start);
+        let mut late = start.less(latest, mask);
         if let Some(probe) = self.ledger.probe.as_ref().filter(|_| self.accounts.counts_waiting) {
             cold_path();
             if let Some(on_wait) = probe.on_wait.as_ref().filter(|_| late != 0) {
                 let (naming, zero_ns) = (self.slots.naming, self.slots.zero_ns);
-                let [from, to, origins] = [start.lanes(), latest.lanes(), origin.0.lanes()];
+                let origins = V::look_up(&self.slots.origins, slot, late).lanes();
+                let [from, to] = [start.lanes(), latest.lanes()];
                 let mut waits = [Wait::default(); LANES];
                 for (lane, wait) in lanes_of(late).zip(&mut waits) {
                     let (cause, cause_region) = naming.split(origins.get(lane));
@@ -378,15 +394,11 @@ impl<'a, W: Word> Kernel<'a, W> {
                 on_wait(&waits[..late.count_ones() as usize]);
             }
             late = if probe.counts_any() { late } else { 0 };
-            for lane in lanes_of(late) {
-                late &= !(Mask::from(!probe.counts(Phase(bundle.phase.0[lane] as u32))) << lane);
-            }
-            length = length.only(late);
         }
         if late != 0 && self.accounts.counts_waiting {
-            let region = self.wiring.classes[wait.operand as usize].region;
-            let waiting = Waiting { start, length, late, kinds, origin };
-            self.ledger.book_wait((bundle, self.by_kind), region, waiting);
+            let waiting = Waiting { start, latest, late, kinds, slot };
+            let tile = (&*self.by_kind, &self.slots.origins[..], &self.wiring.classes[..]);
+            self.accounts.book_wait(self.ledger, (bundle, wait.operand), tile, waiting);
         }
         if self.prices.scales {
             V::Narrow::splat(HALF).store(&mut bundle.fraction, mask);

@@ -53,12 +53,9 @@ impl Staged {
         self.wiring().stages.get(self.stage).map(|stage| stage.level)
     }
 
-    /// A stage's part of the list of needs, and of sends.
-    fn lists(&self, stage: usize) -> [Range<usize>; 2] {
-        let stages = &self.wiring().stages;
-        let (before, own) =
-            (stages.get(stage.wrapping_sub(1)).copied().unwrap_or_default(), stages[stage]);
-        [before.needs as usize..own.needs as usize, before.sends as usize..own.sends as usize]
+    /// Where a stage's part of the list of sends begins.
+    fn sends_before(&self, stage: usize) -> usize {
+        self.wiring().stages.get(stage.wrapping_sub(1)).map_or(0, |own| own.sends as usize)
     }
 
     /// Runs the next stage, and gives its part of the list of sends.
@@ -76,9 +73,22 @@ impl Staged {
 
     /// The same without running it.
     pub fn pass(&mut self) -> Range<usize> {
-        self.stage += 1;
-        let [_, sends] = self.lists(self.stage - 1);
-        sends
+        self.pass_until(self.stage + 1)
+    }
+
+    fn pass_until(&mut self, stage: usize) -> Range<usize> {
+        let first = std::mem::replace(&mut self.stage, stage);
+        self.sends_before(first)..self.sends_before(stage)
+    }
+
+    /// Asks for what those sends will read of the wiring, which has left the cache since the last.
+    fn prefetch_sends(&self, sends: Range<usize>) {
+        let wiring = self.wiring();
+        for &Prefix { channel, values } in &wiring.sends[sends] {
+            let (all, unsent) = (wiring.outlets[channel as usize], &self.unsent[channel as usize]);
+            let count = (unsent.end - all + values).saturating_sub(unsent.start);
+            prefetch(&wiring.outlet_slot, unsent.start as usize, 4 * count as usize + 32);
+        }
     }
 
     /// Takes one of the list of sends: the shard that it is for, the first value's place in that
@@ -99,20 +109,26 @@ struct Open {
     inlets: InletSlots,
     /// For each inlet, how many of its first values have come.
     received: Vec<u32>,
-    /// How many of the next stage's needs are known to be met.
+    /// How many of the list of needs are known to be met, and the next of them.
     met: usize,
+    awaited: Option<Prefix>,
     is_listed: bool,
     /// How many of its cuts it has passed.
     cuts: usize,
 }
 
 impl Open {
-    fn can_run(&mut self) -> bool {
-        let [needs, _] = self.staged.lists(self.staged.stage);
-        let needs = &self.staged.wiring().needs[needs];
+    /// The first stage that cannot run yet.
+    fn reach(&mut self) -> usize {
+        let Wiring { needs, stages, .. } = self.staged.wiring();
         let is_met = |need: &&Prefix| self.received[need.channel as usize] >= need.values;
         self.met += needs[self.met..].iter().take_while(is_met).count();
-        self.met == needs.len()
+        self.awaited = needs.get(self.met).copied();
+        if self.awaited.is_none() {
+            return stages.len();
+        }
+        let ahead = stages[self.staged.stage..].iter();
+        self.staged.stage + ahead.take_while(|stage| stage.needs as usize <= self.met).count()
     }
 
     #[inline]
@@ -154,7 +170,9 @@ impl Open {
 
     /// Whether it has just become able to run.
     fn wakes(&mut self) -> bool {
-        let wakes = !self.is_listed && self.can_run();
+        let is_met = |need: Prefix| self.received[need.channel as usize] >= need.values;
+        let wakes =
+            !self.is_listed && self.awaited.is_none_or(is_met) && self.reach() > self.staged.stage;
         self.is_listed |= wakes;
         wakes
     }
@@ -211,8 +229,15 @@ impl Levels {
         let inlets = InletSlots::new(&staged.run.program.inlets, wiring.first_inlet_slot());
         let received = vec![0; wiring.inlets.len()];
         staged.run.memory.empty(wiring.first_inlet_slot()..staged.cursor.join);
-        let mut open =
-            Box::new(Open { staged, inlets, received, met: 0, is_listed: true, cuts: 0 });
+        let mut open = Box::new(Open {
+            staged,
+            inlets,
+            received,
+            met: 0,
+            awaited: None,
+            is_listed: true,
+            cuts: 0,
+        });
         for same in held.chunk_by(|a, b| a.0 == b.0) {
             open.receive(same[0].0, same.iter().map(|&(_, place, value)| (place, value)))?;
         }
@@ -251,15 +276,13 @@ impl Levels {
         };
         let from = context.shard(place);
         let (setting, first) = (self.turn.setting(model, from), open.staged.cursor.instruction);
-        while open.staged.level().is_some() && open.can_run() {
-            open.met = 0;
+        let reach = open.reach();
+        while open.staged.stage < reach {
             let sends = match open.staged.wiring().cuts.get(open.cuts).copied() {
                 // Only a baseline has anything to do between stages.
                 _ if context.task.keeps != Keeps::Baseline => {
-                    let mut sends = open.staged.pass();
-                    while open.staged.level().is_some() && open.can_run() {
-                        (sends.end, open.met) = (open.staged.pass().end, 0);
-                    }
+                    let sends = open.staged.pass_until(reach);
+                    open.staged.prefetch_sends(sends.clone());
                     open.staged.catch_up(setting, &mut context.ledger);
                     sends
                 }

@@ -1,21 +1,19 @@
 //! The part of a running tile that lies in lanes, of 32 bits while its times [fit](crate::span) and
 //! then of 64. Times here count from the slots' zero. The width never changes a result.
 
+use std::mem::offset_of;
+
 use ripplecast_tile::program::Mask;
 use ripplecast_tile::{Decoder, WaitKind};
 
 use super::slots::{Origins, Slots};
 use crate::noise::Detours;
-use crate::vector::{Lanes, Word};
+use crate::vector::{Lanes, Word, prefetch};
 
 /// Up to 16 ranks, with what every row needs first.
 #[derive(Clone, Debug, Default)]
 #[repr(C)]
 pub(super) struct Bundle<W> {
-    /// The lanes that have entered a phase.
-    pub in_span: Mask,
-    /// A bit for each of `waits` that may not be zero.
-    pub kinds: u8,
     pub clock: Lanes<W>,
     /// Work that ends by then meets no detour, and fits the lanes.
     pub quiet_ns: Lanes<W>,
@@ -23,14 +21,16 @@ pub(super) struct Bundle<W> {
     pub origin: Lanes<W>,
     /// The number of the event that waited last, plus the `salt`.
     pub event: Lanes<i32>,
-    /// The compute, the longest wait and the waiting of each kind since the span was last booked.
+    pub phase: Lanes<i32>,
+    /// The lanes that have entered a phase.
+    pub in_span: Mask,
+    /// A bit for each of `waits` that may not be zero.
+    pub kinds: u8,
+    /// For totals: the compute, and the waiting of each kind, since the span was last booked.
     pub busy_ns: Lanes<W>,
-    pub longest_ns: Lanes<W>,
-    pub longest_origin: Lanes<W>,
     pub waits: ByKind<W>,
     pub fraction: Lanes<i32>,
     pub profile: Lanes<i32>,
-    pub phase: Lanes<i32>,
     pub salt: Lanes<i32>,
     pub node: Lanes<i32>,
     /// The time up to which the span is booked.
@@ -40,8 +40,14 @@ pub(super) struct Bundle<W> {
 pub(super) type ByKind<W> = [Lanes<W>; WaitKind::COUNT];
 
 impl<W> Bundle<W> {
-    /// As far as the waiting for senders.
-    pub const HOT_BYTES: usize = std::mem::offset_of!(Self, waits) + size_of::<Lanes<W>>();
+    /// Asks for what every row needs of one of some. With totals, that ends at the waiting for senders.
+    #[inline(always)]
+    pub fn prefetch(all: &[Self], index: usize, has_totals: bool) {
+        match has_totals {
+            true => prefetch(all, index, offset_of!(Self, waits) + size_of::<Lanes<W>>()),
+            false => prefetch(all, index, offset_of!(Self, in_span)),
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -80,15 +86,14 @@ impl Width {
         let wide = |lanes: &Lanes<i32>| lanes.map(|word| word);
         let bundle = |own: &Bundle<i32>| {
             let Bundle { in_span, kinds, event, fraction, profile, phase, salt, node, .. } = *own;
-            let Bundle { clock, origin, busy_ns, longest_ns, longest_origin, booked, .. } = own;
-            let [clock, origin, busy_ns, longest_ns, longest_origin, booked] =
-                [clock, origin, busy_ns, longest_ns, longest_origin, booked].map(wide);
+            let Bundle { clock, origin, busy_ns, booked, .. } = own;
+            let [clock, origin, busy_ns, booked] = [clock, origin, busy_ns, booked].map(wide);
             // Each rank's next piece of work finds it again.
             let quiet_ns = Lanes::splat(i64::MIN);
             let waits = own.waits.each_ref().map(wide);
             #[rustfmt::skip]
             let own = Bundle {
-                in_span, kinds, clock, quiet_ns, origin, event, busy_ns, longest_ns, longest_origin, waits,
+                in_span, kinds, clock, quiet_ns, origin, event, busy_ns, waits,
                 fraction, profile, phase, salt, node, booked,
             };
             own

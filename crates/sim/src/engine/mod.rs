@@ -84,6 +84,9 @@ impl Protocol {
 /// What a task keeps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Keeps {
+    /// Those alone, which takes the least time.
+    Tallies,
+    /// Also totals.
     #[default]
     Summaries,
     /// Also what a [`difference`] needs. Only for the run as recorded, under [`Protocol::Ahead`].

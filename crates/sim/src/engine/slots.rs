@@ -1,5 +1,6 @@
 //! The values of one tile's slots, and the batches in which they travel between partitions.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use ripplecast_tile::program::LANES;
@@ -115,6 +116,13 @@ impl<W: Word> Slots<W> {
     #[inline(always)]
     pub fn join(&mut self, slot: u32, inputs: &[u32]) {
         let (mut latest, mut origin) = (W::cut(W::MIN), W::cut(W::MAX));
+        // A branch is foreseen only once the latest seldom changes.
+        let (first, inputs) = inputs.split_at(inputs.len().min(2 * LANES));
+        for &input in first {
+            let (time, own) = (self.times[input as usize], self.origins[input as usize]);
+            let is_greater = (time > latest) | ((time == latest) & (own < origin));
+            (latest, origin) = (latest.max(time), select_unpredictable(is_greater, own, origin));
+        }
         for &input in inputs {
             let time = self.times[input as usize];
             if time >= latest {

@@ -108,8 +108,6 @@ pub(crate) trait Vector:
     type Word: Word;
     /// The same lanes with 32 bits each.
     type Narrow: Narrow;
-    /// A pack no wider is cheap to [look up](Self::look_up_near).
-    const NEAR_BITS: u32 = 0;
 
     fn splat(value: i64) -> Self;
     fn load(from: &Lanes<Self::Word>, mask: Mask) -> Self;

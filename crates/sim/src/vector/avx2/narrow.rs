@@ -9,6 +9,9 @@ use ripplecast_tile::program::{LANES, Mask};
 use super::Table;
 use crate::vector::{self, Lanes, Vector, operators, plain};
 
+/// A pack no wider is looked up in two registers.
+const NEAR_BITS: u32 = 4;
+
 #[derive(Clone, Copy)]
 pub(super) struct Narrow(pub [__m256i; 2]);
 
@@ -130,7 +133,6 @@ operators!(Narrow:
 impl Vector for Narrow {
     type Word = i32;
     type Narrow = Self;
-    const NEAR_BITS: u32 = 4;
 
     #[inline(always)]
     fn splat(value: i64) -> Self {
@@ -266,7 +268,7 @@ impl Vector for Narrow {
     #[inline(always)]
     fn look_up_near(table: &[i32], (pack, index): (Short<'_>, Self), mask: Mask) -> Self {
         match table.get(pack.base as usize..).and_then(<[i32]>::first_chunk) {
-            Some(&near) if pack.width <= Self::NEAR_BITS => {
+            Some(&near) if pack.width <= NEAR_BITS => {
                 (index - Self::splat(pack.base.into())).pick(Self::load(&Lanes(near), mask))
             }
             _ => Self::look_up(table, index, mask),

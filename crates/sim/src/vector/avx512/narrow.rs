@@ -8,6 +8,9 @@ use ripplecast_tile::program::{LANES, Mask};
 
 use crate::vector::{self, Lanes, Vector, operators, plain};
 
+/// A pack no wider is looked up in two registers.
+const NEAR_BITS: u32 = 5;
+
 #[derive(Clone, Copy)]
 pub(super) struct Narrow(pub __m512i);
 
@@ -61,7 +64,6 @@ operators!(Narrow:
 impl Vector for Narrow {
     type Word = i32;
     type Narrow = Self;
-    const NEAR_BITS: u32 = 5;
 
     #[inline(always)]
     fn splat(value: i64) -> Self {
@@ -174,7 +176,7 @@ impl Vector for Narrow {
         let near = table.get(pack.base as usize..).unwrap_or_default().as_chunks().0;
         let offset = index - Self::splat(pack.base.into());
         match near.first_chunk::<8>() {
-            _ if pack.width <= Self::NEAR_BITS && near.len() >= 2 => offset.pick(near),
+            _ if pack.width <= NEAR_BITS && near.len() >= 2 => offset.pick(near),
             Some(near) if pack.width <= 7 => {
                 let low = offset.pick(near).with(offset.pick(&near[2..]), offset.has(32));
                 let high = offset.pick(&near[4..]).with(offset.pick(&near[6..]), offset.has(32));

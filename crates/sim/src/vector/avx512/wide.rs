@@ -9,6 +9,9 @@ use ripplecast_tile::program::{LANES, Mask};
 use super::narrow::Narrow;
 use crate::vector::{Lanes, Vector, operators, plain};
 
+/// A pack no wider is looked up in two registers.
+const NEAR_BITS: u32 = 5;
+
 #[derive(Clone, Copy)]
 pub(super) struct Wide(__m512i, __m512i);
 
@@ -47,7 +50,6 @@ operators!(Wide:
 impl Vector for Wide {
     type Word = i64;
     type Narrow = Narrow;
-    const NEAR_BITS: u32 = 5;
 
     #[inline(always)]
     fn splat(value: i64) -> Self {
@@ -139,7 +141,7 @@ impl Vector for Wide {
     #[inline(always)]
     fn look_up_near(table: &[i64], (pack, index): (Short<'_>, Narrow), mask: Mask) -> Self {
         let near = table.get(pack.base as usize..).unwrap_or_default().as_chunks().0.first_chunk();
-        let Some(&[low, high]) = near.filter(|_| pack.width <= Self::NEAR_BITS) else {
+        let Some(&[low, high]) = near.filter(|_| pack.width <= NEAR_BITS) else {
             return Self::look_up(table, index, mask);
         };
         let [low, high] = [Self::load(&Lanes(low), mask), Self::load(&Lanes(high), mask)];
