@@ -13,6 +13,7 @@ use ripplecast_tile::program::Code;
 use ripplecast_tile::{Decoder, ShardId, WindowId};
 
 const REPEATS: usize = 3;
+const SLAB_WINDOWS: usize = 10;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -79,27 +80,28 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// Times the sweep of the longest segment as one slab, if that has several windows.
+/// Times the sweep of the longest segment's first slab, whole and then in strips.
 fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> {
     let segment = model.segments().max_by_key(|windows| windows.len()).unwrap_or_default();
     if segment.len() < 2 || !Unpacker::suits(model) {
         return Ok(());
     }
-    for _ in 0..REPEATS {
+    for in_strips in [[false; REPEATS], [true; REPEATS]].concat() {
         let (mut unpacker, mut events) = (Unpacker::new(model, WindowId(segment.start), None)?, 0.);
         let began = cpu_time::ThreadTime::now();
-        for window in (segment.start..segment.end - 1).map(WindowId) {
+        for window in (segment.start..segment.end - 1).take(SLAB_WINDOWS).map(WindowId) {
             let reads = Unpacker::reads(model, window);
             let tiles = reads.iter().map(|read| graph.read(read)).collect::<Result<Vec<_>, _>>()?;
             unpacker.add(&tiles.concat())?;
             events += graph.plan.windows[window.index()].events as f64;
         }
-        let (bytes, mut slab, unpacked) = (unpacker.bytes(), unpacker.finish(), began.elapsed());
-        slab.sweep(None)?;
+        let (mut slab, unpacked) = (unpacker.finish(in_strips), began.elapsed());
+        let (bytes, lag) = (slab.bytes(), slab.lag());
+        while slab.poll_part()?.is_some() {}
         let [unpack_ns, sweep_ns] =
             [unpacked, began.elapsed() - unpacked].map(|took| took.as_nanos() as f64 / events);
         println!(
-            "    an event takes {unpack_ns:.2} ns to unpack, {:.2} bytes, and {sweep_ns:.3} ns to sweep",
+            "    an event takes {unpack_ns:.2} ns to unpack, {:.2} bytes, and {sweep_ns:.3} ns to sweep, with a lag of {lag:.2}",
             bytes as f64 / events
         );
     }

@@ -26,7 +26,8 @@ impl Program {
         match spec.pattern {
             Pattern::Ocean => ocean(spec),
             Pattern::Solver => solver(spec),
-            Pattern::Split => split(spec),
+            Pattern::Split => split(spec, true),
+            Pattern::SplitUncut => split(spec, false),
             Pattern::Coupled => coupled(spec),
             Pattern::Hotspot => hotspot(spec, false),
             Pattern::HotspotEven => hotspot(spec, true),
@@ -99,7 +100,7 @@ fn solver(spec: &Spec) -> Program {
     })
 }
 
-fn split(spec: &Spec) -> Program {
+fn split(spec: &Spec, has_cuts: bool) -> Program {
     let cast = one_group(spec);
     let [rows, columns] =
         [mesh::east_west, mesh::north_south].map(|of| links(spec, of(0..spec.ranks)));
@@ -115,7 +116,7 @@ fn split(spec: &Spec) -> Program {
                 plan.add(&cast, &[task("pack", 1, 30 * US, 8)], blocking(&columns, 2, bytes));
             }
         }
-        if plan.step() % 10 == 9 {
+        if has_cuts && plan.step() % 10 == 9 {
             plan.add(&cast, &[task("diagnostics", 1, 200 * US, 8)], allreduce(CommId::WORLD));
         }
     })

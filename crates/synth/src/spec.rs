@@ -34,6 +34,8 @@ pub enum Pattern {
     Solver,
     /// 240 blocking exchanges a step, and an allreduce every tenth step.
     Split,
+    /// The same with no collective at all.
+    SplitUncut,
     /// An ocean, an atmosphere, a coupler and I/O servers, with large sends open across steps.
     Coupled,
     /// An irregular, shuffled mesh, on which a moving 5% of the ranks have 40% of the events.
@@ -58,10 +60,11 @@ impl Pattern {
         [Self::Ocean, Self::Solver, Self::Split, Self::Coupled, Self::Hotspot];
 
     /// Every pattern, under the name that users know it by.
-    pub const NAMES: [(&str, Self); 10] = [
+    pub const NAMES: [(&str, Self); 11] = [
         ("ocean", Self::Ocean),
         ("solver", Self::Solver),
         ("split", Self::Split),
+        ("split-uncut", Self::SplitUncut),
         ("coupled", Self::Coupled),
         ("hotspot", Self::Hotspot),
         ("hotspot-even", Self::HotspotEven),

@@ -22,6 +22,11 @@ const SERVER_CUTS: usize = 4;
 /// So many others can each take over a part of a server's work, if that has some windows.
 const SERVER_ROWS: usize = 3;
 const ROW_WINDOWS: usize = 4;
+/// A relay through more servers than this waits for its sweeps, which overlap only if slabs are short
+/// and neighbours lie on different servers. So these take their whole windows in several rounds.
+const LONG_CREW: usize = 12;
+const ROUNDS: usize = 4;
+const ROUND_WINDOWS: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cell {
@@ -130,8 +135,11 @@ impl Placement {
             let crew = next..fair.clamp(next + 1, count - rows_after);
             next = crew.end;
             let cuts = recipe.shard_bounds(crew.len());
-            for (at, member) in crew.clone().enumerate() {
-                let own = share(pair[1] - pair[0], crew.len(), at);
+            let rounds =
+                ((pair[1] - pair[0]) as usize / crew.len() / ROUND_WINDOWS).clamp(1, ROUNDS);
+            let turns = crew.len() * if crew.len() > LONG_CREW { rounds } else { 1 };
+            for (at, member) in crew.clone().cycle().take(turns).enumerate() {
+                let own = share(pair[1] - pair[0], turns, at);
                 let cell = |(shards, index): (&[u32], usize)| Cell {
                     shards: shards[0]..shards[1],
                     holders: holders(index, copy(member)),

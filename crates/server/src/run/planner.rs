@@ -25,6 +25,11 @@ const RANK_EVENTS: u64 = 400;
 const TASK_CORES: u32 = 16;
 /// Tasks that a group in a cluster takes beyond those that fill its cores.
 const SPARE_SLOTS: u64 = 1;
+/// The same in a relay. All of a server's slabs get their starts at about the same time, and one that it
+/// had no slot for would go to a server that must fetch the tiles.
+const RELAYED_SLOTS: usize = 6;
+/// A team can relay its own segments if each takes no more servers than this.
+const RELAY_SERVERS: usize = 8;
 /// What one run may hold in open windows on one server, or for each core if that is more.
 const SERVER_BYTES: u64 = 560 << 20;
 const CORE_BYTES: u64 = 32 << 20;
@@ -131,7 +136,8 @@ impl Shape {
 
     /// Whether so many servers can work in small groups that have nothing to do with each other.
     pub fn keeps_busy(&self, servers: usize) -> bool {
-        self.partitions.is_none() && self.parallel_segments * CREW_SERVERS >= servers
+        let each = if self.may_be_relayed() { RELAY_SERVERS } else { CREW_SERVERS };
+        self.partitions.is_none() && self.parallel_segments * each >= servers
     }
 
     /// Whoever chooses partitions or a protocol wants to see them work.
@@ -294,7 +300,8 @@ impl Planner<'_> {
                 }
             }
         }
-        groups.into_values().collect()
+        let spare = if groups.len() > 1 { RELAYED_SLOTS } else { 0 };
+        groups.into_values().map(|own| GroupPlan { slots: own.slots + spare, ..own }).collect()
     }
 
     /// Every worker, once: those that hold each row of tiles, and then the rest.

@@ -123,6 +123,17 @@ impl Checkpoint {
         }
     }
 
+    /// Adds a part to what there is so far. One that is not of some shards is the whole.
+    pub fn merge_into(all: &mut Option<Self>, part: Self) -> &Self {
+        match (all, part) {
+            (Some(all @ Self::Shards(_)), part @ Self::Shards(_)) => {
+                all.merge(part);
+                all
+            }
+            (all, part) => all.insert(part),
+        }
+    }
+
     /// About what it takes in memory.
     pub fn bytes(&self) -> usize {
         let bytes = |own: &ShardState| 8 * size_of_val(&*own.clocks) + size_of_val(&*own.carried);

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_sim::{Checkpoint, InstructionSet, LocalRun, MemoryGraph, Model, Outline, Output};
-use ripplecast_sim::{Read, Replayer, Scenario, SimError, Source, Task, Unpacker, run_task};
-use ripplecast_synth::Pattern;
+use ripplecast_sim::{Read, Replayer, Scenario, SimError, Slab, Source, Task, Unpacker, run_task};
+use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::WindowId;
+use ripplecast_trace::{MemoryTrace, TraceBuilder};
 
 use crate::engine::{long_cases, random_program, seeds};
 use crate::oracle::{self, Case};
@@ -27,11 +28,49 @@ impl Source for Relayed {
     }
 }
 
+/// How many slabs ended some shards before they had the start of all, and how many cuts were passed over.
+#[derive(Default)]
+struct Counts {
+    slabs: usize,
+    overlapped: usize,
+    passed: usize,
+}
+
+/// Gives a slab its start a shard at a time, and makes it go as far as it can after each.
+fn sweep(mut slab: Slab, start: Option<Checkpoint>, counts: &mut Counts) -> Checkpoint {
+    let mut parts = match start {
+        Some(Checkpoint::Shards(all)) => {
+            Vec::from_iter(all.into_iter().map(|own| Checkpoint::Shards([own].into())))
+        }
+        whole => Vec::from_iter(whole),
+    };
+    match slab.windows().start % 3 {
+        0 => fastrand::Rng::with_seed(slab.windows().start.into()).shuffle(&mut parts),
+        1 => parts.reverse(),
+        _ => {}
+    }
+    let (mut end, mut overlaps, mut count) = (None, false, 0);
+    while !slab.is_over() {
+        match slab.poll_part().unwrap() {
+            Some(part) => {
+                (overlaps, count) = (overlaps || !parts.is_empty(), count + 1);
+                Checkpoint::merge_into(&mut end, part);
+            }
+            None => slab.handle_start(parts.pop().expect("it has all of its start")),
+        }
+    }
+    assert!(count <= Slab::PARTS);
+    counts.overlapped += usize::from(overlaps);
+    counts.passed += slab.cuts_passed_over();
+    end.unwrap()
+}
+
 /// The state after some windows. They are unpacked with no knowledge of the start, if they can be.
 fn swept(
     (model, graph): (&Arc<Model>, &MemoryGraph),
-    mut windows: Range<u32>,
+    (mut windows, in_strips): (Range<u32>, bool),
     mut state: Option<Checkpoint>,
+    counts: &mut Counts,
 ) -> Checkpoint {
     let mut is_ahead = true;
     while !windows.is_empty() {
@@ -42,14 +81,19 @@ fn swept(
             windows.start += 1;
         }
         if !unpacker.windows().is_empty() {
-            state = Some(unpacker.finish().sweep(state.as_ref()).unwrap());
+            state = Some(sweep(unpacker.finish(in_strips), state, counts));
         }
     }
     state.unwrap()
 }
 
 /// Runs each slab of so many windows from its swept start, and gives what all of them found.
-fn relay(graph: &MemoryGraph, model: &Arc<Model>, size: usize, place: &str) -> (Output, Relayed) {
+fn relay(
+    graph: &MemoryGraph,
+    model: &Arc<Model>,
+    (size, counts): (usize, &mut Counts),
+    place: &str,
+) -> (Output, Relayed) {
     let (mut outputs, mut starts) = (Vec::new(), BTreeMap::new());
     for segment in model.segments() {
         for first in segment.clone().step_by(size) {
@@ -58,10 +102,15 @@ fn relay(graph: &MemoryGraph, model: &Arc<Model>, size: usize, place: &str) -> (
             let task = Task::new(model, windows.clone(), 1);
             let (mut output, _) = run_task(model, task, start, graph).expect(place);
             if let Some(end) = output.end.take() {
-                let swept = swept((model, graph), windows.clone(), start.cloned());
-                let [own, engines] = [&swept, &end].map(|it| postcard::to_stdvec(it).unwrap());
-                assert!(own == engines, "{place}, windows {windows:?}");
-                starts.insert(windows.end, swept);
+                let swept = [false, true].map(|in_strips| {
+                    let own = (windows.clone(), in_strips);
+                    let swept = swept((model, graph), own, start.cloned(), counts);
+                    let [own, engines] = [&swept, &end].map(|it| postcard::to_stdvec(it).unwrap());
+                    assert!(own == engines, "{place}, windows {windows:?}, {in_strips}");
+                    swept
+                });
+                counts.slabs += 1;
+                starts.extend(swept.map(|swept| (windows.end, swept)));
             }
             outputs.push(output);
         }
@@ -69,16 +118,14 @@ fn relay(graph: &MemoryGraph, model: &Arc<Model>, size: usize, place: &str) -> (
     (Output::merge(outputs), Relayed(graph.clone(), starts))
 }
 
-/// Returns how many slabs were swept.
-fn matches_the_oracle(graph: &MemoryGraph, cases: &[Case], name: &str) -> usize {
-    let mut slabs = 0;
+fn matches_the_oracle(graph: &MemoryGraph, cases: &[Case], name: &str) -> Counts {
+    let mut counts = Counts::default();
     for (case, size) in cases.iter().filter(|case| !case.model_costs).zip([1, 3, 2].iter().cycle())
     {
         let (place, scenario) = (format!("{name}: {case:?}, slabs of {size}"), case.scenario());
         let model = Arc::new(Model::new(graph.plan.clone(), &scenario).unwrap());
         let (Output { tallies, totals, traffic, .. }, relayed) =
-            relay(graph, &model, *size, &place);
-        slabs += relayed.1.len();
+            relay(graph, &model, (*size, &mut counts), &place);
         let outline = Outline::join(&model, &tallies[0]).unwrap();
         let expected = oracle::replay(graph, case);
         assert_eq!(outline.digest(), expected.digest, "{place}");
@@ -87,21 +134,24 @@ fn matches_the_oracle(graph: &MemoryGraph, cases: &[Case], name: &str) -> usize 
         let run = LocalRun { outlines, range: None, totals, traffic, replayer };
         assert!(timeline(&run) == expected.timeline, "{place}");
     }
-    slabs
+    counts
 }
 
 #[test]
 fn every_pattern_matches_the_oracle() {
     for pattern in Pattern::APPLICATIONS {
         let graph = laid_out(&generated(pattern), Some(1_500), 23);
-        assert!(matches_the_oracle(&graph, &Case::all(), &pattern.to_string()) > 20, "{pattern}");
+        assert!(
+            matches_the_oracle(&graph, &Case::all(), &pattern.to_string()).slabs > 20,
+            "{pattern}"
+        );
     }
 }
 
 #[test]
 fn times_too_long_for_narrow_lanes_match_the_oracle() {
     let graph = laid_out(&generated(Pattern::Ocean), Some(700), 5);
-    assert!(matches_the_oracle(&graph, &long_cases(), "ocean") > 20);
+    assert!(matches_the_oracle(&graph, &long_cases(), "ocean").slabs > 20);
 }
 
 #[test]
@@ -118,9 +168,73 @@ fn random_programs_match_the_oracle() {
     let mut slabs = 0;
     for seed in 0..seeds(24) {
         let graph = laid_out(&random_program(seed), Some(150), [3, 19][seed as usize % 2]);
-        slabs += matches_the_oracle(&graph, &cases, &format!("seed {seed}"));
+        slabs += matches_the_oracle(&graph, &cases, &format!("seed {seed}")).slabs;
     }
     assert!(slabs > 100);
+}
+
+#[test]
+fn sections_that_meet_no_detour_are_passed_over() {
+    let trace = Spec { ranks_per_node: 8, ..Spec::new(Pattern::Solver, 48, 2, 3) }.in_memory();
+    let graph = laid_out(&trace, Some(6_000), 1);
+    let one_clock = |jitter| Case { jitter, exact_clock: true, ..Case::default() };
+    for case in [
+        one_clock(vec!["share=5%,detour=30us,pattern=coscheduled"]),
+        one_clock(vec!["node=1,share=1%,detour=20us,pattern=periodic"]),
+        one_clock(vec!["rank=7,share=3%,detour=15us", "rank=40,detour=90ms,period=100ms"]),
+        Case { slow_comm: Some(("halo", 13)), ..one_clock(vec!["rank=9,share=4%,detour=9us"]) },
+        Case {
+            delay: Some((5, 1, 3_000_000_000)),
+            ..one_clock(vec!["rank=9,share=2%,detour=40us"])
+        },
+    ] {
+        let counts = matches_the_oracle(&graph, &[case.clone(), case.clone()], "solver");
+        assert!(counts.passed > 100, "{case:?}: {}", counts.passed);
+    }
+}
+
+/// Ranks in a line swap messages with those near them, with no collective. Some `are_open` over a step.
+fn line(ranks: u32, length_ns: i64, are_open: bool) -> MemoryTrace {
+    let (mut trace, rng) =
+        (TraceBuilder::new(ranks).ranks_per_node(16), &mut fastrand::Rng::with_seed(1));
+    for (step, rank) in (0..40).flat_map(|step| (0..ranks).map(move |rank| (step, rank))) {
+        let began_ns = i64::from(step) * length_ns;
+        let own = trace
+            .rank(rank)
+            .step(step)
+            .bytes(8)
+            .compute(rng.i64(length_ns / 2..length_ns * 9 / 10));
+        let now_ns = own.now_ns();
+        let peers = [rank.checked_sub(3), Some(rank + 3).filter(|&peer| peer < ranks)];
+        for (peer, at) in peers.into_iter().flatten().zip(1..) {
+            own.send(peer, now_ns + 100 * at);
+        }
+        for (peer, at) in peers.into_iter().flatten().zip(0..).filter(|_| !are_open || step > 0) {
+            own.recv(peer, began_ns + length_ns - 1_000 + 100 * at);
+        }
+    }
+    trace.finish()
+}
+
+#[test]
+fn a_slab_ends_its_first_strips_before_it_has_the_start_of_its_last() {
+    let none = Case::default;
+    let cases = [
+        Case { jitter: vec!["share=9%,detour=70us"], ..none() },
+        Case { slow_compute: Some((170, 13)), ..none() },
+        // Times outgrow narrow lanes in the middle of a slab, and strips start far apart.
+        Case {
+            jitter: vec!["rank=300,detour=250ms,period=280ms"],
+            slow_compute: Some((300, 900)),
+            ..none()
+        },
+        Case { delay: Some((900, 9, 2_000_000_000)), ..none() },
+    ];
+    for (length_ns, are_open) in [(100_000, false), (100_000, true), (30_000_000, false)] {
+        let graph = laid_out(&line(1_024, length_ns, are_open), Some(12_000), 1);
+        let counts = matches_the_oracle(&graph, &cases, &format!("{length_ns} {are_open}"));
+        assert!(counts.overlapped > 4, "{length_ns} {are_open}: {}", counts.overlapped);
+    }
 }
 
 #[test]
@@ -135,8 +249,12 @@ fn every_variant_and_instruction_set_ends_as_the_engine_does() {
         for instructions in InstructionSet::all() {
             let mut model = Model::passes(&graph.plan, &study, 8).unwrap().remove(0);
             model.instructions = instructions;
-            let (output, relayed) =
-                relay(&graph, &Arc::new(model), 2, &format!("{instructions:?}"));
+            let (output, relayed) = relay(
+                &graph,
+                &Arc::new(model),
+                (2, &mut Counts::default()),
+                &format!("{instructions:?}"),
+            );
             assert!(output.tallies.len() == 3 && !relayed.1.is_empty());
         }
     }

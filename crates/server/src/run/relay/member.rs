@@ -1,15 +1,16 @@
 //! A server's part in a relay: it unpacks a slab, waits for the baton, sweeps, and hands it on.
 //!
-//! The next server asks for the baton long before there is one, so it takes a single trip. The saved
-//! copy, which the leader tells of, is for those that could not ask or got no answer.
+//! The next server asks for each part of the baton long before there is one, so it takes a single trip.
+//! The saved copy, which the leader tells of, is for those that could not ask or got no answer.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{FutureExt, pending, try_join_all};
+use futures::future::try_join_all;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Effort};
@@ -19,18 +20,18 @@ use ripplecast_store::BlobRef;
 use ripplecast_tile::WindowId;
 use ripplecast_trace::{Nanos, ServerId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::Server;
 use crate::build::Graph;
 use crate::calls::NO_TIMEOUT;
-use crate::memory::{self, User};
+use crate::memory::{self, Reservation, User};
 use crate::run::member::{Prepared, mailboxes};
 use crate::run::messages::{Address, Failure, Terms};
 use crate::run::planner::window_bytes;
 use crate::run::stopping::given_up;
-use crate::run::{failure, record};
+use crate::run::{failure, kept, record};
 
 /// How many windows' tiles are being read while one is unpacked, counting its own.
 const READ_AHEAD: usize = 3;
@@ -54,6 +55,8 @@ pub(super) struct SweepSlab {
     pub after: Vec<ServerId>,
     /// A slab that turns out larger is swept in parts.
     pub most_bytes: u64,
+    /// Whether batons may come and go a few shards at a time.
+    pub in_strips: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,13 +76,16 @@ impl Request for SweepSlab {
 /// An encoded [`Checkpoint`].
 #[derive(Clone, Serialize, Deserialize)]
 enum Baton {
-    Here(Payload),
+    /// That of some shards, or of all.
+    Part(Payload),
+    /// It came in so many parts.
+    Ended(usize),
     Saved(BlobRef),
 }
 
-/// It is answered once the server has the baton.
+/// It is answered once the server has that part of the baton.
 #[derive(Serialize, Deserialize)]
-struct GetBaton(Place);
+struct GetBaton(Place, usize);
 
 impl Request for GetBaton {
     const NAME: &'static str = "run.baton";
@@ -95,7 +101,8 @@ impl Frame for Known {
     const NAME: &'static str = "run.baton_saved";
 }
 
-type Slot = watch::Sender<Option<Baton>>;
+/// A baton's parts so far. Any but a part is the last, and stands for all later ones too.
+type Slot = watch::Sender<Vec<Baton>>;
 
 /// What a server keeps of one attempt's relays.
 #[derive(Default)]
@@ -110,10 +117,21 @@ impl Batons {
         self.held.lock().entry((place.pass, place.window)).or_default().clone()
     }
 
-    async fn get(&self, place: Place) -> Baton {
+    async fn until<T>(&self, place: Place, find: impl Fn(&[Baton]) -> Option<T>) -> T {
         let held = self.at(place);
-        let baton = held.subscribe().wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
-        baton.expect("the sender is held")
+        let found =
+            held.subscribe().wait_for(|all| find(all).is_some()).await.map(|all| find(&all));
+        found.ok().flatten().expect("the sender is held")
+    }
+
+    async fn get(&self, place: Place, part: usize) -> Baton {
+        let is_last = |own: &&Baton| !matches!(own, Baton::Part(_));
+        self.until(place, |all| all.get(part).or(all.last().filter(is_last)).cloned()).await
+    }
+
+    async fn saved(&self, place: Place) -> BlobRef {
+        self.until(place, |all| if let [Baton::Saved(blob)] = all { Some(*blob) } else { None })
+            .await
     }
 
     /// Whether sweeps need all of so many cores. The whole run waits for them, so its other work
@@ -153,11 +171,11 @@ pub(in crate::run) fn register(server: &Arc<Server>) {
         };
         mailboxes.over.run_until_cancelled(work).await.unwrap_or_else(|| Err(given_up().into()))
     });
-    server.handle(|server, _, GetBaton(place)| async move {
-        mailboxes(&server, place.task).0.batons.get(place).await
+    server.handle(|server, _, GetBaton(place, part)| async move {
+        mailboxes(&server, place.task).0.batons.get(place, part).await
     });
     server.on_frame(|server, _, Known(place, blob)| {
-        mailboxes(server, place.task).0.batons.at(place).send_replace(Some(Baton::Saved(blob)));
+        mailboxes(server, place.task).0.batons.at(place).send_replace(vec![Baton::Saved(blob)]);
     });
 }
 
@@ -182,7 +200,7 @@ struct Sweeper<'a> {
     server: &'a Arc<Server>,
     graph: &'a Arc<Graph>,
     model: &'a Arc<Model>,
-    batons: &'a Batons,
+    batons: &'a Arc<Batons>,
     request: &'a SweepSlab,
 }
 
@@ -190,99 +208,167 @@ fn since(began: Instant) -> Nanos {
     Nanos(began.elapsed().as_nanos() as i64)
 }
 
+type Parts = mpsc::UnboundedReceiver<Bytes>;
+
 impl Sweeper<'_> {
     async fn run(&self) -> Result<Swept, ApiError> {
-        let SweepSlab { ref terms, first, end, most_bytes, .. } = *self.request;
-        let (began, mut effort) = (Instant::now(), Effort::default());
-        let (start, mut waited) = (self.start().shared(), Duration::ZERO);
-        let unpacking_bytes = most_bytes + unpacker_bytes(self.model);
-        let needed = || memory::reserve(self.server, User::Run, unpacking_bytes);
-        let ahead = async {
-            loop {
-                let ready = Instant::now();
-                let spare = async {
-                    let turns = self.server.state::<Unpacking>();
-                    let turn = turns.take(self.server.config.threads).await;
-                    (Some(turn), memory::reserve_spare(self.server, unpacking_bytes).await)
-                };
-                let (turn, mut held) = tokio::select! {
-                    spare = spare => spare,
-                    _ = start.clone() => (None, needed().await),
-                };
-                waited += ready.elapsed();
-                let slab = self.unpack(first.window..end, None, &mut effort).await?;
-                held.shrink_to(slab.bytes());
-                drop(turn);
-                let ready = Instant::now();
-                // A slab can be unpacked again, so nobody waits for its memory while it lies idle.
-                let unpacked = tokio::select! {
-                    biased;
-                    _ = start.clone() => Some((held, slab)),
-                    () = memory::shortage(self.server) => {
-                        drop((held, slab));
-                        start.clone().await?;
-                        None
-                    }
-                };
-                waited += ready.elapsed();
-                if let Some(unpacked) = unpacked {
-                    return Ok(unpacked);
+        let ((sender, parts), begun) = (mpsc::unbounded_channel(), CancellationToken::new());
+        tokio::select! {
+            biased;
+            Err(error) = self.receive(sender, &begun) => Err(error),
+            swept = self.sweep_all(parts, &begun) => swept,
+        }
+    }
+
+    /// Passes the parts of the slab's start on as they come, and says when they have `begun` to.
+    async fn receive(
+        &self,
+        parts: mpsc::UnboundedSender<Bytes>,
+        begun: &CancellationToken,
+    ) -> Result<(), ApiError> {
+        let (Self { server, model, .. }, &SweepSlab { first, start, ref after, in_strips, .. }) =
+            (self, self.request);
+        if model.segment_of(WindowId(first.window)).start != first.window {
+            let ask = |(from, part)| async move {
+                if from == server.id {
+                    return Some((from, self.batons.get(first, part).await));
                 }
+                Some((from, server.net.call(from, &GetBaton(first, part), NO_TIMEOUT).await.ok()?))
+            };
+            let count = if in_strips { Slab::PARTS } else { 1 };
+            let each = after.iter().flat_map(|&from| (0..=count).map(move |part| (from, part)));
+            // By server, the parts that have come, and how many there are.
+            let mut counts = BTreeMap::<ServerId, (usize, Option<usize>)>::new();
+            let mut asked = FuturesUnordered::from_iter(each.map(ask));
+            let mut saved = pin!(self.batons.saved(first));
+            let blob = loop {
+                let (from, baton) = match start {
+                    Some(blob) => break blob,
+                    None => tokio::select! {
+                        biased;
+                        Some(reply) = asked.next() => match reply {
+                            Some(reply) => reply,
+                            None => continue,
+                        },
+                        blob = &mut saved => break blob,
+                    },
+                };
+                let (come, all) = counts.entry(from).or_default();
+                match baton {
+                    Baton::Part(Payload(bytes)) => {
+                        *come += 1;
+                        parts.send(bytes).ok();
+                        begun.cancel();
+                    }
+                    Baton::Ended(count) => *all = Some(count),
+                    Baton::Saved(blob) => break blob,
+                }
+                if *all == Some(*come) {
+                    return Ok(());
+                }
+            };
+            parts.send(server.store.get(&blob).await?).ok();
+        }
+        begun.cancel();
+        Ok(())
+    }
+
+    /// Unpacks the slab before its start has `begun` to come, if there is room. Adds to `waited`.
+    async fn unpack_ahead(
+        &self,
+        begun: &CancellationToken,
+        (effort, waited): (&mut Effort, &mut Duration),
+    ) -> Result<(Reservation, Slab), ApiError> {
+        let SweepSlab { first, end, .. } = *self.request;
+        loop {
+            let ready = Instant::now();
+            let spare = async {
+                let turns = self.server.state::<Unpacking>();
+                let turn = turns.take(self.server.config.threads).await;
+                (Some(turn), memory::reserve_spare(self.server, self.unpacking_bytes()).await)
+            };
+            let (turn, mut held) = tokio::select! {
+                spare = spare => spare,
+                () = begun.cancelled() => (None, self.reserve().await),
+            };
+            *waited += ready.elapsed();
+            let slab = self.unpack(first.window..end, None, effort).await?;
+            held.shrink_to(slab.bytes());
+            drop(turn);
+            let ready = Instant::now();
+            // A slab can be unpacked again, so nobody waits for its memory while it lies idle.
+            let unpacked = tokio::select! {
+                biased;
+                () = begun.cancelled() => Some((held, slab)),
+                () = memory::shortage(self.server) => {
+                    drop((held, slab));
+                    begun.cancelled().await;
+                    None
+                }
+            };
+            *waited += ready.elapsed();
+            if let Some(unpacked) = unpacked {
+                return Ok(unpacked);
             }
-        };
-        let ((mut held, mut slab), mut state) = tokio::try_join!(ahead, start.clone())?;
+        }
+    }
+
+    fn unpacking_bytes(&self) -> u64 {
+        self.request.most_bytes + unpacker_bytes(self.model)
+    }
+
+    async fn reserve(&self) -> Reservation {
+        memory::reserve(self.server, User::Run, self.unpacking_bytes()).await
+    }
+
+    async fn sweep_all(
+        &self,
+        mut parts: Parts,
+        begun: &CancellationToken,
+    ) -> Result<Swept, ApiError> {
+        let SweepSlab { ref terms, first, end, .. } = *self.request;
+        let (began, mut effort, mut waited) = (Instant::now(), Effort::default(), Duration::ZERO);
+        let (mut held, mut slab) = self.unpack_ahead(begun, (&mut effort, &mut waited)).await?;
+        let baton = self.batons.at(Place { window: end, ..first });
         let state = loop {
             let next = slab.windows().end;
-            if !slab.windows().is_empty() {
-                let swept = self.sweep(slab, state, &mut effort).await?;
-                if next == end {
-                    break swept;
-                }
-                state = Some(swept);
+            let state = if slab.windows().is_empty() {
+                self.whole(&mut parts).await?
+            } else {
+                let (state, work, idle) =
+                    self.sweep(slab, parts, (next == end).then(|| baton.clone())).await?;
+                (effort.work_ns, waited) = (effort.work_ns + work, waited + idle);
+                state
+            };
+            if next == end {
+                break state;
             }
             drop(held);
-            held = needed().await;
-            let known = state.as_deref().map(record::decode).transpose()?;
-            slab = self.unpack(next..end, known.as_ref(), &mut effort).await?;
+            held = self.reserve().await;
+            slab = self.unpack(next..end, Some(&record::decode(&state)?), &mut effort).await?;
             if slab.windows().is_empty() {
                 return Err(ApiError::internal("a slab reaches the end of its segment"));
             }
+            let sender;
+            (sender, parts) = mpsc::unbounded_channel();
+            sender.send(state).ok();
         };
-        let baton = self.batons.at(Place { window: end, ..first });
-        baton.send_replace(Some(Baton::Here(Payload(state.clone()))));
         drop(held);
         (effort.frames, effort.frame_bytes) = (1, state.len() as u64);
         let end = self.server.store.put(terms.owner, state).await?;
-        baton.send_replace(Some(Baton::Saved(end)));
-        Ok(Swept { end, took: began.elapsed() - waited, effort })
+        baton.send_replace(vec![Baton::Saved(end)]);
+        Ok(Swept { end, took: began.elapsed().saturating_sub(waited), effort })
     }
 
-    /// The encoded state that the slab begins with, unless it begins a segment.
-    async fn start(&self) -> Result<Option<Bytes>, ApiError> {
-        let (Self { server, model, .. }, SweepSlab { first, start, after, .. }) =
-            (self, self.request);
-        if model.segment_of(WindowId(first.window)).start == first.window {
-            return Ok(None);
-        }
-        let ask = |from| async move {
-            match server.net.call(from, &GetBaton(*first), NO_TIMEOUT).await {
-                Ok(baton) => baton,
-                Err(_) => pending().await,
+    /// All of the start, encoded.
+    async fn whole(&self, parts: &mut Parts) -> Result<Bytes, ApiError> {
+        let mut all = None;
+        loop {
+            let part = record::decode(&parts.recv().await.ok_or_else(no_baton)?)?;
+            let all = Checkpoint::merge_into(&mut all, part);
+            if all.is_whole(self.model.plan()) {
+                return Ok(record::encode(all));
             }
-        };
-        let others = after.iter().copied().filter(|&from| from != server.id);
-        let mut asked = FuturesUnordered::from_iter(others.map(ask));
-        let baton = match *start {
-            Some(blob) => Baton::Saved(blob),
-            None => tokio::select! {
-                biased;
-                Some(baton) = asked.next() => baton,
-                baton = self.batons.get(*first) => baton,
-            },
-        };
-        match baton {
-            Baton::Here(Payload(bytes)) => Ok(Some(bytes)),
-            Baton::Saved(blob) => Ok(Some(server.store.get(&blob).await?)),
         }
     }
 
@@ -297,6 +383,13 @@ impl Sweeper<'_> {
         let mut unpacker = Unpacker::new(model, WindowId(windows.start), known).map_err(failure)?;
         let read = |window| async move {
             let reads = Unpacker::reads(model, WindowId(window));
+            let (own, held, wanted) = (server.clone(), graph.clone(), reads.clone());
+            let local = move || {
+                wanted.iter().map(|read| kept::tiles(&own, &held, read)).collect::<Option<Vec<_>>>()
+            };
+            if let Some(parts) = server.compute(local).await {
+                return Ok(parts.concat());
+            }
             let parts = try_join_all(reads.iter().map(|read| graph.fetch(server, read))).await?;
             Ok::<_, ApiError>(parts.concat())
         };
@@ -316,34 +409,77 @@ impl Sweeper<'_> {
             (unpacker, took) = server.compute(add).await.map_err(failure)?;
             effort.work_ns += took;
         }
-        Ok(unpacker.finish())
+        let (began, in_strips) = (Instant::now(), request.in_strips);
+        let slab = server.compute(move || unpacker.finish(in_strips)).await;
+        effort.work_ns += since(began);
+        Ok(slab)
     }
 
-    /// It has a thread of its own, which comes before the compute pool's and the engine's.
+    /// Gives the encoded end, and how long it worked and waited. It hands each part on to the `baton`,
+    /// and has a thread of its own, which comes before the compute pool's and the engine's.
     async fn sweep(
         &self,
         mut slab: Slab,
-        start: Option<Bytes>,
-        effort: &mut Effort,
-    ) -> Result<Bytes, ApiError> {
+        mut parts: Parts,
+        baton: Option<Slot>,
+    ) -> Result<(Bytes, Nanos, Duration), ApiError> {
         let (over, (sender, result)) = (CancellationToken::new(), oneshot::channel());
-        let _until_dropped = (over.clone().drop_guard(), Sweeping::new(self.batons));
+        let (_until_dropped, batons) = (over.clone().drop_guard(), self.batons.clone());
         let work = move || {
             stop::watch(move || over.is_cancelled());
-            let outcome = stop::catch(|| {
-                let start: Option<Checkpoint> = start.as_deref().map(record::decode).transpose()?;
-                Ok(record::encode(&slab.sweep(start.as_ref()).map_err(failure)?))
-            });
+            let outcome =
+                stop::catch(|| run_slab(&mut slab, &mut parts, (&batons, baton.as_ref())));
             sender.send(outcome.unwrap_or_else(|| Err(given_up()))).ok();
             // Freeing the slab is no longer urgent.
             crate::start::lower_priority(8);
         };
-        let began = Instant::now();
         let thread = std::thread::Builder::new().name("sweep".into()).spawn(work);
         thread.map_err(|error| ApiError::unavailable(format!("cannot start a thread: {error}")))?;
         let bug = |_| Err(ApiError::internal("the sweep hit a bug; the server's log has more"));
-        let state = result.await.unwrap_or_else(bug);
-        effort.work_ns += since(began);
-        state
+        result.await.unwrap_or_else(bug)
     }
+}
+
+fn no_baton() -> ApiError {
+    ApiError::unavailable("only some of a baton came")
+}
+
+fn run_slab(
+    slab: &mut Slab,
+    parts: &mut Parts,
+    (batons, baton): (&Batons, Option<&Slot>),
+) -> Result<(Bytes, Nanos, Duration), ApiError> {
+    let (began, mut waited, mut count, mut end) = (Instant::now(), Duration::ZERO, 0, None);
+    let hand_on = |at: usize, own: Baton| {
+        // An earlier try on this server may have got further.
+        let is_next =
+            |all: &[Baton]| all.len() == at && all.iter().all(|it| matches!(it, Baton::Part(_)));
+        baton.inspect(|it| it.send_modify(|all| all.extend(is_next(all).then_some(own))));
+    };
+    let mut sweeping = Sweeping::new(batons);
+    let mut last = Bytes::new();
+    while !slab.is_over() {
+        if let Some(part) = slab.poll_part().map_err(failure)? {
+            last = record::encode(&part);
+            hand_on(count, Baton::Part(Payload(last.clone())));
+            Checkpoint::merge_into(&mut end, part);
+            count += 1;
+            continue;
+        }
+        let part = match parts.try_recv() {
+            Ok(part) => part,
+            Err(_) => {
+                // What it waits for may need this core.
+                drop(sweeping);
+                let ready = Instant::now();
+                let part = parts.blocking_recv().ok_or_else(no_baton)?;
+                (sweeping, waited) = (Sweeping::new(batons), waited + ready.elapsed());
+                part
+            }
+        };
+        slab.handle_start(record::decode(&part)?);
+    }
+    hand_on(count, Baton::Ended(count));
+    let end = end.filter(|_| count > 1).map_or(last, |end| record::encode(&end));
+    Ok((end, Nanos(began.elapsed().saturating_sub(waited).as_nanos() as i64), waited))
 }

@@ -162,6 +162,7 @@ impl<'a> Sweeps<'a> {
             end: sweep.windows.end,
             start: self.start_of(sweep.windows.start),
             after: sweep.after.clone(),
+            in_strips: self.plan.in_strips,
             most_bytes: self.plan.most_bytes(member.as_deref()),
         };
         let (server, (abort, registration)) = (self.leader.server.clone(), AbortHandle::new_pair());

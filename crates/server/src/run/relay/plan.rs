@@ -22,11 +22,13 @@ use crate::run::planner::{GroupPlan, Shape};
 /// What an instruction of a program takes, as `run_speed` measures it.
 const ENGINE_NS: f64 = 20.;
 const UNPACK_NS: f64 = 22.;
-const SWEEP_NS: f64 = 3.;
+const SWEEP_NS: f64 = 2.5;
 /// Where events last this long, a slab needs 64 bits, and most of its work meets any noise.
 const LONG_EVENT_NS: f64 = 200e3;
-const LONG_SWEEP_NS: f64 = 12.;
-const UNPACKED_BYTES: f64 = 20.;
+const LONG_SWEEP_NS: f64 = 7.;
+/// In a loop. A slab whose wiring never repeats, or has few ranks in a row, may take this many times more.
+const UNPACKED_BYTES: f64 = 12.;
+const OVERSIZE: u64 = 3;
 /// An exchange between partitions, beyond its trip: on one server, and between two.
 const THREAD_ROUND_NS: f64 = 10e3;
 const SERVER_ROUND_NS: f64 = 100e3;
@@ -39,6 +41,8 @@ const SAVE_NS: f64 = 5e6;
 const LEAST_GAIN: f64 = 1.2;
 /// A segment with fewer events takes any plan only milliseconds.
 const LEAST_EVENTS: u64 = 500_000;
+/// A slab may take in a row with fewer events from another server. Fetching costs more than unpacking.
+const FETCHED_EVENTS: f64 = 4e6;
 /// What one pass's slabs may hold on one server, or for each core if that is more.
 const SERVER_BYTES: u64 = 640 << 20;
 const CORE_BYTES: u64 = 64 << 20;
@@ -50,7 +54,9 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_millis(250);
 #[derive(Debug)]
 pub(in crate::run) struct RelayPlan {
     pub(super) slabs: Vec<Slab>,
-    /// What each may hold, if no more runs begin.
+    /// Whether the run waits for the sweeps, so that they should overlap.
+    pub(super) in_strips: bool,
+    /// What each is expected to hold, if no more runs begin.
     slab_bytes: u64,
     /// Among how many passes a server's memory is shared now.
     pub(super) sharing: u64,
@@ -69,7 +75,8 @@ impl RelayPlan {
 
     /// What one slab may hold on this server.
     pub(super) fn most_bytes(&self, member: Option<&Member>) -> u64 {
-        self.slab_bytes.min(member.map_or(u64::MAX, |own| budget_bytes(own, self.sharing)))
+        (OVERSIZE * self.slab_bytes)
+            .min(member.map_or(u64::MAX, |own| budget_bytes(own, self.sharing)))
     }
 }
 
@@ -176,7 +183,9 @@ pub(in crate::run) async fn plan(
     let slabs = setting.slabs();
     let largest = slabs.iter().map(|slab| slab.events).max().unwrap_or(0);
     let slab_bytes = (largest as f64 * sample.instructions * UNPACKED_BYTES * 1.25) as u64;
-    let plan = RelayPlan { slabs, slab_bytes: slab_bytes.min(setting.budget_bytes), sharing };
+    let in_strips = setting.waits_for_sweeps();
+    let plan =
+        RelayPlan { slabs, in_strips, slab_bytes: slab_bytes.min(setting.budget_bytes), sharing };
     let slots = members.iter().map(|member| plan.slots(member).min(member.cores as usize)).sum();
     let (relay_ns, groups_ns) = (setting.relay_ns(&plan.slabs, slots), setting.groups_ns(groups));
     tracing::debug!(?sample, ?round_trip, relay_ns, groups_ns, slabs = plan.slabs.len(), "planned");
@@ -237,6 +246,13 @@ impl Setting<'_> {
         self.chains.iter().map(|own| self.events(own)).sum()
     }
 
+    /// Whether one core takes over half as long to sweep a chain as all take for the rest.
+    fn waits_for_sweeps(&self) -> bool {
+        let longest = self.chains.iter().map(|own| self.events(own)).fold(0., f64::max);
+        2. * longest * self.sample.sweep_ns
+            > self.all_events() * (ENGINE_NS + UNPACK_NS) / self.cores as f64
+    }
+
     fn baton_ns(&self) -> f64 {
         self.round_trip_ns / 2. + BATON_NS + BATON_RANK_NS * f64::from(self.ranks)
     }
@@ -258,7 +274,7 @@ impl Setting<'_> {
             for row in rows.iter().take_while(|row| row.windows.start < chain.end) {
                 let own = first..row.windows.end.min(chain.end);
                 let all = self.events(&own);
-                if all < most / 3. && own.end < chain.end {
+                if all < (most / 3.).min(FETCHED_EVENTS) && own.end < chain.end {
                     continue;
                 }
                 let (count, mut done, mut ends) = ((all / most).ceil(), 0., 1.);

@@ -1,139 +1,285 @@
 //! Sweeps one variant of a slab, from each shard's state before it to that after it.
 //!
-//! It goes in lanes of 32 bits if the slab's times [fit](crate::span), and otherwise of 64.
+//! After a cut all ranks have one clock, so the time to the next depends on nothing but the detours in
+//! between. It is found beforehand for none, and the sweep passes over each such *section* that no
+//! rank's next detour falls in. It goes in lanes of 32 bits while times [fit](crate::span).
 
+use ripplecast_tile::Arrival;
 use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_trace::Nanos;
 
-use super::kernel::{Bundle, Ring, run};
-use super::rounding;
-use super::unpack::Course;
-use crate::effects::HALF;
-use crate::engine::SimError;
-use crate::engine::state::{STALE, ShardState};
-use crate::model::Rules;
-use crate::noise::{self, Pattern};
+use super::boundary::{Boundary, lanes};
+use super::kernel::{self, Bundle, Noise, Operations, Ring};
+use super::route::{Column, Mark};
+use super::unpack::{Course, Window};
+use crate::engine::state::ShardState;
+use crate::noise::{self, Detours, Pattern};
 use crate::span::{self, FIRST_NS};
 use crate::vector::{Lanes, Vector, Vectorised, Word};
 use crate::{Model, stop};
 
-/// Each shard's state after the slab, from that before it.
-pub(super) fn sweep(
-    model: &Model,
-    rules: &Rules,
-    course: &mut Course,
-    starts: &[ShardState],
-) -> Result<Vec<ShardState>, SimError> {
-    let fits = |((start, end), &entering): ((&ShardState, &ShardState), &usize)| {
-        (start.clocks.len(), start.carried.len()) == (end.clocks.len(), entering)
-    };
-    if !starts.iter().zip(&course.states).zip(&course.entering).all(fits) {
-        return Err(STALE);
+/// The zero of narrow lanes stays until their earliest time has moved on this far.
+const SLACK_NS: i64 = span::EDGE_NS / 2;
+const AHEAD_OPERATIONS: usize = 96;
+
+/// Does all that needs no start.
+pub(super) fn prepare(model: &Model, course: &mut Course) {
+    if course.windows.iter().map(|window| window.cuts.len()).sum::<usize>() > 1 {
+        let rehearsal = Sweep { patterns: &[], course, is_rehearsal: true };
+        course.quiet_cuts_ns = model.instructions.run(rehearsal).cuts_ns;
     }
-    let mut began = Vec::new();
-    if !course.pieces.is_empty() || course.unrounded.iter().any(|&lanes| lanes != 0) {
-        for ShardState { clocks, fractions, .. } in starts {
-            let of = |track: usize| fractions.get(track).copied().unwrap_or(HALF);
-            let bundle = |first: usize| std::array::from_fn(|lane| of(first + lane));
-            began.extend((0..clocks.len()).step_by(LANES).map(bundle));
-        }
-        rounding::correct(&std::mem::take(&mut course.pieces), &mut course.windows, &began);
+    if course.is_narrow {
+        course.memory.begin(sizes(course), &course.detours);
     }
-    let Swept { clocks, noted, carried } =
-        model.instructions.run(Sweep { patterns: &rules.patterns, course, starts });
-    let entered = Vec::from_iter(starts.iter().flat_map(|start| &start.carried).copied());
-    let arrivals = course.origins.arrivals(&entered, [&noted, &carried]);
-    let (mut ends, mut arrivals, mut first) = (std::mem::take(&mut course.states), &*arrivals, 0);
-    for ShardState { clocks: own, fractions, carried, detours, .. } in &mut ends {
-        let tracks = own.len();
-        own.copy_from_slice(&clocks[first * LANES..][..tracks]);
-        let values = arrivals.split_off(..carried.len()).ok_or(STALE)?;
-        carried.copy_from_slice(values);
-        detours.clear();
-        let unrounded = &course.unrounded[first..][..tracks.div_ceil(LANES)];
-        if unrounded.iter().any(|&lanes| lanes != 0) {
-            fractions.resize(tracks, HALF);
-            for (track, fraction) in fractions.iter_mut().enumerate() {
-                let (bundle, lane) = (track / LANES, track % LANES);
-                if unrounded[bundle] >> lane & 1 == 1 {
-                    *fraction = rounding::fraction(*fraction, began[first + bundle][lane]);
-                }
-            }
-            if fractions.iter().all(|&fraction| fraction == HALF) {
-                fractions.clear();
-            }
-        }
-        first += unrounded.len();
-    }
-    Ok(ends)
 }
 
-#[derive(Clone, Copy)]
+/// Each shard's state after the slab. The course has those before it.
+pub(super) fn sweep(model: &Model, patterns: &[Pattern], course: &mut Course) -> Vec<ShardState> {
+    let swept = model.instructions.run(Sweep { patterns, course, is_rehearsal: false });
+    course.passed = course.quiet_cuts_ns.len().saturating_sub(swept.cuts_ns.len());
+    swept.ends
+}
+
+/// The rows of its largest ring, and its bundles.
+fn sizes(course: &Course) -> (usize, usize) {
+    let rows = course.windows.iter().map(|window| Ring::<i32>::rows(window.route.reach));
+    (rows.max().unwrap_or(0), course.lanes.len())
+}
+
+/// What a sweep changes. Times count from a zero that follows the earliest of them.
+#[derive(Debug, Default)]
+pub(super) struct Memory<W> {
+    pub bundles: Vec<Bundle<W>>,
+    pub detours: Vec<Detours<W>>,
+    pub ring: Vec<W>,
+    pub carried: Vec<W>,
+    pub zero_ns: i64,
+}
+
+impl<W: Word> Memory<W> {
+    pub fn begin(&mut self, (rows, bundles): (usize, usize), detours: &[Detours]) {
+        // Memory that is only zeroed would not be there yet.
+        self.ring.resize((rows + 1) * LANES, W::cut(1));
+        self.bundles.resize(bundles, Bundle { clock: Lanes::splat(0), quiet_ns: Lanes::splat(0) });
+        self.detours.clear();
+        self.detours.extend(detours.iter().map(|own| own.moved(0)));
+    }
+
+    pub fn take_start(&mut self, boundary: &Boundary, shard: usize) {
+        let in_lanes = |time: &Nanos| time.0.wrapping_sub(self.zero_ns);
+        let bundles = self.bundles[boundary.bundles[shard].clone()].iter_mut();
+        for (bundle, clocks) in bundles.zip(boundary.starts[shard].clocks.chunks(LANES)) {
+            bundle.clock = Lanes::of_first(clocks, in_lanes);
+        }
+        let own = lanes(&boundary.entering[shard]);
+        let values = self.carried[own.clone()].iter_mut().zip(&boundary.entered[own]);
+        values.for_each(|(to, value)| *to = W::cut(in_lanes(&value.time)));
+    }
+
+    /// The values that are handed on lie from the `first` of the carried ones on.
+    pub fn take_end(
+        &self,
+        course: &mut Course,
+        shard: usize,
+        (first, joins): (usize, &[Arrival]),
+    ) -> ShardState {
+        let (boundary, on_clock) =
+            (&course.boundary, |ns: W| Nanos(self.zero_ns.wrapping_add(ns.into())));
+        let bundles = &self.bundles[boundary.bundles[shard].clone()];
+        let known = [&boundary.entered[..], joins];
+        let value = |at| course.origins.arrival(at, on_clock(self.carried[first + at]), known);
+        let values = Vec::from_iter(lanes(&boundary.leaving[shard]).map(value));
+        course.take_end(shard, bundles.iter().flat_map(|own| own.clock.0.map(on_clock)), &values)
+    }
+
+    /// Moves the zero under the detours. The times are for the caller to move.
+    #[inline(always)]
+    pub fn move_zero<V: Vector<Word = W>>(&mut self, by_ns: i64) {
+        let sources = self.detours.len() / self.bundles.len();
+        for (at, bundle) in self.bundles.iter_mut().enumerate() {
+            let own = &mut self.detours[at * sources..][..sources];
+            own.iter_mut().filter(|_| by_ns != 0).for_each(|own| *own = own.moved(-by_ns));
+            bundle.quiet_ns = noise::quiet_ns::<V>(own, Mask::MAX).lanes();
+        }
+        self.zero_ns += by_ns;
+    }
+
+    /// Between two windows, makes room for the next in narrow lanes.
+    #[inline(always)]
+    fn follow<V: Vector<Word = W>>(&mut self, lanes: &[Mask]) {
+        let mut least = V::splat(W::MAX);
+        for (bundle, &lanes) in self.bundles.iter().zip(lanes) {
+            least = least.with(least.min(V::load(&bundle.clock, Mask::MAX)), lanes);
+        }
+        let least = least.lanes().0;
+        let least_ns = least.iter().chain(&self.carried).fold(least[0], |all, &own| all.min(own));
+        let by_ns = least_ns.into() - FIRST_NS;
+        if by_ns > SLACK_NS {
+            for Bundle { clock, .. } in &mut self.bundles {
+                *clock = (V::load(clock, Mask::MAX) - V::splat(by_ns)).lanes();
+            }
+            self.carried.iter_mut().for_each(|own| *own = W::cut((*own).into() - by_ns));
+            self.move_zero::<V>(by_ns);
+        }
+    }
+
+    /// No rank's next detour starts before this, on the segment's clock.
+    #[inline(always)]
+    fn quiet_ns<V: Vector<Word = W>>(&self) -> i64 {
+        let mut least = V::splat(W::MAX);
+        for bundle in &self.bundles {
+            least = least.min(V::load(&bundle.quiet_ns, Mask::MAX));
+        }
+        let least = least.lanes().0;
+        self.zero_ns.saturating_add(least.into_iter().fold(least[0], Ord::min).into())
+    }
+
+    /// Puts every rank at a time on the segment's clock.
+    #[inline(always)]
+    fn meet<V: Vector<Word = W>>(&mut self, time_ns: i64) {
+        let by_ns = time_ns - self.zero_ns - FIRST_NS;
+        if W::BITS < 64 && by_ns > SLACK_NS {
+            self.move_zero::<V>(by_ns);
+        }
+        let clock = Lanes::splat(time_ns - self.zero_ns);
+        self.bundles.iter_mut().for_each(|bundle| bundle.clock = clock);
+    }
+}
+
 struct Sweep<'a> {
     patterns: &'a [Pattern],
-    course: &'a Course,
-    starts: &'a [ShardState],
+    course: &'a mut Course,
+    /// Whether it goes with no noise, and from the first cut at time zero.
+    is_rehearsal: bool,
 }
 
-/// Times on the segment's clock.
+#[derive(Default)]
 struct Swept {
-    /// For each lane of each bundle.
-    clocks: Vec<Nanos>,
-    noted: Vec<Nanos>,
-    carried: Vec<Nanos>,
+    ends: Vec<ShardState>,
+    /// Of the cuts that it did not pass over, on the segment's clock.
+    cuts_ns: Vec<i64>,
 }
 
 impl Vectorised for Sweep<'_> {
     type Output = Swept;
 
     #[inline(always)]
-    fn run<V: Vector<Word = i64>>(self) -> Swept {
-        let bounds = self.starts.iter().map(ShardState::bounds_ns);
-        let (first_ns, last_ns) =
-            bounds.fold((i64::MAX, i64::MIN), |all, own| (all.0.min(own.0), all.1.max(own.1)));
-        let zero_ns = first_ns.wrapping_sub(FIRST_NS);
-        let is_narrow = self.course.is_narrow && span::holds::<i32>(last_ns.wrapping_sub(zero_ns));
-        let narrow = if is_narrow { self.all::<V::Narrow>(zero_ns) } else { None };
-        match narrow {
-            Some(swept) => swept,
-            None => self.all::<V>(zero_ns).expect("any time fits 64 bits"),
+    fn run<V: Vector<Word = i64>>(mut self) -> Swept {
+        let mut narrow = std::mem::take(&mut self.course.memory);
+        let starts = self.course.boundary.starts.iter().filter(|_| !self.is_rehearsal);
+        let bounds = starts.map(ShardState::bounds_ns);
+        let bounds = bounds.reduce(|all, own| (all.0.min(own.0), all.1.max(own.1)));
+        let (first_ns, last_ns) = bounds.unwrap_or_default();
+        let (zero_ns, mut swept) = (first_ns.wrapping_sub(FIRST_NS), None);
+        if self.course.is_narrow && span::holds::<i32>(last_ns.wrapping_sub(zero_ns)) {
+            if self.is_rehearsal {
+                narrow.begin(sizes(self.course), &[]);
+            }
+            swept = self.all::<V::Narrow>(&mut narrow, zero_ns);
         }
+        if swept.is_none() {
+            let mut wide = Memory::default();
+            wide.begin(
+                sizes(self.course),
+                if self.is_rehearsal { &[] } else { &self.course.detours },
+            );
+            swept = self.all::<V>(&mut wide, zero_ns);
+        }
+        self.course.memory = narrow;
+        swept.expect("any time fits 64 bits")
     }
 }
 
 impl Sweep<'_> {
     /// `None` if a time outgrows the lanes.
     #[inline(always)]
-    fn all<V: Vector>(&self, zero_ns: i64) -> Option<Swept> {
-        let (Self { patterns, course, starts }, sources) = (*self, self.patterns.len());
-        let in_lanes = |time: &Nanos| time.0.wrapping_sub(zero_ns);
-        let on_clock = |ns: V::Word| Nanos(zero_ns.wrapping_add(ns.into()));
-        let mut detours = Vec::from_iter(course.detours.iter().map(|own| own.moved(0)));
-        let mut bundles = Vec::with_capacity(course.unrounded.len() + 1);
-        for clocks in starts.iter().flat_map(|start| start.clocks.chunks(LANES)) {
-            let own = &detours[bundles.len() * sources..][..sources];
-            let quiet_ns = noise::quiet_ns::<V>(own, Mask::MAX).lanes();
-            bundles.push(Bundle { clock: Lanes::of_first(clocks, in_lanes), quiet_ns });
-        }
-        bundles.push(Bundle { clock: Lanes::splat(0), quiet_ns: Lanes::splat(0) });
-        let entered = starts.iter().flat_map(|start| &start.carried);
-        let mut carried = Vec::from_iter(entered.map(|own| V::Word::cut(in_lanes(&own.time))));
-        let largest = course.windows.iter().map(Ring::<V::Word>::words).max().unwrap_or(0);
-        let (mut memory, mut noted) = (vec![V::Word::default(); largest + LANES], Vec::new());
-        let skipped = memory.as_ptr().align_offset(align_of::<Lanes<V::Word>>()).min(LANES);
-        for window in &course.windows {
-            let mut ring = Ring::new(window, &mut memory[skipped..]);
-            for row in carried.chunks(LANES) {
-                ring.post(Lanes::of_first(row, |&ns| ns.into()));
-            }
-            let ring = run::<V>(window, (&mut bundles, ring), (patterns, &mut detours, zero_ns))?;
-            carried.clear();
-            carried.extend(window.carry.iter().map(|&place| ring.get(place)));
-            noted.extend(window.noted.iter().map(|&place| on_clock(ring.get(place))));
+    fn all<V: Vector>(&mut self, memory: &mut Memory<V::Word>, zero_ns: i64) -> Option<Swept> {
+        let (course, mut swept, mut noted) = (&*self.course, Swept::default(), Vec::new());
+        let shards = 0..if self.is_rehearsal { 0 } else { course.states.len() };
+        memory.zero_ns = zero_ns;
+        memory.move_zero::<V>(0);
+        memory.carried.resize(course.boundary.entered.len(), V::Word::default());
+        shards.clone().for_each(|shard| memory.take_start(&course.boundary, shard));
+        // The next cut, counted through all windows, and its time if it is to go on from there.
+        let (mut next, mut leap, mut first) = (0, self.is_rehearsal.then_some(0), 0);
+        for window @ Window { route, cuts, .. } in &course.windows {
             stop::check();
+            if leap.is_none() && V::Word::BITS < 64 {
+                memory.follow::<V>(&course.lanes);
+            }
+            while leap.is_none() || next < first + cuts.len() {
+                if let Some(time_ns) = leap {
+                    memory.meet::<V>(time_ns);
+                }
+                let Memory { bundles, detours, ring, carried, zero_ns } = &mut *memory;
+                let (mut ring, mut from) =
+                    (Ring::new(route.reach, kernel::aligned(ring)), Default::default());
+                if let Some(time_ns) = leap.take() {
+                    let (cut, row) = (&route.cuts[next - first], Lanes::splat(time_ns - *zero_ns));
+                    cut.places
+                        .iter()
+                        .for_each(|place| ring.post(place - place % LANES as u32, row));
+                    swept.cuts_ns.push(time_ns);
+                    (from, next) = ((cut.mark, cuts[next - first]), next + 1);
+                } else {
+                    ring.enter(0, carried);
+                }
+                let cut = route.cuts.get(next - first);
+                let until = cut.map_or(route.columns.len(), |cut| cut.mark.columns);
+                let (own, noise) = (&mut ring, (self.patterns, &mut detours[..], *zero_ns));
+                V::apart(
+                    #[inline(always)]
+                    || section::<V>(window, (from, until), (bundles, own), noise),
+                )?;
+                let time = |place: &u32| zero_ns.wrapping_add(ring.get(*place).into());
+                let Some(cut) = cut else {
+                    noted.extend(route.noted.iter().map(time).map(Nanos));
+                    carried.clear();
+                    carried.extend(route.carry.iter().map(|&place| ring.get(place)));
+                    break;
+                };
+                let mut time_ns = time(&cut.places[0]);
+                if let Some([now_ns, later @ ..]) = course.quiet_cuts_ns.get(next..) {
+                    let quiet_ns = memory.quiet_ns::<V>().saturating_sub(time_ns);
+                    next += later.iter().take_while(|&ns| ns - now_ns <= quiet_ns).count();
+                    time_ns += course.quiet_cuts_ns[next] - now_ns;
+                }
+                leap = Some(time_ns);
+            }
+            if leap.is_some() {
+                // Nothing that is handed on comes from before a cut.
+                noted.resize(noted.len() + route.noted.len(), Nanos::ZERO);
+            }
+            first += cuts.len();
         }
-        let mut clocks = Vec::with_capacity(bundles.len() * LANES);
-        bundles.iter().for_each(|own| clocks.extend(own.clock.0.iter().map(|&ns| on_clock(ns))));
-        Some(Swept { clocks, noted, carried: carried.into_iter().map(on_clock).collect() })
+        let joins = course.origins.joins(&course.boundary.entered, &noted);
+        swept.ends = shards.map(|shard| memory.take_end(self.course, shard, (0, &joins))).collect();
+        Some(swept)
     }
+}
+
+/// Runs a window's columns from a mark, with the place of its lengths, up to another's.
+#[inline(always)]
+fn section<V: Vector>(
+    Window { route, lengths, .. }: &Window,
+    ((mark, mut next), until): ((Mark, usize), usize),
+    (bundles, ring): (&mut [Bundle<V::Word>], &mut Ring<'_, V::Word>),
+    mut noise: Noise<'_, V::Word>,
+) -> Option<()> {
+    const WHOLE: &str = "a column has its operations";
+    let (mut edges, mut works) = (&route.edges[mark.edges..], &route.works[mark.works..]);
+    for &column in &route.columns[mark.columns..until] {
+        let mut edges = |count| edges.split_off(..count as usize).expect(WHOLE);
+        let mut lengths = |count| lengths.at(lengths.column(&mut next, count));
+        let own = match column {
+            Column::Edges(count) => Operations::Edges(edges(count), lengths(count)),
+            Column::Join(count) => Operations::Join(edges(count)),
+            Column::Works(count) => {
+                Operations::Works(works.split_off(..count as usize).expect(WHOLE), lengths(count))
+            }
+        };
+        own.prefetch(AHEAD_OPERATIONS);
+        kernel::run::<V>(own, &route.places, (bundles, ring), &mut noise)?;
+    }
+    Some(())
 }

@@ -1,4 +1,4 @@
-//! Executes a window's operations. This is all that a relay's servers do one after the other.
+//! Runs a window's columns for the clocks alone. This is all that a relay's servers do one after the other.
 //!
 //! Waits end as [`causes`](crate::engine::causes) says and work as [`noise`] does, as in the engine.
 
@@ -6,16 +6,14 @@ use std::hint::cold_path;
 
 use ripplecast_tile::program::{LANES, Mask};
 
-use super::ops::{FIRST_PLACE, Lengths, Op, Window};
+use super::lengths::{Strided, by_width};
+use super::route::{Edge, FIRST_PLACE, Work};
 use crate::engine::causes::after_edge;
 use crate::noise::{self, Detours, Pattern};
 use crate::span::latest_ns;
 use crate::vector::{Lanes, Vector, Word, prefetch};
 
-/// How far ahead of an operation the memory of each list is asked for.
-const AHEAD_BYTES: usize = 2048;
-
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Bundle<W> {
     pub clock: Lanes<W>,
     /// Work that ends by then meets no detour, and fits the lanes.
@@ -26,19 +24,31 @@ pub(super) struct Bundle<W> {
 pub(super) struct Ring<'a, W> {
     values: &'a mut [W],
     last: u32,
-    /// The place of the next post.
-    head: u32,
 }
 
 impl<'a, W: Word> Ring<'a, W> {
-    /// The memory that a window's takes.
-    pub fn words(window: &Window) -> usize {
-        (window.reach as usize + 2 * LANES).next_power_of_two() + LANES
+    /// The memory of one that reaches so far back.
+    pub fn rows(reach: u32) -> usize {
+        (reach as usize + 2 * LANES).next_power_of_two() / LANES + 1
     }
 
-    pub fn new(window: &Window, memory: &'a mut [W]) -> Self {
-        let values = &mut memory[..Self::words(window)];
-        Self { last: (values.len() - LANES - 1) as u32, values, head: FIRST_PLACE }
+    #[inline(always)]
+    pub fn new(reach: u32, values: &'a mut [W]) -> Self {
+        Self { values, last: ((Self::rows(reach) - 1) * LANES - 1) as u32 }
+    }
+
+    /// Takes the values that a window begins with, from one of their rows on.
+    #[inline(always)]
+    pub fn enter(&mut self, first: usize, values: &[W]) {
+        for (row, at) in values.as_chunks().0.iter().zip(first..) {
+            self.post(FIRST_PLACE + (at * LANES) as u32, Lanes(*row));
+        }
+    }
+
+    /// The same, in a form in which no place needs a check of its own.
+    #[inline(always)]
+    fn checked(&mut self) -> Ring<'_, W> {
+        Ring { values: &mut self.values[..self.last as usize + 1 + LANES], last: self.last }
     }
 
     #[inline(always)]
@@ -52,143 +62,172 @@ impl<'a, W: Word> Ring<'a, W> {
         self.values[(place & self.last) as usize]
     }
 
+    /// The place is the first of a row.
     #[inline(always)]
-    pub fn post(&mut self, row: Lanes<W>) {
-        *self.at(self.head) = row.0;
-        if self.head & self.last == 0 {
+    pub fn post(&mut self, place: u32, row: Lanes<W>) {
+        *self.at(place) = row.0;
+        if place & self.last == 0 {
             cold_path();
-            *self.values.last_chunk_mut().expect("it has rows") = row.0;
+            self.values[self.last as usize + 1..][..LANES].copy_from_slice(&row.0);
         }
-        self.head += LANES as u32;
+    }
+
+    #[inline(always)]
+    fn causes<V: Vector<Word = W>>(&mut self, edge: &Edge, places: &[Lanes<i32>]) -> V {
+        let Edge { mask, second, starts, .. } = *edge;
+        if starts[1] < Edge::ANY {
+            let first = V::load(&Lanes(*self.at(starts[0])), mask);
+            first.with(V::load(&Lanes(*self.at(starts[1])), mask), second)
+        } else if starts[1] == Edge::ONE {
+            V::splat(self.get(starts[0]).into())
+        } else {
+            prefetch(places, starts[0] as usize + 8, 64);
+            let places = V::Narrow::load(&places[starts[0] as usize], mask);
+            V::look_up(self.values, places & V::Narrow::splat(self.last.into()), mask)
+        }
+    }
+}
+
+/// Memory with a row to spare, from where rows lie within cache lines.
+pub(super) fn aligned<W>(memory: &mut [W]) -> &mut [W] {
+    let skipped = memory.as_ptr().align_offset(align_of::<Lanes<W>>()).min(LANES);
+    &mut memory[skipped..]
+}
+
+/// A column, or a part of one.
+#[derive(Clone, Copy)]
+pub(super) enum Operations<'a> {
+    Edges(&'a [Edge], Strided<'a>),
+    Join(&'a [Edge]),
+    Works(&'a [Work], Strided<'a>),
+}
+
+impl Operations<'_> {
+    /// Asks for as much memory as they have, about so many operations further on.
+    #[inline(always)]
+    pub fn prefetch(&self, ahead: usize) {
+        match *self {
+            Self::Edges(edges, costs) => {
+                prefetch(edges, ahead, size_of_val(edges));
+                costs.prefetch(edges.len(), ahead);
+            }
+            Self::Works(works, lengths) => {
+                prefetch(works, ahead, size_of_val(works));
+                lengths.prefetch(works.len(), ahead);
+            }
+            Self::Join(_) => {}
+        }
     }
 }
 
 /// The patterns, each bundle's detours by source, and the lanes' zero on the segment's clock.
-type Noise<'a, W> = (&'a [Pattern], &'a mut [Detours<W>], i64);
-
-struct Kernel<'a, 'm, 'r, V: Vector> {
-    ops: &'a [Op],
-    lengths: Lengths<'a>,
-    places: &'a [Lanes<i32>],
-    ring: Ring<'r, V::Word>,
-    /// With one more, for joins.
-    bundles: &'m mut [Bundle<V::Word>],
-    /// The bundle that it has turned to, whose lanes these are.
-    at: usize,
-    clock: V,
-    quiet_ns: V,
-}
+pub(super) type Noise<'a, W> = (&'a [Pattern], &'a mut [Detours<W>], i64);
+type Values<'a, 'r, W> = (&'a mut [Bundle<W>], &'a mut Ring<'r, W>);
 
 /// `None` if a time outgrows the lanes.
 #[inline(always)]
-pub(super) fn run<'r, V: Vector>(
-    window: &Window,
-    (bundles, ring): (&mut [Bundle<V::Word>], Ring<'r, V::Word>),
-    mut noise: Noise<'_, V::Word>,
-) -> Option<Ring<'r, V::Word>> {
-    let (ops, lengths, places) = (&window.ops[..], window.lengths(), &window.places[..]);
-    let (at, clock, quiet_ns) = (bundles.len() - 1, V::splat(0), V::splat(0));
-    let mut kernel = Kernel { ops, lengths, places, ring, bundles, at, clock, quiet_ns };
-    loop {
-        // This loop calls nothing, and so stays in registers.
-        let outer = &mut kernel;
-        V::apart(
-            #[inline(always)]
-            move || {
-                let ring = Ring { values: &mut *outer.ring.values, ..outer.ring };
-                let Kernel { ops, lengths, places, at, clock, quiet_ns, .. } = *outer;
-                let bundles = &mut *outer.bundles;
-                let mut own = Kernel { ops, lengths, places, ring, bundles, at, clock, quiet_ns };
-                while own.step::<false>(&mut (&[], &mut [], 0)).is_some() {}
-                (outer.ops, outer.lengths, outer.places) = (own.ops, own.lengths, own.places);
-                (outer.ring.head, outer.at) = (own.ring.head, own.at);
-                (outer.clock, outer.quiet_ns) = (own.clock, own.quiet_ns);
-            },
-        );
-        if kernel.ops.is_empty() {
-            kernel.bundles[kernel.at].clock = kernel.clock.lanes();
-            return Some(kernel.ring);
+pub(super) fn run<V: Vector>(
+    operations: Operations<'_>,
+    places: &[Lanes<i32>],
+    (bundles, ring): Values<'_, '_, V::Word>,
+    noise: &mut Noise<'_, V::Word>,
+) -> Option<()> {
+    let ring = &mut ring.checked();
+    match operations {
+        Operations::Edges(edges, costs) => by_width!(costs.width, WIDTH => {
+            wait::<V, WIDTH>((edges, costs), places, (bundles, ring))
+        }),
+        Operations::Join(edges) => {
+            let mut latest = V::splat(V::Word::MIN);
+            for edge in edges {
+                latest = latest.with(latest.max(ring.causes(edge, places)), edge.mask);
+            }
+            ring.post(edges[0].bundle, Lanes::splat(latest.greatest(Mask::MAX)));
         }
-        kernel.step::<true>(&mut noise)?;
+        Operations::Works(works, lengths) => {
+            let late = by_width!(lengths.width, WIDTH => {
+                work_quietly::<V, WIDTH>((works, lengths), (bundles, ring))
+            });
+            if late != 0 {
+                let values = (bundles, &mut ring.checked());
+                return V::apart(
+                    #[inline(always)]
+                    move || interrupt::<V>((works, lengths), late, values, noise),
+                );
+            }
+        }
+    }
+    Some(())
+}
+
+#[inline(always)]
+fn wait<V: Vector, const WIDTH: usize>(
+    (edges, costs): (&[Edge], Strided<'_>),
+    places: &[Lanes<i32>],
+    (bundles, ring): Values<'_, '_, V::Word>,
+) {
+    for (at, edge) in edges.iter().enumerate() {
+        let clock = &mut bundles[edge.bundle as usize].clock;
+        let (start, cause) = (V::load(clock, Mask::MAX), ring.causes(edge, places));
+        let ready = after_edge(start, cause, costs.get::<V, WIDTH>(at));
+        *clock = start.with(ready, edge.mask).lanes();
     }
 }
 
-impl<V: Vector> Kernel<'_, '_, '_, V> {
-    /// Does the next operation. Unless it may do what is `RARE`, it stops before any that has exact
-    /// lengths or may meet a detour.
-    #[inline(always)]
-    fn step<const RARE: bool>(&mut self, noise: &mut Noise<'_, V::Word>) -> Option<()> {
-        let (op, rest) = self.ops.split_first()?;
-        match *op {
-            Op::Row { bundle } => {
-                prefetch(rest, AHEAD_BYTES / size_of::<Op>(), 192);
-                prefetch(self.lengths.bits, AHEAD_BYTES, 128);
-                self.bundles[self.at].clock = self.clock.lanes();
-                self.at = bundle as usize;
-                self.clock = V::load(&self.bundles[self.at].clock, Mask::MAX);
-                self.quiet_ns = V::load(&self.bundles[self.at].quiet_ns, Mask::MAX);
-            }
-            Op::Join => {
-                self.bundles[self.at].clock = self.clock.lanes();
-                (self.at, self.clock) = (self.bundles.len() - 1, V::splat(V::Word::MIN));
-            }
-            Op::Runs { width, mask, base, second, starts } => {
-                let cost_ns = self.lengths.take::<V, RARE>((width, base.into()), mask)?;
-                let first = V::load(&Lanes(*self.ring.at(starts[0])), mask);
-                let time = first.with(V::load(&Lanes(*self.ring.at(starts[1])), mask), second);
-                self.wait(time, cost_ns, mask);
-            }
-            Op::One { width, mask, base, place } => {
-                let cost_ns = self.lengths.take::<V, RARE>((width, base.into()), mask)?;
-                self.wait(V::splat(self.ring.get(place).into()), cost_ns, mask);
-            }
-            Op::Any { width, mask, base } => {
-                let cost_ns = self.lengths.take::<V, RARE>((width, base.into()), mask)?;
-                prefetch(self.places, AHEAD_BYTES / size_of::<Lanes<i32>>(), 64);
-                let places = V::Narrow::load(self.places.split_off_first()?, mask);
-                let places = places & V::Narrow::splat(self.ring.last.into());
-                self.wait(V::look_up(self.ring.values, places, mask), cost_ns, mask);
-            }
-            Op::Work { width, posts, mask, waited, base, noise: active } => {
-                let mut lengths = self.lengths;
-                let mut end = self.clock + lengths.take::<V, RARE>((width, base), mask)?;
-                if self.quiet_ns.less(end, mask) != 0 {
-                    let busy =
-                        if RARE { self.clock.less(end, mask) | waited } else { return None };
-                    end = self.interrupted((noise, active), end, busy)?;
-                }
-                (self.clock, self.lengths) = (end, lengths);
-                if posts {
-                    self.ring.post(end.lanes());
-                }
-            }
-            Op::Post => self.ring.post(self.clock.lanes()),
-            Op::PostLatest => self.ring.post(Lanes::splat(self.clock.greatest(Mask::MAX))),
+/// Does works as if there were no noise. Gives a bit for each that may meet some, the last's lowest.
+#[inline(always)]
+fn work_quietly<V: Vector, const WIDTH: usize>(
+    (works, lengths): (&[Work], Strided<'_>),
+    (bundles, ring): Values<'_, '_, V::Word>,
+) -> u64 {
+    let mut late = 0;
+    for (at, &Work { bundle, place, mask, .. }) in works.iter().enumerate() {
+        let Bundle { clock, quiet_ns } = &mut bundles[bundle as usize];
+        let start = V::load(clock, Mask::MAX);
+        let end = start.with(start + lengths.get::<V, WIDTH>(at), mask);
+        late = 2 * late + u64::from(V::load(quiet_ns, Mask::MAX).less(end, mask) != 0);
+        *clock = end.lanes();
+        if place != 0 {
+            ring.post(place, end.lanes());
         }
-        self.ops = rest;
-        Some(())
     }
+    late
+}
 
-    #[inline(always)]
-    fn wait(&mut self, cause: V, cost_ns: V, mask: Mask) {
-        self.clock = self.clock.with(after_edge(self.clock, cause, cost_ns), mask);
+/// Adds their detours to the works that are `late`, unless that outgrows the lanes.
+#[inline(always)]
+fn interrupt<V: Vector>(
+    (works, lengths): (&[Work], Strided<'_>),
+    mut late: u64,
+    (bundles, ring): Values<'_, '_, V::Word>,
+    (patterns, detours, zero_ns): &mut Noise<'_, V::Word>,
+) -> Option<()> {
+    let place_of = |bits: u64| works.len() - 1 - bits.trailing_zeros() as usize;
+    // A bundle's detours have long left the cache, so all are asked for at once.
+    let mut unasked = late;
+    while unasked != 0 {
+        let first = works[place_of(unasked)].bundle as usize * patterns.len();
+        prefetch(detours, first, size_of::<Detours<V::Word>>());
+        unasked &= unasked - 1;
     }
-
-    /// When some lanes' work ends with its detours, unless that outgrows the lanes.
-    #[inline(always)]
-    fn interrupted(
-        &mut self,
-        ((patterns, detours, zero_ns), active): (&mut Noise<'_, V::Word>, u32),
-        mut end: V,
-        mask: Mask,
-    ) -> Option<V> {
-        let own = &mut detours[self.at * patterns.len()..][..patterns.len()];
-        if mask != 0 {
-            end = noise::finish((patterns, &mut *own, *zero_ns), active, [self.clock, end], mask);
+    while late != 0 {
+        let at = place_of(late);
+        late &= late - 1;
+        let Work { bundle, place, mask, waited, noise: active } = works[at];
+        let Bundle { clock, quiet_ns } = &mut bundles[bundle as usize];
+        let own = &mut detours[bundle as usize * patterns.len()..][..patterns.len()];
+        let mut end = V::load(clock, Mask::MAX);
+        let start = end - by_width!(lengths.width, WIDTH => lengths.get::<V, WIDTH>(at)).only(mask);
+        if let busy @ 1.. = start.less(end, mask) | waited {
+            end = noise::finish((patterns, &mut *own, *zero_ns), active, [start, end], busy);
         }
-        self.quiet_ns = noise::quiet_ns(own, Mask::MAX);
-        self.bundles[self.at].quiet_ns = self.quiet_ns.lanes();
-        let fits = V::Word::BITS == 64 || V::splat(latest_ns::<V::Word>()).less(end, mask) == 0;
-        fits.then_some(end)
+        if V::Word::BITS < 64 && V::splat(latest_ns::<V::Word>()).less(end, mask) != 0 {
+            return None;
+        }
+        (*clock, *quiet_ns) = (end.lanes(), noise::quiet_ns::<V>(own, Mask::MAX).lanes());
+        if place != 0 {
+            ring.post(place, end.lanes());
+        }
     }
+    Some(())
 }

@@ -2,16 +2,23 @@
 //!
 //! All that does not depend on the clocks is done beforehand, so that a *slab* of windows can be
 //! unpacked while those before it are still being swept. It gives the very checkpoint that the engine
-//! ends with, so the engine can then run all slabs side by side.
+//! ends with, so the engine can then run all slabs side by side. It takes and gives checkpoints in
+//! parts, so the sweeps of neighbouring slabs can overlap.
 
+mod boundary;
 mod clocks;
 mod kernel;
-mod ops;
+mod lengths;
 mod origins;
+mod pricing;
 mod rounding;
-mod rows;
+mod route;
+mod router;
+mod strips;
 mod unpack;
+mod wavefront;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,6 +27,7 @@ use ripplecast_tile::{Decoder, ShardId, WindowId};
 use ripplecast_trace::Nanos;
 
 use self::unpack::{Course, Unpacking};
+use self::wavefront::Wavefront;
 use super::dense::{Turn, checkpoint};
 use super::state::ShardState;
 use super::{Checkpoint, Read, SimError, Task};
@@ -38,23 +46,29 @@ pub struct Slab {
     model: Arc<Model>,
     windows: Range<u32>,
     variants: Vec<Course>,
+    /// The shards, in the order in which it needs their starts, and how many strips are done.
+    strips: Vec<Vec<usize>>,
+    done: usize,
+    /// For each variant, unless there is one strip.
+    wavefronts: Vec<Wavefront>,
+    /// As much of it as has come.
+    start: Option<Checkpoint>,
 }
 
-/// Each shard's state at the start of a window, in one variant.
-fn states(
+/// A shard's state at the start of a window, in one variant.
+fn state(
     model: &Model,
-    (window, variant): (WindowId, usize),
+    (window, shard, variant): (WindowId, usize, usize),
     start: Option<&Checkpoint>,
-) -> Result<Vec<ShardState>, SimError> {
-    let plan = model.plan();
-    let state = |shard| match start {
+) -> Result<ShardState, SimError> {
+    let (plan, shard) = (model.plan(), ShardId(shard as u32));
+    match start {
         _ if model.segment_of(window).start == window.0 => {
             Ok(ShardState::fresh(plan, shard, window, Nanos::ZERO))
         }
         Some(start) => start.restore(plan, (window, shard), variant),
         None => Err(SimError::Inconsistent("a slab within a segment has no checkpoint")),
-    };
-    (0..plan.shards.len() as u32).map(ShardId).map(state).collect()
+    }
 }
 
 impl Unpacker {
@@ -72,7 +86,9 @@ impl Unpacker {
         assert!(Self::suits(model), "only anchored costs are swept");
         let is_known = start.is_some() || model.segment_of(first).start == first.0;
         let variant = |variant: usize| {
-            let known = is_known.then(|| states(model, (first, variant), start)).transpose()?;
+            let states =
+                (0..model.plan().shards.len()).map(|at| state(model, (first, at, variant), start));
+            let known = is_known.then(|| states.collect()).transpose()?;
             Ok(Unpacking::new(model, Turn { window: first, variant: variant as u32 }, known))
         };
         let variants = (0..model.variants()).map(variant).collect::<Result<_, SimError>>()?;
@@ -113,38 +129,123 @@ impl Unpacker {
         self.variants.iter().map(Unpacking::bytes).sum()
     }
 
-    pub fn finish(self) -> Slab {
-        let variants = self.variants.into_iter().map(Unpacking::finish).collect();
-        Slab { model: self.model, windows: self.windows, variants }
+    /// If the next slab could be swept at the same time, it may go `in_strips`.
+    pub fn finish(self, in_strips: bool) -> Slab {
+        let Self { model, windows, variants, .. } = self;
+        let mut variants = Vec::from_iter(variants.into_iter().map(Unpacking::finish));
+        let (mut strips, mut wavefronts) = (Vec::new(), Vec::new());
+        let is_local = |own: &Course| {
+            !own.origins.has_joins() && own.windows.iter().all(|window| window.cuts.is_empty())
+        };
+        if in_strips
+            && !windows.is_empty()
+            && model.fresh_start(WindowId(windows.end)).0 != windows.end
+            && is_local(&variants[0])
+        {
+            strips = strips::strips(&variants[0].windows[0].route, &variants[0].boundary.bundles);
+            let all = variants.iter().map(|course| Wavefront::new(course, &strips));
+            wavefronts = all.collect::<Option<_>>().unwrap_or_default();
+        }
+        if wavefronts.is_empty() {
+            strips = vec![Vec::from_iter(0..model.plan().shards.len())];
+            variants.iter_mut().for_each(|course| clocks::prepare(&model, course));
+        }
+        Slab { model, windows, variants, strips, done: 0, wavefronts, start: None }
     }
 }
 
 impl Slab {
+    pub const PARTS: usize = strips::MOST_STRIPS;
+
     pub fn windows(&self) -> Range<u32> {
         self.windows.clone()
     }
 
     /// What it takes in memory.
     pub fn bytes(&self) -> u64 {
-        self.variants.iter().map(Course::bytes).sum()
+        self.variants
+            .iter()
+            .map(Course::bytes)
+            .chain(self.wavefronts.iter().map(Wavefront::bytes))
+            .sum()
     }
 
-    /// The state after its last window. `start` is needed unless it begins a segment.
-    ///
-    /// This uses its windows up, and leaves freeing their memory until the state is on its way.
+    /// The share of its sweep that must be done before that of a slab like it can follow at full speed.
+    pub fn lag(&self) -> f64 {
+        self.wavefronts.iter().map(Wavefront::lag).reduce(f64::max).unwrap_or(1.)
+    }
+
+    /// Takes its start, or that of some more shards. One that begins a segment needs none.
+    pub fn handle_start(&mut self, part: Checkpoint) {
+        Checkpoint::merge_into(&mut self.start, part);
+    }
+
+    /// Sweeps on until it has the end of some more shards, and gives that. It gives nothing if it needs
+    /// more of its start, or [is over](Self::is_over). No more than [`Self::PARTS`] parts make its end.
     ///
     /// # Panics
     /// If it has no window.
-    pub fn sweep(&mut self, start: Option<&Checkpoint>) -> Result<Checkpoint, SimError> {
+    pub fn poll_part(&mut self) -> Result<Option<Checkpoint>, SimError> {
         assert!(!self.windows.is_empty(), "a slab has windows");
-        let (model, first) = (&*self.model, WindowId(self.windows.start));
-        let sweep = |(variant, course): (usize, &mut Course)| {
-            let starts = states(model, (first, variant), start)?;
-            clocks::sweep(model, &model.variants[variant], course, &starts)
-        };
-        let ends = self.variants.iter_mut().enumerate().map(sweep).collect::<Result<_, _>>()?;
-        let shards = 0..model.plan().shards.len() as u32;
-        self.windows.start = self.windows.end;
-        Ok(checkpoint((model, shards), WindowId(self.windows.end), ends))
+        let Self { model, windows, variants, strips, done, wavefronts, start } = self;
+        let (first, shards) = (WindowId(windows.start), model.plan().shards.len());
+        while let Some(strip) = strips.get(*done) {
+            let has = |&shard: &usize| match &start {
+                Some(Checkpoint::Shards(own)) => own.contains_key(&ShardId(shard as u32)),
+                _ => start.is_some() || model.segment_of(first).start == first.0,
+            };
+            if !strip.iter().all(has) {
+                break;
+            }
+            for (variant, course) in variants.iter_mut().enumerate() {
+                for &shard in strip {
+                    course.take_start(
+                        shard,
+                        state(model, (first, shard, variant), start.as_ref())?,
+                    )?;
+                }
+            }
+            *done += 1;
+            let patterns = model.variants.iter().map(|rules| &rules.patterns[..]);
+            if wavefronts.is_empty() {
+                let ends = variants.iter_mut().zip(patterns);
+                let ends =
+                    ends.map(|(own, patterns)| clocks::sweep(model, patterns, own)).collect();
+                return Ok(Some(checkpoint(
+                    (model, 0..shards as u32),
+                    WindowId(windows.end),
+                    ends,
+                )));
+            }
+            for ((wavefront, course), patterns) in
+                wavefronts.iter_mut().zip(&*variants).zip(patterns)
+            {
+                wavefront.run((model, patterns), course, &strips[..*done]);
+            }
+            let ends_now =
+                |&at: &usize| wavefronts.iter().map(|it| it.end_of(at)).max() == Some(*done - 1);
+            let of_shard = |shard: usize| {
+                let each = wavefronts.iter().zip(&mut *variants);
+                (
+                    ShardId(shard as u32),
+                    each.map(|(own, course)| own.take_end(course, shard)).collect(),
+                )
+            };
+            let part = BTreeMap::from_iter((0..shards).filter(ends_now).map(of_shard));
+            if !part.is_empty() {
+                return Ok(Some(Checkpoint::Shards(part)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// How many cuts it has reached without running the events before them, in all variants.
+    pub fn cuts_passed_over(&self) -> usize {
+        self.variants.iter().map(|own| own.passed).sum()
+    }
+
+    /// Whether it has given all of its end.
+    pub fn is_over(&self) -> bool {
+        self.done == self.strips.len()
     }
 }

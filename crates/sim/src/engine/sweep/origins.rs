@@ -10,7 +10,7 @@ use ripplecast_tile::program::{LANES, Mask, lanes_of};
 use ripplecast_tile::{Arrival, RegionId};
 use ripplecast_trace::{Nanos, RankId};
 
-use super::ops::{FIRST_PLACE, Window};
+use super::route::{FIRST_PLACE, first_post};
 
 #[derive(Clone, Copy, Debug)]
 enum Origin {
@@ -52,19 +52,32 @@ impl Origins {
         Self { carried: (0..values as u32).map(Origin::Entered).collect(), ..Self::default() }
     }
 
-    /// The place of a window's first post.
-    pub fn first_post(&self) -> u32 {
-        FIRST_PLACE + self.carried.len().next_multiple_of(LANES) as u32
-    }
-
     /// Goes on to the next window after a cut, over which only its time is carried.
     pub fn pass_cut(&mut self, values: usize, over: Arrival) {
         self.carried = vec![Origin::Post(over.rank, over.region); values];
     }
 
-    /// Goes on to the next window, and has this one note what that takes. `ranks` are by bundle.
-    pub fn pass(&mut self, window: &mut Window, posters: &Posters, ranks: &[[RankId; LANES]]) {
-        let first_post = self.first_post();
+    /// Goes on to the next window, given the origins of one [by itself](Self::of_window).
+    pub fn pass(&mut self, window: &Self) {
+        let (joins, inputs) = (self.joins.len() as u32, self.inputs.len());
+        let origin = |own: &Origin| match *own {
+            Origin::Entered(at) => self.carried[at as usize],
+            Origin::Noted(at) => Origin::Noted(joins + at),
+            post => post,
+        };
+        self.inputs.extend(window.inputs.iter().map(origin));
+        self.joins.extend(window.joins.iter().map(|own| inputs + own.start..inputs + own.end));
+        self.carried = window.carried.iter().map(origin).collect();
+    }
+
+    /// Those of a window that begins with so many values and hands on those at the places in `carry`,
+    /// and the places that it must note. `ranks` are by bundle.
+    pub fn of_window(
+        (entering, carry): (usize, &[u32]),
+        posters: &Posters,
+        ranks: &[[RankId; LANES]],
+    ) -> (Self, Vec<u32>) {
+        let (first_post, mut own, mut places) = (first_post(entering), Self::default(), Vec::new());
         let row_of = |place: u32| Some(place.checked_sub(first_post)? as usize / LANES);
         let inputs_of = |row: usize| {
             let own = match posters.rows[row] {
@@ -76,50 +89,68 @@ impl Origins {
         let is_join = |&row: &usize| matches!(posters.rows.get(row), Some(Poster::Join(..)));
         // By row, the number of each join that is noted.
         let mut noted = BTreeMap::new();
-        let mut unseen =
-            Vec::from_iter(window.carry.iter().filter_map(|&it| row_of(it)).filter(is_join));
+        let mut unseen = Vec::from_iter(carry.iter().filter_map(|&it| row_of(it)).filter(is_join));
         while let Some(row) = unseen.pop() {
             if noted.insert(row, 0).is_none() {
                 unseen.extend(inputs_of(row).filter_map(row_of).filter(is_join));
             }
         }
-        noted.values_mut().zip(self.joins.len() as u32..).for_each(|(own, number)| *own = number);
+        noted.values_mut().zip(0..).for_each(|(own, number)| *own = number);
         // Only a damaged tile names a place that nothing has filled.
         let origin = |place: u32| match row_of(place).map(|row| (row, posters.rows.get(row))) {
             Some((_, Some(&Poster::Bundle(bundle, region)))) => {
                 Origin::Post(ranks[bundle as usize][place as usize % LANES], region)
             }
             Some((row, Some(Poster::Join(..)))) => Origin::Noted(noted[&row]),
-            _ => {
-                let own = self.carried.get(place.wrapping_sub(FIRST_PLACE) as usize);
-                own.copied().unwrap_or(Origin::Post(RankId::NONE, RegionId(0)))
-            }
+            _ => match place.wrapping_sub(FIRST_PLACE) {
+                at if (at as usize) < entering => Origin::Entered(at),
+                _ => Origin::Post(RankId::NONE, RegionId(0)),
+            },
         };
         for &row in noted.keys() {
-            let first = self.inputs.len();
-            self.inputs.extend(inputs_of(row).map(origin));
-            self.joins.push(first..self.inputs.len());
-            window.noted.extend(inputs_of(row));
+            let first = own.inputs.len();
+            own.inputs.extend(inputs_of(row).map(origin));
+            own.joins.push(first..own.inputs.len());
+            places.extend(inputs_of(row));
         }
-        self.carried = window.carry.iter().map(|&place| origin(place)).collect();
+        own.carried = carry.iter().map(|&place| origin(place)).collect();
+        (own, places)
     }
 
-    /// The values that are handed on, given those that the slab began with and the sweep's times.
-    pub fn arrivals(&self, entered: &[Arrival], [noted, carried]: [&[Nanos]; 2]) -> Vec<Arrival> {
-        let arrival = |origin: &Origin, &time: &Nanos, joins: &[Arrival]| match *origin {
-            Origin::Post(rank, region) => Arrival { time, rank, region },
-            Origin::Entered(at) => Arrival { time, ..entered[at as usize] },
-            Origin::Noted(at) => {
-                Arrival { time, ..joins.get(at as usize).copied().unwrap_or_default() }
-            }
-        };
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.carried) + size_of_val(&*self.inputs) + size_of_val(&*self.joins)
+    }
+
+    /// Whether any value that is handed on comes of a join.
+    pub fn has_joins(&self) -> bool {
+        self.carried.iter().any(|own| matches!(own, Origin::Noted(_)))
+    }
+
+    /// The noted joins' values, given those that the slab began with and the sweep's times.
+    pub fn joins(&self, entered: &[Arrival], noted: &[Nanos]) -> Vec<Arrival> {
         let mut joins = Vec::with_capacity(self.joins.len());
         for own in &self.joins {
             let inputs = self.inputs[own.clone()].iter().zip(&noted[own.clone()]);
-            let latest = inputs.map(|(origin, time)| arrival(origin, time, &joins)).max();
+            let latest = inputs.map(|(origin, &time)| origin.at(time, [entered, &joins])).max();
             joins.push(latest.unwrap_or_default());
         }
-        let all = self.carried.iter().zip(carried);
-        all.map(|(origin, time)| arrival(origin, time, &joins)).collect()
+        joins
+    }
+
+    /// One of the values that are handed on, given its time, those that entered and the joins.
+    pub fn arrival(&self, at: usize, time: Nanos, known: [&[Arrival]; 2]) -> Arrival {
+        self.carried[at].at(time, known)
+    }
+}
+
+impl Origin {
+    fn at(self, time: Nanos, [entered, joins]: [&[Arrival]; 2]) -> Arrival {
+        match self {
+            Self::Post(rank, region) => Arrival { time, rank, region },
+            Self::Entered(at) => Arrival { time, ..entered[at as usize] },
+            Self::Noted(at) => {
+                Arrival { time, ..joins.get(at as usize).copied().unwrap_or_default() }
+            }
+        }
     }
 }

@@ -5,32 +5,37 @@
 
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
 
-use super::ops::Window;
+use super::unpack::Window;
 use crate::effects::HALF;
 use crate::vector::Lanes;
 
 /// A piece of work in such a leg.
 #[derive(Debug)]
-pub(super) struct Piece {
+pub(super) struct Unrounded {
     pub window: usize,
-    /// Its place among that window's exact lengths.
-    pub exact: usize,
+    /// The place of its exact lengths in that window.
+    pub place: usize,
     pub bundle: usize,
     pub lanes: Mask,
     /// The fractions after it.
     pub left: Lanes<i32>,
 }
 
-/// Puts the pieces right, given the fraction that each lane of each bundle truly began with.
-pub(super) fn correct(pieces: &[Piece], windows: &mut [Window], began: &[[i64; LANES]]) {
+/// Puts one shard's pieces right, given its first bundle and the fractions that it truly began with.
+pub(super) fn correct(
+    pieces: &[Unrounded],
+    windows: &mut [Window],
+    (first, began): (usize, &[i64]),
+) {
     // How much longer each leg has been so far.
-    let mut more_ns = vec![[0i8; LANES]; began.len()];
-    for &Piece { window, exact, bundle, lanes, ref left } in pieces {
-        let lengths = &mut windows[window].exact[exact].0;
+    let mut more_ns = vec![0i8; began.len()];
+    for &Unrounded { window, place, bundle, lanes, ref left } in pieces {
         for lane in lanes_of(lanes) {
-            let now_ns = (i64::from(left.0[lane] as u32) + began[bundle][lane] - HALF) >> 32;
-            lengths[lane] += now_ns - i64::from(more_ns[bundle][lane]);
-            more_ns[bundle][lane] = now_ns as i8;
+            let track = (bundle - first) * LANES + lane;
+            let Some(more_ns) = more_ns.get_mut(track) else { continue };
+            let now_ns = (i64::from(left.0[lane] as u32) + began[track] - HALF) >> 32;
+            windows[window].lengths.add(place, lane, now_ns - i64::from(*more_ns));
+            *more_ns = now_ns as i8;
         }
     }
 }

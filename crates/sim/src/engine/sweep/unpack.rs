@@ -1,27 +1,38 @@
-//! Unpacks one variant of a slab: all of a window's tiles together, stage by stage in the order of
-//! their levels. A value that crosses shards is not copied, since both name it by the same place.
+//! Unpacks one variant of a slab: prices each window's tiles, finds its route, and puts the lengths in
+//! the route's order.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_tile::{Arrival, Decoder, ShardId};
 use ripplecast_trace::{Nanos, RankId};
 
-use super::ops::{FIRST_PLACE, Window};
-use super::origins::{Origins, Posters};
-use super::rounding::Piece;
-use super::rows::{Stage, Writer, bundled};
+use super::boundary::{Boundary, rows};
+use super::clocks::Memory as Clocks;
+use super::lengths::Lengths;
+use super::origins::Origins;
+use super::pricing::{Price, Priced};
+use super::rounding::Unrounded;
+use super::route::Route;
+use super::router::{Router, Wired};
 use crate::effects::Effects;
 use crate::engine::SimError;
 use crate::engine::dense::Turn;
-use crate::engine::levels::Staged;
 use crate::engine::memory::{Spares, Width, either};
-use crate::engine::slots::{InletSlots, STRAY};
 use crate::engine::state::{ShardState, after_cut};
 use crate::engine::tile_run::TileRun;
 use crate::noise::Detours;
-use crate::span::{FIRST_NS, LATEST_NS};
 use crate::vector::Lanes;
 use crate::{Model, stop};
+
+#[derive(Debug)]
+pub(super) struct Window {
+    pub route: Arc<Route>,
+    pub lengths: Lengths,
+    /// Where the lengths go on after each of the route's cuts.
+    pub cuts: Vec<usize>,
+}
 
 /// One variant of a slab. Bundles are counted through all shards.
 #[derive(Debug, Default)]
@@ -29,23 +40,38 @@ pub(super) struct Course {
     pub windows: Vec<Window>,
     /// Whether it is worth trying lanes of 32 bits.
     pub is_narrow: bool,
+    /// By bundle, the lanes that have ranks.
+    pub lanes: Vec<Mask>,
     /// By bundle, then by source, with their places yet to be found.
     pub detours: Vec<Detours>,
+    /// For each cut, its time after the first one's if no rank meets a detour.
+    pub quiet_cuts_ns: Vec<i64>,
+    /// How many of them its sweep has passed over.
+    pub passed: usize,
+    /// For a sweep in narrow lanes, which should not have to wait for the system to find it.
+    pub memory: Clocks<i32>,
     pub origins: Origins,
-    pub pieces: Vec<Piece>,
+    pub boundary: Boundary,
+    pub recorded_ns: i64,
+    /// By shard.
+    pub pieces: Vec<Vec<Unrounded>>,
     /// By bundle, the lanes that have yet to end the leg that they began in.
     pub unrounded: Vec<Mask>,
     /// By shard, how many values it begins with.
     pub entering: Vec<usize>,
     /// By shard, its state so far. Only its fractions and the number of its values hold.
     pub states: Vec<ShardState>,
+    route_bytes: usize,
 }
 
 impl Course {
     pub fn bytes(&self) -> u64 {
-        let states = self.states.iter().map(|own| 16 * (own.clocks.len() + own.carried.len()));
-        let rest = size_of_val(&*self.pieces) + size_of_val(&*self.detours) + states.sum::<usize>();
-        self.windows.iter().map(Window::bytes).sum::<u64>() + rest as u64
+        let states = self.states.iter().map(|own| 40 * own.clocks.len() + 48 * own.carried.len());
+        let windows = self.windows.iter().map(|own| own.lengths.used + 16 * own.cuts.len());
+        let rest = self.pieces.iter().map(|own| size_of_val(&**own)).sum::<usize>()
+            + 2 * size_of_val(&*self.detours)
+            + self.route_bytes;
+        (states.chain(windows).sum::<usize>() + rest) as u64
     }
 }
 
@@ -53,14 +79,9 @@ pub(super) struct Unpacking {
     /// The next.
     turn: Turn,
     course: Course,
-    /// For each shard, and one more.
-    first_bundles: Vec<usize>,
-    ranks: Vec<[RankId; LANES]>,
-    /// By shard, then by slot.
-    places: Vec<Vec<i32>>,
-    posters: Posters,
+    router: Router,
+    priced: Priced,
     spares: Spares,
-    recorded_ns: i64,
 }
 
 impl Unpacking {
@@ -69,14 +90,13 @@ impl Unpacking {
         let (shards, rules) = (&model.plan().shards, &model.variants[turn.variant as usize]);
         let is_fresh = model.fresh_start(turn.window) == turn.window;
         let mut course = Course { is_narrow: true, ..Course::default() };
-        let (mut first_bundles, mut ranks) = (vec![0], Vec::new());
         for (at, shard) in shards.iter().enumerate() {
-            ranks.extend(bundled(&shard.ranks));
-            first_bundles.push(ranks.len());
             let scales = || Effects::new(rules, ShardId(at as u32), &[]).scales;
             let is_unrounded = known.is_none() && !is_fresh && scales();
             let lanes = |own: &[RankId]| Mask::MAX >> (LANES - own.len());
             let lanes = shard.ranks.chunks(LANES).map(lanes);
+            course.pieces.push(Vec::new());
+            course.lanes.extend(lanes.clone());
             course.unrounded.extend(lanes.map(|lanes| if is_unrounded { lanes } else { 0 }));
             course.states.push(ShardState {
                 clocks: vec![Nanos::ZERO; shard.ranks.len()],
@@ -84,14 +104,14 @@ impl Unpacking {
                 ..ShardState::default()
             });
         }
-        let (places, (posters, spares)) = (vec![Vec::new(); shards.len()], Default::default());
-        Self { turn, course, first_bundles, ranks, places, posters, spares, recorded_ns: 0 }
+        let (priced, spares) = Default::default();
+        Self { turn, course, router: Router::new(model), priced, spares }
     }
 
     /// Single events are priced with their fractions, so those must then be known.
     pub fn takes_more(&self, model: &Model) -> bool {
         let rules = &model.variants[self.turn.variant as usize];
-        (0..).zip(self.first_bundles.windows(2)).all(|(shard, own)| {
+        (0..).zip(self.router.first_bundles.windows(2)).all(|(shard, own)| {
             self.course.unrounded[own[0]..own[1]].iter().all(|&lanes| lanes == 0)
                 || !rules.changes_an_event(model.plan(), self.turn.window, ShardId(shard))
         })
@@ -102,45 +122,45 @@ impl Unpacking {
     }
 
     pub fn finish(self) -> Course {
-        self.course
+        Course {
+            boundary: Boundary::new(&self.course.entering, &self.course.states),
+            ..self.course
+        }
     }
 
-    fn open(
+    fn price(
         &mut self,
         model: &Model,
-        decoder: &mut Decoder,
-        tiles: &[Bytes],
-    ) -> Result<Vec<(Staged, InletSlots)>, SimError> {
-        let (is_first, mut next_place) = (self.course.windows.is_empty(), FIRST_PLACE as i32);
-        let mut open = Vec::with_capacity(tiles.len());
-        for (at, tile) in tiles.iter().enumerate() {
-            let setting = self.turn.setting(model, ShardId(at as u32));
-            let mut state = std::mem::take(&mut self.course.states[at]);
-            if is_first {
-                let carried = decoder.program(setting.shard, tile)?.wiring.carried as usize;
-                state.carried.resize(carried, Arrival::default());
-                self.course.entering.push(carried);
-            }
-            let run = TileRun::decode(setting, (decoder, tile), (state, &mut self.spares))?;
-            let (wiring, places) = (&*run.program.wiring, &mut self.places[at]);
-            places.resize(places.len().max(wiring.slots() as usize + LANES), 0);
-            let carried = &mut places[..wiring.carried as usize];
-            carried.iter_mut().zip(next_place..).for_each(|(own, place)| *own = place);
-            next_place += wiring.carried as i32;
-            self.course.is_narrow &= matches!(run.memory, Width::Narrow(_));
-            if is_first {
-                let all = &mut self.course.detours;
-                either!(&run.memory, own => all.extend(own.detours.iter().map(|it| it.moved(0))));
-                let count = self.first_bundles[at + 1] * setting.rules.patterns.len();
-                all.resize(count, Detours::new(Lanes::splat(0), 0));
-            }
-            let inlets = InletSlots::new(&run.program.inlets, wiring.first_inlet_slot());
-            open.push((Staged::new(run), inlets));
-        }
+        (decoder, tile): (&mut Decoder, &Bytes),
+        at: usize,
+    ) -> Result<Wired, SimError> {
+        let Self { turn, course, router, priced, spares } = self;
+        let (setting, is_first) =
+            (turn.setting(model, ShardId(at as u32)), course.windows.is_empty());
+        let mut state = std::mem::take(&mut course.states[at]);
         if is_first {
-            self.course.origins = Origins::entering(self.course.entering.iter().sum());
+            let carried = decoder.program(setting.shard, tile)?.wiring.carried as usize;
+            state.carried.resize(carried, Arrival::default());
+            course.entering.push(carried);
         }
-        Ok(open)
+        let mut run = TileRun::decode(setting, (decoder, tile), (state, spares))?;
+        course.is_narrow &= matches!(run.memory, Width::Narrow(_));
+        if is_first {
+            let all = &mut course.detours;
+            either!(&run.memory, own => all.extend(own.detours.iter().map(|it| it.moved(0))));
+            let count = router.first_bundles[at + 1] * setting.rules.patterns.len();
+            all.resize(count, Detours::new(Lanes::splat(0), 0));
+        }
+        let (first_piece, first_bundle) = (priced.pieces.len(), router.first_bundles[at]);
+        let (rules, unrounded) = (setting.rules, &mut course.unrounded[first_bundle..]);
+        let end =
+            model.instructions.run(Price { priced, rules, run: &mut run, first_bundle, unrounded });
+        run.check_end(&end)?;
+        course.states[at] = run.end(setting);
+        course.states[at].carried.fill(Arrival::default());
+        spares.keep(run.memory);
+        let ripplecast_tile::Program { wiring, inlets, outlets, .. } = run.program;
+        Ok(Wired { first_piece, inlets, outlets, wiring })
     }
 
     pub fn add(
@@ -149,64 +169,40 @@ impl Unpacking {
         decoder: &mut Decoder,
         tiles: &[Bytes],
     ) -> Result<(), SimError> {
-        let mut open = self.open(model, decoder, tiles)?;
-        let Self { turn, course, first_bundles, places, posters, .. } = self;
-        let mut order = Vec::new();
-        for (at, (tile, _)) in open.iter().enumerate() {
-            order.extend(tile.wiring().stages.iter().map(|stage| (stage.level, at as u32)));
-        }
-        order.sort_unstable();
-        posters.rows.clear();
-        posters.inputs.clear();
-        let mut writer = Writer {
-            window: course.windows.last().map_or_else(Window::default, Window::like),
-            number: course.windows.len(),
-            posters,
-            pieces: &mut course.pieces,
-            head: course.origins.first_post(),
-            bundle: None,
-        };
-        for at in order.into_iter().map(|(_, at)| at as usize) {
-            model.instructions.run(Stage {
-                writer: &mut writer,
-                rules: &model.variants[turn.variant as usize],
-                tile: &mut open[at].0,
-                places: &mut places[at],
-                first_bundle: first_bundles[at] as u32,
-                unrounded: &mut course.unrounded[first_bundles[at]..],
-            });
-            for send in open[at].0.pass() {
-                let (to, first, own) = open[at].0.send(send);
-                let (_, inlet) = open[to.index()].1.find(ShardId(at as u32))?;
-                let [from, to] = places.get_disjoint_mut([at, to.index()]).or(Err(STRAY))?;
-                let inlet = to[inlet.start as usize..inlet.end as usize].iter_mut();
-                let slots = &open[at].0.wiring().outlet_slot[own];
-                let pairs = inlet.skip(first as usize).zip(slots);
-                pairs.for_each(|(place, &slot)| *place = from[slot as usize]);
+        self.priced.clear();
+        let wired =
+            tiles.iter().enumerate().map(|(at, tile)| self.price(model, (decoder, tile), at));
+        let wired = wired.collect::<Result<_, _>>()?;
+        let Self { turn, course, router, priced, .. } = self;
+        let ends_at_cut = model.plan().windows[turn.window.index()].cut;
+        let route = router.route(model, (wired, ends_at_cut), &priced.pieces)?;
+        let part = |&at: &u32| priced.stages[at as usize]..priced.stages[at as usize + 1];
+        let (lengths, places) = priced.lengths.gathered(route.stages.iter().map(part));
+        if !priced.unrounded.is_empty() {
+            let mut moved = vec![0; places.len()];
+            route.stages.iter().zip(&places).for_each(|(&at, &to)| moved[at as usize] = to);
+            for (stage, own) in priced.unrounded.drain(..) {
+                let shard = router.first_bundles.partition_point(|&first| first <= own.bundle) - 1;
+                let place = own.place - priced.stages[stage] + moved[stage];
+                course.pieces[shard].push(Unrounded { window: course.windows.len(), place, ..own });
             }
         }
-        for (at, (Staged { mut run, cursor, .. }, _)) in open.into_iter().enumerate() {
-            run.check_end(&cursor)?;
-            let carry = run.program.wiring.carry.iter();
-            writer.window.carry.extend(carry.map(|&slot| places[at][slot as usize] as u32));
-            course.states[at] = run.end(turn.setting(model, ShardId(at as u32)));
-            course.states[at].carried.fill(Arrival::default());
-            self.spares.keep(run.memory);
+        if course.windows.is_empty() {
+            course.origins = Origins::entering(
+                rows(course.entering.iter().copied()).last().map_or(0, |own| own.end * LANES),
+            );
         }
-        let (plan, window) = (model.plan(), &mut writer.window);
-        let own = &plan.windows[turn.window.index()];
-        if own.cut {
-            course.origins.pass_cut(window.carry.len(), after_cut(Nanos::ZERO));
+        course.origins.pass(&route.origins);
+        if ends_at_cut {
+            course.origins.pass_cut(route.carry.len(), after_cut(Nanos::ZERO));
             course.unrounded.fill(0);
-        } else {
-            course.origins.pass(window, writer.posters, &self.ranks);
         }
-        let oldest = window.carry.iter().chain(&window.noted).copied().min();
-        writer.reaches(oldest.unwrap_or(u32::MAX));
-        writer.window.close();
-        course.windows.push(writer.window);
-        self.recorded_ns += (own.end - plan.window_start(turn.window)).0;
-        course.is_narrow &= self.recorded_ns <= LATEST_NS - FIRST_NS;
+        let cuts = route.cuts.iter().map(|cut| places[cut.mark.stages]).collect();
+        course.windows.push(Window { route, lengths, cuts });
+        course.route_bytes = router.bytes;
+        let plan = model.plan();
+        course.recorded_ns +=
+            (plan.windows[turn.window.index()].end - plan.window_start(turn.window)).0;
         turn.window.0 += 1;
         stop::check();
         Ok(())

@@ -1,0 +1,126 @@
+//! A window's *route*: the rows of all its shards in one order that satisfies every edge, with no times.
+//! Windows of a loop share one.
+//!
+//! Rows that need nothing from each other make a *batch*, which runs as columns: all their edges, then
+//! each one's first piece of work, and so on. The loop over a column is short, and never waits.
+//!
+//! A post appends all its lanes to the window's *values*, after those that were carried in, and an edge
+//! names its causes by their places there. So a value that crosses shards is never copied. None is read
+//! from further back than the route's `reach`, so a ring of that size holds them.
+
+use ripplecast_tile::program::{LANES, Mask, lanes_of};
+
+use super::origins::Origins;
+use crate::vector::Lanes;
+
+/// The place of the first value. A run of places may begin up to a row before its first lane's.
+pub(super) const FIRST_PLACE: u32 = LANES as u32;
+
+/// The place of the first post of a window that begins with so many values.
+pub(super) fn first_post(entering: usize) -> u32 {
+    FIRST_PLACE + entering as u32
+}
+
+/// The most rows in a batch.
+pub(super) const BATCH_ROWS: usize = u64::BITS as usize;
+
+/// So many of the route's next edges, or of its next works.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Column {
+    Edges(u32),
+    /// It posts the latest cause at the edges' `bundle`, in every lane. It has no lengths.
+    Join(u32),
+    Works(u32),
+}
+
+/// A lane's cause lies at its own number plus the first of `starts`, or the second if it is among `second`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Edge {
+    /// Bundles are counted through all shards.
+    pub bundle: u32,
+    pub mask: Mask,
+    pub second: Mask,
+    pub starts: [u32; 2],
+}
+
+impl Edge {
+    /// In place of the second start: the first is the one cause of all lanes.
+    pub const ONE: u32 = u32::MAX;
+    /// The same: the first is an index into the route's `places`.
+    pub const ANY: u32 = u32::MAX - 1;
+
+    /// Names each row of values that it reads, some of them more than once.
+    #[inline(always)]
+    pub fn each_row(&self, places: &[Lanes<i32>], mut each: impl FnMut(usize)) {
+        let Self { mask, second, starts, .. } = *self;
+        let mut of = |place: u32| each(place as usize / LANES);
+        match starts {
+            [place, Self::ONE] => of(place),
+            [at, Self::ANY] => lanes_of(mask).for_each(|it| of(places[at as usize].0[it] as u32)),
+            _ => {
+                for (start, lanes) in [(starts[0], mask & !second), (starts[1], second)] {
+                    if lanes != 0 {
+                        of(start + lanes.trailing_zeros());
+                        of(start + lanes.ilog2());
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// A piece of work, and then a post at `place` unless that is 0.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Work {
+    pub bundle: u32,
+    pub place: u32,
+    pub mask: Mask,
+    /// These lanes cannot stay inside a detour, even if they have no work.
+    pub waited: Mask,
+    /// A bit for each source that interrupts it.
+    pub noise: u32,
+}
+
+/// How much of a route is done.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Mark {
+    pub stages: usize,
+    pub columns: usize,
+    pub edges: usize,
+    pub works: usize,
+}
+
+/// All ranks are about to wait for the last entry into a cut, which lies at each of the `places`.
+#[derive(Debug)]
+pub(super) struct Cut {
+    pub mark: Mark,
+    pub places: Vec<u32>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Route {
+    /// Its stages, as they are counted through all tiles.
+    pub stages: Vec<u32>,
+    pub columns: Vec<Column>,
+    pub edges: Vec<Edge>,
+    pub places: Vec<Lanes<i32>>,
+    pub works: Vec<Work>,
+    pub cuts: Vec<Cut>,
+    /// The end of its places.
+    pub values: u32,
+    pub reach: u32,
+    /// The places of the values that the next window begins with, in whole rows for each shard.
+    pub carry: Vec<u32>,
+    /// Those of the values that decide where a carried one came from.
+    pub noted: Vec<u32>,
+    pub origins: Origins,
+}
+
+impl Route {
+    pub fn bytes(&self) -> usize {
+        let Self { stages, columns, edges, places, works, cuts, carry, noted, origins, .. } = self;
+        let lists = size_of_val(&**columns) + size_of_val(&**edges) + size_of_val(&**works);
+        let rest = size_of_val(&**places) + 2 * size_of_val(&**cuts) + origins.bytes();
+        lists + rest + 4 * (stages.len() + carry.len() + noted.len())
+    }
+}
