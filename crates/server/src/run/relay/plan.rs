@@ -359,8 +359,8 @@ mod tests {
         let segments = Vec::from_iter(slabs.chunk_by(|a, b| a.windows.end == b.windows.start));
         assert_eq!(segments.len(), 50);
         for (first, own) in (0..).step_by(240).zip(segments) {
-            assert_eq!((own[0].windows.start, own.len()), (first, 17));
-            assert!((first + 226..first + 228).contains(&own[16].windows.end));
+            assert_eq!((own[0].windows.start, own.len()), (first, 11));
+            assert_eq!(own[10].windows.end, first + 220);
         }
         for Slab { windows, holders, .. } in slabs {
             let held = [windows.start, windows.end - 1].map(|at| ServerId((at / 40).into()));
