@@ -64,6 +64,9 @@ pub const OTHER_KIND: f32 = 2.5;
 /// Those of two ranks are alike if neither is so many times the other, in its size or in its steps.
 /// One cause slows ranks by the same time or share, give or take their loads.
 pub const ALIKE: f32 = 1.5;
+/// Up to so many ranks may be that alike by chance, so theirs must be as close as this.
+pub const FEW_RANKS: usize = 4;
+pub const CLOSE: f32 = 1.15;
 /// Ranks stall together, and not by chance, if they do in one of so many of their stalls of that size.
 pub const TOGETHER_PARTS: usize = 3;
 /// A bottleneck is mended to this share of the work with which it would just keep up. Without

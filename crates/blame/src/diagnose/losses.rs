@@ -14,7 +14,7 @@ use super::spell::{self, Spell};
 use crate::Run;
 use crate::books::{Books, Replay};
 use crate::excess::{Overrun, Slowdown};
-use crate::thresholds::{ALIKE, FEWEST, OTHER_KIND, TOGETHER_PARTS, USUAL_PARTS};
+use crate::thresholds::{ALIKE, CLOSE, FEW_RANKS, FEWEST, OTHER_KIND, TOGETHER_PARTS, USUAL_PARTS};
 
 /// A spell is compared with so many groups, those of the largest spells.
 const OPEN_GROUPS: usize = 256;
@@ -116,8 +116,8 @@ fn shared(a: &Range<u32>, b: &Range<u32>) -> usize {
 }
 
 /// Whether two spans have most of their steps in common.
-fn coincide(a: &Range<u32>, b: &Range<u32>) -> bool {
-    ALIKE * shared(a, b) as f32 > a.len().max(b.len()) as f32
+fn coincide(a: &Range<u32>, b: &Range<u32>, within: f32) -> bool {
+    within * shared(a, b) as f32 > a.len().max(b.len()) as f32
 }
 
 /// The costliest first. `ideal` has all work as expected. `is_notable` says whether a loss may be
@@ -133,7 +133,7 @@ pub(super) fn gather<'a>(
     brief.extend(by_owner(rest, &is_notable));
     let network = [&mut lasting, &mut brief].map(|all| all.extract_if(.., |own| own.is_network()));
     let network = slow_networks(network.into_iter().flatten().collect(), &mut brief);
-    let mut all = with_hits(lasting, noisy_together(brief));
+    let mut all = with_hits(lasting, noisy_together(brief), &is_notable);
     for mut own in network {
         let rank = own.ranks().next().unwrap_or_default();
         // Slow calls add up along a chain of ranks, so no one rank's excess bounds their cost.
@@ -182,8 +182,16 @@ fn joint<'a>(
     owned.iter().for_each(|own| sizes.entry(own.owner).or_default().push(own.size));
     let mut occasions = Vec::new();
     for near in split_by(owned, |own| own.moment) {
-        let fits = |group: &[Spell], own: &Spell| coincide(&group[0].phases, &own.phases);
-        for group in chains(near, (|own| own.size, ALIKE), fits) {
+        let alike = |spells, within: f32| {
+            let fits =
+                |group: &[Spell], own: &Spell| coincide(&group[0].phases, &own.phases, within);
+            chains(spells, (|own: &Spell<'a>| own.size, within), fits)
+        };
+        let closely = |group: Vec<Spell<'a>>| {
+            let is_few = group.len() <= FEW_RANKS && !group[0].slowdowns.is_empty();
+            if is_few { alike(group, CLOSE) } else { vec![group] }
+        };
+        for group in alike(near, ALIKE).into_iter().flat_map(closely) {
             match BTreeSet::from_iter(group.iter().map(|own| own.owner)) {
                 owners if owners.len() > 1 => occasions.push((owners, group)),
                 _ => rest.extend(group),
@@ -193,7 +201,8 @@ fn joint<'a>(
     type Occasion<'a> = (BTreeSet<Option<RankId>>, Vec<Spell<'a>>);
     let has_same_owners = |series: &[Occasion], own: &Occasion| {
         let both = series[0].0.intersection(&own.0).count();
-        2 * both > series[0].0.len() + own.0.len() - both
+        let either = series[0].0.len() + own.0.len() - both;
+        2 * both > either && (either > FEW_RANKS || both == either || own.1[0].slowdowns.is_empty())
     };
     let mut found = Vec::new();
     let all = chains(occasions, (|own| own.1[0].size, OTHER_KIND), has_same_owners);
@@ -254,7 +263,7 @@ fn by_owner<'a>(spells: Vec<Spell<'a>>, is_notable: impl Fn(&Loss) -> bool) -> V
 fn noisy_together(all: Vec<Loss>) -> Vec<Loss> {
     let is_dense = |own: &Loss| own.times >= FEWEST && 2 * own.steps() > own.span().len();
     let (dense, mut all): (Vec<_>, Vec<_>) = all.into_iter().partition(is_dense);
-    let fits = |group: &[Loss], own: &Loss| coincide(&group[0].span(), &own.span());
+    let fits = |group: &[Loss], own: &Loss| coincide(&group[0].span(), &own.span(), ALIKE);
     for group in chains(dense, (|own| own.excess_ns, ALIKE), fits) {
         match group.len() < FEWEST {
             true => all.extend(group),
@@ -266,7 +275,11 @@ fn noisy_together(all: Vec<Loss>) -> Vec<Loss> {
 
 /// Gives each lasting loss the hits that are part of it: those of its owners, within it, that are
 /// frequent or small.
-fn with_hits<'a>(mut lasting: Vec<Loss<'a>>, brief: Vec<Loss<'a>>) -> Vec<Loss<'a>> {
+fn with_hits<'a>(
+    mut lasting: Vec<Loss<'a>>,
+    brief: Vec<Loss<'a>>,
+    is_notable: impl Fn(&Loss) -> bool,
+) -> Vec<Loss<'a>> {
     lasting.sort_by_key(Loss::steps);
     let (mut places, mut left) = (BTreeMap::<RankId, Vec<usize>>::new(), Vec::new());
     for (at, own) in lasting.iter().enumerate() {
@@ -285,8 +298,9 @@ fn with_hits<'a>(mut lasting: Vec<Loss<'a>>, brief: Vec<Loss<'a>>) -> Vec<Loss<'
                 < OTHER_KIND * whole.excess_ns * part.steps() as f32;
             let is_frequent = part.times >= FEWEST && USUAL_PARTS * part.steps() >= whole.steps();
             // What some of its owners lose beyond the others is their own.
-            let stays_alike =
-                owners == whole.owners || part.excess_ns < (ALIKE - 1.) * whole.excess_ns;
+            let stays_alike = owners == whole.owners
+                || part.excess_ns < (ALIKE - 1.) * whole.excess_ns
+                    && (whole.owners.len() > FEW_RANKS || !is_notable(&part));
             let is_part = (is_small || is_frequent) && stays_alike;
             if is_part { &mut whole.spells } else { &mut spells }.append(&mut part.spells);
         }

@@ -52,15 +52,24 @@ impl Signature {
         Self { regions, collectives: track.collectives as f32 }
     }
 
-    /// Whether each has most of its work where the other has any.
+    /// Whether it has most of its work where the other has any.
+    fn is_within(&self, other: &Self) -> bool {
+        let shared = self.regions.iter().filter(|own| other.regions.contains_key(own.0));
+        let [pieces, time] =
+            shared.fold([0.; 2], |sum, (_, own)| [sum[0] + own[0], sum[1] + own[1]]);
+        time >= SAME_ROLE
+            || pieces >= SAME_ROLE && self.regions.len() > 1
+            || self.regions.is_empty()
+    }
+
     fn works_like(&self, other: &Self) -> bool {
-        let is_within = |a: &Self, b: &Self| {
-            let shared = a.regions.iter().filter(|own| b.regions.contains_key(own.0));
-            let [pieces, time] =
-                shared.fold([0.; 2], |sum, (_, own)| [sum[0] + own[0], sum[1] + own[1]]);
-            time >= SAME_ROLE || pieces >= SAME_ROLE && a.regions.len() > 1 || a.regions.is_empty()
-        };
-        is_within(self, other) && is_within(other, self)
+        self.is_within(other) && other.is_within(self)
+    }
+
+    /// Whether one does the other's work, and maybe more.
+    fn shares_work(&self, other: &Self) -> bool {
+        let is_part = |a: &Self, b: &Self| a.regions.len() > 1 && a.is_within(b);
+        self.works_like(other) || is_part(self, other) || is_part(other, self)
     }
 
     /// Whether they also meet others about as often.
@@ -75,6 +84,8 @@ impl Signature {
 pub(crate) struct Role {
     /// By row and region. Empty if the sample has only one such rank.
     pub levels: FxHashMap<(u32, RegionId), Level>,
+    /// Their sums over the steps, by region.
+    pub sums_ns: BTreeMap<RegionId, f32>,
     /// How many rows its middle rank has.
     pub rows: usize,
     /// Of compute, and of calls.
@@ -86,7 +97,8 @@ pub(crate) struct Role {
 
 #[derive(Debug, Default)]
 pub(super) struct Peers {
-    signatures: Vec<Signature>,
+    /// Each with its place among the roles.
+    signatures: Vec<(Signature, usize)>,
     pub roles: Vec<Role>,
 }
 
@@ -104,24 +116,32 @@ impl Peers {
                 None => {}
             }
         }
-        // A rank that alone meets more or less often, such as a root, is no role of its own.
+        // So few are no measure of each other, as a fault may be on all of them.
+        let mut places = Vec::from_iter(0..members.len());
         for at in (0..members.len()).rev() {
-            let like = (0..members.len())
-                .find(|&other| other != at && signatures[other].works_like(&signatures[at]));
-            if let (Some(other), &[track]) = (like, &members[at][..]) {
-                members[other].push(track);
-                (_, _) = (members.remove(at), signatures.remove(at));
+            let fits = |other: &usize| {
+                places[*other] != at && signatures[*other].shares_work(&signatures[at])
+            };
+            let like = (0..members.len()).find(fits).map(|other| places[other]);
+            if let Some(other) = like.filter(|_| members[at].len() < FEWEST) {
+                let own = std::mem::take(&mut members[at]);
+                members[other].extend(own);
+                places.iter_mut().filter(|own| **own == at).for_each(|own| *own = other);
             }
         }
         let role =
             |all: &Vec<&Track>| Role::of(epoch, &Vec::from_iter(spread(all, LEVEL_RANKS).copied()));
-        Self { signatures, roles: members.iter().map(role).collect() }
+        Self {
+            signatures: signatures.into_iter().zip(places).collect(),
+            roles: members.iter().map(role).collect(),
+        }
     }
 
     pub fn role_of(&self, track: &Track, epoch: &Epoch) -> Option<usize> {
         let own = Signature::of(track, epoch);
-        let like = self.signatures.iter().position(|other| other.is_like(&own));
-        like.or_else(|| self.signatures.iter().position(|other| other.works_like(&own)))
+        let like = self.signatures.iter().find(|other| other.0.is_like(&own));
+        like.or_else(|| self.signatures.iter().find(|other| other.0.works_like(&own)))
+            .map(|it| it.1)
     }
 }
 
@@ -170,7 +190,7 @@ impl Role {
             (true, false) => role.add_pieces(members),
             (false, _) => {}
         }
-        if epoch.has_rows() {
+        if epoch.has_rows() && !members.is_empty() {
             let noise = |activity| Noise::of(epoch, members, &role, activity);
             role.noise = [Activity::Compute, Activity::Calls].map(noise);
         }
@@ -239,6 +259,7 @@ impl Role {
                         pieces: level(&|at| cells[at].0.pieces as f32) as u32,
                     };
                     self.levels.insert((number, region), level);
+                    *self.sums_ns.entry(region).or_default() += if is_step { level.ns } else { 0. };
                 }
                 cells.clear();
             }

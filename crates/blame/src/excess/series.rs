@@ -57,6 +57,7 @@ pub(super) struct Series<'a> {
     track: &'a Track,
     activity: Activity,
     has_peers: bool,
+    role: &'a Role,
     noise: &'a Noise,
     scatter: f32,
     cells: &'a [Cell],
@@ -113,6 +114,7 @@ impl<'a> Series<'a> {
             track,
             activity,
             has_peers,
+            role,
             noise,
             scatter: noise.scatter,
             cells,
@@ -349,7 +351,14 @@ impl<'a> Series<'a> {
     /// What is expected of the rank in the work that its peers have too, and of those.
     fn shared_sums(&self) -> [f32; 2] {
         let shared = self.region_sums().filter(|own| !is_own_work(own.1));
-        shared.fold([0.; 2], |sum, own| [sum[0] + own.1[0], sum[1] + own.1[1]])
+        // Where it makes no call, the work that they do before theirs is booked to its next region.
+        let is_lacked = |own: &(&RegionId, &f32)| self.regions.iter().all(|it| it.0 != *own.0);
+        let lacked = self.role.sums_ns.iter().filter(|_| self.has_peers).filter(is_lacked);
+        let lacked_ns: f32 = lacked.map(|own| own.1).sum();
+        let [own_ns, peers_ns] =
+            shared.fold([0.; 2], |sum, own| [sum[0] + own.1[0], sum[1] + own.1[1]]);
+        let moved_ns = self.region_sums().map(|own| own.1[0] - 2. * own.1[1]).fold(0., f32::max);
+        [own_ns, peers_ns + lacked_ns.min(2. * moved_ns)]
     }
 
     /// For each region, what is expected of the rank in all its steps, and of its peers.
