@@ -13,6 +13,8 @@ use super::period::{RankPattern, Shape};
 
 /// A mark that comes twice a step, with a tenth of the work on one side, just falls short.
 const EVEN: u16 = 801;
+/// Rounds of several parts that are so even are steps, and a collective after every few is a check.
+const EXACT: u16 = 995;
 /// What will do if no period is even.
 const ROUGHLY_EVEN: u16 = 600;
 const MUCH_LESS_EVEN: u16 = 30;
@@ -68,6 +70,7 @@ impl Level {
             explained: median(shapes, |it| it.explained),
             steadiness: median(shapes, |it| it.steadiness),
             likeness: median(shapes, |it| it.likeness),
+            has_parts: median(shapes, |it| it.has_parts),
             has_solve: median(shapes, |it| it.has_solve),
             marks: median(shapes, |it| it.marks),
             has_call: median(shapes, |it| it.has_call),
@@ -181,7 +184,8 @@ impl Level {
         let lacks_collective = other.has_collective
             && !own.has_collective
             && times <= PIECES
-            && most_times <= 2 * PIECES;
+            && most_times <= 2 * PIECES
+            && !(own.has_parts && self.is_plain() && own.evenness >= EXACT);
         // Solves follow each other at some pace. Chance patterns in their lengths do not.
         let ends_solve = other.count >= FEWEST_SOLVES
             && other.steadiness >= ROUGHLY_STEADY

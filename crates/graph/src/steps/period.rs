@@ -14,6 +14,8 @@ use crate::table::mix;
 const KEPT: usize = 16;
 /// So many sampled marks tell how many there are in all.
 const LEAST_SAMPLE: usize = 8;
+/// Work of which one place has this share is one part.
+const ONE_PART: f64 = 0.9;
 /// More count as this, so that a few such numbers can be added up.
 const MOST_MARKS: usize = 8_000;
 
@@ -49,6 +51,8 @@ pub(super) struct Shape {
     pub is_sums: bool,
     /// Whether it makes one of those sums again and again, as a solve does.
     pub has_solve: bool,
+    /// Whether its work lies in several places, and not all after one call.
+    pub has_parts: bool,
     /// The fewest and the most calls that it has. The first period may be a set-up, and is left out.
     pub gaps: (u32, u32),
 }
@@ -232,6 +236,7 @@ fn period(
         has_collective: usual.iter().any(|call| is_collective(call.op)),
         is_sums: 2 * sums >= 3 * u64::from(count) && 3 * sums >= times(may_wait),
         has_solve: usual.iter().any(|call| is_collective(call.op) && call.count / 3 >= count),
+        has_parts: usual.iter().all(|call| call.carried_ns < ONE_PART * carried_ns(&usual)),
         gaps: mark.gaps,
     };
     let collectives = marks.iter().filter(|it| it.is_call && is_collective(it.op));
