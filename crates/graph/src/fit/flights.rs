@@ -3,6 +3,8 @@
 //! Which message came last depends on the costs, and the costs on which came last. So the two are
 //! improved in turn from a few starts, and the result that best predicts the calls' lengths wins.
 
+use std::ops::Range;
+
 use ripplecast_tile::{LinkKind, LogGps};
 
 use super::line::{Line, Point};
@@ -40,11 +42,14 @@ struct Cause {
     /// Crossings of the wire, in the model.
     crossings: i64,
     is_of_send: bool,
+    /// The bytes that take time.
+    charged: f64,
 }
 
 struct Wait {
     length_ns: f64,
-    causes: Vec<Cause>,
+    /// Among those of all waits.
+    causes: Range<usize>,
     /// How long before its end the last partner of a rendezvous came to wait for it too.
     joined_ns: f64,
     /// Of its large messages between nodes, if it has several.
@@ -53,6 +58,7 @@ struct Wait {
 
 pub(super) struct Waits {
     all: Vec<Wait>,
+    causes: Vec<Cause>,
     /// On a node and between nodes, with S and o fitted.
     pub paths: [LogGps; 2],
     /// What a call takes after its last message has arrived. It is no part of any edge.
@@ -94,9 +100,9 @@ impl Cause {
 }
 
 impl Wait {
-    fn of(call: &[Message], paths: &[LogGps; 2]) -> Option<Self> {
+    fn of(call: &[Message], paths: &[LogGps; 2], causes: &mut Vec<Cause>) -> Option<Self> {
         let (start_ns, end_ns) = (call[0].own.start_ns, call[0].own.end_ns);
-        let (mut causes, mut joined_ns) = (Vec::new(), i64::MAX);
+        let (first, mut joined_ns) = (causes.len(), i64::MAX);
         for &Message { own, other, off_node } in call {
             let (path, bytes, is_of_send) =
                 (usize::from(off_node), own.bytes, own.role.sends() || own.role == Role::To);
@@ -111,7 +117,8 @@ impl Wait {
             };
             let cause = |kind, posted_ns: i64| {
                 let (crossings, age_ns) = (paths[path].crossings(kind, bytes), end_ns - posted_ns);
-                Cause { path, bytes, age_ns: age_ns as f64, crossings, is_of_send }
+                let charged = bytes.saturating_sub(1) as f64;
+                Cause { path, bytes, age_ns: age_ns as f64, crossings, is_of_send, charged }
             };
             causes.push(cause(kind, other.posted_ns));
             causes.extend((is_large || is_of_send).then(|| cause(LinkKind::Pull, own.posted_ns)));
@@ -119,39 +126,53 @@ impl Wait {
                 joined_ns = joined_ns.min(end_ns - other.start_ns);
             }
         }
-        let is_causal = !causes.is_empty() && causes.iter().all(|cause| cause.age_ns >= 0.);
+        if causes.len() == first || causes[first..].iter().any(|cause| cause.age_ns < 0.) {
+            causes.truncate(first);
+            return None;
+        }
         let (length_ns, joined_ns) = ((end_ns - start_ns) as f64, joined_ns as f64);
         let off_node = call.iter().filter(|it| it.off_node).map(|it| it.own.bytes);
         let crowd_bytes = crowd_bytes(off_node, &paths[1]);
-        is_causal.then_some(Self { length_ns, causes, joined_ns, crowd_bytes })
-    }
-
-    /// The cause that takes effect last, and how long after the call's real end that would be.
-    fn last(&self, lines: &[Line; 2], protocol: Protocol) -> (&Cause, f64) {
-        let late =
-            |cause: &Cause| lines[cause.path].cost_ns(&cause.point(protocol, 0.)) - cause.age_ns;
-        let all = self.causes.iter().map(|cause| (cause, late(cause)));
-        all.max_by(|a, b| a.1.total_cmp(&b.1)).expect("a wait has a cause")
+        Some(Self { length_ns, causes: first..causes.len(), joined_ns, crowd_bytes })
     }
 }
 
 impl Waits {
     pub fn of(calls: &[Vec<Message>], paths: [LogGps; 2]) -> Self {
-        let all: Vec<_> = calls.iter().filter_map(|call| Wait::of(call, &paths)).collect();
+        let (mut all, mut causes) = (Vec::with_capacity(calls.len()), Vec::new());
+        all.extend(calls.iter().filter_map(|call| Wait::of(call, &paths, &mut causes)));
         // Nearly every call may wait, so it is taken to be o, unless some call was quicker still.
-        let least = |wait: &Wait| wait.length_ns.min(paths[wait.causes[0].path].overhead_ns as f64);
+        let least = |wait: &Wait| {
+            wait.length_ns.min(paths[causes[wait.causes.start].path].overhead_ns as f64)
+        };
         let own_ns = all.iter().map(least).fold(f64::INFINITY, f64::min);
-        Self { all, paths, own_ns }
+        Self { all, causes, paths, own_ns }
+    }
+
+    fn causes(&self, wait: &Wait) -> &[Cause] {
+        &self.causes[wait.causes.clone()]
+    }
+
+    /// The cause that takes effect last, and how long after the call's real end that would be.
+    #[inline(always)]
+    fn last(&self, wait: &Wait, lines: &[Line; 2], protocol: Protocol) -> (&Cause, f64) {
+        let (causes, mut last) = (self.causes(wait), (0, f64::NEG_INFINITY));
+        for (index, cause) in causes.iter().enumerate() {
+            let crossings = cause.point(protocol, 0.).crossings as f64;
+            let late_ns = lines[cause.path].cost_of_ns(crossings, cause.charged) - cause.age_ns;
+            last = if late_ns >= last.1 { (index, late_ns) } else { last };
+        }
+        (&causes[last.0], last.1)
     }
 
     pub fn fit(&self) -> Fit {
-        let handshake = self.fit_under(Protocol::Handshake);
-        let mut causes = self.all.iter().flat_map(|wait| &wait.causes);
-        if causes.all(|cause| cause.crossings == 1 && !cause.is_of_send) {
+        let starts = self.starts();
+        let handshake = self.fit_under(Protocol::Handshake, starts);
+        if self.causes.iter().all(|cause| cause.crossings == 1 && !cause.is_of_send) {
             return handshake;
         }
-        let [acknowledged, direct] =
-            [Protocol::Acknowledged, Protocol::Direct].map(|protocol| self.fit_under(protocol));
+        let [acknowledged, direct] = [Protocol::Acknowledged, Protocol::Direct]
+            .map(|protocol| self.fit_under(protocol, starts));
         if !acknowledged.beats(&handshake) && !direct.beats(&handshake) {
             return handshake;
         }
@@ -171,9 +192,10 @@ impl Waits {
 
     /// The fit without a handshake, if `fit` has one and is not clearly better.
     pub fn rival_without_handshake(&self, fit: &Fit) -> Option<Fit> {
-        let has_large = |wait: &Wait| wait.causes.iter().any(|it| it.path == 1 && it.crossings > 1);
-        (!fit.skips_handshake && self.all.iter().any(has_large)).then_some(())?;
-        let direct = Fit { skips_handshake: true, ..self.fit_under(Protocol::Direct) };
+        let has_large = self.causes.iter().any(|it| it.path == 1 && it.crossings > 1);
+        (!fit.skips_handshake && has_large).then_some(())?;
+        let direct =
+            Fit { skips_handshake: true, ..self.fit_under(Protocol::Direct, self.starts()) };
         (!fit.beats(&direct)).then_some(direct)
     }
 
@@ -186,7 +208,7 @@ impl Waits {
     /// and those bytes.
     pub fn excess_per_byte(&self, lines: &[Line; 2], skips_handshake: bool) -> Vec<(f64, u64)> {
         let excess = |wait: &Wait| {
-            let (cause, late_ns) = wait.last(lines, Protocol::of_model(skips_handshake));
+            let (cause, late_ns) = self.last(wait, lines, Protocol::of_model(skips_handshake));
             let per_byte_ns = -late_ns / wait.crowd_bytes as f64;
             self.shows(wait, cause).then_some((per_byte_ns, wait.crowd_bytes))
         };
@@ -201,7 +223,7 @@ impl Waits {
     /// The calls that waited for a cause between nodes, each after that cause's flight.
     pub fn floors(&self, fit: &Fit) -> impl Iterator<Item = (Point, Floor)> {
         self.all.iter().filter_map(|wait| {
-            let (cause, _) = wait.last(&fit.lines, fit.protocol);
+            let (cause, _) = self.last(wait, &fit.lines, fit.protocol);
             let last = cause.point(fit.protocol, self.own_ns);
             (cause.path == 1 && self.shows(wait, cause))
                 .then(|| (last, self.between_nodes(wait, fit).collect()))
@@ -209,31 +231,43 @@ impl Waits {
     }
 
     fn between_nodes(&self, wait: &Wait, fit: &Fit) -> impl Iterator<Item = Point> {
-        let causes = wait.causes.iter().filter(|cause| cause.path == 1);
+        let causes = self.causes(wait).iter().filter(|cause| cause.path == 1);
         causes.map(|cause| cause.point(fit.protocol, self.own_ns))
     }
 
-    fn fit_under(&self, protocol: Protocol) -> Fit {
+    /// The lines to begin with. The second are the defaults.
+    fn starts(&self) -> [[Line; 2]; 2] {
         let defaults = self.paths.map(|path| Line::of(&path));
-        let starts = [[0, 1].map(|path| self.all_bytes(path, defaults[path])), defaults];
-        let [from_bytes, from_defaults] = starts.map(|mut lines| {
-            for _ in 0..ROUNDS {
-                let points = self.points_under(&lines, protocol);
-                let next = [0, 1].map(|path| lines[path].refit(&points[path], defaults[path]));
-                if std::mem::replace(&mut lines, next) == next {
-                    break;
-                }
+        [[0, 1].map(|path| self.all_bytes(path, defaults[path])), defaults]
+    }
+
+    fn fit_under(&self, protocol: Protocol, starts: [[Line; 2]; 2]) -> Fit {
+        // The second start mostly runs into the way of the first.
+        let (defaults, mut tried) = (starts[1], Vec::<[[Line; 2]; 2]>::new());
+        let mut improve = |lines: [Line; 2]| {
+            if let Some(&[_, next]) = tried.iter().find(|[from, _]| *from == lines) {
+                return next;
             }
+            let points = self.points_under(&lines, protocol);
+            let next = [0, 1].map(|path| lines[path].refit(&points[path], defaults[path]));
+            tried.push([lines, next]);
+            next
+        };
+        let [from_bytes, from_defaults] =
+            starts.map(|lines| (0..ROUNDS).fold(lines, |it, _| improve(it)));
+        let fit = |lines| {
             let error = self.mean_error(&lines, protocol);
             Fit { lines, skips_handshake: false, protocol, error }
-        });
-        if from_defaults.error < from_bytes.error { from_defaults } else { from_bytes }
+        };
+        let (first, second) =
+            (fit(from_bytes), (from_defaults != from_bytes).then(|| fit(from_defaults)));
+        second.filter(|second| second.error < first.error).unwrap_or(first)
     }
 
     /// The slowest line that the quicker calls allow, if all their time went into bytes.
     fn all_bytes(&self, path: usize, default: Line) -> Line {
         let slowest = |wait: &Wait| {
-            let own = wait.causes.iter().filter(|cause| cause.path == path);
+            let own = self.causes(wait).iter().filter(|cause| cause.path == path);
             own.map(|cause| cause.age_ns / cause.bytes.max(1) as f64).min_by(f64::total_cmp)
         };
         let per_byte_ns =
@@ -250,7 +284,7 @@ impl Waits {
     fn points_under(&self, lines: &[Line; 2], protocol: Protocol) -> [Vec<Point>; 2] {
         let mut points = [Vec::new(), Vec::new()];
         for wait in &self.all {
-            let (cause, _) = wait.last(lines, protocol);
+            let (cause, _) = self.last(wait, lines, protocol);
             if self.shows(wait, cause) {
                 points[cause.path].push(cause.point(protocol, self.own_ns));
             }
@@ -260,7 +294,7 @@ impl Waits {
 
     fn mean_error(&self, lines: &[Line; 2], protocol: Protocol) -> f64 {
         let error = |wait: &Wait| {
-            let ready_ns = (wait.length_ns + wait.last(lines, protocol).1).max(0.);
+            let ready_ns = (wait.length_ns + self.last(wait, lines, protocol).1).max(0.);
             misfit(ready_ns + self.own_ns, wait.length_ns)
         };
         self.all.iter().map(error).sum::<f64>() / self.all.len().max(1) as f64

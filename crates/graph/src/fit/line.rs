@@ -73,7 +73,13 @@ impl Line {
     }
 
     pub fn cost_ns(&self, point: &Point) -> f64 {
-        self.overhead_ns + point.crossings as f64 * self.latency_ns + self.transfer_ns(point.bytes)
+        self.cost_of_ns(point.crossings as f64, point.bytes.saturating_sub(1) as f64)
+    }
+
+    /// The same for so many crossings, and so many bytes after the first.
+    #[inline(always)]
+    pub fn cost_of_ns(&self, crossings: f64, charged: f64) -> f64 {
+        self.overhead_ns + crossings * self.latency_ns + charged * self.per_byte_ns
     }
 
     pub fn mean_error(&self, points: &[Point]) -> f64 {
@@ -110,20 +116,22 @@ impl Line {
     }
 
     fn classes(&self, points: &[Point]) -> Vec<Class> {
-        let mut classes = FxHashMap::<_, Vec<(f64, usize)>>::default();
-        for (index, point) in points.iter().enumerate() {
-            let excess_ns = point.flight_ns - self.cost_ns(point);
-            classes.entry(point.class()).or_default().push((excess_ns, index));
+        // An excess, in bits that are in its order, above the index of its point.
+        let mut classes = FxHashMap::<_, Vec<u128>>::default();
+        let flip = |bits: u64| bits ^ ((bits as i64 >> 63) as u64 >> 1);
+        for (index, point) in (0..).zip(points) {
+            let excess = flip((point.flight_ns - self.cost_ns(point)).to_bits()) ^ 1 << 63;
+            classes.entry(point.class()).or_default().push(u128::from(excess) << 64 | index);
         }
         let mut classes: Vec<_> = classes.into_iter().filter(|it| it.1.len() >= ENOUGH).collect();
         classes.sort_unstable_by_key(|&(class, _)| class);
-        let class = |(_, mut members): (_, Vec<(f64, usize)>)| {
-            let order =
-                |a: &(f64, usize), b: &(f64, usize)| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1));
+        let excess_ns = |member: u128| f64::from_bits(flip((member >> 64) as u64 ^ 1 << 63));
+        let class = |(_, mut members): (_, Vec<u128>)| {
             let count = members.len();
-            let (lower, &mut (excess_ns, usual), _) =
-                members.select_nth_unstable_by(count / 4, order);
-            let scatter_ns = excess_ns - lower.select_nth_unstable_by(count / 20, order).1.0;
+            let (lower, &mut quartile, _) = members.select_nth_unstable(count / 4);
+            let scatter_ns =
+                excess_ns(quartile) - excess_ns(*lower.select_nth_unstable(count / 20).1);
+            let usual = quartile as u64 as usize;
             Class { usual: points[usual], scatter_ns, weight: (count as f64).sqrt() }
         };
         classes.into_iter().map(class).collect()

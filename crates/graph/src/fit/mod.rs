@@ -12,6 +12,7 @@ mod sends;
 
 use std::collections::BTreeSet;
 
+use rayon::prelude::*;
 use ripplecast_tile::{Algorithm, Evidence, Group, LogGps, Network, Parameter};
 
 use self::collectives::Class;
@@ -137,12 +138,13 @@ fn best_fits(
     };
     let limits: BTreeSet<u64> = calls.iter().flatten().filter_map(limit_below).collect();
     let lowered = limits.into_iter().rev().map(|limit| {
-        fit([0, 1].map(|path| {
+        [0, 1].map(|path| {
             let eager_bytes = limit.max(lowest_limits[path]).min(paths[path].eager_bytes);
             LogGps { eager_bytes, ..paths[path] }
-        }))
+        })
     });
-    let mut all: Vec<_> = [fit(paths)].into_iter().chain(lowered).collect();
+    let mut all: Vec<_> =
+        Vec::from_iter([paths].into_iter().chain(lowered)).into_par_iter().map(fit).collect();
     let best = (0..all.len())
         .fold(0, |best, next| if all[next].1.beats(&all[best].1) { next } else { best });
     let best = all.swap_remove(best);

@@ -11,11 +11,30 @@ use crate::table::mix;
 
 const SAMPLED_RANKS: u32 = 128;
 const SAMPLED_EVENTS: u64 = 1 << 16;
-const FILTER_WORDS: usize = 1 << 13;
+/// The filter has a word for so many keys.
+const WORD_KEYS: usize = 2;
 
-/// A key's word of the filter, and its two bits there.
-fn filter_bit(key: u64) -> (usize, u64) {
-    (key as usize / 64 % FILTER_WORDS, 1 << (key % 64) | 1 << (key >> 58))
+/// A key's word in a filter of so many, and its three bits there. Words ascend with the keys.
+#[inline]
+fn filter_bit(key: u64, words: usize) -> (usize, u64) {
+    let word = (u128::from(key) * words as u128) >> 64;
+    (word as usize, 1 << (key % 64) | 1 << ((key >> 6) % 64) | 1 << ((key >> 12) % 64))
+}
+
+/// Where the first of `items` is whose key is no less than `key`. Keys are ascending hashes, so a
+/// key's value says about where it is.
+fn place_of<T>(items: &[T], key: u64, key_of: impl Fn(&T) -> u64) -> usize {
+    let expected = |key| filter_bit(key, items.len()).0;
+    let Some(near) = items.get(expected(key)) else { return 0 };
+    let guess = (2 * expected(key)).saturating_sub(expected(key_of(near))).min(items.len() - 1);
+    let (mut low, mut high, mut reach) = (guess, guess, 8);
+    while low > 0 && key_of(&items[low]) >= key {
+        (high, low, reach) = (low, low.saturating_sub(reach), 2 * reach);
+    }
+    while high < items.len() && key_of(&items[high]) < key {
+        (low, high, reach) = (high, (high + reach).min(items.len()), 2 * reach);
+    }
+    low + items[low..high].partition_point(|item| key_of(item) < key)
 }
 
 /// Which halves a survey notes for the fit.
@@ -45,8 +64,9 @@ impl Sampling {
             list.sort_unstable();
             list.dedup();
         }
-        let mut filter = vec![0; FILTER_WORDS];
-        keys.iter().map(|&key| filter_bit(key)).for_each(|(word, bit)| filter[word] |= bit);
+        let words = keys.len().div_ceil(WORD_KEYS);
+        let mut filter = vec![0; words];
+        keys.iter().map(|&key| filter_bit(key, words)).for_each(|(word, bit)| filter[word] |= bit);
         (!keys.is_empty()).then_some(Self::Partners { ranks, sampled, keys, filter })
     }
 
@@ -74,10 +94,9 @@ impl Sampling {
 
     #[inline]
     pub fn has_key(&self, key: u64) -> bool {
-        let (Self::Partners { keys, filter, .. }, (word, bit)) = (self, filter_bit(key)) else {
-            return false;
-        };
-        filter[word] & bit == bit && keys.binary_search(&key).is_ok()
+        let Self::Partners { keys, filter, .. } = self else { return false };
+        let (word, bit) = filter_bit(key, filter.len());
+        filter[word] & bit == bit && keys.get(place_of(keys, key, |&key| key)) == Some(&key)
     }
 
     pub fn wants(&self, half: &Sample) -> bool {
@@ -103,14 +122,14 @@ pub(super) fn calls<'a>(
 ) -> Vec<Vec<Message<'a>>> {
     let message = |own: &'a Sample| {
         let other = [halves, partners].into_iter().find_map(|list| {
-            let from = &list[list.partition_point(|half| half.key < own.key)..];
+            let from = &list[place_of(list, own.key, |half| half.key)..];
             from.iter().take(2).find(|half| half.key == own.key && half.role != own.role)
         })?;
         let off_node = rank_node[own.rank as usize] != rank_node[other.rank as usize];
         Some(Message { own, other, off_node })
     };
     let mut messages: Vec<_> = halves.iter().filter_map(message).collect();
-    messages.sort_by_key(|message| (message.own.rank, message.own.call));
+    messages.sort_by_cached_key(|message| (message.own.rank, message.own.call));
     (messages.chunk_by(|a, b| (a.own.rank, a.own.call) == (b.own.rank, b.own.call)))
         .filter(|call| call.len() == call[0].own.closes as usize)
         .map(|call| call.iter().filter(|it| it.own.rank != it.other.rank).copied().collect())

@@ -5,13 +5,13 @@
 
 use std::ops::Range;
 
-use super::lengths::{Lengths, Order};
+use super::lengths::Lengths;
 use super::pattern::Pattern;
 use super::times::{Lingering, Times};
 use crate::BuildError;
 
 pub const BLOCK_WINDOWS: u32 = 8;
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const ENTRY_BYTES: usize = 24;
 
 /// One window of a block.
@@ -66,10 +66,7 @@ impl<'a> Slice<'a> {
                 (part.calls, part.phase_changes)
                     == (times.head(place).calls, times.head(place).phase_changes)
             });
-        let mut lengths = Lengths::default();
-        times
-            .read_lengths(&Order::of(&pattern.kinds, &pattern.kind), &mut lengths)
-            .ok_or_else(damaged)?;
+        let lengths = times.lengths(&pattern).ok_or_else(damaged)?;
         agrees
             .then_some(Decoded { pattern, times, lengths, lingering, numbers })
             .ok_or_else(damaged)
@@ -136,6 +133,7 @@ mod tests {
     use ripplecast_tile::{Phase, RegionId};
     use ripplecast_trace::Op;
 
+    use super::super::lengths::Order;
     use super::super::pattern::{Kind, Label, Part, Side};
     use super::super::times::{Draft, Head};
     use super::*;
@@ -157,7 +155,11 @@ mod tests {
     fn times_ns(window: u64, call: i64) -> (i64, i64) {
         (
             call % 2 * (1 + call),
-            if call == 4 { 1 << 60 } else { (mix(window, call as u64) >> 40) as i64 },
+            if call == 4 && window != 1 {
+                1 << 60
+            } else {
+                (mix(window, call as u64) >> 40) as i64
+            },
         )
     }
 
@@ -186,9 +188,8 @@ mod tests {
             (draft.lengths.gap_ns, draft.lengths.took_ns) =
                 (0..200).map(|call| times_ns(window, call)).unzip();
             draft.numbers = (0..CALLS).map(|call| call % 7).collect();
-            block.push(1, &pattern.encode(), |out| {
-                draft.encode(&Order::of(&pattern.kinds, &pattern.kind), out)
-            });
+            let order = (window > 0).then(|| Order::of(&pattern.kinds, &pattern.kind));
+            block.push(1, &pattern.encode(), |out| draft.encode(order.as_ref(), out));
         }
         block.bytes
     }
@@ -227,15 +228,16 @@ mod tests {
 
     #[test]
     fn damaged_bytes_never_panic() {
-        let good = block(1);
-        assert!((0..good.len()).all(|length| Slice::of(&good[..length], 0).is_err()));
-        for seed in 0..20_000 {
+        let good = block(2);
+        assert!((0..good.len()).all(|length| Slice::of(&good[..length], 1).is_err()));
+        for seed in 0..40_000 {
             let mut bytes = good.clone();
             for flip in 0..=seed % 3 {
                 let dice = mix(seed, flip);
                 bytes[dice as usize % good.len()] = (dice >> 32) as u8;
             }
-            if let Ok(slice) = Slice::of(&bytes, 0).and_then(|slice| slice.decode(1)) {
+            if let Ok(slice) = Slice::of(&bytes, seed as u32 % 2).and_then(|slice| slice.decode(1))
+            {
                 assert_eq!(
                     slice.lengths.took_ns[slice.times.calls(0)].len(),
                     slice.pattern.kind.len()

@@ -1,16 +1,14 @@
 //! The lengths of a slice's calls and of the gaps before them, and their bytes.
 //!
-//! They are stored kind by kind, so that neighbours are alike, in blocks that each have a base and a
-//! width in bits. That order follows from the pattern, so a loop works it out once.
+//! Where a pattern recurs they are stored kind by kind, so that neighbours are alike and differences
+//! small. That [`Order`] is worked out once for a loop. A pattern that is new is not worth one.
 
-use bitpacking::{BitPacker, BitPacker1x};
+use std::borrow::Borrow;
+
+use ripplecast_tile::column::{from_deltas, pack, to_deltas, unpack};
 use ripplecast_trace::{Op, with_newer_instructions};
 
 use super::pattern::Kind;
-
-const BLOCK: usize = BitPacker1x::BLOCK_LEN;
-/// A block's first byte has its width, and above that how many bytes its base has, less one.
-const WIDTH_BITS: u32 = 6;
 
 /// For each call of a slice. No length is negative.
 #[derive(Debug, Default)]
@@ -64,106 +62,74 @@ impl Order {
 }
 
 impl Lengths {
-    pub fn encode(&self, order: &Order, out: &mut Vec<u8>) {
-        with_newer_instructions(
-            #[inline(always)]
-            || {
-                pack(&self.took_ns, &order.took, out);
-                pack(&self.gap_ns, &order.gap, out);
-            },
-        );
+    pub fn encode(&self, order: Option<&Order>, out: &mut Vec<u8>) {
+        let any = |values: &[i64]| values.iter().fold(0, |any, value| any | value);
+        let order = order.filter(|_| (any(&self.took_ns) | any(&self.gap_ns)) >> 32 == 0);
+        out.push(order.is_some().into());
+        let Some(order) = order else {
+            pack_wide(&self.took_ns, out);
+            return pack_wide(&self.gap_ns, out);
+        };
+        for (values, order) in [(&self.took_ns, &order.took), (&self.gap_ns, &order.gap)] {
+            let sorted = Vec::from_iter(order.iter().map(|&call| values[call as usize] as u32));
+            pack(&to_deltas(&sorted), out);
+        }
     }
 
-    /// Becomes what `bytes` hold, unless they are damaged.
-    pub fn decode_from(&mut self, order: &Order, mut bytes: &[u8]) -> Option<()> {
-        self.took_ns.resize(order.calls(), 0);
+    /// Becomes the lengths of so many calls that `bytes` hold, unless they are damaged.
+    pub fn decode_from<O: Borrow<Order>>(
+        &mut self,
+        (calls, order): (usize, impl FnOnce() -> O),
+        mut bytes: &[u8],
+    ) -> Option<()> {
+        if *bytes.split_off_first()? == 0 {
+            unpack_wide(&mut bytes, calls, &mut self.took_ns)?;
+            unpack_wide(&mut bytes, calls, &mut self.gap_ns)?;
+            return bytes.is_empty().then_some(());
+        }
+        let order = order();
+        let order = Some(order.borrow()).filter(|order| order.calls() == calls)?;
         self.gap_ns.clear();
-        self.gap_ns.resize(order.calls(), 0);
-        unpack(&mut bytes, &order.took, &mut self.took_ns)?;
-        unpack(&mut bytes, &order.gap, &mut self.gap_ns)?;
+        for (values, order) in [(&mut self.took_ns, &order.took), (&mut self.gap_ns, &order.gap)] {
+            values.resize(calls, 0);
+            let values = values.as_mut_slice();
+            for (&call, value) in
+                order.iter().zip(from_deltas(unpack(&mut bytes, order.len()).ok()?))
+            {
+                values[call as usize] = value.into();
+            }
+        }
         bytes.is_empty().then_some(())
     }
 }
 
-/// Writes whether any value has high halves, the low halves, and then the high ones.
-#[inline(always)]
-fn pack(values: &[i64], order: &[u32], out: &mut Vec<u8>) {
-    let is_long = !order.is_empty() && values.iter().fold(0, |any, value| any | value) >> 32 != 0;
-    out.push(is_long.into());
-    pack_halves(values, order, out, |value| value as u32);
+/// Writes how many halves of 32 bits the values need, and then a column of each.
+pub(super) fn pack_wide(values: &[i64], out: &mut Vec<u8>) {
+    with_newer_instructions(
+        #[inline(always)]
+        || {
+            let is_long = values.iter().fold(0, |any, value| any | value) >> 32 != 0;
+            out.push(1 + u8::from(is_long));
+            pack(&Vec::from_iter(values.iter().map(|&value| value as u32)), out);
+            if is_long {
+                pack(&Vec::from_iter(values.iter().map(|&value| (value >> 32) as u32)), out);
+            }
+        },
+    );
+}
+
+/// Replaces `values`.
+pub(super) fn unpack_wide(bytes: &mut &[u8], count: usize, values: &mut Vec<i64>) -> Option<()> {
+    let is_long = *bytes.split_off_first()? > 1;
+    let low = unpack(bytes, count).ok()?;
+    values.clear();
+    with_newer_instructions(
+        #[inline(always)]
+        || values.extend(low.iter().map(|&low| i64::from(low))),
+    );
     if is_long {
-        pack_halves(values, order, out, |value| (value >> 32) as u32);
-    }
-}
-
-#[inline(always)]
-fn pack_halves(values: &[i64], order: &[u32], out: &mut Vec<u8>, half: impl Fn(i64) -> u32) {
-    let (whole, rest) = order.as_chunks::<BLOCK>();
-    let last = rest.first().map(|&first| std::array::from_fn(|at| *rest.get(at).unwrap_or(&first)));
-    for (index, calls) in whole.iter().chain(&last).enumerate() {
-        let mut block = [0; BLOCK];
-        for at in 0..BLOCK {
-            block[at] = half(values[calls[at] as usize]);
-        }
-        let base = block.iter().copied().fold(u32::MAX, u32::min);
-        block.iter_mut().for_each(|value| *value -= base);
-        let width = u32::BITS - block.iter().fold(0, |any, value| any | value).leading_zeros();
-        let base_bytes = (base | 1).ilog2() as usize / 8 + 1;
-        let count = if index < whole.len() { BLOCK } else { rest.len() };
-
-        let first = out.len();
-        out.extend_from_slice(&[0; 5 + 4 * BLOCK]);
-        let bytes = &mut out[first..];
-        bytes[0] = width as u8 | (base_bytes as u8 - 1) << WIDTH_BITS;
-        bytes[1..5].copy_from_slice(&base.to_le_bytes());
-        BitPacker1x::new().compress(&block, &mut bytes[1 + base_bytes..], width as u8);
-        out.truncate(first + 1 + base_bytes + (count * width as usize).div_ceil(8));
-    }
-}
-
-fn unpack(bytes: &mut &[u8], order: &[u32], values: &mut [i64]) -> Option<()> {
-    let is_long = *bytes.split_off_first()? != 0;
-    unpack_halves(bytes, order, values, |value, low| *value = low.into())?;
-    if is_long {
-        unpack_halves(bytes, order, values, |value, high| *value |= i64::from(high) << 32)?;
-    }
-    Some(())
-}
-
-#[inline(always)]
-fn unpack_halves(
-    bytes: &mut &[u8],
-    order: &[u32],
-    values: &mut [i64],
-    put: impl Fn(&mut i64, u32),
-) -> Option<()> {
-    let mut block = [0; BLOCK];
-    let mut next = |count: usize, block: &mut [u32; BLOCK]| {
-        let head = *bytes.split_off_first()?;
-        let width = Some(head % (1 << WIDTH_BITS)).filter(|&width| width <= 32)?;
-        let base = bytes.split_off(..usize::from(head >> WIDTH_BITS) + 1)?;
-        let base = base.iter().rfold(0, |base, &byte| base << 8 | u32::from(byte));
-        let bits = bytes.split_off(..(count * usize::from(width)).div_ceil(8))?;
-        if count == BLOCK {
-            BitPacker1x::new().decompress(bits, block, width);
-        } else {
-            let mut padded = [0; 4 * BLOCK];
-            padded[..bits.len()].copy_from_slice(bits);
-            BitPacker1x::new().decompress(&padded, block, width);
-        }
-        block.iter_mut().for_each(|value| *value = value.wrapping_add(base));
-        Some(())
-    };
-    let (whole, rest) = order.as_chunks::<BLOCK>();
-    for calls in whole {
-        next(BLOCK, &mut block)?;
-        for at in 0..BLOCK {
-            put(&mut values[calls[at] as usize], block[at]);
-        }
-    }
-    if !rest.is_empty() {
-        next(rest.len(), &mut block)?;
-        rest.iter().zip(block).for_each(|(&call, half)| put(&mut values[call as usize], half));
+        let high = unpack(bytes, count).ok()?;
+        values.iter_mut().zip(high).for_each(|(value, high)| *value |= i64::from(high) << 32);
     }
     Some(())
 }

@@ -99,8 +99,11 @@ impl<'a> Slicer<'a> {
                 known.len() - 1
             });
             known[..=last].rotate_right(1);
-            let Known { order, bytes, hash, .. } = &known[0];
-            block.push(*hash, bytes, |out| draft.times.encode(order, out));
+            let Known { stored, order, bytes, hash, .. } = &mut known[0];
+            if found.is_some() {
+                order.get_or_insert_with(|| Order::of(&stored.kinds, &stored.kind));
+            }
+            block.push(*hash, bytes, |out| draft.times.encode(order.as_ref(), out));
             draft.pattern.clear();
             if *seen != known[0].seen {
                 seen.clone_from(&known[0].seen);
@@ -142,8 +145,9 @@ struct Tables {
 /// A pattern that the group has had.
 struct Known {
     drafted: Pattern,
-    /// As stored.
-    order: Order,
+    stored: Pattern,
+    /// Of `stored`, once it has come again.
+    order: Option<Order>,
     bytes: Vec<u8>,
     hash: u64,
     /// By rank, what it has started within its phase by the end.
@@ -184,23 +188,21 @@ impl Tables {
         };
         let (bytes, seen) = (stored.encode(), seen_after(&stored));
         let hash = u64::from_le_bytes(ChunkHash::of(&bytes).0.as_chunks().0[0]);
-        let order = Order::of(&stored.kinds, &stored.kind);
-        Known { drafted: drafted.clone(), order, bytes, hash, seen }
+        Known { drafted: drafted.clone(), stored, order: None, bytes, hash, seen }
     }
 }
 
 /// The distinct values of a column in order of first appearance, and each value's index there.
 fn renumber(column: &[u32], numbers: &mut [u32]) -> (Vec<u32>, Vec<u32>) {
-    let mut distinct = Vec::new();
-    let number = |&value: &u32| {
+    let (mut distinct, mut renumbered) = (Vec::new(), vec![0; column.len()]);
+    for (own, &value) in renumbered.iter_mut().zip(column) {
         let number = &mut numbers[value as usize];
         if *number == UNUSED {
             *number = distinct.len() as u32;
             distinct.push(value);
         }
-        *number
-    };
-    let renumbered = column.iter().map(number).collect();
+        *own = *number;
+    }
     distinct.iter().for_each(|&value| numbers[value as usize] = UNUSED);
     (distinct, renumbered)
 }

@@ -9,8 +9,9 @@ use ripplecast_tile::{RegionId, Seen};
 use ripplecast_trace::Op;
 use serde::{Deserialize, Serialize};
 
+use super::lengths::{pack_wide, unpack_wide};
 use crate::read::Role;
-use crate::table::{Keyed, mix};
+use crate::table::{Keyed, Table, mix};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Kind {
@@ -58,6 +59,13 @@ impl Side {
     }
 }
 
+impl Keyed for Label {
+    #[inline]
+    fn key(&self) -> u64 {
+        self.comm.rotate_left(34) ^ u64::from(self.tag as u32) << 1 ^ u64::from(self.role.sends())
+    }
+}
+
 impl Keyed for Side {
     #[inline]
     fn key(&self) -> u64 {
@@ -87,6 +95,7 @@ pub(crate) struct Pattern {
     /// The calls that begin a phase, by index in their rank's part.
     pub phase_changes: Vec<u32>,
     pub kinds: Vec<Kind>,
+    #[serde(skip)]
     pub sides: Vec<Side>,
     /// For each call, an index into `kinds`.
     #[serde(skip)]
@@ -101,7 +110,15 @@ pub(crate) struct Pattern {
 
 impl Pattern {
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = postcard::to_stdvec(self).expect("tables serialise");
+        // An irregular job has a side for nearly every half, so they too are columns.
+        let mut labels = Table::default();
+        let label = Vec::from_iter(self.sides.iter().map(|side| labels.number(side.label)));
+        let tables = (self, &labels.items, self.sides.len());
+        let mut out = postcard::to_stdvec(&tables).expect("tables serialise");
+        let fold = |side: &Side| (side.peer << 1 ^ side.peer >> 31) as u32;
+        pack(&label, &mut out);
+        pack(&Vec::from_iter(self.sides.iter().map(fold)), &mut out);
+        pack_wide(&Vec::from_iter(self.sides.iter().map(|side| side.bytes as i64)), &mut out);
         for column in [&self.kind, &to_deltas(&self.side), &to_deltas(&self.close)] {
             pack(column, &mut out);
         }
@@ -109,7 +126,17 @@ impl Pattern {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (mut all, mut rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        let ((mut all, labels, sides), mut rest) =
+            postcard::take_from_bytes::<(Self, Vec<Label>, usize)>(bytes).ok()?;
+        let (label, peer) = (unpack(&mut rest, sides).ok()?, unpack(&mut rest, sides).ok()?);
+        let mut sizes = Vec::new();
+        unpack_wide(&mut rest, sides, &mut sizes)?;
+        all.sides.reserve_exact(sides);
+        for ((label, peer), bytes) in label.into_iter().zip(peer).zip(sizes) {
+            let (label, peer) =
+                (*labels.get(label as usize)?, peer >> 1 ^ (peer & 1).wrapping_neg());
+            all.sides.push(Side { label, peer: peer as i32, bytes: bytes as u64 });
+        }
         let total = |of: fn(&Part) -> u32| all.parts.iter().map(|it| of(it) as usize).sum();
         let changes: usize = total(|part| part.phase_changes);
         all.kind = unpack(&mut rest, total(|part| part.calls)).ok()?;

@@ -9,7 +9,7 @@ use ripplecast_tile::{Phase, RegionId};
 use serde::{Deserialize, Serialize};
 
 use super::lengths::{Lengths, Order};
-use super::pattern::{Kind, Side};
+use super::pattern::{Kind, Pattern, Side};
 
 /// Zeros at the end, so that the last number too is read by one load.
 const LOAD_BYTES: usize = 8;
@@ -155,7 +155,7 @@ fn append(value: &impl Serialize, out: &mut Vec<u8>) {
 
 impl Draft {
     /// Appends the bytes, and empties the draft.
-    pub fn encode(&mut self, order: &Order, out: &mut Vec<u8>) {
+    pub fn encode(&mut self, order: Option<&Order>, out: &mut Vec<u8>) {
         let most = HEAD_FIELDS * self.heads.len() + self.phases.len() + 1;
         self.bytes.resize(self.bytes.len().max(8 * most), 0);
         let mut writer = Writer { bytes: &mut self.bytes, at: 0 };
@@ -221,7 +221,16 @@ impl<'a> Times<'a> {
 
     /// Replaces `lengths` with those of all its calls. `order` is that of its pattern.
     pub fn read_lengths(&self, order: &Order, lengths: &mut Lengths) -> Option<()> {
-        (self.calls == order.calls()).then(|| lengths.decode_from(order, self.lengths))?
+        (self.calls == order.calls())
+            .then(|| lengths.decode_from((self.calls, || order), self.lengths))?
+    }
+
+    /// The same for a pattern whose order has not been worked out.
+    pub fn lengths(&self, pattern: &Pattern) -> Option<Lengths> {
+        let (order, mut lengths) =
+            (|| Order::of(&pattern.kinds, &pattern.kind), Lengths::default());
+        (self.calls == pattern.kind.len()).then_some(())?;
+        lengths.decode_from((self.calls, order), self.lengths).map(|()| lengths)
     }
 
     /// Of a rank, by its place in the group.

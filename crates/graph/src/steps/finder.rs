@@ -1,136 +1,29 @@
 //! Counts one rank's marks in bounded memory.
 //!
-//! Periods are measured in the rank's own work, not in elapsed time, so that waiting for a stall
-//! elsewhere does not make them look uneven.
+//! Calls are taken a *span* at a time. Those of a span that end the same marks share a *context*,
+//! whose marks are looked up once. A mark's count and its first and last place are exact. The
+//! scatter of one that comes very often is measured in some spans, and taken to hold in the spans
+//! that follow at the same pace.
 
 use std::collections::hash_map::Entry;
 
-use ripplecast_trace::{ChunkBody, Nanos, Op, RegionKey, Unmodelled, with_newer_instructions};
+use ripplecast_trace::{ChunkBody, Nanos, Op, Unmodelled, with_newer_instructions};
 use rustc_hash::FxHashMap;
 
-use super::marks::{KIND_COUNT, Marks, Sign, run_of};
+use super::marks::{KIND_COUNT, Marks, Sign};
 use super::period::{self, RankPattern};
+use super::recurrences::{Debut, Place, Recurrences, Sums};
 
 const MAX_MARKS: usize = 1 << 14;
-/// So many calls are counted at a time, kind after kind.
-const RUN_CALLS: usize = 128;
+const SPAN_CALLS: usize = 4096;
+/// A mark is frequent once it has come so often, in a span that has it the second number of times.
+const FREQUENT: (u32, u32) = (512, 16);
+/// A frequent mark is measured again after so many spans.
+const SKIMMED_SPANS: u32 = 15;
 /// A call with no partner that takes this long is start-up, such as `MPI_Init`.
 const START_UP: Nanos = Nanos(1_000_000);
 /// A longer pause between two calls is one event, such as a stall or reading input, and not activity.
 const PAUSE: Nanos = Nanos(1_000_000);
-
-/// Two periods are alike if the lesser holds this share of the other's work.
-const ALIKE: f32 = 0.75;
-
-/// Half the digits are plenty, and cost half as much.
-#[inline(always)]
-fn root(ns: f64) -> f64 {
-    (ns as f32).sqrt().into()
-}
-
-/// A place on a rank.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Place {
-    pub event: u64,
-    /// The same, counted in calls.
-    pub call: u64,
-    pub end: Nanos,
-    pub work_ns: f64,
-    /// The time so far, with each pause cut short.
-    pub active_ns: f64,
-}
-
-/// What is known of one mark. All that a recurrence changes lies in two lines of the cache.
-#[derive(Clone, Copy, Debug)]
-#[repr(C, align(64))]
-pub(super) struct Recurrences {
-    pub mark: u64,
-    /// The index of the mark of its kind that last came next. It is a guess, which saves a look-up.
-    next: u32,
-    pub count: u32,
-    pub last: Place,
-    /// The fewest and the most calls between two recurrences, other than the first two.
-    pub gaps: (u32, u32),
-    /// The calls between the last two, and the sum of the lesser of every two such gaps in a row.
-    last_gap: u32,
-    alike_calls: u64,
-    /// The work between the last two, and how many periods held about as much as the one before.
-    last_ns: f32,
-    alike_periods: u32,
-    /// Over the work between recurrences: the sums of square roots and of squares, and the greatest.
-    roots: f64,
-    squares: f64,
-    pub longest_ns: f64,
-    /// For one call, the work that directly follows it.
-    pub carried_ns: f64,
-    /// The call that ends it.
-    pub op: Op,
-    pub region: RegionKey,
-    /// How many calls it spans.
-    pub run: u8,
-    /// Whether the mark is one call, without its details.
-    pub is_call: bool,
-    pub first: Place,
-    /// The end of start-up, as it was known at the first recurrence.
-    pub earliest_event: u64,
-}
-
-impl Recurrences {
-    pub fn work_ns(&self) -> f64 {
-        self.last.work_ns - self.first.work_ns
-    }
-
-    /// Two measures that are 1 if all periods hold the same work. Square roots show periods that
-    /// hold next to none, as when a mark comes twice a step; squares show rare ones that hold many
-    /// times the usual, as when it comes in an inner loop.
-    fn spread(&self, spare_ns: Option<f64>) -> (f64, f64) {
-        let periods = f64::from(self.count - 1 - u32::from(spare_ns.is_some()));
-        let spare_ns = spare_ns.unwrap_or(0.0);
-        let (sum, roots) = (self.work_ns() - spare_ns, self.roots - root(spare_ns));
-        let squares = self.squares - spare_ns * spare_ns;
-        if sum < 1.0 || squares < 1.0 {
-            return if spare_ns < 1.0 { (1.0, 1.0) } else { (0.0, 0.0) };
-        }
-        (roots * roots / (periods * sum), sum * sum / (periods * squares))
-    }
-
-    /// From 0 to 1. The longest period is left out if it can be: it may hold a stall.
-    pub fn evenness(&self) -> f64 {
-        let (roots, squares) = self.spread((self.count > 4).then_some(self.longest_ns));
-        roots.min(0.5 + squares).min(1.0)
-    }
-
-    /// From 0 to 1: how nearly each period makes as many calls as the one before. A solver that
-    /// converges ever faster stays near 1, and what recurs by chance gets about a half.
-    pub fn steadiness(&self) -> f64 {
-        let periods = f64::from(self.count - 1);
-        let calls = (self.last.call - self.first.call) as f64 * (periods - 1.0) / periods;
-        if self.count > 2 { (self.alike_calls as f64 / calls).min(1.0) } else { 1.0 }
-    }
-
-    /// From 0 to 1: the share of periods that hold about the same work as the one before. Stalls and
-    /// output spoil few of them, and a slow drift none.
-    pub fn likeness(&self) -> f64 {
-        if self.count > 2 { f64::from(self.alike_periods) / f64::from(self.count - 2) } else { 1.0 }
-    }
-
-    /// How often it recurs, if recurrences with no work between them count as one.
-    pub fn bursts(&self) -> f64 {
-        match self.work_ns() - self.longest_ns < 1.0 {
-            true => 1.0 + self.longest_ns.min(1.0),
-            false => 2.0 + f64::from(self.count - 2) * self.spread(Some(self.longest_ns)).0,
-        }
-    }
-}
-
-/// The call with which some marks first came.
-#[derive(Clone, Copy, Debug)]
-struct Debut {
-    op: Op,
-    region: RegionKey,
-    place: Place,
-    earliest_event: u64,
-}
 
 /// An index into one of the finder's lists. Most marks of an irregular job come only once.
 #[derive(Clone, Copy, Debug)]
@@ -139,81 +32,70 @@ enum Known {
     Recurrences(u32),
 }
 
-impl Recurrences {
-    fn new(mark: u64, kind: usize, &Debut { op, region, place, earliest_event }: &Debut) -> Self {
-        let (run, is_call, first, last) = (run_of(kind), kind == 0, place, place);
-        let (gaps, roots, squares, longest_ns, carried_ns) = Default::default();
-        Self {
-            mark,
-            next: 0,
-            op,
-            region,
-            run,
-            is_call,
-            count: 1,
-            first,
-            last,
-            earliest_event,
-            gaps,
-            last_gap: 0,
-            alike_calls: 0,
-            last_ns: 0.0,
-            alike_periods: 0,
-            roots,
-            squares,
-            longest_ns,
-            carried_ns,
-        }
-    }
+/// Some calls of a span: how many, and the indices of the first and the last.
+#[derive(Clone, Copy, Debug, Default)]
+struct Turns {
+    count: u32,
+    first: u32,
+    last: u32,
+}
 
+#[derive(Debug)]
+struct Context {
+    followed: Followed,
+    turns: Turns,
+    /// The work that directly follows its calls.
+    carried_ns: i64,
+}
+
+/// Of a context, the marks that each of its calls is added to, by their indices.
+#[derive(Clone, Copy, Debug, Default)]
+struct Followed {
+    count: u32,
+    marks: [u32; KIND_COUNT],
+}
+
+impl Followed {
     #[inline(always)]
-    fn add(&mut self, place: &Place) {
-        let gap = (place.call - self.last.call).try_into().unwrap_or(u32::MAX);
-        let (fewest, most) = if self.count > 2 { self.gaps } else { (gap, gap) };
-        self.gaps = (fewest.min(gap), most.max(gap));
-        self.alike_calls += u64::from(gap.min(std::mem::replace(&mut self.last_gap, gap)));
-        let period_ns = place.work_ns - self.last.work_ns;
-        let (now, before) =
-            (period_ns as f32, std::mem::replace(&mut self.last_ns, period_ns as f32));
-        self.alike_periods +=
-            u32::from(self.count > 1 && ALIKE * now.max(before) <= now.min(before));
-        self.count = self.count.saturating_add(1);
-        self.roots += root(period_ns);
-        self.squares += period_ns * period_ns;
-        self.longest_ns = if period_ns > self.longest_ns { period_ns } else { self.longest_ns };
-        self.last = *place;
+    fn marks(&self) -> &[u32] {
+        &self.marks[..self.count as usize]
     }
 }
 
-/// A call whose marks are yet to be counted.
-#[derive(Clone, Copy, Debug)]
-struct Pending {
-    call: Debut,
-    marks: [u64; KIND_COUNT],
-    /// The work since the call before.
-    carried_ns: f64,
+/// The calls whose marks are yet to be counted.
+#[derive(Debug, Default)]
+struct Span {
+    /// Each with the index of its context.
+    calls: Vec<(Place, u32)>,
+    /// In the order of their first calls.
+    contexts: Vec<Context>,
+    context_of: FxHashMap<u64, u32>,
 }
 
 /// Takes one rank's events in order.
 #[derive(Debug, Default)]
 pub(crate) struct Finder {
     marks: Marks,
+    span: Span,
+    counts: Counts,
+    events: u64,
+    after_start_up: u64,
+    end: Option<Nanos>,
+    work_ns: i64,
+    /// The work done before the latest call.
+    latest_work_ns: i64,
+}
+
+#[derive(Debug, Default)]
+struct Counts {
     known: FxHashMap<u64, Known>,
     debuts: Vec<Debut>,
     /// Marks that have come again, and all that are single calls.
     seen: Vec<Recurrences>,
     /// Marks whose hashes have so many leading zeros are never forgotten.
     halvings: u32,
-    events: u64,
-    after_start_up: u64,
-    end: Option<Nanos>,
-    work_ns: f64,
-    /// That of the latest call.
-    place: Option<Place>,
-    /// For each kind, the index into `seen` of the latest call's mark; and the work done before it.
-    latest: [Option<u32>; KIND_COUNT],
-    latest_work_ns: f64,
-    pending: Vec<Pending>,
+    /// By frequent mark, the latest span that was measured, and how many have been skimmed since.
+    usual: FxHashMap<u64, (Sums, u32)>,
 }
 
 impl Finder {
@@ -222,131 +104,175 @@ impl Finder {
             #[inline(always)]
             || self.read_events(body),
         );
-        self.count_pending();
     }
 
     #[inline(always)]
     fn read_events(&mut self, body: &ChunkBody) {
         let (signs, Some(&first)) = (Sign::all(body), body.start.first()) else { return };
         let (mut work_ns, mut before) = (self.work_ns, self.end.unwrap_or(first));
-        let Place { end: mut call_end, mut active_ns, .. } = self.place.unwrap_or_default();
+        let (Place { end: mut call_end, mut active_ns, .. }, mut context) =
+            self.span.calls.last().copied().unwrap_or_default();
         let events = body.shape.iter().zip(body.start.iter().zip(&body.end));
         for (event, (&shape, (&start, &end))) in (self.events..).zip(events) {
-            let sign @ &Sign { op, region, .. } = &signs[shape as usize];
-            work_ns += (start - std::mem::replace(&mut before, end)).0 as f64;
-            if matches!(op, Op::Other | Op::Unmodelled(Unmodelled::Other)) && end - start > START_UP
+            let sign = &signs[shape as usize];
+            work_ns = work_ns.saturating_add((start - std::mem::replace(&mut before, end)).0);
+            if end - start > START_UP
+                && matches!(sign.op, Op::Other | Op::Unmodelled(Unmodelled::Other))
             {
                 self.after_start_up = event + 1;
             }
             let until_start_ns = work_ns;
-            work_ns += ((end - start).0 * i64::from(sign.is_work)) as f64;
+            work_ns = work_ns.saturating_add((end - start).0 * i64::from(sign.is_work));
             if !self.marks.push(sign) {
                 continue;
             }
-            let carried_ns =
-                until_start_ns - std::mem::replace(&mut self.latest_work_ns, until_start_ns);
-            let most_known = self.known.len() + KIND_COUNT * self.pending.len();
-            if self.pending.len() == RUN_CALLS || most_known >= MAX_MARKS {
-                self.make_room(carried_ns);
-            }
+            let latest_ns = std::mem::replace(&mut self.latest_work_ns, until_start_ns);
             let (call, pause) = (self.marks.calls(), end - std::mem::replace(&mut call_end, end));
-            active_ns += if call > 1 { pause.min(PAUSE).0 as f64 } else { 0.0 };
-            let place = Place { event, call, end, work_ns, active_ns };
-            let call = Debut { op, region, place, earliest_event: self.after_start_up };
-            self.pending.push(Pending { call, marks: self.marks.all_latest(), carried_ns });
+            if let Some(before) = self.span.contexts.get_mut(context as usize) {
+                before.carried_ns += until_start_ns - latest_ns;
+                active_ns += pause.min(PAUSE).0 as f64;
+            }
+            if self.span.calls.len() == SPAN_CALLS || self.counts.known.len() >= MAX_MARKS {
+                self.counts.add(&mut self.span);
+                self.counts.make_room();
+            }
+            let place = Place { event, call, end, work_ns: work_ns as f64, active_ns };
+            let Span { contexts, context_of, calls } = &mut self.span;
+            let (index, key) = (calls.len() as u32, self.marks.context());
+            context = context_of.get(&key).copied().unwrap_or_else(|| {
+                let turns = Turns { first: index, ..Turns::default() };
+                context_of.insert(key, contexts.len() as u32);
+                contexts.push(Context { followed: Followed::default(), turns, carried_ns: 0 });
+                contexts.len() as u32 - 1
+            });
+            let Context { followed, turns, .. } = &mut contexts[context as usize];
+            if followed.count < KIND_COUNT as u32 {
+                let (op, region, earliest_event) = (sign.op, sign.region, self.after_start_up);
+                *followed =
+                    self.counts.follow(&self.marks, &Debut { op, region, place, earliest_event });
+            }
+            (turns.count, turns.last) = (turns.count + 1, index);
+            calls.push((place, context));
         }
         (self.work_ns, self.end) = (work_ns, Some(before));
         self.events += body.len() as u64;
     }
 
-    /// Comes before a call that follows so much work.
-    #[inline(never)]
-    fn make_room(&mut self, carried_ns: f64) {
-        self.count_pending();
-        if self.known.len() >= MAX_MARKS {
-            if let Some(call) = self.latest[0] {
-                self.seen[call as usize].carried_ns += carried_ns;
-            }
-            self.forget();
-        }
+    /// A period that makes the `wanted` number of steps is kept, however it rates.
+    pub(super) fn finish(mut self, wanted: Option<u32>) -> RankPattern {
+        let (last, _) = self.span.calls.last().copied().unwrap_or_default();
+        self.counts.add(&mut self.span);
+        let mut seen: Vec<_> = self.counts.seen.iter().filter(|seen| seen.count > 1).collect();
+        seen.sort_by_cached_key(|seen| seen.mark);
+        let end = Place { work_ns: self.work_ns as f64, ..last };
+        period::pattern(&seen, end, wanted, self.counts.halvings)
     }
+}
 
-    fn count_pending(&mut self) {
-        let mut pending = std::mem::take(&mut self.pending);
+impl Counts {
+    /// Counts a span, and empties it.
+    #[inline(never)]
+    fn add(&mut self, span: &mut Span) {
+        let mut frequent = FxHashMap::<u32, Turns>::default();
+        // Where few calls share a context, skimming would cost more than it saves.
+        let may_skim = 2 * span.contexts.len() <= span.calls.len();
+        for &Context { ref followed, turns, carried_ns } in &span.contexts {
+            self.seen[followed.marks[0] as usize].carried_ns += carried_ns as f64;
+            for &at in followed.marks().iter().filter(|_| may_skim) {
+                if self.seen[at as usize].count >= FREQUENT.0 {
+                    let all = frequent.entry(at).or_insert(Turns { count: 0, ..turns });
+                    (all.count, all.last) = (all.count + turns.count, all.last.max(turns.last));
+                }
+            }
+        }
+        let measured = if frequent.is_empty() { Vec::new() } else { self.skim(span, frequent) };
         with_newer_instructions(
             #[inline(always)]
             || {
-                for kind in 0..KIND_COUNT {
-                    self.count_kind(kind, &pending);
+                for (place, context) in &span.calls {
+                    for &at in span.contexts[*context as usize].followed.marks() {
+                        self.seen[at as usize].add(place);
+                    }
                 }
             },
         );
-        self.place = pending.last().map(|last| last.call.place).or(self.place);
-        pending.clear();
-        self.pending = pending;
+        for (at, before) in measured {
+            let mark = &self.seen[at as usize];
+            self.usual.insert(mark.mark, (mark.sums().since(&before), 0));
+        }
+        span.calls.clear();
+        span.contexts.clear();
+        span.context_of.clear();
     }
 
-    #[inline(always)]
-    fn count_kind(&mut self, kind: usize, calls: &[Pending]) {
-        let mut latest = self.latest[kind];
-        for Pending { call, marks, carried_ns } in calls {
-            if let Some(at) = latest {
-                let before = &mut self.seen[at as usize];
-                if kind == 0 {
-                    before.carried_ns += carried_ns;
+    /// Takes the span at once for those frequent marks that keep their pace, and no longer follows
+    /// them. Gives the others, each with its sums as of its first call in the span.
+    fn skim(&mut self, span: &mut Span, frequent: FxHashMap<u32, Turns>) -> Vec<(u32, Sums)> {
+        let (mut measured, place) = (Vec::new(), |call: u32| &span.calls[call as usize].0);
+        for (at, turns) in frequent.into_iter().filter(|(_, turns)| turns.count >= FREQUENT.1) {
+            let mark = &mut self.seen[at as usize];
+            mark.add(place(turns.first));
+            if let Some((usual, skimmed @ ..SKIMMED_SPANS)) = self.usual.get_mut(&mark.mark)
+                && mark.skim(turns.count - 1, place(turns.last), usual)
+            {
+                *skimmed += 1;
+            } else {
+                measured.push((at, mark.sums()));
+            }
+        }
+        for Context { followed, turns, .. } in &mut span.contexts {
+            let (last, all) = (place(turns.last).call, std::mem::take(followed));
+            for &at in all.marks() {
+                followed.marks[followed.count as usize] = at;
+                followed.count += u32::from(self.seen[at as usize].last.call < last);
+            }
+        }
+        measured
+    }
+
+    /// Notes the marks that end at a call, and gives those that have come before or are single calls.
+    #[inline(never)]
+    fn follow(&mut self, marks: &Marks, call: &Debut) -> Followed {
+        let (mut followed, debut) = (Followed::default(), self.debuts.len());
+        for (kind, mark) in marks.all_latest().into_iter().enumerate() {
+            let mut recur = |first: &Debut| {
+                self.seen.push(Recurrences::new(mark, kind, first));
+                self.seen.len() as u32 - 1
+            };
+            let at = match self.known.entry(mark) {
+                Entry::Occupied(mut known) => match *known.get() {
+                    Known::Recurrences(at) => at,
+                    Known::Debut(first) => {
+                        let at = recur(&self.debuts[first as usize]);
+                        known.insert(Known::Recurrences(at));
+                        at
+                    }
+                },
+                Entry::Vacant(place) if kind == 0 => {
+                    let at = recur(call);
+                    place.insert(Known::Recurrences(at));
+                    at
                 }
-                let guess = before.next;
-                if let Some(seen) = self.seen.get_mut(guess as usize)
-                    && seen.mark == marks[kind]
-                {
-                    seen.add(&call.place);
-                    latest = Some(guess);
+                Entry::Vacant(place) => {
+                    place.insert(Known::Debut(debut as u32));
+                    self.debuts.resize(debut + 1, *call);
                     continue;
                 }
-            }
-            let found = self.look_up(marks[kind], kind, call);
-            if let Some((before, at)) = std::mem::replace(&mut latest, found).zip(found) {
-                self.seen[before as usize].next = at;
-            }
+            };
+            followed.marks[followed.count as usize] = at;
+            followed.count += 1;
         }
-        self.latest[kind] = latest;
+        followed
     }
 
-    /// Counts one mark, and gives its index into `seen` if it has one.
-    fn look_up(&mut self, mark: u64, kind: usize, call: &Debut) -> Option<u32> {
-        let next = self.seen.len() as u32;
-        match self.known.entry(mark) {
-            Entry::Occupied(mut known) => match *known.get() {
-                Known::Recurrences(at) => {
-                    self.seen[at as usize].add(&call.place);
-                    return Some(at);
-                }
-                Known::Debut(at) => {
-                    let mut again = Recurrences::new(mark, kind, &self.debuts[at as usize]);
-                    again.add(&call.place);
-                    self.seen.push(again);
-                    known.insert(Known::Recurrences(next));
-                }
-            },
-            Entry::Vacant(place) if kind == 0 => {
-                self.seen.push(Recurrences::new(mark, kind, call));
-                place.insert(Known::Recurrences(next));
-            }
-            Entry::Vacant(place) => {
-                place.insert(Known::Debut(self.debuts.len() as u32));
-                self.debuts.push(*call);
-                return None;
-            }
+    /// Drops half of the marks, if there are too many. It keeps single calls, a sample by hash, and then
+    /// those that span the most events. The sample stays the same, so a mark in it is counted however
+    /// long its period.
+    #[inline(never)]
+    fn make_room(&mut self) {
+        if self.known.len() < MAX_MARKS {
+            return;
         }
-        Some(next)
-    }
-
-    /// Drops half of the marks. It keeps single calls, a sample by hash, and then those that span the
-    /// most events. The sample stays the same, so a mark in it is counted however long its period.
-    fn forget(&mut self) {
-        let debuts = std::mem::replace(&mut self.debuts, Vec::with_capacity(MAX_MARKS));
-        let seen = std::mem::replace(&mut self.seen, Vec::with_capacity(MAX_MARKS));
-        self.latest = Default::default();
         let sampled = loop {
             let sampled = u64::MAX >> self.halvings;
             if self.known.keys().filter(|&&mark| mark < sampled).count() <= MAX_MARKS / 4 {
@@ -354,39 +280,37 @@ impl Finder {
             }
             self.halvings += 1;
         };
-        let worth = |(mark, known)| match known {
-            Known::Debut(at) => ((false, mark < sampled), 0, debuts[at as usize].place.event, mark),
-            Known::Recurrences(at) => {
-                let Recurrences { is_call, first, last, .. } = &seen[at as usize];
-                ((*is_call, mark < sampled), last.event - first.event, last.event, mark)
-            }
+        let worth = |mark: u64, is_call: bool, (first, last): (u64, u64)| {
+            let class = u64::from(is_call) << 1 | u64::from(mark < sampled);
+            u128::from(class << 62 | (last - first)) << 64 | u128::from(last << 16 | mark >> 48)
         };
-        let mut all: Vec<_> = self.known.drain().map(|it| (worth(it), it.1)).collect();
-        all.select_nth_unstable_by_key(MAX_MARKS / 2, |&(worth, _)| worth);
-        for &((.., mark), known) in &all[MAX_MARKS / 2..] {
-            let known = match known {
-                Known::Debut(at) => {
-                    self.debuts.push(debuts[at as usize]);
-                    Known::Debut(self.debuts.len() as u32 - 1)
-                }
-                Known::Recurrences(at) => {
-                    self.seen.push(seen[at as usize]);
-                    Known::Recurrences(self.seen.len() as u32 - 1)
-                }
-            };
-            self.known.insert(mark, known);
-        }
-    }
+        let of_seen =
+            |it: &Recurrences| worth(it.mark, it.is_call, (it.first.event, it.last.event));
+        let once = self.known.drain().filter_map(|(mark, known)| {
+            let Known::Debut(at) = known else { return None };
+            let event = self.debuts[at as usize].place.event;
+            Some((worth(mark, false, (event, event)), mark, at))
+        });
+        let once = Vec::from_iter(once);
+        let mut all = Vec::from_iter(self.seen.iter().map(of_seen));
+        all.extend(once.iter().map(|it| it.0));
+        let least = *all.select_nth_unstable(MAX_MARKS / 2).1;
 
-    /// A period that makes the `wanted` number of steps is kept, however it rates.
-    pub(super) fn finish(self, wanted: Option<u32>) -> RankPattern {
-        let mut seen: Vec<_> = self.seen.into_iter().filter(|seen| seen.count > 1).collect();
-        seen.sort_by_cached_key(|seen| seen.mark);
-        period::pattern(
-            &seen,
-            Place { work_ns: self.work_ns, ..self.place.unwrap_or_default() },
-            wanted,
-            self.halvings,
-        )
+        let mut at = 0;
+        while let Some(mark) = self.seen.get(at) {
+            if of_seen(mark) < least {
+                self.seen.swap_remove(at);
+            } else {
+                self.known.insert(mark.mark, Known::Recurrences(at as u32));
+                at += 1;
+            }
+        }
+        let mut debuts = Vec::with_capacity(self.debuts.capacity());
+        for (_, mark, at) in once.into_iter().filter(|it| it.0 >= least) {
+            self.known.insert(mark, Known::Debut(debuts.len() as u32));
+            debuts.push(self.debuts[at as usize]);
+        }
+        self.debuts = debuts;
+        self.usual.retain(|mark, _| self.known.contains_key(mark));
     }
 }

@@ -7,7 +7,9 @@ use ripplecast_trace::{ChunkBody, Op, PartKind, RegionKey, Shape};
 const KINDS: [(usize, bool); KIND_COUNT] =
     [(1, false), (3, false), (9, false), (27, false), (81, false), (1, true), (9, true)];
 pub(super) const KIND_COUNT: usize = 7;
-pub(super) const LONGEST_RUN: u64 = KINDS[4].0 as u64;
+/// The longest kinds without and with details.
+const LONGEST: [usize; 2] = [4, 6];
+pub(super) const LONGEST_RUN: u64 = KINDS[LONGEST[0]].0 as u64;
 const HISTORY: usize = 128;
 const BASE: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -164,10 +166,20 @@ impl Marks {
     /// The latest mark of a kind.
     #[inline(always)]
     pub fn latest(&self, kind: usize) -> u64 {
+        mix(self.run(kind), kind as u64)
+    }
+
+    /// Equal for calls at which the same marks end, since the longest runs contain the others.
+    #[inline(always)]
+    pub fn context(&self) -> u64 {
+        self.run(LONGEST[0]) ^ self.run(LONGEST[1]).rotate_left(32)
+    }
+
+    #[inline(always)]
+    fn run(&self, kind: usize) -> u64 {
         let (length, detail) = (KINDS[kind].0, usize::from(KINDS[kind].1));
         let at = |ago: usize| self.history[(self.calls + HISTORY - ago) % HISTORY][detail];
-        let (now, earlier) = (at(0), at(length));
-        mix(now.wrapping_sub(earlier.wrapping_mul(POWERS[kind])), kind as u64)
+        at(0).wrapping_sub(at(length).wrapping_mul(POWERS[kind]))
     }
 }
 

@@ -10,6 +10,7 @@ mod groups;
 mod level;
 mod marks;
 mod period;
+mod recurrences;
 mod rule;
 mod visits;
 

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use ripplecast_trace::{Nanos, Op};
 use serde::{Deserialize, Serialize};
 
-use super::finder::{Place, Recurrences};
 use super::marks::{is_collective, may_wait};
+use super::recurrences::{Place, Recurrences};
 use crate::table::mix;
 
 /// A rank keeps so many periods by each of three measures.
@@ -121,7 +121,7 @@ impl RankPattern {
 /// `seen` are the marks that recur, on a rank that gets as far as `end`. Of those with long
 /// periods, it may have only the sample that so many `halvings` leave.
 pub(super) fn pattern(
-    seen: &[Recurrences],
+    seen: &[&Recurrences],
     end: Place,
     wanted: Option<u32>,
     halvings: u32,
@@ -139,10 +139,11 @@ pub(super) fn pattern(
     };
     let mut by_count = BTreeMap::<u32, Vec<&Recurrences>>::new();
     // A mark that spans several periods only repeats a shorter one, and misses more steps.
-    for mark in seen.iter().filter(is_main).filter(|it| u32::from(it.run) / 3 <= it.gaps.0) {
+    for mark in seen.iter().copied().filter(is_main).filter(|it| u32::from(it.run) / 3 <= it.gaps.0)
+    {
         by_count.entry(mark.count).or_default().push(mark);
     }
-    let calls: Vec<_> = seen.iter().filter(|it| it.is_call).collect();
+    let calls: Vec<_> = seen.iter().copied().filter(|it| it.is_call).collect();
     let found = by_count
         .into_values()
         .filter_map(|marks| period(marks, &calls, wanted.is_some(), halvings));

@@ -6,7 +6,7 @@ use ripplecast_trace::{ChunkBody, Collective, MAX_TIME, Op, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::holding::{Follower, Holding};
-use super::samples::{Ends, Samples};
+use super::samples::{Ends, Samples, posting_call};
 use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
 use crate::census::{Channel, Counts};
 use crate::read::{Batch, Counter, Keys, Kind, Reader, Role, Route, SPARSE, Source};
@@ -190,11 +190,7 @@ impl<'a> Surveyor<'a> {
             let key = weight.channel.key(half.number);
             balance = balance.wrapping_add(weight.balance);
             if key <= weight.watched_below {
-                while self.ends.all.get(call + 16).is_some_and(|end| end[0] as usize <= index) {
-                    call += 16;
-                }
-                call +=
-                    self.ends.all[call..].iter().take_while(|end| end[0] as usize <= index).count();
+                call = posting_call(&self.ends.all, call, index as u32);
                 let closed = call.checked_sub(1).map_or(0, |before| self.ends.all[before][1]);
                 let open = self.open_requests + index as u64 - detached - u64::from(closed);
                 self.note(batch, (index, call), key, (balance, open));

@@ -6,6 +6,8 @@ use rustc_hash::FxHashMap;
 use super::{Sample, Survey, SurveySpec};
 use crate::read::{Batch, Call, Kind, Role, key};
 
+const UNCLOSED: u32 = u32::MAX;
+
 /// For each call of a batch, how many halves and closes there are by its end.
 #[derive(Default)]
 pub(super) struct Ends {
@@ -33,12 +35,12 @@ impl Ends {
 
 #[derive(Default)]
 pub(super) struct Samples {
-    /// Indices of the batch's halves that may be sampled.
+    /// Indices of the batch's halves that may be sampled, ascending.
     wanted: Vec<u32>,
     /// By ordinal.
     open: FxHashMap<u32, Sample>,
-    /// For each of the batch's halves.
-    flags: Vec<bool>,
+    /// For each of the batch's halves, the index of its close, or [`UNCLOSED`].
+    closed_at: Vec<u32>,
 }
 
 impl Samples {
@@ -58,51 +60,67 @@ impl Samples {
         (batch, ends): (&Batch, &[[u32; 2]]),
         found: &mut Survey,
     ) {
-        let index_of = |ordinal: &u32| ordinal.checked_sub(batch.first_ordinal);
-        if let Some(is_wanted) = spec.sampling.wanted_calls(rank) {
-            let mut first = 0;
-            for (call, &[_, end]) in (first_call..).zip(ends) {
-                if end > first && is_wanted(call) {
-                    let closes = &batch.closes[first as usize..end as usize];
-                    self.wanted.extend(closes.iter().filter_map(index_of));
-                }
-                first = end;
-            }
-            // Any call of a later batch may be wanted.
-            self.flag(batch, batch.closes.iter().filter_map(index_of));
-            self.wanted
-                .extend((0..).zip(&self.flags).filter(|(_, closed)| !**closed).map(|it| it.0));
-        }
-        if self.is_idle() {
+        let wanted_calls = spec.sampling.wanted_calls(rank);
+        if self.is_idle() && wanted_calls.is_none() {
             return;
         }
-        let wanted = std::mem::take(&mut self.wanted);
-        self.flag(batch, wanted.iter().copied());
-        for index in wanted {
-            let call = batch.call(ends.partition_point(|end| end[0] <= index));
-            let sample = posted(batch, index as usize, &call, rank);
-            self.open.extend(sample.map(|sample| (batch.first_ordinal + index, sample)));
+        let mut close = |sample: Sample, close: u32| {
+            let index = ends.partition_point(|end| end[1] <= close);
+            let (Call { start_ns, end_ns, kind, .. }, call) =
+                (batch.call(index), first_call + index as u64);
+            let (closes, receives) = (kind.closes, kind.receives);
+            let sample = Sample { call, start_ns, end_ns, closes, receives, ..sample };
+            found.samples.extend((sample.key <= spec.sample_below).then_some(sample));
+            found.fit_samples.extend(spec.sampling.wants(&sample).then_some(sample));
+        };
+        self.closed_at.clear();
+        self.closed_at.resize(batch.halves.len(), UNCLOSED);
+        let closed_at = self.closed_at.as_mut_slice();
+        for (at, ordinal) in (0..).zip(&batch.closes) {
+            match closed_at.get_mut(ordinal.wrapping_sub(batch.first_ordinal) as usize) {
+                Some(own) => *own = at,
+                None => self.open.remove(ordinal).into_iter().for_each(|sample| close(sample, at)),
+            }
         }
-        for (close, ordinal) in (0..).zip(&batch.closes) {
-            if index_of(ordinal).is_none_or(|index| self.flags[index as usize])
-                && let Some(sample) = self.open.remove(ordinal)
+        if let Some(is_wanted) = wanted_calls {
+            let index_of = |ordinal: &u32| ordinal.checked_sub(batch.first_ordinal);
+            for call in (0..ends.len()).filter(|&call| is_wanted(first_call + call as u64)) {
+                let first = call.checked_sub(1).map_or(0, |before| ends[before][1]);
+                let closes = &batch.closes[first as usize..ends[call][1] as usize];
+                self.wanted.extend(closes.iter().filter_map(index_of));
+            }
+            // Any call of a later batch may be wanted.
+            for (run, own) in (0..).zip(closed_at.chunks(64)).filter(|it| it.1.contains(&UNCLOSED))
             {
-                let index = ends.partition_point(|end| end[1] <= close);
-                let (Call { start_ns, end_ns, kind, .. }, call) =
-                    (batch.call(index), first_call + index as u64);
-                let (closes, receives) = (kind.closes, kind.receives);
-                let sample = Sample { call, start_ns, end_ns, closes, receives, ..sample };
-                found.samples.extend((sample.key <= spec.sample_below).then_some(sample));
-                found.fit_samples.extend(spec.sampling.wants(&sample).then_some(sample));
+                self.wanted
+                    .extend((64 * run..).zip(own).filter(|it| *it.1 == UNCLOSED).map(|it| it.0));
+            }
+            self.wanted.sort_unstable();
+            self.wanted.dedup();
+        }
+        let mut call = 0;
+        for index in self.wanted.drain(..) {
+            call = posting_call(ends, call, index);
+            let Some(sample) = posted(batch, index as usize, &batch.call(call), rank) else {
+                continue;
+            };
+            match closed_at[index as usize] {
+                UNCLOSED => _ = self.open.insert(batch.first_ordinal + index, sample),
+                at => close(sample, at),
             }
         }
     }
+}
 
-    fn flag(&mut self, batch: &Batch, halves: impl Iterator<Item = u32>) {
-        self.flags.clear();
-        self.flags.resize(batch.halves.len(), false);
-        halves.for_each(|index| self.flags[index as usize] = true);
+/// The call that posts the half at `index`, which is none before `call`. `ends` are those of [`Ends`].
+#[inline]
+pub(super) fn posting_call(ends: &[[u32; 2]], mut call: usize, index: u32) -> usize {
+    for stride in [256, 16, 1] {
+        while ends.get(call + stride - 1).is_some_and(|end| end[0] <= index) {
+            call += stride;
+        }
     }
+    call
 }
 
 /// A half's sample as far as its post tells, unless no call will wait for it.
