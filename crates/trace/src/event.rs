@@ -5,6 +5,7 @@
 //! place of each variant in its enum, so variants are only ever appended.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{CommId, Function, Nanos, RankId, RegionKey, Step};
 
@@ -194,7 +195,8 @@ pub struct Shape {
     pub op: Op,
     /// The innermost region around the event.
     pub region: RegionKey,
-    pub parts: Vec<Part>,
+    /// Nearly all calls have one part or none, and an irregular job has a shape for each call.
+    pub parts: SmallVec<[Part; 1]>,
 }
 
 /// One event of one rank, on that rank's own clock.

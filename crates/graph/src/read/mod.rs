@@ -544,31 +544,40 @@ impl<'a> Reader<'a> {
         let (rank, comm) = (self.source.rank.0, comm.0);
         let channel = role.line(tag, comm).channel(role.ends(rank, peer));
         let has_request = part.request.is_some();
-        let mut route = Route { role, peer, tag, comm, bytes, channel, has_request, ..VOID };
-        match part.kind {
-            PartKind::SparseAlltoall => route.peer = SPARSE,
-            PartKind::MatchedProbe | PartKind::MatchedRecv => route.message = part.request,
-            _ => {}
-        }
-        route.takes_turn =
-            route.message.is_none() && !matches!(role, Role::Probe | Role::From | Role::To);
+        let peer = if part.kind == PartKind::SparseAlltoall { SPARSE } else { peer };
+        let is_matched = matches!(part.kind, PartKind::MatchedProbe | PartKind::MatchedRecv);
+        let message = part.request.filter(|_| is_matched);
+        let takes_turn = message.is_none() && !matches!(role, Role::Probe | Role::From | Role::To);
         let side = if role.sends() { !channel } else { channel };
-        route.counter = *self.counter_of.entry(side).or_insert_with(|| {
-            let limit = self.source.reading.limits.get(&route.channel).map_or(u32::MAX, |&n| n);
+        let counter = self.counter_of.get(&side).copied().unwrap_or_else(|| {
+            let limit = reading.limits.get(&channel).map_or(u32::MAX, |&n| n);
+            let (posted, probed, freed) = Default::default();
+            self.counter_of.insert(side, self.counters.len() as u32);
             self.counters.push(Counter {
                 role,
-                peer: route.peer,
+                peer,
                 tag,
                 comm,
                 channel,
-                posted: 0,
-                probed: false,
-                freed: 0,
+                posted,
+                probed,
+                freed,
                 limit,
             });
             self.counters.len() as u32 - 1
         });
-        self.batch.routes.push(route);
+        self.batch.routes.push(Route {
+            role,
+            peer,
+            tag,
+            comm,
+            bytes,
+            channel,
+            has_request,
+            counter,
+            message,
+            takes_turn,
+        });
         Ok(self.batch.routes.len() as u32 - 1)
     }
 }

@@ -7,22 +7,17 @@ use super::lingering::Open;
 use super::pattern::{Kind, Label, Part, Side};
 use super::times::Head;
 use super::{Draft, Lengths, Tables};
-use crate::read::{self, Reader, Role, Route, Source, is_mpi};
+use crate::read::{self, Half, Reader, Role, Route, Source, is_mpi};
 use crate::survey::Watcher;
 use crate::windows::Boundary;
 use crate::{BuildError, Chunks, Partners, Recipe};
 
-/// So many calls are copied at a time.
-const RUN: usize = 64;
-
 /// One of the reader's kinds.
 #[derive(Clone, Copy)]
 struct Listed {
-    opens: u32,
-    closes: u32,
+    /// Its opens, and above them its closes, so that a call takes one addition.
+    halves: u64,
     events: u32,
-    /// Whether a window can end with such a call's entry.
-    may_meet: bool,
     /// As the draft has it, for a call without a gap.
     kind: u32,
 }
@@ -94,15 +89,15 @@ impl<'a> Cursor<'a> {
             let region = self.recipe.region_keys.partition_point(|&known| known < region);
             let (region, off_cpu_us, has_gap) = (RegionId(region as u32), 0, false);
             let kind = Kind { op, region, events, opens, closes, off_cpu_us, has_gap };
-            let (kind, may_meet) =
-                (2 * tables.kinds.number(kind), matches!(op, Op::Collective(_)) && opens == 1);
-            self.kinds.push(Listed { opens, closes, events, may_meet, kind });
+            let halves = u64::from(closes) << 32 | u64::from(opens);
+            self.kinds.push(Listed { halves, events, kind: 2 * tables.kinds.number(kind) });
             self.has_marks |= matches!(op, Op::OffCpu(_));
         }
-        for &Route { role, tag, comm, peer, bytes, .. } in &batch.routes[self.sides.len()..] {
+        let side = |&Route { role, tag, comm, peer, bytes, .. }: &Route| {
             let label = Label { role, tag, comm, detached: false };
-            self.sides.push(2 * tables.sides.number(Side::new(label, self.rank, peer, bytes)));
-        }
+            2 * tables.sides.number(Side::new(label, self.rank, peer, bytes))
+        };
+        self.sides.extend(batch.routes[self.sides.len()..].iter().map(side));
     }
 
     /// Adds this rank's part of the window that ends at `boundary`.
@@ -184,27 +179,23 @@ impl<'a> Cursor<'a> {
         let (batch, first, kinds) = (&self.reader.batch, self.call, self.kinds.as_slice());
         let (origin_ns, done) = (self.recipe.plan.origin.0, draft.pattern.kind.len());
         let (pattern, times) = (&mut draft.pattern, &mut draft.times);
-        let (mut half, mut close, mut call, mut meets) = (self.half, self.close, first, false);
-        while call < end && !meets {
-            let mut copied = [0; RUN];
-            let own = &batch.kind[call..end.min(call + RUN)];
-            let (mut count, mut sums, mut events) = (0, [0u32; 2], 0);
-            for (copied, &kind) in copied.iter_mut().zip(own) {
-                let Listed { opens, closes, events: more, may_meet, kind } = kinds[kind as usize];
-                (*copied, count) = (kind, count + 1);
-                (sums, events) = ([sums[0] + opens, sums[1] + closes], events + u64::from(more));
-                if may_meet
-                    && meeting.is_some_and(|it| self.opens_meeting(half + sums[0] as usize - 1, it))
-                {
-                    meets = true;
-                    break;
-                }
+        let meeting_half = meeting.and_then(|number| self.find_meeting(number));
+        let (last_half, mut sums, mut events) = (meeting_half.unwrap_or(u32::MAX), 0, 0);
+        let is_before = |&&kind: &&u32| {
+            let Listed { halves, events: more, .. } = kinds[kind as usize];
+            let is_before = sums as u32 <= last_half;
+            if is_before {
+                (sums, events) = (sums + halves, events + u64::from(more));
             }
-            pattern.kind.extend_from_slice(&copied[..count]);
-            (half, close, call) = (half + sums[0] as usize, close + sums[1] as usize, call + count);
-            self.events += events;
-        }
-        end = call;
+            is_before
+        };
+        end = first + batch.kind[first..end].iter().take_while(is_before).count();
+        pattern.kind.extend(batch.kind[first..end].iter().map(|&kind| kinds[kind as usize].kind));
+        let (half, close) = (self.half + sums as u32 as usize, self.close + (sums >> 32) as usize);
+        let last = batch.call(end - 1).kind;
+        let meets =
+            sums as u32 > last_half && matches!(last.op, Op::Collective(_)) && last.opens == 1;
+        self.events += events;
 
         let (starts, ends) = (&batch.start[first..end], &batch.end[first..end]);
         let Lengths { took_ns, gap_ns } = &mut times.lengths;
@@ -261,11 +252,16 @@ impl<'a> Cursor<'a> {
         meets
     }
 
-    fn opens_meeting(&self, half: usize, number: u32) -> bool {
-        let half = self.reader.batch.halves[half];
-        let route = &self.reader.batch.routes[half.route as usize];
-        half.number == number
-            && route.comm == self.recipe.meeting_comm
-            && matches!(route.role, Role::Collective(_))
+    /// How many of the batch's halves are still to come before that of a meeting, if it has that.
+    #[inline(always)]
+    fn find_meeting(&self, number: u32) -> Option<u32> {
+        let batch = &self.reader.batch;
+        let meets = |half: &Half| {
+            let route = || &batch.routes[half.route as usize];
+            half.number == number
+                && route().comm == self.recipe.meeting_comm
+                && matches!(route().role, Role::Collective(_))
+        };
+        batch.halves[self.half..].iter().position(meets).map(|count| count as u32)
     }
 }

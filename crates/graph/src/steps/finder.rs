@@ -109,6 +109,13 @@ impl Finder {
     #[inline(always)]
     fn read_events(&mut self, body: &ChunkBody) {
         let (signs, Some(&first)) = (Sign::all(body), body.start.first()) else { return };
+        if self.events == 0 {
+            // Growing them step by step would take a short, irregular rank a fifth of its time.
+            let shapes = body.shapes.len();
+            self.counts.known.reserve((KIND_COUNT * shapes).min(MAX_MARKS));
+            self.span.context_of.reserve((4 * shapes).min(SPAN_CALLS));
+            self.span.calls.reserve(body.len().min(SPAN_CALLS));
+        }
         let (mut work_ns, mut before) = (self.work_ns, self.end.unwrap_or(first));
         let (Place { end: mut call_end, mut active_ns, .. }, mut context) =
             self.span.calls.last().copied().unwrap_or_default();
@@ -148,8 +155,11 @@ impl Finder {
             let Context { followed, turns, .. } = &mut contexts[context as usize];
             if followed.count < KIND_COUNT as u32 {
                 let (op, region, earliest_event) = (sign.op, sign.region, self.after_start_up);
-                *followed =
-                    self.counts.follow(&self.marks, &Debut { op, region, place, earliest_event });
+                self.counts.follow(
+                    &self.marks,
+                    &Debut { op, region, place, earliest_event },
+                    followed,
+                );
             }
             (turns.count, turns.last) = (turns.count + 1, index);
             calls.push((place, context));
@@ -230,10 +240,11 @@ impl Counts {
         measured
     }
 
-    /// Notes the marks that end at a call, and gives those that have come before or are single calls.
+    /// Notes the marks that end at a call, and lists those that have come before or are single calls.
     #[inline(never)]
-    fn follow(&mut self, marks: &Marks, call: &Debut) -> Followed {
-        let (mut followed, debut) = (Followed::default(), self.debuts.len());
+    fn follow(&mut self, marks: &Marks, call: &Debut, followed: &mut Followed) {
+        let debut = self.debuts.len();
+        followed.count = 0;
         for (kind, mark) in marks.all_latest().into_iter().enumerate() {
             let mut recur = |first: &Debut| {
                 self.seen.push(Recurrences::new(mark, kind, first));
@@ -262,7 +273,6 @@ impl Counts {
             followed.marks[followed.count as usize] = at;
             followed.count += 1;
         }
-        followed
     }
 
     /// Drops half of the marks, if there are too many. It keeps single calls, a sample by hash, and then

@@ -3,30 +3,42 @@
 //! An irregular job has nearly as many shapes as events. This takes a third of the time of the
 //! derived code, and keeps the memory of the shapes before.
 
-use serde::de::DeserializeOwned;
+use std::sync::LazyLock;
 
-use crate::{CommId, Op, Part, RankId, RegionKey, Shape};
+use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
+
+use crate::{CommId, Op, Part, PartKind, RankId, RegionKey, Shape};
 
 /// A list of parts keeps room for this many beyond its own.
 const SPARE_PARTS: usize = 16;
 
+/// By byte, the variant that it stands for by itself.
+struct Variants {
+    ops: [Option<Op>; 256],
+    kinds: [Option<PartKind>; 256],
+}
+
+static VARIANTS: LazyLock<Variants> = LazyLock::new(|| Variants {
+    ops: std::array::from_fn(|byte| postcard::from_bytes(&[byte as u8]).ok()),
+    kinds: std::array::from_fn(|byte| postcard::from_bytes(&[byte as u8]).ok()),
+});
+
 pub(super) fn read(bytes: &mut &[u8], shapes: &mut Vec<Shape>) -> Option<()> {
-    let mut rest = *bytes;
-    let count = length(&mut rest)?;
-    shapes.truncate(count);
-    for index in 0..count {
-        if index == shapes.len() {
-            shapes.push(Shape { op: Op::Compute, region: RegionKey::NONE, parts: Vec::new() });
-        }
-        let Shape { op, region, parts } = &mut shapes[index];
-        (*op, region.0) = (variant(&mut rest)?, number(&mut rest)?);
+    let (mut rest, Variants { ops, kinds }) = (*bytes, &*VARIANTS);
+    let blank = || Shape { op: Op::Compute, region: RegionKey::NONE, parts: SmallVec::new() };
+    shapes.resize_with(length(&mut rest)?, blank);
+    for Shape { op, region, parts } in shapes {
+        (*op, region.0) = (listed(&mut rest, ops)?, number(&mut rest)?);
         let count = length(&mut rest)?;
-        parts.clear();
-        if !(count..=count + SPARE_PARTS).contains(&parts.capacity()) {
-            *parts = Vec::with_capacity(count);
+        if parts.len() != count {
+            if !(count..=count + SPARE_PARTS).contains(&parts.capacity()) {
+                *parts = SmallVec::with_capacity(count);
+            }
+            parts.resize(count, Part::new(PartKind::Send));
         }
-        for _ in 0..count {
-            parts.push(part(&mut rest)?);
+        for part in parts {
+            read_part(&mut rest, kinds, part)?;
         }
     }
     *bytes = rest;
@@ -34,23 +46,36 @@ pub(super) fn read(bytes: &mut &[u8], shapes: &mut Vec<Shape>) -> Option<()> {
 }
 
 #[inline(always)]
-fn part(bytes: &mut &[u8]) -> Option<Part> {
-    let (kind, peer) = (variant(bytes)?, RankId(number(bytes)?.try_into().ok()?));
+fn read_part(bytes: &mut &[u8], kinds: &[Option<PartKind>; 256], part: &mut Part) -> Option<()> {
+    (part.kind, part.peer) = (listed(bytes, kinds)?, RankId(number(bytes)?.try_into().ok()?));
     let folded = u32::try_from(number(bytes)?).ok()?;
-    let (tag, comm) = ((folded >> 1) as i32 ^ -((folded & 1) as i32), CommId(number(bytes)?));
-    let size = number(bytes)?;
-    let request = match bytes.split_off_first()? {
+    (part.tag, part.comm) = ((folded >> 1) as i32 ^ -((folded & 1) as i32), CommId(number(bytes)?));
+    part.bytes = number(bytes)?;
+    part.request = match bytes.split_off_first()? {
         0 => None,
         1 => Some(number(bytes)?),
         _ => return None,
     };
-    Some(Part { kind, peer, tag, comm, bytes: size, request })
+    Some(())
+}
+
+#[inline(always)]
+fn listed<T: DeserializeOwned + Copy>(bytes: &mut &[u8], all: &[Option<T>; 256]) -> Option<T> {
+    let (&first, rest) = bytes.split_first()?;
+    let Some(value) = all[usize::from(first)] else { return variant(bytes) };
+    *bytes = rest;
+    Some(value)
 }
 
 #[inline(always)]
 fn variant<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
-    let value;
-    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    #[inline(never)]
+    fn take<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, usize)> {
+        let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some((value, bytes.len() - rest.len()))
+    }
+    let (value, size) = take(bytes)?;
+    *bytes = &bytes[size..];
     Some(value)
 }
 
@@ -98,7 +123,7 @@ mod tests {
             let kind = PartKind::Collective(Collective::Scan);
             let part =
                 Part { kind, peer, tag, comm: CommId(number / 3), bytes: number / 5, request };
-            let parts = vec![part, Part::new(PartKind::Send)];
+            let parts = vec![part, Part::new(PartKind::Send)].into();
             Shape { op: Op::Collective(Collective::Scan), region: RegionKey(number), parts }
         };
         let mut shapes = Vec::new();

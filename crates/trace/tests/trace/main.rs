@@ -39,7 +39,7 @@ fn shape() -> impl Strategy<Value = Shape> {
     (0..4usize, any_size(), vec(part, 0..3)).prop_map(move |(op, region, parts)| Shape {
         op: ops[op],
         region: RegionKey(region),
-        parts,
+        parts: parts.into(),
     })
 }
 
@@ -208,7 +208,7 @@ fn released_shapes() -> Vec<Shape> {
     let ops = [&messages[..], &others, &collectives.map(Op::Collective), &[Op::Icollective(Scan)]];
     let opening = [PartKind::Send, PartKind::SyncSend, PartKind::Recv, PartKind::Probe];
     let kinds = [&opening[..], &[PartKind::Collective(Scan), Complete, Matched, Cancelled, Freed]];
-    let parts = kinds.concat().into_iter().cycle().map(|kind| vec![Part::new(kind)]);
+    let parts = kinds.concat().into_iter().cycle().map(|kind| [Part::new(kind)].into());
     let shape = |(op, parts)| Shape { op, region: RegionKey::NONE, parts };
     ops.concat().into_iter().zip(parts).map(shape).collect()
 }
