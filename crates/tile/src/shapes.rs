@@ -14,11 +14,11 @@ use crate::{TileError, WaitKind, Wiring};
 
 const MAX_INSTRUCTIONS: usize = 1 << 26;
 
-/// By their numbers, and then any, so that three bits are always an index.
-const KINDS: [WaitKind; 8] = {
-    let (mut all, mut at) = ([WaitKind::Progress; 8], 0);
-    while at < WaitKind::COUNT {
-        (all[at], at) = (WaitKind::ALL[at], at + 1);
+/// By head, and any for a kind that does not exist.
+const CODES: [(Code, WaitKind); 64] = {
+    let (mut all, mut head) = ([(Code::Row, WaitKind::Progress); 64], 0);
+    while head < 8 * WaitKind::COUNT {
+        (all[head], head) = ((Code::ALL[head % 8], WaitKind::ALL[head / 8]), head + 1);
     }
     all
 };
@@ -118,12 +118,14 @@ fn instructions_of(
         faults |= u32::from(has_class & (operand >= classes))
             | u32::from(!is(head, Join) & (u16::from_le_bytes(mask) == 0));
     }
-    let instruction = |((&head, &mask), &operand): ((&u8, &[u8; 2]), &u32)| Instruction {
-        code: Code::ALL[usize::from(head & 7)],
-        kind: KINDS[usize::from(head >> 3 & 7)],
-        mask: u16::from_le_bytes(mask),
-        operand,
-    };
-    (is_in_order && faults == 0 && firsts as usize == shapes)
-        .then(|| columns().map(instruction).collect())
+    if !is_in_order || faults != 0 || firsts as usize != shapes {
+        return None;
+    }
+    let first = Instruction { code: Row, kind: WaitKind::LateSender, mask: 0, operand: 0 };
+    let mut all = vec![first; heads.len()];
+    for (own, ((&head, &mask), &operand)) in all.iter_mut().zip(columns()) {
+        let (code, kind) = CODES[usize::from(head) % CODES.len()];
+        *own = Instruction { code, kind, mask: u16::from_le_bytes(mask), operand };
+    }
+    Some(all)
 }

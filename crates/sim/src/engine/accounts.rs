@@ -87,7 +87,7 @@ impl Ledger {
             let (rank, region) = self.naming.split(origin_at(origins, first));
             return self.add_caused(rank, region, sum_ns);
         }
-        let origin = V::look_up(origins, slot, late);
+        let origin = V::look_up_few(origins, slot, late);
         let bits = self.naming.region_bits;
         let (ranks, lane) = ((origin >> bits).to_narrow(), late.trailing_zeros() as usize);
         let first = ranks.get(lane) - lane as i64;

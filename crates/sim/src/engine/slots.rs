@@ -13,6 +13,9 @@ use super::memory::{Width, either};
 use crate::span;
 use crate::vector::{Word, prefetch};
 
+/// Bounds what a damaged tile can make it allocate.
+const MAX_SHARDS: u32 = 1 << 20;
+
 pub(super) const STRAY: SimError =
     SimError::Inconsistent("two tiles disagree on what they exchange");
 
@@ -86,16 +89,25 @@ impl<W: Word> Slots<W> {
     #[inline(always)]
     fn get(&self, slot: u32) -> Arrival {
         let (rank, region) = self.naming.split(self.origins[slot as usize].into());
-        let time = Nanos(self.zero_ns.wrapping_add(self.times[slot as usize].into()));
-        Arrival { time, rank, region }
+        Arrival { time: self.time(slot), rank, region }
+    }
+
+    #[inline(always)]
+    fn time(&self, slot: u32) -> Nanos {
+        Nanos(self.zero_ns.wrapping_add(self.times[slot as usize].into()))
     }
 
     /// Returns whether the time fits.
     #[inline(always)]
     pub fn set(&mut self, slot: u32, Arrival { time, rank, region }: Arrival) -> bool {
+        self.origins[slot as usize] = W::cut(self.naming.join(rank, region));
+        self.set_time(slot, time)
+    }
+
+    #[inline(always)]
+    fn set_time(&mut self, slot: u32, time: Nanos) -> bool {
         let time_ns = time.0.wrapping_sub(self.zero_ns);
         self.times[slot as usize] = W::cut(time_ns);
-        self.origins[slot as usize] = W::cut(self.naming.join(rank, region));
         span::holds::<W>(time_ns)
     }
 
@@ -149,8 +161,16 @@ impl Width {
         }
     }
 
+    #[inline(always)]
+    pub fn time(&self, slot: u32) -> Nanos {
+        either!(self, memory => memory.slots.time(slot))
+    }
+
+    #[inline(always)]
     pub fn set_time(&mut self, slot: u32, time: Nanos) {
-        self.set(slot, Arrival { time, ..self.get(slot) });
+        while !either!(self, memory => memory.slots.set_time(slot, time)) {
+            self.widen();
+        }
     }
 
     pub fn copy(&mut self, first: u32, from: &Self, slots: &[u32]) {
@@ -173,6 +193,16 @@ impl Width {
         }
     }
 
+    /// How many of the first of some slots are filled.
+    #[inline(always)]
+    pub fn filled(&self, slots: &[u32]) -> usize {
+        #[inline(always)]
+        fn of<W: Word>(times: &[W], slots: &[u32]) -> usize {
+            slots.iter().take_while(|&&slot| times[slot as usize].into() != W::MIN).count()
+        }
+        either!(self, memory => of(&memory.slots.times, slots))
+    }
+
     #[inline(always)]
     pub fn is_filled(&self, slot: u32) -> bool {
         match self {
@@ -182,27 +212,36 @@ impl Width {
     }
 }
 
-/// Where each inlet's slots begin, and where the last ends.
+/// Where each inlet's slots lie.
 #[derive(Debug, Default)]
-pub(super) struct InletSlots(Vec<(ShardId, u32)>);
+pub(super) struct InletSlots {
+    /// From the first inlet's shard on: the index of that shard's inlet, and its slots.
+    by_shard: Vec<Option<(u32, Range<u32>)>>,
+    first: u32,
+}
 
 impl InletSlots {
-    pub fn new(inlets: &[Inlet], mut first: u32) -> Self {
-        let mut all = Vec::with_capacity(inlets.len() + 1);
-        for inlet in inlets {
-            all.push((inlet.from, first));
-            first += inlet.values;
+    /// The inlets are ascending by shard.
+    pub fn new(inlets: &[Inlet], mut slot: u32) -> Self {
+        let first = inlets.first().map_or(0, |inlet| inlet.from.0);
+        let count = inlets.last().map_or(0, |inlet| (inlet.from.0 - first).min(MAX_SHARDS) + 1);
+        let mut by_shard = vec![None; count as usize];
+        for (index, &Inlet { from, values }) in (0..).zip(inlets) {
+            if let Some(own) = by_shard.get_mut((from.0 - first) as usize) {
+                *own = Some((index, slot..slot + values));
+            }
+            slot += values;
         }
-        all.push((ShardId(u32::MAX), first));
-        Self(all)
+        Self { by_shard, first }
     }
 
     /// The index of the inlet from a shard, and its slots.
     #[inline]
     pub fn find(&self, from: ShardId) -> Result<(usize, Range<u32>), SimError> {
-        let inlets = &self.0[..self.0.len() - 1];
-        let index = inlets.binary_search_by_key(&from, |&(own, _)| own).or(Err(STRAY))?;
-        Ok((index, self.0[index].1..self.0[index + 1].1))
+        match self.by_shard.get(from.0.wrapping_sub(self.first) as usize) {
+            Some(Some((index, slots))) => Ok((*index as usize, slots.clone())),
+            _ => Err(STRAY),
+        }
     }
 }
 

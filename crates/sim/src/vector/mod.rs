@@ -250,10 +250,27 @@ pub(crate) trait Vector:
         Self::load(&Lanes::of(entry), mask)
     }
 
+    /// The same, for a mask that often has few lanes. A gather takes as long for those as for all.
+    #[inline(always)]
+    fn look_up_few(table: &[Self::Word], indices: Self::Narrow, mut mask: Mask) -> Self {
+        if mask.count_ones() > Self::Word::BITS / 8 {
+            return Self::look_up(table, indices, mask);
+        }
+        let (indices, last, mut all) = (indices.lanes(), table.len() - 1, Self::splat(0));
+        while mask != 0 {
+            for _ in 0..4 {
+                let index = indices.get(mask.trailing_zeros() as usize) as usize;
+                let (entry, lane) = (table[index.min(last)].into(), mask & mask.wrapping_neg());
+                (all, mask) = (all.with(Self::splat(entry), lane), mask ^ lane);
+            }
+        }
+        all
+    }
+
     /// The same for the values of a pack. If those are close together, that can be far cheaper.
     #[inline(always)]
     fn look_up_near(table: &[Self::Word], (_, indices): (Short, Self::Narrow), mask: Mask) -> Self {
-        Self::look_up(table, indices, mask)
+        Self::look_up_few(table, indices, mask)
     }
 }
 

@@ -4,6 +4,7 @@
 //! no value still to come from another partition can put an earlier one into the queue. That is the
 //! Chandy-Misra-Bryant algorithm. Otherwise a wait ends as soon as its causes are known.
 
+mod agenda;
 mod channels;
 mod foresight;
 mod lookahead;
@@ -15,9 +16,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use ripplecast_tile::program::{LANES, lanes_of};
-use ripplecast_tile::{Arrival, ShardId};
+use ripplecast_tile::{Arrival, ShardId, Wiring};
 use ripplecast_trace::with_newer_instructions;
 
+use self::agenda::{Agenda, Item};
 use self::channels::Channels;
 use self::nic::Nics;
 use self::queue::{Event, Queue};
@@ -40,10 +42,7 @@ pub(super) struct Timestamps {
     /// By place.
     tiles: Vec<Tracked>,
     nics: Nics,
-    /// By place and track: those that may be able to go on.
-    woken: Vec<(u32, u32)>,
-    /// By place and slot: those that are filled, and whose listeners have yet to hear of it.
-    filled: Vec<(u32, u32)>,
+    agenda: Agenda,
     /// By place and row, oldest first: those that may have lanes which wait for the others.
     gathering: VecDeque<(u32, u32)>,
     /// `None` unless waits end in timestamp order.
@@ -94,14 +93,13 @@ impl Timestamps {
             open.push(Tracked::new(setting, run)?);
         }
         nics.order(&mut open);
-        let tracks = (0..).zip(&open).flat_map(|(place, tile)| {
-            (0..tile.tracks.len() as u32).map(move |track| (place, track))
-        });
-        let carried = (0..)
-            .zip(&open)
-            .flat_map(|(place, tile)| (0..tile.wiring().carried).map(move |slot| (place, slot)));
-        let (mut woken, filled): (Vec<_>, _) = (tracks.collect(), carried.collect());
-        woken.reverse();
+        let (mut agenda, mut ranks) = (Agenda::new(open.len()), 0);
+        for (place, tile) in (0..).zip(&open) {
+            let Wiring { tracks, carried, .. } = *tile.wiring();
+            (0..tracks).for_each(|track| agenda.push(place, Item::Woken(track)));
+            (0..carried).for_each(|slot| agenda.push(place, Item::Filled(slot)));
+            ranks += u64::from(tracks);
+        }
         let inlets = open
             .iter()
             .map(|tile| u64::from(tile.run.start.join - tile.wiring().first_inlet_slot()));
@@ -109,12 +107,11 @@ impl Timestamps {
         Ok(Self {
             turn,
             channels: (ordered && !is_alone).then(|| Channels::new(context, &open)).transpose()?,
-            unfinished: woken.len() as u64 + inlets.sum::<u64>(),
-            ranks: woken.len() as u64,
+            unfinished: ranks + inlets.sum::<u64>(),
+            ranks,
             tiles: open,
             nics,
-            woken,
-            filled,
+            agenda,
             gathering: VecDeque::new(),
             queue: ordered.then(Queue::default),
             outgoing: BTreeMap::new(),
@@ -131,8 +128,9 @@ impl Timestamps {
         (place, track): (u32, u32),
     ) -> u32 {
         let tile = &mut self.tiles[place as usize];
-        let Some(stop) = tile.stop(track, self.queue.is_some().then_some(model.instructions))
-        else {
+        let ordered =
+            self.queue.is_some().then(|| (model.instructions, self.agenda.next_woken(place)));
+        let Some(stop) = tile.stop(track, ordered) else {
             return self.gather((model, context), (place, track));
         };
         match (stop, &mut self.queue) {
@@ -181,12 +179,14 @@ impl Timestamps {
         let tile = &mut self.tiles[place as usize];
         let first_track = tile.rows[row as usize].bundle * LANES as u32;
         let lanes = tile.run_gathered((setting, &mut context.ledger), row, |tile, slot| {
-            if !self.nics.take(tile, slot) && tile.has_listeners(slot) {
-                self.filled.push((place, slot));
+            if !self.nics.take(tile, slot) && tile.is_heard(slot) {
+                self.agenda.push(place, Item::Filled(slot));
             }
         });
-        self.woken.extend(lanes_of(lanes).map(|lane| (place, first_track + lane as u32)));
-        self.nics.serve(&mut self.tiles, &mut self.filled);
+        for lane in lanes_of(lanes) {
+            self.agenda.push(place, Item::Woken(first_track + lane as u32));
+        }
+        self.nics.serve(&mut self.tiles, &mut self.agenda);
         self.unpromised_rows += u64::from(lanes.count_ones());
         lanes.count_ones()
     }
@@ -199,8 +199,8 @@ impl Timestamps {
     ) -> Result<(), SimError> {
         while let Some(listener) = self.tiles[place as usize].next_listener(slot) {
             match listener {
-                Listener::Track(track) => self.woken.push((place, track)),
-                Listener::Join(Some(slot)) => self.filled.push((place, slot)),
+                Listener::Track(track) => self.agenda.push(place, Item::Woken(track)),
+                Listener::Join(Some(slot)) => self.agenda.push(place, Item::Filled(slot)),
                 Listener::Join(None) => {}
                 Listener::Outlet(to, at) => {
                     let value = self.tiles[place as usize].run.memory.get(slot);
@@ -223,13 +223,32 @@ impl Timestamps {
         at: u32,
         value: Arrival,
     ) -> Result<(), SimError> {
-        let tile = &mut self.tiles[place];
-        let slot = tile.inlets.find(from)?.1.nth(at as usize);
-        let slot = slot.filter(|&slot| !tile.run.memory.is_filled(slot)).ok_or(STRAY)?;
-        tile.run.memory.set(slot, value);
-        self.filled.push((place as u32, slot));
-        self.unfinished -= 1;
+        let slot = self.tiles[place].inlets.find(from)?.1.nth(at as usize).ok_or(STRAY)?;
+        self.agenda.push(place as u32, Item::Came(slot, value));
         Ok(())
+    }
+
+    /// Returns how many lanes it let run.
+    #[inline(always)]
+    fn handle(
+        &mut self,
+        (model, context): (&Model, &mut Context),
+        (place, item): (u32, Item),
+    ) -> Result<u32, SimError> {
+        let slot = match item {
+            Item::Woken(track) => return Ok(self.look_at((model, context), (place, track))),
+            Item::Filled(slot) => slot,
+            Item::Came(slot, value) => {
+                let memory = &mut self.tiles[place as usize].run.memory;
+                if memory.is_filled(slot) {
+                    return Err(STRAY);
+                }
+                memory.set(slot, value);
+                self.unfinished -= 1;
+                slot
+            }
+        };
+        self.tell_listeners(context, (place, slot)).map(|()| 0)
     }
 
     /// A track whose wait the queue has let end.
@@ -251,10 +270,8 @@ impl Timestamps {
         let mut worked = false;
         while *budget > 0 {
             let is_releasing = self.queue.as_ref().is_some_and(Queue::has_legs_to_run);
-            let lanes = if let Some(slot) = self.filled.pop() {
-                self.tell_listeners(context, slot).map(|()| 0)?
-            } else if let Some(track) = self.woken.pop() {
-                self.look_at((model, context), track)
+            let lanes = if let Some(item) = self.agenda.pop() {
+                self.handle((model, context), item)?
             } else if !is_releasing && let Some(row) = self.gathering.pop_front() {
                 self.run_gathered((model, context), row)
             } else if let Some(track) = self.release() {
@@ -309,7 +326,7 @@ impl Scheduler for Timestamps {
         if self.unpromised_rows >= THOROUGH_ROWS * self.ranks {
             (horizon_ns, self.unpromised_rows) = (NEVER_NS, 0);
         }
-        let is_idle = self.filled.is_empty() && self.woken.is_empty() && self.gathering.is_empty();
+        let is_idle = self.agenda.is_empty() && self.gathering.is_empty();
         if let Some(channels) = self.channels.as_mut().filter(|_| is_idle) {
             channels.promise(context, (&self.tiles, &self.nics), (self.turn, horizon_ns), wanted);
         }
@@ -324,7 +341,7 @@ impl Scheduler for Timestamps {
         for ((from, to), values) in std::mem::take(&mut self.outgoing) {
             context.frame_for(to).data.push(self.turn.batch(from, to, values));
         }
-        if self.unfinished == 0 && self.filled.is_empty() {
+        if self.unfinished == 0 && self.agenda.is_empty() {
             self.finish(&model, context)?;
         }
         Ok(worked)

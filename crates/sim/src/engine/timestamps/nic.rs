@@ -8,6 +8,7 @@ use ripplecast_tile::{Inputs, Program};
 use ripplecast_trace::Nanos;
 use rustc_hash::FxHashMap;
 
+use super::agenda::{Agenda, Item};
 use super::tile::Tracked;
 use crate::engine::SimError;
 use crate::engine::accounts::Ledger;
@@ -19,11 +20,10 @@ use crate::outline::MAX_BOOKINGS;
 
 const FEW_BOOKINGS: usize = 8;
 const UNKNOWN: i64 = i64::MIN;
-const NO_SEND: u32 = u32::MAX;
+const NO_SEND: (u32, u32) = (u32::MAX, 0);
 
 #[derive(Clone, Copy, Debug)]
 struct Send {
-    nic: u32,
     /// Its recorded time. Then, only if it may wait for another at that instant, its level and its
     /// slot in the program. Then its rank and its slot in the tile.
     order: (i64, (u32, u32), u32, u32),
@@ -47,8 +47,9 @@ struct Nic {
     /// The end of the last that it forgot, and how many sends began before that.
     forgotten_ns: Option<i64>,
     unqueued_sends: u64,
-    /// The next send to book it.
-    next: u32,
+    /// In their order, and the next of them to book it.
+    sends: Vec<Send>,
+    next: usize,
 }
 
 impl Nic {
@@ -98,11 +99,9 @@ impl Nic {
 pub(super) struct Nics {
     nics: Vec<Nic>,
     nic_of: FxHashMap<u32, u32>,
-    /// By NIC, in their order.
-    sends: Vec<Send>,
     /// For each place, the NIC of each track.
     track_nics: Vec<Vec<u32>>,
-    /// NICs whose next send may be known.
+    /// NICs whose next send is known.
     changed: Vec<u32>,
 }
 
@@ -142,7 +141,7 @@ impl Nics {
             stages.push((recorded.cursor.post, level));
         }
         let tile = &detail.tile;
-        let time_ns = |slot: u32| recorded.run.memory.get(detail.program_slot(slot)).time.0;
+        let time_ns = |slot: u32| recorded.run.memory.time(detail.program_slot(slot)).0;
         let (mut slot, mut edges, mut lengths) =
             (tile.carried, tile.edge_slot.iter(), events.pricing.nic_ns.iter());
         for ((_, entries), (rank, &nic)) in tile.track_spans().zip(ranks.iter().zip(&nics)) {
@@ -157,8 +156,7 @@ impl Nics {
                         || (stages[stages.partition_point(|&(end, _)| end <= own)].1, own + 1);
                     let level = if last_cause_ns == time_ns(slot) { level() } else { (0, 0) };
                     let order = (time_ns(slot), level, rank.0, slot);
-                    self.sends.push(Send {
-                        nic,
+                    self.nics[nic as usize].sends.push(Send {
                         order,
                         place,
                         slot: own,
@@ -176,49 +174,46 @@ impl Nics {
 
     /// Puts the sends in order, once every tile has been added.
     pub fn order(&mut self, tiles: &mut [Tracked]) {
-        self.sends.sort_by_key(|send| send.nic);
-        for own in self.sends.chunk_by_mut(|a, b| a.nic == b.nic) {
-            own.sort_unstable_by_key(|send| send.order.0);
-            let ties = own.chunk_by_mut(|a, b| a.order.0 == b.order.0);
+        for (nic, Nic { sends, .. }) in (0..).zip(&mut self.nics) {
+            sends.sort_unstable_by_key(|send| send.order.0);
+            let ties = sends.chunk_by_mut(|a, b| a.order.0 == b.order.0);
             ties.for_each(|tied| tied.sort_unstable_by_key(|send| send.order));
+            for (index, send) in (0..).zip(&*sends) {
+                let tile = &mut tiles[send.place as usize];
+                if tile.sends.is_empty() {
+                    tile.sends = vec![NO_SEND; tile.wiring().first_inlet_slot() as usize];
+                }
+                tile.sends[send.slot as usize] = (nic, index);
+            }
         }
-        self.nics.iter_mut().for_each(|nic| nic.next = NO_SEND);
-        for (index, send) in self.sends.iter().enumerate().rev() {
-            let tile = &mut tiles[send.place as usize];
-            tile.sends.resize(tile.wiring().first_inlet_slot() as usize, NO_SEND);
-            tile.sends[send.slot as usize] = index as u32;
-            self.nics[send.nic as usize].next = index as u32;
-        }
-    }
-
-    fn send_of(&self, tile: &Tracked, slot: u32) -> Option<&Send> {
-        self.sends.get(*tile.sends.get(slot as usize)? as usize)
     }
 
     /// If a slot that has just been posted is a send's, empties it until the NIC is booked.
     #[inline(always)]
     pub fn take(&mut self, tile: &mut Tracked, slot: u32) -> bool {
-        let Some(send) =
-            tile.sends.get(slot as usize).and_then(|&at| self.sends.get_mut(at as usize))
-        else {
-            return false;
-        };
-        send.start_ns = tile.run.memory.get(slot).time.0;
+        let (index, at) = tile.sends.get(slot as usize).copied().unwrap_or(NO_SEND);
+        let Some(nic) = self.nics.get_mut(index as usize) else { return false };
+        nic.sends[at as usize].start_ns = tile.run.memory.time(slot).0;
         tile.run.memory.empty(slot..slot + 1);
-        self.changed.push(send.nic);
+        if at as usize == nic.next {
+            self.changed.push(index);
+        }
         true
     }
 
     /// Books every send whose turn has come, and fills its slot.
     #[inline(always)]
-    pub fn serve(&mut self, tiles: &mut [Tracked], filled: &mut Vec<(u32, u32)>) {
+    pub fn serve(&mut self, tiles: &mut [Tracked], agenda: &mut Agenda) {
         while let Some(index) = self.changed.pop() {
             let nic = &mut self.nics[index as usize];
-            let is_due = |send: &&Send| send.nic == index && send.start_ns != UNKNOWN;
-            while let Some(send) = self.sends.get(nic.next as usize).filter(is_due) {
-                let time = Nanos(nic.book(send.start_ns, send.length_ns));
-                tiles[send.place as usize].run.memory.set_time(send.slot, time);
-                filled.push((send.place, send.slot));
+            while let Some(&Send { place, slot, length_ns, start_ns, .. }) = nic.sends.get(nic.next)
+                && start_ns != UNKNOWN
+            {
+                let tile = &mut tiles[place as usize];
+                tile.run.memory.set_time(slot, Nanos(nic.book(start_ns, length_ns)));
+                if tile.is_heard(slot) {
+                    agenda.push(place, Item::Filled(slot));
+                }
                 nic.next += 1;
             }
         }
@@ -227,8 +222,9 @@ impl Nics {
     /// For a send that is not booked yet: its start, if that is known, and the place and slot of the
     /// send whose start its NIC is waiting for.
     pub fn blocker(&self, tile: &Tracked, slot: u32) -> Option<(Option<i64>, (u32, u32))> {
-        let send = self.send_of(tile, slot)?;
-        let next = &self.sends[self.nics[send.nic as usize].next as usize];
+        let &(nic, at) = tile.sends.get(slot as usize)?;
+        let nic = self.nics.get(nic as usize)?;
+        let (send, next) = (&nic.sends[at as usize], &nic.sends[nic.next]);
         Some((Some(send.start_ns).filter(|&ns| ns != UNKNOWN), (next.place, next.slot)))
     }
 

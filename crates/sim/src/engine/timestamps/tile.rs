@@ -63,6 +63,8 @@ pub(super) struct Row {
     waits: bool,
     posts_end: u32,
     edges: Edges,
+    /// The first of its edges whose slot is not known to be filled.
+    unfilled: u32,
     /// The next of its bundle.
     next: u32,
 }
@@ -81,8 +83,8 @@ pub(super) struct Tracked {
     pub rows: Vec<Row>,
     pub tracks: Vec<Track>,
     pub inlets: InletSlots,
-    /// For each post that goes through a NIC, the index of its send.
-    pub sends: Vec<u32>,
+    /// For each post that goes through a NIC, that NIC and the index of its send.
+    pub sends: Vec<(u32, u32)>,
     /// For each join, its part of `join_slot` and how many of those are not filled.
     pub joins: Vec<(Range<u32>, u32)>,
     /// For each slot its first listener, and for each listener the next on its slot.
@@ -125,7 +127,8 @@ fn rows_of(
             .iter()
             .take_while(|it| matches!(it.code, Code::Wait | Code::Cut | Code::Edge));
         let (count, bundle, mask) = (wait.count() as u32, unit[0].operand, unit[0].mask);
-        edge += unit.iter().map(edges::count_of).sum::<usize>() as u32;
+        let unfilled = edge;
+        edge += unit[1..=count as usize].iter().map(edges::count_of).sum::<usize>() as u32;
         let edges = Edges { instruction: from.instruction + 1 + count, edge };
         rows.push(Row {
             cursor: from,
@@ -138,6 +141,7 @@ fn rows_of(
             waits: count > 0,
             posts_end: cursor.post,
             edges,
+            unfilled,
             next: NONE,
         });
     }
@@ -246,13 +250,23 @@ impl Tracked {
     }
 
     /// Why the track's next row cannot run now, if it cannot. If it is parked, it listens.
-    /// If waits are `ordered`, those instructions work out when they end.
+    /// If waits are `ordered`, it takes the instructions that work out when they end, and the track
+    /// that it is likely to be asked about next.
     #[inline(always)]
-    pub fn stop(&mut self, track: u32, ordered: Option<InstructionSet>) -> Option<Stop> {
+    pub fn stop(
+        &mut self,
+        track: u32,
+        ordered: Option<(InstructionSet, Option<u32>)>,
+    ) -> Option<Stop> {
         let Track { row: index, mut unknown } = self.tracks[track as usize];
-        let Some(row) = self.rows.get(index as usize) else { return Some(Stop::Done) };
+        let Some(row) = self.rows.get_mut(index as usize) else { return Some(Stop::Done) };
+        let slots = &self.all_edges.slots[row.unfilled as usize..row.edges.edge as usize];
+        row.unfilled += self.run.memory.filled(slots) as u32;
+        let row = &self.rows[index as usize];
         // The last edge is likely to be the last one filled.
-        while let Some((slot, _)) = self.pop_edge(track, &mut unknown) {
+        while row.unfilled < row.edges.edge
+            && let Some((slot, _)) = self.pop_edge(track, &mut unknown)
+        {
             if !self.run.memory.is_filled(slot) {
                 self.tracks[track as usize].unknown = unknown;
                 self.next[track as usize] =
@@ -260,9 +274,10 @@ impl Tracked {
                 return Some(Stop::Parked(slot));
             }
         }
-        let instructions = ordered.filter(|_| row.waits)?;
+        let (instructions, next) = ordered.filter(|_| row.waits)?;
+        let is_shared = next.is_some_and(|next| self.tracks[next as usize].row == index);
         let (run, cursor, until, lane) = (&mut self.run, &row.cursor, row.until, lane_of(track));
-        if self.foreseen.0 != index && row.come == row.mask && row.mask != lane {
+        if self.foreseen.0 != index && row.come == row.mask && is_shared {
             self.foreseen =
                 (index, instructions.run(Foresee::<false> { run, cursor, until, lane }));
         }
@@ -322,8 +337,10 @@ impl Tracked {
         lanes
     }
 
+    /// Takes a slot that has just been filled, and tells whether it has listeners.
     #[inline(always)]
-    pub fn has_listeners(&self, slot: u32) -> bool {
+    pub fn is_heard(&mut self, slot: u32) -> bool {
+        self.foreseen.0 = NONE;
         self.heads[slot as usize] != NONE
     }
 

@@ -227,6 +227,16 @@ impl Vector for Narrow {
     }
 
     #[inline(always)]
+    fn sum(self) -> i64 {
+        let a = self;
+        let [low, high] = halves!(a => _mm256_add_epi64(
+            _mm256_cvtepi32_epi64(_mm256_castsi256_si128(a)),
+            _mm256_cvtepi32_epi64(_mm256_extracti128_si256::<1>(a)),
+        ));
+        unsafe { transmute::<__m256i, [i64; 4]>(_mm256_add_epi64(low, high)) }.into_iter().sum()
+    }
+
+    #[inline(always)]
     fn unpack(Short { base, width, bits }: Short<'_>, mask: Mask) -> Self {
         let width = width as usize;
         let [bytes, shifts, ones, _]: [__m256i; 4] = unsafe { transmute(PLACES.0[width]) };
@@ -271,7 +281,7 @@ impl Vector for Narrow {
             Some(&near) if pack.width <= NEAR_BITS => {
                 (index - Self::splat(pack.base.into())).pick(Self::load(&Lanes(near), mask))
             }
-            _ => Self::look_up(table, index, mask),
+            _ => Self::look_up_few(table, index, mask),
         }
     }
 }

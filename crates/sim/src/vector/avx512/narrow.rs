@@ -142,6 +142,19 @@ impl Vector for Narrow {
     }
 
     #[inline(always)]
+    fn sum(self) -> i64 {
+        unsafe {
+            let even = _mm512_srai_epi64::<32>(_mm512_slli_epi64::<32>(self.0));
+            _mm512_reduce_add_epi64(_mm512_add_epi64(even, _mm512_srai_epi64::<32>(self.0)))
+        }
+    }
+
+    #[inline(always)]
+    fn greatest(self, mask: Mask) -> i64 {
+        unsafe { _mm512_mask_reduce_max_epi32(mask, self.0) }.into()
+    }
+
+    #[inline(always)]
     fn unpack(Short { base, width, bits }: Short<'_>, mask: Mask) -> Self {
         let [bytes, shifts, ones] = &PLACES[width as usize];
         let [bytes, shifts] = [Self::load(bytes, mask).0, Self::load(shifts, mask).0];
@@ -182,7 +195,7 @@ impl Vector for Narrow {
                 let high = offset.pick(&near[4..]).with(offset.pick(&near[6..]), offset.has(32));
                 low.with(high, offset.has(64))
             }
-            _ => Self::look_up(table, index, mask),
+            _ => Self::look_up_few(table, index, mask),
         }
     }
 }

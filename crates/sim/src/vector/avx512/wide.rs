@@ -116,6 +116,11 @@ impl Vector for Wide {
     }
 
     #[inline(always)]
+    fn sum(self) -> i64 {
+        unsafe { _mm512_reduce_add_epi64(_mm512_add_epi64(self.0, self.1)) }
+    }
+
+    #[inline(always)]
     fn compress(self, to: &mut [i64], mask: Mask) {
         let Some(to) = to.first_chunk_mut::<LANES>() else {
             return plain::compress_last(self.lanes(), to, mask);
@@ -142,7 +147,7 @@ impl Vector for Wide {
     fn look_up_near(table: &[i64], (pack, index): (Short<'_>, Narrow), mask: Mask) -> Self {
         let near = table.get(pack.base as usize..).unwrap_or_default().as_chunks().0.first_chunk();
         let Some(&[low, high]) = near.filter(|_| pack.width <= NEAR_BITS) else {
-            return Self::look_up(table, index, mask);
+            return Self::look_up_few(table, index, mask);
         };
         let [low, high] = [Self::load(&Lanes(low), mask), Self::load(&Lanes(high), mask)];
         let at = Self::of_narrow(index - Narrow::splat(pack.base.into()));
