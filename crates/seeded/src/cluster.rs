@@ -47,6 +47,8 @@ pub struct Settings {
     pub team_size: Option<usize>,
     /// Lowered, several servers build a small trace.
     pub server_events: Option<u64>,
+    /// Lowered, a small trace has windows for many servers.
+    pub window_rank_calls: Option<u64>,
 }
 
 struct Port(usize);
@@ -83,7 +85,7 @@ impl Cluster {
 
     /// Starts the server unless it runs.
     pub fn revive(&mut self, index: usize) {
-        let Settings { servers, threads, team_size, server_events } = self.settings;
+        let Settings { servers, threads, team_size, server_events, window_rank_calls } = self.settings;
         let machine = &mut self.machines[index];
         if machine.process.is_some() {
             return;
@@ -99,6 +101,7 @@ impl Cluster {
             memory_bytes: 4 << 30,
             team_size: team_size.unwrap_or(defaults.team_size),
             server_events: server_events.unwrap_or(defaults.server_events),
+            window_rank_calls,
             delay: Duration::ZERO,
             ..defaults
         };

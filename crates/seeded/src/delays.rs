@@ -18,7 +18,7 @@ use crate::cluster::{CONTACTS, Cluster, Settings};
 use crate::fault::{Aim, Fault, Fault::*};
 use crate::{client, kernel};
 
-const MOST_LOST: Duration = Duration::from_secs(2);
+pub const MOST_LOST: Duration = Duration::from_secs(2);
 /// The fault is undone after this long, even if the client still waits.
 const LONGEST_FAULT: Duration = Duration::from_secs(60);
 const FAULTS: [Fault; 9] =
@@ -70,11 +70,11 @@ pub fn run(
             }
             client.wait_for_trace("calm", |_| {})?;
             // A first run warms the servers' caches.
-            let (first, _) = simulate(&client, 1)?;
+            let (first, _) = simulate(&client, "calm", 1)?;
             Ok(match work {
                 Work::Run => {
                     kernel::set_slowdown(RUN_SLOWDOWN);
-                    Box::new(move || Ok(simulate(&client, 8)?.1))
+                    Box::new(move || Ok(simulate(&client, "calm", 8)?.1))
                 }
                 _ => Box::new(move || ask(&client, first)),
             })
@@ -110,12 +110,12 @@ pub fn run(
 }
 
 /// Gives the run and its digests.
-fn simulate(client: &Client, seeds: u32) -> anyhow::Result<(RunId, Value)> {
+pub fn simulate(client: &Client, trace: &str, seeds: u32) -> anyhow::Result<(RunId, Value)> {
     let mut scenario = Scenario::default();
     scenario.add_flag("jitter", "share=2%")?;
     scenario.add_flag("seeds", &seeds.to_string())?;
     let request =
-        RunRequest { trace: "calm".into(), scenario, fresh: true, ..RunRequest::default() };
+        RunRequest { trace: trace.into(), scenario, fresh: true, ..RunRequest::default() };
     let run = client.wait_for_run(client.submit(&request)?, |_| {})?;
     Ok((run.run, json!(run.summary.context("a published run has a summary")?.variants)))
 }

@@ -2,7 +2,7 @@
 //! network, with every thread in virtual time. The same binary repeats a seed exactly.
 //!
 //! ```text
-//! promises, delays  ->  cluster + fault  ->  network, disk, client  ->  kernel
+//! promises, delays, scale  ->  cluster + fault  ->  network, disk, client  ->  kernel
 //! ```
 //!
 //! Each seed has a process of its own. It exits with 1 if any failed.
@@ -16,6 +16,7 @@ mod kernel;
 mod log;
 mod network;
 mod promises;
+mod scale;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -32,6 +33,10 @@ use crate::cluster::{Cluster, Settings};
 
 /// One cluster without faults gives the right answers for so many seeds.
 const BATCH: usize = 256;
+/// Servers work so much slower than real ones that faults find small jobs under way.
+const SLOWDOWN: u64 = 100;
+/// The same where lost time is measured, and so a build should last about a second.
+const TIMED_SLOWDOWN: u64 = 20;
 
 /// Runs whole clusters in virtual time, one for each seed
 #[derive(Parser)]
@@ -40,7 +45,7 @@ struct Cli {
     /// One seed, or a range such as 0..200
     #[arg(value_parser = seeds)]
     seeds: Range<u64>,
-    /// [default: 3 to 66 by the seed for the promises, and 5 for delays]
+    /// [default: 3 to 66 by the seed for the promises, 5 for delays, and otherwise 70]
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..=2000))]
     servers: Option<u16>,
     /// How many seeds run side by side [default: one for each core]
@@ -60,6 +65,10 @@ enum Check {
     Promises,
     /// One lasting fault costs a build, a run or a question at most 2 s
     Delays,
+    /// A cluster more than triples under load, quietly, and a server has under 100 peers
+    Growth,
+    /// Runs go on while a tenth of the machines is cut off
+    Outage,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -161,8 +170,7 @@ impl Cli {
     fn one_seed(&self, dir: &Path) -> anyhow::Result<String> {
         let (seed, servers) = (self.seeds.start, self.servers.map(usize::from));
         let mut rng = Rng::with_seed(seed);
-        // Servers work so much slower than real ones that faults find small jobs under way.
-        begin(rng.u64(..), if self.check == Check::Delays { 20 } else { 100 });
+        begin(rng.u64(..), if self.check == Check::Promises { SLOWDOWN } else { TIMED_SLOWDOWN });
         let history = Arc::new(History::create(&dir.join(seed.to_string()))?);
         let measured = match self.check {
             Check::Promises => {
@@ -171,6 +179,8 @@ impl Cli {
                 format!("{} servers", settings.servers)
             }
             Check::Delays => delays::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
+            Check::Growth => scale::growth(scale::settings(servers), &history, rng)?,
+            Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,
         };
         history.close();
         let ((schedule, turns), seconds) = (kernel::schedule(), kernel::now().as_secs_f64());

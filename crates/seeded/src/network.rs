@@ -80,8 +80,17 @@ struct End {
 /// The ends of a connection differ in the last bit.
 type EndId = u64;
 
+/// What one machine has exchanged with other servers.
+#[derive(Default)]
+pub struct Traffic {
+    pub peers: BTreeSet<usize>,
+    pub segments: usize,
+    pub bytes: usize,
+}
+
 #[derive(Default)]
 struct Network {
+    traffic: BTreeMap<usize, Traffic>,
     ends: BTreeMap<EndId, End>,
     next_end: EndId,
     listeners: BTreeMap<usize, Listener>,
@@ -121,6 +130,13 @@ impl Network {
         let (delay, ns_per_byte) = if slow.is_some() { SLOW } else { USUAL };
         let bytes = if let Segment::Data(bytes) = &segment { bytes.len() } else { 0 };
         end.unread_bytes += bytes;
+        if bytes > 0 && end.machine != CLIENTS && to != CLIENTS {
+            for (own, peer) in [(end.machine, to), (to, end.machine)] {
+                let traffic = self.traffic.entry(own).or_default();
+                traffic.peers.insert(peer);
+                (traffic.segments, traffic.bytes) = (traffic.segments + 1, traffic.bytes + bytes);
+            }
+        }
         let link = slow.unwrap_or(end.machine);
         let left = self.busy_until.entry((link, link == end.machine)).or_default();
         *left = kernel::now().max(*left) + Duration::from_nanos(bytes as u64 * ns_per_byte);
@@ -235,6 +251,11 @@ pub fn reset(machine: usize) {
             network.woken.extend(end.reader.take().into_iter().chain(end.writer.take()));
         }
     });
+}
+
+/// By machine, since the last call.
+pub fn take_traffic() -> BTreeMap<usize, Traffic> {
+    with_network(|network| std::mem::take(&mut network.traffic))
 }
 
 pub fn change_links(change: impl FnOnce(&mut Links)) {

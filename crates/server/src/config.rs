@@ -34,6 +34,8 @@ pub struct Config {
     pub team_size: usize,
     /// A build takes one server for so many events. Tests lower it to spread small traces.
     pub server_events: u64,
+    /// Tests set it, to give a small trace windows of about so many calls a rank.
+    pub window_rank_calls: Option<u64>,
     /// For measurements: added to everything that it sends to a peer.
     pub delay: Duration,
 }
@@ -59,6 +61,7 @@ impl Config {
             embedded: false,
             team_size: team_size.unwrap_or(crate::build::Placement::TEAM_SERVERS),
             server_events: crate::build::SERVER_EVENTS,
+            window_rank_calls: None,
             delay: Duration::from_micros(delay_us.unwrap_or(0)),
         }
     }

@@ -230,7 +230,7 @@ impl Net {
     ) -> Result<R::Reply, NetError> {
         let message = Message::encode(request)?;
         let _timer = Timer(R::NAME, target.clone(), tokio::time::Instant::now());
-        let connection = self.connection(target, R::LANE)?;
+        let connection = self.connection(target, R::LANE, R::NAME)?;
         let kind = if R::CANCELLABLE { Kind::CancellableRequest } else { Kind::Request };
         let Ok(reply) =
             timeout(time_limit, connection.call(kind, method_of(R::NAME), message)).await
@@ -245,11 +245,12 @@ impl Net {
 
     /// A way to send one-way frames to a server.
     pub fn outlet(&self, to: ServerId) -> Result<Outlet, NetError> {
-        let remote = (to != self.0.id).then(|| self.connection(Target::Server(to), Lane::Fast));
+        let connect = || self.connection(Target::Server(to), Lane::Fast, "frames");
+        let remote = (to != self.0.id).then(connect);
         Ok(Outlet { net: self.clone(), connection: remote.transpose()? })
     }
 
-    fn connection(&self, target: Target, lane: Lane) -> Result<Arc<Connection>, NetError> {
+    fn connection(&self, target: Target, lane: Lane, purpose: &str) -> Result<Arc<Connection>, NetError> {
         let key = (target, lane);
         let mut connections = self.0.connections.lock();
         if let Some(connection) = connections.get(&key).filter(|c| !c.closed.is_cancelled()) {
@@ -261,6 +262,7 @@ impl Net {
             }
             Target::Address(address) => (None, address.clone()),
         };
+        tracing::trace!(purpose, address, "connecting");
         let (connection, queue) = Connection::new(self.0.closed.child_token());
         connections.insert(key, connection.clone());
         drop(connections);

@@ -57,7 +57,10 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     room::check(&server, Input::least_bytes(trace.header.ranks)).map_err(api_error)?;
     let sealed = server.open_trace(&trace).await?;
     let input = input(&sealed, &trace).await?;
-    let input = Input { accepted: upgrade::accepted(&server.control.catalogue(), &trace), ..input };
+    let mut input =
+        Input { accepted: upgrade::accepted(&server.control.catalogue(), &trace), ..input };
+    input.tuning.window_events =
+        server.config.window_rank_calls.map(|calls| calls * u64::from(trace.header.ranks));
     let (placement, sliced, builders, set_aside) = Default::default();
     let stage = StageId { fence: attempt.fence, number: 0 };
     let (trace, events) = (trace.id, input.events);

@@ -1,0 +1,197 @@
+//! One seed of a large cluster: it grows to over three times its size, or a tenth of it is cut off.
+//!
+//! Clients make runs meanwhile, of a trace that has tiles on every server.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use fastrand::Rng;
+use ripplecast_api::Client;
+use ripplecast_faults::{History, User};
+use ripplecast_synth::{Pattern, Ring, Spec};
+use serde_json::Value;
+
+use crate::cluster::{CONTACTS, Cluster, Settings};
+use crate::delays::{MOST_LOST, simulate};
+use crate::{client, kernel, network};
+
+const MOST_PEERS: usize = 99;
+const RUN_SLOWDOWN: u64 = 300;
+/// By then a cluster has made the copies that it makes after a build.
+const SETTLING: Duration = Duration::from_secs(15);
+const OUTAGE: Duration = Duration::from_secs(20);
+/// A tenth of the machines often has the Raft leader and the run's, and one waits for the other.
+const MOST_LOST_TO_OUTAGE: Duration = MOST_LOST.saturating_mul(2);
+
+pub fn settings(servers: Option<usize>) -> Settings {
+    Settings {
+        servers: servers.unwrap_or(70),
+        threads: 1,
+        server_events: Some(1000),
+        window_rank_calls: Some(36),
+        ..Settings::default()
+    }
+}
+
+struct Site {
+    cluster: Cluster,
+    user: User,
+    /// It asks one server, once.
+    impatient: Client,
+    most_peers: usize,
+    said: String,
+}
+
+impl Site {
+    fn start(settings: Settings, history: &Arc<History>, rng: &mut Rng) -> anyhow::Result<Self> {
+        let cluster = Cluster::start(settings);
+        ensure!(cluster.expect_whole(history), "the cluster did not start");
+        let user = User::new(&cluster.client, history.clone(), rng.fork(), Arc::default());
+        let impatient = Client::new(&client::config([1]))?.with_patience(Duration::ZERO);
+        Ok(Self { cluster, user, impatient, most_peers: 0, said: String::new() })
+    }
+
+    /// Four steps for each server.
+    fn long(&self) -> Spec {
+        Spec::new(Pattern::Ocean, 64, 9 * self.cluster.all().len() as u32 / 2, 5)
+    }
+
+    /// A group of ranks for each server.
+    fn wide(&self) -> Spec {
+        let ring = Pattern::Ring(Ring { rendezvous: false, both_ways: true });
+        Spec::new(ring, 16 * self.cluster.all().len() as u32, 60, 5)
+    }
+
+    /// Uploads and builds a trace, and makes its first run.
+    fn import(&mut self, name: &str, spec: &Spec) -> anyhow::Result<Duration> {
+        self.user.send(name, spec, true);
+        let begun = Instant::now();
+        tracing::warn!(name, "sealed");
+        network::take_traffic();
+        self.cluster.client.wait_for_trace(name, |_| {})?;
+        Ok(begun.elapsed())
+    }
+
+    /// Builds a wide trace and runs a long one. Gives that run's digests, and its time.
+    fn work(&mut self, [wide, long]: [&str; 2]) -> anyhow::Result<(Value, Duration)> {
+        kernel::set_slowdown(crate::TIMED_SLOWDOWN);
+        let took = self.import(wide, &self.wide())?;
+        self.note_traffic(&format!("a build of {took:.2?}"));
+        self.import(long, &self.long())?;
+        sleep(SETTLING);
+        network::take_traffic();
+        let (digests, usual) = self.usual_run(long)?;
+        self.note_traffic(&format!("two runs of {usual:.2?}"));
+        Ok((digests, usual))
+    }
+
+    /// Of the servers without a vote, since the last look.
+    fn note_traffic(&mut self, of: &str) {
+        let mut all = network::take_traffic();
+        let votes = |index| {
+            self.cluster.server(index).is_none_or(|it| it.control.catalogue().voters.contains(&it.id))
+        };
+        all.retain(|&index, _| !votes(index));
+        let spread = |of: fn(&network::Traffic) -> usize| {
+            let mut values = Vec::from_iter(all.values().map(of));
+            values.sort_unstable();
+            (values[values.len() / 2], values[values.len() - 1])
+        };
+        let (peers, segments, kb) =
+            (spread(|it| it.peers.len()), spread(|it| it.segments), spread(|it| it.bytes / 1000));
+        let busiest = all.iter().max_by_key(|(_, it)| it.peers.len()).map(|(index, _)| index);
+        tracing::warn!(of, busiest, "counted the traffic");
+        self.most_peers = self.most_peers.max(peers.1);
+        self.said += &format!(
+            "\n  {of}, median and most: peers {peers:?}, segments {segments:?}, kB {kb:?}"
+        );
+    }
+
+    /// The digests of a run, and how long it takes once the caches are warm.
+    fn usual_run(&self, trace: &str) -> anyhow::Result<(Value, Duration)> {
+        kernel::set_slowdown(RUN_SLOWDOWN);
+        let (_, digests) = simulate(&self.cluster.client, trace, 1)?;
+        let begun = Instant::now();
+        ensure!(simulate(&self.cluster.client, trace, 1)?.1 == digests, "a run's digest changed");
+        Ok((digests, begun.elapsed()))
+    }
+
+    fn term(&self) -> Option<u64> {
+        let terms = self.cluster.all().filter_map(|it| self.cluster.server(it)?.control.leader());
+        terms.map(|(_, term)| term).max()
+    }
+}
+
+/// Repeats a call until told to stop, and gives the longest that it took.
+fn repeat(stop: &AtomicBool, call: impl Fn() -> anyhow::Result<()>) -> anyhow::Result<Duration> {
+    let mut longest = Duration::ZERO;
+    while !stop.load(Relaxed) {
+        let begun = Instant::now();
+        call()?;
+        longest = longest.max(begun.elapsed());
+        sleep(Duration::from_millis(100));
+    }
+    Ok(longest)
+}
+
+fn run_again(client: &Client, expected: &Value) -> anyhow::Result<()> {
+    ensure!(simulate(client, "long", 1)?.1 == *expected, "a run's digest changed");
+    Ok(())
+}
+
+/// There is no election, no call fails, no copy moves, and runs take at most twice as long.
+pub fn growth(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<String> {
+    let mut site = Site::start(settings, history, &mut rng)?;
+    let (expected, usual) = site.work(["wide", "long"])?;
+    let (term, old, stop) = (site.term(), site.cluster.all(), AtomicBool::new(false));
+    let (client, impatient) = (site.cluster.client.clone(), site.impatient.clone());
+    let (runs, statuses, took) = std::thread::scope(|scope| {
+        let runs = scope.spawn(|| repeat(&stop, || run_again(&client, &expected)));
+        let statuses = scope.spawn(|| repeat(&stop, || Ok(impatient.status().map(drop)?)));
+        let begun = Instant::now();
+        tracing::warn!("growing");
+        site.cluster.grow(old.len() * 7 / 3);
+        let took = site.cluster.expect_whole(history).then(|| begun.elapsed());
+        sleep(2 * usual);
+        stop.store(true, Relaxed);
+        (runs.join().expect("a client has a bug"), statuses.join().expect("a client has a bug"), took)
+    });
+    let (run, status) = (runs?, statuses?);
+    site.said += &format!("\n  growth in {took:.1?}: slowest run {run:.2?}, status {status:.2?}");
+    let moved: u64 = site.cluster.machines[old.end..].iter().map(|it| it.disks.packs.used_bytes()).sum();
+    ensure!(took.is_some() && run <= 2 * usual, "{}", site.said);
+    ensure!(site.term() == term, "growth brought an election");
+    ensure!(moved == 0, "growth moved {moved} bytes");
+
+    site.work(["wider", "longer"])?;
+    ensure!(site.most_peers <= MOST_PEERS, "too many peers: {}", site.said);
+    Ok(site.said)
+}
+
+/// Runs go on while a random tenth of the machines is cut off.
+pub fn outage(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<String> {
+    let mut site = Site::start(settings, history, &mut rng)?;
+    site.import("long", &site.long())?;
+    sleep(SETTLING);
+    let (expected, usual) = site.usual_run("long")?;
+    let hit = rng.choose_multiple(site.cluster.all(), settings.servers / 10);
+    let client = Client::new(&client::config(0..CONTACTS))?;
+    let stop = AtomicBool::new(false);
+    let longest = std::thread::scope(|scope| {
+        let runs = scope.spawn(|| repeat(&stop, || run_again(&client, &expected)));
+        sleep(usual.mul_f64(rng.f64()));
+        tracing::warn!(?hit, "injecting");
+        network::change_links(|links| links.off.extend(&hit));
+        sleep(OUTAGE);
+        stop.store(true, Relaxed);
+        site.cluster.heal();
+        runs.join().expect("a client has a bug")
+    })?;
+    let lost = longest.saturating_sub(usual);
+    let said = format!("a run of {usual:.2?} lost {lost:.2?} to {} machines", hit.len());
+    ensure!(lost <= MOST_LOST_TO_OUTAGE, "{said}");
+    Ok(said)
+}
