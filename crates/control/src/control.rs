@@ -27,7 +27,7 @@ use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, follow, life};
 /// How long a read or a proposal looks for a leader. It outlasts an election or two.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(8);
 const PROMPT: Duration = Duration::from_millis(250);
-const NEWCOMERS_AT_ONCE: usize = 32;
+const NEWCOMERS_AT_ONCE: usize = 8;
 const UNPACED_MEMBERS: usize = 16;
 const PACE_PER_MEMBER: Duration = Duration::from_micros(250);
 
@@ -149,7 +149,19 @@ impl Node {
                     sleep(pause).await;
                     None
                 };
-                let answer = tokio::select! { biased; answer = attempt => answer, _ = leader.changed() => None };
+                let begun = Instant::now();
+                let answer = tokio::select! {
+                    biased;
+                    answer = attempt => answer,
+                    _ = leader.changed() => {
+                        // What waited for the election should not then wait for the same server.
+                        let is_slow = |&it: &_| it != self.contact.id && begun.elapsed() > PROMPT;
+                        if let Some(slow) = target.filter(is_slow) {
+                            self.net.health(|health, now| health.handle_failure(now, slow));
+                        }
+                        None
+                    }
+                };
                 if let Some((outcome, delta)) = answer.filter(|_| self.cluster() == ask.cluster) {
                     self.replica.absorb(delta);
                     let mut confirmed = self.confirmed.lock();
@@ -220,7 +232,9 @@ impl Control {
         leader::register(&node);
         follow::register(&node);
         life::start(&node);
-        Ok(Self(node))
+        let control = Self(node);
+        control.0.net.spawn(Lane::Control, control.clone().report_silences());
+        Ok(control)
     }
 
     /// Closes the network and ends Raft. Nothing is saved here that a crash would lose.
@@ -353,6 +367,16 @@ impl Control {
     /// Resolves once an attempt is over, for whatever reason.
     pub async fn superseded(&self, fence: Fence) {
         self.until(|catalogue| catalogue.is_superseded(fence).then_some(())).await;
+    }
+
+    /// Passes on what this server's pings find, so that others need not each find it for themselves.
+    async fn report_silences(self) {
+        loop {
+            let silent = self.0.net.next_silent().await;
+            if self.catalogue().is_alive(silent) {
+                self.suspect(silent);
+            }
+        }
     }
 
     /// Asks the leader to probe a server now, because a call to it failed.

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::Catalogue;
+use crate::catalogue::JOB_LEADERS;
 use crate::control::{Node, until};
 use crate::discovery::Lead;
 use crate::replica::Delta;
@@ -97,12 +98,11 @@ fn relays(catalogue: &Catalogue, me: ServerId) -> Vec<ServerId> {
     if members <= MAX_MEMBERS_WITHOUT_RELAYS || catalogue.voters.contains(&me) {
         return Vec::new();
     }
-    let leaders = catalogue.job_leaders();
-    let others = catalogue.bulk_workers().skip(leaders.clone().count()).map(|member| member.id);
-    let mut relays: Vec<_> = others.take(members.div_ceil(MEMBERS_PER_RELAY)).collect();
-    if leaders.chain(relays.iter().copied()).any(|id| id == me) {
+    let mut relays = catalogue.seniors(JOB_LEADERS + members.div_ceil(MEMBERS_PER_RELAY));
+    if relays.contains(&me) {
         return Vec::new();
     }
+    relays.drain(..JOB_LEADERS.min(relays.len()));
     // By rendezvous, so that few servers change relays when members come and go.
     relays.sort_by_cached_key(|relay| Dice::new(me.0 ^ relay.0.rotate_left(32)).roll());
     relays.truncate(OWN_RELAYS);

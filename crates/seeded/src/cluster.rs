@@ -85,7 +85,8 @@ impl Cluster {
 
     /// Starts the server unless it runs.
     pub fn revive(&mut self, index: usize) {
-        let Settings { servers, threads, team_size, server_events, window_rank_calls } = self.settings;
+        let Settings { servers, threads, team_size, server_events, window_rank_calls } =
+            self.settings;
         let machine = &mut self.machines[index];
         if machine.process.is_some() {
             return;

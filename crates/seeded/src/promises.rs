@@ -54,7 +54,13 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
     let servers = servers.unwrap_or(drawn);
     let team_size = Some(3).filter(|_| rng.bool() && (7..100).contains(&servers));
     let server_events = Some(1000).filter(|_| rng.u8(..4) > 0);
-    Settings { servers, threads: rng.usize(1..=2), team_size, server_events, window_rank_calls: None }
+    Settings {
+        servers,
+        threads: rng.usize(1..=2),
+        team_size,
+        server_events,
+        window_rank_calls: None,
+    }
 }
 
 pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<()> {

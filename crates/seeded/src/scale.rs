@@ -92,7 +92,9 @@ impl Site {
     fn note_traffic(&mut self, of: &str) {
         let mut all = network::take_traffic();
         let votes = |index| {
-            self.cluster.server(index).is_none_or(|it| it.control.catalogue().voters.contains(&it.id))
+            self.cluster
+                .server(index)
+                .is_none_or(|it| it.control.catalogue().voters.contains(&it.id))
         };
         all.retain(|&index, _| !votes(index));
         let spread = |of: fn(&network::Traffic) -> usize| {
@@ -157,11 +159,16 @@ pub fn growth(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyho
         let took = site.cluster.expect_whole(history).then(|| begun.elapsed());
         sleep(2 * usual);
         stop.store(true, Relaxed);
-        (runs.join().expect("a client has a bug"), statuses.join().expect("a client has a bug"), took)
+        (
+            runs.join().expect("a client has a bug"),
+            statuses.join().expect("a client has a bug"),
+            took,
+        )
     });
     let (run, status) = (runs?, statuses?);
     site.said += &format!("\n  growth in {took:.1?}: slowest run {run:.2?}, status {status:.2?}");
-    let moved: u64 = site.cluster.machines[old.end..].iter().map(|it| it.disks.packs.used_bytes()).sum();
+    let moved: u64 =
+        site.cluster.machines[old.end..].iter().map(|it| it.disks.packs.used_bytes()).sum();
     ensure!(took.is_some() && run <= 2 * usual, "{}", site.said);
     ensure!(site.term() == term, "growth brought an election");
     ensure!(moved == 0, "growth moved {moved} bytes");

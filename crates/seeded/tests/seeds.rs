@@ -27,6 +27,17 @@ fn clients_see_the_promises_kept_through_every_seeds_faults() {
 }
 
 #[test]
+fn one_lasting_fault_costs_at_most_two_seconds() {
+    // Each kind of work meets each fault, aimed at anyone, the Raft leader and a job's leader.
+    run(&["delays", "0..81"]);
+}
+
+#[test]
+fn runs_go_on_while_a_tenth_of_the_machines_is_cut_off() {
+    run(&["outage", "0..2"]);
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
     let hash = |seed| {
         let (said, complaints) = run(&["promises", seed]);

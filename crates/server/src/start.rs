@@ -138,6 +138,7 @@ impl Server {
         });
 
         crate::register(&server);
+        server.spawn(crate::memory::give_back_when_idle(server.clone()));
         let opening = server.clone();
         server.spawn(async move {
             opening.ready().await;

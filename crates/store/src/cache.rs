@@ -187,6 +187,11 @@ impl Cache {
         self.shelf(label).is_some_and(|shelf| self.entries(label, &shelf).read().contains_key(&key))
     }
 
+    /// Whether a third of the disk is free, so that copies which are only a precaution do no harm.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.disk.space().is_ok_and(|space| space.free_bytes >= space.total_bytes / 3)
+    }
+
     pub fn owners(&self) -> Vec<Owner> {
         let mut owners: Vec<_> = self.shelves.read().keys().map(|(owner, _)| *owner).collect();
         owners.dedup();

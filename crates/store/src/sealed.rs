@@ -5,15 +5,16 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use ripplecast_trace::{Chunk, ChunkHash, RankId, ServerId};
 use tokio::sync::OnceCell;
 
 use crate::read::Wanted;
-use crate::record::{GROUP_RANKS, Id, Key, batches};
+use crate::record::{GROUP_RANKS, Group, Id, Key, batches};
 use crate::write::declaration_record;
-use crate::{RankManifest, Seal, Store, StoreError, manifest};
+use crate::{RankManifest, Seal, Standing, Store, StoreError, manifest};
 
 const CACHED_MANIFESTS: usize = 256;
 const RANKS_AHEAD: usize = 8;
@@ -31,7 +32,12 @@ pub struct SealedTrace {
 
 impl Store {
     pub async fn open_trace(&self, seal: &Seal) -> Result<SealedTrace, StoreError> {
-        let groups = manifest::decode(&self.get(&seal.root).await?)?.into();
+        self.open_trace_from(seal, &self.get(&seal.root).await?)
+    }
+
+    /// The same for a server that has been given another's [`SealedTrace::root`].
+    pub fn open_trace_from(&self, seal: &Seal, root: &[u8]) -> Result<SealedTrace, StoreError> {
+        let groups = manifest::decode(root)?.into();
         Ok(SealedTrace { store: self.clone(), seal: *seal, groups, cached: Arc::default() })
     }
 }
@@ -41,9 +47,24 @@ impl SealedTrace {
         &self.seal
     }
 
+    pub fn root(&self) -> Bytes {
+        manifest::encode(&self.groups.to_vec())
+    }
+
     /// The servers where a rank can be read without the network, once any repair is done.
     pub fn holders(&self, rank: RankId) -> Vec<ServerId> {
         self.store.holders(self.seal.root.owner, rank)
+    }
+
+    /// The same as it would be if these servers were up, so that it does not change when one is lost.
+    pub fn holders_if_up<I: Iterator<Item = ServerId>>(
+        &self,
+        servers: I,
+    ) -> impl Fn(RankId) -> Vec<ServerId> + use<I> {
+        let (layout, owner) = (self.store.layout(), self.seal.root.owner);
+        let away = layout.with(|standing| standing != Standing::Up);
+        let layout = layout.with_return_of(&Vec::from_iter(servers.filter(|it| away.contains(it))));
+        move |rank| layout.holders(Group { owner, number: rank.0 / GROUP_RANKS })
     }
 
     pub async fn rank(&self, rank: RankId) -> Result<Arc<RankManifest>, StoreError> {

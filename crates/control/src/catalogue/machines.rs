@@ -22,6 +22,9 @@ pub struct Kernel {
 
 impl Catalogue {
     pub(super) fn name_machines(&mut self) {
+        if !self.members.values().any(|it| it.kernel.is_some_and(|kernel| kernel.in_container)) {
+            return;
+        }
         let mut names = BTreeMap::new();
         for member in self.members.values() {
             if let Some(kernel) = member.kernel {

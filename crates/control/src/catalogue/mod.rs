@@ -32,6 +32,7 @@ pub use caller::{Caller, Role, TokenHash};
 pub use command::{Change, Command, Finished, Outcome, Submission};
 pub use crashes::{Crashes, LastMemory};
 pub use machines::Kernel;
+pub(crate) use queue::JOB_LEADERS;
 pub use queue::{MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting};
 pub use steps::Derivation;
 

@@ -22,7 +22,8 @@ const LARGE_SLOTS: usize = 2;
 const SMALL_SLOTS: usize = 8;
 /// A large cluster has a slot for a small job on this many cores, up to [`JOB_LEADERS`] in all.
 const CORES_PER_SMALL_SLOT: u64 = 8;
-const JOB_LEADERS: usize = 24;
+pub(crate) const JOB_LEADERS: usize = 24;
+const SENIORS: usize = 256;
 /// A job is small up to about a second of one core, or a twentieth of a second of all of them.
 const SMALL_EVENTS: u64 = 32_000_000;
 const SMALL_EVENTS_PER_CORE: u64 = 1_600_000;
@@ -196,7 +197,18 @@ impl Catalogue {
     /// The workers that lead jobs. They are few and stay the same, so their connections are open,
     /// and they hear of each commit first.
     pub fn job_leaders(&self) -> impl Iterator<Item = ServerId> + Clone {
-        self.bulk_workers().take(JOB_LEADERS).map(|member| member.id)
+        self.seniors(JOB_LEADERS).into_iter()
+    }
+
+    /// So many of the bulk workers that have been up longest. Growth does not change them, and they
+    /// are a sample of many, since neighbours in a rack start together.
+    pub(crate) fn seniors(&self, count: usize) -> Vec<ServerId> {
+        let mut starts = Vec::from_iter(self.bulk_workers().map(|member| member.starts));
+        let latest = match starts.len() > SENIORS {
+            true => *starts.select_nth_unstable(SENIORS - 1).1,
+            false => u64::MAX,
+        };
+        self.bulk_workers().filter(|it| it.starts <= latest).take(count).map(|it| it.id).collect()
     }
 
     /// One of the least loaded. A retry tends to land elsewhere.
@@ -208,7 +220,12 @@ impl Catalogue {
         let leaders: Vec<ServerId> = self.jobs.values().filter_map(|job| job.leader).collect();
         let load = |id: ServerId| leaders.iter().filter(|&&leader| leader == id).count();
         let least = candidates.iter().map(|&id| load(id)).min()?;
-        let idle: Vec<ServerId> = candidates.into_iter().filter(|&id| load(id) == least).collect();
+        let mut idle = Vec::from_iter(candidates.into_iter().filter(|&id| load(id) == least));
+        if self.rules >= Rules::V3 && idle.len() > 2 {
+            // The one that came up last may have been marked down for a slow link, and still have it.
+            let latest = idle.iter().copied().max_by_key(|id| self.members[id].since_unix_ms);
+            idle.retain(|&id| Some(id) != latest);
+        }
         Some(idle[(turn % idle.len() as u64) as usize])
     }
 }

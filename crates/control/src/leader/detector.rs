@@ -5,7 +5,7 @@
 //! probes, verdicts wait. A wrong one costs time and never an answer, and makes the next verdict on
 //! that server slower.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use super::{commit, confirm};
 use crate::control::Node;
 use crate::discovery::Lead;
 use crate::raft::Raft;
-use crate::{Command, Control, JobId, Member};
+use crate::{Command, Control, Member};
 
 /// Voters and leaders of jobs are probed this often, and in a small cluster everyone.
 const TICK: Duration = Duration::from_millis(200);
@@ -30,8 +30,9 @@ const TICK: Duration = Duration::from_millis(200);
 const PROBES_PER_TICK: u64 = 50;
 const FIRST_TIMEOUT: Duration = Duration::from_millis(1500);
 const SECOND_TIMEOUT: Duration = Duration::from_millis(600);
-/// The same two for a server that leads a run, which stands still until the verdict.
-const RUN_LEADER_TIMEOUTS: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(400)];
+/// The same two for a server that leads a job, which stands still until the verdict, or that a peer
+/// has waited for in vain.
+const URGENT_TIMEOUTS: [Duration; 2] = [Duration::from_millis(350), Duration::from_millis(300)];
 /// A server that answers again within this time was only slow, or the network was.
 const FALSE_ALARM: Duration = Duration::from_secs(3);
 const MAX_SLACK_S: u64 = 8;
@@ -94,7 +95,8 @@ struct History {
 pub(super) async fn run(node: &Node, raft: &Raft, lead: &Lead) {
     // None while a probe is out.
     let mut histories: BTreeMap<ServerId, Option<History>> = BTreeMap::new();
-    let prober = &Prober { node, raft, lead, suspicion: Mutex::default() };
+    let prober =
+        &Prober { node, raft, lead, suspicion: Mutex::default(), accused: Mutex::default() };
     let mut probes = FuturesUnordered::new();
     let (mut ticker, mut ticks) = (interval(TICK), 0);
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -110,6 +112,7 @@ pub(super) async fn run(node: &Node, raft: &Raft, lead: &Lead) {
         };
         let catalogue = node.replica.get();
         let mut due = std::mem::take(&mut *node.suspects.lock());
+        prober.accused.lock().extend(due.iter().filter(|&&id| catalogue.is_alive(id)));
         if ticked {
             let turns = (catalogue.members.len() as u64).div_ceil(PROBES_PER_TICK).max(1);
             due.extend(catalogue.members.keys().filter(|id| id.0 % turns == ticks % turns));
@@ -147,6 +150,8 @@ struct Prober<'a> {
     raft: &'a Raft,
     lead: &'a Lead,
     suspicion: Mutex<Suspicion>,
+    /// Those that peers have complained of since they were last judged.
+    accused: Mutex<BTreeSet<ServerId>>,
 }
 
 impl Prober<'_> {
@@ -168,6 +173,10 @@ impl Prober<'_> {
         }
     }
 
+    fn leads_a_job(&self, member: &Member) -> bool {
+        self.node.replica.get().jobs.values().any(|job| job.leader == Some(member.id))
+    }
+
     /// Whether a server that counts as up should be marked down.
     async fn has_failed(&self, member: &Member, is_ousted: bool, slack: Duration) -> bool {
         let begun = Instant::now();
@@ -185,7 +194,10 @@ impl Prober<'_> {
             }
             let delay = self.suspicion.lock().delay(Instant::now());
             let left = (FIRST_TIMEOUT + delay).saturating_sub(begun.elapsed());
-            if delay.is_zero() || left.is_zero() {
+            let machines = || self.node.replica.get().machines_up();
+            let is_urgent = self.leads_a_job(member)
+                && self.suspicion.lock().is_minor(Instant::now(), machines());
+            if delay.is_zero() || left.is_zero() || is_urgent {
                 return true;
             }
             timeout = left.min(LONGEST_PROBE);
@@ -193,27 +205,29 @@ impl Prober<'_> {
         }
     }
 
-    /// Resolves, while another probe is out, if a server that leads a run is silent, and few others are.
-    /// One that `has_answered` has a connection, so the leader need not doubt itself as soon.
-    async fn holds_up_a_run(
+    /// Resolves, while another probe is out, if a server that others wait for is silent, and few others
+    /// are. Unless it `has_answered` or votes, its connection may still be opening.
+    async fn holds_others_up(
         &self,
         member: &Member,
         is_ousted: bool,
         slack: Duration,
         has_answered: bool,
     ) {
-        let [first, second] = RUN_LEADER_TIMEOUTS;
-        sleep(if is_ousted { Duration::ZERO } else { first + slack }).await;
-        let leads_a_run = || {
-            let catalogue = self.node.replica.get();
-            let mut jobs = catalogue.jobs.values();
-            jobs.any(|job| job.leader == Some(member.id) && matches!(job.id, JobId::Run(_)))
-        };
-        while !leads_a_run() {
+        let [first, second] = URGENT_TIMEOUTS;
+        let (first, second) =
+            if is_ousted { (Duration::ZERO, TICK) } else { (first + slack, second) };
+        sleep(first).await;
+        let leads_a_job = || self.leads_a_job(member);
+        let is_accused = || self.accused.lock().contains(&member.id);
+        while !(is_ousted || leads_a_job() || is_accused()) {
             sleep(TICK / 4).await;
         }
-        let machines = if has_answered { self.node.replica.get().machines_up() } else { 0 };
-        let is_lost = confirm(self.node, self.raft).await
+        let catalogue = self.node.replica.get();
+        let is_connected = has_answered || is_ousted || catalogue.voters.contains(&member.id);
+        let machines = if has_answered && leads_a_job() { catalogue.machines_up() } else { 0 };
+        let is_lost = is_connected
+            && confirm(self.node, self.raft).await
             && self.probe(member, second + slack).await == Reply::Silent
             && self.suspicion.lock().is_minor(Instant::now(), machines);
         if !is_lost {
@@ -234,9 +248,10 @@ impl Prober<'_> {
             let has_failed = tokio::select! {
                 biased;
                 has_failed = self.has_failed(member, is_ousted, slack) => has_failed,
-                () = self.holds_up_a_run(member, is_ousted, slack, history.has_answered) => true,
+                () = self.holds_others_up(member, is_ousted, slack, history.has_answered) => true,
             };
             history.has_answered = !has_failed;
+            self.accused.lock().remove(&server);
             if !has_failed {
                 return;
             }

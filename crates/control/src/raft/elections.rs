@@ -18,6 +18,14 @@ const SPREAD_MS: u64 = 350;
 const MAX_FAILED_TERMS: u64 = 10;
 
 pub(super) async fn stand_when_leaderless(node: &Node, raft: &Raft) -> Fatal<Types> {
+    tokio::select! {
+        biased;
+        fatal = stand_after_silence(node, raft) => fatal,
+        () = super::ousting::oust_when_slow(node, raft) => unreachable!("it runs for ever"),
+    }
+}
+
+async fn stand_after_silence(node: &Node, raft: &Raft) -> Fatal<Types> {
     let (mut last_led_term, mut stood, mut luck) = (None, Instant::now(), node.dice.roll());
     loop {
         sleep(CHECK_EVERY).await;

@@ -186,6 +186,10 @@ impl Log {
             .max(state.writing_since.map_or(Duration::ZERO, |since| since.elapsed()))
     }
 
+    pub(super) fn last_log_id(&self) -> Option<LogId> {
+        self.standing_in_memory().last
+    }
+
     /// The highest vote given or about to be given, durable or not.
     pub(super) fn vote(&self) -> Option<Vote> {
         self.state.lock().image.vote

@@ -6,6 +6,7 @@ mod elections;
 mod log;
 mod machine;
 mod network;
+mod ousting;
 mod recovery;
 
 use std::fmt;

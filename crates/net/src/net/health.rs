@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
-use ripplecast_schedule::{Health, PING_TICK, Ping};
+use ripplecast_schedule::{Health, Limits, PING_TICK, Ping};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -70,9 +70,20 @@ impl Net {
         self.health(|health, now| health.handle_overtaken(now, peer));
     }
 
+    /// Resolves with a peer that falls silent after this call.
+    pub async fn next_silent(&self) -> ServerId {
+        let mut silent = self.0.silent.subscribe();
+        silent.changed().await.expect("the network has the sender");
+        *silent.borrow()
+    }
+
     async fn keep_pinging(self, peer: ServerId) {
-        let mut out = pin!(Fuse::terminated());
+        let (mut out, mut was_silent) = (pin!(Fuse::terminated()), false);
         loop {
+            let is_silent = self.health(|health, _| health.is_silent(peer, Limits { leniency: 0 }));
+            if !std::mem::replace(&mut was_silent, is_silent) && is_silent {
+                self.0.silent.send_replace(peer);
+            }
             match self.health(|health, now| health.poll_ping(now, peer)) {
                 Ping::Send => out.set(self.ping(peer, PING_TIMEOUT).fuse()),
                 Ping::Wait => {}

@@ -92,6 +92,8 @@ struct Shared {
     frames: RwLock<FxHashMap<u64, FrameHandler>>,
     traffic: Traffic,
     health: Mutex<Health>,
+    /// The peer that fell silent last.
+    silent: tokio::sync::watch::Sender<ServerId>,
     opened: CancellationToken,
     closed: CancellationToken,
 }
@@ -110,6 +112,7 @@ impl Net {
             frames: RwLock::default(),
             traffic: Traffic::default(),
             health: Mutex::new(Health::new(id)),
+            silent: Default::default(),
             opened: CancellationToken::new(),
             closed: CancellationToken::new(),
         }));
@@ -250,7 +253,12 @@ impl Net {
         Ok(Outlet { net: self.clone(), connection: remote.transpose()? })
     }
 
-    fn connection(&self, target: Target, lane: Lane, purpose: &str) -> Result<Arc<Connection>, NetError> {
+    fn connection(
+        &self,
+        target: Target,
+        lane: Lane,
+        purpose: &str,
+    ) -> Result<Arc<Connection>, NetError> {
         let key = (target, lane);
         let mut connections = self.0.connections.lock();
         if let Some(connection) = connections.get(&key).filter(|c| !c.closed.is_cancelled()) {

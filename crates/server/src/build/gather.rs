@@ -32,8 +32,6 @@ pub(super) const SPAN_WINDOWS: u32 = BLOCK_WINDOWS / 2;
 /// So many groups' slices are a few megabytes, which one request brings and one thread reads.
 const GROUPS_AT_ONCE: usize = 256;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(400);
-/// Through proxies, calls queue behind more of each other, and a proxy has few to compare.
-const PROXIED_TIMEOUT: u32 = 3;
 const REPLACED_FOR: Duration = Duration::from_secs(120);
 const MAX_STAND_INS: usize = 5;
 
@@ -64,7 +62,7 @@ impl Sliced {
     ) -> Result<Vec<Bytes>, BuildError> {
         let (shares, time_limit) = (self.by_slicer(), (self.took / 4).max(LEAST_TIMEOUT));
         let time_limit =
-            time_limit * if shares.len() > teams::MAX_DIRECT { PROXIED_TIMEOUT } else { 1 };
+            time_limit * if shares.len() > teams::MAX_DIRECT { teams::PROXIED_TIMEOUT } else { 1 };
         let request = Gather { basis: self.basis, windows, time_limit, shares };
         let mut slices = vec![Bytes::new(); self.slicers.len()];
         for parcel in gather(server.clone(), request).await? {

@@ -1,6 +1,7 @@
-//! Leads a build: turns its stages into tasks for the scheduler, and publishes the graph.
+//! One attempt at a build: turns its stages into tasks for the scheduler, and publishes the graph.
 //!
-//! A new attempt surveys again, and finds in the caches the slices that the old one had not used up.
+//! It holds nothing that the workers do not. A new attempt goes through the same stages, and
+//! [recalls](super::recall) the tasks that are done.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use tokio::time::timeout;
 use super::finish::{Finish, finish};
 use super::gather::Sliced;
 use super::pass::{Pass, Seat, SetAside, Tasks};
+use super::recall::{Roster, Rosters, StageKey};
 use super::slices::Basis;
 use super::stages::{Matching, Reading};
 use super::tasks::{self, Collect, Collected, Inputs, StageId};
@@ -36,6 +38,8 @@ const MAX_COLLECTIONS: usize = 6;
 const HANDING_OUT: Duration = Duration::from_millis(500);
 /// Less work than this is not worth another server.
 pub(crate) const SERVER_EVENTS: u64 = 250_000;
+/// From this size on, a build's leader takes no tasks, so that its core is free and its loss loses nothing.
+const SPARE_LEADER_FROM: usize = 32;
 
 struct Leader {
     server: Arc<Server>,
@@ -46,6 +50,7 @@ struct Leader {
     /// The latest.
     stage: StageId,
     set_aside: SetAside,
+    rosters: Rosters,
     placement: Placement,
     sliced: Option<Sliced>,
     /// The first window of each stretch, and the server that should build it.
@@ -62,10 +67,11 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     input.tuning.window_events =
         server.config.window_rank_calls.map(|calls| calls * u64::from(trace.header.ranks));
     let (placement, sliced, builders, set_aside) = Default::default();
-    let stage = StageId { fence: attempt.fence, number: 0 };
+    let stage = StageId { fence: attempt.fence, number: 0, key: StageKey::of(&()) };
     let (trace, events) = (trace.id, input.events);
     let mut leader = Leader {
         server: server.clone(),
+        rosters: Rosters::of(&server, &attempt),
         attempt,
         trace,
         sealed,
@@ -159,31 +165,45 @@ fn summarise(Built { plan, report, .. }: &Built) -> TraceSummary {
 }
 
 impl Leader {
-    /// The servers that may take work, in an order of this trace's own, and how many it needs.
-    fn servers(&self) -> Result<(Vec<Arc<Member>>, usize), BuildError> {
+    /// The servers that may take work now, in an order of this trace's own.
+    fn servers(&self) -> Vec<Arc<Member>> {
         let mut servers: Vec<Arc<Member>> =
             self.server.control.catalogue().bulk_workers().cloned().collect();
         servers.sort_by_key(|member| {
             (member.id != self.server.id, peers::draw(member.id, self.trace.0))
         });
-        match (self.events.div_ceil(self.server.config.server_events).max(1) as usize)
-            .min(servers.len())
-        {
+        if servers.len().min(self.servers_wanted()) >= SPARE_LEADER_FROM {
+            servers.retain(|member| member.id != self.server.id);
+        }
+        servers
+    }
+
+    fn servers_wanted(&self) -> usize {
+        self.events.div_ceil(self.server.config.server_events).max(1) as usize
+    }
+
+    /// The servers that tasks are dealt to, and how many of them the trace needs.
+    fn roster(&mut self, roster: Roster) -> Result<(Vec<Arc<Member>>, usize), BuildError> {
+        let servers = self.rosters.get(&self.server, roster, self.servers());
+        match self.servers_wanted().min(servers.len()) {
             0 => Err(BuildError::Unavailable("no server is up".into())),
             count => Ok((servers, count)),
         }
     }
 
     /// The servers that have the memory to build a window, and how many of them are to do so.
-    fn window_builders(&self, recipe: &Recipe) -> Result<(Vec<Arc<Member>>, usize), BuildError> {
-        let (mut servers, count) = self.servers()?;
+    fn window_builders(
+        &self,
+        recipe: &Recipe,
+        mut servers: Vec<Arc<Member>>,
+    ) -> Result<(Vec<Arc<Member>>, usize), BuildError> {
         let fits = |member: &Arc<Member>| room::fits(member, recipe.window_bytes());
         servers.retain(fits);
         if servers.is_empty() && self.server.control.catalogue().workers().any(fits) {
             servers
                 .extend(self.server.control.catalogue().workers().filter(|it| fits(it)).cloned());
         }
-        match count.min(servers.len()) {
+        match self.servers_wanted().min(servers.len()) {
             0 => Err(room::shortage(&self.server, recipe.window_bytes())),
             count => Ok((servers, count)),
         }
@@ -191,15 +211,17 @@ impl Leader {
 
     /// Begins a stage that reads every group.
     fn read(&mut self, inputs: Inputs) -> Result<(Reading, Vec<Seat>), BuildError> {
-        self.begin(inputs)?;
-        let ((servers, count), groups) = (self.servers()?, Groups::of(self.sealed.seal().ranks));
-        let holders = |group| self.sealed.holders(RankId(groups.ranks(group).start));
+        let ((servers, count), groups) =
+            (self.roster(Roster::Readers)?, Groups::of(self.sealed.seal().ranks));
+        let holders = self.sealed.holders_if_up(servers.iter().map(|member| member.id));
+        let holders = |group| holders(RankId(groups.ranks(group).start));
         let (tasks, seats) = deal::groups((0..groups.count()).map(holders), (&servers, count));
+        self.begin(StageKey::of(&(&inputs, &tasks)), inputs)?;
         Ok((Reading::new(tasks), seats))
     }
 
-    fn begin(&mut self, inputs: Inputs) -> Result<(), BuildError> {
-        self.stage.number += 1;
+    fn begin(&mut self, key: StageKey, inputs: Inputs) -> Result<(), BuildError> {
+        self.stage = StageId { number: self.stage.number + 1, key, ..self.stage };
         tasks::begin(&self.server, self.stage, inputs)
     }
 
@@ -222,10 +244,11 @@ impl Leader {
 
 impl Workers for Leader {
     async fn survey(&mut self, spec: &SurveySpec) -> Result<Survey, BuildError> {
-        let inputs = Inputs::Survey { trace: self.trace, spec: Arc::new(spec.clone()) };
+        let (root, spec) = (Payload(self.sealed.root()), Arc::new(spec.clone()));
+        let inputs = Inputs::Survey { trace: self.trace, root, spec };
         let ((mut reading, seats), mut all) = (self.read(inputs)?, Collected::default());
         for _ in 0..MAX_COLLECTIONS {
-            let (servers, _) = self.servers()?;
+            let servers = self.servers();
             self.run("reading the ranks", (seats.clone(), &servers), &mut reading, &all.tasks)
                 .await?;
             let shares = std::mem::take(&mut reading.shares);
@@ -250,17 +273,17 @@ impl Workers for Leader {
         &mut self,
         recipe: &Arc<Recipe>,
     ) -> Result<(Vec<Range<u32>>, Partners), BuildError> {
-        self.window_builders(recipe)?;
+        self.window_builders(recipe, self.servers())?;
         let saved = save(&self.server, self.trace, recipe.clone()).await.map_err(build_error)?;
         let (basis, began) = (Basis { trace: self.trace, recipe: saved }, Instant::now());
         let (mut reading, seats) = self.read(Inputs::Slice { basis, recipe: recipe.clone() })?;
-        self.run("numbering messages", (seats, &self.servers()?.0), &mut reading, &[]).await?;
+        self.run("numbering messages", (seats, &self.servers()), &mut reading, &[]).await?;
         self.sliced =
             Some(Sliced { basis, slicers: reading.readers().into(), took: began.elapsed() });
 
-        let (servers, count) = self.servers()?;
+        let (servers, count) = self.roster(Roster::Builders)?;
         self.placement = Placement::new(recipe, &servers, count);
-        let (builders, count) = self.window_builders(recipe)?;
+        let (builders, count) = self.window_builders(recipe, servers)?;
         let at_once = |member: &Arc<Member>| {
             let room_bytes = room_bytes(member.memory_bytes);
             vec![member.id; recipe.stretches_at_once(member.cores, room_bytes, count) as usize]
@@ -278,13 +301,14 @@ impl Workers for Leader {
         specs: Vec<StretchSpec>,
     ) -> Result<Vec<StretchReport>, BuildError> {
         let sliced = self.sliced.clone().expect("slicing comes first");
-        self.begin(Inputs::Match { sliced, network: *network })?;
+        let key = StageKey::of(&(sliced.basis, network, &specs, &self.placement));
+        self.begin(key, Inputs::Match { sliced, network: *network })?;
         let before = |window| specs.partition_point(|spec| spec.windows.start < window) as u32;
         let ends = self.builders.iter().skip(1).map(|&(first, _)| first).chain([u32::MAX]);
         let seat = |(&(first, server), end)| Seat::new(server, before(first)..before(end));
         let seats = self.builders.iter().zip(ends).map(seat).collect();
         let mut matching = Matching::new(recipe, specs, self.placement.clone());
-        let (able, _) = self.window_builders(recipe)?;
+        let (able, _) = self.window_builders(recipe, self.servers())?;
         self.run("matching messages", (seats, &able), &mut matching, &[]).await?;
         Ok(matching.reports())
     }

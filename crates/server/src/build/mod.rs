@@ -15,6 +15,7 @@ mod peers;
 mod placement;
 mod ranks;
 mod rebuild;
+mod recall;
 mod replenish;
 mod room;
 mod slices;
@@ -106,6 +107,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.handle(|server, _, request| delivery::pass_on(server, request));
     server.handle(|server, _, request| tasks::share(server, request));
     server.handle(|server, _, request| tasks::collect(server, request));
+    server.handle(|server, _, request| recall::recall(server, request));
     server.handle(|server, _, request| gather::gather(server, request));
     server.handle(|server, _, request| slices::serve(server, request));
     server.handle(|server, _, request| finish::finish(server, request));

@@ -15,9 +15,10 @@ use ripplecast_schedule::{Limits, Link, Scheduler, Sizes, Spread, Window, Worker
 use ripplecast_trace::ServerId;
 use tokio::time::{Instant, timeout_at};
 
-use super::peers;
+use super::recall::{Recall, recall};
 use super::tasks::{Done, RunTask, StageId, Work};
 use super::teams::{self, Route};
+use super::{build_error, decode, peers};
 use crate::Server;
 use crate::dispatch::Dispatcher;
 
@@ -78,8 +79,23 @@ impl SetAside {
 }
 
 impl Pass<'_> {
-    /// Runs the tasks, apart from those that are `done`.
+    /// Takes in what earlier attempts finished, and gives those tasks.
+    async fn recall(&self, tasks: &mut impl Tasks) -> Result<Vec<u32>, BuildError> {
+        let mut servers = peers::usable_workers(self.server, 0);
+        servers.retain(|&id| !self.set_aside.has(id));
+        let request = Recall { job: self.stage.fence.job, stage: self.stage.key, servers };
+        let mut done = Vec::new();
+        for (task, (server, reply)) in recall(self.server.clone(), request).await? {
+            tasks.accept(task, server, decode(&reply.0).map_err(build_error)?);
+            done.push(task);
+        }
+        Ok(done)
+    }
+
+    /// Runs the tasks, apart from those that are `done`, or else those that an earlier attempt did.
     pub async fn run(mut self, tasks: &mut impl Tasks, done: &[u32]) -> Result<(), BuildError> {
+        let is_resumed = done.is_empty() && self.attempt.job.setback.is_some();
+        let done = if is_resumed { self.recall(tasks).await? } else { done.to_vec() };
         let (began, sizes, server) = (Instant::now(), tasks.sizes(), self.server);
         let (first_spare, mut errors) = (self.seats.len(), Vec::new());
         self.seats.extend(self.spares.iter().map(|&id| Seat::new(id, 0..0)));

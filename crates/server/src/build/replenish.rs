@@ -1,29 +1,41 @@
-//! Makes a second copy of tiles again, before anyone needs it, once one of their holders is lost.
+//! Makes copies of tiles before anyone needs them: spare ones after a build, and lost ones again.
 //!
 //! The placement never changes. A lost holder's **stand-in** follows from it and from who is up, so
 //! every server finds the same one, and readers ask it after the holders.
+//!
+//! A tile's two holders are chosen to even out load, so there are many pairs, and a tenth of a large
+//! cluster nearly always includes one. The rest of the first holder's copyset are therefore **spares**,
+//! which keep the parts that most runs read. Such a run waits only if a whole copyset is away too.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ripplecast_api::{ApiError, TraceId};
-use ripplecast_control::Catalogue;
+use ripplecast_control::{Catalogue, Trace};
+use ripplecast_graph::BuildError;
+use ripplecast_schedule::Backoff;
 use ripplecast_sim::Read;
-use ripplecast_store::Owner;
+use ripplecast_store::{COPIES, Era, Owner};
 use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::ServerId;
 use tokio::time::{sleep, timeout};
 
-use super::tiles::{self, KeepTiles};
-use super::{Cell, Graph, Placement, api_error, blocking};
+use super::tiles::{self, GetTiles, KeepTiles};
+use super::{Cell, Graph, Placement, api_error, blocking, holders};
 use crate::Server;
 
+/// The last part of a tile that a spare has.
+pub(super) const SPARE_PART: Part = Part::Inputs;
 /// A server that restarts is back by then, with its tiles.
 const LOST_AFTER: Duration = Duration::from_secs(20);
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+const RETRIES: Backoff = Backoff::from_millis(20_000, 600_000);
 /// It rests this many times as long as each window took, and gives one up after so long.
 const REST: u32 = 2;
 const WINDOW_TIMEOUT: Duration = Duration::from_secs(120);
+/// While jobs run, a window that is not urgent is copied this seldom.
+const BUSY_PAUSE: Duration = Duration::from_secs(1);
 
 impl Placement {
     /// A cell's holders, and then a stand-in for each that is down: the next of the first holders,
@@ -52,67 +64,128 @@ impl Placement {
 }
 
 impl Graph {
-    /// Gets the tiles that this server should have and lacks, from a copy or by building them again.
-    pub async fn replenish(self: &Arc<Self>, server: &Arc<Server>) -> Result<(), ApiError> {
+    /// The cell's spares: the other two of its first holder's copyset.
+    pub fn spares(&self, server: &Server, cell: &Cell) -> Vec<ServerId> {
         let catalogue = server.control.catalogue();
+        let era = Era::of(Owner::Trace(self.trace.0), &catalogue.eras);
+        let sets = era.map_or(&[][..], |era| &catalogue.eras[era].sets);
+        let Some(&first) = cell.holders.first().filter(|_| !sets.is_empty()) else {
+            return Vec::new();
+        };
+        // The few that are in no set lean on one.
+        let set = sets.iter().find(|set| set.contains(&first));
+        let set = set.unwrap_or(&sets[(first.0 % sets.len() as u64) as usize]);
+        let others = set.iter().copied().filter(|&id| id != first).take(COPIES - 1);
+        others.filter(|id| !cell.holders.contains(id)).collect()
+    }
+
+    /// Gets the tiles that this server should have and lacks. Only a lost holder's are built again.
+    pub async fn replenish(self: &Arc<Self>, server: &Arc<Server>) -> Result<(), ApiError> {
+        let (catalogue, mut outcome) = (server.control.catalogue(), Ok(()));
         for row in &self.placement.rows {
             for cell in &row.cells {
-                let first = WindowId(row.windows.start);
-                let sources = self.placement.sources(&catalogue, first, cell);
-                if sources.len() == cell.holders.len() || !sources.contains(&server.id) {
-                    continue;
-                }
+                let sources = self.placement.sources(&catalogue, WindowId(row.windows.start), cell);
+                let (part, is_urgent) = match sources.contains(&server.id) {
+                    true => (Part::Detail, sources.len() > cell.holders.len()),
+                    false if self.spares(server, cell).contains(&server.id) => (SPARE_PART, false),
+                    false => continue,
+                };
                 for window in row.windows.clone().map(WindowId) {
-                    let read = Read { window, shards: cell.shards.clone(), part: Part::Detail };
-                    let last = Read { shards: read.shards.end.max(1) - 1..read.shards.end, ..read };
-                    let (graph, own, begun) = (self.clone(), server.clone(), Instant::now());
-                    if blocking(move || graph.local(&own, &last).is_none()).await {
-                        let fetched = timeout(WINDOW_TIMEOUT, self.fetch(server, &read)).await;
-                        let tiles = fetched.map_err(ApiError::unavailable)??;
-                        let own = KeepTiles::new(self.shelf(window), read.shards.start, tiles);
-                        tiles::keep(server.clone(), own).await.map_err(api_error)?;
-                        sleep(begun.elapsed() * REST).await;
+                    let read = Read { window, shards: cell.shards.clone(), part };
+                    if let Err(error) = self.copy(server, read, &sources, is_urgent).await {
+                        outcome = Err(error);
+                        break;
                     }
                 }
             }
         }
+        outcome
+    }
+
+    /// A copy that is not urgent gives way to jobs, and is left out if the disk is getting full.
+    async fn copy(
+        &self,
+        server: &Arc<Server>,
+        read: Read,
+        sources: &[ServerId],
+        is_urgent: bool,
+    ) -> Result<(), ApiError> {
+        let (shelf, own, Read { shards, part, .. }) =
+            (self.shelf(read.window), server.clone(), read.clone());
+        let is_wanted = move || {
+            !shelf.is_here(&own, &shards, part)
+                && (is_urgent || own.store.cache().has_room_to_spare())
+        };
+        if !blocking(is_wanted).await {
+            return Ok(());
+        }
+        let is_idle = |it: &Arc<Catalogue>| (is_urgent || it.jobs.is_empty()).then_some(());
+        timeout(BUSY_PAUSE, server.control.until(is_idle)).await.ok();
+        let begun = Instant::now();
+        let tiles = if is_urgent {
+            timeout(WINDOW_TIMEOUT, self.fetch(server, &read))
+                .await
+                .map_err(ApiError::unavailable)??
+        } else {
+            let request = GetTiles { shelf, shards: read.shards.clone(), part };
+            let others = sources.iter().copied().filter(|&id| id != server.id).collect();
+            let missing = async { Err(BuildError::Unavailable("no holder has them".into())) };
+            let tiles = holders::ask_or(server, others, &request, missing).await;
+            tiles.map_err(api_error)?.into_iter().map(|tile| tile.0).collect()
+        };
+        let own = KeepTiles::new(shelf, read.shards.start, tiles);
+        tiles::keep(server.clone(), own).await.map_err(api_error)?;
+        sleep(begun.elapsed() * REST).await;
         Ok(())
     }
 }
 
-/// Looks through the traces that this server has tiles of, whenever servers have been lost for a while.
-pub(super) async fn keep_replenishing(server: Arc<Server>) {
-    let up = |it: &Catalogue| {
-        BTreeSet::from_iter(it.members.values().filter(|it| it.alive).map(|it| it.id))
+/// The traces that this server has tiles of and that have had their first run, with their generations.
+fn held_traces(server: &Server, catalogue: &Catalogue) -> BTreeSet<(TraceId, u32)> {
+    let traces = server.store.cache().owners().into_iter().filter_map(|owner| match owner {
+        Owner::Trace(id) => catalogue.traces.get(&TraceId(id)),
+        Owner::Run(_) => None,
+    });
+    let is_ready = |it: &&Arc<Trace>| {
+        !it.graph.is_empty() && !super::is_outdated(it) && catalogue.pending_job(it).is_none()
     };
+    traces.filter(is_ready).map(|trace| (trace.id, trace.generation())).collect()
+}
+
+/// Looks through each trace that this server has tiles of: soon after its build, and a while after
+/// this server has started or another has been lost.
+pub(super) async fn keep_replenishing(server: Arc<Server>) {
     server.ready().await;
-    // Who was up when it last had nothing left to do.
-    let mut settled = Some(up(&server.control.catalogue()));
+    let down = |it: &Catalogue| {
+        BTreeSet::from_iter(it.members.values().filter(|it| !it.alive).map(|it| it.id))
+    };
+    // The traces that need no look, and when all will need one.
+    let mut settled = held_traces(&server, &server.control.catalogue());
+    let (mut due, mut backoff) = (Some(Instant::now() + LOST_AFTER), RETRIES);
+    let mut known = server.control.catalogue();
     loop {
-        if let Some(mut known) = settled {
-            let has_lost = |catalogue: &Arc<Catalogue>| {
-                let now = up(catalogue);
-                let has_lost = !known.is_subset(&now);
-                known = now;
-                has_lost.then_some(())
-            };
-            server.control.until(has_lost).await;
-        }
-        sleep(LOST_AFTER).await;
+        sleep(LOOK_EVERY).await;
         let catalogue = server.control.catalogue();
-        settled = Some(up(&catalogue));
-        for owner in server.store.cache().owners() {
-            let Owner::Trace(id) = owner else { continue };
-            let trace = catalogue.traces.get(&TraceId(id));
-            if trace.is_none_or(|trace| trace.graph.is_empty() || super::is_outdated(trace)) {
-                continue;
-            }
-            let replenish =
-                async { super::graph(&server, TraceId(id)).await?.replenish(&server).await };
-            if let Err(error) = replenish.await {
-                tracing::info!(trace = id, %error, "lost copies of tiles were not made again");
-                settled = settled.filter(|_| !error.is_transient());
+        if catalogue.members_version != known.members_version {
+            let has_left = known.members.keys().any(|id| !catalogue.members.contains_key(id));
+            if has_left || !down(&catalogue).is_subset(&down(&known)) {
+                (due, backoff) = (due.or(Some(Instant::now() + LOST_AFTER)), RETRIES);
             }
         }
+        if due.take_if(|due| *due <= Instant::now()).is_some() {
+            settled.clear();
+        }
+        let held = held_traces(&server, &catalogue);
+        // The newest are the most likely to be run.
+        for &(trace, _) in held.iter().rev().filter(|it| !settled.contains(it)) {
+            let replenish = async { super::graph(&server, trace).await?.replenish(&server).await };
+            if let Err(error) = replenish.await {
+                tracing::info!(%trace, %error, "some copies of tiles were not made");
+                if error.is_transient() && due.is_none() {
+                    due = Some(Instant::now() + backoff.next_pause());
+                }
+            }
+        }
+        (settled, known) = (held, catalogue);
     }
 }

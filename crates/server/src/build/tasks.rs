@@ -7,8 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
 use ripplecast_control::Fence;
@@ -21,12 +19,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
 use super::gather::Sliced;
-use super::late::Lateness;
 use super::peers::{self, PATIENT};
 use super::ranks::{self, abandoned};
+use super::recall::{self, Kind, StageKey};
 use super::slices::{self, Basis};
 use super::stretches::{self, Parked, Windows};
-use super::{blocking, build_error, decode, encode, remembered, teams};
+use super::{blocking, build_error, decode, encode, find_trace, remembered, teams};
 use crate::Server;
 
 /// Surveys that take longer than this to collect may be made again elsewhere.
@@ -37,14 +35,26 @@ const LEAST_COLLECTION: Duration = Duration::from_secs(1);
 pub(super) struct StageId {
     pub fence: Fence,
     pub number: u32,
+    pub key: StageKey,
 }
 
 /// What all tasks of a stage share.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Inputs {
-    Survey { trace: TraceId, spec: Arc<SurveySpec> },
-    Slice { basis: Basis, recipe: Arc<Recipe> },
-    Match { sliced: Sliced, network: Network },
+    /// With the seal's root, which all would otherwise read from its three holders.
+    Survey {
+        trace: TraceId,
+        root: Payload,
+        spec: Arc<SurveySpec>,
+    },
+    Slice {
+        basis: Basis,
+        recipe: Arc<Recipe>,
+    },
+    Match {
+        sliced: Sliced,
+        network: Network,
+    },
 }
 
 #[derive(Default)]
@@ -62,7 +72,7 @@ struct Stages(Mutex<BTreeMap<Fence, (u32, Arc<Stage>)>>);
 
 fn stage(
     server: &Arc<Server>,
-    StageId { fence, number }: StageId,
+    StageId { fence, number, .. }: StageId,
 ) -> Result<Arc<Stage>, BuildError> {
     let stages = server.state::<Stages>();
     let mut all = stages.0.lock();
@@ -115,6 +125,11 @@ async fn fetch(
     if let Inputs::Slice { basis, recipe } = &*inputs {
         remembered(server, basis.recipe).set(recipe.clone()).ok();
     }
+    if let Inputs::Survey { trace, root, .. } = &*inputs {
+        let trace =
+            find_trace(server, *trace, |it| !it.seal.is_empty()).await.map_err(build_error)?;
+        server.open_trace_from(&trace, Some(root.0.clone())).await.map_err(build_error)?;
+    }
     Ok(inputs)
 }
 
@@ -159,9 +174,12 @@ pub(super) async fn run(
             return peers::call(&server, task.worker, &task, Limits { leniency: task.leniency })
                 .await;
         }
-        match (&**inputs, task.work) {
-            (Inputs::Survey { trace, spec }, Work::Groups(groups)) => {
+        let done = match (&**inputs, task.work) {
+            (Inputs::Survey { trace, spec, .. }, Work::Groups(groups)) => {
                 let survey = ranks::survey(&server, *trace, spec, groups).await?;
+                let (own, key) = (server.clone(), (id.key, Kind::Survey, task.number));
+                let survey =
+                    blocking(move || (recall::keep(&own, id.fence, key, &survey), survey).1).await;
                 stage.surveys.lock().insert(task.number, survey);
                 Ok(Done::Surveyed)
             }
@@ -175,7 +193,10 @@ pub(super) async fn run(
                 stretches::run(&server, &stage.parked, inputs, windows).await.map(Done::Matched)
             }
             _ => Err(BuildError::Failed("a task of the build does not suit its stage".into())),
-        }
+        };
+        done.inspect(|done| {
+            recall::keep(&server, id.fence, (id.key, Kind::Reply, task.number), done)
+        })
     };
     tokio::select! {
         done = work => done,
@@ -215,32 +236,12 @@ pub(super) async fn collect(
     server: Arc<Server>,
     Collect(id, shares): Collect,
 ) -> Result<Collected, BuildError> {
-    let routes = teams::routes(&server, &Vec::from_iter(shares.keys().copied()));
-    let is_proxied = routes.len() < shares.len();
-    let lateness = Lateness::new(routes.len(), LEAST_COLLECTION * if is_proxied { 3 } else { 1 });
-    let (server, shares) = (&server, &shares);
-    let mut calls = FuturesUnordered::from_iter(routes.iter().map(|route| async move {
-        if route.targets == [server.id] {
-            return take_surveys(server, id, shares[&server.id].clone()).await;
-        }
-        let shares = route.targets.iter().map(|target| (*target, shares[target].clone()));
-        // A survey is taken only once, so two proxies at a time would each get a part.
-        route.ask(server, (&Collect(id, shares.collect()), PATIENT), None, |_| true).await
-    }));
-    let mut all = Collected::default();
-    loop {
-        tokio::select! {
-            biased;
-            reply = calls.next() => match reply {
-                Some(reply) => {
-                    lateness.note_reply();
-                    all.merge(reply.unwrap_or_default());
-                }
-                None => return Ok(all),
-            },
-            () = lateness.passed() => return Ok(all),
-        }
-    }
+    let (servers, mut all) = (Vec::from_iter(shares.keys().copied()), Collected::default());
+    let here = || take_surveys(&server, id, shares[&server.id].clone());
+    let onward =
+        |team: &[ServerId]| Collect(id, team.iter().map(|it| (*it, shares[it].clone())).collect());
+    teams::ask_all(&server, (&servers, LEAST_COLLECTION), (here, onward), |it| all.merge(it)).await;
+    Ok(all)
 }
 
 async fn take_surveys(
@@ -248,12 +249,15 @@ async fn take_surveys(
     id: StageId,
     tasks: Vec<u32>,
 ) -> Result<Collected, BuildError> {
-    let stage = stage(server, id)?;
+    let (stage, server) = (stage(server, id)?, server.clone());
     let merged = move || {
         let (mut all, mut surveys) =
             (Collected::default(), std::mem::take(&mut *stage.surveys.lock()));
-        for (task, survey) in tasks.iter().filter_map(|task| surveys.remove_entry(task)) {
-            all.merge(Collected { tasks: vec![task], survey });
+        for task in tasks {
+            let earlier = || recall::kept(&server, id.fence.job, (id.key, Kind::Survey, task));
+            if let Some(survey) = surveys.remove(&task).or_else(earlier) {
+                all.merge(Collected { tasks: vec![task], survey });
+            }
         }
         all
     };

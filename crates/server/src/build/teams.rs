@@ -3,7 +3,11 @@
 //! Those servers are divided into teams. A server asks those who have its own place in
 //! their teams, and they ask it, so its peers are one for each team and its own team.
 
+use std::time::Duration;
+
+use futures::StreamExt;
 use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
 use ripplecast_graph::BuildError;
 use ripplecast_net::{Request, hedge};
 use ripplecast_schedule::{Limits, Link};
@@ -13,8 +17,12 @@ use super::late::Lateness;
 use super::peers;
 use crate::Server;
 
-/// Up to this many servers are called directly. Beyond it, there are at most this many teams.
+/// In a cluster of up to this many servers, all are called directly.
 pub(super) const MAX_DIRECT: usize = 64;
+/// With 1,000 servers, a team has as many members as there are teams.
+const MAX_TEAMS: usize = 32;
+/// Through proxies, calls queue behind more of each other, and a proxy has few to compare.
+pub(super) const PROXIED_TIMEOUT: u32 = 3;
 
 /// The way to some servers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,13 +85,53 @@ impl Route {
 
 /// Routes from this server that together reach each of the `targets` once.
 pub(super) fn routes(server: &Server, targets: &[ServerId]) -> Vec<Route> {
-    if targets.len() <= MAX_DIRECT {
+    // Any member may be among those who ask.
+    let askers = server.control.catalogue().members.len();
+    if askers <= MAX_DIRECT || targets.len() < 2 * team_size(askers) {
         return Vec::from_iter(targets.iter().map(direct));
     }
     let mut targets = targets.to_vec();
     targets.sort_unstable();
-    // Any member may be among those who ask.
-    through_teams(server.id, server.control.catalogue().members.len(), &targets)
+    through_teams(server.id, askers, &targets)
+}
+
+/// Has each of the `targets` do `here`, and hands over the replies. `onward` makes the request for
+/// some of them. Those that fail, or are late beyond `least`, are left out.
+pub(super) async fn ask_all<R, T, F>(
+    server: &Server,
+    (targets, least): (&[ServerId], Duration),
+    (here, onward): (impl Fn() -> F, impl Fn(&[ServerId]) -> R),
+    mut take: impl FnMut(T),
+) where
+    R: Request<Reply = Result<T, BuildError>>,
+    F: Future<Output = R::Reply>,
+{
+    let routes = routes(server, targets);
+    let factor = if routes.len() < targets.len() { PROXIED_TIMEOUT } else { 1 };
+    let (lateness, here, onward) = (Lateness::new(routes.len(), least * factor), &here, &onward);
+    let mut calls = FuturesUnordered::from_iter(routes.into_iter().map(|route| async move {
+        if route.targets == [server.id] {
+            return here().await;
+        }
+        // A reply may be given only once, so two proxies at a time would each get a part.
+        route.ask(server, (&onward(&route.targets), peers::PATIENT), None, |_| true).await
+    }));
+    loop {
+        tokio::select! {
+            biased;
+            reply = calls.next() => {
+                let Some(reply) = reply else { return };
+                lateness.note_reply();
+                reply.into_iter().for_each(&mut take);
+            }
+            () = lateness.passed() => return,
+        }
+    }
+}
+
+/// A team has fewer than twice as many, so its proxy calls it directly.
+fn team_size(askers: usize) -> usize {
+    askers.div_ceil(MAX_TEAMS).min(MAX_TEAMS)
 }
 
 fn direct(&target: &ServerId) -> Route {
@@ -92,8 +140,8 @@ fn direct(&target: &ServerId) -> Route {
 
 /// Teams are dealt like cards, so that none is short of members and has to serve more.
 fn through_teams(own: ServerId, askers: usize, targets: &[ServerId]) -> Vec<Route> {
-    let size = askers.max(targets.len()).div_ceil(MAX_DIRECT).min(MAX_DIRECT / 2);
-    let (count, found) = (targets.len() / size, targets.binary_search(&own).ok());
+    let count = targets.len() / team_size(askers);
+    let found = targets.binary_search(&own).ok();
     let (own_team, place) =
         (found.map(|at| at % count), found.map_or(own.0 as usize, |at| at / count));
     let mut routes = Vec::new();
@@ -117,7 +165,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_server_reaches_all_others_with_under_a_hundred_peers() {
+    fn every_server_reaches_all_others_with_under_seventy_peers() {
         for count in [65, 130, 300, 999] {
             let members = Vec::from_iter((1..=count).map(ServerId));
             // The first few vote, and do no work.
@@ -139,7 +187,7 @@ mod tests {
                 }
             }
             let most = peers.values().map(BTreeSet::len).max().unwrap();
-            assert!(most < 100, "{most} peers among {count} servers");
+            assert!(most < 70, "{most} peers among {count} servers");
         }
     }
 }

@@ -17,6 +17,7 @@ use ripplecast_store::{CacheKey, Owner};
 use ripplecast_tile::{Part, WindowId};
 use serde::{Deserialize, Serialize};
 
+use super::replenish::SPARE_PART;
 use super::slices::Basis;
 use super::{Cell, Graph, api_error, blocking, holders, rebuild, unwritable};
 use crate::Server;
@@ -57,6 +58,12 @@ impl Shelf {
         if parts.len() > 1 { Some((0..shards.len()).map(join).collect()) } else { parts.pop() }
     }
 
+    /// Whether this server has been given a part of the tiles that end with `shards`.
+    pub fn is_here(&self, server: &Server, shards: &Range<u32>, part: Part) -> bool {
+        let key = CacheKey { kind: KINDS[part as usize], ..self.key(shards.end.max(1) - 1) };
+        server.store.cache().contains(self.basis.owner(), key)
+    }
+
     pub async fn read(
         self,
         server: &Arc<Server>,
@@ -90,9 +97,9 @@ impl Request for KeepTiles {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct GetTiles {
-    shelf: Shelf,
-    shards: Range<u32>,
-    part: Part,
+    pub shelf: Shelf,
+    pub shards: Range<u32>,
+    pub part: Part,
 }
 
 impl Request for GetTiles {
@@ -184,7 +191,13 @@ impl Graph {
             return Ok(tiles);
         }
         let request = GetTiles { shelf, shards: shards.clone(), part };
-        let sources = self.placement.sources(&server.control.catalogue(), window, cell);
+        let mut sources = self.placement.sources(&server.control.catalogue(), window, cell);
+        if part <= SPARE_PART {
+            // They have had the tiles for longer than any stand-in.
+            let spares = self.spares(server, cell);
+            sources.retain(|id| !spares.contains(id));
+            sources.splice(cell.holders.len()..cell.holders.len(), spares);
+        }
         let holders = sources.iter().copied().filter(|&holder| holder != server.id);
         let rebuild = rebuild::fetch(server, self, window, shards.clone());
         let tiles = holders::ask_or(server, holders.collect(), &request, rebuild).await?;

@@ -12,6 +12,7 @@ pub(crate) use self::ledger::{
     Reservation, User, free_bytes, held_bytes, is_wanted, reserve, reserve_now, reserve_spare,
     shortage,
 };
+pub(crate) use self::resident::give_back_when_idle;
 
 /// What a server takes with no work: its threads, buffers and the allocator's spare pages.
 const IDLE_BYTES: u64 = 128 << 20;

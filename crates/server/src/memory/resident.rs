@@ -2,8 +2,10 @@
 //!
 //! Caches, kept buffers and the allocator's spare pages are in no reservation. So they go whenever
 //! they would take the server near its `--memory`: as work begins, and for as long as any goes on.
+//! They also go once the server has had no work for a while.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,6 +16,15 @@ use crate::Server;
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// This part of `--memory` is left for what work takes between two looks.
 const MARGIN_PART: u64 = 8;
+
+/// A server that has had no work for one such period gives its spare pages back.
+const IDLE_PERIOD: Duration = Duration::from_secs(15);
+/// After so many, what questions have cached goes too.
+const CACHED_FOR_PERIODS: u32 = 20;
+
+/// How many periods have begun since work last took memory.
+#[derive(Default)]
+struct Idle(AtomicU32);
 
 #[derive(Default)]
 struct IsWatched(Mutex<bool>);
@@ -33,6 +44,7 @@ fn make_room_for(server: &Server, bytes: u64) {
 
 /// For a reservation of so many bytes, which has just been granted.
 pub(super) fn make_room(server: &Arc<Server>, bytes: u64) {
+    server.state::<Idle>().0.store(0, Relaxed);
     if bytes == 0 {
         return;
     }
@@ -52,6 +64,25 @@ pub(super) fn make_room(server: &Arc<Server>, bytes: u64) {
             }
         }
     });
+}
+
+pub(crate) async fn give_back_when_idle(server: Arc<Server>) {
+    let (idle, trim) = (server.state::<Idle>(), server.config.trim_heap);
+    loop {
+        tokio::time::sleep(IDLE_PERIOD).await;
+        if held_bytes(&server) > 0 {
+            idle.0.store(0, Relaxed);
+        }
+        let periods = idle.0.fetch_add(1, Relaxed);
+        if periods == CACHED_FOR_PERIODS {
+            crate::query::drop_cache(&server);
+        }
+        if periods > 0 {
+            // A thread's own pages are freed only by that thread.
+            server.compute.spawn_broadcast(move |_| trim());
+            trim();
+        }
+    }
 }
 
 #[cfg(test)]

@@ -1,0 +1,124 @@
+//! Replaces a leader that most voters find slow, since every call waits for it.
+//!
+//! Its followers decide, because whatever it did itself would cross its slow link. They must reach each
+//! other promptly, so a cluster that is slow all over keeps its leader. The election is an ordinary
+//! one that does not wait for the lease, on which no read relies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::TransferLeaderRequest;
+use ripplecast_net::{Lane, Request};
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::{LogId, Raft, Vote};
+use crate::control::Node;
+
+/// A leader is slow if its control lane takes longer over a round trip.
+const SLOW_TRIP: Duration = Duration::from_millis(150);
+/// Or if a write of its log takes longer than this, and its followers' take under [`SLOW_TRIP`].
+const SLOW_WRITE: Duration = Duration::from_millis(300);
+const CHECK_EVERY: Duration = Duration::from_millis(40);
+/// What a voter gets beyond that, to say so.
+const PROMPT_TRIP: Duration = Duration::from_millis(50);
+const POLLS: usize = 2;
+const REST: Duration = Duration::from_secs(10);
+/// In a larger cluster the voters carry no bulk data that could clog a slow link, and a leader is
+/// busier than its followers with no fault at all.
+const MAX_MEMBERS: usize = 63;
+
+#[derive(Serialize, Deserialize)]
+struct Echo;
+
+impl Request for Echo {
+    const NAME: &'static str = "raft.echo";
+    const LANE: Lane = Lane::Control;
+    /// How long its last write took.
+    type Reply = Duration;
+}
+
+/// Asks a voter whether it finds this leader slow.
+#[derive(Serialize, Deserialize)]
+struct Poll(Vote);
+
+impl Request for Poll {
+    const NAME: &'static str = "raft.poll";
+    const LANE: Lane = Lane::Control;
+    /// If so, where its log ends.
+    type Reply = Option<Option<LogId>>;
+}
+
+/// Asks a voter to stand against this leader now.
+#[derive(Serialize, Deserialize)]
+struct Stand(Vote);
+
+impl Request for Stand {
+    const NAME: &'static str = "raft.stand";
+    const LANE: Lane = Lane::Control;
+    type Reply = ();
+}
+
+pub(super) fn register(node: &Arc<Node>) {
+    node.handle(|node, Echo| async move { node.log.write_time() });
+    node.handle(|node, Poll(vote)| async move {
+        let echo = node.net.call(vote.leader_id.node_id, &Echo, SLOW_TRIP).await;
+        let is_slow = !echo.is_ok_and(|write_time| write_time <= SLOW_WRITE);
+        let metrics = node.raft()?.metrics();
+        let now = metrics.borrow_watched();
+        let is_fit = node.log.write_time() < SLOW_TRIP;
+        (is_slow && is_fit && now.vote == vote).then(|| node.log.last_log_id())
+    });
+    node.handle(|node, Stand(vote)| async move {
+        let Some(raft) = node.raft() else { return };
+        let request = TransferLeaderRequest::new(vote, node.contact.id, None);
+        raft.handle_transfer_leader(request).await.ok();
+    });
+}
+
+/// Polls the followers whenever a heartbeat is late, or on the leader when a write is.
+pub(super) async fn oust_when_slow(node: &Node, raft: &Raft) {
+    loop {
+        sleep(CHECK_EVERY).await;
+        let vote = raft.server_metrics().borrow_watched().vote;
+        let (catalogue, leader) = (node.replica.get(), vote.leader_id.node_id);
+        let is_late = match leader == node.contact.id {
+            true => node.log.write_time() > SLOW_WRITE,
+            false => node.last_courted.lock().elapsed() > SLOW_TRIP,
+        };
+        let may_oust = vote.committed && catalogue.voters.contains(&node.contact.id);
+        if !is_late || !may_oust || catalogue.members.len() > MAX_MEMBERS {
+            continue;
+        }
+        let followers = Vec::from_iter(catalogue.voters.iter().copied().filter(|&it| it != leader));
+        let mut heir = None;
+        for _ in 0..POLLS {
+            heir = poll(node, vote, &followers, catalogue.voters.len() / 2 + 1).await;
+            if heir.is_none() {
+                break;
+            }
+        }
+        if let Some(heir) = heir {
+            tracing::warn!(%leader, %heir, "most voters find the leader slow, so another stands");
+            node.net.call(heir, &Stand(vote), SLOW_TRIP).await.ok();
+            sleep(REST).await;
+        }
+    }
+}
+
+/// If a `majority` find the leader slow, the one whose log is longest. All who poll choose the same.
+async fn poll(
+    node: &Node,
+    vote: Vote,
+    followers: &[ServerId],
+    majority: usize,
+) -> Option<ServerId> {
+    let ask = |&voter: &ServerId| async move {
+        Some((node.net.call(voter, &Poll(vote), SLOW_TRIP + PROMPT_TRIP).await.ok()??, voter))
+    };
+    let agreed = Vec::from_iter(join_all(followers.iter().map(ask)).await.into_iter().flatten());
+    agreed.iter().max().filter(|_| agreed.len() >= majority).map(|&(_, voter)| voter)
+}
