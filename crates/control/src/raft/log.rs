@@ -186,6 +186,18 @@ impl Log {
             .max(state.writing_since.map_or(Duration::ZERO, |since| since.elapsed()))
     }
 
+    /// A write that changes nothing, and shows how quick the disk is now.
+    pub(super) async fn rewrite_vote(&self) {
+        {
+            let mut state = self.state.lock();
+            let vote = state.image.vote.map(Edit::Vote);
+            state.unwritten.extend(vote);
+            state.edits += 1;
+        }
+        self.edited.notify_one();
+        self.flushed().await;
+    }
+
     pub(super) fn last_log_id(&self) -> Option<LogId> {
         self.standing_in_memory().last
     }

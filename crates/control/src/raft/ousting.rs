@@ -13,7 +13,7 @@ use openraft::raft::TransferLeaderRequest;
 use ripplecast_net::{Lane, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{LogId, Raft, Vote};
 use crate::control::Node;
@@ -65,12 +65,13 @@ impl Request for Stand {
 pub(super) fn register(node: &Arc<Node>) {
     node.handle(|node, Echo| async move { node.log.write_time() });
     node.handle(|node, Poll(vote)| async move {
-        let echo = node.net.call(vote.leader_id.node_id, &Echo, SLOW_TRIP).await;
+        let metrics = node.raft()?.server_metrics();
+        let echo = node.net.call(vote.leader_id.node_id, &Echo, SLOW_TRIP);
+        let (echo, written) =
+            tokio::join!(biased; echo, timeout(SLOW_TRIP, node.log.rewrite_vote()));
         let is_slow = !echo.is_ok_and(|write_time| write_time <= SLOW_WRITE);
-        let metrics = node.raft()?.metrics();
-        let now = metrics.borrow_watched();
-        let is_fit = node.log.write_time() < SLOW_TRIP;
-        (is_slow && is_fit && now.vote == vote).then(|| node.log.last_log_id())
+        (is_slow && written.is_ok() && metrics.borrow_watched().vote == vote)
+            .then(|| node.log.last_log_id())
     });
     node.handle(|node, Stand(vote)| async move {
         let Some(raft) = node.raft() else { return };
@@ -104,8 +105,8 @@ pub(super) async fn oust_when_slow(node: &Node, raft: &Raft) {
         if let Some(heir) = heir {
             tracing::warn!(%leader, %heir, "most voters find the leader slow, so another stands");
             node.net.call(heir, &Stand(vote), SLOW_TRIP).await.ok();
-            sleep(REST).await;
         }
+        sleep(if heir.is_some() { REST } else { SLOW_TRIP }).await;
     }
 }
 

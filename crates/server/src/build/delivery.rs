@@ -2,7 +2,7 @@
 //!
 //! Every cell waits for one holder to have it, and only for a moment for the others. One that lags
 //! gets a few windows in the background and goes without the rest, since it can fetch them later.
-//! One that is up but cannot be reached from here gets them through a third server.
+//! One whose link is bad gets none, unless all are so. It then gets them through a third server.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use ripplecast_graph::{BuildError, WindowTiles};
 use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_schedule::Link;
 use ripplecast_tile::WindowId;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,11 @@ pub(super) async fn deliver(
     for Cell { shards, holders } in cells {
         let mut holders = holders.clone();
         holders.retain(|&holder| holder == server.id || catalogue.is_alive(holder));
+        let is_well =
+            |&holder: &ServerId| server.net.health(|it, now| it.link(now, holder) < Link::Slow);
+        if holders.iter().any(is_well) {
+            holders.retain(is_well);
+        }
         if !holders.iter().all(|&holder| backlogs.lags(holder)) {
             let has_room = |holder| backlogs.of(holder, |own| own.bytes < MAX_BACKLOG_BYTES);
             holders.retain(|&holder| !backlogs.lags(holder) || has_room(holder));

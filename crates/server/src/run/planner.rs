@@ -140,6 +140,11 @@ impl Shape {
         self.partitions.is_none() && self.parallel_segments * each >= servers
     }
 
+    /// Whether simulating a window takes far longer than sending its tiles to another server.
+    pub fn outweighs_fetching(&self) -> bool {
+        self.by_timestamp || self.variants > 1
+    }
+
     /// Whoever chooses partitions or a protocol wants to see them work.
     pub fn may_be_relayed(&self) -> bool {
         self.partitions.is_none() && !self.by_timestamp && !self.is_difference

@@ -106,7 +106,9 @@ pub(super) async fn simulate(
         return pass::simulate(leader, model, work).await;
     }
     let catalogue = leader.server.control.catalogue();
-    let spare = catalogue.bulk_workers().map(|member| member.id);
+    // Those that joined since the build have neither graph nor tiles, and would slow the holders.
+    let spare =
+        catalogue.bulk_workers().map(|member| member.id).filter(|_| shape.outweighs_fetching());
     let fit = Vec::from_iter(spare.filter(|id| fit.binary_search(id).is_ok()));
     let teams = form(held, &fit, size, |window| model.segment_of(WindowId(window)).start);
     let each = teams.iter().map(|team| delegate(leader, &shape, team, work.within(&team.windows)));
