@@ -48,7 +48,7 @@ impl SealedTrace {
     }
 
     pub fn root(&self) -> Bytes {
-        manifest::encode(&self.groups.to_vec())
+        manifest::encode(&self.groups)
     }
 
     /// The servers where a rank can be read without the network, once any repair is done.

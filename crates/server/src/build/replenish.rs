@@ -7,7 +7,7 @@
 //! cluster nearly always includes one. The rest of the first holder's copyset are therefore **spares**,
 //! which keep the parts that most runs read. Such a run waits only if a whole copyset is away too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -81,12 +81,25 @@ impl Graph {
 
     /// Gets the tiles that this server should have and lacks. Only a lost holder's are built again.
     pub async fn replenish(self: &Arc<Self>, server: &Arc<Server>) -> Result<(), ApiError> {
-        let (catalogue, mut outcome) = (server.control.catalogue(), Ok(()));
+        self.replenish_awaiting(server, &server.control.catalogue(), &BTreeMap::new()).await
+    }
+
+    /// It does not yet stand in for the `awaited`.
+    async fn replenish_awaiting(
+        &self,
+        server: &Arc<Server>,
+        catalogue: &Catalogue,
+        awaited: &BTreeMap<ServerId, Instant>,
+    ) -> Result<(), ApiError> {
+        let mut outcome = Ok(());
         for row in &self.placement.rows {
             for cell in &row.cells {
-                let sources = self.placement.sources(&catalogue, WindowId(row.windows.start), cell);
-                let (part, is_urgent) = match sources.contains(&server.id) {
-                    true => (Part::Detail, sources.len() > cell.holders.len()),
+                let sources = self.placement.sources(catalogue, WindowId(row.windows.start), cell);
+                let is_lost = |id| !catalogue.is_alive(id) && !awaited.contains_key(&id);
+                let has_lost = cell.holders.iter().copied().any(is_lost);
+                let keepers = if has_lost { &sources } else { &cell.holders };
+                let (part, is_urgent) = match keepers.contains(&server.id) {
+                    true => (Part::Detail, has_lost),
                     false if self.spares(server, cell).contains(&server.id) => (SPARE_PART, false),
                     false => continue,
                 };
@@ -156,33 +169,35 @@ fn held_traces(server: &Server, catalogue: &Catalogue) -> BTreeSet<(TraceId, u32
 /// this server has started or another has been lost.
 pub(super) async fn keep_replenishing(server: Arc<Server>) {
     server.ready().await;
-    let down = |it: &Catalogue| {
-        BTreeSet::from_iter(it.members.values().filter(|it| !it.alive).map(|it| it.id))
-    };
-    // The traces that need no look, and when all will need one.
-    let mut settled = held_traces(&server, &server.control.catalogue());
-    let (mut due, mut backoff) = (Some(Instant::now() + LOST_AFTER), RETRIES);
     let mut known = server.control.catalogue();
+    // Until when each server may still return. This one's own entry only brings on a look.
+    let down = known.members.values().filter(|it| !it.alive).map(|it| it.id);
+    let until = |id| (id, Instant::now() + LOST_AFTER);
+    let mut awaited = BTreeMap::from_iter(down.chain([server.id]).map(until));
+    // The traces that need no look.
+    let (mut settled, mut backoff) = (held_traces(&server, &known), RETRIES);
     loop {
         sleep(LOOK_EVERY).await;
         let catalogue = server.control.catalogue();
         if catalogue.members_version != known.members_version {
-            let has_left = known.members.keys().any(|id| !catalogue.members.contains_key(id));
-            if has_left || !down(&catalogue).is_subset(&down(&known)) {
-                (due, backoff) = (due.or(Some(Instant::now() + LOST_AFTER)), RETRIES);
-            }
+            let gone = known.members.values().filter(|it| it.alive && !catalogue.is_alive(it.id));
+            awaited.extend(gone.map(|it| until(it.id)));
+            backoff = RETRIES;
         }
-        if due.take_if(|due| *due <= Instant::now()).is_some() {
+        if awaited.extract_if(.., |_, until| *until <= Instant::now()).count() > 0 {
             settled.clear();
         }
         let held = held_traces(&server, &catalogue);
         // The newest are the most likely to be run.
         for &(trace, _) in held.iter().rev().filter(|it| !settled.contains(it)) {
-            let replenish = async { super::graph(&server, trace).await?.replenish(&server).await };
+            let replenish = async {
+                let graph = super::graph(&server, trace).await?;
+                graph.replenish_awaiting(&server, &catalogue, &awaited).await
+            };
             if let Err(error) = replenish.await {
                 tracing::info!(%trace, %error, "some copies of tiles were not made");
-                if error.is_transient() && due.is_none() {
-                    due = Some(Instant::now() + backoff.next_pause());
+                if error.is_transient() && !awaited.contains_key(&server.id) {
+                    awaited.insert(server.id, Instant::now() + backoff.next_pause());
                 }
             }
         }
