@@ -9,6 +9,8 @@
 pub const DEVIATIONS: f32 = 4.;
 /// One that only n steps of all ranks show counts for so many times more, over n, as it may be too low.
 pub const FEW_ROWS: f32 = 16.;
+/// And for so many times more among two or three ranks, whose middle one scatters as much as any.
+pub const FEW_PEERS: f32 = 1.25;
 /// A stretch of steps is over it by this many standard errors. It is the best of many that were tried.
 pub const ERRORS: f32 = 6.;
 /// If each of its steps stands out, stalls that come often must be less likely than this to fall
@@ -35,6 +37,8 @@ pub const USUAL_STEP_SHARE: f32 = 0.1;
 /// Ranks have one role if this share of their work, and of their collectives, is alike. A rank at the
 /// edge of the grid, or one that also writes the log, is still a peer.
 pub const SAME_ROLE: f32 = 0.75;
+/// Too few to be a role join those who have this share of their work, whatever else those do.
+pub const SHARED_WORK: f32 = 0.95;
 /// A rank is slow if it computes this share longer than its peers. Ranks with the same work on the
 /// same hardware differ by about 1%.
 pub const SLOW_SHARE: f32 = 0.02;

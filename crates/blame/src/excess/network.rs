@@ -3,11 +3,12 @@
 //! The graph keeps a transfer's time in a residual or in an edge, as its fit decides. So the calls'
 //! own times only say when. How much follows from the ranks' time that is neither work nor waiting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ripplecast_sim::{Activity, Shortening};
 use ripplecast_tile::{Phase, RegionId};
+use rustc_hash::FxHashMap;
 
 use super::epoch::{Epoch, Track};
 use super::{Excess, Overrun, Slowdown, spells};
@@ -21,7 +22,9 @@ struct Sums {
     /// Of their time outside calls.
     work_ns: f64,
     calls: f64,
-    /// Of the logarithm of a call's mean time, over so many cells. A few long calls do not move it.
+    calls_ns: f64,
+    /// Of the logarithm of a call's mean time, less its mean in that rank and region, over so many
+    /// cells. Neither a few long calls move it, nor which calls a step makes.
     logs: f64,
     cells: f64,
 }
@@ -36,9 +39,18 @@ impl Traffic {
             for cell in track.of(Activity::Compute).iter().chain(track.of(Activity::Away)) {
                 rows[cell.row as usize].work_ns += f64::from(cell.ns);
             }
-            for cell in track.of(Activity::Calls) {
+            let (cells, mut means) =
+                (track.of(Activity::Calls), FxHashMap::<_, [f32; 2]>::default());
+            let logs = Vec::from_iter(cells.iter().map(|it| (it.ns / it.pieces as f32 + 1.).ln()));
+            for (cell, log) in cells.iter().zip(&logs) {
+                let own = means.entry(cell.region).or_default();
+                *own = [own[0] + log, own[1] + 1.];
+            }
+            for (cell, log) in cells.iter().zip(logs) {
                 let (own, pieces) = (&mut rows[cell.row as usize], cell.pieces as f32);
-                own.logs += f64::from((cell.ns / pieces + 1.).ln());
+                let [sum, count] = means[&cell.region];
+                own.logs += f64::from(log - sum / count);
+                own.calls_ns += f64::from(cell.ns);
                 (own.calls, own.cells) = (own.calls + f64::from(pieces), own.cells + 1.);
             }
         }
@@ -50,6 +62,7 @@ impl Traffic {
         for (own, other) in self.0.iter_mut().zip(other.0) {
             (own.work_ns, own.calls) = (own.work_ns + other.work_ns, own.calls + other.calls);
             (own.logs, own.cells) = (own.logs + other.logs, own.cells + other.cells);
+            own.calls_ns += other.calls_ns;
         }
     }
 }
@@ -102,9 +115,43 @@ impl Excess {
         let paces = (0..rows.len()).map(|at| (sums(at).logs / sums(at).cells).exp() as f32);
         let paces = Vec::from_iter(paces);
         let ranks = Vec::from_iter(summary.plan.group_ranks(epoch.group));
+        let (usual, mut slow) = stretches(&paces);
+        let phases = |own: &Range<usize>| epoch.phases_of(rows[own.start]..=rows[own.end - 1]);
+        let slowed = |rank, own: &Range<usize>, pace: f32, excess_ns: f32| Slowdown {
+            rank,
+            owner: None,
+            activity: Activity::Calls,
+            region: None,
+            main_region: RegionId(0),
+            phases: phases(own),
+            repeats: own.len() as u32 * epoch.row_steps,
+            pieces: 0,
+            pace,
+            overall_pace: pace,
+            excess_ns,
+            is_throughout: false,
+            is_ordinary: false,
+        };
+        // All ranks' calls together show a stretch that some ranks' scatter too much to show.
+        for own in &slow {
+            let pace = median(paces[own.clone()].iter().copied()) / usual;
+            let calls_ns = median(own.clone().map(|at| sums(at).calls_ns as f32));
+            let a_row_ns = calls_ns * (1. - 1. / pace) / ranks.len() as f32;
+            let span = phases(own);
+            let known = self.slowdowns.iter().filter(|it| {
+                let meets = it.phases.start() <= span.end() && span.start() <= it.phases.end();
+                it.activity == Activity::Calls && meets
+            });
+            let known = BTreeSet::from_iter(known.map(|it| it.rank));
+            let new =
+                ranks.iter().filter(|it| !known.contains(it) && a_row_ns > epoch.least_ns / 2.);
+            let excess_ns = a_row_ns * own.len() as f32;
+            self.slowdowns.extend(
+                new.map(|&rank| Slowdown { pieces: 1, ..slowed(rank, own, pace, excess_ns) }),
+            );
+        }
         let left_ns = self.transfers_ns(summary, (epoch, ranks.len()), traffic);
         let a_call_ns = |at: usize| (left_ns[rows[at] as usize] / sums(at).calls) as f32;
-        let (usual, mut slow) = stretches(&paces);
         // Residuals that are mostly nothing scatter too much to show a stretch, but can bear one out.
         for own in stretches(&Vec::from_iter((0..rows.len()).map(|at| a_call_ns(at).max(1.)))).1 {
             let others = median(paces[..own.start].iter().chain(&paces[own.end..]).copied());
@@ -121,21 +168,8 @@ impl Excess {
             let calls = own.clone().map(|at| sums(at).calls as f32).sum::<f32>();
             let excess_ns = (pace - 1.) * usual_ns * calls / ranks.len() as f32;
             let is_felt = excess_ns > epoch.least_ns * own.len() as f32 / 2.;
-            self.slowdowns.extend(ranks.iter().filter(|_| is_felt).map(|&rank| Slowdown {
-                rank,
-                owner: None,
-                activity: Activity::Calls,
-                region: None,
-                main_region: RegionId(0),
-                phases: epoch.phases_of(rows[own.start]..=rows[own.end - 1]),
-                repeats: own.len() as u32 * epoch.row_steps,
-                pieces: 0,
-                pace,
-                overall_pace: pace,
-                excess_ns,
-                is_throughout: false,
-                is_ordinary: false,
-            }));
+            let felt = ranks.iter().filter(|_| is_felt);
+            self.slowdowns.extend(felt.map(|&rank| slowed(rank, own, pace, excess_ns)));
         }
     }
 

@@ -104,14 +104,21 @@ impl Excess {
         let computes = self.slowdowns.iter().filter(|own| own.activity == Activity::Compute);
         let computes =
             Vec::from_iter(computes.map(|own| (own.rank, own.phases.clone(), own.excess_ns)));
+        let mut slow_ranks = vec![0; epoch.step_rows().end as usize + 1];
+        for own in self.slowdowns.iter().filter(|own| own.activity == Activity::Calls) {
+            let rows = epoch.row_of(*own.phases.start())..=epoch.row_of(*own.phases.end());
+            rows.for_each(|row| slow_ranks[row as usize] += 1);
+        }
         for own in self.slowdowns.iter_mut().filter(|own| own.activity == Activity::Calls) {
             let rows = epoch.row_of(*own.phases.start())..=epoch.row_of(*own.phases.end());
+            let is_common = 2 * rows.clone().map(|row| slow_ranks[row as usize]).sum::<usize>()
+                > self.totals.len() * rows.clone().count();
             let in_steps = outside.range(rows).filter_map(|(_, ranks)| ranks.get(&own.rank));
             let is_beside = computes.iter().any(|it| {
                 it.0 == own.rank && it.1.contains(own.phases.start()) && 2. * it.2 >= own.excess_ns
             });
-            own.owner =
-                (is_beside || 2. * in_steps.sum::<f32>() >= own.excess_ns).then_some(own.rank);
+            let is_own = is_beside || 2. * in_steps.sum::<f32>() >= own.excess_ns;
+            own.owner = (is_own && !is_common).then_some(own.rank);
         }
     }
 

@@ -14,7 +14,10 @@ use super::epoch::{Epoch, Track};
 use super::noise::Noise;
 use super::spells::flutter;
 use crate::stats::{median, quantile, spread, usual};
-use crate::thresholds::{DEVIATIONS, FEWEST, SAME_ROLE, SLOW_SHARE, USUAL_PARTS, USUAL_STEP_SHARE};
+use crate::thresholds::{
+    DEVIATIONS, FEW_PEERS, FEWEST, SAME_ROLE, SHARED_WORK, SLOW_SHARE, USUAL_PARTS,
+    USUAL_STEP_SHARE,
+};
 
 const MOST_ROLES: usize = 16;
 /// So many ranks of a role show its middle.
@@ -52,24 +55,22 @@ impl Signature {
         Self { regions, collectives: track.collectives as f32 }
     }
 
-    /// Whether it has most of its work where the other has any.
-    fn is_within(&self, other: &Self) -> bool {
+    /// Whether it has this share of its work where the other has any.
+    fn is_within(&self, other: &Self, share: f32) -> bool {
         let shared = self.regions.iter().filter(|own| other.regions.contains_key(own.0));
         let [pieces, time] =
             shared.fold([0.; 2], |sum, (_, own)| [sum[0] + own[0], sum[1] + own[1]]);
-        time >= SAME_ROLE
-            || pieces >= SAME_ROLE && self.regions.len() > 1
-            || self.regions.is_empty()
+        time >= share || pieces >= share && self.regions.len() > 1 || self.regions.is_empty()
     }
 
     fn works_like(&self, other: &Self) -> bool {
-        self.is_within(other) && other.is_within(self)
+        self.is_within(other, SAME_ROLE) && other.is_within(self, SAME_ROLE)
     }
 
     /// Whether one does the other's work, and maybe more.
     fn shares_work(&self, other: &Self) -> bool {
-        let is_part = |a: &Self, b: &Self| a.regions.len() > 1 && a.is_within(b);
-        self.works_like(other) || is_part(self, other) || is_part(other, self)
+        let is_part = |a: &Self, b: &Self| a.regions.len() > 1 && a.is_within(b, SHARED_WORK);
+        is_part(self, other) || is_part(other, self)
     }
 
     /// Whether they also meet others about as often.
@@ -120,7 +121,9 @@ impl Peers {
         let mut places = Vec::from_iter(0..members.len());
         for at in (0..members.len()).rev() {
             let fits = |other: &usize| {
-                places[*other] != at && signatures[*other].shares_work(&signatures[at])
+                let (own, theirs) = (&signatures[at], &signatures[*other]);
+                places[*other] != at
+                    && (own.shares_work(theirs) || members[at].len() == 1 && own.works_like(theirs))
             };
             let like = (0..members.len()).find(fits).map(|other| places[other]);
             if let Some(other) = like.filter(|_| members[at].len() < FEWEST) {
@@ -131,10 +134,19 @@ impl Peers {
         }
         let role =
             |all: &Vec<&Track>| Role::of(epoch, &Vec::from_iter(spread(all, LEVEL_RANKS).copied()));
-        Self {
-            signatures: signatures.into_iter().zip(places).collect(),
-            roles: members.iter().map(role).collect(),
+        let mut roles = Vec::from_iter(members.iter().map(role));
+        // A lone rank has too few values to know its scatter, which is seldom less than the others'.
+        let main = (0..roles.len()).max_by_key(|&at| members[at].len());
+        let scatter = main.map_or(0., |at| roles[at].noise[0].scatter);
+        for (role, members) in roles.iter_mut().zip(&members) {
+            let Noise { scatter: own, regions, .. } = &mut role.noise[0];
+            match members.len() {
+                1 => *own = own.max(scatter),
+                ..=FEWEST => regions.values_mut().chain([own]).for_each(|it| *it *= FEW_PEERS),
+                _ => {}
+            }
         }
+        Self { signatures: signatures.into_iter().zip(places).collect(), roles }
     }
 
     pub fn role_of(&self, track: &Track, epoch: &Epoch) -> Option<usize> {

@@ -95,8 +95,8 @@ impl Excess {
             if 2 * ranks.len() < plan.ranks() as usize && is_whole {
                 let busy_ns = role.iter().map(|own| own.busy_ns as i64).sum();
                 let others = loads.iter().filter(|own| own.role != role[0].role);
-                let most_ns = others.map(|own| own.busy_ns as i64).max().unwrap_or(0);
-                let beyond_ns = busy_ns - most_ns * ranks.len() as i64;
+                let most_ns = others.map(|own| own.busy_ns as i64).max();
+                let beyond_ns = most_ns.map_or(0, |ns| busy_ns - ns * ranks.len() as i64);
                 self.specialities.push(Speciality { ranks, region: None, busy_ns, beyond_ns });
             }
             for (rank, (region, ns)) in

@@ -123,12 +123,27 @@ impl<'a> Series<'a> {
             regions,
             outside,
         };
+        series.settle_bases();
         series.fit();
         let steps = || series.rows.iter().filter(|row| row.counts);
         let slight_ns =
             steps().map(|row| row.expected_ns).sum::<f32>() / (8 * steps().count()) as f32;
         series.rows.iter_mut().for_each(|row| row.counts &= row.expected_ns > slight_ns);
         series
+    }
+
+    /// Where about half of the peers have a region, their middle one has it in some rows and not in
+    /// others. Work that the rank has regularly is measured against theirs in all rows, or in none.
+    fn settle_bases(&mut self) {
+        let regular = self.regions.iter().filter(|own| 2 * own.1.len() >= self.rows.len());
+        for (_, own) in regular.filter(|_| self.has_peers) {
+            let bases = spread(own, USUAL_CELLS).map(|at| self.expected[at.0 as usize].base);
+            let usual = [0, 1].map(|of| median(bases.clone().map(|base| base[of])));
+            for at in own {
+                let base = &mut self.expected[at.0 as usize].base;
+                *base = if base[0] == 0. || usual[0] == 0. { usual } else { *base };
+            }
+        }
     }
 
     /// Sets every cell's expectation from the quiet rows.

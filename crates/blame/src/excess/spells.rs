@@ -98,6 +98,15 @@ pub(super) fn slow(
         own.steps.end = if goes_on { next.steps.end } else { own.steps.end };
         goes_on
     });
+    // Next to either end of the series, a spell takes in a usual value sooner than pay for a change.
+    for Spell { steps, level } in &mut raised {
+        let is_usual = |at: usize| {
+            paces[at] < level.midpoint(usual) && paces[at] * (1. + DEVIATIONS * deviation) < *level
+        };
+        let first = usize::from(steps.start == 0 && is_usual(0));
+        let last = usize::from(steps.end == paces.len() && is_usual(steps.end - 1));
+        *steps = steps.start + first..steps.end - last;
+    }
     let rest = paces.len() - raised.iter().map(|own| own.steps.len()).sum::<usize>();
     let holds = |&&Spell { ref steps, level }: &&Spell| {
         let (count, rise) = (steps.len(), (level / usual).ln());

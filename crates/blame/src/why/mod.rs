@@ -85,7 +85,7 @@ impl Run {
             // The slack that seems to absorb a stall is then an estimate too.
             let is_own = |own: &Finding| {
                 (own.piece.phase, own.kind) == (target.phase, OriginKind::Compute)
-                    && own.excess_ns >= search.notable_ns()
+                    && own.excess_ns >= search.notable_ns().max(target.duration_ns() / ORIGIN_PARTS)
                     && search.books.stands_out(own.rank())
             };
             found = search.tried.iter().position(is_own).map(|at| search.tried.remove(at));
@@ -113,6 +113,10 @@ impl Run {
             search.note_finding(finding);
         } else {
             (why.verdict, why.causes) = search.judge_without_origin()?;
+            if let Some(ranks) = search.suspects_of_wait(&why.causes) {
+                (why.verdict, why.causes) = (Verdict::Undecided, Vec::new());
+                why.candidates = ranks.into_iter().take(MOST_CANDIDATES).collect();
+            }
             if let (Some(wait), true) = (target.wait, whole) {
                 chain::trace_without_origin(self, why, &search.path, wait.rank);
             }

@@ -12,11 +12,12 @@ use ripplecast_trace::{Op, RankId};
 use super::suspect::{Finding, Incident, activity_of, work_ns};
 use super::target::Target;
 use super::trial;
-use crate::answer::OriginKind;
+use crate::answer::{Cause, OriginKind};
 use crate::books::Books;
 use crate::excess::Overrun;
 use crate::path::{Leg, Path, Piece};
 use crate::rhythm::least_ns;
+use crate::stats::quantile;
 use crate::thresholds::{FEWEST, ONE_REGION};
 use crate::{Result, Run};
 
@@ -262,6 +263,26 @@ impl<'a> Search<'a> {
         all.filter(|own| own.1.outside_calls_ns() >= least_ns).filter_map(|own| own.0).collect()
     }
 
+    /// Who stalled shortly before an unusually long wait that its path's causes do not explain. A
+    /// path loses a wave at a poll, at an estimated clock, or where the wave gave way to slack.
+    pub fn suspects_of_wait(&mut self, causes: &[Cause]) -> Option<BTreeSet<RankId>> {
+        let (summary, wait_ns) =
+            (&*self.run.summary, self.target.wait.map(|_| self.target.duration_ns())?);
+        let each = summary.outline.phases_of(summary.group()).iter();
+        let mut longest_ns = Vec::from_iter(each.map(|own| own.longest.length.0 as f32));
+        let unusual_ns = wait_ns - quantile(&mut longest_ns, 0.25) as i64;
+        let known_ns: i64 = causes.iter().map(|own| own.excess_ns.0).sum();
+        let is_open =
+            2 * unusual_ns > wait_ns.max(2 * self.notable_ns()) && 4 * known_ns < unusual_ns;
+        let ranks = is_open.then(|| self.stalled_before(EARLIER_STEPS, unusual_ns / 2))?;
+        let first = *ranks.first()?;
+        self.notes.push(format!(
+            "The wait is unusually long, and its chain leads to no stall. The candidates, such as \
+             rank {first}, stalled for about as long shortly before."
+        ));
+        Some(ranks)
+    }
+
     /// Polling loops that overslept, if they are most of the loss and some ranks had stalled before.
     /// A back-off turns a longer wait into a longer pause, which lengthens the next wait in turn.
     pub fn echo(&self) -> Option<Finding> {
@@ -354,14 +375,15 @@ impl<'a> Search<'a> {
                     ns -= lost_ns;
                 }
             }
+            let is_asked = usize::from(plan.rank_group[rank.index()]) == run.summary.group_index;
             let speciality = excess.specialities.iter().position(|own| {
-                own.beyond_ns > 0
-                    && own.region.is_none_or(|it| it == piece.region)
+                own.region.map_or(!is_asked || own.beyond_ns > 0, |it| it == piece.region)
                     && own.ranks.binary_search(&rank).is_ok()
             });
             if let Some(at) = speciality.filter(|_| activity == Activity::Compute) {
                 let ns = ns.min(piece.within_ns(&self.target.span_ns)) as f64;
-                add(Heading::Bottleneck(at), (ns * excess.specialities[at].beyond()) as i64);
+                let share = if is_asked { excess.specialities[at].beyond() } else { 1. };
+                add(Heading::Bottleneck(at), (ns * share) as i64);
             }
         }
         Ok(shares)
