@@ -18,6 +18,8 @@ impl Host {
     /// Returns once the server listens. It may still have to catch up.
     pub fn start(config: Config) -> anyhow::Result<Self> {
         raise_file_limit();
+        #[cfg(target_os = "linux")]
+        crate::huge_pages::postpone();
         let has_peers = !config.embedded;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .on_thread_start(move || _ = has_peers.then(ripplecast_server::yield_to_control))

@@ -8,6 +8,8 @@ mod embedded;
 mod files;
 mod gateway;
 mod host;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod interrupt;
 mod local;
 mod output;

@@ -150,7 +150,7 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
     let sliced_by = recipe.clone();
     let priced = move || {
         survey.partners = partners;
-        survey.partners.sort_unstable();
+        crate::survey::sort(&mut survey.partners);
         let Recipe { plan, communicators, .. } = &*sliced_by;
         let (network, evidence, rivals) = fit::network(&survey, &plan.rank_node, communicators);
         GraphPlan { network, evidence, rivals, ..plan.clone() }

@@ -10,7 +10,7 @@ use std::collections::hash_map::Entry;
 use ripplecast_trace::{ChunkBody, Nanos, Op, Unmodelled, with_newer_instructions};
 use rustc_hash::FxHashMap;
 
-use super::marks::{KIND_COUNT, Marks, Sign};
+use super::marks::{Ending, KIND_COUNT, Marks};
 use super::period::{self, RankPattern};
 use super::recurrences::{Debut, Place, Recurrences, Sums};
 
@@ -40,8 +40,12 @@ struct Turns {
     last: u32,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Context {
+    /// Once all its marks are followed.
+    key: Option<u64>,
+    /// The index of the context that last came next. It is a guess, which saves a look-up.
+    next: u32,
     followed: Followed,
     turns: Turns,
     /// The work that directly follows its calls.
@@ -70,6 +74,35 @@ struct Span {
     /// In the order of their first calls.
     contexts: Vec<Context>,
     context_of: FxHashMap<u64, u32>,
+    /// It ends when it has so many calls.
+    room: usize,
+}
+
+impl Span {
+    /// The index of a call's context, which comes after that at `before`. A full span is counted first.
+    #[inline(never)]
+    fn enter(&mut self, counts: &mut Counts, before: u32, ending: Ending, call: &Debut) -> u32 {
+        if self.calls.len() >= self.room {
+            counts.add(self);
+            counts.make_room();
+        }
+        let (key, new) = (ending.context(), self.contexts.len() as u32);
+        let index = *self.context_of.entry(key).or_insert(new);
+        if let Some(before) = self.contexts.get_mut(before as usize) {
+            before.next = index;
+        }
+        if index == new {
+            let turns = Turns { first: self.calls.len() as u32, ..Turns::default() };
+            self.contexts.push(Context { turns, ..Context::default() });
+        }
+        let context = &mut self.contexts[index as usize];
+        if context.key.is_none() {
+            counts.follow(ending, call, &mut context.followed);
+            context.key = (context.followed.count == KIND_COUNT as u32).then_some(key);
+        }
+        self.room = if counts.known.len() < MAX_MARKS { SPAN_CALLS } else { 0 };
+        index
+    }
 }
 
 /// Takes one rank's events in order.
@@ -108,7 +141,7 @@ impl Finder {
 
     #[inline(always)]
     fn read_events(&mut self, body: &ChunkBody) {
-        let (signs, Some(&first)) = (Sign::all(body), body.start.first()) else { return };
+        let Some(&first) = body.start.first() else { return };
         if self.events == 0 {
             // Growing them step by step would take a short, irregular rank a fifth of its time.
             let shapes = body.shapes.len();
@@ -119,52 +152,45 @@ impl Finder {
         let (mut work_ns, mut before) = (self.work_ns, self.end.unwrap_or(first));
         let (Place { end: mut call_end, mut active_ns, .. }, mut context) =
             self.span.calls.last().copied().unwrap_or_default();
-        let events = body.shape.iter().zip(body.start.iter().zip(&body.end));
-        for (event, (&shape, (&start, &end))) in (self.events..).zip(events) {
-            let sign = &signs[shape as usize];
-            work_ns = work_ns.saturating_add((start - std::mem::replace(&mut before, end)).0);
-            if end - start > START_UP
-                && matches!(sign.op, Op::Other | Op::Unmodelled(Unmodelled::Other))
-            {
-                self.after_start_up = event + 1;
-            }
-            let until_start_ns = work_ns;
-            work_ns = work_ns.saturating_add((end - start).0 * i64::from(sign.is_work));
-            if !self.marks.push(sign) {
-                continue;
-            }
-            let latest_ns = std::mem::replace(&mut self.latest_work_ns, until_start_ns);
-            let (call, pause) = (self.marks.calls(), end - std::mem::replace(&mut call_end, end));
-            if let Some(before) = self.span.contexts.get_mut(context as usize) {
-                before.carried_ns += until_start_ns - latest_ns;
-                active_ns += pause.min(PAUSE).0 as f64;
-            }
-            if self.span.calls.len() == SPAN_CALLS || self.counts.known.len() >= MAX_MARKS {
-                self.counts.add(&mut self.span);
-                self.counts.make_room();
-            }
-            let place = Place { event, call, end, work_ns: work_ns as f64, active_ns };
-            let Span { contexts, context_of, calls } = &mut self.span;
-            let (index, key) = (calls.len() as u32, self.marks.context());
-            context = context_of.get(&key).copied().unwrap_or_else(|| {
-                let turns = Turns { first: index, ..Turns::default() };
-                context_of.insert(key, contexts.len() as u32);
-                contexts.push(Context { followed: Followed::default(), turns, carried_ns: 0 });
-                contexts.len() as u32 - 1
-            });
-            let Context { followed, turns, .. } = &mut contexts[context as usize];
-            if followed.count < KIND_COUNT as u32 {
-                let (op, region, earliest_event) = (sign.op, sign.region, self.after_start_up);
-                self.counts.follow(
-                    &self.marks,
-                    &Debut { op, region, place, earliest_event },
-                    followed,
-                );
-            }
-            (turns.count, turns.last) = (turns.count + 1, index);
-            calls.push((place, context));
-        }
-        (self.work_ns, self.end) = (work_ns, Some(before));
+        let Self { marks, span, counts, events, after_start_up, .. } = self;
+        let (mut latest_ns, first_event) = (self.latest_work_ns, *events);
+        let (starts, ends) = (&body.start[..body.len()], &body.end[..body.len()]);
+        marks.read(
+            body,
+            #[inline(always)]
+            |index, sign, ending| {
+                let (event, start, end) = (first_event + index as u64, starts[index], ends[index]);
+                let until_start_ns = work_ns + (start - std::mem::replace(&mut before, end)).0;
+                work_ns = until_start_ns + if sign.is_work { (end - start).0 } else { 0 };
+                if end - start > START_UP
+                    && matches!(sign.op, Op::Other | Op::Unmodelled(Unmodelled::Other))
+                {
+                    *after_start_up = event + 1;
+                }
+                let Some(ending) = ending else { return };
+                let carried_ns = until_start_ns - std::mem::replace(&mut latest_ns, until_start_ns);
+                let (pause, mut guess) = (end - std::mem::replace(&mut call_end, end), 0);
+                if let Some(before) = span.contexts.get_mut(context as usize) {
+                    (before.carried_ns, guess) = (before.carried_ns + carried_ns, before.next);
+                    active_ns += pause.min(PAUSE).0 as f64;
+                }
+                let (call, work_ns) = (ending.calls(), work_ns as f64);
+                let place = || Place { event, call, end, work_ns, active_ns };
+                let count = span.calls.len();
+                context = match span.contexts.get(guess as usize) {
+                    Some(own) if own.key == Some(ending.context()) && count < span.room => guess,
+                    _ => {
+                        let (op, region, earliest_event) = (sign.op, sign.region, *after_start_up);
+                        let call = Debut { op, region, place: place(), earliest_event };
+                        span.enter(counts, context, ending, &call)
+                    }
+                };
+                let turns = &mut span.contexts[context as usize].turns;
+                (turns.count, turns.last) = (turns.count + 1, span.calls.len() as u32);
+                span.calls.push((place(), context));
+            },
+        );
+        (self.work_ns, self.latest_work_ns, self.end) = (work_ns, latest_ns, Some(before));
         self.events += body.len() as u64;
     }
 
@@ -186,7 +212,7 @@ impl Counts {
         let mut frequent = FxHashMap::<u32, Turns>::default();
         // Where few calls share a context, skimming would cost more than it saves.
         let may_skim = 2 * span.contexts.len() <= span.calls.len();
-        for &Context { ref followed, turns, carried_ns } in &span.contexts {
+        for &Context { ref followed, turns, carried_ns, .. } in &span.contexts {
             self.seen[followed.marks[0] as usize].carried_ns += carried_ns as f64;
             for &at in followed.marks().iter().filter(|_| may_skim) {
                 if self.seen[at as usize].count >= FREQUENT.0 {
@@ -241,11 +267,11 @@ impl Counts {
     }
 
     /// Notes the marks that end at a call, and lists those that have come before or are single calls.
-    #[inline(never)]
-    fn follow(&mut self, marks: &Marks, call: &Debut, followed: &mut Followed) {
+    #[inline(always)]
+    fn follow(&mut self, ending: Ending, call: &Debut, followed: &mut Followed) {
         let debut = self.debuts.len();
         followed.count = 0;
-        for (kind, mark) in marks.all_latest().into_iter().enumerate() {
+        for (kind, mark) in ending.all().into_iter().enumerate() {
             let mut recur = |first: &Debut| {
                 self.seen.push(Recurrences::new(mark, kind, first));
                 self.seen.len() as u32 - 1

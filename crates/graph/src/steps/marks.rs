@@ -57,11 +57,6 @@ impl Sign {
         self.hashes[0]
     }
 
-    /// By shape.
-    pub fn all(body: &ChunkBody) -> Vec<Self> {
-        body.shapes.iter().map(Self::of).collect()
-    }
-
     fn of(&Shape { op, region, ref parts }: &Shape) -> Self {
         let first = parts.iter().find(|part| !matches!(part.kind, PartKind::OffCpu(_)));
         let class = match op {
@@ -95,50 +90,103 @@ impl Sign {
     }
 }
 
+/// Hashes of all calls up to each of the latest, without and with their details.
+type History = [[u64; 2]; HISTORY];
+
+/// Follows one rank's events from the first.
 #[derive(Clone, Debug)]
 pub(super) struct Marks {
-    /// Hashes of all calls up to each of the latest, without and with their details.
-    history: Box<[[u64; 2]; HISTORY]>,
+    history: Box<History>,
+    state: State,
+}
+
+/// It is apart from the history so that a chunk's loop can keep it in registers.
+#[derive(Clone, Copy, Debug, Default)]
+struct State {
     calls: usize,
-    region: RegionKey,
+    hashes: [u64; 2],
+    region: u64,
     /// Of the requests that were last posted in a row, how many are open; and whether any has ended.
     open: u32,
     is_completing: bool,
 }
 
+/// The marks that end at one call.
+#[derive(Clone, Copy)]
+pub(super) struct Ending<'a> {
+    history: &'a History,
+    calls: usize,
+    hashes: [u64; 2],
+}
+
 impl Default for Marks {
     fn default() -> Self {
-        Self {
-            history: Box::new([[0; 2]; HISTORY]),
-            calls: 0,
-            region: RegionKey::NONE,
-            open: 0,
-            is_completing: false,
-        }
+        Self { history: Box::new([[0; 2]; HISTORY]), state: State::default() }
     }
 }
 
 impl Marks {
-    pub fn calls(&self) -> u64 {
-        self.calls as u64
+    /// Shows `visit` each event of the next chunk, with its index, and the marks that end at it.
+    #[inline(always)]
+    pub fn read(&mut self, body: &ChunkBody, mut visit: impl FnMut(usize, &Sign, Option<Ending>)) {
+        let signs = Vec::from_iter(body.shapes.iter().map(Sign::of));
+        let (mut state, history) = (self.state, &mut *self.history);
+        for (index, &shape) in body.shape.iter().enumerate() {
+            let sign = &signs[shape as usize];
+            if state.takes(sign) {
+                let next = |detail: usize| {
+                    state.hashes[detail].wrapping_mul(BASE).wrapping_add(sign.hashes[detail])
+                };
+                let (calls, hashes) = (state.calls + 1, [next(0), next(1)]);
+                (state.calls, state.hashes) = (calls, hashes);
+                history[calls % HISTORY] = hashes;
+                visit(index, sign, Some(Ending { history, calls, hashes }));
+            } else {
+                visit(index, sign, None);
+            }
+        }
+        self.state = state;
     }
 
+    /// Takes the next chunk, and gives the events at which `mark` ends. That is of one `kind`, and its
+    /// last call has that `hash`. From here on, only marks of that kind are right.
+    #[inline(always)]
+    pub fn find(&mut self, body: &ChunkBody, mark: u64, (kind, hash): (usize, u64)) -> Vec<usize> {
+        let (length, detail) = (KINDS[kind].0, usize::from(KINDS[kind].1));
+        let own = |sign: Sign| (sign, sign.hashes[detail], sign.hash() == hash);
+        let signs = Vec::from_iter(body.shapes.iter().map(Sign::of).map(own));
+        let (mut state, history) = (self.state, &mut *self.history);
+        let (mut calls, mut all) = (state.calls, state.hashes[detail]);
+        // With room for all, the loop calls nothing, and so keeps its state in registers.
+        let (mut ends, mut count) = (vec![0u32; body.len()], 0);
+        for (index, &shape) in (0..).zip(&body.shape) {
+            let (sign, own, may_end) = &signs[shape as usize];
+            if state.takes(sign) {
+                (calls, all) = (calls + 1, all.wrapping_mul(BASE).wrapping_add(*own));
+                history[calls % HISTORY][detail] = all;
+                if *may_end {
+                    let earlier = history[calls.wrapping_sub(length) % HISTORY][detail];
+                    ends[count] = index;
+                    count += usize::from(mix(between(earlier, all, kind), kind as u64) == mark);
+                }
+            }
+        }
+        self.state = State { calls, hashes: [all; 2], ..state };
+        ends[..count].iter().map(|&index| index as usize).collect()
+    }
+}
+
+impl State {
     /// Says whether marks end at the next event, which they do if it communicates or begins work in
     /// another region. Polls that find nothing are left out, since their number differs from step to step.
     #[inline(always)]
-    pub fn push(&mut self, sign: &Sign) -> bool {
-        if !(sign.communicates || sign.is_work && sign.region != self.region) {
-            return false;
-        }
-        if !self.follow_requests(sign) {
-            return false;
-        }
-        let before = self.history[self.calls % HISTORY];
-        (self.calls, self.region) = (self.calls + 1, sign.region);
-        let next =
-            |detail: usize| before[detail].wrapping_mul(BASE).wrapping_add(sign.hashes[detail]);
-        self.history[self.calls % HISTORY] = [next(0), next(1)];
-        true
+    fn takes(&mut self, sign: &Sign) -> bool {
+        let is_call = match sign.communicates {
+            true => self.follow_requests(sign),
+            false => sign.is_work && sign.region.0 != self.region,
+        };
+        self.region = if is_call { sign.region.0 } else { self.region };
+        is_call
     }
 
     /// How many calls it takes to complete some requests depends on when their messages come. So
@@ -152,20 +200,27 @@ impl Marks {
         self.open = self.open.saturating_add(sign.opens).saturating_sub(sign.closes);
         self.open == 0 || !sign.only_completes
     }
+}
+
+impl Ending<'_> {
+    /// How many calls there have been, with this one.
+    #[inline(always)]
+    pub fn calls(&self) -> u64 {
+        self.calls as u64
+    }
 
     /// That of each kind.
     #[inline(always)]
-    pub fn all_latest(&self) -> [u64; KIND_COUNT] {
+    pub fn all(&self) -> [u64; KIND_COUNT] {
         let mut all = [0; KIND_COUNT];
         for (kind, mark) in all.iter_mut().enumerate() {
-            *mark = self.latest(kind);
+            *mark = self.of(kind);
         }
         all
     }
 
-    /// The latest mark of a kind.
     #[inline(always)]
-    pub fn latest(&self, kind: usize) -> u64 {
+    pub fn of(&self, kind: usize) -> u64 {
         mix(self.run(kind), kind as u64)
     }
 
@@ -178,9 +233,15 @@ impl Marks {
     #[inline(always)]
     fn run(&self, kind: usize) -> u64 {
         let (length, detail) = (KINDS[kind].0, usize::from(KINDS[kind].1));
-        let at = |ago: usize| self.history[(self.calls + HISTORY - ago) % HISTORY][detail];
-        at(0).wrapping_sub(at(length).wrapping_mul(POWERS[kind]))
+        let earlier = self.history[self.calls.wrapping_sub(length) % HISTORY][detail];
+        between(earlier, self.hashes[detail], kind)
     }
+}
+
+/// The hash of a run of a kind's length, from those of all calls before it and up to its end.
+#[inline(always)]
+fn between(earlier: u64, all: u64, kind: usize) -> u64 {
+    all.wrapping_sub(earlier.wrapping_mul(POWERS[kind]))
 }
 
 const POWERS: [u64; KIND_COUNT] = {

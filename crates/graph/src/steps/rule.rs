@@ -7,13 +7,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use ripplecast_trace::words::{count, near_names, time};
-use ripplecast_trace::{ChunkBody, Op, RankId, Step, StepChoice};
+use ripplecast_trace::{ChunkBody, Op, RankId, Step, StepChoice, with_newer_instructions};
 use serde::{Deserialize, Serialize};
 
 use super::finder::Finder;
 use super::groups::MAX_GROUPS;
 use super::level::{self, Level};
-use super::marks::{Marks, Sign};
+use super::marks::{KIND_COUNT, Marks};
 use super::period::{Cut, Period, RankPattern, Shape};
 use super::visits::Visits;
 use crate::BuildError;
@@ -357,16 +357,16 @@ impl Labeller {
             Way::Periods { cut, skipped, each } => {
                 let after =
                     |recurrences: u32| step(recurrences.checked_sub(skipped).map(|it| it / each));
-                let (signs, mut first) = (Sign::all(body), 0);
-                for (index, &shape) in body.shape.iter().enumerate() {
-                    let sign = &signs[shape as usize];
-                    if self.marks.push(sign)
-                        && self.is_at(cut.mark, sign)
-                        && first_event + index as u64 >= cut.first_event
-                    {
-                        body.step[first..=index].fill(after(self.recurrences));
-                        (first, self.recurrences) = (index + 1, self.recurrences + 1);
-                    }
+                let ends = with_newer_instructions(
+                    #[inline(always)]
+                    || self.ends(cut.mark, body),
+                );
+                let mut first = 0;
+                for index in
+                    ends.into_iter().filter(|&it| first_event + it as u64 >= cut.first_event)
+                {
+                    body.step[first..=index].fill(after(self.recurrences));
+                    (first, self.recurrences) = (index + 1, self.recurrences + 1);
                 }
                 body.step[first..].fill(after(self.recurrences));
                 let [start, end] = [cut.start_event, cut.last_event.saturating_add(1)]
@@ -377,13 +377,21 @@ impl Labeller {
         }
     }
 
+    /// The events of the next chunk at which `mark` ends.
     #[inline(always)]
-    fn is_at(&mut self, mark: u64, sign: &Sign) -> bool {
-        if let Some((kind, hash)) = self.kind {
-            return sign.hash() == hash && self.marks.latest(kind) == mark;
+    fn ends(&mut self, mark: u64, body: &ChunkBody) -> Vec<usize> {
+        if let Some(kind) = self.kind {
+            return self.marks.find(body, mark, kind);
         }
-        let kind = self.marks.all_latest().iter().position(|&latest| latest == mark);
-        self.kind = kind.map(|kind| (kind, sign.hash()));
-        self.kind.is_some()
+        let (mut ends, kind) = (Vec::new(), &mut self.kind);
+        self.marks.read(body, |index, sign, ending| {
+            let Some(ending) = ending else { return };
+            let mut kinds = kind.map_or(0..KIND_COUNT, |(kind, _)| kind..kind + 1);
+            if let Some(found) = kinds.find(|&kind| ending.of(kind) == mark) {
+                kind.get_or_insert((found, sign.hash()));
+                ends.push(index);
+            }
+        });
+        ends
     }
 }

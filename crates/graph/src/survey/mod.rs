@@ -146,6 +146,15 @@ pub struct Survey {
     pub(crate) is_glance: bool,
 }
 
+/// Samples are large, so only their keys are sorted, and each is then moved once.
+pub(crate) fn sort(samples: &mut Vec<Sample>) {
+    let place = |(index, sample): (usize, &Sample)| sample.key >> 32 << 32 | index as u64;
+    let mut order = Vec::from_iter(samples.iter().enumerate().map(place));
+    order.sort_unstable();
+    *samples = order.iter().map(|&place| samples[place as u32 as usize]).collect();
+    samples.chunk_by_mut(|a, b| a.key >> 32 == b.key >> 32).for_each(<[_]>::sort_unstable);
+}
+
 /// The limit on a hash that so many of all `events` meet.
 pub(crate) fn sample_below(sampled: u64, events: u64) -> u64 {
     (u64::MAX / events.max(1)).saturating_mul(sampled)
@@ -230,8 +239,8 @@ impl Survey {
     pub(crate) fn sorted(mut self) -> Self {
         self.ranks.sort_unstable_by_key(|rank| rank.rank);
         self.marks.sort_unstable();
-        self.samples.sort_unstable();
-        self.fit_samples.sort_unstable();
+        sort(&mut self.samples);
+        sort(&mut self.fit_samples);
         self
     }
 
