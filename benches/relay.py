@@ -9,6 +9,8 @@ ONE_CLOCK = "--jitter share=2%,pattern=coscheduled"
 CASES = [
     ("split", 1200, "--jitter share=2%"),
     ("split", 1200, "--slow-comm region=halo,by=20%"),
+    ("split", 1200, "--jitter node=17,share=2%"),
+    ("split-uncut", 1200, "--jitter share=2%"),
     ("solver", 1550, ONE_CLOCK),
     ("coupled", 47, "--jitter share=2%"),
 ]

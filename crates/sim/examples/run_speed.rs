@@ -86,8 +86,10 @@ fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> 
     if segment.len() < 2 || !Unpacker::suits(model) {
         return Ok(());
     }
+    let scratch = Arc::default();
     for in_strips in [[false; REPEATS], [true; REPEATS]].concat() {
-        let (mut unpacker, mut events) = (Unpacker::new(model, WindowId(segment.start), None)?, 0.);
+        let (mut unpacker, mut events) =
+            (Unpacker::new((model, Arc::clone(&scratch)), WindowId(segment.start), None)?, 0.);
         let began = cpu_time::ThreadTime::now();
         for window in (segment.start..segment.end - 1).take(SLAB_WINDOWS).map(WindowId) {
             let reads = Unpacker::reads(model, window);
@@ -104,6 +106,7 @@ fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> 
             "    an event takes {unpack_ns:.2} ns to unpack, {:.2} bytes, and {sweep_ns:.3} ns to sweep, with a lag of {lag:.2}",
             bytes as f64 / events
         );
+        slab.recycle(&scratch, u64::MAX);
     }
     Ok(())
 }

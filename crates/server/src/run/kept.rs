@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ripplecast_sim::{Read, Task, Workspace};
+use ripplecast_sim::{Read, Scratch, Task, Workspace};
 use ripplecast_tile::{Part, WindowId};
 use rustc_hash::FxHashMap;
 
@@ -43,6 +43,8 @@ struct Shelf {
     shape: (GraphKey, Vec<u32>),
     /// Each with its partition.
     workspaces: Vec<(u32, Instant, Workspace)>,
+    /// For relays, of one graph.
+    scratch: Option<(Weak<Graph>, Instant, Arc<Scratch>)>,
     is_swept: bool,
 }
 
@@ -55,6 +57,7 @@ impl Shelf {
         self.programs.retain(|_, own| now - own.used < programs_after);
         self.bytes = self.programs.values().map(|own| own.bytes).sum();
         self.workspaces.retain(|&(_, used, _)| now - used < workspaces_after);
+        self.scratch.take_if(|(_, used, _)| now - *used >= workspaces_after);
     }
 
     /// Whether they are on the shelf afterwards.
@@ -88,7 +91,9 @@ fn keep(server: &Server, change: impl FnOnce(&mut Shelf)) {
             tokio::time::sleep(SWEEP_EVERY).await;
             let mut shelf = kept.0.lock();
             shelf.drop_unused(PROGRAMS_KEPT_FOR, UNUSED_AFTER);
-            shelf.is_swept = !(shelf.programs.is_empty() && shelf.workspaces.is_empty());
+            shelf.is_swept = !(shelf.programs.is_empty()
+                && shelf.workspaces.is_empty()
+                && shelf.scratch.is_none());
             if !shelf.is_swept {
                 return;
             }
@@ -111,9 +116,27 @@ pub(super) fn tiles(server: &Server, graph: &Arc<Graph>, read: &Read) -> Option<
     let bytes = tiles.iter().map(|tile| (tile.len() + size_of::<Bytes>()) as u64).sum();
     let (used, _graph) = (Instant::now(), Arc::downgrade(graph));
     let programs = Programs { tiles: tiles.clone(), bytes, used, _graph };
-    let limit_bytes = (server.config.memory_bytes / PROGRAMS_PART).min(memory::free_bytes(server));
+    let limit_bytes = limit_bytes(server);
     keep(server, |shelf| _ = shelf.offer(key, programs, limit_bytes));
     Some(tiles)
+}
+
+/// What earlier slabs of the graph have left.
+pub(super) fn scratch(server: &Server, graph: &Arc<Graph>) -> Arc<Scratch> {
+    let mut own = Arc::default();
+    keep(server, |shelf| {
+        if let Some((_, _, kept)) = shelf.scratch.take_if(|it| it.0.as_ptr() == Arc::as_ptr(graph))
+        {
+            own = kept;
+        }
+        shelf.scratch = Some((Arc::downgrade(graph), Instant::now(), Arc::clone(&own)));
+    });
+    own
+}
+
+/// What programs may take, and the buffers of slabs too.
+pub(super) fn limit_bytes(server: &Server) -> u64 {
+    (server.config.memory_bytes / PROGRAMS_PART).min(memory::free_bytes(server))
 }
 
 /// The workspace that the same partition of such a task left, or an empty one.

@@ -291,10 +291,21 @@ impl Planner<'_> {
 
     /// Every worker by itself, with the windows that it holds whole.
     fn lone_servers(&self) -> Vec<GroupPlan> {
+        let groups = self.each_alone(|member| self.mixed(&[member], 0..0), Row::whole_holders);
+        let spare = if groups.len() > 1 { RELAYED_SLOTS } else { 0 };
+        groups.into_iter().map(|own| GroupPlan { slots: own.slots + spare, ..own }).collect()
+    }
+
+    /// A group for each worker, with the rows that it is among the `holders` of.
+    fn each_alone(
+        &self,
+        group: impl Fn(&Member) -> GroupPlan,
+        holders: impl Fn(&Row) -> Vec<ServerId>,
+    ) -> Vec<GroupPlan> {
         let workers = self.workers.iter().chain(self.apart);
-        let mut groups = BTreeMap::from_iter(workers.map(|&it| (it.id, self.mixed(&[it], 0..0))));
+        let mut groups = BTreeMap::from_iter(workers.map(|&it| (it.id, group(it))));
         for row in self.rows {
-            for (place, holder) in row.whole_holders().into_iter().enumerate() {
+            for (place, holder) in holders(row).into_iter().enumerate() {
                 let Some(GroupPlan { home, copies, .. }) = groups.get_mut(&holder) else {
                     continue;
                 };
@@ -305,8 +316,7 @@ impl Planner<'_> {
                 }
             }
         }
-        let spare = if groups.len() > 1 { RELAYED_SLOTS } else { 0 };
-        groups.into_values().map(|own| GroupPlan { slots: own.slots + spare, ..own }).collect()
+        groups.into_values().collect()
     }
 
     /// Every worker, once: those that hold each row of tiles, and then the rest.
@@ -348,29 +358,29 @@ impl Planner<'_> {
         }
     }
 
-    /// For following a difference: the servers that hold the tiles where it begins, each by itself,
-    /// with one partition a task and a task for each core.
+    /// For following a difference: the servers that hold whole windows, or else the tiles where it
+    /// begins. Each is by itself, with one partition a task and a task for each core.
     fn singles(&self) -> Vec<GroupPlan> {
         let first = self.model.selected_shards().next().unwrap_or_default();
-        let held = |member: &Member, is_first: bool| {
-            let holds = |row: &&Row| {
+        // A wave would wait a trip for each shard that it reaches elsewhere.
+        let holders = |row: &Row| match row.whole_holders() {
+            whole if whole.is_empty() => {
                 let cells = row.cells.iter().filter(|cell| cell.shards.contains(&first.0));
-                let place = cells.flat_map(|cell| &cell.holders).position(|&id| id == member.id);
-                place.is_some_and(|place| (place == 0) == is_first)
-            };
-            Vec::from_iter(self.rows.iter().filter(holds))
+                cells.flat_map(|cell| cell.holders.clone()).collect()
+            }
+            whole => whole,
         };
-        let single = |&member: &&Member| GroupPlan {
+        let single = |member: &Member| GroupPlan {
             servers: vec![member.id],
             bounds: vec![0, self.model.plan().shards.len() as u32],
-            home: span(held(member, true)),
-            copies: held(member, false).into_iter().map(|row| row.windows.clone()).collect(),
+            home: 0..0,
+            copies: Vec::new(),
             cores: member.cores,
             // The tiles that are awake run twice, and are whole.
             slots: (2 * self.open_windows(&[member])).min(member.cores.into()) as usize,
             in_flight: 1,
         };
-        let mut groups = Vec::from_iter(self.workers.iter().chain(self.apart).map(single));
+        let mut groups = self.each_alone(single, holders);
         let holds = |group: &GroupPlan| !group.home.is_empty() || !group.copies.is_empty();
         if groups.iter().any(holds) {
             groups.retain(holds);

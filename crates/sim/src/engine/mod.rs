@@ -36,7 +36,7 @@ pub use difference::{Shift, difference};
 pub use memory::Workspace;
 use slots::Batch;
 pub use state::{Checkpoint, ShardState};
-pub use sweep::{Slab, Unpacker};
+pub use sweep::{Scratch, Slab, Unpacker};
 pub(crate) use tile_run::{Events, Setting};
 
 use crate::detail::Log;

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_sim::{Checkpoint, InstructionSet, LocalRun, MemoryGraph, Model, Outline, Output};
-use ripplecast_sim::{Read, Replayer, Scenario, SimError, Slab, Source, Task, Unpacker, run_task};
+use ripplecast_sim::{
+    Read, Replayer, Scenario, Scratch, SimError, Slab, Source, Task, Unpacker, run_task,
+};
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::WindowId;
 use ripplecast_trace::{MemoryTrace, TraceBuilder};
@@ -34,6 +36,8 @@ struct Counts {
     slabs: usize,
     overlapped: usize,
     passed: usize,
+    /// All slabs of one graph share it, whatever their scenario.
+    scratch: Arc<Scratch>,
 }
 
 /// Gives a slab its start a shard at a time, and makes it go as far as it can after each.
@@ -62,6 +66,7 @@ fn sweep(mut slab: Slab, start: Option<Checkpoint>, counts: &mut Counts) -> Chec
     assert!(count <= Slab::PARTS);
     counts.overlapped += usize::from(overlaps);
     counts.passed += slab.cuts_passed_over();
+    slab.recycle(&counts.scratch, u64::MAX);
     end.unwrap()
 }
 
@@ -75,7 +80,8 @@ fn swept(
     let mut is_ahead = true;
     while !windows.is_empty() {
         let known = state.as_ref().filter(|_| !std::mem::take(&mut is_ahead));
-        let mut unpacker = Unpacker::new(model, WindowId(windows.start), known).unwrap();
+        let mut unpacker =
+            Unpacker::new((model, counts.scratch.clone()), WindowId(windows.start), known).unwrap();
         while !windows.is_empty() && unpacker.takes_more() {
             unpacker.add(&read(graph, &Unpacker::reads(model, WindowId(windows.start)))).unwrap();
             windows.start += 1;

@@ -64,6 +64,8 @@ pub(super) struct Swept {
     pub end: BlobRef,
     /// Apart from waiting for the baton.
     pub took: Duration,
+    /// See [`Slab::lag`].
+    pub lag: f64,
     pub effort: Effort,
 }
 
@@ -329,7 +331,7 @@ impl Sweeper<'_> {
         let SweepSlab { ref terms, first, end, .. } = *self.request;
         let (began, mut effort, mut waited) = (Instant::now(), Effort::default(), Duration::ZERO);
         let (mut held, mut slab) = self.unpack_ahead(begun, (&mut effort, &mut waited)).await?;
-        let baton = self.batons.at(Place { window: end, ..first });
+        let (baton, lag) = (self.batons.at(Place { window: end, ..first }), slab.lag());
         let state = loop {
             let next = slab.windows().end;
             let state = if slab.windows().is_empty() {
@@ -357,7 +359,7 @@ impl Sweeper<'_> {
         (effort.frames, effort.frame_bytes) = (1, state.len() as u64);
         let end = self.server.store.put(terms.owner, state).await?;
         baton.send_replace(vec![Baton::Saved(end)]);
-        Ok(Swept { end, took: began.elapsed().saturating_sub(waited), effort })
+        Ok(Swept { end, took: began.elapsed().saturating_sub(waited), lag, effort })
     }
 
     /// All of the start, encoded.
@@ -380,7 +382,9 @@ impl Sweeper<'_> {
         effort: &mut Effort,
     ) -> Result<Slab, ApiError> {
         let Self { server, graph, model, batons, request } = *self;
-        let mut unpacker = Unpacker::new(model, WindowId(windows.start), known).map_err(failure)?;
+        let mut unpacker =
+            Unpacker::new((model, kept::scratch(server, graph)), WindowId(windows.start), known)
+                .map_err(failure)?;
         let read = |window| async move {
             let reads = Unpacker::reads(model, WindowId(window));
             let (own, held, wanted) = (server.clone(), graph.clone(), reads.clone());
@@ -425,6 +429,8 @@ impl Sweeper<'_> {
     ) -> Result<(Bytes, Nanos, Duration), ApiError> {
         let (over, (sender, result)) = (CancellationToken::new(), oneshot::channel());
         let (_until_dropped, batons) = (over.clone().drop_guard(), self.batons.clone());
+        let (scratch, most_bytes) =
+            (kept::scratch(self.server, self.graph), kept::limit_bytes(self.server));
         let work = move || {
             stop::watch(move || over.is_cancelled());
             let outcome =
@@ -432,6 +438,7 @@ impl Sweeper<'_> {
             sender.send(outcome.unwrap_or_else(|| Err(given_up()))).ok();
             // Freeing the slab is no longer urgent.
             crate::start::lower_priority(8);
+            slab.recycle(&scratch, most_bytes);
         };
         let thread = std::thread::Builder::new().name("sweep".into()).spawn(work);
         thread.map_err(|error| ApiError::unavailable(format!("cannot start a thread: {error}")))?;

@@ -135,8 +135,8 @@ impl<'a> Sweeps<'a> {
             };
             self.sent.remove(&id);
             match outcome {
-                Ok(Swept { end, took, effort }) => {
-                    tracing::debug!(?windows, %server, ?took, ?effort, "a slab was swept");
+                Ok(Swept { end, took, lag, effort }) => {
+                    tracing::debug!(?windows, %server, ?took, lag, ?effort, "a slab was swept");
                     self.relay.handle_success(id, took);
                     self.leader.shared.lock().results.add_effort(server, effort);
                     return self.handle_start(windows.end, end).map(|()| windows.end);

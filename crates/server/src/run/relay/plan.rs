@@ -265,7 +265,9 @@ impl Setting<'_> {
         // With smaller ones, the batons would take longer than unpacking the first and running the last.
         let longest = self.chains.iter().map(|own| self.events(own)).fold(0., f64::max);
         let least = (longest * self.baton_ns() / (instructions * (ENGINE_NS + UNPACK_NS))).sqrt();
-        let most = (self.all_events() / self.cores as f64 / 2.).max(least).min(fitting);
+        // Two slabs in a row on one core could not overlap.
+        let each = if self.waits_for_sweeps() { 1.25 } else { 0.5 };
+        let most = (self.all_events() / self.cores as f64 * each).max(least).min(fitting);
         let mut slabs = Vec::new();
         for chain in self.chains.iter().filter(|chain| self.events(chain) > most) {
             let rows =

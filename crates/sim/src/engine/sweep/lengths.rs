@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use ripplecast_tile::program::{LANES, Mask};
 
+use super::scratch::Scratch;
 use crate::vector::{Lanes, Vector, Word, prefetch};
 
 const HEAD_BYTES: usize = 2;
@@ -95,9 +96,13 @@ impl Lengths {
         *own = (i64::from_le_bytes(*own) + more_ns).to_le_bytes();
     }
 
-    /// All of it in another order, in no more memory than that takes. Also gives each part's place.
-    pub fn gathered(&self, parts: impl Iterator<Item = Range<usize>>) -> (Self, Vec<usize>) {
-        let mut bytes = Vec::with_capacity(self.used + REACH);
+    /// All of it in another order. Also gives each part's place.
+    pub fn gathered(
+        &self,
+        parts: impl Iterator<Item = Range<usize>>,
+        scratch: &Scratch,
+    ) -> (Self, Vec<usize>) {
+        let mut bytes = scratch.take_buffer(self.used + REACH);
         let copy = |part: Range<usize>| {
             bytes.extend_from_slice(&self.bytes[part.clone()]);
             bytes.len() - part.len()
@@ -105,6 +110,10 @@ impl Lengths {
         let places = parts.map(copy).collect();
         bytes.extend([0; REACH]);
         (Self { bytes, used: self.used }, places)
+    }
+
+    pub fn into_buffer(self) -> Vec<u8> {
+        self.bytes
     }
 
     /// The column of so many operations that begins at `next`, which it moves past that.

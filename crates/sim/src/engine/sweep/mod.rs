@@ -14,6 +14,7 @@ mod pricing;
 mod rounding;
 mod route;
 mod router;
+mod scratch;
 mod strips;
 mod unpack;
 mod wavefront;
@@ -23,9 +24,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ripplecast_tile::{Decoder, ShardId, WindowId};
+use ripplecast_tile::{ShardId, WindowId};
 use ripplecast_trace::Nanos;
 
+pub use self::scratch::Scratch;
+use self::scratch::Tools;
 use self::unpack::{Course, Unpacking};
 use self::wavefront::Wavefront;
 use super::dense::{Turn, checkpoint};
@@ -37,7 +40,8 @@ use crate::{Costs, Model};
 pub struct Unpacker {
     model: Arc<Model>,
     windows: Range<u32>,
-    decoder: Decoder,
+    scratch: Arc<Scratch>,
+    tools: Tools,
     variants: Vec<Unpacking>,
 }
 
@@ -79,7 +83,7 @@ impl Unpacker {
 
     /// If the `start` is known already, it [takes](Self::takes_more) any window.
     pub fn new(
-        model: &Arc<Model>,
+        (model, scratch): (&Arc<Model>, Arc<Scratch>),
         first: WindowId,
         start: Option<&Checkpoint>,
     ) -> Result<Self, SimError> {
@@ -93,7 +97,7 @@ impl Unpacker {
         };
         let variants = (0..model.variants()).map(variant).collect::<Result<_, SimError>>()?;
         let (model, windows) = (model.clone(), first.0..first.0);
-        Ok(Self { model, windows, decoder: Decoder::default(), variants })
+        Ok(Self { tools: scratch.take_tools(&model), model, windows, scratch, variants })
     }
 
     /// The tiles that it needs of a window.
@@ -109,7 +113,7 @@ impl Unpacker {
     /// Whether it can take the next window. A segment's last leaves no state, and so has no use.
     pub fn takes_more(&self) -> bool {
         self.windows.end + 1 < self.model.segment_of(WindowId(self.windows.start)).end
-            && self.variants.iter().all(|own| own.takes_more(&self.model))
+            && self.variants.iter().all(|own| own.takes_more(&self.model, &self.tools))
     }
 
     /// Takes what [`Self::reads`] names for the next window.
@@ -118,7 +122,7 @@ impl Unpacker {
             return Err(SimError::Inconsistent("tiles came that were not asked for"));
         }
         for variant in &mut self.variants {
-            variant.add(&self.model, &mut self.decoder, tiles)?;
+            variant.add(&self.model, (&mut self.tools, &self.scratch), tiles)?;
         }
         self.windows.end += 1;
         Ok(())
@@ -131,7 +135,8 @@ impl Unpacker {
 
     /// If the next slab could be swept at the same time, it may go `in_strips`.
     pub fn finish(self, in_strips: bool) -> Slab {
-        let Self { model, windows, variants, .. } = self;
+        let Self { model, windows, scratch, tools, variants } = self;
+        scratch.keep_tools(tools);
         let mut variants = Vec::from_iter(variants.into_iter().map(Unpacking::finish));
         let (mut strips, mut wavefronts) = (Vec::new(), Vec::new());
         let is_local = |own: &Course| {
@@ -146,6 +151,7 @@ impl Unpacker {
             let all = variants.iter().map(|course| Wavefront::new(course, &strips));
             wavefronts = all.collect::<Option<_>>().unwrap_or_default();
         }
+        strips.truncate(wavefronts.iter().map(Wavefront::phases).max().unwrap_or(0));
         if wavefronts.is_empty() {
             strips = vec![Vec::from_iter(0..model.plan().shards.len())];
             variants.iter_mut().for_each(|course| clocks::prepare(&model, course));
@@ -155,7 +161,7 @@ impl Unpacker {
 }
 
 impl Slab {
-    pub const PARTS: usize = strips::MOST_STRIPS;
+    pub const PARTS: usize = strips::MOST_PHASES;
 
     pub fn windows(&self) -> Range<u32> {
         self.windows.clone()
@@ -242,6 +248,12 @@ impl Slab {
     /// How many cuts it has reached without running the events before them, in all variants.
     pub fn cuts_passed_over(&self) -> usize {
         self.variants.iter().map(|own| own.passed).sum()
+    }
+
+    /// Leaves its memory to later slabs, unless they have `most_bytes` already.
+    pub fn recycle(self, scratch: &Scratch, most_bytes: u64) {
+        let windows = self.variants.into_iter().flat_map(|own| own.windows);
+        scratch.keep_buffers(windows.map(|own| own.lengths.into_buffer()), most_bytes as usize);
     }
 
     /// Whether it has given all of its end.

@@ -19,8 +19,8 @@ use crate::engine::slots::{InletSlots, Origins as Naming, STRAY};
 use crate::vector::{Lanes, Narrow, Vector, Vectorised, prefetch};
 
 /// The routes that are remembered have up to so many instructions between them, or are one.
-const KNOWN_INSTRUCTIONS: usize = 4 << 20;
-const KNOWN_ROUTES: usize = 32;
+const KNOWN_INSTRUCTIONS: usize = 5 << 19;
+pub(super) const KNOWN_ROUTES: usize = 32;
 
 /// All of a tile that a route depends on, but for its pieces.
 #[derive(Debug, PartialEq, Eq)]
@@ -49,8 +49,6 @@ pub(super) struct Router {
     /// By shard, then by slot, its place among the window's values.
     places: Vec<Vec<i32>>,
     posters: Posters,
-    /// Of all the routes that it has made.
-    pub bytes: usize,
 }
 
 impl Router {
@@ -63,7 +61,7 @@ impl Router {
         }
         let (places, (known, posters)) =
             (vec![vec![]; first_bundles.len() - 1], Default::default());
-        Self { first_bundles, ranks, known, places, posters, bytes: 0 }
+        Self { first_bundles, ranks, known, places, posters }
     }
 
     pub fn route(
@@ -81,7 +79,6 @@ impl Router {
             None => {
                 let make = Make { model, router: self, tiles: &tiles, pieces, ends_at_cut };
                 let route = model.instructions.run(make)?;
-                self.bytes += route.bytes();
                 Known { ends_at_cut, tiles, pieces: pieces.to_vec(), route: route.into() }
             }
         };

@@ -10,10 +10,12 @@ use ripplecast_tile::program::LANES;
 
 use super::route::{Column, Route};
 
-pub(super) const MOST_STRIPS: usize = 16;
+const MOST_STRIPS: usize = 16;
+/// With the empty ones that follow.
+pub(super) const MOST_PHASES: usize = MOST_STRIPS * 3 / 2;
 const NONE: u32 = u32::MAX;
 
-/// Takes each shard's bundles, and gives each strip's shards.
+/// Takes each shard's bundles, and gives each strip's shards. Half as many empty strips follow.
 pub(super) fn strips(route: &Route, bundles: &[Range<usize>]) -> Vec<Vec<usize>> {
     let neighbours = neighbours(route, bundles.last().map_or(0, |own| own.end));
     let far = distances(&neighbours, 0).into_iter().zip(0..).max().map_or(0, |own| own.1);
@@ -23,7 +25,10 @@ pub(super) fn strips(route: &Route, bundles: &[Range<usize>]) -> Vec<Vec<usize>>
     };
     let mut shards = Vec::from_iter(0..bundles.len());
     shards.sort_by_key(|&shard| mean(&bundles[shard]));
-    shards.chunks(shards.len().div_ceil(MOST_STRIPS)).map(<[_]>::to_vec).collect()
+    let mut all =
+        Vec::from_iter(shards.chunks(shards.len().div_ceil(MOST_STRIPS)).map(<[_]>::to_vec));
+    all.resize(all.len() * 3 / 2, Vec::new());
+    all
 }
 
 /// For each bundle, those that it waits for or holds up with no collective in between.

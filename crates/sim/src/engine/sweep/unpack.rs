@@ -5,21 +5,22 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_tile::program::{LANES, Mask};
-use ripplecast_tile::{Arrival, Decoder, ShardId};
+use ripplecast_tile::{Arrival, ShardId};
 use ripplecast_trace::{Nanos, RankId};
 
 use super::boundary::{Boundary, rows};
 use super::clocks::Memory as Clocks;
 use super::lengths::Lengths;
 use super::origins::Origins;
-use super::pricing::{Price, Priced};
+use super::pricing::Price;
 use super::rounding::Unrounded;
 use super::route::Route;
-use super::router::{Router, Wired};
+use super::router::{KNOWN_ROUTES, Wired};
+use super::scratch::{Scratch, Tools};
 use crate::effects::Effects;
 use crate::engine::SimError;
 use crate::engine::dense::Turn;
-use crate::engine::memory::{Spares, Width, either};
+use crate::engine::memory::{Width, either};
 use crate::engine::state::{ShardState, after_cut};
 use crate::engine::tile_run::TileRun;
 use crate::noise::Detours;
@@ -79,9 +80,6 @@ pub(super) struct Unpacking {
     /// The next.
     turn: Turn,
     course: Course,
-    router: Router,
-    priced: Priced,
-    spares: Spares,
 }
 
 impl Unpacking {
@@ -104,14 +102,13 @@ impl Unpacking {
                 ..ShardState::default()
             });
         }
-        let (priced, spares) = Default::default();
-        Self { turn, course, router: Router::new(model), priced, spares }
+        Self { turn, course }
     }
 
     /// Single events are priced with their fractions, so those must then be known.
-    pub fn takes_more(&self, model: &Model) -> bool {
+    pub fn takes_more(&self, model: &Model, tools: &Tools) -> bool {
         let rules = &model.variants[self.turn.variant as usize];
-        (0..).zip(self.router.first_bundles.windows(2)).all(|(shard, own)| {
+        (0..).zip(tools.router.first_bundles.windows(2)).all(|(shard, own)| {
             self.course.unrounded[own[0]..own[1]].iter().all(|&lanes| lanes == 0)
                 || !rules.changes_an_event(model.plan(), self.turn.window, ShardId(shard))
         })
@@ -131,10 +128,10 @@ impl Unpacking {
     fn price(
         &mut self,
         model: &Model,
-        (decoder, tile): (&mut Decoder, &Bytes),
+        (Tools { decoder, spares, priced, router }, tile): (&mut Tools, &Bytes),
         at: usize,
     ) -> Result<Wired, SimError> {
-        let Self { turn, course, router, priced, spares } = self;
+        let Self { turn, course } = self;
         let (setting, is_first) =
             (turn.setting(model, ShardId(at as u32)), course.windows.is_empty());
         let mut state = std::mem::take(&mut course.states[at]);
@@ -166,18 +163,17 @@ impl Unpacking {
     pub fn add(
         &mut self,
         model: &Model,
-        decoder: &mut Decoder,
+        (tools, scratch): (&mut Tools, &Scratch),
         tiles: &[Bytes],
     ) -> Result<(), SimError> {
-        self.priced.clear();
-        let wired =
-            tiles.iter().enumerate().map(|(at, tile)| self.price(model, (decoder, tile), at));
+        tools.priced.clear();
+        let wired = tiles.iter().enumerate().map(|(at, tile)| self.price(model, (tools, tile), at));
         let wired = wired.collect::<Result<_, _>>()?;
-        let Self { turn, course, router, priced, .. } = self;
+        let (Self { turn, course }, Tools { router, priced, .. }) = (self, tools);
         let ends_at_cut = model.plan().windows[turn.window.index()].cut;
         let route = router.route(model, (wired, ends_at_cut), &priced.pieces)?;
         let part = |&at: &u32| priced.stages[at as usize]..priced.stages[at as usize + 1];
-        let (lengths, places) = priced.lengths.gathered(route.stages.iter().map(part));
+        let (lengths, places) = priced.lengths.gathered(route.stages.iter().map(part), scratch);
         if !priced.unrounded.is_empty() {
             let mut moved = vec![0; places.len()];
             route.stages.iter().zip(&places).for_each(|(&at, &to)| moved[at as usize] = to);
@@ -198,8 +194,16 @@ impl Unpacking {
             course.unrounded.fill(0);
         }
         let cuts = route.cuts.iter().map(|cut| places[cut.mark.stages]).collect();
+        if !course
+            .windows
+            .iter()
+            .rev()
+            .take(KNOWN_ROUTES)
+            .any(|own| Arc::ptr_eq(&own.route, &route))
+        {
+            course.route_bytes += route.bytes();
+        }
         course.windows.push(Window { route, lengths, cuts });
-        course.route_bytes = router.bytes;
         let plan = model.plan();
         course.recorded_ns +=
             (plan.windows[turn.window.index()].end - plan.window_start(turn.window)).0;

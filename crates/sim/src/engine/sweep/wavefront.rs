@@ -197,7 +197,19 @@ impl Order {
             own.clocks[boundary.bundles[shard].clone()].fill(strip);
             own.carried[boundary.entering[shard].clone()].fill(strip);
         }
+        let last = strips.iter().rposition(|own| !own.is_empty()).unwrap_or(0);
         for (at, window) in windows.iter().enumerate() {
+            // The last strip goes on as if others lay beyond it. Otherwise all that it holds up would
+            // be one phase, which the first of those shards would have to wait for.
+            let bundles = |strip: &[usize]| {
+                Vec::from_iter(strip.iter().flat_map(|&it| boundary.bundles[it].clone()))
+            };
+            let spread =
+                bundles(&strips[0]).into_iter().map(|it| own.clocks[it]).max().unwrap_or(0);
+            let least = (last + usize::from(spread.saturating_sub(1))).min(strips.len() - 1) as u8;
+            bundles(&strips[last])
+                .into_iter()
+                .for_each(|it| own.clocks[it] = own.clocks[it].max(least));
             own.window(at, window);
             stop::check();
         }
@@ -260,6 +272,11 @@ impl Wavefront {
             Width::Wide(own) => size_of_val(&*own.ring) + size_of_val(&*own.carried),
         };
         (spans + memory) as u64
+    }
+
+    /// No shard ends in a later one.
+    pub fn phases(&self) -> usize {
+        self.order.ends.iter().max().map_or(0, |&last| usize::from(last) + 1)
     }
 
     /// The phase that ends a shard.
