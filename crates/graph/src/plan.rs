@@ -100,8 +100,8 @@ fn communicators(ranks: &[RankSurvey], rank_node: &[u32]) -> Vec<Communicator> {
     let mut by_node: Vec<_> = ranks.iter().zip(rank_node).collect();
     by_node.sort_by_key(|&(_, node)| node);
     for (rank, &node) in by_node {
-        for &(id, _) in &rank.comms {
-            let empty = Communicator { id, members: 0, nodes: 1 };
+        for &(id, collectives) in &rank.comms {
+            let empty = Communicator { id, members: 0, nodes: 1, collectives };
             let (communicator, last_node) = all.entry(id).or_insert((empty, node));
             communicator.members += 1;
             communicator.nodes += u32::from(std::mem::replace(last_node, node) != node);

@@ -59,6 +59,7 @@ pub(crate) struct Communicator {
     pub id: u64,
     pub members: u32,
     pub nodes: u32,
+    pub collectives: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,6 +137,12 @@ impl Recipe {
     /// Whether `window` is expected to end at a cut.
     pub fn likely_cut(&self, window: u32) -> bool {
         self.boundaries.get(window as usize).is_some_and(|boundary| boundary.quiet)
+    }
+
+    /// About how many collectives have an eighth of the ranks or more.
+    pub fn wide_collectives(&self) -> u64 {
+        let wide = self.communicators.iter().filter(|own| own.members >= self.plan.ranks() / 8);
+        wide.map(|own| u64::from(own.collectives)).sum()
     }
 
     /// How many stretches each of `servers` should run side by side.

@@ -23,7 +23,8 @@ const SERVER_CUTS: usize = 4;
 const SERVER_ROWS: usize = 3;
 const ROW_WINDOWS: usize = 4;
 /// A relay through more servers than this waits for its sweeps, which overlap only if slabs are short
-/// and neighbours lie on different servers. So these take their whole windows in several rounds.
+/// and neighbours lie on different servers. So these take their whole windows in several rounds,
+/// unless most slabs would have a wide collective, behind which none overlap.
 const LONG_CREW: usize = 12;
 const ROUNDS: usize = 4;
 const ROUND_WINDOWS: usize = 8;
@@ -129,6 +130,8 @@ impl Placement {
             let near = whole.filter(|&whole| whole != index && Some(whole) != apart);
             [Some(index), apart, near].into_iter().flatten().map(|at| servers[at].id).collect()
         };
+        let may_overlap =
+            recipe.wide_collectives() < u64::from(windows) / (4 * ROUND_WINDOWS as u64);
         let (mut rows, mut next) = (Vec::new(), 0);
         for (rows_after, pair) in (0..bounds.len() - 1).rev().zip(bounds.windows(2)) {
             let fair = (count * pair[1] as usize + windows as usize / 2) / windows as usize;
@@ -137,7 +140,7 @@ impl Placement {
             let cuts = recipe.shard_bounds(crew.len());
             let rounds =
                 ((pair[1] - pair[0]) as usize / crew.len() / ROUND_WINDOWS).clamp(1, ROUNDS);
-            let turns = crew.len() * if crew.len() > LONG_CREW { rounds } else { 1 };
+            let turns = crew.len() * if crew.len() > LONG_CREW && may_overlap { rounds } else { 1 };
             for (at, member) in crew.clone().cycle().take(turns).enumerate() {
                 let own = share(pair[1] - pair[0], turns, at);
                 let cell = |(shards, index): (&[u32], usize)| Cell {
