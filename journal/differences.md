@@ -108,3 +108,16 @@ join as recorded, and gave negative waits. Reading the rule found it; a test now
 A segment must be the same under any layout, or noise would depend on it. Random noise therefore restarts
 only at *fixed* cuts, which follow from the trace alone; docs/model.md has the rule. Tests now compare whole
 timelines over several sizes of windows and shards.
+
+## Noise that reaches everyone
+
+Jitter on one node of `split` took 7.1 s on 300 machines, against 6.9 for jitter everywhere. A detour of 1 ms outlasts ten of its exchanges, and the next cut is
+2,400 of them away, so nearly every tile differs and there is nothing to save. Trying cost 0.2 to 0.45 s on a busy machine, of runs of about 1 s.
+
+| Design | Verdict |
+|---|---|
+| Follow the wave on the server that holds whole windows, so that it waits for no tile | Kept, as it serves waves that die out. It did not shorten the try, which is mostly the work that the budget allows |
+| Give up on any wave that keeps growing | Not built. A single delay also grows for a while, and then dies out |
+| **Do not try** for lasting noise on busy ranks, with detours of half a window and cuts 32 windows apart | Kept. Such a run now has the plan of one on all ranks |
+
+The rule can be wrong for busy ranks with much slack. It then costs the gain of the difference, and never a result.

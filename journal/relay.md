@@ -4,7 +4,7 @@
 100 s on 300 machines, and periodic noise minutes. [Rounds](rounds.md) has the counts.
 
 All figures here are from a 32-core machine under a load of 100 to 300, from a build without link-time optimisation. CPU
-times scatter by a factor of two, and wall times by more. Nothing here ran on separate machines.
+times scatter by a factor of two, and wall times by more. No figure is from separate machines unless it says so.
 
 ## The fault of planning in `split`
 
@@ -98,11 +98,45 @@ backup wins. On real servers, a dead one refused a slab three times within a mil
 **Placement.** Whole windows on one server suit the relay, but would make that server feed a whole group on a fast network, where groups
 win. So first copies stay split by ranks, and second copies lie by windows. The price is that more pairs of servers hold both copies of some tile.
 
+## On 300 machines, and what that showed
+
+`solver` with coscheduled noise took 49 to 53 s, where the sweep explains 12 to 20, and `split` 7 s, where a server works for 3. The busiest server had read 1.9 GB.
+
+**Tasks went to servers without their tiles.** We drove the two schedulers in virtual time, with 300 servers and 1,200 slabs. A server's slabs get their starts within milliseconds of each other, and it had
+two slots. So 675 of 1,229 engine tasks were taken by a server that had to fetch them, at about twice the cost of running them. With rounds, where they come apart, none was. A server in a relay now has six more slots. The leader spent 0.3 to 0.7 s in the scheduler and
+0.06 in the relay's own; runs with a segment for every eight servers now go through teams.
+
+**Fresh pages.** Filling new memory ran at 0.3 to 0.6 GB/s on our virtual machine, and reading it at 22. Clearing pages was 30% of the servers' CPU time in a relayed run. So swept slabs leave their buffers, routes
+and tables to the next. On 16 servers, a repeated run of 550 M events went from 5.4 to 6.8 CPU seconds to 4.6 to 4.8 at best; the machine was too busy to say more.
+
+## Columns
+
+Windows of a loop have the same wiring, so what depends on it alone is now worked out once, as a *route*, and a tile is priced by itself while it is in the cache. Two kernels were built on that.
+
+- **Rows** ([patch](paths/sweep-by-rows.patch)): a row's edges and pieces in two counted loops, with the clock in a register, and a width for each length.
+- **Columns:** rows that need nothing from each other run an operation at a time, with one width for all. Those that meet a detour are noted without a branch, and mended together.
+
+Nanoseconds an event, the least of five. All three shared one core of a busy machine, in turns of milliseconds, which was the only way to compare them: its speed wandered by a factor of three.
+
+| 65,536 ranks | Unpack: before | Rows | Columns | Sweep: before | Rows | Columns |
+|---|---|---|---|---|---|---|
+| `split`, jitter everywhere | 1.95 | 1.34 | 1.55 | 0.36, 0.40 | 0.51, 0.52 | **0.30, 0.34** |
+| `split`, jitter on a node | 1.89 | 1.30 | 1.50 | 0.28 | 0.35 | **0.24** |
+| `coupled`, jitter everywhere | 5.0 | 5.5 | 6.8 | 2.4 | 0.9 to 1.7 | 1.3 |
+| `coupled`, slower halos | 4.8 | 4.2 | 4.8 | 0.70 | 0.49 | **0.38** |
+| OpenFOAM, 6 ranks | 8.8 | 11.5 | 12.8 | 1.04 | 0.13 | 0.17 |
+| Bytes an event, `split`; `coupled`; OpenFOAM | 3.0; 2.7; 6.8 | 1.7; 3.0; 10.1 | 1.9; 3.8; 11.1 | | | |
+
+OpenFOAM's sweep gains from [passing over quiet sections](quiet-sections.md), and `coupled` from lanes of 32 bits, whose zero now follows the clocks from window to window. Columns were kept: a sweep is serial and
+unpacking is not, and [the wavefront](wavefront.md) orders single operations. The price is up to half as much again for unpacking where no window repeats.
+
+We had expected rows to take 12 cycles and be four times as fast as the interpreter. They compiled to 200 instructions, mostly for bounds and for unpacking three widths, and were slower. Columns have about 80 a row. With everything in the
+second cache, on 8,192 ranks, they still took 0.22 ns, so the core binds; the roof, from 1.9 bytes an event at 22 GB/s, is 0.09. Three quarters of the time for a detour was one cache miss, and asking for all of a column's at once took the sweep from 0.45 to 0.41.
+Loading lengths past the cache, and asking ahead for clocks and values, changed nothing.
+
 ## Not built
 
-- **Groups that sweep strips or blocks with a fringe,** and passing rows on as they become final. So the comparison of strips with blocks, and of
-  group sizes, rests on the prototype alone: 5.1 s for groups of one and 4.3 s for four, both with rows passed on early. That is what a single segment
-  of `split` needs to get under the serial sweep. The operations would be ordered as a wave across shards, and the baton sent by shard.
-- **A fringe in the engine.** [Its model](rounds.md#a-fringe-of-rows) stands.
 - **Folding a post's offset into the edges that read it,** in shards with no noise. It should about halve the operations of `solver` under noise on one node.
 - **No sweep for the run as recorded,** whose starts are in the tiles' inputs.
+- **Anything for `coupled`,** whose hour is 15 s of sweeps with slower halos and 50 s with jitter. Its collectives are no cuts, and hold most ranks. Splitting its ranks costs a trip for each of 15,000 steps. Its ocean and
+  atmosphere could be swept side by side between couplings, for a third at most.

@@ -27,6 +27,9 @@ use crate::vector::{InstructionSet, Lanes, Narrow, Single};
 
 /// The most variants that share one pass over the graph.
 pub const MAX_VARIANTS: usize = 8;
+/// A delay crosses most jobs in so many windows, and noise of this share sets one off as often.
+const FLOODED_WINDOWS: usize = 32;
+const FLOODING_SHARE: f64 = 0.01;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Rule {
@@ -63,6 +66,29 @@ impl Rule {
             Change::Balance => [*self.balance.bounds().start(), *self.balance.bounds().end()],
             _ => [1.; 2],
         }
+    }
+
+    /// Whether its delays are all but sure to reach every rank: it is lasting noise on ranks that take
+    /// part in the exchanges, one detour outlasts several of those, and cuts are hundreds of them apart.
+    fn floods(&self, plan: &GraphPlan) -> bool {
+        let (Some((detour_ns, share)), [_, false, false]) =
+            (self.pattern().map(Pattern::longest), self.selection.limits())
+        else {
+            return false;
+        };
+        let (windows, cuts) =
+            (plan.windows.len(), plan.windows.iter().filter(|own| own.cut).count());
+        let end = plan.windows.last().map_or(Nanos::ZERO, |last| last.end);
+        let window_ns = (end - plan.window_start(WindowId(0))).0 / windows.max(1) as i64;
+        let mean_events = plan.events() / u64::from(plan.ranks().max(1));
+        let is_busy = |(at, own): (u32, &ripplecast_tile::Shard)| {
+            self.selection.has_shard(ShardId(at))
+                && 2 * own.events >= mean_events * own.ranks.len() as u64
+        };
+        windows >= FLOODED_WINDOWS * (cuts + 1)
+            && detour_ns >= window_ns / 2
+            && share >= FLOODING_SHARE
+            && (0..).zip(&plan.shards).any(is_busy)
     }
 
     pub fn reaches(&self, plan: &GraphPlan, window: WindowId) -> bool {
@@ -440,6 +466,7 @@ impl Model {
         let selected = self.selected_shards().count();
         self.has_only_rules()
             && (1..=self.plan.shards.len() / (2 * RARITY as usize)).contains(&selected)
+            && !self.variants.iter().flat_map(|own| &own.rules).any(|rule| rule.floods(&self.plan))
     }
 
     /// Whether the segments in these windows can differ from the recording.

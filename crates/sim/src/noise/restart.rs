@@ -103,7 +103,7 @@ impl Pattern {
     }
 
     /// Its longest detour, and the share of the time in detours, each weighted by its length against that.
-    fn longest(&self) -> (i64, f64) {
+    pub fn longest(&self) -> (i64, f64) {
         match self {
             &Self::Random { detour_ns, mean_gap_ns, .. } => {
                 (detour_ns, 1. - libm::exp(-detour_ns as f64 / mean_gap_ns as f64))

@@ -167,3 +167,14 @@ fn a_local_change_reads_few_tiles_and_a_wide_one_gives_up() {
     assert!(read * 5 < all, "{read} of {all}");
     assert_eq!(compare(&graph, &recorded, "--jitter share=2%", 4), None);
 }
+
+#[test]
+fn noise_that_floods_a_job_without_cuts_is_not_followed_as_a_difference() {
+    let trace = Spec { ranks_per_node: 8, ..Spec::new(Pattern::SplitUncut, 256, 2, 3) }.in_memory();
+    let graph = laid_out(&trace, Some(13_000), 1);
+    let is_local = |flags| Model::new(graph.plan.clone(), &scenario(flags)).unwrap().is_local();
+    assert!(!is_local("--jitter node=3,share=2%"));
+    assert!(is_local("--jitter node=3,share=2%,detour=5us"));
+    assert!(is_local("--jitter node=3,share=2%,step=1"));
+    assert!(is_local("--delay rank=24,step=0,for=5ms"));
+}
