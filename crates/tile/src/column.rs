@@ -60,6 +60,11 @@ impl Durations {
         &self.short
     }
 
+    /// Whether [`Self::short_ns`] gives them all.
+    pub(crate) fn is_short(&self) -> bool {
+        self.long.is_empty()
+    }
+
     pub(crate) fn to_ns(&self) -> Vec<i64> {
         let mut all: Vec<i64> = self.short.iter().map(|&ns| ns.into()).collect();
         self.long.iter().for_each(|&(at, ns)| all[at as usize] = ns);

@@ -3,13 +3,15 @@
 
 use std::ops::Range;
 
-use crate::edges::Edges;
+use crate::edges::{Edges, count_of};
 use crate::program::{Code, Cut, Instruction, LANES, Mask, Prefix, Stage, lanes_of};
-use crate::schedule::{CUT_LEAD, Schedule};
+use crate::schedule::Schedule;
 use crate::times::Order;
-use crate::tracks::{Item, Part, Tracks, each_lane};
+use crate::tracks::{END, Item, Tracks, each_lane, extend_lanes};
 use crate::wiring::Links;
 use crate::{Tile, Wiring};
+
+const NO_SLOT: u32 = u32::MAX;
 
 /// A row or a join.
 struct Unit {
@@ -28,9 +30,8 @@ pub(crate) fn contract(
 ) -> (Wiring, Vec<u32>, Order) {
     let rows = tracks.parts.len() / 4;
     let (mut unordered, mut units) = (Vec::with_capacity(8 * rows), Vec::with_capacity(rows));
-    let mut levels = schedule.wait_level.as_slice();
-    for bundle in 0..tile.tracks.len().div_ceil(LANES) {
-        add_rows(bundle, tracks, &mut levels, &mut unordered, &mut units);
+    for (bundle, firsts) in (0..).zip(tracks.first_parts.chunks(LANES)) {
+        add_rows((bundle, firsts), tracks, &mut unordered, &mut units);
     }
     for unit in
         units.iter_mut().filter(|unit| unordered[unit.instructions.start + 1].code == Code::Cut)
@@ -40,10 +41,10 @@ pub(crate) fn contract(
     }
     for (slot, &inputs) in (tile.first_join_slot()..).zip(&tile.join_inputs) {
         let (level, at) = (schedule.slot_level[slot as usize], unordered.len());
-        unordered.push(Item::new(Code::Join, inputs).on(0));
+        unordered.push(Instruction { operand: inputs, ..Item::new(Code::Join, 0).on(0) });
         units.push(Unit { level, instructions: at..at + 1, slot });
     }
-    units.sort_by_cached_key(|unit| unit.level);
+    units.sort_by_key(|unit| unit.level);
     let mut instructions = Vec::with_capacity(unordered.len());
     for unit in &mut units {
         let first = instructions.len();
@@ -51,8 +52,9 @@ pub(crate) fn contract(
         unit.instructions = first..instructions.len();
     }
     let mut wiring = Wiring { instructions, ..tables(tile, tracks) };
-    let (slot_of, edges, order) = number_slots(&mut wiring, tile, (tracks, schedule), &units);
-    add_stages(&mut wiring, (&units, &edges.slots), schedule, &slot_of);
+    let (slot_of, edges, order, sent) = number_slots(&mut wiring, tile, (tracks, schedule), &units);
+    add_stages(&mut wiring, (&units, &edges.slots), schedule);
+    add_sends(&mut wiring, &sent);
     wiring.edge_stream = edges.to_stream(&wiring.instructions).into();
     (wiring, slot_of, order)
 }
@@ -71,110 +73,107 @@ fn tables(tile: &Tile, tracks: &Tracks) -> Wiring {
     }
 }
 
-/// What is left of one track.
-#[derive(Clone, Copy, Default)]
-struct Lane<'a> {
-    /// With one more after the last.
-    parts: &'a [Part],
-    /// Of its waits.
-    levels: &'a [u32],
+#[inline(always)]
+fn lanes_with<T: Copy + PartialEq>(lanes: &[T; LANES], value: T) -> Mask {
+    (0..LANES).fold(0, |mask, lane| mask | Mask::from(lanes[lane] == value) << lane)
 }
 
-impl Lane<'_> {
-    /// The level of its next row.
-    #[inline(always)]
-    fn level(&self, items: &[Item]) -> u32 {
-        let [part, _, ..] = self.parts else { return u32::MAX };
-        match items[part.first as usize].code() {
-            Code::Wait => self.levels[0],
-            Code::Cut => self.levels[0] - CUT_LEAD,
-            _ => 0,
+/// `firsts` has the first part of each of the bundle's tracks.
+#[inline(always)]
+fn add_rows(
+    (bundle, firsts): (u32, &[u32]),
+    Tracks { items, parts, .. }: &Tracks,
+    out: &mut Vec<Instruction>,
+    units: &mut Vec<Unit>,
+) {
+    let (mut next, mut levels) = ([0; LANES], [END; LANES]);
+    for (lane, &first) in firsts.iter().enumerate() {
+        (next[lane], levels[lane]) = (first as usize, parts[first as usize].level);
+    }
+    // For each lane, where its edges begin, where its leg does, and where that ends.
+    let [mut edges, mut legs, mut ends] = [[0; LANES]; 3];
+    loop {
+        let level = levels.iter().copied().fold(END, u32::min);
+        if level == END {
+            break;
         }
+        let due = lanes_with(&levels, level);
+        let leader = next[due.trailing_zeros() as usize % LANES];
+        let led = &items[parts[leader].first as usize..parts[leader + 1].first as usize];
+        let (mut mask, mut is_alike) = (0, true);
+        for lane in lanes_of(due) {
+            let (part, after) = (parts[next[lane]], parts[next[lane] + 1]);
+            let own = &items[part.first as usize..after.first as usize];
+            if own[0] == led[0] {
+                is_alike = is_alike && is_same(own, led);
+                (edges[lane], legs[lane]) = (part.first + 1, part.first + 1 + part.edges);
+                (ends[lane], levels[lane], mask) = (after.first, after.level, mask | 1 << lane);
+                next[lane] += 1;
+            }
+        }
+        let first = out.len();
+        out.push(Item::new(Code::Row, bundle).on(mask));
+        if is_alike {
+            out.extend(led.iter().map(|item| item.on(mask)));
+        } else {
+            out.push(led[0].on(mask));
+            align(items, (&edges, &legs), mask, out);
+            align(items, (&legs, &ends), mask, out);
+        }
+        units.push(Unit { level, instructions: first..out.len(), slot: NO_SLOT });
     }
 }
 
 #[inline(always)]
-fn add_rows<'a>(
-    bundle: usize,
-    tracks: &'a Tracks,
-    levels: &mut &'a [u32],
-    out: &mut Vec<Instruction>,
-    units: &mut Vec<Unit>,
-) {
-    let (mut lanes, items) = ([Lane::default(); LANES], tracks.items.as_slice());
-    for (lane, track) in lanes.iter_mut().zip(bundle * LANES..tracks.ends.len()) {
-        let parts = tracks.parts_of(track);
-        let ends_in_cut = matches!(parts, [.., last, after] if last.first + 1 == after.first && items[last.first as usize].code() == Code::Cut);
-        let waits = parts[..parts.len() - 1].iter().filter(|part| part.edges > 0).count()
-            + usize::from(ends_in_cut);
-        *lane = Lane { parts, levels: levels.split_off(..waits).expect("every wait has a level") };
-    }
-    let mut next = lanes.map(|lane| lane.level(items));
-    let (mut edges, mut legs) = ([&[][..]; LANES], [&[][..]; LANES]);
-    loop {
-        let level = next.iter().copied().fold(u32::MAX, u32::min);
-        if level == u32::MAX {
-            break;
-        }
-        let due = (0..LANES).fold(0, |due, lane| due | Mask::from(next[lane] == level) << lane);
-        let leader = lanes[due.trailing_zeros() as usize].parts[0];
-        let (head, mut mask) = (items[leader.first as usize], 0);
-        for at in lanes_of(due) {
-            let lane = &mut lanes[at];
-            let (part, after) = (lane.parts[0], lane.parts[1]);
-            if let [first, rest @ ..] = &items[part.first as usize..after.first as usize]
-                && *first == head
-            {
-                (edges[at], legs[at]) = rest.split_at(part.edges as usize);
-                *lane = Lane {
-                    parts: &lane.parts[1..],
-                    levels: &lane.levels[usize::from(part.edges > 0)..],
-                };
-                (next[at], mask) = (lane.level(items), mask | 1 << at);
-            }
-        }
-        let first = out.len();
-        out.extend_from_slice(&[Item::new(Code::Row, bundle as u32).on(mask), head.on(mask)]);
-        align(&mut edges, mask, out);
-        align(&mut legs, mask, out);
-        units.push(Unit { level, instructions: first..out.len(), slot: 0 });
-    }
+fn is_same(own: &[Item], other: &[Item]) -> bool {
+    own.len() == other.len() && own.iter().zip(other).all(|(own, other)| own == other)
 }
 
 /// Instructions that take each lane through its items in order. The lane with the most to do leads.
 #[inline(always)]
-fn align(lanes: &mut [&[Item]; LANES], mask: Mask, out: &mut Vec<Instruction>) {
-    let first = lanes[mask.trailing_zeros() as usize];
-    if lanes_of(mask).skip(1).all(|lane| lanes[lane] == first) {
-        return out.extend(first.iter().map(|item| item.on(mask)));
+fn align(
+    items: &[Item],
+    (firsts, ends): (&[u32; LANES], &[u32; LANES]),
+    mask: Mask,
+    out: &mut Vec<Instruction>,
+) {
+    const STEP: u32 = LANES as u32;
+    // For each lane, how many items it has left, with its number in the low bits. And the next of them.
+    let (mut left, mut heads, mut busy) = ([0; LANES], [Item::NONE; LANES], 0);
+    for lane in lanes_of(mask).filter(|&lane| firsts[lane] < ends[lane]) {
+        left[lane] = (ends[lane] - firsts[lane]) * STEP + lane as u32;
+        (heads[lane], busy) = (items[firsts[lane] as usize], busy | 1 << lane);
     }
-    let mut busy =
-        lanes_of(mask).fold(0, |busy, lane| busy | Mask::from(!lanes[lane].is_empty()) << lane);
-    while let Some(longest) = lanes_of(busy).map(|lane| lanes[lane].len() * LANES + lane).max() {
-        let (item, mut same) = (lanes[longest % LANES][0], 0);
-        for lane in lanes_of(busy) {
-            if let [first, rest @ ..] = lanes[lane]
-                && *first == item
-            {
-                (lanes[lane], same) = (rest, same | 1 << lane);
-                busy ^= Mask::from(rest.is_empty()) << lane;
-            }
+    while busy & Mask::wrapping_sub(busy, 1) != 0 {
+        let item = heads[left.iter().copied().fold(0, u32::max) as usize % LANES];
+        let same = lanes_with(&heads, item);
+        (0..LANES).for_each(|lane| left[lane] -= (u32::from(same) >> lane & 1) * STEP);
+        for lane in lanes_of(same) {
+            let (next, is_done) =
+                (items[(ends[lane] - left[lane] / STEP) as usize], left[lane] < STEP);
+            heads[lane] = if is_done { Item::NONE } else { next };
+            busy ^= Mask::from(is_done) << lane;
         }
         out.push(item.on(same));
+    }
+    for lane in lanes_of(busy) {
+        let rest = &items[(ends[lane] - left[lane] / STEP) as usize..ends[lane] as usize];
+        out.extend(rest.iter().map(|item| item.on(busy)));
     }
 }
 
 /// Numbers posts and joins in the order of the instructions, and each channel's values by level.
+/// Gives the levels of the outlets' values last.
 #[inline(always)]
 fn number_slots(
     wiring: &mut Wiring,
     tile: &Tile,
     (tracks, schedule): (&Tracks, &Schedule),
     units: &[Unit],
-) -> (Vec<u32>, Edges, Order) {
-    let (mut edges, mut values) = (Edges::default(), Order::with_capacity(tracks.items.len()));
-    edges.slots.reserve(tile.edge_slot.len());
-    edges.links.reserve(tile.edge_slot.len());
+) -> (Vec<u32>, Edges, Order, Vec<u32>) {
+    let (mut edges, mut values) = (Edges::default(), Order::with_capacity(&wiring.instructions));
+    edges.slots.reserve(tile.edge_slot.len() + units.len());
+    edges.links.reserve(tile.edge_slot.len() + units.len());
     let mut keys = Vec::new();
     let mut sort_by_level = |slots: &mut [u32]| {
         let key =
@@ -185,47 +184,45 @@ fn number_slots(
         keys.iter_mut().for_each(|key| *key = slots[*key as u32 as usize].into());
         slots.iter_mut().zip(&keys).for_each(|(slot, &key)| *slot = key as u32);
     };
-    let mut order: Vec<u32> = (0..tile.carried).collect();
-    let (mut next, mut joins) = (tracks.starts.clone(), Vec::new());
+    let mut order = Vec::with_capacity(tile.slots() as usize + LANES);
+    order.extend(0..tile.carried);
     let input_ends: Vec<_> = (tile.join_inputs.iter())
         .scan(0, |end, &inputs| {
             *end += inputs as usize;
             Some(*end)
         })
         .collect();
-    let first_join = tile.first_join_slot();
-    for unit in units {
-        let instructions = &wiring.instructions[unit.instructions.clone()];
-        if let [Instruction { code: Code::Join, operand, .. }] = *instructions {
-            let end = input_ends[(unit.slot - first_join) as usize];
-            wiring.join_slot.extend(&tile.join_slot[end - operand as usize..end]);
-            joins.push(unit.slot);
-        }
-        each_lane(
-            instructions,
-            &mut next,
-            #[inline(always)]
-            |instruction, indices| {
-                values.push(instruction, indices);
-                match instruction.code {
-                    Code::Post => order.extend(indices.iter().map(|post| tile.carried + post)),
-                    Code::Edge => {
-                        edges
-                            .slots
-                            .extend(indices.iter().map(|&edge| tile.edge_slot[edge as usize]));
-                        edges
-                            .links
-                            .extend(indices.iter().map(|&edge| tile.edge_link[edge as usize]));
-                    }
-                    Code::Cut => {
-                        edges.slots.push(unit.slot);
-                        edges.links.push(0);
-                    }
-                    _ => {}
+    let (first_join, mut joins) = (tile.first_join_slot(), Vec::new());
+    let Wiring { instructions, join_slot, .. } = &mut *wiring;
+    let mut slots = units.iter().map(|unit| unit.slot).filter(|&slot| slot != NO_SLOT);
+    each_lane(
+        instructions,
+        &tracks.starts,
+        #[inline(always)]
+        |instruction, indices| {
+            let count = instruction.mask.count_ones() as usize;
+            values.push(instruction, indices);
+            match instruction.code {
+                Code::Post => extend_lanes(&mut order, &indices.map(|it| it + tile.carried), count),
+                Code::Edge => {
+                    let own = indices[..count].iter();
+                    edges.slots.extend(own.clone().map(|&edge| tile.edge_slot[edge as usize]));
+                    edges.links.extend(own.map(|&edge| tile.edge_link[edge as usize]));
                 }
-            },
-        );
-    }
+                Code::Cut => {
+                    edges.slots.extend(slots.next());
+                    edges.links.push(0);
+                }
+                Code::Join => {
+                    let slot = slots.next().expect("a join fills a slot");
+                    let end = input_ends[(slot - first_join) as usize];
+                    join_slot.extend(&tile.join_slot[end - instruction.operand as usize..end]);
+                    joins.push(slot);
+                }
+                _ => {}
+            }
+        },
+    );
     for inlet in &tile.inlets {
         let first = order.len();
         order.extend((first as u32..).take(inlet.values as usize));
@@ -238,6 +235,7 @@ fn number_slots(
         let own = slots.split_off_mut(..outlet.values as usize);
         sort_by_level(own.expect("every outlet has its slots"));
     }
+    let sent = wiring.outlet_slot.iter().map(|&slot| schedule.slot_level[slot as usize]).collect();
     let mut slot_of = vec![0; order.len()];
     (0..).zip(order).for_each(|(number, slot)| slot_of[slot as usize] = number);
     wiring.carry.clone_from(&tile.carry);
@@ -250,17 +248,12 @@ fn number_slots(
         Cut { own_last, last, ..*cut }
     };
     wiring.cuts = schedule.cuts.iter().map(renumber).collect();
-    (slot_of, edges, values)
+    (slot_of, edges, values, sent)
 }
 
 /// A stage begins wherever more inlet values are needed, and at each part of a cut.
 #[inline(always)]
-fn add_stages(
-    wiring: &mut Wiring,
-    (units, mut edges): (&[Unit], &[u32]),
-    schedule: &Schedule,
-    slot_of: &[u32],
-) {
+fn add_stages(wiring: &mut Wiring, (units, mut edges): (&[Unit], &[u32]), schedule: &Schedule) {
     let inlet_slots = wiring.first_inlet_slot()..wiring.first_join_slot();
     let place =
         |(channel, &all): (u32, &u32)| (1..=all).map(move |values| Prefix { channel, values });
@@ -272,61 +265,57 @@ fn add_stages(
     let (mut needed, mut more) = (vec![0; wiring.inlets.len()], Vec::<u32>::new());
     let mut inputs = wiring.join_slot.as_slice();
     let mut stages = vec![Stage::default()];
-    let mut begin =
-        |stages: &mut Vec<Stage>, level, slots: &mut dyn Iterator<Item = &u32>, forced| {
-            for slot in slots.filter(|slot| inlet_slots.contains(slot)) {
+    let mut begin = |stages: &mut Vec<Stage>, level, used: [&[u32]; 2], forced| {
+        for slots in used {
+            for slot in slots.iter().filter(|slot| inlet_slots.contains(slot)) {
                 let Prefix { channel, values } = places[(slot - inlet_slots.start) as usize];
                 if values > needed[channel as usize] {
                     needed[channel as usize] = values;
                     more.push(channel);
                 }
             }
-            if forced || !more.is_empty() {
-                more.sort_unstable();
-                more.dedup();
-                let prefix = |channel| Prefix { channel, values: needed[channel as usize] };
-                wiring.needs.extend(more.drain(..).map(prefix));
-                stages.push(Stage {
-                    level,
-                    needs: wiring.needs.len() as u32,
-                    ..stages[stages.len() - 1]
-                });
-            }
-        };
+        }
+        if forced || !more.is_empty() {
+            more.sort_unstable();
+            more.dedup();
+            let prefix = |channel| Prefix { channel, values: needed[channel as usize] };
+            wiring.needs.extend(more.drain(..).map(prefix));
+            stages.push(Stage {
+                level,
+                needs: wiring.needs.len() as u32,
+                ..stages[stages.len() - 1]
+            });
+        }
+    };
     for same in units.chunk_by(|a, b| a.level == b.level) {
         let (level, end) = (same[0].level, same[same.len() - 1].instructions.end);
         let (mut edge_count, mut input_count) = (0, 0);
-        for instruction in &wiring.instructions[same[0].instructions.start..end] {
-            match instruction.code {
-                Code::Edge => edge_count += instruction.mask.count_ones() as usize,
-                Code::Cut => edge_count += 1,
-                Code::Join => input_count += instruction.operand as usize,
-                _ => {}
-            }
+        let first = if places.is_empty() { end } else { same[0].instructions.start };
+        for instruction in &wiring.instructions[first..end] {
+            edge_count += count_of(instruction);
+            input_count +=
+                instruction.operand as usize * usize::from(instruction.code == Code::Join);
         }
         let used = [edges.split_off(..edge_count), inputs.split_off(..input_count)];
         let forced = std::iter::from_fn(|| marks.pop_if(|mark| *mark <= level)).count() > 0;
-        begin(&mut stages, level, &mut used.into_iter().flatten().flatten(), forced);
+        begin(&mut stages, level, used.map(Option::unwrap_or_default), forced);
         stages.last_mut().expect("there is a first stage").instructions = end as u32;
     }
     // What is only carried must have come too.
-    begin(&mut stages, u32::MAX, &mut wiring.carry.iter(), false);
+    begin(&mut stages, u32::MAX, [&wiring.carry, &[]], false);
     wiring.stages = stages;
-    add_sends(wiring, schedule, slot_of);
 }
 
-fn add_sends(wiring: &mut Wiring, schedule: &Schedule, slot_of: &[u32]) {
-    let mut levels = vec![0; slot_of.len()];
-    slot_of
-        .iter()
-        .zip(&schedule.slot_level)
-        .for_each(|(&slot, &level)| levels[slot as usize] = level);
-    let (mut sends, mut slots) = (Vec::new(), wiring.outlet_slot.iter());
+/// `levels` are those of the outlets' values.
+fn add_sends(wiring: &mut Wiring, levels: &[u32]) {
+    let (mut sends, mut levels) = (Vec::new(), levels.iter());
     for (channel, &all) in (0..).zip(&wiring.outlets) {
         let mut stage = 0;
-        for (values, &slot) in (1..=all).zip(slots.by_ref()) {
-            let level = levels[slot as usize];
-            let later = wiring.stages[stage + 1..].partition_point(|stage| stage.level <= level);
+        for (values, &level) in (1..=all).zip(levels.by_ref()) {
+            let later = match &wiring.stages[stage + 1..] {
+                [next, ..] if next.level > level => 0,
+                rest => rest.partition_point(|stage| stage.level <= level),
+            };
             stage += later;
             if values > 1 && later == 0 {
                 sends.pop();

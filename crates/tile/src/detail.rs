@@ -9,8 +9,8 @@ use crate::codec::{compress, decompress};
 use crate::column::{narrow, widen};
 use crate::edges::Edges;
 use crate::packed::{PADDING, push_all, take_all};
-use crate::program::Code;
-use crate::times::{Order, Pieces, set_lengths};
+use crate::program::{Code, Instruction};
+use crate::times::{Order, Pieces, discounts, lists};
 use crate::tracks::{self, FLAG_BITS, Start, Values, each_lane};
 use crate::{Action, Durations, Phase, Program, Seen, Span, Tile, TileError, Track};
 
@@ -56,8 +56,8 @@ pub struct Detail {
 /// so that it packs tightly.
 fn lists_of(pieces: &Pieces, actions: usize) -> Vec<u32> {
     let mut bounds = vec![0; actions + 1];
-    for (size, &action) in pieces.sizes.iter().filter(|&&size| size > 1).zip(&pieces.actions) {
-        bounds[action as usize + 1] += size - 1;
+    for &[piece, action] in &pieces.divided {
+        bounds[action as usize + 1] += pieces.parts_of(piece).len() as u32 - 1;
     }
     (0..actions).for_each(|action| bounds[action + 1] += bounds[action]);
     bounds
@@ -86,26 +86,20 @@ impl Template {
         Self { compressed, lists: lists_of(pieces, tile.actions.len()) }
     }
 
-    pub fn encode(
-        &self,
-        pieces: &Pieces,
-        (mut parts_ns, piece_ns): (&[i64], &[i64]),
-        out: &mut Vec<u8>,
-    ) {
+    pub fn encode(&self, pieces: &Pieces, sums_ns: &[i64], out: &mut Vec<u8>) {
         out.extend_from_slice(&self.compressed);
-        let (mut next, mut actions) = (self.lists.clone(), pieces.actions.iter());
+        let mut next = self.lists.clone();
         let mut folded = vec![0; next[next.len() - 1] as usize];
-        for (&size, &whole_ns) in pieces.sizes.iter().zip(piece_ns) {
-            let own;
-            (own, parts_ns) = parts_ns.split_at(size as usize);
-            if size > 1 {
-                let next = &mut next[*actions.next().expect("it has an action") as usize];
-                let mean_ns = whole_ns / i64::from(size);
-                for (folded, ns) in folded[*next as usize..].iter_mut().zip(&own[1..]) {
-                    *folded = ((ns - mean_ns) << 1) ^ ((ns - mean_ns) >> 63);
-                }
-                *next += size - 1;
+        for &[piece, action] in &pieces.divided {
+            let (parts, next) = (pieces.parts_of(piece), &mut next[action as usize]);
+            let own = &sums_ns[parts.start..=parts.end];
+            let mean_ns = own[parts.len()].wrapping_sub(own[0]) / parts.len() as i64;
+            let folded = &mut folded[*next as usize..][..parts.len() - 1];
+            for ((folded, &start_ns), &end_ns) in folded.iter_mut().zip(&own[1..]).zip(&own[2..]) {
+                let over_ns = end_ns.wrapping_sub(start_ns) - mean_ns;
+                *folded = (over_ns << 1) ^ (over_ns >> 63);
             }
+            *next += parts.len() as u32 - 1;
         }
         for list in self.lists.windows(2) {
             push_all(&folded[list[0] as usize..list[1] as usize], out);
@@ -177,10 +171,12 @@ impl Detail {
 
     /// The same program with other lengths. A gap that is not in a piece of work must stay empty.
     pub fn retimed(&self, lengths: &Lengths) -> Program {
-        let (wiring, values) = (&self.program.wiring, &mut self.values.clone());
-        let (tile, piece_ns) = (&self.tile, self.pieces.sums_ns(&self.pieces.parts_ns(lengths)));
-        let links = (&tile.edge_link[..], tile.links.len());
-        let link_ns = set_lengths(values, piece_ns, links, &lengths.cost_ns);
+        let (wiring, tile) = (&self.program.wiring, &self.tile);
+        let piece_ns =
+            self.pieces.lengths_ns(&self.pieces.sums_ns(&lengths.gap_ns, &lengths.residual_ns));
+        let [link_ns, less_ns] = discounts((&tile.edge_link, tile.links.len()), &lengths.cost_ns);
+        let fixed = [Code::Enter, Code::Wait].map(|code| &self.values[code as usize][..]);
+        let values = lists(fixed, [&piece_ns, &less_ns]);
         let first_events: Vec<_> = tile.tracks.iter().map(|it| it.first_event as i64).collect();
         let mut times = Vec::with_capacity(wiring.instructions.len() * 16 + 256);
         self.order.write(&link_ns, &first_events, values, &mut times);
@@ -196,18 +192,17 @@ fn rewire(tile: &mut Tile, (program, all): (&Program, &Edges), starts: &[Start])
     let mut slot_of: Vec<u32> = (0..wiring.slots()).collect();
     (tile.edge_slot, tile.edge_link) = (vec![0; edges], vec![0; edges]);
     let (mut post, mut edge) = (wiring.carried, 0);
-    each_lane(&wiring.instructions, &mut starts.to_vec(), |instruction, indices| match instruction
-        .code
-    {
+    let own = |instruction: &Instruction| ..instruction.mask.count_ones() as usize;
+    each_lane(&wiring.instructions, starts, |instruction, indices| match instruction.code {
         Code::Post => {
-            for &index in indices {
+            for &index in &indices[own(instruction)] {
                 posts[index as usize] = post;
                 slot_of[post as usize] = wiring.carried + index;
                 post += 1;
             }
         }
         Code::Edge => {
-            for &index in indices {
+            for &index in &indices[own(instruction)] {
                 tile.edge_slot[index as usize] = all.slots[edge];
                 tile.edge_link[index as usize] = all.links[edge];
                 edge += 1;
@@ -235,18 +230,19 @@ fn divide(
     piece_ns: &[i64],
     stream: &mut &[u8],
 ) -> Result<Lengths, TileError> {
-    if pieces.sizes.len() != piece_ns.len() {
+    if pieces.bounds.len() != piece_ns.len() + 1 {
         return Err(DAMAGED);
     }
     let bounds = lists_of(pieces, tile.actions.len());
     let list = |bounds: &[u32]| take_all(stream, (bounds[1] - bounds[0]) as usize).into_iter();
     let mut lists: Vec<_> = bounds.windows(2).map(list).collect();
-    let (mut parts_ns, mut actions) = (Vec::with_capacity(tile.entries()), pieces.actions.iter());
-    for (&size, &whole_ns) in pieces.sizes.iter().zip(piece_ns) {
-        let first = parts_ns.len();
+    let (mut parts_ns, mut actions) = (Vec::with_capacity(tile.entries()), pieces.divided.iter());
+    for (bounds, &whole_ns) in pieces.bounds.windows(2).zip(piece_ns) {
+        let (first, size) = (parts_ns.len(), bounds[1] - bounds[0]);
         parts_ns.push(whole_ns);
         if size > 1 {
-            let (mean_ns, action) = (whole_ns / i64::from(size), actions.next().ok_or(DAMAGED)?);
+            let (mean_ns, [_, action]) =
+                (whole_ns / i64::from(size), actions.next().ok_or(DAMAGED)?);
             let own = lists[*action as usize].by_ref().take(size as usize - 1);
             parts_ns.extend(own.map(|folded| mean_ns.wrapping_add((folded >> 1) ^ -(folded & 1))));
             parts_ns[first] =

@@ -4,7 +4,7 @@
 //! its links. The head gives their lowest slot by how far it is from that of the head before, so rows
 //! that are alike have the same bytes.
 
-use crate::packed::{self, SHORT_BITS, Short};
+use crate::packed::{SHORT_BITS, Short, bounds, spread, width_for, write};
 use crate::program::{Code, Instruction, LANES, Mask, lanes_of};
 
 /// The bytes that end a stream, so that any head and its bits can be read at once.
@@ -43,6 +43,7 @@ pub struct Runs {
 }
 
 impl Runs {
+    #[inline(always)]
     fn of(slots: &[u32], mask: Mask) -> Option<Self> {
         let mut starts =
             lanes_of(mask).zip(slots).map(|(lane, slot)| (lane, slot.checked_sub(lane as u32)));
@@ -111,46 +112,50 @@ pub fn count_of(instruction: &Instruction) -> usize {
     }
 }
 
-/// Also gives the least and the greatest.
+/// Appends one instruction's edges. `before` is the lowest slot of the last.
 #[inline(always)]
-fn widen(values: &[u32], wide: &mut [i64; LANES]) -> (i64, i64) {
-    wide.iter_mut().zip(values).fold((i64::MAX, 0), |(least, most), (wide, &value)| {
-        *wide = value.into();
-        (least.min(*wide), most.max(*wide))
-    })
+fn push<const N: usize>(
+    (slots, links): (&[u32], &[u32]),
+    mask: Mask,
+    before: &mut u32,
+    out: &mut Vec<u8>,
+) {
+    let (count, runs) = (slots.len(), Runs::of(slots, mask));
+    let (slots, links): ([_; N], [_; N]) = (spread(slots, |it| it), spread(links, |it| it));
+    let ((lowest, highest), (least, most)) = (bounds(&slots), bounds(&links));
+    let (lowest, slot_bits) = match runs {
+        Some(runs) => (runs.starts[0], runs.turn),
+        None => (lowest, width_for((highest - lowest).into())),
+    };
+    let least = least.min((1 << LINK_BASE_BITS) - 1);
+    let link_bits = width_for((most - least).into());
+    let step = lowest.wrapping_sub(std::mem::replace(before, lowest)) << 1;
+    let head = u64::from(step | u32::from(runs.is_some()))
+        | u64::from(slot_bits | link_bits << 6) << 32
+        | u64::from(least) << (64 - LINK_BASE_BITS);
+    match runs {
+        Some(Runs { starts: [first, second], .. }) => {
+            out.extend_from_slice(&head.to_le_bytes());
+            out.extend_from_slice(&second.wrapping_sub(first).to_le_bytes());
+        }
+        None => write((head, 8), (slots, count), (lowest, slot_bits), out),
+    }
+    if link_bits > 0 {
+        write((0, 0), (links, count), (least, link_bits), out);
+    }
 }
 
 impl Edges {
     #[inline(always)]
     pub(crate) fn to_stream(&self, instructions: &[Instruction]) -> Vec<u8> {
-        let (mut stream, mut before, mut done) = (Vec::with_capacity(3 * self.slots.len()), 0, 0);
+        let (mut stream, mut before, mut done) = (Vec::with_capacity(4 * self.slots.len()), 0, 0);
         for instruction in instructions.iter().filter(|instruction| count_of(instruction) > 0) {
-            let count = count_of(instruction);
-            let (mut slots, mut links) = ([0; LANES], [0; LANES]);
-            let (lowest, highest) = widen(&self.slots[done..done + count], &mut slots);
-            let (least, most) = widen(&self.links[done..done + count], &mut links);
-            let runs = Runs::of(&self.slots[done..done + count], instruction.mask);
-            let (lowest, slot_bits) = match runs {
-                Some(runs) => (runs.starts[0].into(), runs.turn),
-                None => (lowest, packed::width_for(highest - lowest)),
-            };
-            let least = least.min((1 << LINK_BASE_BITS) - 1);
-            let link_bits = packed::width_for(most - least);
-            let step = (lowest - std::mem::replace(&mut before, lowest)) << 1;
-            let head = u64::from(step as u32 | u32::from(runs.is_some()))
-                | u64::from(slot_bits | link_bits << 6) << 32
-                | (least as u64) << (64 - LINK_BASE_BITS);
-            match runs {
-                Some(Runs { starts: [first, second], .. }) => packed::write(
-                    (head, 8),
-                    &[second.wrapping_sub(first).into()],
-                    (0, 32),
-                    &mut stream,
-                ),
-                None => packed::write((head, 8), &slots[..count], (lowest, slot_bits), &mut stream),
-            }
-            if link_bits > 0 {
-                packed::write((0, 0), &links[..count], (least, link_bits), &mut stream);
+            let (count, mask) = (count_of(instruction), instruction.mask);
+            let own = (&self.slots[done..done + count], &self.links[done..done + count]);
+            match count {
+                ..=2 => push::<2>(own, mask, &mut before, &mut stream),
+                3..=8 => push::<8>(own, mask, &mut before, &mut stream),
+                _ => push::<LANES>(own, mask, &mut before, &mut stream),
             }
             done += count;
         }

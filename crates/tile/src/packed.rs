@@ -3,7 +3,7 @@
 //! A pack is a byte with its width and the size of its base, the base, and then each value less the
 //! base in that many bits. A stream of packs ends with [`PADDING`], so any pack can be read in vectors.
 
-use std::hint::cold_path;
+use std::hint::{cold_path, select_unpredictable};
 
 use ripplecast_trace::with_newer_instructions;
 
@@ -16,25 +16,85 @@ pub const SHORT_BITS: u32 = 32;
 /// The bytes that a [`Short`] pack needs to have before the stream's end.
 const SHORT_REACH: usize = 5 + 72;
 const BASE_BYTES: [usize; 4] = [0, 1, 2, 4];
-const MAX_PACK_BYTES: usize = 8 + 8 * LANES;
+const MAX_SHORT_BYTES: usize = 8 + 4 * LANES;
 
+/// Appends one pack.
 #[inline(always)]
 pub fn push(values: &[i64], out: &mut Vec<u8>) {
+    match values.as_array::<LANES>() {
+        Some(all) => push_lanes(*all, LANES, out),
+        None if values.is_empty() => out.push(0),
+        None => push_each(values, |value| value, out),
+    }
+}
+
+/// The same of a value for each of 1 to [`LANES`] items.
+#[inline(always)]
+pub(crate) fn push_each<T: Copy>(items: &[T], value: impl Fn(T) -> i64, out: &mut Vec<u8>) {
+    match items.len() {
+        ..=2 => push_lanes::<2>(spread(items, value), items.len(), out),
+        3..=8 => push_lanes::<8>(spread(items, value), items.len(), out),
+        count => push_lanes::<LANES>(spread(items, value), count, out),
+    }
+}
+
+/// The last item fills the lanes that are left, so that no loop's length depends on the data.
+#[inline(always)]
+pub(crate) fn spread<T: Copy, U: Copy + Default, const N: usize>(
+    items: &[T],
+    value: impl Fn(T) -> U,
+) -> [U; N] {
+    assert!((1..=N).contains(&items.len()), "a pack cannot hold so many");
+    let mut lanes = [U::default(); N];
+    for (lane, own) in lanes.iter_mut().enumerate() {
+        *own = value(items[lane.min(items.len() - 1)]);
+    }
+    lanes
+}
+
+#[inline(always)]
+pub(crate) fn bounds<const N: usize>(lanes: &[u32; N]) -> (u32, u32) {
+    lanes.iter().fold((u32::MAX, 0), |(least, most), &it| (least.min(it), most.max(it)))
+}
+
+#[inline(always)]
+fn push_lanes<const N: usize>(lanes: [i64; N], count: usize, out: &mut Vec<u8>) {
+    if lanes.iter().fold(0, |any, value| any | value) >> SHORT_BITS != 0 {
+        return push_long(&{ lanes }[..count], out);
+    }
+    let mut short = [0; N];
+    short.iter_mut().zip(lanes).for_each(|(short, value)| *short = value as u32);
+    let (least, most) = bounds(&short);
+    let (head, base, width) = head_of(least.into(), most.into(), count);
+    write(head, (short, count), (base as u32, width), out);
+}
+
+#[cold]
+fn push_long(values: &[i64], out: &mut Vec<u8>) {
     let bounds = |(least, most): (i64, i64), &value: &i64| (least.min(value), most.max(value));
-    let (least, most) = match values.as_array::<LANES>() {
-        Some(all) => all.iter().fold((i64::MAX, 0), bounds),
-        None => values.iter().fold((i64::MAX, 0), bounds),
-    };
-    assert!(least >= 0 && values.len() <= LANES, "a pack cannot hold {values:?}");
+    let (least, most) = values.iter().fold((i64::MAX, 0), bounds);
+    assert!(least >= 0, "a pack cannot hold {values:?}");
+    let ((head, head_bytes), base, width) = head_of(least, most, values.len());
+    out.extend(&head.to_le_bytes()[..head_bytes]);
+    let (mut word, mut filled) = (0u128, 0);
+    for &value in values {
+        (word, filled) = (word | ((value - base) as u128) << filled, filled + width as usize);
+        out.extend(&word.to_le_bytes()[..filled / 8]);
+        (word, filled) = (word >> (filled & !7), filled % 8);
+    }
+    out.extend((filled > 0).then_some(word as u8));
+}
+
+/// A pack's head with its size, its base and its width.
+#[inline(always)]
+fn head_of(least: i64, most: i64, count: usize) -> ((u64, usize), i64, u32) {
     let size = [0, 1, 2, 3, 3, 0, 0, 0, 0][bits(least).div_ceil(8) as usize];
-    let saved_bits = (bits(most) - bits((most - least).max(0))) as usize * values.len();
-    let (size, base) = match size {
-        1.. if saved_bits + 8 > 8 * BASE_BYTES[size] => (size, least),
-        _ => (0, 0),
-    };
+    let saved_bits = (bits(most) - bits(most - least)) as usize * count;
+    let pays = (size > 0) & (saved_bits + 8 > 8 * BASE_BYTES[size]);
+    let (size, base) = select_unpredictable(pays, (size, least), (0, 0));
     let width = width_for(most - base);
     let head = u64::from(width.min(MAX_PACKED_BITS + 1)) << 2 | size as u64 | (base as u64) << 8;
-    write((head, 1 + BASE_BYTES[size]), values, (base, width), out);
+    ((head, 1 + BASE_BYTES[size]), base, width)
 }
 
 #[inline(always)]
@@ -52,47 +112,37 @@ pub(crate) fn width_for(most: i64) -> u32 {
     }
 }
 
-/// Appends the first bytes of a head, and then each value less a base in so many bits.
+/// Appends the first bytes of a head, and then so many of the lanes, each less a base in so many bits.
 #[inline(always)]
-pub(crate) fn write(
+pub(crate) fn write<const N: usize>(
     (head, head_bytes): (u64, usize),
-    values: &[i64],
-    (base, width): (i64, u32),
+    (mut lanes, count): ([u32; N], usize),
+    (base, width): (u32, u32),
     out: &mut Vec<u8>,
 ) {
-    let (width, first) = (width as usize, out.len());
-    out.extend_from_slice(&[0; MAX_PACK_BYTES + 8]);
-    let bytes: &mut [u8; MAX_PACK_BYTES + 8] = out.last_chunk_mut().expect("they were just added");
-    bytes[..8].copy_from_slice(&head.to_le_bytes());
-    let (mut at, mut word, mut filled) = (head_bytes, 0u64, 0);
-    let mut put = |value: u64, width: usize| {
-        word |= value << filled;
-        bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
-        filled += width;
-        (at, word, filled) = (at + filled / 8, word >> (filled & 56), filled % 8);
-    };
-    let above = |value: i64| (value - base) as u64;
-    match width {
-        0 => {}
-        64 => values.iter().for_each(|&value| {
-            put(above(value) & 0xffff_ffff, 32);
-            put(above(value) >> 32, 32);
-        }),
-        // Several at a time shorten the chain of shifts.
-        1..=14 if let Some(all) = values.as_array::<LANES>() => {
-            for &[a, b, c, d] in all.as_chunks().0 {
-                let [low, high] = [(a, b), (c, d)].map(|(a, b)| above(a) | above(b) << width);
-                put(low | high << (2 * width), 4 * width);
-            }
-        }
-        1..=28 => {
-            let (pairs, last) = values.as_chunks();
-            pairs.iter().for_each(|&[a, b]| put(above(a) | above(b) << width, 2 * width));
-            last.iter().for_each(|&value| put(above(value), width));
-        }
-        _ => values.iter().for_each(|&value| put(above(value), width)),
+    let (width, first) = (width.min(SHORT_BITS) as usize, out.len());
+    for (lane, value) in (0..).zip(&mut lanes) {
+        *value = if lane < count as u32 { *value - base } else { 0 };
     }
-    out.truncate(first + head_bytes + (values.len() * width).div_ceil(8));
+    out.extend_from_slice(&[0; MAX_SHORT_BYTES]);
+    let bytes: &mut [u8; MAX_SHORT_BYTES] = out.last_chunk_mut().expect("they were just added");
+    bytes[..8].copy_from_slice(&head.to_le_bytes());
+    let mut put = |at: usize, word: u128| {
+        bytes[head_bytes.min(8) + at..][..16].copy_from_slice(&word.to_le_bytes());
+    };
+    let pair = |at: usize| u64::from(lanes[at]) | u64::from(lanes[at + 1]) << width;
+    if N == 2 {
+        put(0, pair(0).into());
+    }
+    // Eight values fill whole bytes. The second four begin in the middle of one if the width is odd.
+    for eight in 0..N / 8 {
+        let four = |at: usize| u128::from(pair(at)) | u128::from(pair(at + 2)) << (2 * width);
+        let (low, high, odd) = (four(8 * eight), four(8 * eight + 4), 4 * (width % 2));
+        let shared = low.wrapping_shr((4 * width - odd) as u32) as u8 & ((1 << odd) - 1);
+        put(eight * width, low);
+        put(eight * width + width / 2, high << odd | u128::from(shared));
+    }
+    out.truncate(first + head_bytes + (count * width).div_ceil(8));
 }
 
 /// Any number of values, in as many packs as they need.

@@ -15,16 +15,17 @@ use crate::contract::contract;
 use crate::program::Code;
 use crate::schedule::{Schedule, schedule};
 use crate::slots::{Filled, Slots};
-use crate::times::{Order, Pieces, set_lengths};
-use crate::tracks::{Tracks, Values};
-use crate::{Arrival, Lengths, Recorded, Tile, TileError, detail, inputs};
+use crate::times::{Order, Pieces, discounts, lists};
+use crate::tracks::Tracks;
+use crate::{Arrival, Durations, Recorded, Tile, TileError, detail, inputs};
 
 /// All that differs between tiles of one structure. The same gaps must be empty.
 #[derive(Debug)]
-pub struct TileTimes<'a> {
-    pub lengths: &'a Lengths,
+pub struct TileTimes<'a, T> {
+    /// The gaps, the residuals and the edges' costs.
+    pub lengths_ns: [&'a [T]; 3],
     /// For each span.
-    pub phases: Vec<i64>,
+    pub phases: &'a [i64],
     /// For each track: its first event, and the end of its previous entry.
     pub first_events: &'a [i64],
     pub began: &'a [Nanos],
@@ -73,9 +74,18 @@ pub fn encode_window(
         let (own, joins) = (filled.slots(shard), slots.brings_join(shard));
         let (template, phases) = TileTemplate::new(&tile, (&own, joins), &schedule, ends_at_cut);
         let first_events: Vec<_> = tile.tracks.iter().map(|it| it.first_event as i64).collect();
-        let (lengths, began) = (&Lengths::of(&tile), &recorded[shard].began);
-        let times = TileTimes { lengths, phases, first_events: &first_events, began, slots: &own };
-        (template.encode(times), is_wanted.then(|| template.kept(&plans)))
+        let (phases, first_events, slots) = (&phases[..], &first_events[..], &own[..]);
+        let (columns, began) =
+            ([&tile.gap, &tile.residual, &tile.edge_cost], &recorded[shard].began);
+        let bytes = if columns.iter().all(|column| column.is_short()) {
+            let lengths_ns = columns.map(Durations::short_ns);
+            template.encode(TileTimes { lengths_ns, phases, first_events, began, slots })
+        } else {
+            let long_ns = columns.map(Durations::to_ns);
+            let lengths_ns = long_ns.each_ref().map(Vec::as_slice);
+            template.encode(TileTimes { lengths_ns, phases, first_events, began, slots })
+        };
+        (bytes, is_wanted.then(|| template.kept(&plans)))
     };
     let (bytes, kept): (_, Vec<_>) =
         tiles.into_par_iter().zip(schedules).enumerate().map(encode).unzip();
@@ -109,10 +119,7 @@ impl TileTemplate {
         schedule: &Schedule,
         ends_at_cut: bool,
     ) -> (Self, Vec<i64>) {
-        let origins = slots[tile.carried as usize..].iter().map(|post| post.region.0);
-        let mut cuts = vec![false; slots.len()];
-        schedule.cuts.iter().for_each(|cut| cuts[cut.last as usize] = true);
-        let mut tracks = Tracks::of(tile, origins, (&cuts, ends_at_cut));
+        let mut tracks = Tracks::of(tile, &slots[tile.carried as usize..], schedule, ends_at_cut);
         let (wiring, slot_of, order) = with_newer_instructions(
             #[inline(always)]
             || contract(tile, &tracks, schedule),
@@ -136,7 +143,8 @@ impl TileTemplate {
 
     /// Frees what it does not need, and its plan if an equal one is among `plans`.
     fn kept(mut self, plans: &Mutex<FxHashSet<Arc<Plan>>>) -> Self {
-        if let Some(Plan { order, waits, .. }) = Arc::get_mut(&mut self.plan) {
+        if let Some(Plan { pieces, order, waits, .. }) = Arc::get_mut(&mut self.plan) {
+            pieces.shrink();
             order.shrink();
             waits.shrink_to_fit();
         }
@@ -153,22 +161,21 @@ impl TileTemplate {
         &self.plan.edge_link
     }
 
-    pub fn encode(&self, times: TileTimes) -> Bytes {
-        let TileTimes { lengths, phases, first_events, began, slots } = times;
+    pub fn encode<T: Copy + Into<i64>>(&self, times: TileTimes<T>) -> Bytes {
+        let TileTimes { lengths_ns: [gap_ns, residual_ns, cost_ns], phases, first_events, .. } =
+            times;
         let Plan { pieces, order, waits, links, edge_link } = &*self.plan;
-        let parts_ns = pieces.parts_ns(lengths);
-        let mut values = Values::default();
-        (values[Code::Enter as usize], values[Code::Wait as usize]) = (phases, waits.clone());
-        let (piece_ns, links) = (pieces.sums_ns(&parts_ns), (&edge_link[..], *links));
-        let link_ns = set_lengths(&mut values, piece_ns, links, &lengths.cost_ns);
-        let mut bytes = Vec::with_capacity(self.head.len() + 4 * parts_ns.len() + 256);
+        let sums_ns = pieces.sums_ns(gap_ns, residual_ns);
+        let (piece_ns, [link_ns, less_ns]) =
+            (pieces.lengths_ns(&sums_ns), discounts((edge_link, *links), cost_ns));
+        let mut bytes = Vec::with_capacity(self.head.len() + 4 * sums_ns.len() + 256);
         bytes.extend_from_slice(&self.head);
-        order.write(&link_ns, first_events, &values, &mut bytes);
+        let values = lists([phases, waits], [&piece_ns, &less_ns]);
+        order.write(&link_ns, first_events, values, &mut bytes);
         Part::Program.close(&mut bytes);
-        self.inputs.encode(began, slots, &mut bytes);
+        self.inputs.encode(times.began, times.slots, &mut bytes);
         Part::Inputs.close(&mut bytes);
-        let lengths = (&parts_ns[..], &values[Code::Work as usize][..]);
-        self.detail.encode(pieces, lengths, &mut bytes);
+        self.detail.encode(pieces, &sums_ns, &mut bytes);
         Bytes::copy_from_slice(&bytes)
     }
 }

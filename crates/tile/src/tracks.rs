@@ -6,7 +6,8 @@
 use ripplecast_trace::Op;
 
 use crate::program::{Class, Code, Instruction, LANES, lanes_of};
-use crate::{Action, Link, LinkKind, Tile, WaitKind, WorkKind};
+use crate::schedule::{CUT_LEAD, Schedule};
+use crate::{Action, Arrival, Link, LinkKind, Tile, WaitKind, WorkKind};
 
 /// Flags of an entry: which of its two lengths are in a piece of work, and which begin one.
 pub(crate) const HAS_GAP: u8 = 1;
@@ -17,9 +18,13 @@ const NO_PIECE: u32 = u32::MAX;
 
 /// An instruction for one lane, in one word so that lanes are quick to compare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Item(u64);
+pub(crate) struct Item(u32);
 
 impl Item {
+    /// Equal to no other.
+    pub const NONE: Self = Self(u32::MAX);
+    const OPERANDS: u32 = 1 << 26;
+
     #[inline(always)]
     pub fn new(code: Code, operand: u32) -> Self {
         Self::of_kind(code, WaitKind::LateSender, operand)
@@ -27,18 +32,17 @@ impl Item {
 
     #[inline(always)]
     fn of_kind(code: Code, kind: WaitKind, operand: u32) -> Self {
-        Self(code as u64 | (kind as u64) << 8 | u64::from(operand) << 32)
-    }
-
-    #[inline(always)]
-    pub fn code(self) -> Code {
-        Code::ALL[self.0 as usize % 8]
+        debug_assert!(operand < Self::OPERANDS);
+        Self(code as u32 | (kind as u32) << 3 | operand << 6)
     }
 
     #[inline(always)]
     pub fn on(self, mask: u16) -> Instruction {
-        let kind = WaitKind::ALL[usize::from((self.0 >> 8) as u8)];
-        Instruction { code: self.code(), kind, mask, operand: (self.0 >> 32) as u32 }
+        let (code, kind) = (
+            Code::ALL[self.0 as usize % 8],
+            WaitKind::ALL[(self.0 as usize / 8 % 8).min(WaitKind::COUNT - 1)],
+        );
+        Instruction { code, kind, mask, operand: self.0 >> 6 }
     }
 }
 
@@ -47,7 +51,11 @@ impl Item {
 pub(crate) struct Part {
     pub first: u32,
     pub edges: u32,
+    /// [`END`] for the one that follows a track's last.
+    pub level: u32,
 }
+
+pub(crate) const END: u32 = u32::MAX;
 
 /// What [`Tracks::of`] needs of an action.
 #[derive(Clone, Copy)]
@@ -74,26 +82,22 @@ pub(crate) fn list_of(code: Code) -> usize {
 #[derive(Debug, Default)]
 pub(crate) struct Tracks {
     pub classes: Vec<Class>,
-    pub items: Vec<Item>,
     /// One more follows the last.
+    pub items: Vec<Item>,
     pub parts: Vec<Part>,
-    /// For each track, where its parts end.
-    pub ends: Vec<u32>,
+    /// For each track, where its parts begin.
+    pub first_parts: Vec<u32>,
     pub starts: Vec<Start>,
     /// For each entry.
     pub flags: Vec<u8>,
-    /// Those of work and edges are left to [`set_lengths`](crate::times::set_lengths).
+    /// Only those of phases and waits.
     pub values: Values,
 }
 
 impl Tracks {
-    /// `origins` has each post's region. A call whose only edge is from a slot that is in `cuts` first waits
-    /// for that cut, and so do the tracks at their ends if `ends_at_cut`.
-    pub fn of(
-        tile: &Tile,
-        mut origins: impl Iterator<Item = u32>,
-        (cuts, ends_at_cut): (&[bool], bool),
-    ) -> Self {
+    /// `posts` has the slots from the first post on. A call whose only edge is from a cut's last entry
+    /// first waits for that cut, and so do the tracks at their ends if `ends_at_cut`.
+    pub fn of(tile: &Tile, posts: &[Arrival], schedule: &Schedule, ends_at_cut: bool) -> Self {
         let mut all = Self::default();
         let brief = |(action, [gap_class, class]): (&Action, [u32; 2])| {
             let &Action { edges, events, posts, resumes, op, .. } = action;
@@ -104,38 +108,43 @@ impl Tracks {
         let briefs: Vec<_> =
             tile.actions.iter().zip(all.classify(&tile.actions)).map(brief).collect();
         let edge_of = |link: &Link| {
-            Item::of_kind(Code::Edge, WaitKind::of(link.kind), link.is_collective().into())
+            let item =
+                Item::of_kind(Code::Edge, WaitKind::of(link.kind), link.is_collective().into());
+            (item, matches!(link.kind, LinkKind::Collective(_)))
         };
         let edges: Vec<_> = tile.links.iter().map(edge_of).collect();
-        let most_parts = tile.edge_slot.len() + 2 * tile.tracks.len() + 1;
-        let mut items =
-            Vec::with_capacity(tile.entries() + 2 * most_parts + 2 * tile.posts as usize);
+        let mut cuts = vec![false; tile.slots() as usize];
+        schedule.cuts.iter().for_each(|cut| cuts[cut.last as usize] = true);
+        let most_parts = schedule.wait_level.len() + (schedule.cuts.len() + 2) * tile.tracks.len();
+        let most_items = 2 * tile.entries() + most_parts + tile.posts as usize;
+        let mut items = vec![Item(0); most_items + tile.spans.len() + tile.edge_slot.len() + 2];
         let (mut parts, mut waits) =
             (Vec::with_capacity(most_parts), Vec::with_capacity(most_parts));
         all.flags = vec![0; tile.entries()];
         // For each class of gap, the last span that had an entry in its region.
         let mut seen_in = vec![0; all.classes.len()];
-        let (mut works, mut posts, mut edge, mut spans_done) = (0, 0, 0, 0);
+        let (mut levels, mut at, mut post, mut edge, mut spans_done) =
+            (schedule.wait_level.iter(), 0, 0, 0, 0);
         for (spans, entries) in tile.track_spans() {
             let mut start = Start::default();
-            for (code, count) in [
-                (Code::Enter, spans_done),
-                (Code::Work, works),
-                (Code::Post, posts),
-                (Code::Wait, waits.len() as u32),
-                (Code::Edge, edge as u32),
-            ] {
-                start[code as usize] = count;
+            let others = [spans_done as usize, post, waits.len(), edge];
+            for (code, count) in
+                [Code::Enter, Code::Post, Code::Wait, Code::Edge].iter().zip(others)
+            {
+                start[*code as usize] = count as u32;
             }
+            start[Code::Work as usize] = (at - others.iter().sum::<usize>()) as u32;
             all.starts.push(start);
-            parts.extend(
-                (!spans.is_empty()).then_some(Part { first: items.len() as u32, edges: 0 }),
-            );
+            all.first_parts.push(parts.len() as u32);
+            parts.extend((!spans.is_empty()).then_some(Part {
+                first: at as u32,
+                edges: 0,
+                level: 0,
+            }));
             let (mut since_wait, mut first) = (0u32, entries.start);
             let entering = if ends_at_cut { entries.end } else { 0 }.wrapping_sub(1);
             for span in spans {
-                spans_done += 1;
-                items.push(Item::new(Code::Enter, 0));
+                (items[at], at, spans_done) = (Item::new(Code::Enter, 0), at + 1, spans_done + 1);
                 all.values[Code::Enter as usize].push(span.phase.0.into());
                 let (own, mut piece) = (first..first + span.entries as usize, NO_PIECE);
                 let columns =
@@ -148,62 +157,58 @@ impl Tracks {
                     let is_first =
                         std::mem::replace(&mut seen_in[action.gap_class as usize], spans_done)
                             != spans_done;
-                    if gap_ns > 0 || is_first && !action.resumes {
-                        *flags = HAS_GAP;
-                        if piece != action.gap_class {
-                            (*flags, piece, works) =
-                                (HAS_GAP | GAP_BEGINS, action.gap_class, works + 1);
-                            items.push(Item::new(Code::Work, piece));
-                        }
-                    }
+                    let has_gap = (gap_ns > 0) | is_first & !action.resumes;
+                    let gap_begins = has_gap & (piece != action.gap_class);
+                    items[at] = Item::new(Code::Work, action.gap_class);
+                    at += usize::from(gap_begins);
+                    piece = if has_gap { action.gap_class } else { piece };
                     if action.posts {
-                        let origin = origins.next().expect("every post has an origin");
-                        items.push(Item::new(Code::Post, origin));
-                        (piece, posts) = (NO_PIECE, posts + 1);
+                        items[at] = Item::new(Code::Post, posts[post].region.0);
+                        (piece, at, post) = (NO_PIECE, at + 1, post + 1);
                     }
                     if action.edges > 0 || entry == entering {
-                        let mut begin = |items: &mut Vec<Item>, item, edges| {
-                            parts.push(Part { first: items.len() as u32, edges });
-                            items.push(item);
-                            waits.push(std::mem::take(&mut since_wait).into());
-                        };
+                        let level = *levels.next().expect("every wait has a level");
                         if entry == entering
                             || action.edges == 1 && cuts[tile.edge_slot[edge] as usize]
                         {
-                            begin(
-                                &mut items,
-                                Item::of_kind(Code::Cut, action.at_cut, action.class),
-                                0,
-                            );
+                            parts.push(Part {
+                                first: at as u32,
+                                edges: 0,
+                                level: level - CUT_LEAD,
+                            });
+                            waits.push(std::mem::take(&mut since_wait).into());
+                            items[at] = Item::of_kind(Code::Cut, action.at_cut, action.class);
+                            at += 1;
                         }
                         if action.edges > 0 {
-                            begin(&mut items, Item::new(Code::Wait, action.class), action.edges);
+                            parts.push(Part { first: at as u32, edges: action.edges, level });
+                            waits.push(std::mem::take(&mut since_wait).into());
+                            (items[at], at) = (Item::new(Code::Wait, action.class), at + 1);
                             for &link in &tile.edge_link[edge..][..action.edges as usize] {
-                                let is_blocking = !action.completes_requests
-                                    && matches!(
-                                        tile.links[link as usize].kind,
-                                        LinkKind::Collective(_)
-                                    );
-                                items.push(match is_blocking {
-                                    true => Item::of_kind(Code::Edge, action.at_cut, 1),
-                                    false => edges[link as usize],
-                                });
+                                items[at] = match edges[link as usize] {
+                                    (_, true) if !action.completes_requests => {
+                                        Item::of_kind(Code::Edge, action.at_cut, 1)
+                                    }
+                                    (item, _) => item,
+                                };
+                                at += 1;
                             }
                             (piece, edge) = (NO_PIECE, edge + action.edges as usize);
                         }
                     }
-                    if action.events > 0 && piece != action.class {
-                        (*flags, piece, works) =
-                            (*flags | RESIDUAL_BEGINS, action.class, works + 1);
-                        items.push(Item::new(Code::Work, piece));
-                    }
+                    let begins = (action.events > 0) & (piece != action.class);
+                    items[at] = Item::new(Code::Work, action.class);
+                    at += usize::from(begins);
+                    piece = if begins { action.class } else { piece };
+                    *flags = (u8::from(has_gap) * HAS_GAP)
+                        | (u8::from(gap_begins) * GAP_BEGINS)
+                        | (u8::from(begins) * RESIDUAL_BEGINS);
                     since_wait = since_wait.wrapping_add(action.events);
                 }
                 first = own.end;
             }
-            all.ends.push(parts.len() as u32);
+            parts.push(Part { first: at as u32, edges: 0, level: END });
         }
-        parts.push(Part { first: items.len() as u32, edges: 0 });
         all.values[Code::Wait as usize] = waits;
         Self { items, parts, ..all }
     }
@@ -216,15 +221,10 @@ impl Tracks {
         let mut classes: Vec<_> = actions.iter().flat_map(of).collect();
         classes.sort_unstable();
         classes.dedup();
+        assert!(classes.iter().all(|class| class.1.0 < Item::OPERANDS / 8), "too many regions");
         self.classes = classes.iter().map(|&(kind, region)| Class { region, kind }).collect();
         let number = |class| classes.partition_point(|other| *other < class) as u32;
         actions.iter().map(|action| of(action).map(number)).collect()
-    }
-
-    /// A track's parts, and the one after them.
-    pub fn parts_of(&self, track: usize) -> &[Part] {
-        let first = track.checked_sub(1).map_or(0, |before| self.ends[before]);
-        &self.parts[first as usize..=self.ends[track] as usize]
     }
 }
 
@@ -232,7 +232,10 @@ impl Tracks {
 /// follows the last track.
 pub(crate) fn starts_of(instructions: &[Instruction], tracks: usize) -> Vec<Start> {
     let mut starts = vec![Start::default(); tracks + 1];
-    each_lane(instructions, &mut starts, |_, _| {});
+    let ends = each_lane(instructions, &starts, |_, _| {});
+    for (track, start) in starts.iter_mut().enumerate() {
+        *start = ends[track / LANES].map(|list| list[track % LANES]);
+    }
     let mut sum = Start::default();
     for start in &mut starts {
         let after = std::array::from_fn(|list| sum[list] + start[list]);
@@ -241,28 +244,45 @@ pub(crate) fn starts_of(instructions: &[Instruction], tracks: usize) -> Vec<Star
     starts
 }
 
-/// Gives each instruction within a row, and for each of its lanes the index of that lane's item in
-/// the list of its code.
+/// For the lanes of an instruction, lowest first. What follows them is of no use.
+pub(crate) type Indices = [u32; LANES];
+
+/// Gives each instruction but the rows, and for each of its lanes the index of that lane's item in
+/// the list of its code. Returns where the lists end, by bundle, list and lane.
 #[inline(always)]
 pub(crate) fn each_lane(
     instructions: &[Instruction],
-    next: &mut [Start],
-    mut visit: impl FnMut(&Instruction, &[u32]),
-) {
-    let (mut first_track, mut indices) = (0, [0; LANES]);
+    starts: &[Start],
+    mut visit: impl FnMut(&Instruction, &Indices),
+) -> Vec<[Indices; 6]> {
+    let mut bundles = vec![[[0; LANES]; 6]; starts.len().div_ceil(LANES)];
+    for (track, start) in starts.iter().enumerate() {
+        (0..6).for_each(|list| bundles[track / LANES][list][track % LANES] = start[list]);
+    }
+    let (mut bundle, mut indices) = (0, [0; LANES]);
     for instruction in instructions {
         match instruction.code {
-            Code::Row => first_track = instruction.operand as usize * LANES,
-            Code::Join => {}
+            Code::Row => bundle = instruction.operand as usize,
+            Code::Join => visit(instruction, &indices),
             code => {
-                let (list, mut count) = (list_of(code), 0);
-                for lane in lanes_of(instruction.mask) {
-                    let next = &mut next[first_track + lane][list];
-                    indices[count % LANES] = *next;
-                    (*next, count) = (*next + 1, count + 1);
+                let (next, mask) = (&mut bundles[bundle][list_of(code)], instruction.mask);
+                if mask & mask.wrapping_add(1) == 0 {
+                    indices = *next;
+                } else {
+                    (0..LANES).zip(lanes_of(mask)).for_each(|(at, lane)| indices[at] = next[lane]);
                 }
-                visit(instruction, &indices[..count]);
+                (0..LANES).for_each(|lane| next[lane] += u32::from(mask) >> lane & 1);
+                visit(instruction, &indices);
             }
         }
     }
+    bundles
+}
+
+/// Appends the first so many values, in a time that does not depend on how many.
+#[inline(always)]
+pub(crate) fn extend_lanes(column: &mut Vec<u32>, values: &Indices, count: usize) {
+    let end = column.len() + count;
+    column.extend_from_slice(values);
+    column.truncate(end);
 }

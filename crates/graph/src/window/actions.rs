@@ -2,7 +2,8 @@
 
 use ripplecast_tile::Action;
 
-use super::track::{Call, Half, Track};
+use super::call::Kind;
+use super::track::Half;
 use crate::table::{Keyed, Table};
 
 /// What anchoring found out about an entry.
@@ -17,6 +18,8 @@ pub(super) struct Linked {
 pub(super) struct Actions {
     pub items: Vec<Action>,
     words: Table<Words>,
+    /// By kind, its latest action.
+    latest: Vec<([u64; 3], u32)>,
 }
 
 /// All of an [`Action`], in a form that is quick to compare.
@@ -53,22 +56,26 @@ impl Words {
     }
 }
 
-/// The action of a call that starts and ends in the window. It takes its own of `halves`.
-#[inline(always)]
-fn whole(call: &Call, linked: Linked, halves: &mut std::slice::Iter<Half>) -> Action {
-    let (mut sends, mut off_node_sends, mut off_node_bytes, mut left) = (0, 0, 0u64, call.opens);
-    while left > 0
-        && let Some(half) = halves.next()
-    {
-        left -= 1;
-        if half.role.sends() {
-            sends += 1;
-            off_node_sends += u32::from(half.off_node);
-            off_node_bytes = off_node_bytes.saturating_add(u64::from(half.off_node) * half.bytes);
-        }
+/// The messages that a call starts: all, those that leave the node, and the bytes of those.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sends(pub u32, pub u32, pub u64);
+
+impl Sends {
+    #[inline(always)]
+    pub fn of(opened: &[Half]) -> Self {
+        opened.iter().fold(Self::default(), |Self(all, far, bytes), half| {
+            let (sends, leaves) = (half.role.sends(), half.role.sends() & half.off_node);
+            let bytes = bytes.saturating_add(u64::from(leaves) * half.bytes);
+            Self(all + u32::from(sends), far + u32::from(leaves), bytes)
+        })
     }
-    let (&Call { op, region, events, .. }, Linked { edges, unlinked }) = (call, linked);
-    let (resumes, posts) = (false, false);
+}
+
+/// That of a call that starts and ends in the window.
+#[inline(always)]
+pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
+    let (&Kind { op, region, events, .. }, Linked { edges, unlinked }) = (kind, linked);
+    let (Sends(sends, off_node_sends, off_node_bytes), resumes, posts) = (sent, false, false);
     Action {
         op,
         region,
@@ -84,28 +91,28 @@ fn whole(call: &Call, linked: Linked, halves: &mut std::slice::Iter<Half>) -> Ac
 }
 
 impl Actions {
-    /// Appends the number of each of a track's entries.
-    pub fn number_all(&mut self, track: &Track, linked: &[Linked], out: &mut Vec<u32>) {
-        let (calls, mut halves) = (&track.calls, track.halves[track.carried as usize..].iter());
-        let (first, done) = (usize::from(track.resumed), track.done as usize);
-        if track.resumed {
-            let ((sends, off_node_sends), action) =
-                (track.resumed_sends, whole(&calls[0], linked[0], &mut halves));
-            out.push(
-                self.number(Action { resumes: true, sends, off_node_sends, ..action }, &calls[0]),
-            );
+    /// Begins on tracks with so many other kinds.
+    pub fn set_kinds(&mut self, count: usize) {
+        self.latest.clear();
+        self.latest.resize(count, ([u64::MAX; 3], 0));
+    }
+
+    /// The number of a [`whole`] call's action. `index` is that of its kind.
+    #[inline(always)]
+    pub fn of_whole(&mut self, (index, kind): (usize, &Kind), linked: Linked, sent: Sends) -> u32 {
+        let pair = |low: u32, high: u32| u64::from(low) | u64::from(high) << 32;
+        let own = [pair(linked.edges, linked.unlinked.into()), pair(sent.0, sent.1), sent.2];
+        let ([a, b, c], number) = self.latest[index];
+        if (a ^ own[0]) | (b ^ own[1]) | (c ^ own[2]) == 0 {
+            return number;
         }
-        let own = calls[first..done].iter().zip(&linked[first..]);
-        out.extend(own.map(|(call, &linked)| self.number(whole(call, linked, &mut halves), call)));
-        if let Some(call) = calls.get(done) {
-            let action = Action { events: 0, ..whole(call, Linked::default(), &mut halves) };
-            out.push(self.number(action, call));
-        }
+        self.latest[index] = (own, self.number(whole(kind, linked, sent), kind));
+        self.latest[index].1
     }
 
     #[inline(always)]
-    fn number(&mut self, action: Action, call: &Call) -> u32 {
-        let number = self.words.number(Words::of(&action, call.op_code));
+    pub fn number(&mut self, action: Action, kind: &Kind) -> u32 {
+        let number = self.words.number(Words::of(&action, kind.op_code));
         if number as usize == self.items.len() {
             std::hint::cold_path();
             self.items.push(action);

@@ -3,20 +3,22 @@
 //! An edge costs what the model says, capped at what the trace allows. The residual is the rest.
 
 use ripplecast_tile::{
-    Arrival, Durations, Link, LinkKind, Recorded, RegionId, Seen, Shard, Span, Tile,
+    Action, Arrival, Durations, Link, LinkKind, Recorded, RegionId, Seen, Shard, Tile,
 };
 use ripplecast_trace::{Collective, Nanos, Op, RankId};
 
 use super::Matched;
-use super::actions::{Actions, Linked};
+use super::actions::{Actions, Linked, Sends, whole};
+use super::call::{BLIND_WAIT_NS, Call, Kind};
 use super::collectives::Entry;
 use super::emit::{Layout, Slot};
 use super::matched::Live;
 use super::ties::{Bans, Firmness, Tie};
-use super::track::{BLIND_WAIT_NS, Call, Half, NONE, Standing, Track};
+use super::track::{Half, NONE, Standing, Track};
 use super::wait::{Edges, Source, Wait, is_far_over};
 use crate::health::Tally;
 use crate::read::{Role, SPARSE};
+use crate::survey::synchronises;
 use crate::table::Table;
 
 const PRICES: usize = 256;
@@ -26,9 +28,8 @@ const PRICES: usize = 256;
 pub(super) struct Draft {
     pub tile: Tile,
     pub actions: Actions,
-    /// Without the posts. Any entry may turn out to be one, so its start and its origin are kept.
+    /// Without the posts.
     pub recorded: Recorded,
-    pub starts: Vec<(Nanos, RegionId)>,
     pub links: Table<Link>,
     pub edge_slot: Vec<Slot>,
     /// The slots that it carries out, unless the window ends at a cut.
@@ -37,13 +38,6 @@ pub(super) struct Draft {
     pub tally: Tally,
     pub events: u64,
     link_cost_ns: Vec<i64>,
-}
-
-#[derive(Clone, Copy)]
-struct Edge {
-    slot: Slot,
-    link: u32,
-    cost_ns: i64,
 }
 
 /// The links of the plain messages of one size, side and path, each with its cost in the model.
@@ -65,10 +59,11 @@ pub(super) struct Drafter<'a> {
     seen: Table<&'a [Seen]>,
     /// Those used last, by a hash.
     prices: Box<[Price; PRICES]>,
+    /// Those that the actions know.
+    kinds: &'a [Kind],
     /// For the current track's entries, and its edges.
-    lengths_ns: Vec<i64>,
-    linked: Vec<Linked>,
-    edges: Vec<Edge>,
+    lengths_ns: [Vec<i64>; 2],
+    costs_ns: Vec<i64>,
 }
 
 impl<'a> Drafter<'a> {
@@ -78,7 +73,6 @@ impl<'a> Drafter<'a> {
         let edges = tracks.map(|track| track.closes.len()).sum::<usize>() * 9 / 16;
         let mut draft = Draft::default();
         draft.tile.action.reserve_exact(entries);
-        draft.starts.reserve_exact(entries);
         draft.tile.gap = Durations::with_capacity(entries);
         draft.tile.residual = Durations::with_capacity(entries);
         draft.tile.edge_cost = Durations::with_capacity(edges);
@@ -86,91 +80,111 @@ impl<'a> Drafter<'a> {
         draft.edge_slot.reserve_exact(edges);
         let prices =
             Box::new([Price { bytes: 0, way: u8::MAX, cause: (0, 0), pull: (0, 0) }; PRICES]);
-        let (seen, lengths_ns, linked, edges) = Default::default();
-        Self { window, layout, bans, draft, seen, prices, lengths_ns, linked, edges }
+        let (seen, kinds, lengths_ns, costs_ns) = Default::default();
+        Self { window, layout, bans, draft, seen, prices, kinds, lengths_ns, costs_ns }
     }
 
-    pub fn add(&mut self, rank: u32, (halves, suspect): &Live) {
-        let (track, draft) = (&self.window.tracks[rank as usize], &mut self.draft);
-        draft.carry.extend(halves.iter().map(|&half| self.layout.half(rank, track, half as usize)));
-        draft.carry.extend(suspect.map(|(_, source)| self.layout.slot(self.window, source)));
-        record(rank, track, &mut draft.recorded);
-        let first_span = draft.tile.spans.len();
-        if !track.is_idle() && !track.calls.is_empty() {
-            self.add_starts(track);
-            self.add_ends(rank, track);
-        }
-        let (tile, first_event) = (&mut self.draft.tile, track.first_event);
-        let spans = (tile.spans.len() - first_span) as u32;
-        let same_phase = spans > 0 && track.calls[0].phase == track.seen.0;
-        let seen = self.seen.number(if same_phase { &track.seen.1 } else { &[] });
-        tile.tracks.push(ripplecast_tile::Track { first_event, spans, seen });
-    }
-
-    #[inline(never)]
-    fn add_starts(&mut self, track: &Track) {
-        let (calls, draft) = (track.calls.as_slice(), &mut self.draft);
-        draft.starts.extend(calls.iter().map(|call| (Nanos(call.start_ns), call.origin)));
-        let mut rest = calls;
-        while let Some(&Call { phase, .. }) = rest.first() {
-            let entries = rest.iter().take_while(|call| call.phase == phase).count();
-            draft.tile.spans.push(Span { phase, entries: entries as u32 });
-            rest = &rest[entries..];
-        }
-        self.lengths_ns.clear();
-        self.lengths_ns.push(if track.resumed {
-            0
-        } else {
-            calls[0].start_ns - track.previous_end_ns
-        });
-        self.lengths_ns.extend(
-            calls[1..].iter().zip(calls).map(|(call, before)| call.start_ns - before.end_ns),
-        );
-        draft.tile.gap.extend_ns(&self.lengths_ns);
-    }
-
-    #[inline(never)]
-    fn add_ends(&mut self, rank: u32, track: &'a Track) {
-        let (mut residuals_ns, mut linked) =
-            (std::mem::take(&mut self.lengths_ns), std::mem::take(&mut self.linked));
-        linked.clear();
-        linked.resize(track.calls.len(), Linked::default());
-        residuals_ns[track.done as usize..].fill(0);
-        self.edges.clear();
-        let mut anchor = Anchor { drafter: self, rank, track, index: 0, end_ns: 0, tied_ns: None };
-        let (calls, mut close) = (&track.calls[..track.done as usize], 0);
-        for (index, ((call, residual_ns), linked)) in
-            calls.iter().zip(&mut residuals_ns).zip(&mut linked).enumerate()
+    /// Adds a rank's entries. If it `checks` that the rank is causal and it is not, the draft is void.
+    pub fn add(&mut self, rank: u32, checks: bool) -> bool {
+        let track = &self.window.tracks[rank as usize];
+        record(rank, track, &mut self.draft.recorded);
+        let spans = if track.is_idle() { &[] } else { track.spans.as_slice() };
+        if checks && !track.is_in_order
+            || !spans.is_empty() && self.add_calls(rank, track, checks).is_none()
         {
-            if anchor.tied_ns == Some(call.end_ns) {
+            return false;
+        }
+        let same_phase = spans.first().is_some_and(|span| span.phase == track.seen.0);
+        let seen = self.seen.number(if same_phase { &track.seen.1 } else { &[] });
+        let (tile, first_event) = (&mut self.draft.tile, track.first_event);
+        tile.spans.extend_from_slice(spans);
+        tile.tracks.push(ripplecast_tile::Track { first_event, spans: spans.len() as u32, seen });
+        true
+    }
+
+    /// Notes what the rank that was added last carries out.
+    pub fn carry(&mut self, rank: u32, (halves, suspect): &Live) {
+        let (track, carry) = (&self.window.tracks[rank as usize], &mut self.draft.carry);
+        carry.extend(halves.iter().map(|&half| self.layout.half(rank, track, half as usize)));
+        carry.extend(suspect.map(|(_, source)| self.layout.slot(self.window, source)));
+    }
+
+    #[inline(never)]
+    fn add_calls(&mut self, rank: u32, track: &'a Track, checks: bool) -> Option<()> {
+        let (kinds, calls, done) = (&*track.kinds, track.calls.as_slice(), track.done as usize);
+        if !std::ptr::eq(std::mem::replace(&mut self.kinds, kinds).as_ptr(), kinds.as_ptr()) {
+            self.draft.actions.set_kinds(kinds.len());
+        }
+        let [mut gaps_ns, mut residuals_ns] = std::mem::take(&mut self.lengths_ns);
+        let mut all_actions = std::mem::take(&mut self.draft.tile.action);
+        let first = all_actions.len();
+        all_actions.resize(first + calls.len(), 0);
+        gaps_ns.resize(calls.len(), 0);
+        residuals_ns.resize(calls.len(), 0);
+        self.costs_ns.clear();
+
+        let mut anchor =
+            Anchor { drafter: self, rank, track, checks, index: 0, end_ns: 0, tied_ns: None };
+        let (mut halves, mut close) = (&track.halves[track.carried as usize..], 0);
+        let mut end_ns = if track.resumed { calls[0].start_ns } else { track.previous_end_ns };
+        let columns = gaps_ns.iter_mut().zip(&mut residuals_ns).zip(&mut all_actions[first..]);
+        for (index, (call, ((gap_ns, residual_ns), action))) in
+            calls[..done].iter().zip(columns).enumerate()
+        {
+            let (kind, mut linked) = (&kinds[call.kind()], Linked::default());
+            (*gap_ns, end_ns) = (call.start_ns - end_ns, call.end_ns);
+            if anchor.tied_ns == Some(end_ns) {
                 anchor.tie(index, anchor.drafter.layout.call(rank, index), Firmness::Certain);
             }
-            *residual_ns = call.end_ns - call.start_ns;
-            if call.closes > 0
-                || *residual_ns > call.usual_ns()
-                || matches!(call.op, Op::Unmodelled(_))
-            {
-                (*residual_ns, *linked) = anchor.close(index, call, close);
-                close += call.closes as usize;
+            *residual_ns = end_ns - call.start_ns;
+            if *residual_ns > kind.usual_ns {
+                (*residual_ns, linked) = anchor.close(index, (call, kind), close)?;
+                close += kind.closes as usize;
             }
+            let (actions, opened) =
+                (&mut anchor.drafter.draft.actions, halves.split_off(..kind.opens as usize));
+            *action = if index == 0 && track.resumed {
+                let sent = Sends(track.resumed_sends.0, track.resumed_sends.1, 0);
+                actions.number(Action { resumes: true, ..whole(kind, linked, sent) }, kind)
+            } else {
+                actions.of_whole((call.kind(), kind), linked, Sends::of(opened.unwrap_or_default()))
+            };
+        }
+        let draft = &mut self.draft;
+        if let Some(call) = calls.get(done) {
+            let kind = &kinds[call.kind()];
+            let action = Action { events: 0, ..whole(kind, Linked::default(), Sends::of(halves)) };
+            all_actions[first + done] = draft.actions.number(action, kind);
+            (gaps_ns[done], residuals_ns[done]) = (call.start_ns - end_ns, 0);
         }
         // Time off the CPU cost the rank only what is left once the call's causes had come.
-        for index in (1..calls.len()).take_while(|_| track.has_off_cpu) {
+        for index in (1..done).take_while(|_| track.has_off_cpu) {
             let handed_on_ns = residuals_ns[index - 1].min(track.off_cpu_ns(index - 1));
             residuals_ns[index - 1] -= handed_on_ns;
             residuals_ns[index] += handed_on_ns;
         }
-
-        let (draft, edges) = (&mut self.draft, &self.edges);
         draft.events += track.ended_events();
+        draft.tile.action = all_actions;
+        draft.tile.gap.extend_ns(&gaps_ns);
         draft.tile.residual.extend_ns(&residuals_ns);
-        draft.actions.number_all(track, &linked, &mut draft.tile.action);
-        draft.edge_slot.extend(edges.iter().map(|edge| edge.slot));
-        draft.tile.edge_link.extend(edges.iter().map(|edge| edge.link));
-        residuals_ns.clear();
-        residuals_ns.extend(edges.iter().map(|edge| edge.cost_ns));
-        draft.tile.edge_cost.extend_ns(&residuals_ns);
-        (self.lengths_ns, self.linked) = (residuals_ns, linked);
+        draft.tile.edge_cost.extend_ns(&self.costs_ns);
+        self.lengths_ns = [gaps_ns, residuals_ns];
+        Some(())
+    }
+
+    #[inline(always)]
+    fn add_edge(&mut self, slot: Slot, link: u32, cost_ns: i64) {
+        self.draft.edge_slot.push(slot);
+        self.draft.tile.edge_link.push(link);
+        self.costs_ns.push(cost_ns);
+    }
+
+    /// Takes back all but so many of the current track's edges.
+    fn keep_edges(&mut self, count: usize) {
+        let all = self.draft.edge_slot.len() - self.costs_ns.len() + count;
+        self.draft.edge_slot.truncate(all);
+        self.draft.tile.edge_link.truncate(all);
+        self.costs_ns.truncate(count);
     }
 
     /// A link's number, and its cost in the model.
@@ -230,6 +244,8 @@ struct Anchor<'a, 'b> {
     drafter: &'b mut Drafter<'a>,
     rank: u32,
     track: &'a Track,
+    /// Whether to give up on a call that ends before its causes.
+    checks: bool,
     /// The current call, and its end.
     index: usize,
     end_ns: i64,
@@ -250,66 +266,96 @@ impl Anchor<'_, '_> {
     }
 
     /// Adds the edges into a call that is more than work, and gives its residual.
-    #[inline(never)]
-    fn close(&mut self, index: usize, call: &Call, first_close: usize) -> (i64, Linked) {
-        let first_edge = self.drafter.edges.len();
+    #[inline(always)]
+    fn close(
+        &mut self,
+        index: usize,
+        call: (&Call, &Kind),
+        first_close: usize,
+    ) -> Option<(i64, Linked)> {
+        let first_edge = self.drafter.costs_ns.len();
         let (residual_ns, unlinked) = match self.close_plainly(call, first_close) {
             Some(residual_ns) => (residual_ns, false),
-            None if !call.may_wait() => {
-                let length_ns = call.end_ns - call.start_ns;
-                let running_ns = length_ns - self.track.off_cpu_ns(index);
-                if call.op == Op::Wait && running_ns > BLIND_WAIT_NS {
-                    self.drafter.draft.tally.blind_waits.add(running_ns);
-                }
-                (length_ns, true)
-            }
-            None => {
-                self.drafter.edges.truncate(first_edge);
-                self.wait(index, call, first_close)
-            }
+            None => self.close_otherwise(index, first_close, first_edge)?,
         };
-        (residual_ns, Linked { edges: (self.drafter.edges.len() - first_edge) as u32, unlinked })
+        Some((
+            residual_ns,
+            Linked { edges: (self.drafter.costs_ns.len() - first_edge) as u32, unlinked },
+        ))
     }
 
-    /// Gives what [`Self::wait`] would, for the usual call: it closes only plain messages, whose
-    /// causes all start before it ends, and is not far over its cost. Otherwise it gives up.
+    #[inline(never)]
+    fn close_otherwise(
+        &mut self,
+        index: usize,
+        first_close: usize,
+        first_edge: usize,
+    ) -> Option<(i64, bool)> {
+        let (call, kind) = (&self.track.calls[index], self.track.kind(index));
+        if !kind.may_wait(call) {
+            let length_ns = call.end_ns - call.start_ns;
+            let running_ns = length_ns - self.track.off_cpu_ns(index);
+            if kind.op == Op::Wait && running_ns > BLIND_WAIT_NS {
+                self.drafter.draft.tally.blind_waits.add(running_ns);
+            }
+            return Some((length_ns, true));
+        }
+        self.drafter.keep_edges(first_edge);
+        let (window, banned) = (self.drafter.window, self.drafter.bans.of(self.rank, index));
+        let wait = Wait::new(window, self.rank, index, first_close, banned);
+        let is_in_time = |half| window.is_in_time(self.rank, half, call.end_ns);
+        (!self.checks || wait.closed().all(is_in_time)).then(|| self.wait(wait))
+    }
+
+    /// Gives what [`Self::wait`] would, for the usual call: it closes only plain messages and
+    /// collectives, whose causes all start before it ends, and is not far over its cost. Otherwise it gives up.
     #[inline(always)]
-    fn close_plainly(&mut self, call: &Call, first_close: usize) -> Option<i64> {
+    fn close_plainly(&mut self, (call, kind): (&Call, &Kind), first_close: usize) -> Option<i64> {
         let (track, drafter) = (self.track, &mut *self.drafter);
         let (window, layout, end_ns) = (drafter.window, drafter.layout, call.end_ns);
-        (call.closes > 0 && window.network.off_node.crowding_fs == 0).then_some(())?;
+        (kind.closes > 0 && window.network.off_node.crowding_fs == 0).then_some(())?;
         let (mut ready_ns, mut hop_ns) = (call.start_ns, 0);
-        for close in first_close..first_close + call.closes as usize {
+        let mut add = |drafter: &mut Drafter, slot, start_ns: i64, (link, model_ns): (u32, i64)| {
+            let cost_ns = model_ns.min(end_ns - start_ns);
+            drafter.add_edge(slot, link, cost_ns);
+            ready_ns = ready_ns.max(start_ns + cost_ns);
+        };
+        for close in first_close..first_close + kind.closes as usize {
             let Some(index) = track.closed_half(close) else { continue };
             let half = &track.halves[index];
             match half.role {
                 Role::Send if window.is_eager(half) => continue,
                 Role::Send | Role::Recv => {}
+                Role::Collective(kind)
+                    if synchronises(kind) && half.standing == Standing::Plain =>
+                {
+                    let number = half.partner().filter(|_| half.peer != SPARSE)?;
+                    let instance = &window.collectives.all[number];
+                    let last_ns = instance.last.start_ns;
+                    (instance.is_whole() && !instance.ends_empty() && last_ns < end_ns)
+                        .then_some(())?;
+                    let link = drafter.link(window.collective_link(half, kind));
+                    add(drafter, layout.slot(window, Source::Last(number)), last_ns, link);
+                    continue;
+                }
                 _ => return None,
             }
             let (source, entry) = half.cause().filter(|(_, entry)| entry.start_ns < end_ns)?;
             let Price { cause, pull, .. } = drafter.price(half);
-            let mut add = |slot, start_ns: i64, (link, model_ns): (u32, i64)| {
-                let cost_ns = model_ns.min(end_ns - start_ns);
-                drafter.edges.push(Edge { slot, link, cost_ns });
-                ready_ns = ready_ns.max(start_ns + cost_ns);
-            };
-            add(layout.slot(window, source), entry.start_ns, cause);
+            add(drafter, layout.slot(window, source), entry.start_ns, cause);
             hop_ns = hop_ns.max(cause.1);
             if pull.0 != NONE {
                 (half.start_ns < end_ns).then_some(())?;
-                add(layout.half(self.rank, track, index), half.start_ns, pull);
+                add(drafter, layout.half(self.rank, track, index), half.start_ns, pull);
             }
         }
         Some(end_ns - ready_ns).filter(|&excess_ns| !is_far_over(excess_ns, hop_ns))
     }
 
     /// Adds the edges into any call, and gives its residual and whether it may lack an edge.
-    #[inline(never)]
-    fn wait(&mut self, index: usize, call: &Call, first_close: usize) -> (i64, bool) {
-        (self.index, self.end_ns) = (index, call.end_ns);
-        let banned = self.drafter.bans.of(self.rank, index);
-        let mut wait = Wait::new(self.drafter.window, self.rank, index, first_close, banned);
+    fn wait(&mut self, mut wait: Wait) -> (i64, bool) {
+        let (index, kind) = (wait.index, wait.kind);
+        (self.index, self.end_ns) = (index, wait.call.end_ns);
         wait.add_edges(self);
         if wait.for_nothing_ns > 0 {
             self.drafter.draft.tally.held_for_nothing.add(wait.for_nothing_ns);
@@ -333,10 +379,10 @@ impl Anchor<'_, '_> {
         tally.dropped += wait.dropped;
         // Copying into a buffer, and writing a file, are no transfers between ranks.
         let transfers =
-            !matches!(call.op, Op::Bsend | Op::Ibsend | Op::Named(_)) && call.closes > 0;
+            !matches!(kind.op, Op::Bsend | Op::Ibsend | Op::Named(_)) && kind.closes > 0;
         if transfers && wait.is_far_over() && off_cpu_ns < residual_ns / 2 {
             tally.unexplained += 1;
-            *tally.unexplained_ns.entry((call.region, call.op)).or_default() += residual_ns as u128;
+            *tally.unexplained_ns.entry((kind.region, kind.op)).or_default() += residual_ns as u128;
         }
         (residual_ns, wait.lacks_partner || wait.dropped > 0 && wait.is_far_over())
     }
@@ -348,11 +394,7 @@ impl Edges for Anchor<'_, '_> {
         let drafter = &mut *self.drafter;
         let (slot, (link, model_ns)) =
             (drafter.layout.slot(drafter.window, source), drafter.link(link));
-        drafter.edges.push(Edge {
-            slot,
-            link,
-            cost_ns: model_ns.min(self.end_ns - entry.start_ns),
-        });
+        drafter.add_edge(slot, link, model_ns.min(self.end_ns - entry.start_ns));
         if entry.tight && entry.start_ns == self.end_ns {
             self.tie(self.index, slot, firmness);
         }

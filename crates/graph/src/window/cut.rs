@@ -8,14 +8,15 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use ripplecast_tile::{Phase, Shard};
 
-use super::track::{Call, Half, Mixer, Standing, Track};
+use super::call::Carried;
+use super::track::{Half, Mixer, Standing, Track};
 use crate::read::Role;
 use crate::slice::Head;
 
 /// A rank's call, without its times and its phase.
 #[derive(Hash)]
 struct Inside {
-    call: Call,
+    call: Carried,
     sends: (u32, u32),
     role: Role,
     peer: u32,
@@ -56,8 +57,8 @@ impl Cut {
         let inside = |track: &mut Track| {
             let half = track.closed_half(track.closes.len() - 1).expect("it is in a collective");
             let Half { role, peer, comm, bytes, .. } = track.halves[half];
-            let (call, phase) = (track.calls[track.done as usize], Phase(0));
-            let call = Call { start_ns: 0, end_ns: 0, phase, opens: 0, tight: false, ..call };
+            let call = track.open_call().expect("it is in a call");
+            let call = Carried { times_ns: [0; 2], phase: Phase(0), ..call };
             let sends = std::mem::take(track).resumed_sends;
             Inside { call, sends, role, peer, comm, bytes }
         };
@@ -71,8 +72,7 @@ impl Cut {
         let Inside { call, sends, role, peer, comm, bytes } = self.calls.calls[rank as usize];
         let (start_ns, end_ns) = self.times_ns[place.0][place.1];
         let ordinal = head.first_ordinal.saturating_sub(1);
-        track.calls.reserve_exact(head.calls as usize + 1);
-        track.calls.push(Call { start_ns, end_ns, phase: head.phase, ..call });
+        track.open = Some(Carried { times_ns: [start_ns, end_ns], phase: head.phase, ..call });
         let half = Half {
             bytes,
             peer,
@@ -85,7 +85,7 @@ impl Cut {
         track.closes.push(ordinal);
         (track.carried, track.first_ordinal) = (1, head.first_ordinal);
         (track.resumed, track.resumed_sends) = (true, sends);
-        track.first_event = head.first_event.saturating_sub(call.events.into());
+        track.first_event = head.first_event.saturating_sub(call.kind.events.into());
         (track.previous_end_ns, track.left_mpi_ns) = (start_ns, end_ns);
     }
 

@@ -1,44 +1,25 @@
-//! Appends each rank's part of a slice to its track.
+//! Appends each rank's part of a slice to its track, in one pass that also joins and indexes its halves.
+
+use std::ops::Range;
+use std::sync::Arc;
 
 use ripplecast_tile::RegionId;
 use ripplecast_trace::{Collective, Op};
 
-use super::track::{Call, Half, NONE, Standing, Track};
+use super::call::{Call, Carried, Kind};
+use super::link::{Linker, Seeker};
+use super::track::{Half, NONE, Standing, Track};
 use crate::read::{Line, Role, key};
-use crate::slice::{Decoded, Head, Kind, Label, OpenHalf, Side};
+use crate::slice::{Decoded, Label, OpenHalf, Side};
 use crate::{BuildError, Recipe};
 
-impl Call {
-    /// A call of that kind, as yet with no place and no times.
-    fn of(&Kind { op, region, events, opens, closes, off_cpu_us, .. }: &Kind) -> Self {
-        let op_code = Op::all().position(|other| other == op).expect("every op is listed") as u8;
-        let (start_ns, end_ns, phase, tight) = Default::default();
-        Self {
-            start_ns,
-            end_ns,
-            region,
-            origin: region,
-            phase,
-            events,
-            opens,
-            closes,
-            off_cpu_us,
-            op,
-            op_code,
-            tight,
-        }
-    }
-}
-
 /// A slice being dealt out to its tracks.
-pub(super) struct Dealer<'a> {
+struct Dealer<'a> {
     recipe: &'a Recipe,
     slice: &'a Decoded<'a>,
-    /// By the slice's kinds, and by its sides.
-    calls: Vec<Call>,
     sides: Vec<Stencil>,
-    /// The next rank's place in the group, and its indices into the slice's columns.
-    place: usize,
+    linker: Linker,
+    /// The next rank's indices into the slice's columns.
     call: usize,
     half: usize,
     close: usize,
@@ -122,42 +103,55 @@ impl Half {
     }
 }
 
-impl<'a> Dealer<'a> {
-    pub fn new(recipe: &'a Recipe, slice: &'a Decoded<'a>) -> Result<Self, BuildError> {
-        let mut sides = Vec::with_capacity(slice.pattern.sides.len());
-        for side in &slice.pattern.sides {
-            sides.push(Stencil::of(recipe, side)?);
+/// Fills the tracks of a group's `ranks`, and gives the halves whose partners are in other groups.
+/// `stays_open` says whether the window ends inside a track's last call.
+pub(super) fn deal(
+    recipe: &Recipe,
+    slice: &Decoded,
+    (ranks, tracks): (Range<u32>, &mut [Track]),
+    stays_open: impl Fn(&Track) -> bool,
+) -> Result<Vec<Seeker>, BuildError> {
+    let pattern = &slice.pattern;
+    let mut kinds: Vec<_> = pattern.kinds.iter().map(Kind::of).collect();
+    for (place, (track, part)) in tracks.iter_mut().zip(&pattern.parts).enumerate() {
+        let backlog = track.backlog.take();
+        let later = backlog.iter().flat_map(|backlog| &backlog.calls).copied();
+        for Carried { kind, times_ns, origin, phase } in track.open.take().into_iter().chain(later)
+        {
+            track
+                .calls
+                .reserve_exact(usize::from(track.calls.is_empty()) * (part.calls as usize + 1));
+            track.calls.push(Call::new(times_ns, origin, kinds.len() as u32));
+            track.add_span(phase, 1);
+            kinds.push(kind);
         }
-        let calls = slice.pattern.kinds.iter().map(Call::of).collect();
-        Ok(Self {
-            recipe,
-            slice,
-            calls,
-            sides,
-            place: 0,
-            call: 0,
-            half: 0,
-            close: 0,
-            phase_change: 0,
-        })
-    }
-
-    /// Where the next rank stands.
-    pub fn head(&self) -> &Head {
-        self.slice.times.head(self.place)
-    }
-
-    /// Appends the next rank's calls to its track.
-    pub fn deal(&mut self, rank: u32, track: &mut Track) {
-        let Decoded { pattern, times, lengths, numbers, .. } = self.slice;
-        let (head, part) = (*self.head(), &pattern.parts[self.place]);
-        if let Some(backlog) = track.backlog.take() {
-            track.calls.extend(backlog.calls);
+        if let Some(backlog) = backlog {
             track.halves.extend(backlog.halves);
             track.closes.extend(backlog.closes);
         } else {
-            track.seen = (head.phase, pattern.seen[part.seen as usize].clone());
+            track.seen = (slice.times.head(place).phase, pattern.seen[part.seen as usize].clone());
         }
+    }
+    let mut sides = Vec::with_capacity(pattern.sides.len());
+    for side in &pattern.sides {
+        sides.push(Stencil::of(recipe, side)?);
+    }
+    let (kinds, linker) =
+        (Arc::<[Kind]>::from(kinds), Linker::new(ranks.clone(), pattern.side.len()));
+    let mut dealer =
+        Dealer { recipe, slice, sides, linker, call: 0, half: 0, close: 0, phase_change: 0 };
+    for (place, (rank, track)) in ranks.zip(&mut *tracks).enumerate() {
+        track.kinds = kinds.clone();
+        dealer.deal((rank, place), track);
+        track.done = track.calls.len() as u32 - u32::from(stays_open(track));
+    }
+    Ok(dealer.linker.finish(tracks))
+}
+
+impl Dealer<'_> {
+    fn deal(&mut self, (rank, place): (u32, usize), track: &mut Track) {
+        let Decoded { pattern, times, lengths, numbers, .. } = self.slice;
+        let (head, part) = (times.head(place), &pattern.parts[place]);
         let take = |next: &mut usize, count: u32| {
             *next += count as usize;
             *next - count as usize..*next
@@ -165,70 +159,87 @@ impl<'a> Dealer<'a> {
         let (calls, halves) = (take(&mut self.call, part.calls), take(&mut self.half, part.halves));
         let closes = &pattern.close[take(&mut self.close, part.closes)];
         let changes = &pattern.phase_changes[take(&mut self.phase_change, part.phase_changes)];
+        let (ends, mut first) = (changes.iter().copied().chain([part.calls]), 0);
+        for (end, &phase) in ends.zip([head.phase].iter().chain(times.phases(place))) {
+            let end = end.clamp(first, part.calls);
+            track.add_span(phase, end - std::mem::replace(&mut first, end));
+        }
+
+        let mut joiner = track.join_halves();
+        let (gap_ns, took_ns) = (&lengths.gap_ns[calls.clone()], &lengths.took_ns[calls.clone()]);
+        let before_ns = track.calls.last().map_or(track.previous_end_ns, |call| call.end_ns);
+        track.is_in_order &=
+            gap_ns.first().is_none_or(|&ns| head.previous_end_ns.wrapping_add(ns) >= before_ns);
+        self.linker.begin(rank, track, halves.len());
         track.calls.reserve_exact(calls.len());
         track.halves.reserve_exact(halves.len());
         track.closes.reserve_exact(closes.len());
-
-        let first = track.calls.len();
-        let prototypes = self.calls.as_slice();
-        track
-            .calls
-            .extend(pattern.kind[calls.clone()].iter().map(move |&it| prototypes[it as usize]));
-        let (own, mut end_ns, mut worked_in) =
-            (&mut track.calls[first..], head.previous_end_ns, part.worked_in);
-        let lengths_ns = lengths.gap_ns[calls.clone()].iter().zip(&lengths.took_ns[calls]);
-        for (call, (gap_ns, took_ns)) in own.iter_mut().zip(lengths_ns) {
-            call.start_ns = end_ns.wrapping_add(*gap_ns);
-            end_ns = call.start_ns.wrapping_add(*took_ns);
-            worked_in = if matches!(call.op, Op::Compute) { Some(call.region) } else { worked_in };
-            (call.end_ns, call.origin) = (end_ns, worked_in.unwrap_or(call.region));
-        }
-        let (ends, mut first) = (changes.iter().map(|&at| at as usize).chain([own.len()]), 0);
-        for (end, &phase) in ends.zip([head.phase].iter().chain(times.phases(self.place))) {
-            let end = end.clamp(first, own.len());
-            own[first..end].iter_mut().for_each(|call| call.phase = phase);
-            first = end;
-        }
-        let (sides, nodes) = (&pattern.side[halves.clone()], self.recipe.plan.rank_node.as_slice());
-        let (all, node) = (self.sides.as_slice(), nodes[rank as usize]);
-        track.halves.extend(
-            sides
-                .iter()
-                .zip(&numbers[halves])
-                .map(move |(&side, &number)| all[side as usize].half((rank, node), number, nodes)),
-        );
         track.closes.extend(closes.iter().map(|close| close.wrapping_add(head.first_ordinal)));
-        self.place += 1;
-    }
 
-    /// Sets up the next rank's track, which knows nothing of the past.
-    pub fn begin(&self, rank: u32, track: &mut Track) -> Result<(), BuildError> {
-        let head = self.head();
-        (track.first_event, track.first_ordinal) = (head.first_event, head.first_ordinal);
-        (track.previous_end_ns, track.left_mpi_ns) = (head.previous_end_ns, head.left_mpi_ns);
-        let Some(open) = self.slice.lingering.iter().find(|open| open.rank == rank) else {
-            return Ok(());
-        };
-        for &OpenHalf { ref side, number, ordinal, start_ns, origin } in &open.halves {
-            let nodes = &self.recipe.plan.rank_node;
-            let half =
-                Stencil::of(self.recipe, side)?.half((rank, nodes[rank as usize]), number, nodes);
-            track.halves.push(Half { start_ns, origin, call: ordinal, ..half });
-        }
-        track.carried = open.halves.len() as u32;
-        if let &Some((kind, start_ns, ref ordinals)) = &open.call {
-            let origin = self.slice.pattern.parts[self.place].worked_in.unwrap_or(kind.region);
-            let (end_ns, phase) = (head.previous_end_ns, head.phase);
-            track.calls.push(Call { start_ns, end_ns, phase, origin, opens: 0, ..Call::of(&kind) });
-            track.closes.clone_from(ordinals);
-            track.first_event -= u64::from(kind.events);
-            (track.previous_end_ns, track.resumed) = (start_ns, true);
-            let own = |half: &&Half| half.call >= head.first_ordinal.saturating_sub(kind.opens);
-            for half in track.halves.iter().filter(own).filter(|half| half.role.sends()) {
-                track.resumed_sends.0 += 1;
-                track.resumed_sends.1 += u32::from(half.off_node);
+        let Track { kinds, halves: own, index, .. } = track;
+        let (kinds, stencils, linker) = (&**kinds, self.sides.as_slice(), &mut self.linker);
+        let mut closes = &track.closes[track.closes.len() - closes.len()..];
+        let (nodes, firsts) =
+            (self.recipe.plan.rank_node.as_slice(), (track.carried as usize, track.first_ordinal));
+        let (sides, numbers, node) =
+            (&pattern.side[halves.clone()], &numbers[halves], nodes[rank as usize]);
+        let (mut end_ns, mut worked_in, mut half) = (head.previous_end_ns, part.worked_in, 0);
+        for ((&number, &gap_ns), &took_ns) in pattern.kind[calls].iter().zip(gap_ns).zip(took_ns) {
+            let (kind, start_ns) = (&kinds[number as usize], end_ns.wrapping_add(gap_ns));
+            end_ns = start_ns.wrapping_add(took_ns);
+            worked_in = if matches!(kind.op, Op::Compute) { Some(kind.region) } else { worked_in };
+            let (origin, tight) = (worked_in.unwrap_or(kind.region), joiner.is_tight(start_ns));
+            let mut call = Call::new([start_ns, end_ns], origin, number);
+            call.set_tight(tight);
+            track.calls.push(call);
+            let opened = half + kind.opens as usize;
+            while half < opened {
+                let bare = stencils[sides[half] as usize].half((rank, node), numbers[half], nodes);
+                let made = Half { start_ns, call: joiner.index, tight, origin, ..bare };
+                linker.add(rank, index, own.len() as u32, &made);
+                own.push(made);
+                half += 1;
             }
+            let closed;
+            (closed, closes) = closes.split_at(kind.closes as usize);
+            joiner.close((&call, kind), closed, own, firsts);
         }
-        Ok(())
+        joiner.finish(track);
     }
+}
+
+/// Sets up the track at a place in its group, which knows nothing of the past.
+pub(super) fn begin(
+    recipe: &Recipe,
+    slice: &Decoded,
+    (rank, place): (u32, usize),
+    track: &mut Track,
+) -> Result<(), BuildError> {
+    let head = slice.times.head(place);
+    (track.first_event, track.first_ordinal) = (head.first_event, head.first_ordinal);
+    (track.previous_end_ns, track.left_mpi_ns) = (head.previous_end_ns, head.left_mpi_ns);
+    let Some(open) = slice.lingering.iter().find(|open| open.rank == rank) else {
+        return Ok(());
+    };
+    for &OpenHalf { ref side, number, ordinal, start_ns, origin } in &open.halves {
+        let nodes = &recipe.plan.rank_node;
+        let half = Stencil::of(recipe, side)?.half((rank, nodes[rank as usize]), number, nodes);
+        track.halves.push(Half { start_ns, origin, call: ordinal, ..half });
+    }
+    track.carried = open.halves.len() as u32;
+    if let &Some((kind, start_ns, ref ordinals)) = &open.call {
+        let origin = slice.pattern.parts[place].worked_in.unwrap_or(kind.region);
+        let (times_ns, phase) = ([start_ns, head.previous_end_ns], head.phase);
+        let resumed = Kind::of(&crate::slice::Kind { opens: 0, ..kind });
+        track.open = Some(Carried { kind: resumed, times_ns, origin, phase });
+        track.closes.clone_from(ordinals);
+        track.first_event -= u64::from(kind.events);
+        (track.previous_end_ns, track.resumed) = (start_ns, true);
+        let own = |half: &&Half| half.call >= head.first_ordinal.saturating_sub(kind.opens);
+        for half in track.halves.iter().filter(own).filter(|half| half.role.sends()) {
+            track.resumed_sends.0 += 1;
+            track.resumed_sends.1 += u32::from(half.off_node);
+        }
+    }
+    Ok(())
 }

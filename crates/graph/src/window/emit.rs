@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 use rayon::prelude::*;
 use ripplecast_tile::{Action, Arrival, Inlet, Outlet, Phase, Recorded, Shard, ShardId};
 use ripplecast_tile::{GraphPlan, Tile, Window};
-use ripplecast_trace::Collective;
+use ripplecast_trace::{Collective, Nanos};
 use rustc_hash::FxHashMap;
 
 use super::anchor::Draft;
@@ -290,7 +290,12 @@ pub(super) fn tiles(
     let spans = named.iter().flat_map(|named| &named.draft.tile.spans);
     about.phases = phase_ranges(plan, spans.map(|span| span.phase));
     let numbered = named.into_par_iter().zip(exports).zip(&plan.shards);
-    (numbered.map(|((named, exports), shard)| number(shard, named, exports)).collect(), about)
+    (
+        numbered
+            .map(|((named, exports), shard)| number((shard, window.tracks), named, exports))
+            .collect(),
+        about,
+    )
 }
 
 fn name(window: &Matched, layout: &Layout, carry: &Carry, id: u32, mut draft: Draft) -> Named {
@@ -324,9 +329,12 @@ fn name(window: &Matched, layout: &Layout, carry: &Carry, id: u32, mut draft: Dr
     Named { draft, imports }
 }
 
-fn number(shard: &Shard, named: Named, exports: Vec<(ShardId, Vec<u32>)>) -> (Tile, Recorded) {
-    let Named { draft: Draft { mut tile, actions, links, mut recorded, starts, .. }, imports } =
-        named;
+fn number(
+    (shard, tracks): (&Shard, &[Track]),
+    named: Named,
+    exports: Vec<(ShardId, Vec<u32>)>,
+) -> (Tile, Recorded) {
+    let Named { draft: Draft { mut tile, actions, links, mut recorded, .. }, imports } = named;
     let actions = actions.items;
     for (to, ids) in exports {
         tile.outlets.push(Outlet { to, values: ids.len() as u32 });
@@ -363,8 +371,13 @@ fn number(shard: &Shard, named: Named, exports: Vec<(ShardId, Vec<u32>)>) -> (Ti
         let own;
         (own, posting) =
             posting.split_at(posting.partition_point(|&at: &u32| (at as usize) < entries.end));
-        let starts = own.iter().map(|&entry| starts[entry as usize]);
-        recorded.slots.extend(starts.map(|(time, region)| Arrival { time, rank, region }));
+        let calls = tracks[rank.index()].calls.as_slice();
+        let own = own.iter().map(|&entry| &calls[entry as usize - entries.start]);
+        recorded.slots.extend(own.map(|it| Arrival {
+            time: Nanos(it.start_ns),
+            rank,
+            region: it.origin,
+        }));
     }
 
     let first_inlet = tile.first_inlet_slot();

@@ -10,10 +10,10 @@ use ripplecast_trace::Op;
 
 use super::collectives::{Entry, Instance};
 use super::ties::Firmness;
-use super::track::{Call, Half, Track};
+use super::track::{Half, Track};
 use super::wait::{Edges, Source, Wait};
 use super::{Matched, Need};
-use crate::read::{Role, is_mpi};
+use crate::read::Role;
 
 /// A partner's entry into MPI that may be what a call waited for.
 #[derive(Clone, Copy, Debug, Hash)]
@@ -41,7 +41,8 @@ impl Track {
         self.returns.get_or_init(|| {
             let (mut returns, mut left_ns) =
                 (Vec::<Return>::with_capacity(self.calls.len()), self.left_mpi_ns);
-            for (index, call) in self.calls.iter().enumerate().filter(|(_, call)| is_mpi(call.op)) {
+            for (index, (call, _)) in self.each_call().enumerate().filter(|(_, (_, it))| it.is_mpi)
+            {
                 if index > 0 || !self.resumed {
                     let absence_ns = call.start_ns - left_ns;
                     let mut longer = (returns.len() as u32).checked_sub(1);
@@ -75,8 +76,10 @@ impl Matched<'_> {
     /// The best suspect for the call that `rank` is in when the window ends.
     pub(super) fn suspect_so_far(&self, rank: u32) -> Option<(Suspect, Source)> {
         let (track, mut prices) = (&self.tracks[rank as usize], self);
-        let call = track.calls.get(track.done as usize).filter(|call| call.may_wait())?;
-        let first_close = track.closes.len() - call.closes as usize;
+        let (_, kind) = track.each_call().nth_back(0).filter(|(call, kind)| {
+            (track.done as usize) < track.calls.len() && kind.may_wait(call)
+        })?;
+        let first_close = track.closes.len() - kind.closes as usize;
         let mut wait = Wait::new(self, rank, track.done as usize, first_close, None);
         // A cause that is still to come will rule out every entry before it.
         if wait.closed().any(|half| matches!(self.need(rank, half), Need::Missing)) {
@@ -103,14 +106,18 @@ impl<'a> Wait<'a> {
     fn best_suspect(&self) -> Option<(Suspect, Source)> {
         let (halves, start_ns) = (&self.track.halves, self.call.start_ns);
         let posted_before = |time_ns| halves.partition_point(|half| half.start_ns < time_ns);
-        let started = halves[posted_before(start_ns)..posted_before(start_ns + 1)].iter();
+        let started = match self.kind.closes {
+            0 => posted_before(start_ns)..posted_before(start_ns + 1),
+            _ => 0..0,
+        };
         let can_hold = |half: &Half| half.role.sends() || matches!(half.role, Role::Collective(_));
-        let started = started.filter(|half| self.call.closes == 0 && can_hold(half));
-        let found = self.closed().chain(started).filter_map(|half| match half.role {
+        let closed = self.closes.clone().filter_map(|close| self.track.closed_half(close));
+        let own = closed.chain(started.filter(|&index| can_hold(&halves[index])));
+        let found = own.filter_map(|index| match halves[index].role {
             Role::Void | Role::Probe | Role::From | Role::To => None,
-            Role::Collective(_) => self.relay(half),
-            _ if half.is_only_buffered(self.call.op) => None,
-            _ => self.peer_entry(half),
+            Role::Collective(_) => self.relay(index),
+            _ if halves[index].is_only_buffered(self.kind.op) => None,
+            _ => self.peer_entry(&halves[index]),
         });
         let carried = (self.track.suspect)
             .filter(|suspect| self.index == 0 && suspect.entry.start_ns > self.latest_ns)
@@ -134,7 +141,7 @@ impl<'a> Wait<'a> {
         if rank == self.rank || open_calls == 0 {
             return None;
         }
-        if peer.calls.get(open_calls.saturating_add(1)).is_some_and(|call| call.op == Op::Resume) {
+        if open_calls + 1 < peer.calls.len() && peer.kind(open_calls + 1).op == Op::Resume {
             open_calls += 2;
         }
         let buffered =
@@ -156,23 +163,22 @@ impl<'a> Wait<'a> {
         let explains_ns = |it: &Return| it.absence_ns.min(it.start_ns - self.latest_ns);
         let best = (longer.take_while(|it| it.start_ns >= earliest_ns))
             .max_by_key(|it| (explains_ns(it), it.start_ns))?;
-        let Call { start_ns, tight, origin, .. } = peer.calls[best.call as usize];
-        let (explains_ns, entry) = (explains_ns(best), Entry { start_ns, tight });
+        let call = &peer.calls[best.call as usize];
+        let (explains_ns, entry, origin) = (explains_ns(best), call.entry(), call.origin);
         let suspect = Suspect { explains_ns, entry, rank, origin, link };
         Some((suspect, Source::Call(rank, best.call as usize)))
     }
 
     /// The trace does not say who is whose parent in a tree, so any member may be the inner rank.
     /// A rank that has run ahead may also be held until a member enters an earlier collective.
-    fn relay(&self, half: &Half) -> Option<(Suspect, Source)> {
+    fn relay(&self, index: usize) -> Option<(Suspect, Source)> {
+        let half = &self.track.halves[index];
         let instance = |half: &Half| Some(&self.window.collectives.all[half.partner()?]);
         let Instance { group, off_node, .. } = *instance(half)?;
         let link =
             Link { kind: LinkKind::Relay(group), off_node, bytes: half.bytes, queued_bytes: 0 };
         let earliest_ns = self.earliest_ns(&Link { kind: LinkKind::Collective(group), ..link });
-        let halves = &self.track.halves;
-        let posted = &halves[..halves.partition_point(|own| own.start_ns <= half.start_ns)];
-        let own = posted.iter().rev().skip_while(|own| !std::ptr::eq(*own, half));
+        let own = self.track.halves[..=index].iter().rev();
         own.filter(|own| matches!(own.role, Role::Collective(_)) && own.comm == half.comm)
             .filter_map(instance)
             .take_while(|instance| !instance.is_whole() || instance.last.start_ns >= earliest_ns)
@@ -213,11 +219,10 @@ impl<'a> Wait<'a> {
             let track = &self.window.tracks[rank as usize];
             let index = (half.closed_by as usize).wrapping_sub(1);
             if let Some(wait) = track.calls.get(index)
-                && wait.opens == 0
+                && track.kind(index).opens == 0
                 && (index > 0 || !track.resumed)
             {
-                let entry = Entry { start_ns: wait.start_ns, tight: wait.tight };
-                entries.push((entry, rank, Source::Call(rank, index)));
+                entries.push((wait.entry(), rank, Source::Call(rank, index)));
             }
         }
         entries.sort_unstable_by_key(|&(entry, rank, source)| (entry.start_ns, rank, source));

@@ -4,6 +4,8 @@
 //! stages need of the other. So only this stage waits for another rank's memory, and it does so for
 //! many messages at once.
 
+use std::ops::Range;
+
 use ripplecast_trace::{Collective, prefetch};
 
 use super::track::{Half, NONE, Track};
@@ -54,47 +56,75 @@ impl Index {
     }
 }
 
-/// Indexes the tracks of the ranks from `first` on, and links them among themselves while they are
-/// in the cache. `ready` sees each first. Gives the halves whose peers are elsewhere.
-pub(super) fn link_group<E>(
-    tracks: &mut [Track],
-    first: u32,
-    mut ready: impl FnMut(u32, &mut Track) -> Result<(), E>,
-) -> Result<Vec<Seeker>, E> {
-    let (mut near, mut far) = (Vec::new(), Vec::new());
-    let ranks = first..first + tracks.len() as u32;
-    for (rank, track) in ranks.clone().zip(&mut *tracks) {
-        ready(rank, track)?;
-        track.join_halves();
-        let size = (2 * track.halves.len() + 1).next_power_of_two();
+/// Indexes the halves of a group's tracks, and links them among themselves while they are in the cache.
+pub(super) struct Linker {
+    ranks: Range<u32>,
+    near: Vec<Seeker>,
+    far: Vec<Seeker>,
+}
+
+impl Linker {
+    pub fn new(ranks: Range<u32>, halves: usize) -> Self {
+        Self { ranks, near: Vec::with_capacity(halves / 2), far: Vec::with_capacity(halves / 2) }
+    }
+
+    /// Indexes the halves that a track has, and leaves room for so many `more`.
+    pub fn begin(&mut self, rank: u32, track: &mut Track, more: usize) {
+        let size = (2 * (track.halves.len() + more) + 1).next_power_of_two();
         let Index { halves: table, mask } = &mut track.index;
         table.clear();
         table.reserve_exact(size + size / 8);
         table.resize(size, NONE);
         *mask = size - 1;
-        for (index, half) in (0..).zip(&mut track.halves) {
+        for (at, half) in (0..).zip(&mut track.halves) {
             *half.partner.get_mut() = NONE;
-            let (role, peer, key) = (half.role, half.peer, half.key as u32);
-            if matches!(role, Role::Recv | Role::Probe | Role::From | Role::To) {
-                let seekers = if ranks.contains(&peer) { &mut near } else { &mut far };
-                seekers.push(Seeker { rank, half: index, peer, key });
-            } else if role.sends() || role == Role::Collective(Collective::Alltoall) {
-                let mut at = key as usize & *mask;
-                while table[at] != NONE {
-                    at = (at + 1) & *mask;
-                }
-                table[at] = index;
-            }
-            if matches!(role, Role::Collective(_)) && !half.is_joined() {
-                table.push(index);
-            }
+            self.add(rank, &mut track.index, at, half);
         }
     }
-    near.iter().for_each(|seeker| link(tracks, first, seeker));
-    Ok(far)
+
+    #[inline(always)]
+    pub fn add(
+        &mut self,
+        rank: u32,
+        Index { halves: table, mask }: &mut Index,
+        at: u32,
+        half: &Half,
+    ) {
+        let (role, peer, key) = (half.role, half.peer, half.key as u32);
+        if matches!(role, Role::Recv | Role::Probe | Role::From | Role::To) {
+            let seekers = if self.ranks.contains(&peer) { &mut self.near } else { &mut self.far };
+            return seekers.push(Seeker { rank, half: at, peer, key });
+        }
+        if role.sends() || matches!(role, Role::Collective(Collective::Alltoall)) {
+            let mut place = key as usize & *mask;
+            while table[place] != NONE {
+                place = (place + 1) & *mask;
+            }
+            table[place] = at;
+        }
+        if matches!(role, Role::Collective(_)) && !half.is_joined() {
+            table.push(at);
+        }
+    }
+
+    /// Gives the halves whose peers are elsewhere.
+    pub fn finish(self, tracks: &[Track]) -> Vec<Seeker> {
+        self.near.iter().for_each(|seeker| link(tracks, self.ranks.start, seeker));
+        self.far
+    }
 }
 
-/// Links halves that [`link_group`] left over.
+/// Links a group again, after its times have changed.
+pub(super) fn link_again(tracks: &mut [Track], ranks: Range<u32>) -> Vec<Seeker> {
+    let mut linker = Linker::new(ranks.clone(), 0);
+    for (rank, track) in ranks.zip(&mut *tracks) {
+        track.join_halves();
+        linker.begin(rank, track, 0);
+    }
+    linker.finish(tracks)
+}
+
+/// Links halves that a [`Linker`] left over.
 pub(super) fn link_far(tracks: &[Track], seekers: &[Seeker]) {
     let batch = |number: Option<usize>| {
         number.and_then(|number| seekers.chunks(BATCH).nth(number)).unwrap_or_default()

@@ -6,7 +6,7 @@ use ripplecast_tile::Network;
 use ripplecast_trace::Collective;
 
 use super::Trust;
-use super::collectives::Collectives;
+use super::collectives::{Collectives, Entry};
 use super::held::Suspect;
 use super::track::{Half, Standing, Track};
 use super::wait::Source;
@@ -80,33 +80,28 @@ impl Matched<'_> {
 
     /// Whether each call of a rank ends after all that it needs has started, with no room for a cycle.
     pub fn is_causal(&self, rank: u32) -> bool {
-        let in_time = |half: &Half, end_ns: i64| {
-            if matches!(half.role, Role::Recv | Role::Probe | Role::SyncSend) {
-                return half
-                    .cause()
-                    .is_some_and(|(_, it)| it.start_ns + i64::from(it.tight) <= end_ns);
-            }
-            let (start_ns, tight) = match self.need(rank, half) {
-                Need::Nothing => return true,
-                Need::Missing => return false,
-                Need::Time(time_ns) => (time_ns, false),
-                Need::All(index) => {
-                    let last = self.collectives.all[index].last;
-                    (last.start_ns, last.tight)
-                }
-                Need::Half(peer, index) => {
-                    let cause = &self.tracks[peer as usize].halves[index];
-                    (cause.start_ns, cause.tight)
-                }
-            };
-            start_ns + i64::from(tight) <= end_ns
-        };
         let track = &self.tracks[rank as usize];
-        let is_sure = |half: &Half| half.role == Role::Send;
-        let is_closed = |half: &Half| half.closed_by > 0 && track.has_closed(half);
-        let mut closed = track.halves.iter().filter(|half| !is_sure(half) && is_closed(half));
+        let is_closed = |half: &&Half| half.closed_by > 0 && track.has_closed(half);
+        let end_ns = |half: &Half| track.calls[half.closed_by as usize - 1].end_ns;
+        let mut closed = track.halves.iter().filter(|half| !matches!(half.role, Role::Send));
         track.is_in_order
-            && closed.all(|half| in_time(half, track.calls[half.closed_by as usize - 1].end_ns))
+            && closed.all(|it| !is_closed(&it) || self.is_in_time(rank, it, end_ns(it)))
+    }
+
+    /// The same for one half, whose call ends at `end_ns`.
+    #[inline]
+    pub fn is_in_time(&self, rank: u32, half: &Half, end_ns: i64) -> bool {
+        let cause = match self.need(rank, half) {
+            Need::Nothing => return true,
+            Need::Missing => return false,
+            Need::Time(start_ns) => Entry { start_ns, tight: false },
+            Need::All(index) => self.collectives.all[index].last,
+            Need::Half(peer, index) => match half.role {
+                Role::Collective(_) => self.tracks[peer as usize].halves[index].entry(),
+                _ => half.cause().expect("it has a partner").1,
+            },
+        };
+        cause.start_ns + i64::from(cause.tight) <= end_ns
     }
 
     /// What a later window may need of a rank.
@@ -171,7 +166,9 @@ impl Matched<'_> {
                 (&track.halves[index as usize], track.calls.get(track.done as usize)?);
             let Role::Collective(kind) = half.role else { return None };
             let last_entry_ns = self.collectives.all[half.partner()?].last.start_ns;
-            let opens_here = index >= track.carried && half.call == track.done && call.closes == 1;
+            let opens_here = index >= track.carried
+                && half.call == track.done
+                && track.kinds[call.kind()].closes == 1;
             let waits = synchronises(kind)
                 && half.peer != SPARSE
                 && half.standing != Standing::Empty

@@ -5,6 +5,7 @@
 
 mod actions;
 mod anchor;
+mod call;
 mod collectives;
 mod cut;
 mod deal;
@@ -29,15 +30,13 @@ use ripplecast_trace::RankId;
 use self::anchor::Drafter;
 use self::collectives::Collectives;
 use self::cut::Cut;
-use self::deal::Dealer;
 use self::emit::Layout;
-use self::link::{Seeker, link_far, link_group};
+use self::link::{Seeker, link_again, link_far};
 use self::matched::{Carry, Live, Matched, Need};
 use self::template::{End, ShardTemplate, Start, Template};
 use self::ties::Bans;
 use self::track::Track;
 use crate::health::Tally;
-use crate::read::is_mpi;
 use crate::slice::Slice;
 use crate::windows::Boundary;
 use crate::{BuildError, Recipe};
@@ -215,9 +214,12 @@ impl Frontier {
                         .ranks
                         .get(place + 1)
                         .inspect(|next| matched.tracks[next.index()].prefetch());
-                    (repaired || matched.is_causal(rank)).then_some(())?;
-                    let own = matched.live(rank, boundary, trust);
-                    drafter.iter_mut().for_each(|drafter| drafter.add(rank, &own));
+                    let is_causal = match &mut drafter {
+                        Some(drafter) => drafter.add(rank, !repaired),
+                        None => repaired || matched.is_causal(rank),
+                    };
+                    let own = is_causal.then(|| matched.live(rank, boundary, trust))?;
+                    drafter.iter_mut().for_each(|drafter| drafter.carry(rank, &own));
                     live.push(own);
                 }
                 Some((live, drafter.map(Drafter::finish)))
@@ -248,11 +250,8 @@ impl Frontier {
                 None => return Ok(Outcome::WrongGuess),
             }
             let groups = recipe.groups();
-            let link = |(group, tracks): (usize, &mut [Track])| {
-                link_group(tracks, groups.ranks(group as u32).start, |_, _| Ok(()))
-            };
             let tracks = self.tracks.par_chunks_mut(groups.group_ranks()).enumerate();
-            seekers = tracks.map(link).collect::<Result<_, BuildError>>()?;
+            seekers = tracks.map(|(at, own)| link_again(own, groups.ranks(at as u32))).collect();
         };
         let is_usual = !repaired && tally.dropped + tally.held + tally.unexplained == 0;
         let rests = |(track, live): (&Track, &Live)| {
@@ -335,32 +334,33 @@ impl Frontier {
     ) -> Result<Vec<Vec<Seeker>>, BuildError> {
         let (recipe, state) = (&*self.recipe, std::mem::take(&mut self.state));
         let groups = recipe.groups();
-        let stays_open = |track: &Track| match (boundary, track.calls.last()) {
+        let stays_open = |track: &Track| match (boundary, track.each_call().next_back()) {
             (Some(Boundary { meeting: Some(_), .. }), Some(_)) => true,
             // The window after a cut always has the cut's closing pieces.
             _ if track.calls.len() == 1 && track.halves.first().is_some_and(|h| h.is_joined()) => {
                 false
             }
-            (Some(boundary), Some(last)) => last.end_ns > boundary.time_ns && is_mpi(last.op),
+            (Some(boundary), Some((last, kind))) => last.end_ns > boundary.time_ns && kind.is_mpi,
             _ => false,
         };
         let tracks = self.tracks.par_chunks_mut(groups.group_ranks());
         let load = |(group, (tracks, slice)): (usize, (&mut [Track], &Slice))| {
             let slice = slice.decode(tracks.len())?;
-            let mut dealer = Dealer::new(recipe, &slice)?;
-            link_group(tracks, groups.ranks(group as u32).start, |rank, track| {
+            let ranks = groups.ranks(group as u32);
+            for (at, (rank, track)) in ranks.clone().zip(&mut *tracks).enumerate() {
                 let (shard, place) = self.places[rank as usize];
                 match &state {
-                    State::Fresh => dealer.begin(rank, track)?,
+                    State::Fresh => deal::begin(recipe, &slice, (rank, at), track)?,
                     State::Open | State::Rest => {}
-                    State::Cut(cut) => {
-                        cut.resume(rank, (shard.index(), place as usize), dealer.head(), track)
-                    }
+                    State::Cut(cut) => cut.resume(
+                        rank,
+                        (shard.index(), place as usize),
+                        slice.times.head(at),
+                        track,
+                    ),
                 }
-                dealer.deal(rank, track);
-                track.done = track.calls.len() as u32 - u32::from(stays_open(track));
-                Ok(())
-            })
+            }
+            deal::deal(recipe, &slice, (ranks, tracks), stays_open)
         };
         tracks.zip(slices).enumerate().map(load).collect()
     }

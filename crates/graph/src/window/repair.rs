@@ -128,10 +128,9 @@ impl Replay<'_> {
             let index = place.call;
             if !std::mem::replace(&mut place.started, true) {
                 let before = index.checked_sub(1).map(|before| track.calls[before].end_ns);
-                let call = &mut track.calls[index];
+                let (opens, call) = (track.kind(index).opens as usize, &mut track.calls[index]);
                 call.start_ns = call.start_ns.max(before.unwrap_or(track.previous_end_ns));
                 call.end_ns = call.end_ns.max(call.start_ns);
-                let opens = call.opens as usize;
                 let halves = &mut track.halves[place.half..place.half + opens];
                 halves.iter_mut().for_each(|half| half.start_ns = call.start_ns);
                 self.post(rank, opens);
@@ -152,6 +151,7 @@ impl Replay<'_> {
                     return self.places[rank].blocked = Some(blocked);
                 }
             };
+            let closes = self.tracks[rank].kind(index).closes as usize;
             let (call, place) = (&mut self.tracks[rank].calls[index], &mut self.places[rank]);
             if latest_ns > call.end_ns {
                 self.tally.shifted += 1;
@@ -160,7 +160,7 @@ impl Replay<'_> {
                 call.end_ns = latest_ns + 1;
             }
             (place.call, place.started) = (index + 1, false);
-            place.close += call.closes as usize;
+            place.close += closes;
         }
     }
 
@@ -173,7 +173,7 @@ impl Replay<'_> {
             collectives: self.collectives,
         };
         let call = &track.calls[place.call];
-        let closes = place.close..place.close + call.closes as usize;
+        let closes = place.close..place.close + track.kind(place.call).closes as usize;
         closes.filter_map(|close| track.closed_half(close)).try_fold(i64::MIN, |latest_ns, half| {
             let start_ns = match matched.need(rank as u32, &track.halves[half]) {
                 Need::Nothing => i64::MIN,
@@ -226,10 +226,10 @@ impl Replay<'_> {
     fn refuse(&self, cycle: &[u32]) -> BuildError {
         let name = |(index, &rank): (usize, &u32)| {
             let (track, at) = (&self.tracks[rank as usize], self.places[rank as usize].call);
-            let before: u64 = track.calls[..at].iter().map(|call| u64::from(call.events)).sum();
-            let (event, call) = (track.first_event + before, &track.calls[at]);
-            let (op, step, next) =
-                (call.op.word(), self.step(call.phase), cycle[(index + 1) % cycle.len()]);
+            let before: u64 = (0..at).map(|call| u64::from(track.kind(call).events)).sum();
+            let (event, phase) = (track.first_event + before, track.phases().nth(at));
+            let (op, next) = (track.kind(at).op.word(), cycle[(index + 1) % cycle.len()]);
+            let step = self.step(phase.expect("a call has a phase"));
             format!(
                 "rank {rank}'s {op} (event {event}{step}) waits for a later call of rank {next}"
             )

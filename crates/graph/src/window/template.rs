@@ -21,7 +21,6 @@ use super::ties::Firmness;
 use super::track::{Rest, Track};
 use super::wait::{Edges, FAR_OVER_NS, Source, Wait};
 use super::{Matched, emit};
-use crate::read::is_mpi;
 use crate::slice::{self, Head, Order, Pattern, Slice, Times, damaged};
 use crate::table::{Keyed, Table, mix};
 use crate::windows::Boundary;
@@ -135,28 +134,28 @@ impl ShardTemplate {
             let (pattern, track) = (&patterns[group], &window.tracks[rank as usize]);
             let (kinds, mut close) = (pattern.kinds_of(place), 0);
             let (resumed, changes) = (usize::from(track.resumed), pattern.changes_of(place));
-            let started = &track.calls[resumed..];
+            let started = || (resumed..track.calls.len()).map(|index| track.kind(index));
             let mut own = Rules {
                 changes_at_once: !track.resumed && changes.first() == Some(&0),
-                events: started.iter().map(|call| u64::from(call.events)).sum(),
+                events: started().map(|call| u64::from(call.events)).sum(),
                 halves: pattern.parts[place].halves,
-                last_in_mpi: started.iter().rposition(|call| is_mpi(call.op))? as u32 + 1,
+                last_in_mpi: started().rposition(|call| call.is_mpi)? as u32 + 1,
                 ..Rules::default()
             };
             (spans.len() + usize::from(own.changes_at_once) == changes.len() + 1
                 && entries.len() == kinds.len() + resumed)
                 .then_some(())?;
-            for ((index, call), entry) in track.calls.iter().enumerate().zip(entries) {
+            for ((index, (call, own_kind)), entry) in track.each_call().enumerate().zip(entries) {
                 let (action, kind) =
                     (tile.action_of(entry), index.checked_sub(resumed).map(|at| kinds[at]));
                 let enters_cut = index == track.done as usize;
                 let has_gap = kind.is_some_and(|kind| pattern.kinds[kind as usize].has_gap);
-                (call.off_cpu_us == 0
-                    && (kind.is_some() || call.events == 1)
+                (own_kind.off_cpu_us == 0
+                    && (kind.is_some() || own_kind.events == 1)
                     && has_gap == (tile.gap.get_ns(entry) > 0))
                     .then_some(())?;
-                let mut usual_ns = call.usual_ns();
-                if call.closes > 0 {
+                let mut usual_ns = if own_kind.usual_ns < 0 { i64::MAX } else { own_kind.usual_ns };
+                if own_kind.closes > 0 {
                     let (mut wait, mut edges) =
                         (Wait::new(window, rank, index, close, None), Count(window, 0, 0));
                     wait.add_edges(&mut edges);
@@ -167,14 +166,14 @@ impl ShardTemplate {
                 } else if call.end_ns - call.start_ns > usual_ns {
                     return None;
                 }
-                let (entry, closes) = ((index + 1 - resumed) as u32, call.closes > 0);
+                let (entry, closes) = ((index + 1 - resumed) as u32, own_kind.closes > 0);
                 own.posts.extend(action.posts.then_some((entry, call.origin)));
                 if enters_cut {
                     own.leaving_ns = usual_ns;
                 } else if usual_ns < i64::MAX {
                     own.checks.push(Check { entry, edges: action.edges, closes, usual_ns });
                 }
-                close += call.closes as usize;
+                close += own_kind.closes as usize;
             }
             tracks.push(rules.number(own));
         }
@@ -418,8 +417,10 @@ impl Filling<'_> {
             is_usual.then_some(())?;
         }
         let (first_events, began) = (&first_events, &self.recorded[id].began);
-        let numbers = phases.iter().map(|phase| phase.0.into()).collect();
-        let tile = tile.encode(TileTimes { lengths, phases: numbers, first_events, began, slots });
+        let numbers = &Vec::from_iter(phases.iter().map(|phase| i64::from(phase.0)));
+        let lengths_ns = [&lengths.gap_ns[..], &lengths.residual_ns, &lengths.cost_ns];
+        let tile =
+            tile.encode(TileTimes { lengths_ns, phases: numbers, first_events, began, slots });
         phases.sort_unstable();
         phases.dedup();
         Some(Made { tile, phases, last_entry_ns, times_ns, rests })

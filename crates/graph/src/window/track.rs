@@ -6,14 +6,15 @@ use std::hash::{Hash, Hasher};
 use std::sync::atomic::{AtomicI64, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use ripplecast_tile::{Phase, RegionId, Seen};
+use ripplecast_tile::{Phase, RegionId, Seen, Span};
 use ripplecast_trace::{Op, prefetch};
 
+use super::call::{Call, Carried, Kind};
 use super::collectives::Entry;
 use super::held::{Return, Suspect};
 use super::link::Index;
-use super::wait::{FAR_OVER_NS, Source};
-use crate::read::{Role, is_mpi};
+use super::wait::Source;
+use crate::read::Role;
 use crate::table::{mix, mix_second};
 
 pub(super) const NONE: u32 = u32::MAX;
@@ -22,47 +23,6 @@ const IS_OPEN: u32 = 1 << 31;
 const IS_TIGHT: u32 = 1 << 30;
 /// After so many items the processor sees for itself what comes next.
 const PREFETCHED: usize = 96;
-/// A wait that completes nothing and takes longer than this had a request that the trace lacks.
-pub(super) const BLIND_WAIT_NS: i64 = 100_000;
-
-#[derive(Clone, Copy, Debug, Hash)]
-pub(super) struct Call {
-    pub start_ns: i64,
-    pub end_ns: i64,
-    pub region: RegionId,
-    /// The region of the rank's latest compute block, or else its own.
-    pub origin: RegionId,
-    pub phase: Phase,
-    pub events: u32,
-    pub opens: u32,
-    pub closes: u32,
-    /// For an [`Op::OffCpu`], how much of the call before it stands for.
-    pub off_cpu_us: u32,
-    pub op: Op,
-    /// A number for `op`.
-    pub op_code: u8,
-    /// Whether it starts the instant that a waiting call ends. Only such starts can be on a cycle.
-    pub tight: bool,
-}
-
-impl Call {
-    /// If it closes nothing, how long it can take without having waited.
-    #[inline]
-    pub fn usual_ns(&self) -> i64 {
-        match self.op {
-            Op::Isend | Op::Start | Op::Named(_) => FAR_OVER_NS,
-            Op::Wait => BLIND_WAIT_NS,
-            _ => i64::MAX,
-        }
-    }
-
-    /// Whether it can get an edge. Full buffers can hold up even the call that only starts a send,
-    /// and a library may do all of collective MPI-IO in the call that begins it.
-    #[inline]
-    pub fn may_wait(&self) -> bool {
-        self.closes > 0 || self.end_ns - self.start_ns > self.usual_ns() && self.op != Op::Wait
-    }
-}
 
 /// How a half takes part in its collective.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -169,7 +129,7 @@ impl Half {
 /// Calls that must wait for the next window, since a wrong clock put their causes there.
 #[derive(Debug, Default)]
 pub(super) struct Backlog {
-    pub calls: Vec<Call>,
+    pub calls: Vec<Carried>,
     pub halves: Vec<Half>,
     pub closes: Vec<u32>,
 }
@@ -185,7 +145,13 @@ pub(super) struct Rest {
 
 #[derive(Debug, Default)]
 pub(super) struct Track {
+    /// Those of its group in this window.
+    pub kinds: Arc<[Kind]>,
     pub calls: Vec<Call>,
+    /// They cover the calls, and neighbours differ in phase.
+    pub spans: Vec<Span>,
+    /// Between windows, the call that the rank is in.
+    pub open: Option<Carried>,
     /// The carried ones first.
     pub halves: Vec<Half>,
     /// Ordinals, call after call.
@@ -204,7 +170,7 @@ pub(super) struct Track {
     /// Whether its first half is [`Standing::Joined`].
     pub follows_cut: bool,
     /// Of all its calls.
-    events: u64,
+    pub events: u64,
     /// Whether the first call started in an earlier window.
     pub resumed: bool,
     /// If so, how many messages it started, and how many of those left the node.
@@ -237,37 +203,113 @@ fn carried_half(carried: &[Half], ordinal: u32) -> Option<usize> {
     }
 }
 
-impl Track {
-    /// Links halves to their calls. Needed again after any change of times.
-    pub fn join_halves(&mut self) {
-        self.returns.take();
-        let (carried, posted) = self.halves.split_at_mut(self.carried as usize);
-        let (mut half, mut closes, mut wait_end_ns) = (0, self.closes.iter(), i64::MIN);
-        let (mut end_ns, mut is_in_order, mut events) = (self.previous_end_ns, true, 0);
-        let mut off_cpu_us = 0;
-        for (index, call) in (0..).zip(&mut self.calls) {
-            is_in_order &= call.start_ns >= std::mem::replace(&mut end_ns, call.end_ns);
-            (events, off_cpu_us) = (events + u64::from(call.events), off_cpu_us | call.off_cpu_us);
-            call.tight = call.start_ns == wait_end_ns;
-            wait_end_ns = if call.may_wait() { call.end_ns } else { wait_end_ns };
-            for _ in 0..call.opens {
-                let own = &mut posted[half];
-                (own.start_ns, own.call, own.tight) = (call.start_ns, index, call.tight);
-                (own.origin, half) = (call.origin, half + 1);
-            }
-            for &ordinal in closes.by_ref().take(call.closes as usize) {
-                match ordinal.checked_sub(self.first_ordinal) {
-                    Some(at) => posted[at as usize].closed_by = index + 1,
-                    None => {
-                        if let Some(at) = carried_half(carried, ordinal) {
-                            carried[at].closed_by = index + 1;
-                        }
-                    }
-                }
+/// Goes through a track's calls in order, and finds out what follows from their times.
+#[derive(Clone, Copy)]
+pub(super) struct Joiner {
+    /// The index of the next call.
+    pub index: u32,
+    wait_end_ns: i64,
+    events: u64,
+    off_cpu_us: u32,
+}
+
+impl Joiner {
+    /// Takes the next call, with its closes. The halves that it opens are already among `halves`.
+    #[inline(always)]
+    pub fn close(
+        &mut self,
+        (call, kind): (&Call, &Kind),
+        closes: &[u32],
+        halves: &mut [Half],
+        (carried, first_ordinal): (usize, u32),
+    ) {
+        self.wait_end_ns = if kind.may_wait(call) { call.end_ns } else { self.wait_end_ns };
+        (self.index, self.events) = (self.index + 1, self.events + u64::from(kind.events));
+        self.off_cpu_us |= kind.off_cpu_us;
+        for &ordinal in closes {
+            if let Some(at) = half_of(halves, (carried, first_ordinal), ordinal) {
+                halves[at].closed_by = self.index;
             }
         }
-        (self.is_in_order, self.events, self.has_off_cpu) = (is_in_order, events, off_cpu_us > 0);
+    }
+
+    #[inline(always)]
+    pub fn is_tight(&self, start_ns: i64) -> bool {
+        start_ns == self.wait_end_ns
+    }
+
+    pub fn finish(self, track: &mut Track) {
+        (track.events, track.has_off_cpu) = (self.events, self.off_cpu_us > 0);
+    }
+}
+
+#[inline(always)]
+fn half_of(halves: &[Half], (carried, first_ordinal): (usize, u32), ordinal: u32) -> Option<usize> {
+    match ordinal.checked_sub(first_ordinal) {
+        Some(index) => Some(carried + index as usize),
+        None => carried_half(&halves[..carried], ordinal),
+    }
+}
+
+impl Track {
+    #[inline(always)]
+    pub fn kind(&self, index: usize) -> &Kind {
+        &self.kinds[self.calls[index].kind()]
+    }
+
+    /// Each call with its kind.
+    pub fn each_call(&self) -> impl DoubleEndedIterator<Item = (&Call, &Kind)> + ExactSizeIterator {
+        self.calls.iter().map(|call| (call, &self.kinds[call.kind()]))
+    }
+
+    /// Those of the calls, in order.
+    pub fn phases(&self) -> impl Iterator<Item = Phase> {
+        self.spans.iter().flat_map(|span| std::iter::repeat_n(span.phase, span.entries as usize))
+    }
+
+    /// Notes the phase of so many more calls.
+    pub fn add_span(&mut self, phase: Phase, entries: u32) {
+        match self.spans.last_mut() {
+            _ if entries == 0 => {}
+            Some(last) if last.phase == phase => last.entries += entries,
+            _ => self.spans.push(Span { phase, entries }),
+        }
+    }
+
+    fn carried_call(&self, index: usize, phase: Phase) -> Carried {
+        let Call { start_ns, end_ns, origin, .. } = self.calls[index];
+        Carried { kind: *self.kind(index), times_ns: [start_ns, end_ns], origin, phase }
+    }
+
+    /// The call that the window ends in, without the halves that it has opened.
+    pub fn open_call(&self) -> Option<Carried> {
+        let phase = self.spans.last().filter(|_| (self.done as usize) < self.calls.len())?.phase;
+        let mut call = self.carried_call(self.done as usize, phase);
+        call.kind.opens = 0;
+        Some(call)
+    }
+
+    /// Links halves to their calls. Needed again after any change of times.
+    pub fn join_halves(&mut self) -> Joiner {
+        self.returns.take();
+        let mut joiner = Joiner { index: 0, wait_end_ns: i64::MIN, events: 0, off_cpu_us: 0 };
+        let firsts = (self.carried as usize, self.first_ordinal);
+        let (mut half, mut closes, mut end_ns) = (firsts.0, &self.closes[..], self.previous_end_ns);
+        self.is_in_order = true;
+        for call in &mut self.calls {
+            let kind = &self.kinds[call.kind()];
+            self.is_in_order &= call.start_ns >= std::mem::replace(&mut end_ns, call.end_ns);
+            call.set_tight(joiner.is_tight(call.start_ns));
+            for own in &mut self.halves[half..][..kind.opens as usize] {
+                (own.start_ns, own.tight) = (call.start_ns, call.entry().tight);
+                (own.call, own.origin, half) = (joiner.index, call.origin, half + 1);
+            }
+            let own = closes.split_off(..kind.closes as usize).expect("a call has its closes");
+            joiner.close((call, kind), own, &mut self.halves, firsts);
+        }
         self.follows_cut = self.halves.first().is_some_and(Half::is_joined);
+        joiner.finish(self);
+        joiner
     }
 
     /// Starts to bring all of it into the cache, or the beginning of a long one.
@@ -292,11 +334,7 @@ impl Track {
     /// The half that a close is for. It is gone if no edge can come of it, or was before a warm-up.
     #[inline]
     pub fn closed_half(&self, close: usize) -> Option<usize> {
-        let (ordinal, carried) = (self.closes[close], self.carried as usize);
-        match ordinal.checked_sub(self.first_ordinal) {
-            Some(index) => Some(carried + index as usize),
-            None => carried_half(&self.halves[..carried], ordinal),
-        }
+        half_of(&self.halves, (self.carried as usize, self.first_ordinal), self.closes[close])
     }
 
     /// Whether `half` is closed by the end of this window.
@@ -313,11 +351,10 @@ impl Track {
     /// How long the rank was not running during the call at `index`, as far as the trace says.
     #[inline]
     pub fn off_cpu_ns(&self, index: usize) -> i64 {
-        let mark = self.calls.get(index + 1).filter(|mark| mark.off_cpu_us > 0);
-        let mark = mark.filter(|mark| {
-            mark.start_ns == self.calls[index].end_ns && index + 1 < self.done as usize
-        });
-        mark.map_or(0, |mark| i64::from(mark.off_cpu_us) * 1000)
+        let is_marked = self.has_off_cpu
+            && index + 1 < self.done as usize
+            && self.calls[index + 1].start_ns == self.calls[index].end_ns;
+        if is_marked { i64::from(self.kind(index + 1).off_cpu_us) * 1000 } else { 0 }
     }
 
     /// Ends this window inside the call at `index`, and keeps all that follows for the next.
@@ -326,9 +363,14 @@ impl Track {
         if index + 1 == self.calls.len() {
             return;
         }
-        let calls = self.calls.split_off(index + 1);
+        let phases = Vec::from_iter(self.phases());
+        let later = index + 1..self.calls.len();
+        let calls = Vec::from_iter(later.map(|at| self.carried_call(at, phases[at])));
+        self.calls.truncate(index + 1);
+        self.spans.clear();
+        phases[..=index].iter().for_each(|&phase| self.add_span(phase, 1));
         let (opens, closes) =
-            calls.iter().fold((0, 0), |(o, c), call| (o + call.opens, c + call.closes));
+            calls.iter().fold((0, 0), |(o, c), call| (o + call.kind.opens, c + call.kind.closes));
         let mut halves = self.halves.split_off(self.halves.len() - opens as usize);
         let closes = self.closes.split_off(self.closes.len() - closes as usize);
         for half in self.halves.iter_mut().chain(&mut halves) {
@@ -339,12 +381,13 @@ impl Track {
 
     /// How many events end in this window.
     pub fn ended_events(&self) -> u64 {
-        self.events - self.calls.get(self.done as usize).map_or(0, |call| u64::from(call.events))
+        let open = self.calls.get(self.done as usize);
+        self.events - open.map_or(0, |call| u64::from(self.kinds[call.kind()].events))
     }
 
     /// Whether it has carried nothing over but where it stands.
     pub fn is_at_rest(&self) -> bool {
-        self.calls.is_empty() && self.halves.is_empty() && !self.has_backlog()
+        self.open.is_none() && self.halves.is_empty() && !self.has_backlog()
     }
 
     /// Leaves a track that is at rest as [`Self::carry_over`] would after another such window.
@@ -370,8 +413,8 @@ impl Track {
 
     /// Drops what is finished. `live` are the indices of the halves that later windows need.
     pub fn carry_over(&mut self, live: &[u32], suspect: Option<Suspect>) {
-        let last_call = self.calls.iter().rfind(|call| is_mpi(call.op));
-        self.left_mpi_ns = last_call.map_or(self.left_mpi_ns, |call| call.end_ns);
+        let last_call = self.each_call().rfind(|(_, kind)| kind.is_mpi);
+        self.left_mpi_ns = last_call.map_or(self.left_mpi_ns, |(call, _)| call.end_ns);
         (self.suspect, self.returns) = (suspect, OnceLock::new());
         let (carried, done) = (self.carried, self.done);
         let posted = self.halves.len() as u32 - carried;
@@ -391,11 +434,12 @@ impl Track {
         let ended = &self.calls[..done as usize];
         self.first_event += self.ended_events();
         self.previous_end_ns = ended.last().map_or(self.previous_end_ns, |call| call.end_ns);
-        self.calls = self.calls[done as usize..].to_vec();
-        self.resumed = !self.calls.is_empty();
-        let open_closes = self.calls.first_mut().map_or(0, |call| {
-            (call.opens, call.tight, self.previous_end_ns) = (0, false, call.start_ns);
-            call.closes
+        (self.open, self.calls) = (self.open_call(), Vec::new());
+        self.spans.clear();
+        self.resumed = self.open.is_some();
+        let open_closes = self.open.map_or(0, |call| {
+            self.previous_end_ns = call.times_ns[0];
+            call.kind.closes
         });
         self.closes.drain(..self.closes.len() - open_closes as usize);
         release(&mut self.halves);
@@ -405,11 +449,11 @@ impl Track {
 
     /// The next slice's own list would include the backlog, which has not started.
     fn see_calls(&mut self) {
-        let Some(phase) = self.calls.last().map(|call| call.phase) else { return };
+        let Some(phase) = self.spans.last().map(|span| span.phase) else { return };
         let mut seen = if self.seen.0 == phase { self.seen.1.to_vec() } else { Vec::new() };
-        let calls = self.calls.iter().filter(|call| call.phase == phase);
+        let calls = self.each_call().zip(self.phases()).filter(|&(_, own)| own == phase);
         seen.extend(
-            calls.map(|call| Seen { region: call.region, compute: call.op == Op::Compute }),
+            calls.map(|((_, it), _)| Seen { region: it.region, compute: it.op == Op::Compute }),
         );
         seen.sort_unstable();
         seen.dedup();
@@ -420,7 +464,7 @@ impl Track {
     pub fn hash(&self, rank: u32) -> u64 {
         let mut hash = Mixer(rank.into());
         (self.first_event, self.previous_end_ns, self.left_mpi_ns, self.suspect).hash(&mut hash);
-        (&self.calls, &self.closes, self.resumed_sends).hash(&mut hash);
+        (&self.open, &self.closes, self.resumed_sends).hash(&mut hash);
         let of_half = |half: &Half| {
             let rest = u64::from(half.closed_by) << 32 | u64::from(half.origin.0);
             mix(mix_second(half.key, half.start_ns as u64), rest)

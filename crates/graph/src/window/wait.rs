@@ -8,9 +8,10 @@ use std::ops::Range;
 use ripplecast_tile::{Group, Link, LinkKind};
 use ripplecast_trace::{Collective, Op, RankId};
 
+use super::call::{Call, Kind};
 use super::collectives::{Entry, Instance};
 use super::ties::Firmness;
-use super::track::{Call, Half, Track};
+use super::track::{Half, Track};
 use super::{Matched, Need};
 use crate::fit::crowd_bytes;
 use crate::read::{Role, SPARSE};
@@ -52,6 +53,7 @@ pub(super) struct Wait<'a> {
     pub track: &'a Track,
     pub index: usize,
     pub call: &'a Call,
+    pub kind: &'a Kind,
     pub closes: Range<usize>,
     /// Edges no firmer than this would close a cycle if they had no length.
     banned: Option<Firmness>,
@@ -88,6 +90,13 @@ impl Half {
 }
 
 impl Matched<'_> {
+    #[inline]
+    pub(super) fn collective_link(&self, half: &Half, kind: Collective) -> Link {
+        let comm = &self.recipe.communicators[half.comm as usize];
+        let kind = LinkKind::Collective(Group { kind, members: comm.members, nodes: comm.nodes });
+        Link { kind, off_node: comm.nodes > 1, bytes: half.bytes, queued_bytes: 0 }
+    }
+
     /// How a call that closes a message's half depends on the other half, if it does. Also says
     /// whether it depends on its own half too, by a [`LinkKind::Pull`].
     #[inline]
@@ -117,8 +126,8 @@ impl<'a> Wait<'a> {
         banned: Option<Firmness>,
     ) -> Self {
         let track = &window.tracks[rank as usize];
-        let call = &track.calls[index];
-        let closes = first_close..first_close + call.closes as usize;
+        let (call, kind) = (&track.calls[index], track.kind(index));
+        let closes = first_close..first_close + kind.closes as usize;
         let (ready_ns, latest_ns) = (call.start_ns, call.start_ns);
         let (hop_ns, dropped, refused, lacks_partner, queued_bytes) = Default::default();
         Self {
@@ -127,6 +136,7 @@ impl<'a> Wait<'a> {
             track,
             index,
             call,
+            kind,
             closes,
             banned,
             ready_ns,
@@ -217,7 +227,7 @@ impl<'a> Wait<'a> {
 
     fn close_message(&mut self, edges: &mut impl Edges, index: usize) {
         let half = &self.track.halves[index];
-        let Some((link, firmness, pulls)) = self.window.message_link(half, self.call.op) else {
+        let Some((link, firmness, pulls)) = self.window.message_link(half, self.kind.op) else {
             return;
         };
         let link = Link { queued_bytes: self.queued_bytes, ..link };
@@ -263,16 +273,9 @@ impl<'a> Wait<'a> {
     }
 
     fn close_collective(&mut self, edges: &mut impl Edges, index: usize, kind: Collective) {
-        let Matched { recipe, tracks, collectives, .. } = *self.window;
+        let Matched { tracks, collectives, .. } = *self.window;
         let half = &self.track.halves[index];
-        let comm = &recipe.communicators[half.comm as usize];
-        let group = Group { kind, members: comm.members, nodes: comm.nodes };
-        let link = Link {
-            kind: LinkKind::Collective(group),
-            off_node: comm.nodes > 1,
-            bytes: half.bytes,
-            queued_bytes: 0,
-        };
+        let link = self.window.collective_link(half, kind);
         let Some(number) = half.partner() else {
             self.edge(edges, Source::Half(self.rank, index), half.entry(), link, Firmness::Certain);
             return;
