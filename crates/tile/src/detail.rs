@@ -10,8 +10,8 @@ use crate::column::{narrow, widen};
 use crate::edges::Edges;
 use crate::packed::{PADDING, push_all, take_all};
 use crate::program::{Code, Instruction};
-use crate::times::{Order, Pieces, discounts, lists};
-use crate::tracks::{self, FLAG_BITS, Start, Values, each_lane};
+use crate::times::{Order, Pieces, Values};
+use crate::tracks::{self, FLAG_BITS, Start, each_lane};
 use crate::{Action, Durations, Phase, Program, Seen, Span, Tile, TileError, Track};
 
 /// No length in a tile is longer, so that sums of them cannot overflow.
@@ -49,7 +49,8 @@ pub struct Detail {
     posts: Vec<u32>,
     pieces: Pieces,
     order: Order,
-    values: Values,
+    /// As the order reads them.
+    values: Vec<i64>,
 }
 
 /// Where each action's list begins, and the last ends. Alike pieces share a list of how they divide,
@@ -121,7 +122,7 @@ impl Detail {
         let edges = wiring.edges()?;
         let starts = tracks::starts_of(&wiring.instructions, wiring.tracks as usize);
         let order = Order::of(&wiring.instructions, &starts);
-        let values = order.read(&program, &starts[starts.len() - 1]).ok_or(DAMAGED)?;
+        let values = order.read(&program).ok_or(DAMAGED)?;
         let preamble = program.preamble();
         let first_events = take_all(&mut { preamble.rest }, wiring.tracks as usize);
 
@@ -130,7 +131,7 @@ impl Detail {
             .map(|pair| pair[1][Code::Enter as usize] - pair[0][Code::Enter as usize]);
         let tracks = (first_events.iter().zip(spans).zip(seen))
             .map(|((&first, spans), seen)| Track { first_event: first as u64, spans, seen });
-        let spans = (values[Code::Enter as usize].iter().zip(entries))
+        let spans = (order.list(&values, Code::Enter).iter().zip(entries))
             .map(|(&phase, entries)| Span { phase: Phase(phase as u32), entries });
         let mut tile = Tile {
             actions: tables.actions,
@@ -145,8 +146,8 @@ impl Detail {
         tile.check()?;
         let flags: Vec<u8> = flagged.iter().map(|&word| word as u8).collect();
         let pieces = Pieces::of(&tile, &flags);
-        let mut lengths = divide(&tile, &pieces, &values[Code::Work as usize], &mut stream)?;
-        lengths.cost_ns = (tile.edge_link.iter().zip(&values[Code::Edge as usize]))
+        let mut lengths = divide(&tile, &pieces, order.list(&values, Code::Work), &mut stream)?;
+        lengths.cost_ns = (tile.edge_link.iter().zip(order.list(&values, Code::Edge)))
             .map(|(&link, &less_ns)| preamble.link_cost_ns[link as usize].wrapping_sub(less_ns))
             .collect();
         let all = [&lengths.gap_ns, &lengths.residual_ns, &lengths.cost_ns];
@@ -172,14 +173,16 @@ impl Detail {
     /// The same program with other lengths. A gap that is not in a piece of work must stay empty.
     pub fn retimed(&self, lengths: &Lengths) -> Program {
         let (wiring, tile) = (&self.program.wiring, &self.tile);
-        let piece_ns =
-            self.pieces.lengths_ns(&self.pieces.sums_ns(&lengths.gap_ns, &lengths.residual_ns));
-        let [link_ns, less_ns] = discounts((&tile.edge_link, tile.links.len()), &lengths.cost_ns);
-        let fixed = [Code::Enter, Code::Wait].map(|code| &self.values[code as usize][..]);
-        let values = lists(fixed, [&piece_ns, &less_ns]);
-        let first_events: Vec<_> = tile.tracks.iter().map(|it| it.first_event as i64).collect();
+        let list = |code| self.order.list(&self.values, code);
+        let values = Values {
+            first_events: &Vec::from_iter(tile.tracks.iter().map(|it| it.first_event as i64)),
+            phases: list(Code::Enter),
+            pieces: (&self.pieces, &self.pieces.sums_ns(&lengths.gap_ns, &lengths.residual_ns)),
+            waits: list(Code::Wait),
+            edges: (tile.links.len(), &tile.edge_link, &lengths.cost_ns),
+        };
         let mut times = Vec::with_capacity(wiring.instructions.len() * 16 + 256);
-        self.order.write(&link_ns, &first_events, values, &mut times);
+        self.order.write(values, &mut times);
         Program { times: times.into(), ..self.program.clone() }
     }
 }

@@ -4,7 +4,7 @@
 //! its links. The head gives their lowest slot by how far it is from that of the head before, so rows
 //! that are alike have the same bytes.
 
-use crate::packed::{SHORT_BITS, Short, bounds, spread, width_for, write};
+use crate::packed::{Lanes, SHORT_BITS, Short, bounds, lanes_at, width_for, write};
 use crate::program::{Code, Instruction, LANES, Mask, lanes_of};
 
 /// The bytes that end a stream, so that any head and its bits can be read at once.
@@ -114,15 +114,14 @@ pub fn count_of(instruction: &Instruction) -> usize {
 
 /// Appends one instruction's edges. `before` is the lowest slot of the last.
 #[inline(always)]
-fn push<const N: usize>(
-    (slots, links): (&[u32], &[u32]),
-    mask: Mask,
+fn push(
+    (slots, links): (&Lanes, &Lanes),
+    (mask, count): (Mask, usize),
     before: &mut u32,
     out: &mut Vec<u8>,
 ) {
-    let (count, runs) = (slots.len(), Runs::of(slots, mask));
-    let (slots, links): ([_; N], [_; N]) = (spread(slots, |it| it), spread(links, |it| it));
-    let ((lowest, highest), (least, most)) = (bounds(&slots), bounds(&links));
+    let runs = Runs::of(&slots[..count], mask);
+    let ((lowest, highest), (least, most)) = (bounds(slots, count), bounds(links, count));
     let (lowest, slot_bits) = match runs {
         Some(runs) => (runs.starts[0], runs.turn),
         None => (lowest, width_for((highest - lowest).into())),
@@ -147,16 +146,14 @@ fn push<const N: usize>(
 
 impl Edges {
     #[inline(always)]
-    pub(crate) fn to_stream(&self, instructions: &[Instruction]) -> Vec<u8> {
+    pub(crate) fn into_stream(mut self, instructions: &[Instruction]) -> Vec<u8> {
         let (mut stream, mut before, mut done) = (Vec::with_capacity(4 * self.slots.len()), 0, 0);
+        self.slots.extend([0; LANES]);
+        self.links.extend([0; LANES]);
         for instruction in instructions.iter().filter(|instruction| count_of(instruction) > 0) {
-            let (count, mask) = (count_of(instruction), instruction.mask);
-            let own = (&self.slots[done..done + count], &self.links[done..done + count]);
-            match count {
-                ..=2 => push::<2>(own, mask, &mut before, &mut stream),
-                3..=8 => push::<8>(own, mask, &mut before, &mut stream),
-                _ => push::<LANES>(own, mask, &mut before, &mut stream),
-            }
+            let (count, own) =
+                (count_of(instruction), (lanes_at(&self.slots, done), lanes_at(&self.links, done)));
+            push(own, (instruction.mask, count), &mut before, &mut stream);
             done += count;
         }
         stream.extend([0; REACH]);

@@ -16,57 +16,59 @@ pub const SHORT_BITS: u32 = 32;
 /// The bytes that a [`Short`] pack needs to have before the stream's end.
 const SHORT_REACH: usize = 5 + 72;
 const BASE_BYTES: [usize; 4] = [0, 1, 2, 4];
+/// From [`LANES`] less a count on, it masks that many lanes.
+const USED: [u32; 2 * LANES] = {
+    let mut all = [0; 2 * LANES];
+    *all.first_chunk_mut().expect("there are so many") = [u32::MAX; LANES];
+    all
+};
 const MAX_SHORT_BYTES: usize = 8 + 4 * LANES;
+
+/// The values of a pack, and after them any.
+pub(crate) type Lanes = [u32; LANES];
 
 /// Appends one pack.
 #[inline(always)]
 pub fn push(values: &[i64], out: &mut Vec<u8>) {
-    match values.as_array::<LANES>() {
-        Some(all) => push_lanes(*all, LANES, out),
-        None if values.is_empty() => out.push(0),
-        None => push_each(values, |value| value, out),
+    assert!(values.len() <= LANES, "a pack cannot hold so many");
+    match values.len() {
+        0 => out.push(0),
+        count if are_short(values) => {
+            let mut lanes = [0; LANES];
+            lanes.iter_mut().zip(values).for_each(|(lane, &value)| *lane = value as u32);
+            push_short(&lanes, count, out);
+        }
+        _ => push_long(values, out),
     }
 }
 
-/// The same of a value for each of 1 to [`LANES`] items.
 #[inline(always)]
-pub(crate) fn push_each<T: Copy>(items: &[T], value: impl Fn(T) -> i64, out: &mut Vec<u8>) {
-    match items.len() {
-        ..=2 => push_lanes::<2>(spread(items, value), items.len(), out),
-        3..=8 => push_lanes::<8>(spread(items, value), items.len(), out),
-        count => push_lanes::<LANES>(spread(items, value), count, out),
-    }
+pub(crate) fn are_short(values: &[i64]) -> bool {
+    values.iter().fold(0, |any, value| any | value) >> SHORT_BITS == 0
 }
 
-/// The last item fills the lanes that are left, so that no loop's length depends on the data.
+/// The lanes from `at` on, of a column that ends with [`LANES`] spare values.
 #[inline(always)]
-pub(crate) fn spread<T: Copy, U: Copy + Default, const N: usize>(
-    items: &[T],
-    value: impl Fn(T) -> U,
-) -> [U; N] {
-    assert!((1..=N).contains(&items.len()), "a pack cannot hold so many");
-    let mut lanes = [U::default(); N];
-    for (lane, own) in lanes.iter_mut().enumerate() {
-        *own = value(items[lane.min(items.len() - 1)]);
-    }
-    lanes
+pub(crate) fn lanes_at(column: &[u32], at: usize) -> &Lanes {
+    column[at..].first_chunk().expect("a column ends with spare values")
 }
 
+/// The least and the greatest of the first so many lanes, which are at least one.
 #[inline(always)]
-pub(crate) fn bounds<const N: usize>(lanes: &[u32; N]) -> (u32, u32) {
-    lanes.iter().fold((u32::MAX, 0), |(least, most), &it| (least.min(it), most.max(it)))
+pub(crate) fn bounds(lanes: &Lanes, count: usize) -> (u32, u32) {
+    let (used, mut least, mut most) = (lanes_at(&USED, LANES - count), u32::MAX, 0);
+    for lane in 0..LANES {
+        (least, most) = (least.min(lanes[lane] | !used[lane]), most.max(lanes[lane] & used[lane]));
+    }
+    (least, most)
 }
 
+/// The compiler makes vectors of this only if the lanes come from memory, so callers gather first.
 #[inline(always)]
-fn push_lanes<const N: usize>(lanes: [i64; N], count: usize, out: &mut Vec<u8>) {
-    if lanes.iter().fold(0, |any, value| any | value) >> SHORT_BITS != 0 {
-        return push_long(&{ lanes }[..count], out);
-    }
-    let mut short = [0; N];
-    short.iter_mut().zip(lanes).for_each(|(short, value)| *short = value as u32);
-    let (least, most) = bounds(&short);
+pub(crate) fn push_short(lanes: &Lanes, count: usize, out: &mut Vec<u8>) {
+    let (least, most) = bounds(lanes, count);
     let (head, base, width) = head_of(least.into(), most.into(), count);
-    write(head, (short, count), (base as u32, width), out);
+    write(head, (lanes, count), (base as u32, width), out);
 }
 
 #[cold]
@@ -114,33 +116,40 @@ pub(crate) fn width_for(most: i64) -> u32 {
 
 /// Appends the first bytes of a head, and then so many of the lanes, each less a base in so many bits.
 #[inline(always)]
-pub(crate) fn write<const N: usize>(
+pub(crate) fn write(
     (head, head_bytes): (u64, usize),
-    (mut lanes, count): ([u32; N], usize),
+    (lanes, count): (&Lanes, usize),
     (base, width): (u32, u32),
     out: &mut Vec<u8>,
 ) {
     let (width, first) = (width.min(SHORT_BITS) as usize, out.len());
-    for (lane, value) in (0..).zip(&mut lanes) {
-        *value = if lane < count as u32 { *value - base } else { 0 };
+    let (used, mut pairs) = (lanes_at(&USED, LANES - count), [0u64; LANES / 2]);
+    let above: Lanes = std::array::from_fn(|lane| lanes[lane].wrapping_sub(base) & used[lane]);
+    for (pair, &[low, high]) in pairs.iter_mut().zip(above.as_chunks().0) {
+        *pair = u64::from(low) | u64::from(high) << width;
     }
     out.extend_from_slice(&[0; MAX_SHORT_BYTES]);
     let bytes: &mut [u8; MAX_SHORT_BYTES] = out.last_chunk_mut().expect("they were just added");
     bytes[..8].copy_from_slice(&head.to_le_bytes());
-    let mut put = |at: usize, word: u128| {
-        bytes[head_bytes.min(8) + at..][..16].copy_from_slice(&word.to_le_bytes());
-    };
-    let pair = |at: usize| u64::from(lanes[at]) | u64::from(lanes[at + 1]) << width;
-    if N == 2 {
-        put(0, pair(0).into());
-    }
-    // Eight values fill whole bytes. The second four begin in the middle of one if the width is odd.
-    for eight in 0..N / 8 {
-        let four = |at: usize| u128::from(pair(at)) | u128::from(pair(at + 2)) << (2 * width);
-        let (low, high, odd) = (four(8 * eight), four(8 * eight + 4), 4 * (width % 2));
-        let shared = low.wrapping_shr((4 * width - odd) as u32) as u8 & ((1 << odd) - 1);
-        put(eight * width, low);
-        put(eight * width + width / 2, high << odd | u128::from(shared));
+    let bytes = &mut bytes[head_bytes.min(8)..];
+    // Eight values fill whole bytes, and four may end in the middle of one.
+    if width <= 14 {
+        let (half, odd) = (width / 2, 4 * (width % 2));
+        for (at, own) in [0, width].into_iter().zip(pairs.as_chunks::<4>().0) {
+            let [low, high] = [0, 2].map(|at| own[at] | own[at + 1] << (2 * width));
+            bytes[at..][..8].copy_from_slice(&low.to_le_bytes());
+            bytes[at + half..][..8]
+                .copy_from_slice(&(high << odd | low >> (8 * half)).to_le_bytes());
+        }
+    } else {
+        // Two values have at most 56 bits, or else fill whole bytes.
+        let mut word = 0;
+        for (at, pair) in pairs.into_iter().enumerate().take(if count > 8 { 8 } else { 4 }) {
+            let (byte, bit) = (at * width / 4, at * width * 2 % 8);
+            word |= pair << bit;
+            bytes[byte..][..8].copy_from_slice(&word.to_le_bytes());
+            word = word >> 1 >> (((bit + 2 * width) & !7) - 1);
+        }
     }
     out.truncate(first + head_bytes + (count * width).div_ceil(8));
 }
@@ -150,8 +159,16 @@ pub fn push_all(values: &[i64], out: &mut Vec<u8>) {
     with_newer_instructions(
         #[inline(always)]
         || {
-            for values in values.chunks(LANES) {
-                push(values, out);
+            let mut short = [0; 17 * LANES];
+            for values in values.chunks(16 * LANES) {
+                if !are_short(values) {
+                    values.chunks(LANES).for_each(|values| push_long(values, out));
+                    continue;
+                }
+                short.iter_mut().zip(values).for_each(|(short, &value)| *short = value as u32);
+                for at in (0..values.len()).step_by(LANES) {
+                    push_short(lanes_at(&short, at), (values.len() - at).min(LANES), out);
+                }
             }
         },
     );

@@ -12,10 +12,9 @@ use rustc_hash::FxHashSet;
 
 use crate::codec::{Part, begin_program};
 use crate::contract::contract;
-use crate::program::Code;
 use crate::schedule::{Schedule, schedule};
 use crate::slots::{Filled, Slots};
-use crate::times::{Order, Pieces, discounts, lists};
+use crate::times::{Order, Pieces, Values};
 use crate::tracks::Tracks;
 use crate::{Arrival, Durations, Recorded, Tile, TileError, detail, inputs};
 
@@ -72,7 +71,8 @@ pub fn encode_window(
     let (filled, plans) = (slots.fill(&recorded), Mutex::default());
     let encode = |(shard, ((tile, _), schedule)): (usize, ((Tile, _), Schedule))| {
         let (own, joins) = (filled.slots(shard), slots.brings_join(shard));
-        let (template, phases) = TileTemplate::new(&tile, (&own, joins), &schedule, ends_at_cut);
+        let phases: Vec<_> = tile.spans.iter().map(|span| span.phase.0.into()).collect();
+        let template = TileTemplate::new(&tile, (&own, joins), &schedule, ends_at_cut);
         let first_events: Vec<_> = tile.tracks.iter().map(|it| it.first_event as i64).collect();
         let (phases, first_events, slots) = (&phases[..], &first_events[..], &own[..]);
         let (columns, began) =
@@ -112,13 +112,12 @@ impl WindowTemplate {
 }
 
 impl TileTemplate {
-    /// Also gives the tile's phases.
     fn new(
         tile: &Tile,
         (slots, brings_join): (&[Arrival], impl Iterator<Item = bool>),
         schedule: &Schedule,
         ends_at_cut: bool,
-    ) -> (Self, Vec<i64>) {
+    ) -> Self {
         let mut tracks = Tracks::of(tile, &slots[tile.carried as usize..], schedule, ends_at_cut);
         let (wiring, slot_of, order) = with_newer_instructions(
             #[inline(always)]
@@ -129,16 +128,14 @@ impl TileTemplate {
         for (slot, is_join) in (tile.first_inlet_slot()..).zip(brings_join) {
             inputs[(slot_of[slot as usize] - tile.posts) as usize] = (slot, is_join);
         }
-        let mut take = |code: Code| std::mem::take(&mut tracks.values[code as usize]);
-        let (waits, phases) = (take(Code::Wait), take(Code::Enter));
+        let waits = std::mem::take(&mut tracks.waits);
         let (pieces, edge_link) = (Pieces::of(tile, &tracks.flags), tile.edge_link.clone());
-        let template = Self {
+        Self {
             head: begin_program(&wiring, tile),
             inputs: inputs::Template::new(&inputs, slots),
             detail: detail::Template::new(tile, &tracks.flags, &pieces),
             plan: Arc::new(Plan { pieces, order, waits, links: tile.links.len(), edge_link }),
-        };
-        (template, phases)
+        }
     }
 
     /// Frees what it does not need, and its plan if an equal one is among `plans`.
@@ -166,12 +163,13 @@ impl TileTemplate {
             times;
         let Plan { pieces, order, waits, links, edge_link } = &*self.plan;
         let sums_ns = pieces.sums_ns(gap_ns, residual_ns);
-        let (piece_ns, [link_ns, less_ns]) =
-            (pieces.lengths_ns(&sums_ns), discounts((edge_link, *links), cost_ns));
         let mut bytes = Vec::with_capacity(self.head.len() + 4 * sums_ns.len() + 256);
         bytes.extend_from_slice(&self.head);
-        let values = lists([phases, waits], [&piece_ns, &less_ns]);
-        order.write(&link_ns, first_events, values, &mut bytes);
+        let edges = (*links, &edge_link[..], cost_ns);
+        order.write(
+            Values { first_events, phases, pieces: (pieces, &sums_ns), waits, edges },
+            &mut bytes,
+        );
         Part::Program.close(&mut bytes);
         self.inputs.encode(times.began, times.slots, &mut bytes);
         Part::Inputs.close(&mut bytes);

@@ -7,13 +7,15 @@ use std::ops::Range;
 
 use ripplecast_trace::with_newer_instructions;
 
-use crate::packed::{self, Pack, push_all, push_each, take_all};
+use crate::packed::{self, Pack, are_short, lanes_at, push_all, push_short, take_all};
 use crate::program::{Code, Instruction, LANES};
-use crate::tracks::{GAP_BEGINS, HAS_GAP, RESIDUAL_BEGINS, Start, Values};
+use crate::tracks::{GAP_BEGINS, HAS_GAP, RESIDUAL_BEGINS, Start};
 use crate::tracks::{Indices, each_lane, extend_lanes, list_of};
 use crate::{Lengths, Program, Tile};
 
 const HAS_RESIDUAL: u8 = 2;
+/// The values of so many packs are gathered together.
+const BATCH: usize = 64;
 
 /// How a tile's *parts*, which are its gaps and residuals in order, form pieces of work.
 #[derive(Debug, Default, PartialEq, Eq, Hash)]
@@ -89,13 +91,13 @@ impl Pieces {
     }
 
     /// The length of each piece.
-    pub fn lengths_ns(&self, sums_ns: &[i64]) -> Vec<i64> {
+    #[inline(always)]
+    fn lengths_ns(&self, sums_ns: &[i64]) -> impl Iterator<Item = i64> {
         let mut before_ns = 0;
-        let length = |&end: &u32| {
+        self.bounds[1..].iter().map(move |&end| {
             let end_ns = sums_ns[end as usize];
             end_ns.wrapping_sub(std::mem::replace(&mut before_ns, end_ns))
-        };
-        self.bounds[1..].iter().map(length).collect()
+        })
     }
 
     pub fn shrink(&mut self) {
@@ -108,99 +110,127 @@ impl Pieces {
     }
 }
 
-/// Gives the dearest cost of each of so many `links`, and how much less each edge costs.
-pub(crate) fn discounts<T: Copy + Into<i64>>(
-    (edge_link, links): (&[u32], usize),
-    cost_ns: &[T],
-) -> [Vec<i64>; 2] {
-    let edges = || edge_link.iter().zip(cost_ns).map(|(&link, &ns)| (link as usize, ns.into()));
-    let mut dearest_ns = vec![0; links];
-    for (link, ns) in edges() {
-        if ns > dearest_ns[link] {
-            std::hint::cold_path();
-            dearest_ns[link] = ns;
-        }
-    }
-    let less_ns = edges().map(|(link, ns)| dearest_ns[link] - ns.max(0)).collect();
-    [dearest_ns, less_ns]
-}
-
-/// As [`Values`].
-pub(crate) type Lists<'a> = [&'a [i64]; 6];
-
-pub(crate) fn lists<'a>(
-    [phases, waits]: [&'a [i64]; 2],
-    [piece_ns, less_ns]: [&'a [i64]; 2],
-) -> Lists<'a> {
-    let mut lists = Lists::default();
-    (lists[Code::Enter as usize], lists[Code::Wait as usize]) = (phases, waits);
-    (lists[Code::Work as usize], lists[Code::Edge as usize]) = (piece_ns, less_ns);
-    lists
+/// What a program's times are made of, all in the order of the tracks.
+pub(crate) struct Values<'a, T> {
+    pub first_events: &'a [i64],
+    pub phases: &'a [i64],
+    /// With their [sums](Pieces::sums_ns).
+    pub pieces: (&'a Pieces, &'a [i64]),
+    pub waits: &'a [i64],
+    /// How many links there are. For each edge, its link and its cost.
+    pub edges: (usize, &'a [u32], &'a [T]),
 }
 
 /// Where the values of a program's packs lie among those of its tracks.
 #[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Order {
-    /// For each pack, its list of [`Values`] and how many of `indices` are its own.
-    packs: Vec<[u8; 2]>,
+    /// By [`Code`], where its values begin among all. The last is their end.
+    firsts: [u32; 7],
+    /// For each pack, how many of `indices` are its own.
+    packs: Vec<u8>,
     indices: Vec<u32>,
 }
 
 impl Order {
     pub fn of(instructions: &[Instruction], starts: &[Start]) -> Self {
-        let mut all = Self::with_capacity(instructions);
+        let mut all = Self::new(starts);
         each_lane(instructions, starts, |instruction, own| all.push(instruction, own));
         all
     }
 
-    #[inline(always)]
-    pub fn with_capacity(instructions: &[Instruction]) -> Self {
-        let lanes: u32 = instructions.iter().map(|it| it.mask.count_ones()).sum();
-        let packs = Vec::with_capacity(instructions.len());
-        Self { packs, indices: Vec::with_capacity(lanes as usize + LANES) }
+    /// With no packs yet. The last of `starts` follows the tracks.
+    pub fn new(starts: &[Start]) -> Self {
+        let mut firsts = [0; 7];
+        for (list, &count) in starts[starts.len() - 1].iter().enumerate() {
+            firsts[list + 1] = firsts[list] + if Code::ALL[list].has_pack() { count } else { 0 };
+        }
+        let (packs, indices) = (firsts[6] as usize / 4, firsts[6] as usize + LANES);
+        Self { firsts, packs: Vec::with_capacity(packs), indices: Vec::with_capacity(indices) }
     }
 
     /// Takes the next instruction from [`each_lane`].
     #[inline(always)]
     pub fn push(&mut self, instruction: &Instruction, indices: &Indices) {
         if instruction.code.has_pack() {
-            let count = instruction.mask.count_ones();
-            self.packs.push([list_of(instruction.code) as u8, count as u8]);
-            extend_lanes(&mut self.indices, indices, count as usize);
+            let (count, first) =
+                (instruction.mask.count_ones(), self.firsts[list_of(instruction.code)]);
+            self.packs.push(count as u8);
+            extend_lanes(
+                &mut self.indices,
+                &indices.map(|it| it.wrapping_add(first)),
+                count as usize,
+            );
         }
     }
 
-    #[inline(always)]
-    fn packs(&self) -> impl Iterator<Item = (usize, &[u32])> {
-        let mut indices = self.indices.as_slice();
-        self.packs.iter().map(move |&[list, count]| {
-            (list.into(), indices.split_off(..count.into()).unwrap_or_default())
-        })
+    /// Those of one code, among what [`Self::read`] gives.
+    pub fn list<'a>(&self, values: &'a [i64], code: Code) -> &'a [i64] {
+        &values[self.firsts[code as usize] as usize..self.firsts[code as usize + 1] as usize]
     }
 
-    pub fn write(&self, link_ns: &[i64], first_events: &[i64], lists: Lists, out: &mut Vec<u8>) {
+    pub fn write<T: Copy + Into<i64>>(&self, values: Values<T>, out: &mut Vec<u8>) {
+        let (links, edge_link, cost_ns) = values.edges;
+        let edges = || edge_link.iter().zip(cost_ns).map(|(&link, &ns)| (link as usize, ns.into()));
+        let mut dearest_ns = vec![0; links];
+        for (link, ns) in edges() {
+            if ns > dearest_ns[link] {
+                std::hint::cold_path();
+                dearest_ns[link] = ns;
+            }
+        }
         with_newer_instructions(
             #[inline(always)]
             || {
-                let longest_ns = lists[Code::Work as usize].iter().copied().fold(0, i64::max);
-                [&[longest_ns], link_ns, first_events].iter().for_each(|all| push_all(all, out));
-                for (list, indices) in self.packs() {
-                    let list = lists[list];
-                    push_each(indices, |index| list[index as usize], out);
-                }
+                let mut all = Vec::with_capacity(self.indices.len());
+                all.extend_from_slice(values.phases);
+                all.extend(values.pieces.0.lengths_ns(values.pieces.1));
+                let longest_ns = all[values.phases.len()..].iter().copied().fold(0, i64::max);
+                all.extend_from_slice(values.waits);
+                all.extend(edges().map(|(link, ns)| dearest_ns[link] - ns.max(0)));
+                [&[longest_ns], &dearest_ns[..], values.first_events]
+                    .iter()
+                    .for_each(|it| push_all(it, out));
+                self.pack(&all, out);
             },
         );
         out.extend(packed::PADDING);
     }
 
-    /// Reads lists of the `totals`. `None` if the times are not those of the instructions.
-    pub fn read(&self, program: &Program, totals: &Start) -> Option<Values> {
-        let mut stream = program.preamble().rest;
+    #[inline(always)]
+    fn pack(&self, values: &[i64], out: &mut Vec<u8>) {
+        let (mut indices, is_short) = (self.indices.as_slice(), are_short(values));
+        let mut short = [0; (BATCH + 1) * LANES];
+        for counts in self.packs.chunks(BATCH) {
+            let (own, mut at);
+            (own, indices) = indices.split_at(counts.iter().map(|&count| usize::from(count)).sum());
+            at = 0;
+            for (short, &index) in short.iter_mut().zip(own) {
+                *short = values[index as usize] as u32;
+            }
+            for count in counts.iter().map(|&count| usize::from(count).min(LANES)) {
+                if is_short {
+                    push_short(lanes_at(&short, at), count, out);
+                } else {
+                    push_all(
+                        &Vec::from_iter(own[at..][..count].iter().map(|&it| values[it as usize])),
+                        out,
+                    );
+                }
+                at += count;
+            }
+        }
+    }
+
+    /// `None` if the times are not those of the instructions.
+    pub fn read(&self, program: &Program) -> Option<Vec<i64>> {
+        let (mut stream, mut indices) = (program.preamble().rest, self.indices.iter());
         take_all(&mut stream, program.wiring.tracks as usize);
-        let mut values = totals.map(|count| vec![0; count as usize]);
-        for (list, indices) in self.packs() {
-            let (pack, list) = (Pack::take(&mut stream, indices.len() as u32), &mut values[list]);
-            (0..).zip(indices).for_each(|(at, &index)| list[index as usize] = pack.get(at));
+        let mut values = vec![0; self.indices.len()];
+        for &count in &self.packs {
+            let pack = Pack::take(&mut stream, count.into());
+            (0..count.into())
+                .zip(&mut indices)
+                .for_each(|(at, &index)| values[index as usize] = pack.get(at));
         }
         (stream == packed::PADDING).then_some(values)
     }
@@ -211,6 +241,6 @@ impl Order {
     }
 
     pub fn bytes(&self) -> usize {
-        2 * self.packs.len() + 4 * self.indices.len()
+        self.packs.len() + 4 * self.indices.len()
     }
 }

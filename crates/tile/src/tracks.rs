@@ -70,8 +70,6 @@ struct Brief {
     completes_requests: bool,
 }
 
-/// By [`Code`]: the values of all tracks' items, track after track. Cuts share those of waits.
-pub(crate) type Values = [Vec<i64>; 6];
 /// By [`Code`]: where a track's values begin, or its posts.
 pub(crate) type Start = [u32; 6];
 
@@ -87,11 +85,12 @@ pub(crate) struct Tracks {
     pub parts: Vec<Part>,
     /// For each track, where its parts begin.
     pub first_parts: Vec<u32>,
+    /// One more follows the last track.
     pub starts: Vec<Start>,
     /// For each entry.
     pub flags: Vec<u8>,
-    /// Only those of phases and waits.
-    pub values: Values,
+    /// The values of the waits and cuts.
+    pub waits: Vec<i64>,
 }
 
 impl Tracks {
@@ -126,15 +125,7 @@ impl Tracks {
         let (mut levels, mut at, mut post, mut edge, mut spans_done) =
             (schedule.wait_level.iter(), 0, 0, 0, 0);
         for (spans, entries) in tile.track_spans() {
-            let mut start = Start::default();
-            let others = [spans_done as usize, post, waits.len(), edge];
-            for (code, count) in
-                [Code::Enter, Code::Post, Code::Wait, Code::Edge].iter().zip(others)
-            {
-                start[*code as usize] = count as u32;
-            }
-            start[Code::Work as usize] = (at - others.iter().sum::<usize>()) as u32;
-            all.starts.push(start);
+            all.starts.push(start_of(at, [spans_done as usize, post, waits.len(), edge]));
             all.first_parts.push(parts.len() as u32);
             parts.extend((!spans.is_empty()).then_some(Part {
                 first: at as u32,
@@ -145,7 +136,6 @@ impl Tracks {
             let entering = if ends_at_cut { entries.end } else { 0 }.wrapping_sub(1);
             for span in spans {
                 (items[at], at, spans_done) = (Item::new(Code::Enter, 0), at + 1, spans_done + 1);
-                all.values[Code::Enter as usize].push(span.phase.0.into());
                 let (own, mut piece) = (first..first + span.entries as usize, NO_PIECE);
                 let columns =
                     tile.action[own.clone()].iter().zip(&tile.gap.short_ns()[own.clone()]);
@@ -209,8 +199,8 @@ impl Tracks {
             }
             parts.push(Part { first: at as u32, edges: 0, level: END });
         }
-        all.values[Code::Wait as usize] = waits;
-        Self { items, parts, ..all }
+        all.starts.push(start_of(at, [spans_done as usize, post, waits.len(), edge]));
+        Self { items, parts, waits, ..all }
     }
 
     /// For each action, the class of its gap and its own.
@@ -226,6 +216,16 @@ impl Tracks {
         let number = |class| classes.partition_point(|other| *other < class) as u32;
         actions.iter().map(|action| of(action).map(number)).collect()
     }
+}
+
+/// After so many items. Those that are not among the `others` are work.
+fn start_of(items: usize, others: [usize; 4]) -> Start {
+    let mut start = Start::default();
+    for (code, count) in [Code::Enter, Code::Post, Code::Wait, Code::Edge].iter().zip(others) {
+        start[*code as usize] = count as u32;
+    }
+    start[Code::Work as usize] = (items - others.iter().sum::<usize>()) as u32;
+    start
 }
 
 /// Where each track's values begin, by counting the lanes of a program's instructions. One more

@@ -9,8 +9,9 @@ use ripplecast_trace::{Collective, Op};
 use super::call::{Call, Carried, Kind};
 use super::link::{Linker, Seeker};
 use super::track::{Half, NONE, Standing, Track};
-use crate::read::{Line, Role, key};
+use crate::read::Role;
 use crate::slice::{Decoded, Label, OpenHalf, Side};
+use crate::table::mix_second;
 use crate::{BuildError, Recipe};
 
 /// A slice being dealt out to its tracks.
@@ -26,13 +27,29 @@ struct Dealer<'a> {
     phase_change: usize,
 }
 
+/// A communicator and a tag, hashed.
+#[derive(Clone, Copy)]
+pub(super) struct Line(u64);
+
+impl Line {
+    pub fn of(role: Role, tag: i32, comm: u64) -> Self {
+        Self(role.line(tag, comm).channel([0; 2]))
+    }
+
+    /// Names a collective among all, and a message among those of its sender.
+    #[inline(always)]
+    pub fn key(self, to: u32, number: u32) -> u64 {
+        mix_second(self.0, u64::from(to) << 32 | u64::from(number))
+    }
+}
+
 /// A side, in the form that makes a half with the least work.
 struct Stencil {
     line: Line,
-    /// For rank 0, and how much each grows with the rank.
-    ends: [u32; 2],
+    /// Where its channel goes to, and its peer: for rank 0, and how much each grows with the rank.
+    to: u32,
     peer: u32,
-    ends_step: u32,
+    to_step: u32,
     peer_step: u32,
     bytes: u64,
     closed_by: u32,
@@ -51,10 +68,10 @@ impl Stencil {
         };
         let found = found.map_err(|_| BuildError::Failed("a slice is of another trace".into()))?;
         Ok(Self {
-            line: role.line(tag, comm),
-            ends: role.ends(0, peer),
+            line: Line::of(role, tag, comm),
+            to: role.ends(0, peer)[1],
             peer: if role == Role::Collective(Collective::Scan) { tag as u32 } else { peer },
-            ends_step: (!role.is_of_collective()).into(),
+            to_step: (!role.is_of_collective()).into(),
             peer_step: side.peer(1).wrapping_sub(peer),
             bytes: side.bytes,
             closed_by: if detached { 0 } else { NONE },
@@ -72,10 +89,10 @@ impl Stencil {
     #[inline(always)]
     fn half(&self, (rank, node): (u32, u32), number: u32, nodes: &[u32]) -> Half {
         let Self { bytes, closed_by, comm, role, standing, .. } = *self;
-        let ends = self.ends.map(|end| end.wrapping_add(rank * self.ends_step));
+        let to = self.to.wrapping_add(rank * self.to_step);
         let peer = self.peer.wrapping_add(rank * self.peer_step);
         let off_node = nodes.get(peer as usize).is_some_and(|&other| other != node);
-        let key = key(self.line.channel(ends), number);
+        let key = self.line.key(to, number);
         Half { key, bytes, peer, closed_by, comm, off_node, standing, ..Half::bare(role) }
     }
 }

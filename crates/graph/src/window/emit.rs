@@ -14,11 +14,12 @@ use rustc_hash::FxHashMap;
 
 use super::anchor::Draft;
 use super::collectives::{Instance, Member};
+use super::deal::Line;
 use super::track::Track;
 use super::wait::Source;
 use super::{Carry, Matched};
 use crate::health::Tally;
-use crate::read::{Role, collective_channel, key};
+use crate::read::Role;
 use crate::survey::synchronises;
 use crate::windows::Boundary;
 
@@ -66,8 +67,9 @@ impl Layout {
     pub fn new(window: &Matched, places: &[(ShardId, u32)], boundary: Option<&Boundary>) -> Self {
         // The collective at which the window ends may turn out to be a cut.
         let meeting = boundary.and_then(|boundary| boundary.meeting);
-        let meeting =
-            meeting.map(|number| key(collective_channel(window.recipe.meeting_comm), number));
+        let role = Role::Collective(Collective::Barrier);
+        let line = Line::of(role, 0, window.recipe.meeting_comm);
+        let meeting = meeting.map(|number| line.key(role.ends(0, 0)[1], number));
         let cut = meeting.and_then(|key| window.collectives.index_of.get(&key).copied());
         let shards = window.recipe.plan.shards.len();
         let (mut carried, mut entries) = (vec![0; shards], vec![0; shards]);
@@ -367,7 +369,8 @@ fn number(
     tile.posts = posts;
     recorded.slots.reserve_exact(posts as usize);
     let mut posting = &posting[..posts as usize];
-    for (&rank, (_, entries)) in shard.ranks.iter().zip(tile.track_spans()) {
+    for (place, (&rank, (_, entries))) in shard.ranks.iter().zip(tile.track_spans()).enumerate() {
+        shard.ranks.get(place + 2).inspect(|next| tracks[next.index()].prefetch_calls());
         let own;
         (own, posting) =
             posting.split_at(posting.partition_point(|&at: &u32| (at as usize) < entries.end));

@@ -5,6 +5,8 @@
 //! the residual. A call that is open at a window's end takes its best suspect so far into the next,
 //! so the choice is the same wherever windows end.
 
+use std::ops::Range;
+
 use ripplecast_tile::{Link, LinkKind, RegionId};
 use ripplecast_trace::Op;
 
@@ -36,29 +38,38 @@ pub(super) struct Return {
     longer: Option<u32>,
 }
 
+/// Up to so many calls are looked through, and more are indexed.
+const SCANNED_CALLS: usize = 48;
+
 impl Track {
+    /// The returns among some calls.
+    fn returns_in(&self, calls: Range<usize>) -> impl Iterator<Item = Return> {
+        let left_ns = |index: usize| self.calls[index].end_ns - self.off_cpu_ns(index);
+        let in_mpi = |index: &usize| self.kind(*index).is_mpi;
+        let mut before_ns = (0..calls.start).rfind(in_mpi).map_or(self.left_mpi_ns, left_ns);
+        calls.filter(in_mpi).filter_map(move |index| {
+            let start_ns = self.calls[index].start_ns;
+            let absence_ns = start_ns - std::mem::replace(&mut before_ns, left_ns(index));
+            (index > 0 || !self.resumed).then_some(Return {
+                call: index as u32,
+                start_ns,
+                absence_ns,
+                longer: None,
+            })
+        })
+    }
+
     fn returns(&self) -> &[Return] {
         self.returns.get_or_init(|| {
-            let (mut returns, mut left_ns) =
-                (Vec::<Return>::with_capacity(self.calls.len()), self.left_mpi_ns);
-            for (index, (call, _)) in self.each_call().enumerate().filter(|(_, (_, it))| it.is_mpi)
-            {
-                if index > 0 || !self.resumed {
-                    let absence_ns = call.start_ns - left_ns;
-                    let mut longer = (returns.len() as u32).checked_sub(1);
-                    while let Some(shorter) =
-                        longer.filter(|&at| returns[at as usize].absence_ns <= absence_ns)
-                    {
-                        longer = returns[shorter as usize].longer;
-                    }
-                    returns.push(Return {
-                        call: index as u32,
-                        start_ns: call.start_ns,
-                        absence_ns,
-                        longer,
-                    });
+            let mut returns = Vec::<Return>::with_capacity(self.calls.len());
+            for own in self.returns_in(0..self.calls.len()) {
+                let mut longer = (returns.len() as u32).checked_sub(1);
+                while let Some(shorter) =
+                    longer.filter(|&at| returns[at as usize].absence_ns <= own.absence_ns)
+                {
+                    longer = returns[shorter as usize].longer;
                 }
-                left_ns = call.end_ns - self.off_cpu_ns(index);
+                returns.push(Return { longer, ..own });
             }
             returns
         })
@@ -152,17 +163,34 @@ impl<'a> Wait<'a> {
         if peer.calls.get(open_calls - 1).is_some_and(|last| last.start_ns < earliest_ns) {
             return None;
         }
-        let returns = peer.returns();
-        let before = returns.partition_point(|&Return { call, start_ns, .. }| {
-            (call as usize) < open_calls
-                && self.admits(Source::Call(rank, call as usize), start_ns, Firmness::Guessed)
-        });
-        let longer = std::iter::successors(returns[..before].last(), |later| {
-            later.longer.map(|at| &returns[at as usize])
-        });
+        let is_admitted = |call: usize, start_ns| {
+            self.admits(Source::Call(rank, call), start_ns, Firmness::Guessed)
+        };
         let explains_ns = |it: &Return| it.absence_ns.min(it.start_ns - self.latest_ns);
-        let best = (longer.take_while(|it| it.start_ns >= earliest_ns))
-            .max_by_key(|it| (explains_ns(it), it.start_ns))?;
+        let end = open_calls.min(peer.calls.len());
+        let near = &peer.calls[end.saturating_sub(SCANNED_CALLS)..end];
+        let first = end - near.iter().rev().take_while(|call| call.start_ns >= earliest_ns).count();
+        let best = if first == end {
+            None
+        } else if end - first < SCANNED_CALLS
+            && (1..=SCANNED_CALLS).any(|by| first < by || peer.kind(first - by).is_mpi)
+        {
+            let own = peer
+                .returns_in(first..end)
+                .take_while(|it| is_admitted(it.call as usize, it.start_ns));
+            own.max_by_key(|it| (explains_ns(it), it.start_ns, it.absence_ns))
+        } else {
+            let returns = peer.returns();
+            let before = returns.partition_point(|&Return { call, start_ns, .. }| {
+                (call as usize) < open_calls && is_admitted(call as usize, start_ns)
+            });
+            let longer = std::iter::successors(returns[..before].last(), |later| {
+                later.longer.map(|at| &returns[at as usize])
+            });
+            let recent = longer.take_while(|it| it.start_ns >= earliest_ns);
+            recent.max_by_key(|it| (explains_ns(it), it.start_ns)).copied()
+        };
+        let best = &best?;
         let call = &peer.calls[best.call as usize];
         let (explains_ns, entry, origin) = (explains_ns(best), call.entry(), call.origin);
         let suspect = Suspect { explains_ns, entry, rank, origin, link };

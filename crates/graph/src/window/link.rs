@@ -17,9 +17,11 @@ const BATCH: usize = 48;
 /// Finds some of a track's halves.
 #[derive(Debug, Default)]
 pub(super) struct Index {
-    /// Open addressing over the keys of those that peers look for. The collectives follow.
+    /// Chains of those that peers look for: by key the last of each, and then by half the one
+    /// before it. The collectives follow.
     halves: Vec<u32>,
     mask: usize,
+    first_collective: usize,
 }
 
 /// A half that looks for its partner.
@@ -35,7 +37,7 @@ pub(super) struct Seeker {
 impl Index {
     /// The indices of the track's parts in collectives, ascending.
     pub fn collectives(&self) -> &[u32] {
-        &self.halves[self.mask + 1..]
+        &self.halves[self.first_collective..]
     }
 
     #[inline(always)]
@@ -45,14 +47,11 @@ impl Index {
 
     #[inline(always)]
     fn find(&self, halves: &[Half], key: u64) -> Option<usize> {
-        let mut at = self.place(key as u32);
-        loop {
-            let index = self.halves[at] as usize;
-            if halves.get(index)?.key == key {
-                return Some(index);
-            }
-            at = (at + 1) & self.mask;
+        let mut index = self.halves[self.place(key as u32)] as usize;
+        while halves.get(index)?.key != key {
+            index = self.halves[self.mask + 1 + index] as usize;
         }
+        Some(index)
     }
 }
 
@@ -70,12 +69,13 @@ impl Linker {
 
     /// Indexes the halves that a track has, and leaves room for so many `more`.
     pub fn begin(&mut self, rank: u32, track: &mut Track, more: usize) {
-        let size = (2 * (track.halves.len() + more) + 1).next_power_of_two();
-        let Index { halves: table, mask } = &mut track.index;
+        let (count, Index { halves: table, mask, first_collective }) =
+            (track.halves.len() + more, &mut track.index);
+        let size = (count + count / 2).next_power_of_two();
         table.clear();
-        table.reserve_exact(size + size / 8);
-        table.resize(size, NONE);
-        *mask = size - 1;
+        table.reserve_exact(size + count + count / 8);
+        table.resize(size + count, NONE);
+        (*mask, *first_collective) = (size - 1, size + count);
         for (at, half) in (0..).zip(&mut track.halves) {
             *half.partner.get_mut() = NONE;
             self.add(rank, &mut track.index, at, half);
@@ -86,7 +86,7 @@ impl Linker {
     pub fn add(
         &mut self,
         rank: u32,
-        Index { halves: table, mask }: &mut Index,
+        Index { halves: table, mask, .. }: &mut Index,
         at: u32,
         half: &Half,
     ) {
@@ -96,11 +96,8 @@ impl Linker {
             return seekers.push(Seeker { rank, half: at, peer, key });
         }
         if role.sends() || matches!(role, Role::Collective(Collective::Alltoall)) {
-            let mut place = key as usize & *mask;
-            while table[place] != NONE {
-                place = (place + 1) & *mask;
-            }
-            table[place] = at;
+            table[*mask + 1 + at as usize] =
+                std::mem::replace(&mut table[key as usize & *mask], at);
         }
         if matches!(role, Role::Collective(_)) && !half.is_joined() {
             table.push(at);

@@ -315,8 +315,12 @@ impl Track {
     /// Starts to bring all of it into the cache, or the beginning of a long one.
     pub fn prefetch(&self) {
         prefetch(&self.halves[..self.halves.len().min(PREFETCHED)]);
-        prefetch(&self.calls[..self.calls.len().min(PREFETCHED)]);
+        self.prefetch_calls();
         prefetch(&self.closes[..self.closes.len().min(PREFETCHED)]);
+    }
+
+    pub fn prefetch_calls(&self) {
+        prefetch(&self.calls[..self.calls.len().min(PREFETCHED)]);
     }
 
     /// The same for what [`Self::carry_over`] needs.
