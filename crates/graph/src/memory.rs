@@ -26,6 +26,8 @@ pub struct MemoryGraph {
 pub struct Effort {
     /// How many windows needed only their times.
     pub repeated: u32,
+    /// How many stretches were built again, after a wrong guess.
+    pub retried: usize,
     pub slice_bytes: u64,
 }
 
@@ -80,12 +82,17 @@ fn build(trace: &MemoryTrace, wishes: Input) -> Result<(MemoryGraph, Effort), Bu
     let declared = declarations.iter().map(|declaration| declaration.events).sum();
     let bytes = chunks.iter().flatten().map(|chunk| chunk.len() as u64).sum();
     let events = Input::events_of(declared, bytes, declarations.len() == chunks.len());
-    let mut workers =
-        Threads { chunks, tuning: wishes.tuning, slices: Vec::new(), tiles: Vec::new() };
+    let mut workers = Threads {
+        chunks,
+        tuning: wishes.tuning,
+        slices: Vec::new(),
+        tiles: Vec::new(),
+        retried: 0,
+    };
     let input = Input { header, events, undeclared, ..wishes };
     let built = futures::executor::block_on(crate::build(&mut workers, &input))?;
     let slice_bytes = workers.slices.iter().flatten().map(|block| block.len() as u64).sum();
-    let effort = Effort { repeated: built.repeated, slice_bytes };
+    let effort = Effort { repeated: built.repeated, retried: workers.retried, slice_bytes };
     let mut tiles = vec![Vec::new(); built.seams.len()];
     for made in
         workers.tiles.into_iter().filter(|made| made.seam == built.seams[made.window as usize])
@@ -102,6 +109,7 @@ struct Threads {
     /// By group and then by block.
     slices: Vec<Vec<Bytes>>,
     tiles: Vec<WindowTiles>,
+    retried: usize,
 }
 
 impl Chunks for Threads {
@@ -160,6 +168,7 @@ impl Workers for Threads {
         network: &Network,
         specs: Vec<StretchSpec>,
     ) -> Result<Vec<StretchReport>, BuildError> {
+        self.retried += specs.iter().filter(|spec| !spec.is_first_try()).count();
         let done = run(specs.len(), |index| {
             let (mut stretch, mut tiles) =
                 (Stretch::new(recipe.clone(), *network, specs[index].clone()), vec![]);

@@ -55,7 +55,7 @@ pub(crate) fn contract(
     let (slot_of, edges, order, sent) = number_slots(&mut wiring, tile, (tracks, schedule), &units);
     add_stages(&mut wiring, (&units, &edges.slots), schedule);
     add_sends(&mut wiring, &sent);
-    wiring.edge_stream = edges.into_stream(&wiring.instructions).into();
+    wiring.edge_stream = edges.to_stream(&wiring.instructions).into();
     (wiring, slot_of, order)
 }
 
@@ -172,8 +172,8 @@ fn number_slots(
     units: &[Unit],
 ) -> (Vec<u32>, Edges, Order, Vec<u32>) {
     let (mut edges, mut values) = (Edges::default(), Order::new(&tracks.starts));
-    edges.slots.reserve(tile.edge_slot.len() + units.len() + LANES);
-    edges.links.reserve(tile.edge_slot.len() + units.len() + LANES);
+    edges.slots.reserve(tile.edge_slot.len() + units.len());
+    edges.links.reserve(tile.edge_slot.len() + units.len());
     let mut keys = Vec::new();
     let mut sort_by_level = |slots: &mut [u32]| {
         let key =

@@ -4,8 +4,8 @@
 //! its links. The head gives their lowest slot by how far it is from that of the head before, so rows
 //! that are alike have the same bytes.
 
-use crate::packed::{Lanes, SHORT_BITS, Short, bounds, lanes_at, width_for, write};
-use crate::program::{Code, Instruction, LANES, Mask, lanes_of};
+use crate::packed::{SHORT_BITS, Short, width_for, write};
+use crate::program::{Code, Instruction, Mask, lanes_of};
 
 /// The bytes that end a stream, so that any head and its bits can be read at once.
 const REACH: usize = 8 + 64 + 72;
@@ -112,19 +112,23 @@ pub fn count_of(instruction: &Instruction) -> usize {
     }
 }
 
+#[inline(always)]
+fn bounds(values: &[u32]) -> (u32, u32) {
+    values.iter().fold((u32::MAX, 0), |(least, most), &it| (least.min(it), most.max(it)))
+}
+
 /// Appends one instruction's edges. `before` is the lowest slot of the last.
 #[inline(always)]
-fn push(
-    (slots, links): (&Lanes, &Lanes),
-    (mask, count): (Mask, usize),
-    before: &mut u32,
-    out: &mut Vec<u8>,
-) {
-    let runs = Runs::of(&slots[..count], mask);
-    let ((lowest, highest), (least, most)) = (bounds(slots, count), bounds(links, count));
+fn push((slots, links): (&[u32], &[u32]), mask: Mask, before: &mut u32, out: &mut Vec<u8>) {
+    let runs = Runs::of(slots, mask);
+    let (least, most) =
+        if links.iter().all(|&it| it == links[0]) { (links[0], links[0]) } else { bounds(links) };
     let (lowest, slot_bits) = match runs {
         Some(runs) => (runs.starts[0], runs.turn),
-        None => (lowest, width_for((highest - lowest).into())),
+        None => {
+            let (lowest, highest) = bounds(slots);
+            (lowest, width_for((highest - lowest).into()))
+        }
     };
     let least = least.min((1 << LINK_BASE_BITS) - 1);
     let link_bits = width_for((most - least).into());
@@ -137,23 +141,21 @@ fn push(
             out.extend_from_slice(&head.to_le_bytes());
             out.extend_from_slice(&second.wrapping_sub(first).to_le_bytes());
         }
-        None => write((head, 8), (slots, count), (lowest, slot_bits), out),
+        None => write((head, 8), slots.iter().map(|it| (it - lowest).into()), slot_bits, out),
     }
     if link_bits > 0 {
-        write((0, 0), (links, count), (least, link_bits), out);
+        write((0, 0), links.iter().map(|it| (it - least).into()), link_bits, out);
     }
 }
 
 impl Edges {
     #[inline(always)]
-    pub(crate) fn into_stream(mut self, instructions: &[Instruction]) -> Vec<u8> {
+    pub(crate) fn to_stream(&self, instructions: &[Instruction]) -> Vec<u8> {
         let (mut stream, mut before, mut done) = (Vec::with_capacity(4 * self.slots.len()), 0, 0);
-        self.slots.extend([0; LANES]);
-        self.links.extend([0; LANES]);
         for instruction in instructions.iter().filter(|instruction| count_of(instruction) > 0) {
-            let (count, own) =
-                (count_of(instruction), (lanes_at(&self.slots, done), lanes_at(&self.links, done)));
-            push(own, (instruction.mask, count), &mut before, &mut stream);
+            let count = count_of(instruction);
+            let own = (&self.slots[done..][..count], &self.links[done..][..count]);
+            push(own, instruction.mask, &mut before, &mut stream);
             done += count;
         }
         stream.extend([0; REACH]);

@@ -17,6 +17,7 @@ mod evidence;
 mod inputs;
 mod loggps;
 pub mod packed;
+mod packer;
 mod plan;
 pub mod program;
 mod range;

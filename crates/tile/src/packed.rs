@@ -5,8 +5,7 @@
 
 use std::hint::{cold_path, select_unpredictable};
 
-use ripplecast_trace::with_newer_instructions;
-
+use crate::packer::{BATCH, push_batch};
 use crate::program::{LANES, Mask};
 
 pub const PADDING: [u8; SHORT_REACH] = [0; SHORT_REACH];
@@ -16,30 +15,16 @@ pub const SHORT_BITS: u32 = 32;
 /// The bytes that a [`Short`] pack needs to have before the stream's end.
 const SHORT_REACH: usize = 5 + 72;
 const BASE_BYTES: [usize; 4] = [0, 1, 2, 4];
-/// From [`LANES`] less a count on, it masks that many lanes.
-const USED: [u32; 2 * LANES] = {
-    let mut all = [0; 2 * LANES];
-    *all.first_chunk_mut().expect("there are so many") = [u32::MAX; LANES];
-    all
-};
-const MAX_SHORT_BYTES: usize = 8 + 4 * LANES;
-
-/// The values of a pack, and after them any.
-pub(crate) type Lanes = [u32; LANES];
+const MAX_PACK_BYTES: usize = 16 + 8 * LANES;
 
 /// Appends one pack.
-#[inline(always)]
+#[inline]
 pub fn push(values: &[i64], out: &mut Vec<u8>) {
-    assert!(values.len() <= LANES, "a pack cannot hold so many");
-    match values.len() {
-        0 => out.push(0),
-        count if are_short(values) => {
-            let mut lanes = [0; LANES];
-            lanes.iter_mut().zip(values).for_each(|(lane, &value)| *lane = value as u32);
-            push_short(&lanes, count, out);
-        }
-        _ => push_long(values, out),
-    }
+    let bounds = |(least, most): (i64, i64), &value: &i64| (least.min(value), most.max(value));
+    let (least, most) = values.iter().fold((i64::MAX, 0), bounds);
+    assert!(least >= 0 && values.len() <= LANES, "a pack cannot hold {values:?}");
+    let ((head, head_bytes), base, width) = head_of(least.min(most), most, values.len());
+    write((head, head_bytes), values.iter().map(|value| (value - base) as u64), width, out);
 }
 
 #[inline(always)]
@@ -47,49 +32,9 @@ pub(crate) fn are_short(values: &[i64]) -> bool {
     values.iter().fold(0, |any, value| any | value) >> SHORT_BITS == 0
 }
 
-/// The lanes from `at` on, of a column that ends with [`LANES`] spare values.
-#[inline(always)]
-pub(crate) fn lanes_at(column: &[u32], at: usize) -> &Lanes {
-    column[at..].first_chunk().expect("a column ends with spare values")
-}
-
-/// The least and the greatest of the first so many lanes, which are at least one.
-#[inline(always)]
-pub(crate) fn bounds(lanes: &Lanes, count: usize) -> (u32, u32) {
-    let (used, mut least, mut most) = (lanes_at(&USED, LANES - count), u32::MAX, 0);
-    for lane in 0..LANES {
-        (least, most) = (least.min(lanes[lane] | !used[lane]), most.max(lanes[lane] & used[lane]));
-    }
-    (least, most)
-}
-
-/// The compiler makes vectors of this only if the lanes come from memory, so callers gather first.
-#[inline(always)]
-pub(crate) fn push_short(lanes: &Lanes, count: usize, out: &mut Vec<u8>) {
-    let (least, most) = bounds(lanes, count);
-    let (head, base, width) = head_of(least.into(), most.into(), count);
-    write(head, (lanes, count), (base as u32, width), out);
-}
-
-#[cold]
-fn push_long(values: &[i64], out: &mut Vec<u8>) {
-    let bounds = |(least, most): (i64, i64), &value: &i64| (least.min(value), most.max(value));
-    let (least, most) = values.iter().fold((i64::MAX, 0), bounds);
-    assert!(least >= 0, "a pack cannot hold {values:?}");
-    let ((head, head_bytes), base, width) = head_of(least, most, values.len());
-    out.extend(&head.to_le_bytes()[..head_bytes]);
-    let (mut word, mut filled) = (0u128, 0);
-    for &value in values {
-        (word, filled) = (word | ((value - base) as u128) << filled, filled + width as usize);
-        out.extend(&word.to_le_bytes()[..filled / 8]);
-        (word, filled) = (word >> (filled & !7), filled % 8);
-    }
-    out.extend((filled > 0).then_some(word as u8));
-}
-
 /// A pack's head with its size, its base and its width.
 #[inline(always)]
-fn head_of(least: i64, most: i64, count: usize) -> ((u64, usize), i64, u32) {
+pub(crate) fn head_of(least: i64, most: i64, count: usize) -> ((u64, usize), i64, u32) {
     let size = [0, 1, 2, 3, 3, 0, 0, 0, 0][bits(least).div_ceil(8) as usize];
     let saved_bits = (bits(most) - bits(most - least)) as usize * count;
     let pays = (size > 0) & (saved_bits + 8 > 8 * BASE_BYTES[size]);
@@ -114,64 +59,40 @@ pub(crate) fn width_for(most: i64) -> u32 {
     }
 }
 
-/// Appends the first bytes of a head, and then so many of the lanes, each less a base in so many bits.
+/// Appends the first bytes of a head, and then up to [`LANES`] values in so many bits each.
 #[inline(always)]
 pub(crate) fn write(
     (head, head_bytes): (u64, usize),
-    (lanes, count): (&Lanes, usize),
-    (base, width): (u32, u32),
+    values: impl Iterator<Item = u64>,
+    width: u32,
     out: &mut Vec<u8>,
 ) {
-    let (width, first) = (width.min(SHORT_BITS) as usize, out.len());
-    let (used, mut pairs) = (lanes_at(&USED, LANES - count), [0u64; LANES / 2]);
-    let above: Lanes = std::array::from_fn(|lane| lanes[lane].wrapping_sub(base) & used[lane]);
-    for (pair, &[low, high]) in pairs.iter_mut().zip(above.as_chunks().0) {
-        *pair = u64::from(low) | u64::from(high) << width;
-    }
-    out.extend_from_slice(&[0; MAX_SHORT_BYTES]);
-    let bytes: &mut [u8; MAX_SHORT_BYTES] = out.last_chunk_mut().expect("they were just added");
+    let first = out.len();
+    out.extend_from_slice(&[0; MAX_PACK_BYTES]);
+    let bytes: &mut [u8; MAX_PACK_BYTES] = out.last_chunk_mut().expect("they were just added");
     bytes[..8].copy_from_slice(&head.to_le_bytes());
-    let bytes = &mut bytes[head_bytes.min(8)..];
-    // Eight values fill whole bytes, and four may end in the middle of one.
-    if width <= 14 {
-        let (half, odd) = (width / 2, 4 * (width % 2));
-        for (at, own) in [0, width].into_iter().zip(pairs.as_chunks::<4>().0) {
-            let [low, high] = [0, 2].map(|at| own[at] | own[at + 1] << (2 * width));
-            bytes[at..][..8].copy_from_slice(&low.to_le_bytes());
-            bytes[at + half..][..8]
-                .copy_from_slice(&(high << odd | low >> (8 * half)).to_le_bytes());
-        }
-    } else {
-        // Two values have at most 56 bits, or else fill whole bytes.
-        let mut word = 0;
-        for (at, pair) in pairs.into_iter().enumerate().take(if count > 8 { 8 } else { 4 }) {
-            let (byte, bit) = (at * width / 4, at * width * 2 % 8);
-            word |= pair << bit;
-            bytes[byte..][..8].copy_from_slice(&word.to_le_bytes());
-            word = word >> 1 >> (((bit + 2 * width) & !7) - 1);
-        }
+    let (mut at, mut word, mut filled) = (head_bytes, 0, 0);
+    for value in values.take(if width == 0 { 0 } else { LANES }) {
+        (word, filled) = (word | value << filled, filled + width as usize);
+        bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
+        (at, word, filled) = (at + filled / 8, word.unbounded_shr(filled as u32 & !7), filled % 8);
     }
-    out.truncate(first + head_bytes + (count * width).div_ceil(8));
+    out.truncate(first + at + usize::from(filled > 0));
 }
 
 /// Any number of values, in as many packs as they need.
 pub fn push_all(values: &[i64], out: &mut Vec<u8>) {
-    with_newer_instructions(
-        #[inline(always)]
-        || {
-            let mut short = [0; 17 * LANES];
-            for values in values.chunks(16 * LANES) {
-                if !are_short(values) {
-                    values.chunks(LANES).for_each(|values| push_long(values, out));
-                    continue;
-                }
-                short.iter_mut().zip(values).for_each(|(short, &value)| *short = value as u32);
-                for at in (0..values.len()).step_by(LANES) {
-                    push_short(lanes_at(&short, at), (values.len() - at).min(LANES), out);
-                }
-            }
-        },
-    );
+    for values in values.chunks(BATCH * LANES) {
+        if values.len() <= LANES || !are_short(values) {
+            values.chunks(LANES).for_each(|values| push(values, out));
+            continue;
+        }
+        let (mut short, mut counts) = ([0; _], [LANES as u8; BATCH]);
+        short.iter_mut().zip(values).for_each(|(short, &value)| *short = value as u32);
+        let packs = values.len().div_ceil(LANES);
+        counts[packs - 1] = (values.len() - (packs - 1) * LANES) as u8;
+        push_batch(&short, &counts[..packs], out);
+    }
 }
 
 #[inline(always)]

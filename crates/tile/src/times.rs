@@ -2,20 +2,18 @@
 //!
 //! [`Pieces`] and [`Order`] follow from a tile's structure alone, so a loop needs them only once.
 
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use ripplecast_trace::with_newer_instructions;
 
-use crate::packed::{self, Pack, are_short, lanes_at, push_all, push_short, take_all};
+use crate::packed::{self, Pack, are_short, push_all, take_all};
+use crate::packer::{BATCH, push_batch};
 use crate::program::{Code, Instruction, LANES};
 use crate::tracks::{GAP_BEGINS, HAS_GAP, RESIDUAL_BEGINS, Start};
 use crate::tracks::{Indices, each_lane, extend_lanes, list_of};
 use crate::{Lengths, Program, Tile};
 
 const HAS_RESIDUAL: u8 = 2;
-/// The values of so many packs are gathered together.
-const BATCH: usize = 64;
 
 /// How a tile's *parts*, which are its gaps and residuals in order, form pieces of work.
 #[derive(Debug, Default, PartialEq, Eq, Hash)]
@@ -30,36 +28,38 @@ pub(crate) struct Pieces {
 
 impl Pieces {
     pub fn of(tile: &Tile, flags: &[u8]) -> Self {
-        let (mut bounds, mut divided) =
-            (vec![0; 2 * flags.len() + 2], vec![[0; 2]; flags.len() + 1]);
-        let ends: Vec<_> = tile.actions.iter().map(|action| u8::from(action.events > 0)).collect();
-        let has = |(flags, &action): (&u8, &u32)| {
-            flags & HAS_GAP | (ends[action as usize] * HAS_RESIDUAL)
-        };
+        let ends: Vec<_> =
+            tile.actions.iter().map(|action| u8::from(action.events > 0) * HAS_RESIDUAL).collect();
+        let has = |(flags, &action): (&u8, &u32)| flags & HAS_GAP | ends[action as usize];
         let has: Vec<_> = flags.iter().zip(&tile.action).map(has).collect();
-        let (mut parts, mut pieces, mut count) = (0, 0, 0);
-        // The action of the piece so far, and its number of parts.
-        let (mut first_action, mut size) = (0, 0);
+        let begun = |flags: &u8| {
+            usize::from(flags & GAP_BEGINS != 0) + usize::from(flags & RESIDUAL_BEGINS != 0)
+        };
+        // For each piece, its first part and its first action. The first part begins one, whatever its flags.
+        let mut firsts = vec![[0; 2]; flags.iter().map(begun).sum::<usize>() + 2];
+        let (mut parts, mut pieces) = (0, 0);
         for ((&has, &flags), &action) in has.iter().zip(flags).zip(&tile.action) {
-            let mut add = |begins: bool| {
-                let begins = begins | (parts == 0);
-                bounds[pieces] = parts;
-                (pieces, parts) = (pieces + usize::from(begins), parts + 1);
-                (first_action, size) =
-                    select_unpredictable(begins, (action, 1), (first_action, size + 1));
-                divided[count] = [pieces as u32 - 1, first_action];
-                count += usize::from(size == 2);
-            };
             if has & HAS_GAP != 0 {
-                add(flags & GAP_BEGINS != 0);
+                firsts[pieces] = [parts, action];
+                (pieces, parts) =
+                    (pieces + usize::from((flags & GAP_BEGINS != 0) | (parts == 0)), parts + 1);
             }
             if has & HAS_RESIDUAL != 0 {
-                add(flags & RESIDUAL_BEGINS != 0);
+                firsts[pieces] = [parts, action];
+                (pieces, parts) = (
+                    pieces + usize::from((flags & RESIDUAL_BEGINS != 0) | (parts == 0)),
+                    parts + 1,
+                );
             }
         }
-        bounds[pieces] = parts;
-        bounds.truncate(pieces + 1);
-        divided.truncate(count);
+        firsts[pieces] = [parts, 0];
+        let bounds: Vec<_> = firsts[..=pieces].iter().map(|first| first[0]).collect();
+        let mut divided = Vec::new();
+        for (piece, pair) in (0..).zip(firsts[..=pieces].windows(2)) {
+            if pair[1][0] - pair[0][0] > 1 {
+                divided.push([piece, pair[0][1]]);
+            }
+        }
         Self { has, bounds, divided }
     }
 
@@ -69,13 +69,16 @@ impl Pieces {
 
     /// For each part and after the last, the sum of those before it, modulo 2^64.
     pub fn sums_ns<T: Copy + Into<i64>>(&self, gap_ns: &[T], residual_ns: &[T]) -> Vec<i64> {
-        let mut sums = vec![0; self.bounds[self.bounds.len() - 1] as usize + 2];
+        let mut sums = vec![0; self.bounds[self.bounds.len() - 1] as usize + 1];
         let (mut sum, mut at) = (0i64, 1);
         for ((&has, &gap_ns), &ns) in self.has.iter().zip(gap_ns).zip(residual_ns) {
-            for (is_part, ns) in [(has & HAS_GAP, gap_ns), (has / HAS_RESIDUAL, ns)] {
-                sum = sum.wrapping_add(ns.into() & -i64::from(is_part));
-                sums[at] = sum;
-                at += usize::from(is_part);
+            if has & HAS_GAP != 0 {
+                sum = sum.wrapping_add(gap_ns.into());
+                (sums[at], at) = (sum, at + 1);
+            }
+            if has & HAS_RESIDUAL != 0 {
+                sum = sum.wrapping_add(ns.into());
+                (sums[at], at) = (sum, at + 1);
             }
         }
         sums
@@ -101,7 +104,6 @@ impl Pieces {
     }
 
     pub fn shrink(&mut self) {
-        self.bounds.shrink_to_fit();
         self.divided.shrink_to_fit();
     }
 
@@ -199,24 +201,21 @@ impl Order {
     #[inline(always)]
     fn pack(&self, values: &[i64], out: &mut Vec<u8>) {
         let (mut indices, is_short) = (self.indices.as_slice(), are_short(values));
-        let mut short = [0; (BATCH + 1) * LANES];
+        let mut short = [0; _];
         for counts in self.packs.chunks(BATCH) {
-            let (own, mut at);
+            let mut own;
             (own, indices) = indices.split_at(counts.iter().map(|&count| usize::from(count)).sum());
-            at = 0;
-            for (short, &index) in short.iter_mut().zip(own) {
-                *short = values[index as usize] as u32;
+            if is_short {
+                short
+                    .iter_mut()
+                    .zip(own)
+                    .for_each(|(short, &at)| *short = values[at as usize] as u32);
+                push_batch(&short, counts, out);
+                continue;
             }
-            for count in counts.iter().map(|&count| usize::from(count).min(LANES)) {
-                if is_short {
-                    push_short(lanes_at(&short, at), count, out);
-                } else {
-                    push_all(
-                        &Vec::from_iter(own[at..][..count].iter().map(|&it| values[it as usize])),
-                        out,
-                    );
-                }
-                at += count;
+            for &count in counts {
+                let lanes = own.split_off(..count.into()).unwrap_or_default();
+                packed::push(&Vec::from_iter(lanes.iter().map(|&at| values[at as usize])), out);
             }
         }
     }

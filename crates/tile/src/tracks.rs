@@ -14,7 +14,6 @@ pub(crate) const HAS_GAP: u8 = 1;
 pub(crate) const GAP_BEGINS: u8 = 2;
 pub(crate) const RESIDUAL_BEGINS: u8 = 4;
 pub(crate) const FLAG_BITS: u32 = 3;
-const NO_PIECE: u32 = u32::MAX;
 
 /// An instruction for one lane, in one word so that lanes are quick to compare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,12 +36,17 @@ impl Item {
     }
 
     #[inline(always)]
+    fn operand(self) -> u32 {
+        self.0 >> 6
+    }
+
+    #[inline(always)]
     pub fn on(self, mask: u16) -> Instruction {
         let (code, kind) = (
             Code::ALL[self.0 as usize % 8],
             WaitKind::ALL[(self.0 as usize / 8 % 8).min(WaitKind::COUNT - 1)],
         );
-        Instruction { code, kind, mask, operand: self.0 >> 6 }
+        Instruction { code, kind, mask, operand: self.operand() }
     }
 }
 
@@ -60,12 +64,14 @@ pub(crate) const END: u32 = u32::MAX;
 /// What [`Tracks::of`] needs of an action.
 #[derive(Clone, Copy)]
 struct Brief {
-    gap_class: u32,
-    class: u32,
+    gap: Item,
+    work: Item,
     edges: u32,
     events: u32,
     posts: bool,
     resumes: bool,
+    /// Whether it is only work, if it has no gap.
+    is_plain: bool,
     at_cut: WaitKind,
     completes_requests: bool,
 }
@@ -98,11 +104,13 @@ impl Tracks {
     /// first waits for that cut, and so do the tracks at their ends if `ends_at_cut`.
     pub fn of(tile: &Tile, posts: &[Arrival], schedule: &Schedule, ends_at_cut: bool) -> Self {
         let mut all = Self::default();
-        let brief = |(action, [gap_class, class]): (&Action, [u32; 2])| {
+        let brief = |(action, classes): (&Action, [u32; 2])| {
             let &Action { edges, events, posts, resumes, op, .. } = action;
+            let [gap, work] = classes.map(|class| Item::new(Code::Work, class));
             let (at_cut, completes_requests) =
                 (WaitKind::at_cut(op), matches!(op, Op::Wait | Op::Test));
-            Brief { gap_class, class, edges, events, posts, resumes, at_cut, completes_requests }
+            let is_plain = edges == 0 && !posts && events > 0;
+            Brief { gap, work, edges, events, posts, resumes, is_plain, at_cut, completes_requests }
         };
         let briefs: Vec<_> =
             tile.actions.iter().zip(all.classify(&tile.actions)).map(brief).collect();
@@ -111,96 +119,51 @@ impl Tracks {
                 Item::of_kind(Code::Edge, WaitKind::of(link.kind), link.is_collective().into());
             (item, matches!(link.kind, LinkKind::Collective(_)))
         };
-        let edges: Vec<_> = tile.links.iter().map(edge_of).collect();
         let mut cuts = vec![false; tile.slots() as usize];
         schedule.cuts.iter().for_each(|cut| cuts[cut.last as usize] = true);
         let most_parts = schedule.wait_level.len() + (schedule.cuts.len() + 2) * tile.tracks.len();
         let most_items = 2 * tile.entries() + most_parts + tile.posts as usize;
         let mut items = vec![Item(0); most_items + tile.spans.len() + tile.edge_slot.len() + 2];
-        let (mut parts, mut waits) =
-            (Vec::with_capacity(most_parts), Vec::with_capacity(most_parts));
-        all.flags = vec![0; tile.entries()];
-        // For each class of gap, the last span that had an entry in its region.
-        let mut seen_in = vec![0; all.classes.len()];
-        let (mut levels, mut at, mut post, mut edge, mut spans_done) =
-            (schedule.wait_level.iter(), 0, 0, 0, 0);
+        let mut waits = Waits {
+            tile,
+            links: tile.links.iter().map(edge_of).collect(),
+            cuts,
+            levels: schedule.wait_level.iter(),
+            parts: Vec::with_capacity(most_parts),
+            values: Vec::with_capacity(most_parts),
+            edge: 0,
+        };
+        let (mut flags, mut seen_in) = (vec![0; tile.entries()], vec![0; all.classes.len()]);
+        let (mut place, mut spans_done) = (Place { item: 0, post: 0, events: 0 }, 0);
         for (spans, entries) in tile.track_spans() {
-            all.starts.push(start_of(at, [spans_done as usize, post, waits.len(), edge]));
-            all.first_parts.push(parts.len() as u32);
-            parts.extend((!spans.is_empty()).then_some(Part {
-                first: at as u32,
-                edges: 0,
-                level: 0,
-            }));
-            let (mut since_wait, mut first) = (0u32, entries.start);
-            let entering = if ends_at_cut { entries.end } else { 0 }.wrapping_sub(1);
+            all.starts.push(place.start(spans_done, &waits));
+            all.first_parts.push(waits.parts.len() as u32);
+            let first = Part { first: place.item as u32, edges: 0, level: 0 };
+            waits.parts.extend((!spans.is_empty()).then_some(first));
+            let mut first = entries.start;
+            place.events = 0;
             for span in spans {
-                (items[at], at, spans_done) = (Item::new(Code::Enter, 0), at + 1, spans_done + 1);
-                let (own, mut piece) = (first..first + span.entries as usize, NO_PIECE);
-                let columns =
-                    tile.action[own.clone()].iter().zip(&tile.gap.short_ns()[own.clone()]);
-                for (entry, ((&action, &gap_ns), flags)) in
-                    own.clone().zip(columns.zip(&mut all.flags[own.clone()]))
-                {
-                    let action = &briefs[action as usize];
-                    // A delay may go before a region's first call, so that gap stays even if empty.
-                    let is_first =
-                        std::mem::replace(&mut seen_in[action.gap_class as usize], spans_done)
-                            != spans_done;
-                    let has_gap = (gap_ns > 0) | is_first & !action.resumes;
-                    let gap_begins = has_gap & (piece != action.gap_class);
-                    items[at] = Item::new(Code::Work, action.gap_class);
-                    at += usize::from(gap_begins);
-                    piece = if has_gap { action.gap_class } else { piece };
-                    if action.posts {
-                        items[at] = Item::new(Code::Post, posts[post].region.0);
-                        (piece, at, post) = (NO_PIECE, at + 1, post + 1);
-                    }
-                    if action.edges > 0 || entry == entering {
-                        let level = *levels.next().expect("every wait has a level");
-                        if entry == entering
-                            || action.edges == 1 && cuts[tile.edge_slot[edge] as usize]
-                        {
-                            parts.push(Part {
-                                first: at as u32,
-                                edges: 0,
-                                level: level - CUT_LEAD,
-                            });
-                            waits.push(std::mem::take(&mut since_wait).into());
-                            items[at] = Item::of_kind(Code::Cut, action.at_cut, action.class);
-                            at += 1;
-                        }
-                        if action.edges > 0 {
-                            parts.push(Part { first: at as u32, edges: action.edges, level });
-                            waits.push(std::mem::take(&mut since_wait).into());
-                            (items[at], at) = (Item::new(Code::Wait, action.class), at + 1);
-                            for &link in &tile.edge_link[edge..][..action.edges as usize] {
-                                items[at] = match edges[link as usize] {
-                                    (_, true) if !action.completes_requests => {
-                                        Item::of_kind(Code::Edge, action.at_cut, 1)
-                                    }
-                                    (item, _) => item,
-                                };
-                                at += 1;
-                            }
-                            (piece, edge) = (NO_PIECE, edge + action.edges as usize);
-                        }
-                    }
-                    let begins = (action.events > 0) & (piece != action.class);
-                    items[at] = Item::new(Code::Work, action.class);
-                    at += usize::from(begins);
-                    piece = if begins { action.class } else { piece };
-                    *flags = (u8::from(has_gap) * HAS_GAP)
-                        | (u8::from(gap_begins) * GAP_BEGINS)
-                        | (u8::from(begins) * RESIDUAL_BEGINS);
-                    since_wait = since_wait.wrapping_add(action.events);
-                }
-                first = own.end;
+                let own = first..first + span.entries as usize;
+                (items[place.item], place.item) = (Item::new(Code::Enter, 0), place.item + 1);
+                (first, spans_done) = (own.end, spans_done + 1);
+                let (actions, flags) = (&tile.action[own.clone()], &mut flags[own.clone()]);
+                mark_gaps(
+                    (actions, &briefs),
+                    &tile.gap.short_ns()[own],
+                    (&mut seen_in, spans_done),
+                    flags,
+                );
+                place = add_span((actions, &briefs), flags, posts, (&mut items, place), &mut waits);
             }
-            parts.push(Part { first: at as u32, edges: 0, level: END });
+            if ends_at_cut && !entries.is_empty() {
+                let (action, level) =
+                    (&briefs[tile.action[entries.end - 1] as usize], waits.level());
+                place = waits.add_cut(action, level, (&mut items, place));
+            }
+            waits.parts.push(Part { first: place.item as u32, edges: 0, level: END });
         }
-        all.starts.push(start_of(at, [spans_done as usize, post, waits.len(), edge]));
-        Self { items, parts, waits, ..all }
+        all.starts.push(place.start(spans_done, &waits));
+        Self { items, flags, parts: waits.parts, waits: waits.values, ..all }
     }
 
     /// For each action, the class of its gap and its own.
@@ -218,14 +181,140 @@ impl Tracks {
     }
 }
 
-/// After so many items. Those that are not among the `others` are work.
-fn start_of(items: usize, others: [usize; 4]) -> Start {
-    let mut start = Start::default();
-    for (code, count) in [Code::Enter, Code::Post, Code::Wait, Code::Edge].iter().zip(others) {
-        start[*code as usize] = count as u32;
+/// How many items and posts a tile has so far, and how many events its track has since its last wait.
+#[derive(Clone, Copy)]
+struct Place {
+    item: usize,
+    post: usize,
+    events: u32,
+}
+
+impl Place {
+    fn start(self, spans: u32, waits: &Waits) -> Start {
+        let (mut start, others) =
+            (Start::default(), [spans as usize, self.post, waits.values.len(), waits.edge]);
+        for (code, count) in [Code::Enter, Code::Post, Code::Wait, Code::Edge].iter().zip(others) {
+            start[*code as usize] = count as u32;
+        }
+        start[Code::Work as usize] = (self.item - others.iter().sum::<usize>()) as u32;
+        start
     }
-    start[Code::Work as usize] = (items - others.iter().sum::<usize>()) as u32;
-    start
+}
+
+/// A delay may go before a region's first call in a span, so that gap stays even if it is empty.
+/// `seen_in` has, for each class of gap, the last span with an entry in its region.
+#[inline(never)]
+fn mark_gaps(
+    (actions, briefs): (&[u32], &[Brief]),
+    gaps_ns: &[u32],
+    (seen_in, span): (&mut [u32], u32),
+    flags: &mut [u8],
+) {
+    flags.iter_mut().zip(gaps_ns).for_each(|(flags, &ns)| *flags = u8::from(ns > 0) * HAS_GAP);
+    for (&action, flags) in actions.iter().zip(flags) {
+        let action = &briefs[action as usize];
+        let seen_in = &mut seen_in[action.gap.operand() as usize];
+        if *seen_in != span {
+            *seen_in = span;
+            *flags |= u8::from(!action.resumes) * HAS_GAP;
+        }
+    }
+}
+
+/// Adds a span's items, and completes its flags.
+#[inline(never)]
+fn add_span(
+    (actions, briefs): (&[u32], &[Brief]),
+    flags: &mut [u8],
+    posts: &[Arrival],
+    (items, mut place): (&mut [Item], Place),
+    waits: &mut Waits,
+) -> Place {
+    let mut piece = Item::NONE;
+    for (&action, flags) in actions.iter().zip(flags) {
+        let action = &briefs[action as usize];
+        if *flags != 0 && piece != action.gap {
+            (*flags, piece) = (HAS_GAP | GAP_BEGINS, action.gap);
+            (items[place.item], place.item) = (piece, place.item + 1);
+        }
+        if !action.is_plain {
+            if action.posts {
+                items[place.item] = Item::new(Code::Post, posts[place.post].region.0);
+                (piece, place.item, place.post) = (Item::NONE, place.item + 1, place.post + 1);
+            }
+            if action.edges > 0 {
+                (piece, place) = (Item::NONE, waits.add(action, (items, place)));
+            }
+            if action.events == 0 {
+                continue;
+            }
+        }
+        if piece != action.work {
+            (*flags, piece) = (*flags | RESIDUAL_BEGINS, action.work);
+            (items[place.item], place.item) = (piece, place.item + 1);
+        }
+        place.events = place.events.wrapping_add(action.events);
+    }
+    place
+}
+
+/// Begins a part for each wait.
+struct Waits<'a> {
+    tile: &'a Tile,
+    /// For each link, the item of its edges, and whether it is a collective's.
+    links: Vec<(Item, bool)>,
+    /// For each slot, whether it has the last entry into a cut.
+    cuts: Vec<bool>,
+    levels: std::slice::Iter<'a, u32>,
+    parts: Vec<Part>,
+    values: Vec<i64>,
+    edge: usize,
+}
+
+impl Waits<'_> {
+    fn level(&mut self) -> u32 {
+        *self.levels.next().expect("every wait has a level")
+    }
+
+    #[inline(always)]
+    fn begin(
+        &mut self,
+        head: Item,
+        (edges, level): (u32, u32),
+        (items, place): (&mut [Item], Place),
+    ) -> Place {
+        self.parts.push(Part { first: place.item as u32, edges, level });
+        self.values.push(place.events.into());
+        items[place.item] = head;
+        Place { item: place.item + 1, events: 0, ..place }
+    }
+
+    #[inline(always)]
+    fn add_cut(&mut self, action: &Brief, level: u32, to: (&mut [Item], Place)) -> Place {
+        let head = Item::of_kind(Code::Cut, action.at_cut, action.work.operand());
+        self.begin(head, (0, level - CUT_LEAD), to)
+    }
+
+    #[inline(always)]
+    fn add(&mut self, action: &Brief, (items, mut place): (&mut [Item], Place)) -> Place {
+        let (level, first) = (self.level(), self.edge);
+        if action.edges == 1 && self.cuts[self.tile.edge_slot[first] as usize] {
+            place = self.add_cut(action, level, (items, place));
+        }
+        let head = Item::new(Code::Wait, action.work.operand());
+        place = self.begin(head, (action.edges, level), (items, place));
+        self.edge += action.edges as usize;
+        for edge in first..self.edge {
+            items[place.item] = match self.links[self.tile.edge_link[edge] as usize] {
+                (_, true) if !action.completes_requests => {
+                    Item::of_kind(Code::Edge, action.at_cut, 1)
+                }
+                (item, _) => item,
+            };
+            place.item += 1;
+        }
+        place
+    }
 }
 
 /// Where each track's values begin, by counting the lanes of a program's instructions. One more

@@ -12,6 +12,9 @@ use crate::survey::Watcher;
 use crate::windows::Boundary;
 use crate::{BuildError, Chunks, Partners, Recipe};
 
+/// A rank *sleeps* in a window where it starts no call, or fewer than these if it usually has many more.
+const FEW_CALLS: usize = 32;
+
 /// One of the reader's kinds.
 #[derive(Clone, Copy)]
 struct Listed {
@@ -43,6 +46,8 @@ pub(super) struct Cursor<'a> {
     phase: Phase,
     worked_in: Option<RegionId>,
     open: Open,
+    /// How many it has cut.
+    windows: usize,
 }
 
 impl<'a> Cursor<'a> {
@@ -68,6 +73,7 @@ impl<'a> Cursor<'a> {
             phase: recipe.plan.group_of(RankId(rank)).start_up,
             worked_in: None,
             open,
+            windows: 0,
         }
     }
 
@@ -143,18 +149,30 @@ impl<'a> Cursor<'a> {
             );
         }
         let head = Head { calls: part.calls, phase_changes: part.phase_changes, ..head };
+        self.windows += 1;
         // Nothing is open at a cut, so there is no need to follow it.
         if boundary.is_some_and(|boundary| !boundary.quiet) {
             let is_inside =
                 meets || by_time.is_some_and(|until_ns| self.previous_end_ns > until_ns);
             let last = is_inside.then_some(self.previous_end_ns);
-            self.open.follow(self.rank, (&head, &part), last, tables, draft);
+            let is_busy = self.events >= (FEW_CALLS * 3 / 2 * self.windows) as u64;
+            let sleeps = part.calls == 0 || is_busy && (part.calls as usize) < FEW_CALLS;
+            let sleep = [sleeps, self.may_sleep()];
+            self.open.follow(self.rank, (&head, &part), (last, sleep), tables, draft);
         } else {
             self.open.clear();
         }
         draft.pattern.parts.push(part);
         draft.times.heads.push(head);
         Ok(())
+    }
+
+    /// Whether the next window may have only a few of its calls.
+    fn may_sleep(&self) -> bool {
+        let end = self.reader.batch.end.get(self.call + FEW_CALLS);
+        self.recipe.boundaries.get(self.windows).is_some_and(|next| {
+            end.is_none_or(|end| end.0 - self.recipe.plan.origin.0 > next.time_ns)
+        })
     }
 
     /// The first of the batch's calls that belongs to a window after `until_ns`.

@@ -23,7 +23,7 @@ use self::cursor::Cursor;
 pub(crate) use self::lengths::{Lengths, Order};
 
 pub(crate) use self::pattern::{Kind, Label, Pattern, Side};
-pub(crate) use self::times::{Head, OpenHalf, Times};
+pub(crate) use self::times::{Head, Lingering, OpenHalf, Times};
 use crate::table::{Keyed, Table, op_key};
 use crate::{BuildError, Chunks, Partners, Recipe};
 

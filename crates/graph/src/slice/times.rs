@@ -38,14 +38,17 @@ pub(crate) struct OpenHalf {
     pub origin: RegionId,
 }
 
-/// What a rank has open from before the window until after it. Only a warm-up that begins with
-/// this window reads it, and so need not go back to where these began.
+/// What a rank has open from before the window until after it. Only a warm-up
+/// reads it, and so need not go back to where these began.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lingering {
     pub rank: u32,
     pub halves: Vec<OpenHalf>,
     /// The kind, start and closes of a call that spans the window.
     pub call: Option<(Kind, i64, Vec<u32>)>,
+    /// If the rank sleeps in this window or the one before: its last messages on each channel,
+    /// ascending. They tell which of those that were sent to it long ago are still undelivered.
+    pub recent: Vec<OpenHalf>,
 }
 
 /// Numbers are stored less the least of them, in as many bytes as the greatest needs.
@@ -251,6 +254,10 @@ impl<'a> Times<'a> {
     pub fn calls(&self, place: usize) -> Range<usize> {
         let (head, first, _) = self.heads[place];
         first..first + head.calls as usize
+    }
+
+    pub fn lingering(&self) -> Option<Vec<Lingering>> {
+        Some(postcard::take_from_bytes(self.rest).ok()?.0)
     }
 
     /// What lingers, and the numbers of so many halves.

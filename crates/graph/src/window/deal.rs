@@ -44,7 +44,7 @@ impl Line {
 }
 
 /// A side, in the form that makes a half with the least work.
-struct Stencil {
+pub(super) struct Stencil {
     line: Line,
     /// Where its channel goes to, and its peer: for rank 0, and how much each grows with the rank.
     to: u32,
@@ -60,7 +60,7 @@ struct Stencil {
 
 impl Stencil {
     #[inline]
-    fn of(recipe: &Recipe, side: &Side) -> Result<Self, BuildError> {
+    pub fn of(recipe: &Recipe, side: &Side) -> Result<Self, BuildError> {
         let (Label { role, tag, comm, detached }, peer) = (side.label, side.peer(0));
         let found = match role {
             Role::Collective(_) => recipe.communicators.binary_search_by_key(&comm, |comm| comm.id),
@@ -85,14 +85,18 @@ impl Stencil {
         })
     }
 
+    #[inline(always)]
+    pub fn key(&self, rank: u32, number: u32) -> u64 {
+        self.line.key(self.to.wrapping_add(rank * self.to_step), number)
+    }
+
     /// `nodes` are by rank.
     #[inline(always)]
     fn half(&self, (rank, node): (u32, u32), number: u32, nodes: &[u32]) -> Half {
         let Self { bytes, closed_by, comm, role, standing, .. } = *self;
-        let to = self.to.wrapping_add(rank * self.to_step);
         let peer = self.peer.wrapping_add(rank * self.peer_step);
         let off_node = nodes.get(peer as usize).is_some_and(|&other| other != node);
-        let key = self.line.key(to, number);
+        let key = self.key(rank, number);
         Half { key, bytes, peer, closed_by, comm, off_node, standing, ..Half::bare(role) }
     }
 }
@@ -225,6 +229,14 @@ impl Dealer<'_> {
     }
 }
 
+/// As it would have been carried into a window.
+pub(super) fn open_half(recipe: &Recipe, rank: u32, half: &OpenHalf) -> Result<Half, BuildError> {
+    let (&OpenHalf { ref side, number, ordinal, start_ns, origin }, nodes) =
+        (half, &recipe.plan.rank_node);
+    let bare = Stencil::of(recipe, side)?.half((rank, nodes[rank as usize]), number, nodes);
+    Ok(Half { start_ns, origin, call: ordinal, ..bare })
+}
+
 /// Sets up the track at a place in its group, which knows nothing of the past.
 pub(super) fn begin(
     recipe: &Recipe,
@@ -238,10 +250,8 @@ pub(super) fn begin(
     let Some(open) = slice.lingering.iter().find(|open| open.rank == rank) else {
         return Ok(());
     };
-    for &OpenHalf { ref side, number, ordinal, start_ns, origin } in &open.halves {
-        let nodes = &recipe.plan.rank_node;
-        let half = Stencil::of(recipe, side)?.half((rank, nodes[rank as usize]), number, nodes);
-        track.halves.push(Half { start_ns, origin, call: ordinal, ..half });
+    for half in &open.halves {
+        track.halves.push(open_half(recipe, rank, half)?);
     }
     track.carried = open.halves.len() as u32;
     if let &Some((kind, start_ns, ref ordinals)) = &open.call {

@@ -10,6 +10,7 @@ use super::collectives::{Collectives, Entry};
 use super::held::Suspect;
 use super::track::{Half, Standing, Track};
 use super::wait::Source;
+use super::warm_up::Expected;
 use crate::Recipe;
 use crate::read::{Role, SPARSE};
 use crate::survey::{binds, synchronises};
@@ -105,15 +106,29 @@ impl Matched<'_> {
     }
 
     /// What a later window may need of a rank.
-    pub fn live(&self, rank: u32, boundary: Option<&Boundary>, trust: Trust) -> Live {
+    pub fn live(
+        &self,
+        rank: u32,
+        boundary: Option<&Boundary>,
+        (trust, expected): (Trust, &Expected),
+    ) -> Live {
         let stale_ns = if let Trust::WarmUp { stale_ns } = trust { stale_ns } else { i64::MIN };
         // Once an eager message is received, whatever closes its send gets no edge from it.
         let is_local = |half: &Half| half.role == Role::Send && self.is_eager(half);
+        let is_undelivered = |half: &Half| {
+            half.start_ns > self.tracks[half.peer as usize].blind_until_ns
+                || expected.has(rank, half)
+        };
         let is_live = |track: &Track, half: &Half| match (half.role, half.partner()) {
             (Role::Send | Role::Recv, Some(_))
                 if track.has_closed(half) && !half.has_open_partner() =>
             {
                 false
+            }
+            (Role::Send | Role::BufferedSend, None)
+                if half.start_ns < stale_ns && is_undelivered(half) =>
+            {
+                true
             }
             (Role::Send, None) if half.start_ns < stale_ns && is_local(half) => false,
             (Role::Send, Some(_)) if is_local(half) => half.has_open_partner(),

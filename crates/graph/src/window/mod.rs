@@ -18,6 +18,7 @@ mod template;
 mod ties;
 mod track;
 mod wait;
+mod warm_up;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -36,6 +37,7 @@ use self::matched::{Carry, Live, Matched, Need};
 use self::template::{End, ShardTemplate, Start, Template};
 use self::ties::Bans;
 use self::track::Track;
+use self::warm_up::Expected;
 use crate::health::Tally;
 use crate::slice::Slice;
 use crate::windows::Boundary;
@@ -192,7 +194,11 @@ impl Frontier {
     ) -> Result<Outcome, BuildError> {
         let recipe = self.recipe.clone();
         let boundary = recipe.boundaries.get(window as usize);
-        let mut seekers = self.load(slices, boundary)?;
+        let expected = match trust {
+            Trust::WarmUp { .. } => Expected::of(&recipe, slices, &self.tracks)?,
+            _ => Expected::default(),
+        };
+        let mut seekers = self.load(window, slices, &expected)?;
         let (mut tally, mut repaired) = (Tally::default(), false);
         let (collectives, carry, built) = loop {
             let collectives = self.link(seekers)?;
@@ -218,7 +224,8 @@ impl Frontier {
                         Some(drafter) => drafter.add(rank, !repaired),
                         None => repaired || matched.is_causal(rank),
                     };
-                    let own = is_causal.then(|| matched.live(rank, boundary, trust))?;
+                    let own =
+                        is_causal.then(|| matched.live(rank, boundary, (trust, &expected)))?;
                     drafter.iter_mut().for_each(|drafter| drafter.carry(rank, &own));
                     live.push(own);
                 }
@@ -329,10 +336,12 @@ impl Frontier {
     /// Gives, by group, the halves whose partners are in other groups.
     fn load(
         &mut self,
+        window: u32,
         slices: &[Slice],
-        boundary: Option<&Boundary>,
+        expected: &Expected,
     ) -> Result<Vec<Vec<Seeker>>, BuildError> {
         let (recipe, state) = (&*self.recipe, std::mem::take(&mut self.state));
+        let boundary = recipe.boundaries.get(window as usize);
         let groups = recipe.groups();
         let stays_open = |track: &Track| match (boundary, track.each_call().next_back()) {
             (Some(Boundary { meeting: Some(_), .. }), Some(_)) => true,
@@ -360,7 +369,19 @@ impl Frontier {
                     ),
                 }
             }
-            deal::deal(recipe, &slice, (ranks, tracks), stays_open)
+            for own in slice.lingering.iter().filter(|own| ranks.contains(&own.rank)) {
+                if !expected.is_empty() && !matches!(state, State::Cut(_)) {
+                    expected.supply(recipe, own, &mut tracks[(own.rank - ranks.start) as usize])?;
+                }
+            }
+            let seekers = deal::deal(recipe, &slice, (ranks, tracks), stays_open)?;
+            if let (State::Fresh, Some(before)) = (&state, window.checked_sub(1)) {
+                let start_ns = recipe.boundaries[before as usize].time_ns;
+                tracks
+                    .iter_mut()
+                    .for_each(|track| track.blind_until_ns = track.blind_until_ns(start_ns));
+            }
+            Ok(seekers)
         };
         tracks.zip(slices).enumerate().map(load).collect()
     }

@@ -183,6 +183,8 @@ pub(super) struct Track {
     pub suspect: Option<Suspect>,
     /// Only needed if another rank's call took too long.
     pub returns: OnceLock<Vec<Return>>,
+    /// In a warm-up, a send to it that starts later and has no partner is still undelivered.
+    pub blind_until_ns: i64,
     pub seen: (Phase, Arc<[Seen]>),
 }
 
