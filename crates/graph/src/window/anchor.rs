@@ -37,6 +37,8 @@ pub(super) struct Draft {
     pub ties: Vec<Tie>,
     pub tally: Tally,
     pub events: u64,
+    /// Whether times bore on what any call waits for, or might have.
+    pub rests_on_times: bool,
     link_cost_ns: Vec<i64>,
 }
 
@@ -298,6 +300,7 @@ impl Anchor<'_, '_> {
             if kind.op == Op::Wait && running_ns > BLIND_WAIT_NS {
                 self.drafter.draft.tally.blind_waits.add(running_ns);
             }
+            self.drafter.draft.rests_on_times |= kind.op == Op::Wait;
             return Some((length_ns, true));
         }
         self.drafter.keep_edges(first_edge);
@@ -357,6 +360,7 @@ impl Anchor<'_, '_> {
         let (index, kind) = (wait.index, wait.kind);
         (self.index, self.end_ns) = (index, wait.call.end_ns);
         wait.add_edges(self);
+        self.drafter.draft.rests_on_times |= wait.refused || wait.dropped > 0 || wait.is_far_over();
         if wait.for_nothing_ns > 0 {
             self.drafter.draft.tally.held_for_nothing.add(wait.for_nothing_ns);
         }

@@ -199,7 +199,7 @@ impl Frontier {
             _ => Expected::default(),
         };
         let mut seekers = self.load(window, slices, &expected)?;
-        let (mut tally, mut repaired) = (Tally::default(), false);
+        let (mut tally, mut repaired, mut is_usual) = (Tally::default(), false, false);
         let (collectives, carry, built) = loop {
             let collectives = self.link(seekers)?;
             let matched = Matched {
@@ -238,6 +238,7 @@ impl Frontier {
                 let built = layout.map(|layout| {
                     let mut drafts: Vec<_> = drafts.into_iter().flatten().collect();
                     ties::break_cycles(&matched, &layout, &carry, &mut drafts);
+                    is_usual = !repaired && !drafts.iter().any(|draft| draft.rests_on_times);
                     let (tiles, mut about) =
                         emit::tiles(&matched, &layout, drafts, &carry, &mut tally);
                     about.end.0 = matched.end_ns(boundary);
@@ -260,7 +261,6 @@ impl Frontier {
             let tracks = self.tracks.par_chunks_mut(groups.group_ranks()).enumerate();
             seekers = tracks.map(|(at, own)| link_again(own, groups.ranks(at as u32))).collect();
         };
-        let is_usual = !repaired && tally.dropped + tally.held + tally.unexplained == 0;
         let rests = |(track, live): (&Track, &Live)| {
             live.0.is_empty() && track.done as usize == track.calls.len()
         };

@@ -10,9 +10,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{Arrival, Filled, Lengths, Link, Phase, Recorded, RegionId, Shard, Tile};
+use ripplecast_tile::{
+    Action, Arrival, Group, Link, LinkKind, Phase, Recorded, RegionId, Shard, Tile,
+};
 use ripplecast_tile::{TileTemplate, TileTimes, Window, WindowTemplate};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::{Collective, Nanos, RankId};
 use rustc_hash::FxHashMap;
 
 use super::collectives::Entry;
@@ -114,89 +116,218 @@ pub(super) fn key(start: Start, slices: &[Slice], end: &Boundary) -> u64 {
     slices.iter().fold(mix(start, end.meeting.is_some().into()), |key, slice| mix(slice.hash, key))
 }
 
-/// Counts a call's edges, and keeps the cost of the last.
-struct Count<'a>(&'a Matched<'a>, u32, i64);
+/// Keeps the cost of a call's last edge.
+struct LastCost<'a>(&'a Matched<'a>, i64);
 
-impl Edges for Count<'_> {
+impl Edges for LastCost<'_> {
     fn add(&mut self, _: Source, _: Entry, link: Link, _: Firmness) -> i64 {
-        (self.1, self.2) = (self.1 + 1, self.0.network.anchored_ns(&link));
-        self.2
+        self.1 = self.0.network.anchored_ns(&link);
+        self.1
     }
 }
 
 impl ShardTemplate {
-    /// `None` if the tile's structure rests on its times. `patterns` are by group.
+    /// For a window in which no call's edges rest on its times. `patterns` are by group.
     pub fn of(window: &Matched, shard: &Shard, tile: &Tile, patterns: &[Pattern]) -> Option<Self> {
         tile.links.iter().all(|link| link.queued_bytes == 0).then_some(())?;
-        let (mut rules, mut tracks) = (Table::default(), Vec::with_capacity(shard.ranks.len()));
-        for (&RankId(rank), (spans, entries)) in shard.ranks.iter().zip(tile.track_spans()) {
+        let link_ns: Vec<_> =
+            tile.links.iter().map(|link| window.network.anchored_ns(link)).collect();
+        // What a call may take over its cost, for each link, is at least this.
+        let hop_ns = |(link, &cost_ns): (&Link, &i64)| match link.kind {
+            LinkKind::Collective(Group { kind: Collective::Scan, .. }) => cost_ns,
+            LinkKind::Collective(_) | LinkKind::Pull => 0,
+            _ => cost_ns,
+        };
+        let hops_ns: Vec<_> = tile.links.iter().zip(&link_ns).map(hop_ns).collect();
+        let (mut rules, mut tracks) =
+            (Table::<Rules>::default(), Vec::with_capacity(shard.ranks.len()));
+        let mut links = tile.edge_link.as_slice();
+        for (at, (&RankId(rank), (spans, entries))) in
+            shard.ranks.iter().zip(tile.track_spans()).enumerate()
+        {
+            shard.ranks.get(at + 2).inspect(|next| window.tracks[next.index()].prefetch_calls());
             let (group, place) = window.recipe.groups().place(rank);
             let (pattern, track) = (&patterns[group], &window.tracks[rank as usize]);
-            let (kinds, mut close) = (pattern.kinds_of(place), 0);
             let (resumed, changes) = (usize::from(track.resumed), pattern.changes_of(place));
-            let started = || (resumed..track.calls.len()).map(|index| track.kind(index));
+            let kinds = pattern.kinds_of(place);
             let mut own = Rules {
                 changes_at_once: !track.resumed && changes.first() == Some(&0),
-                events: started().map(|call| u64::from(call.events)).sum(),
+                events: track.events - resumed as u64,
                 halves: pattern.parts[place].halves,
-                last_in_mpi: started().rposition(|call| call.is_mpi)? as u32 + 1,
-                ..Rules::default()
+                last_in_mpi: track.each_call().skip(resumed).rposition(|(_, it)| it.is_mpi)? as u32
+                    + 1,
+                posts: Vec::with_capacity(entries.len() / 2),
+                checks: Vec::with_capacity(entries.len()),
+                leaving_ns: 0,
+            };
+            let has_gap = |(&kind, entry): (&u32, usize)| {
+                pattern.kinds[kind as usize].has_gap == (tile.gap.get_ns(entry) > 0)
             };
             (spans.len() + usize::from(own.changes_at_once) == changes.len() + 1
-                && entries.len() == kinds.len() + resumed)
-                .then_some(())?;
-            for ((index, (call, own_kind)), entry) in track.each_call().enumerate().zip(entries) {
-                let (action, kind) =
-                    (tile.action_of(entry), index.checked_sub(resumed).map(|at| kinds[at]));
-                let enters_cut = index == track.done as usize;
-                let has_gap = kind.is_some_and(|kind| pattern.kinds[kind as usize].has_gap);
-                (own_kind.off_cpu_us == 0
-                    && (kind.is_some() || own_kind.events == 1)
-                    && has_gap == (tile.gap.get_ns(entry) > 0))
-                    .then_some(())?;
-                let mut usual_ns = if own_kind.usual_ns < 0 { i64::MAX } else { own_kind.usual_ns };
-                if own_kind.closes > 0 {
-                    let (mut wait, mut edges) =
-                        (Wait::new(window, rank, index, close, None), Count(window, 0, 0));
-                    wait.add_edges(&mut edges);
-                    let is_alike = edges.1 == action.edges && action.unlinked == wait.lacks_partner;
-                    ((is_alike || enters_cut) && !wait.refused && !wait.is_far_over())
-                        .then_some(())?;
-                    usual_ns = FAR_OVER_NS + if enters_cut { edges.2 } else { wait.hop_ns };
-                } else if call.end_ns - call.start_ns > usual_ns {
-                    return None;
+                && entries.len() == kinds.len() + resumed
+                && !track.has_off_cpu
+                && (!track.resumed || track.kind(0).events == 1)
+                && kinds.iter().zip(entries.start + resumed..).all(has_gap))
+            .then_some(())?;
+            for (index, ((call, kind), &action)) in
+                track.each_call().zip(&tile.action[entries]).enumerate()
+            {
+                let (&Action { posts, edges, .. }, entry) =
+                    (&tile.actions[action as usize], (index + 1 - resumed) as u32);
+                own.posts.extend(posts.then_some((entry, call.origin)));
+                if index == track.done as usize {
+                    let mut last = LastCost(window, 0);
+                    let mut wait = Wait::new(
+                        window,
+                        rank,
+                        index,
+                        track.closes.len() - kind.closes as usize,
+                        None,
+                    );
+                    wait.add_edges(&mut last);
+                    (!wait.refused && !wait.is_far_over()).then_some(())?;
+                    own.leaving_ns = FAR_OVER_NS + last.1;
+                } else if kind.closes > 0 {
+                    let hops =
+                        links.split_off(..edges as usize)?.iter().map(|&it| hops_ns[it as usize]);
+                    let usual_ns = FAR_OVER_NS + hops.fold(0, i64::max);
+                    own.checks.push(Check { entry, edges, closes: true, usual_ns });
+                } else if (0..i64::MAX).contains(&kind.usual_ns) {
+                    own.checks.push(Check { entry, edges, closes: false, usual_ns: kind.usual_ns });
                 }
-                let (entry, closes) = ((index + 1 - resumed) as u32, own_kind.closes > 0);
-                own.posts.extend(action.posts.then_some((entry, call.origin)));
-                if enters_cut {
-                    own.leaving_ns = usual_ns;
-                } else if usual_ns < i64::MAX {
-                    own.checks.push(Check { entry, edges: action.edges, closes, usual_ns });
-                }
-                close += own_kind.closes as usize;
             }
-            tracks.push(rules.number(own));
+            match tracks.last() {
+                Some(&last) if rules.items[last as usize] == own => tracks.push(last),
+                _ => tracks.push(rules.number(own)),
+            }
         }
-        let network = window.network;
-        let link_ns = tile.links.iter().map(|link| network.anchored_ns(link)).collect();
-        let (rules, last_entry) = (rules.items, tile.carry.first().copied());
+        let (mut rules, last_entry) = (rules.items, tile.carry.first().copied());
+        for own in &mut rules {
+            own.posts.shrink_to_fit();
+            own.checks.shrink_to_fit();
+        }
         Some(Self { rules, tracks, edge_slot: tile.edge_slot.clone(), link_ns, last_entry })
     }
 
-    fn recorded(&self, shard: &Shard, reader: &mut Reader, start: Start) -> Option<Recorded> {
-        let posts = self.tracks.iter().map(|&rules| self.rules[rules as usize].posts.len());
-        let mut slots = Vec::with_capacity(1 + posts.sum::<usize>());
+    /// Does all that needs no other shard's times.
+    fn read(
+        &self,
+        (id, shard): (usize, &Shard),
+        reader: &mut Reader,
+        (start, end_ns): (Start, i64),
+    ) -> Option<(Recorded, Own)> {
+        let rules = || self.tracks.iter().map(|&rules| &self.rules[rules as usize]);
+        let mut slots = Vec::with_capacity(1 + rules().map(|it| it.posts.len()).sum::<usize>());
         let cut = if let Start::Cut(cut) = start { Some(Nanos(cut.last_entry_ns)) } else { None };
         slots.extend(cut.map(|time| Arrival { time, rank: RankId::NONE, region: RegionId(0) }));
+        let entries = shard.ranks.iter().map(|&rank| reader.head(rank).calls as usize + 1).sum();
         let mut began = Vec::with_capacity(shard.ranks.len());
-        for (&rank, &rules) in shard.ranks.iter().zip(&self.tracks) {
-            let Read { head, starts_ns, .. } = reader.read(rank)?;
+        let mut own = Own {
+            gap_ns: Vec::with_capacity(entries),
+            residual_ns: Vec::with_capacity(entries),
+            waits: Vec::with_capacity(self.edge_slot.len()),
+            ..Own::default()
+        };
+        // All lengths together, which tells whether any is too long for a column.
+        let mut any_ns = 0;
+        for (place, (&rank, rules)) in shard.ranks.iter().zip(rules()).enumerate() {
+            let Read { head, phases, gap_ns, took_ns, starts_ns } = reader.read(rank)?;
             began.push(cut.unwrap_or(Nanos(head.previous_end_ns)));
-            slots.extend(self.rules[rules as usize].posts.iter().map(move |&(entry, region)| {
-                Arrival { time: Nanos(starts_ns[entry as usize]), rank, region }
+            let starts = &*starts_ns;
+            slots.extend(rules.posts.iter().map(|&(entry, region)| Arrival {
+                time: Nanos(starts[entry as usize]),
+                rank,
+                region,
             }));
+            own.phases.extend((!rules.changes_at_once).then_some(head.phase));
+            own.phases.extend_from_slice(phases);
+            let (resumed, previous_end_ns) = match start {
+                Start::Cut(cut) => {
+                    let (start_ns, end_ns) = cut.times_ns[id][place];
+                    (starts_ns[0], any_ns) = (start_ns, any_ns | (end_ns - start_ns));
+                    own.gap_ns.push(0);
+                    own.residual_ns.push((end_ns - start_ns) as u32);
+                    (1, end_ns)
+                }
+                Start::Rest(tracks) => (0, tracks[rank.index()].previous_end_ns),
+            };
+            own.first_events.push(head.first_event as i64 - resumed);
+            let mut is_usual = previous_end_ns == head.previous_end_ns
+                && phases.first() != Some(&head.phase)
+                && phases.windows(2).all(|pair| pair[0] != pair[1]);
+            let before = own.gap_ns.len().wrapping_sub(1);
+            own.gap_ns.extend(gap_ns.iter().map(|&ns| ns as u32));
+            own.residual_ns.extend(took_ns.iter().map(|&ns| ns as u32));
+            let end_of = |entry: usize| starts_ns[entry] + took_ns[entry - 1];
+            let last_end_ns = end_of(took_ns.len());
+            if (last_end_ns - head.previous_end_ns) >> 32 != 0 {
+                any_ns = gap_ns.iter().chain(took_ns).fold(any_ns, |any, ns| any | ns);
+            }
+            for &Check { entry, edges, closes, usual_ns } in &rules.checks {
+                let at = before.wrapping_add(entry as usize);
+                let took_ns = i64::from(own.residual_ns[at]);
+                is_usual &= !closes | (took_ns > 0);
+                if edges == 0 {
+                    is_usual &= took_ns <= usual_ns;
+                } else {
+                    let end_ns = starts_ns[entry as usize] + took_ns;
+                    own.waits.push(Waited { end_ns, usual_ns, entry: at as u32, edges });
+                }
+            }
+            if self.last_entry.is_some() {
+                *own.residual_ns.last_mut()? = 0;
+                own.times_ns.push((starts_ns[took_ns.len()], last_end_ns));
+            } else {
+                is_usual &= last_end_ns <= end_ns;
+                own.rests.push(Rest {
+                    first_event: head.first_event + rules.events,
+                    first_ordinal: head.first_ordinal + rules.halves,
+                    previous_end_ns: last_end_ns,
+                    left_mpi_ns: end_of(rules.last_in_mpi as usize),
+                });
+            }
+            is_usual.then_some(())?;
         }
-        Some(Recorded { began, slots })
+        (any_ns >> 32 == 0).then_some((Recorded { began, slots }, own))
+    }
+
+    /// Anchors the waits, given all the tile's slots, and encodes it.
+    fn price(
+        &self,
+        tile: &TileTemplate,
+        own: &mut Own,
+        (began, slots): (&[Nanos], &[Arrival]),
+    ) -> Option<Bytes> {
+        let (mut cost_ns, mut edge, mut is_usual) = (vec![0; self.edge_slot.len()], 0, true);
+        let (edge_slot, edge_link) =
+            (&self.edge_slot[..cost_ns.len()], &tile.edge_link()[..cost_ns.len()]);
+        for Waited { end_ns, usual_ns, entry, edges } in std::mem::take(&mut own.waits) {
+            let residual_ns = &mut own.residual_ns[entry as usize];
+            let mut left_ns = i64::from(*residual_ns);
+            for _ in 0..edges {
+                let since_ns = end_ns - slots[edge_slot[edge] as usize].time.0;
+                let own_ns = self.link_ns[edge_link[edge] as usize].min(since_ns);
+                is_usual &= (since_ns > 0) & (own_ns >> 32 == 0);
+                (cost_ns[edge], left_ns, edge) =
+                    (own_ns as u32, left_ns.min(since_ns - own_ns), edge + 1);
+            }
+            (*residual_ns, is_usual) = (left_ns as u32, is_usual & (left_ns <= usual_ns));
+        }
+        if let Some(slot) = self.last_entry {
+            let last_entry_ns = slots[slot as usize].time.0;
+            for (&rules, &(_, end_ns)) in self.tracks.iter().zip(&own.times_ns) {
+                is_usual &=
+                    (1..=self.rules[rules as usize].leaving_ns).contains(&(end_ns - last_entry_ns));
+            }
+            own.last_entry_ns = Some(last_entry_ns);
+        }
+        let (gap_ns, residual_ns) =
+            (std::mem::take(&mut own.gap_ns), std::mem::take(&mut own.residual_ns));
+        let phases = &Vec::from_iter(own.phases.iter().map(|phase| i64::from(phase.0)));
+        own.phases.sort_unstable();
+        own.phases.dedup();
+        let (lengths_ns, first_events) = ([&gap_ns[..], &residual_ns, &cost_ns], &own.first_events);
+        is_usual.then(|| tile.encode(TileTimes { lengths_ns, phases, first_events, began, slots }))
     }
 }
 
@@ -225,6 +356,11 @@ struct Read<'a> {
 }
 
 impl Reader<'_> {
+    fn head(&self, rank: RankId) -> &Head {
+        let (group, place) = self.groups.place(rank.0);
+        self.times[group].head(place)
+    }
+
     /// `None` if the slice is damaged.
     fn read(&mut self, rank: RankId) -> Option<Read<'_>> {
         let (group, place) = self.groups.place(rank.0);
@@ -254,23 +390,26 @@ impl Reader<'_> {
 }
 
 /// One shard's share of a window.
-struct Made {
-    tile: Bytes,
+#[derive(Default)]
+struct Own {
+    /// For each entry. Until it is priced, a wait's residual is its whole length.
+    gap_ns: Vec<u32>,
+    residual_ns: Vec<u32>,
+    waits: Vec<Waited>,
     phases: Vec<Phase>,
+    first_events: Vec<i64>,
     /// Where it ends: at a cut, or else at rest.
     last_entry_ns: Option<i64>,
     times_ns: Vec<(i64, i64)>,
     rests: Vec<Rest>,
 }
 
-/// A window being built from a template.
-struct Filling<'a> {
-    recipe: &'a Recipe,
-    start: Start<'a>,
-    /// For a window that ends at rest, when.
+/// An entry with edges.
+struct Waited {
     end_ns: i64,
-    recorded: &'a [Recorded],
-    filled: Filled<'a>,
+    usual_ns: i64,
+    entry: u32,
+    edges: u32,
 }
 
 impl Template {
@@ -300,17 +439,23 @@ impl Template {
             let (orders, (lengths, starts_ns)) = (&self.orders, Default::default());
             Reader { groups, times, orders, all, group: usize::MAX, lengths, starts_ns }
         };
-        let own = self.shards.par_iter().zip(&recipe.plan.shards);
-        let recorded =
-            own.map_init(reader, |reader, (own, shard)| own.recorded(shard, reader, start));
-        let recorded = &recorded.collect::<Option<Vec<_>>>().ok_or_else(damaged)?;
-        let window = Filling { recipe, start, end_ns, recorded, filled: self.tiles.fill(recorded) };
-        let shards = self.shards.par_iter().zip(&self.tiles.tiles).enumerate();
-        let made = shards.map_init(
-            || (reader(), Lengths::default()),
-            |(reader, lengths), (id, own)| window.make(id, own, reader, lengths),
-        );
-        let Some(made) = made.collect::<Option<Vec<_>>>() else { return Ok(None) };
+        let shards = self.shards.par_iter().zip(&recipe.plan.shards).enumerate();
+        let read = shards.map_init(reader, |reader, (id, (own, shard))| {
+            own.read((id, shard), reader, (start, end_ns))
+        });
+        let Some(read) = read.collect::<Option<Vec<_>>>() else { return Ok(None) };
+        let (recorded, mut made): (Vec<_>, Vec<_>) = read.into_iter().unzip();
+        let filled = self.tiles.fill(&recorded);
+        let price = |(id, own): (usize, &mut Own)| {
+            self.shards[id].price(
+                &self.tiles.tiles[id],
+                own,
+                (&recorded[id].began, &filled.slots(id)),
+            )
+        };
+        let Some(tiles) = made.par_iter_mut().enumerate().map(price).collect() else {
+            return Ok(None);
+        };
 
         let cut = made[0].last_entry_ns.zip(self.calls.clone());
         let phases = made.iter().flat_map(|made| made.phases.iter().copied());
@@ -321,8 +466,7 @@ impl Template {
             phases: emit::phase_ranges(&recipe.plan, phases),
             events: self.events,
         };
-        let (tiles, (times_ns, rests)) =
-            made.into_iter().map(|made| (made.tile, (made.times_ns, made.rests))).unzip();
+        let (times_ns, rests) = made.into_iter().map(|own| (own.times_ns, own.rests)).unzip();
         let end = match cut {
             Some((last_entry_ns, calls)) => End::Cut(Cut { last_entry_ns, times_ns, calls }),
             None => End::Rest(rests),
@@ -340,89 +484,5 @@ impl Template {
         };
         let orders = self.orders.iter().map(|order| order.bytes() / Arc::strong_count(order));
         self.tiles.bytes() + self.shards.iter().map(of_shard).chain(orders).sum::<usize>()
-    }
-}
-
-impl Filling<'_> {
-    fn make(
-        &self,
-        id: usize,
-        (own, tile): (&ShardTemplate, &TileTemplate),
-        reader: &mut Reader,
-        lengths: &mut Lengths,
-    ) -> Option<Made> {
-        let (shard, slots) = (&self.recipe.plan.shards[id], &self.filled.slots(id));
-        let last_entry_ns = own.last_entry.map(|slot| slots[slot as usize].time.0);
-        lengths.gap_ns.clear();
-        lengths.residual_ns.clear();
-        lengths.cost_ns.resize(own.edge_slot.len(), 0);
-        let mut edges = own.edge_slot.iter().zip(tile.edge_link()).zip(&mut lengths.cost_ns);
-        let (mut phases, mut first_events) = (Vec::new(), Vec::with_capacity(shard.ranks.len()));
-        let (mut times_ns, mut rests) = (Vec::new(), Vec::new());
-        for (place, (&rank, &rules)) in shard.ranks.iter().zip(&own.tracks).enumerate() {
-            let Read { head, phases: begun, gap_ns, took_ns, starts_ns } = reader.read(rank)?;
-            let (rules, first) = (&own.rules[rules as usize], lengths.gap_ns.len());
-            phases.extend((!rules.changes_at_once).then_some(head.phase));
-            phases.extend_from_slice(begun);
-            let (resumed, previous_end_ns) = match self.start {
-                Start::Cut(cut) => {
-                    let (start_ns, end_ns) = cut.times_ns[id][place];
-                    starts_ns[0] = start_ns;
-                    lengths.gap_ns.push(0);
-                    lengths.residual_ns.push(end_ns - start_ns);
-                    (1, end_ns)
-                }
-                Start::Rest(tracks) => (0, tracks[rank.index()].previous_end_ns),
-            };
-            first_events.push(head.first_event as i64 - resumed as i64);
-            let mut is_usual = previous_end_ns == head.previous_end_ns
-                && begun.first() != Some(&head.phase)
-                && begun.windows(2).all(|pair| pair[0] != pair[1]);
-            lengths.gap_ns.extend_from_slice(gap_ns);
-            lengths.residual_ns.extend_from_slice(took_ns);
-
-            let residuals_ns = &mut lengths.residual_ns[first..];
-            for check in &rules.checks {
-                let entry = check.entry as usize;
-                let (mut ready_ns, residual_ns) =
-                    (starts_ns[entry], &mut residuals_ns[entry + resumed - 1]);
-                if check.closes {
-                    let end_ns = ready_ns + *residual_ns;
-                    is_usual &= ready_ns < end_ns;
-                    for ((&slot, &link), cost_ns) in edges.by_ref().take(check.edges as usize) {
-                        let cause_ns = slots[slot as usize].time.0;
-                        is_usual &= cause_ns < end_ns;
-                        *cost_ns = own.link_ns[link as usize].min(end_ns - cause_ns);
-                        ready_ns = ready_ns.max(cause_ns + *cost_ns);
-                    }
-                    *residual_ns = end_ns - ready_ns;
-                }
-                is_usual &= *residual_ns <= check.usual_ns;
-            }
-            let end_of = |entry: usize| starts_ns[entry] + took_ns[entry - 1];
-            let end_ns = end_of(took_ns.len());
-            if let Some(last_entry_ns) = last_entry_ns {
-                is_usual &= (1..=rules.leaving_ns).contains(&(end_ns - last_entry_ns));
-                *residuals_ns.last_mut()? = 0;
-                times_ns.push((starts_ns[took_ns.len()], end_ns));
-            } else {
-                is_usual &= end_ns <= self.end_ns;
-                rests.push(Rest {
-                    first_event: head.first_event + rules.events,
-                    first_ordinal: head.first_ordinal + rules.halves,
-                    previous_end_ns: end_ns,
-                    left_mpi_ns: end_of(rules.last_in_mpi as usize),
-                });
-            }
-            is_usual.then_some(())?;
-        }
-        let (first_events, began) = (&first_events, &self.recorded[id].began);
-        let numbers = &Vec::from_iter(phases.iter().map(|phase| i64::from(phase.0)));
-        let lengths_ns = [&lengths.gap_ns[..], &lengths.residual_ns, &lengths.cost_ns];
-        let tile =
-            tile.encode(TileTimes { lengths_ns, phases: numbers, first_events, began, slots });
-        phases.sort_unstable();
-        phases.dedup();
-        Some(Made { tile, phases, last_entry_ns, times_ns, rests })
     }
 }
