@@ -84,7 +84,7 @@ impl<'a> Accountant<'a> {
         Self { model, phases, region_of, waits: vec![Vec::new(); ranks], account }
     }
 
-    pub fn take(&mut self, batch: WaitBatch) {
+    pub fn take(&mut self, batch: WaitBatch<'_>) {
         let mut since = (None, 0);
         for wait in batch.waits.iter().filter(|wait| wait.cause != RankId::NONE) {
             if since.0 != Some(wait.window) {
@@ -158,7 +158,7 @@ impl<'a> Accountant<'a> {
     }
 
     /// From the batch's last wait back to its start, always on to the rank that was waited for.
-    fn follow_path(&mut self, batch: &WaitBatch) {
+    fn follow_path(&mut self, batch: &WaitBatch<'_>) {
         let last = batch.waits.iter().max_by_key(|wait| (wait.until_ns, wait.rank));
         let (mut rank, mut now_ns) = (last.map_or(RankId(0), |wait| wait.rank), batch.span_ns.end);
         // For each rank on the path, how many of its waits are still ahead.

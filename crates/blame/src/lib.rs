@@ -38,9 +38,9 @@ pub use removal::Removal;
 pub use retime::{Retimed, Retimer, Timed};
 pub use ripplecast_sim::DETAIL_BYTES_PER_EVENT;
 use ripplecast_sim::SimError;
-pub use run::{Cache, Run};
+pub use run::{Cache, Run, path_bytes};
 pub use summary::Summary;
-pub use tasks::{Cluster, Outcome, PART_EVENTS, Task};
+pub use tasks::{Cluster, Outcome, PART_EVENTS, Pending, Task};
 pub use waits::Stored;
 
 #[derive(Clone, Debug, thiserror::Error)]

@@ -12,7 +12,7 @@ use ripplecast_trace::{Op, RankId};
 
 use crate::answer::WaitKind;
 use crate::thresholds::PAUSE_NS;
-use crate::view::{Call, Need, Place, View, track_rows};
+use crate::view::{Call, Need, Place, Source, View, track_rows};
 use crate::{Result, Run, Summary};
 
 /// A call of one rank that could not end until another rank had started one.
@@ -191,7 +191,7 @@ impl<'a> Path<'a> {
             Anchor::Cut(window) => At::Slot(
                 window,
                 ShardId(0),
-                path.enter(window)?.detail.shard(ShardId(0)).tile.carry[0],
+                path.enter(window)?.detail.shard(ShardId(0))?.tile.carry[0],
             ),
             Anchor::Leaving(phase) => path.last_to_leave(phase)?.map_or(At::Done, At::End),
         };
@@ -214,7 +214,7 @@ impl<'a> Path<'a> {
         match self.at {
             At::End(place) | At::Wait(place) => {
                 let view = self.enter(place.window)?;
-                let call = view.call(place);
+                let call = view.call(place)?;
                 let (piece, need) = match (self.at, call.awaited()) {
                     (At::Wait(_), need @ Some(_)) => (Piece::of(&call, need.as_ref()), need),
                     _ => view.own_part(&call),
@@ -227,7 +227,7 @@ impl<'a> Path<'a> {
             }
             At::Start(place) => {
                 let view = self.enter(place.window)?;
-                let call = view.call(place);
+                let call = view.call(place)?;
                 self.at = match call.first {
                     true => At::Before(place.window, place.rank),
                     false => At::End(Place { entry: place.entry - 1, ..place }),
@@ -236,16 +236,18 @@ impl<'a> Path<'a> {
             }
             At::Slot(window, shard, slot) => {
                 let view = self.enter(window)?;
-                let source = view.source(shard, slot);
-                self.at = match source {
-                    Ok(place) => At::Start(place),
-                    Err((shard, carried)) => self.carried_from(window, shard, carried)?,
+                let place = match view.source(shard, slot)? {
+                    Source::Post(place) => place,
+                    Source::Carried(shard, slot) => {
+                        self.at = self.carried_from(window, shard, slot)?;
+                        return Ok(None);
+                    }
                 };
+                self.at = At::Start(place);
                 // With model costs, a send may have queued for its node's network card.
-                let end_ns = view.detail.shard(shard).slots[slot as usize].time.0;
-                let queued =
-                    source.map(|place| Piece { end_ns, ..Piece::of(&view.call(place), None) });
-                Ok(queued.ok().filter(|piece| piece.length_ns() > 0))
+                let end_ns = view.detail.shard(shard)?.slots[slot as usize].time.0;
+                let queued = Piece { end_ns, ..Piece::of(&view.call(place)?, None) };
+                Ok(Some(queued).filter(|piece| piece.length_ns() > 0))
             }
             At::Before(window, rank) => {
                 self.at = At::Done;
@@ -286,7 +288,7 @@ impl<'a> Path<'a> {
         let end_ns = summary.outline.phases[phase.index()].end.0;
         for window in summary.windows_of(&(phase..=phase)) {
             if summary.window_end_ns(window) >= end_ns
-                && let Some(last) = self.enter(WindowId(window))?.leaving(phase, end_ns)
+                && let Some(last) = self.enter(WindowId(window))?.leaving(phase, end_ns)?
             {
                 return Ok(Some(last));
             }

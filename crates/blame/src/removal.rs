@@ -24,6 +24,12 @@ impl Removal {
         mend.words().chunks(2).map(clause).collect()
     }
 
+    pub(crate) fn scenario(all: &[Self]) -> Scenario {
+        let mut mends = Scenario::default();
+        all.iter().for_each(|removal| removal.add_to(&mut mends));
+        mends
+    }
+
     pub fn add_to(&self, scenario: &mut Scenario) {
         match self {
             &Self::Event { rank, event, gap, by } => {

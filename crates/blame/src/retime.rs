@@ -74,9 +74,10 @@ impl Retimer<'_> {
                 None => self.walk.insert(self.run.walk(WindowId(window))?),
             };
             let (view, _) = self.run.step_in_detail(walk)?;
+            view.expand(self.ranks.clone())?;
             for (own, opened) in batch.iter_mut().zip(&mut self.opened) {
                 let is_wanted = |phase| self.phases.iter().any(|wanted| wanted.contains(&phase));
-                for call in view.calls(own.rank).filter(|call| is_wanted(call.phase)) {
+                for call in view.calls(own.rank)?.filter(|call| is_wanted(call.phase)) {
                     if !call.action.resumes {
                         *opened = Nanos(call.start_ns);
                     }

@@ -11,9 +11,10 @@ use rayon::prelude::*;
 use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Walk, Walked,
 };
-use ripplecast_tile::{ShardId, Tile, WindowId};
+use ripplecast_tile::{GraphPlan, ShardId, Tile, WindowId};
 
 use crate::books::{Books, Scope};
+use crate::excess::Round;
 use crate::read_ahead::ReadAhead;
 use crate::view::View;
 use crate::{BlameError, Cluster, Excess, Memo, Removal, Result, Summary};
@@ -21,8 +22,19 @@ use crate::{BlameError, Cluster, Excess, Memo, Removal, Result, Summary};
 const SHEET_BYTES_PER_ENTRY: usize = 36;
 /// A path may well pass through all of so few shards.
 const PREFETCHED_SHARDS: usize = 64;
+const PATH_SHARDS: usize = 16;
+const LOG_BYTES_PER_EVENT: u64 = 6;
 const BOOKS_BYTES_PER_ENTRY: usize = 112;
 const PLACES_BYTES: usize = 64 << 20;
+
+/// About what a window of so many events takes while a path is followed through it.
+pub fn path_bytes(plan: &GraphPlan, window_events: u64, threads: usize) -> u64 {
+    let shards = plan.shards.len();
+    // Many threads expand all shards of a window that has few.
+    let expanded = if shards <= PREFETCHED_SHARDS.max(4 * threads) { shards } else { PATH_SHARDS };
+    let bytes = LOG_BYTES_PER_EVENT + DETAIL_BYTES_PER_EVENT * expanded as u64 / shards as u64;
+    window_events * bytes.min(DETAIL_BYTES_PER_EVENT)
+}
 
 /// One tile with the run's scenario applied.
 #[derive(Debug)]
@@ -90,6 +102,13 @@ impl Run {
         self.with(self.summary.clone(), self.replayer.through(ahead))
     }
 
+    /// The same run, with the programs of some parts at hand.
+    pub(crate) fn having_read(&self, round: &Round) -> Result<Self> {
+        let read =
+            Arc::new(ReadAhead::having(self.replayer.source().clone(), &self.summary.plan, round)?);
+        Ok(self.with(self.summary.clone(), self.replayer.through(|_| read)))
+    }
+
     fn with(&self, summary: Arc<Summary>, replayer: Replayer) -> Self {
         let run = Self::new(summary, replayer, self.cache.clone(), self.key);
         run.until(self.abandoned.clone()).on(self.cluster.clone())
@@ -154,7 +173,7 @@ impl Run {
                 let view = self.step_in_detail(&mut walk)?.0;
                 self.remember(&walk);
                 if self.summary.plan.shards.len() <= PREFETCHED_SHARDS {
-                    view.detail.expand_all();
+                    view.detail.shards().map(drop)?;
                 }
                 let bytes = view.detail.bytes();
                 self.kept(WindowId(window), Part::View(Vec::new()), || Ok((view, bytes)))?;
@@ -203,8 +222,7 @@ impl Run {
         if removed.is_empty() {
             return self.walk(window);
         }
-        let mut mends = ripplecast_sim::Scenario::default();
-        removed.iter().for_each(|removal| removal.add_to(&mut mends));
+        let mends = Removal::scenario(removed);
         Ok(self.walk(window)?.under(&self.replayer.scenario().then(&mends))?)
     }
 

@@ -53,7 +53,9 @@ impl Run {
         let mut walk = self.walk(WindowId(windows.start))?;
         for window in windows.clone() {
             let (view, _) = self.step_in_detail(&mut walk)?;
-            let calls = ranks.clone().flat_map(|rank| view.calls(RankId(rank)));
+            view.expand(ranks.clone())?;
+            let each = ranks.clone().map(|rank| view.calls(RankId(rank)));
+            let calls = each.collect::<Result<Vec<_>>>()?.into_iter().flatten();
             for call in calls.filter(|call| group.phases().contains(&call.phase)) {
                 if window == windows.start && window > 0 && call.first {
                     ends_ns[0] = ends_ns[0].max(call.before_ns);

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use ripplecast_sim::{
     Amendment, Amendments, DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SimError, Tally, Totals,
+    WaitBatch,
 };
 use ripplecast_tile::{GraphPlan, Phase, ShardId};
 use ripplecast_trace::{RankId, Step};
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::account::{Account, Accountant};
 use crate::answer::Why;
 use crate::books::Books;
-use crate::excess::{Epoch, Excess, Overrun};
+use crate::excess::{Epoch, Excess, Overrun, Round, Track};
 use crate::heat::{HeatSums, Map};
 use crate::{BlameError, Removal, Result, Run, Stored};
 
@@ -27,13 +28,17 @@ pub const PART_EVENTS: Range<u64> = 250_000..4_000_000;
 const PLENTY_OF_PARTS: u64 = 64;
 /// What reading an epoch takes.
 const TABLE_BYTES_PER_EVENT: u64 = 16;
+const TRACK_BYTES_PER_EVENT: u64 = 2;
 const MOST_TABLE_BYTES: u64 = 256 << 20;
 
 /// The servers that hold a run's tiles.
 pub trait Cluster: Send + Sync {
-    /// What [`Run::perform`] gives for the task. It blocks.
-    fn gather(&self, task: Task) -> Result<Outcome>;
+    /// Sets off what [`Run::perform`] does for the task.
+    fn start(&self, task: Task) -> Pending<'static, Outcome>;
 }
+
+/// Work that may be under way elsewhere. Calling it blocks until that is done, and dropping it stops it.
+pub type Pending<'a, T> = Box<dyn FnOnce() -> Result<T> + 'a>;
 
 /// One job on some parts of a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +65,8 @@ enum Job {
     /// A scenario as JSON, which is its only encoding.
     Gain(String),
     Totals(Vec<Sum>),
+    /// What the ranks of a few shards did in an epoch.
+    Tracks(Epoch, Vec<Round>),
     Heat(Map),
     /// By step group, step and rank.
     Explain(Vec<(usize, Step, Option<RankId>)>),
@@ -87,6 +94,7 @@ pub struct Outcome {
     totals: Totals,
     heat: HeatSums,
     answers: Vec<(Why, Vec<Removal>)>,
+    tracks: Vec<Vec<Track>>,
 }
 
 impl Outcome {
@@ -99,6 +107,7 @@ impl Outcome {
         self.totals = Totals::sum([std::mem::take(&mut self.totals), later.totals]);
         self.heat.merge(later.heat);
         self.answers.extend(later.answers);
+        self.tracks.extend(later.tracks);
     }
 }
 
@@ -121,6 +130,7 @@ impl Task {
                 Job::Table { by_steps, epochs: epochs[wanted].to_vec() }
             }
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
+            Job::Tracks(epoch, rounds) => Job::Tracks(epoch.clone(), rounds[wanted].to_vec()),
             Job::Explain(asked) => Job::Explain(asked[wanted].to_vec()),
             job @ (Job::Gain(_) | Job::Heat(_)) => job.clone(),
             Job::Replay { amendments, phases, overruns } => {
@@ -138,6 +148,28 @@ impl Task {
         Self { job, parts }
     }
 
+    /// Whether doing it may hand out tasks of other kinds.
+    pub fn has_tasks(&self) -> bool {
+        matches!(self.job, Job::Explain(_))
+    }
+
+    /// About how many events it reads.
+    pub fn events(&self, plan: &GraphPlan) -> u64 {
+        let Job::Tracks(_, rounds) = &self.job else {
+            return self
+                .parts
+                .iter()
+                .cloned()
+                .flatten()
+                .map(|at| plan.windows[at as usize].events)
+                .sum();
+        };
+        let events = |(shard, windows): &(ShardId, Range<u32>)| {
+            plan.shards[shard.index()].events / plan.windows.len() as u64 * windows.len() as u64
+        };
+        rounds.iter().flatten().map(events).sum()
+    }
+
     /// About the most memory that doing it takes.
     pub fn bytes(&self, plan: &GraphPlan, threads: usize) -> u64 {
         let events =
@@ -147,7 +179,8 @@ impl Task {
             Job::Table { .. } => {
                 (events().sum::<u64>() * TABLE_BYTES_PER_EVENT).min(MOST_TABLE_BYTES)
             }
-            Job::Explain(_) => 2 * window_bytes,
+            Job::Tracks(..) => self.events(plan) * TRACK_BYTES_PER_EVENT,
+            Job::Explain(_) => 2 * crate::path_bytes(plan, events().max().unwrap_or(0), threads),
             _ => window_bytes / 2 * threads.min(self.parts.len()).min(4) as u64,
         }
     }
@@ -159,14 +192,19 @@ impl Run {
     }
 
     fn gather_from(&self, task: Task, stored: Option<&dyn Stored>) -> Result<Outcome> {
+        self.start(task, stored)()
+    }
+
+    fn start<'a>(&'a self, task: Task, stored: Option<&'a dyn Stored>) -> Pending<'a, Outcome> {
         let events: u64 = task.parts.iter().map(|own| self.summary.events_in(own.clone())).sum();
         match &self.cluster {
-            Some(cluster) if events > PART_EVENTS.start => cluster.gather(task),
-            _ => self.perform(task, stored),
+            Some(cluster) if events > PART_EVENTS.start => cluster.start(task),
+            _ => Box::new(move || self.perform(task, stored)),
         }
     }
 
-    /// Does a whole task here. It waits for no other task. Only heat maps need `stored`.
+    /// Does a whole task here. It waits for no other task, unless it [has some](Task::has_tasks).
+    /// Only heat maps need `stored`.
     pub fn perform(
         &self,
         Task { job, parts }: Task,
@@ -189,6 +227,11 @@ impl Run {
                 let mend = serde_json::from_str(&mend)
                     .map_err(|_| SimError::Inconsistent("a task's scenario is damaged"))?;
                 outcome.gain_ns = self.replayer.gain_in(&mend, parts, || self.go_on())?.0;
+            }
+            Job::Tracks(epoch, rounds) => {
+                for round in &rounds {
+                    outcome.tracks.extend(epoch.read_round(self, round)?);
+                }
             }
             Job::Totals(sums) => outcome.totals = self.totals_here(sums)?,
             Job::Heat(map) => {
@@ -216,6 +259,12 @@ impl Run {
         Ok(self.gather(Job::Table { by_steps, epochs }, parts)?.excess)
     }
 
+    /// The tracks of each part of each round, in their order.
+    pub(crate) fn tracks_of(&self, epoch: &Epoch, rounds: Vec<Round>) -> Result<Vec<Vec<Track>>> {
+        let parts = Vec::from_iter(rounds.iter().map(crate::read_ahead::windows_of));
+        Ok(self.gather(Job::Tracks(epoch.clone(), rounds), parts)?.tracks)
+    }
+
     /// That of some epochs, read here.
     pub(crate) fn table_of(&self, epochs: &[Epoch], focus: Option<&[ShardId]>) -> Result<Excess> {
         let mut all = Excess::default();
@@ -239,10 +288,19 @@ impl Run {
         phases: Option<Phases>,
         books: Option<&Books>,
     ) -> Result<(Tally, Account)> {
+        self.start_account((ranges, amendments), phases, books)()
+    }
+
+    pub(crate) fn start_account(
+        &self,
+        (ranges, amendments): (Vec<Range<u32>>, &Arc<Amendments>),
+        phases: Option<Phases>,
+        books: Option<&Books>,
+    ) -> Pending<'_, (Tally, Account)> {
         let overruns = books.map(|own| own.excess.overruns.clone()).unwrap_or_default();
         let job = Job::Replay { amendments: amendments.list(), phases, overruns };
-        let Outcome { tally, account, .. } = self.gather(job, self.joined(ranges))?;
-        Ok((tally, account))
+        let outcome = self.start(Task { job, parts: self.joined(ranges) }, None);
+        Box::new(|| outcome().map(|own| (own.tally, own.account)))
     }
 
     /// Joins consecutive ranges of windows into parts.
@@ -271,12 +329,16 @@ impl Run {
         books: Option<&Books>,
     ) -> Result<(Tally, Account)> {
         let threads = rayon::current_num_threads() / parts.len().max(1);
-        let region_of = |rank, phase, ns| books.and_then(|books| books.region_of(rank, phase, ns));
+        // Most delays are far shorter than any overrun.
+        let overruns = books.iter().flat_map(|own| &own.excess.overruns);
+        let least_ns = overruns.map(|own| own.excess_ns as i64 / 4).min().unwrap_or(i64::MAX);
+        let region_of =
+            |rank, phase, ns| books.filter(|_| ns >= least_ns)?.region_of(rank, phase, ns);
         let replay = |windows: Range<u32>| {
             let mut accountant =
                 phases.clone().map(|own| Accountant::new(self.replayer.model(), own, &region_of));
-            let mut take = accountant.as_mut().map(|own| |batch| own.take(batch));
-            let watch = take.as_mut().map(|own| own as &mut dyn FnMut(_));
+            let mut take = accountant.as_mut().map(|own| |batch: WaitBatch<'_>| own.take(batch));
+            let watch = take.as_mut().map(|own| own as &mut dyn FnMut(WaitBatch<'_>));
             let tally =
                 self.replayer.amended(amendments, (windows, threads), watch, || self.go_on())?;
             Ok::<_, BlameError>((tally, accountant.map(|own| own.account).unwrap_or_default()))
@@ -296,7 +358,7 @@ impl Run {
     }
 
     /// Simulates windows again without their detail.
-    pub(crate) fn totals_of(&self, sums: &[Sum]) -> Result<Totals> {
+    pub(crate) fn start_totals(&self, sums: &[Sum]) -> Pending<'_, Totals> {
         let mut pieces = Vec::new();
         for sum in sums {
             let own = self.replayer.pieces(sum.windows.clone(), PART_EVENTS.start);
@@ -304,7 +366,8 @@ impl Run {
         }
         pieces.sort_by_key(|own| own.windows.start);
         let parts = pieces.iter().map(|own| own.windows.clone()).collect();
-        Ok(self.gather(Job::Totals(pieces), parts)?.totals)
+        let outcome = self.start(Task { job: Job::Totals(pieces), parts }, None);
+        Box::new(|| Ok(outcome()?.totals))
     }
 
     fn totals_here(&self, mut sums: Vec<Sum>) -> Result<Totals> {

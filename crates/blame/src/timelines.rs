@@ -128,10 +128,12 @@ impl Run {
         let mut lanes: Vec<_> = ranks.iter().map(|_| Lane::default()).collect();
         for window in summary.windows_during(&span_ns) {
             let view = self.view(WindowId(window))?;
+            let mut is_over = true;
             for (lane, &rank) in lanes.iter_mut().zip(&ranks) {
-                view.calls(rank).for_each(|call| lane.add_call(&call, &span_ns, column_ns));
+                view.calls(rank)?.for_each(|call| lane.add_call(&call, &span_ns, column_ns));
+                is_over &= view.clock_ns(rank)? >= span_ns.end;
             }
-            if ranks.iter().all(|&rank| view.clock_ns(rank) >= span_ns.end) {
+            if is_over {
                 break;
             }
         }

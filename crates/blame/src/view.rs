@@ -10,9 +10,9 @@ use ripplecast_sim::{Arrival, ShardDetail, WindowDetail};
 use ripplecast_tile::{Action, LinkKind, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::RankId;
 
-use crate::Summary;
 use crate::answer::WaitKind;
 use crate::path::Piece;
+use crate::{Result, Summary};
 
 /// Where an entry is. It is the same in every re-simulation of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,6 +21,14 @@ pub(crate) struct Place {
     pub rank: RankId,
     /// Its number in the tile of the rank's shard.
     pub entry: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Source {
+    /// The start of an entry.
+    Post(Place),
+    /// A place in a shard's carry from the previous window.
+    Carried(ShardId, u32),
 }
 
 /// One entry of a track.
@@ -139,6 +147,11 @@ impl Call<'_> {
         direct.map(|need| need.arrival.rank)
     }
 
+    /// Whether it is one of the waits of its program.
+    pub fn can_wait(&self) -> bool {
+        self.action.edges > 0 || self.at_cut
+    }
+
     pub fn waited_ns(&self) -> i64 {
         self.awaited().map_or(0, |need| need.arrival.time.0 - self.start_ns)
     }
@@ -178,22 +191,37 @@ impl View {
         Self { summary, detail, tracks, indices }
     }
 
+    /// The same with no shard expanded.
+    pub fn afresh(&self) -> Self {
+        Self::new(self.summary.clone(), self.detail.afresh())
+    }
+
     pub fn window(&self) -> WindowId {
         self.detail.window
     }
 
+    /// Makes the shards of some ranks ready, side by side.
+    pub fn expand(&self, ranks: Range<u32>) -> Result<()> {
+        let mut shards = Vec::from_iter(ranks.map(|rank| self.summary.place_of(RankId(rank)).0.0));
+        shards.sort_unstable();
+        shards.dedup();
+        let mut runs = shards.chunk_by(|a, b| a + 1 == *b);
+        Ok(runs.try_for_each(|own| self.detail.expand(own[0]..own[own.len() - 1] + 1))?)
+    }
+
     /// A rank's entries, in order.
-    pub fn calls(&self, rank: RankId) -> impl Iterator<Item = Call<'_>> {
+    pub fn calls(&self, rank: RankId) -> Result<impl Iterator<Item = Call<'_>>> {
         let (shard, track) = self.summary.place_of(rank);
-        let (own, start) = (self.detail.shard(shard), &self.tracks(shard)[track]);
+        let own = self.detail.shard(shard)?;
+        let start = &self.tracks(shard, &own.tile)[track];
         let first_event = own.tile.tracks[track].first_event;
         let spans = &own.tile.spans[start.spans.clone()];
         let mut next_edge = start.first_edge;
-        rows(&own.tile, first_event, spans, start.entries.clone()).map(move |row| {
+        Ok(rows(&own.tile, first_event, spans, start.entries.clone()).map(move |row| {
             let first_edge = next_edge;
             next_edge += row.action.edges as usize;
             self.call_of(rank, own, (track, start), row, first_edge)
-        })
+        }))
     }
 
     /// The part of a call that comes after the arrival which set its end, and that arrival.
@@ -206,60 +234,63 @@ impl View {
     }
 
     /// The first entry of a phase that ends at `end_ns`, where none ends later.
-    pub fn leaving(&self, phase: Phase, end_ns: i64) -> Option<Place> {
+    pub fn leaving(&self, phase: Phase, end_ns: i64) -> Result<Option<Place>> {
         let shards = (0..).map(ShardId).zip(&self.summary.plan.shards);
-        let mut last = shards
+        let last = shards
             .filter(|&(id, _)| self.detail.phase_end(id, phase).is_some_and(|end| end.0 >= end_ns));
-        last.find_map(|(id, shard)| {
-            let own = self.detail.shard(id);
-            shard.ranks.iter().zip(own.tile.track_spans()).find_map(|(&rank, (spans, entries))| {
-                let at = spans.binary_search_by_key(&phase, |span| span.phase).ok()?;
-                let first = entries.start
-                    + spans[..at].iter().map(|span| span.entries as usize).sum::<usize>();
-                let mut own_entries = first..first + spans[at].entries as usize;
-                let entry = own_entries.find(|&entry| own.end[entry].0 == end_ns)?;
-                Some(Place { window: self.window(), rank, entry })
-            })
-        })
+        let each = last.map(|(id, shard)| {
+            let own = self.detail.shard(id)?;
+            Ok(shard.ranks.iter().zip(own.tile.track_spans()).find_map(
+                |(&rank, (spans, entries))| {
+                    let at = spans.binary_search_by_key(&phase, |span| span.phase).ok()?;
+                    let first = entries.start
+                        + spans[..at].iter().map(|span| span.entries as usize).sum::<usize>();
+                    let mut own_entries = first..first + spans[at].entries as usize;
+                    let entry = own_entries.find(|&entry| own.end[entry].0 == end_ns)?;
+                    Some(Place { window: self.window(), rank, entry })
+                },
+            ))
+        });
+        each.filter_map(Result::transpose).next().transpose()
     }
 
-    pub fn call(&self, place: Place) -> Call<'_> {
+    pub fn call(&self, place: Place) -> Result<Call<'_>> {
         let (shard, track) = self.summary.place_of(place.rank);
-        let (own, start) = (self.detail.shard(shard), &self.tracks(shard)[track]);
-        let (phase, event, first_edge) = self.index(shard).entries[place.entry];
+        let own = self.detail.shard(shard)?;
+        let start = &self.tracks(shard, &own.tile)[track];
+        let (phase, event, first_edge) = self.index(shard, &own.tile).entries[place.entry];
         let event = own.tile.tracks[track].first_event + u64::from(event);
         let row = Row { entry: place.entry, phase, event, action: own.tile.action_of(place.entry) };
-        self.call_of(place.rank, own, (track, start), row, first_edge as usize)
-    }
-
-    /// A rank's entries, as numbers in its tile.
-    pub fn entries(&self, rank: RankId) -> Range<usize> {
-        let (shard, track) = self.summary.place_of(rank);
-        self.tracks(shard)[track].entries.clone()
+        Ok(self.call_of(place.rank, own, (track, start), row, first_edge as usize))
     }
 
     /// A rank's clock at the end of the window.
-    pub fn clock_ns(&self, rank: RankId) -> i64 {
+    pub fn clock_ns(&self, rank: RankId) -> Result<i64> {
         let (shard, track) = self.summary.place_of(rank);
-        let own = self.detail.shard(shard);
-        self.entries(rank).next_back().map_or(own.began[track], |last| own.end[last]).0
+        let own = self.detail.shard(shard)?;
+        let last = self.tracks(shard, &own.tile)[track].entries.clone().next_back();
+        Ok(last.map_or(own.began[track], |last| own.end[last]).0)
     }
 
-    /// The entry whose start a slot holds, or else the slot's place in the previous window's carry.
-    pub fn source(&self, mut shard: ShardId, mut slot: u32) -> Result<Place, (ShardId, u32)> {
+    /// Where the time in a slot came from.
+    pub fn source(&self, mut shard: ShardId, mut slot: u32) -> Result<Source> {
         loop {
-            let ShardDetail { tile, slots, .. } = self.detail.shard(shard);
+            let ShardDetail { tile, slots, .. } = self.detail.shard(shard)?;
             if slot < tile.carried {
-                return Err((shard, slot));
+                return Ok(Source::Carried(shard, slot));
             } else if slot < tile.first_inlet_slot() {
-                let (track, entry) = self.index(shard).posts[(slot - tile.carried) as usize];
+                let (track, entry) = self.index(shard, tile).posts[(slot - tile.carried) as usize];
                 let rank = self.summary.plan.shards[shard.index()].ranks[track as usize];
-                return Ok(Place { window: self.window(), rank, entry: entry as usize });
+                return Ok(Source::Post(Place {
+                    window: self.window(),
+                    rank,
+                    entry: entry as usize,
+                }));
             } else if slot < tile.first_join_slot() {
-                (shard, slot) = self.across(shard, slot - tile.first_inlet_slot());
+                (shard, slot) = self.across(shard, slot - tile.first_inlet_slot())?;
             } else {
                 let join = (slot - tile.first_join_slot()) as usize;
-                let first = self.index(shard).joins[join] as usize;
+                let first = self.index(shard, tile).joins[join] as usize;
                 let inputs = &tile.join_slot[first..][..tile.join_inputs[join] as usize];
                 let latest = |&&input: &&u32| {
                     let Arrival { time, rank, .. } = slots[input as usize];
@@ -271,13 +302,13 @@ impl View {
     }
 
     /// The shard and slot from which a shard's `number`th inlet value came.
-    fn across(&self, to: ShardId, mut number: u32) -> (ShardId, u32) {
-        for inlet in &self.detail.shard(to).tile.inlets {
+    fn across(&self, to: ShardId, mut number: u32) -> Result<(ShardId, u32)> {
+        for inlet in &self.detail.shard(to)?.tile.inlets {
             if number < inlet.values {
-                let from = &self.detail.shard(inlet.from).tile;
+                let from = &self.detail.shard(inlet.from)?.tile;
                 let earlier = from.outlets.iter().take_while(|outlet| outlet.to != to);
                 let first: u32 = earlier.map(|outlet| outlet.values).sum();
-                return (inlet.from, from.outlet_slot[(first + number) as usize]);
+                return Ok((inlet.from, from.outlet_slot[(first + number) as usize]));
             }
             number -= inlet.values;
         }
@@ -308,9 +339,7 @@ impl View {
         }
     }
 
-    fn tracks(&self, shard: ShardId) -> &[TrackStart] {
-        // This may wait for the pool, which must not happen inside the lock.
-        let tile = &self.detail.shard(shard).tile;
+    fn tracks(&self, shard: ShardId, tile: &Tile) -> &[TrackStart] {
         self.tracks[shard.index()].get_or_init(|| {
             let (mut span, mut edge) = (0, 0);
             let start = |(spans, entries): (&[_], Range<usize>)| {
@@ -323,8 +352,7 @@ impl View {
         })
     }
 
-    fn index(&self, shard: ShardId) -> &Index {
-        let tile = &self.detail.shard(shard).tile;
+    fn index(&self, shard: ShardId, tile: &Tile) -> &Index {
         self.indices[shard.index()].get_or_init(|| {
             let mut entries = Vec::with_capacity(tile.entries());
             let mut posts = Vec::with_capacity(tile.posts as usize);

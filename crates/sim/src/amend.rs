@@ -3,7 +3,6 @@
 //! Amendments rewrite a program's times just before it runs, after all that the run's own scenario
 //! does to them. They need no detail, and never lengthen anything. Nor does a `--trim` of whole pieces.
 
-use std::mem::take;
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
 
@@ -267,10 +266,10 @@ fn rewrite<T: Clone>(
 
 /// The waits of some consecutive windows, each after those that led to it.
 #[derive(Debug)]
-pub struct WaitBatch {
+pub struct WaitBatch<'a> {
     /// On a clock that runs on through the batches of one replay.
     pub span_ns: Range<i64>,
-    pub waits: Vec<Wait>,
+    pub waits: &'a [Wait],
 }
 
 impl Replayer {
@@ -280,7 +279,7 @@ impl Replayer {
         &self,
         amendments: &Arc<Amendments>,
         (windows, threads): (Range<u32>, usize),
-        mut watch: Option<&mut dyn FnMut(WaitBatch)>,
+        mut watch: Option<&mut dyn FnMut(WaitBatch<'_>)>,
         go_on: impl Fn() -> Result<(), E>,
     ) -> Result<Tally, E> {
         self.measure(self.model())?;
@@ -315,11 +314,12 @@ impl Replayer {
                 bases.push(base.0);
             }
             if let Some(watch) = &mut watch {
-                let mut waits = take(&mut *waits.lock().expect("nothing panics with it"));
-                for wait in &mut waits {
+                let waits = &mut *waits.lock().expect("nothing panics with it");
+                for wait in waits.iter_mut() {
                     wait.shift(bases[(wait.window.0 - first) as usize]);
                 }
                 watch(WaitBatch { span_ns: began.0..end.0, waits });
+                waits.clear();
             }
             tally.merge(&own);
             (first, state) = (next, output.end.map(Arc::new));

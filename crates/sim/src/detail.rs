@@ -1,23 +1,27 @@
 //! Every time in one window, on the run's clock. A run stores none of this; it is simulated again.
+//!
+//! The window is simulated from its programs. A shard's single events are read and timed only when
+//! they are asked for, since most questions need few.
 
-use std::mem::take;
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{Arrival, Decoder, Lengths, Phase, ShardId, Tile, WindowId};
+use ripplecast_tile::{Arrival, Lengths, Part, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::Nanos;
 
-use crate::engine::{Events, Setting, ShardState};
+use crate::engine::{Alone, Events, Log, Setting};
 use crate::noise::{self, Detours};
 use crate::vector::Single;
-use crate::{Model, PhaseOutline, SimError};
+use crate::{Model, Read, SimError, Source};
 
 /// About what a window in detail takes for each of its events.
 pub const DETAIL_BYTES_PER_EVENT: u64 = 48;
-/// Whoever asks for more shards than these is likely to want them all.
+/// Whoever has asked for so many shards, and for so many threads' shares of them, gets them all.
 const FEW_SHARDS: usize = 10;
+const FEW_SHARES: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct ShardDetail {
@@ -34,75 +38,92 @@ pub struct ShardDetail {
     pub slots: Vec<Arrival>,
 }
 
-/// What a simulation leaves of one tile, on its segment's clock. Its detail follows from that.
-#[derive(Clone, Debug, Default)]
-pub struct Log {
-    pub(crate) tile: Bytes,
-    pub(crate) began: ShardState,
-    /// As the program numbers them.
-    pub(crate) slots: Vec<Arrival>,
-    /// For each track, when each of its waits ended.
-    pub(crate) readies_ns: Vec<Vec<i64>>,
-    pub(crate) phases: Vec<(Phase, PhaseOutline)>,
-}
-
-#[derive(Debug)]
-struct Shard {
-    /// Until it is expanded.
-    log: Mutex<Log>,
-    detail: OnceLock<ShardDetail>,
-    phases: Vec<(Phase, PhaseOutline)>,
-}
-
-/// A shard's detail is made when it is first asked for, since most questions need few.
-#[derive(Debug)]
 pub struct WindowDetail {
     pub window: WindowId,
     model: Arc<Model>,
+    source: Arc<dyn Source>,
     /// When the window's segment started.
     base: Nanos,
-    shards: Vec<Shard>,
-    expanded: AtomicUsize,
+    logs: Arc<[Log]>,
+    shards: Vec<OnceLock<Box<ShardDetail>>>,
+    asked: AtomicUsize,
     bytes: AtomicUsize,
 }
 
+impl std::fmt::Debug for WindowDetail {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("WindowDetail").field("window", &self.window).finish_non_exhaustive()
+    }
+}
+
 impl WindowDetail {
-    pub(crate) fn new(model: Arc<Model>, window: WindowId, base: Nanos, logs: Vec<Log>) -> Self {
+    pub(crate) fn new(
+        (model, source): (Arc<Model>, Arc<dyn Source>),
+        (window, base): (WindowId, Nanos),
+        logs: Arc<[Log]>,
+    ) -> Self {
         let bytes = AtomicUsize::new(logs.iter().map(Log::bytes).sum());
-        let shard = |mut log: Log| Shard {
-            phases: take(&mut log.phases),
-            log: Mutex::new(log),
-            detail: OnceLock::new(),
-        };
-        let shards = logs.into_iter().map(shard).collect();
-        Self { window, model, base, shards, expanded: AtomicUsize::new(0), bytes }
+        let shards = logs.iter().map(|_| OnceLock::new()).collect();
+        Self { window, model, source, base, logs, shards, asked: AtomicUsize::new(0), bytes }
     }
 
+    /// The same window with no shard expanded, for a look at many that leaves nothing behind.
+    #[must_use]
+    pub fn afresh(&self) -> Self {
+        let run = (self.model.clone(), self.source.clone());
+        Self::new(run, (self.window, self.base), self.logs.clone())
+    }
+
+    /// It may block.
     #[inline]
-    pub fn shard(&self, shard: ShardId) -> &ShardDetail {
-        self.shards[shard.index()].detail.get().unwrap_or_else(|| {
-            if self.expanded.fetch_add(1, Relaxed) == FEW_SHARDS {
-                self.expand_all();
-            }
-            self.expand(shard)
-        })
+    pub fn shard(&self, shard: ShardId) -> Result<&ShardDetail, SimError> {
+        let own = &self.shards[shard.index()];
+        if own.get().is_none() {
+            let count = self.shards.len();
+            let many = FEW_SHARDS.max(FEW_SHARES * count / rayon::current_num_threads());
+            let is_many = self.asked.fetch_add(1, Relaxed) == many;
+            self.expand(if is_many { 0..count as u32 } else { shard.0..shard.0 + 1 })?;
+        }
+        Ok(own.get().expect("it has been expanded"))
     }
 
-    pub fn shards(&self) -> impl Iterator<Item = &ShardDetail> {
-        self.expand_all();
-        (0..self.shards.len() as u32).map(|shard| self.expand(ShardId(shard)))
+    pub fn shards(&self) -> Result<impl Iterator<Item = &ShardDetail>, SimError> {
+        self.expand(0..self.shards.len() as u32)?;
+        Ok(self.shards.iter().filter_map(|own| own.get().map(Box::as_ref)))
     }
 
-    /// On rayon's current pool.
-    pub fn expand_all(&self) {
-        (0..self.shards.len() as u32)
-            .into_par_iter()
-            .for_each(|shard| _ = self.expand(ShardId(shard)));
+    /// Reads some shards' single events, and times them on rayon's current pool.
+    pub fn expand(&self, shards: Range<u32>) -> Result<(), SimError> {
+        let is_new = |&shard: &u32| self.shards[shard as usize].get().is_none();
+        let Some(first) = shards.clone().find(is_new) else { return Ok(()) };
+        let read = Read { window: self.window, shards: first..shards.end, part: Part::Detail };
+        let tiles = self.source.read(&read)?;
+        let each = read.shards.into_par_iter().zip(tiles).filter(|own| is_new(&own.0));
+        each.try_for_each_init(
+            || Alone::new(self.model.plan()),
+            |alone, (shard, tile)| {
+                let (shard, log) = (ShardId(shard), &self.logs[shard as usize]);
+                self.pass(shard, alone)?;
+                let own = expand(self.setting(shard), (log, &tile), alone)?;
+                // Open requests can take far more than the events.
+                let items =
+                    own.tile.entries() + own.tile.tracks.len() + own.tile.carried as usize / 2;
+                if self.shards[shard.index()].set(Box::new(own)).is_ok() {
+                    self.bytes.fetch_add(items * DETAIL_BYTES_PER_EVENT as usize, Relaxed);
+                }
+                Ok(())
+            },
+        )
+    }
+
+    /// Runs a shard's program again, so that `alone` shows its waits. That needs no detail.
+    pub fn pass(&self, shard: ShardId, alone: &mut Alone) -> Result<(), SimError> {
+        alone.run(self.setting(shard), (&self.logs[shard.index()], self.base))
     }
 
     /// When the last entry of a phase ends in a shard.
     pub fn phase_end(&self, shard: ShardId, phase: Phase) -> Option<Nanos> {
-        let phases = &self.shards[shard.index()].phases;
+        let phases = &self.logs[shard.index()].phases;
         let at = phases.binary_search_by_key(&phase, |&(own, _)| own).ok()?;
         Some(self.base + phases[at].1.end)
     }
@@ -112,54 +133,26 @@ impl WindowDetail {
         self.bytes.load(Relaxed)
     }
 
-    fn expand(&self, shard: ShardId) -> &ShardDetail {
-        let Shard { log, detail, .. } = &self.shards[shard.index()];
-        detail.get_or_init(|| {
-            let (model, window) = (&*self.model, self.window);
-            let setting =
-                Setting { model, rules: &model.variants[0], window, shard, counts_waiting: false };
-            let log = take(&mut *log.lock().expect("only this takes it"));
-            self.bytes.fetch_sub(log.bytes(), Relaxed);
-            let mut own = expand(setting, log)
-                .expect("a tile with the right checksum and digest has its detail");
-            own.shift(self.base);
-            // Open requests can take far more than the events.
-            let items = own.tile.entries() + own.tile.tracks.len() + own.tile.carried as usize / 2;
-            self.bytes.fetch_add(items * DETAIL_BYTES_PER_EVENT as usize, Relaxed);
-            own
-        })
+    fn setting(&self, shard: ShardId) -> Setting<'_> {
+        let (model, window) = (&*self.model, self.window);
+        Setting { model, rules: &model.variants[0], window, shard, counts_waiting: false }
     }
 }
 
-impl Log {
-    pub(crate) fn new(tile: Bytes, began: &ShardState) -> Self {
-        Self { tile, began: began.for_detail(), ..Self::default() }
-    }
-
-    fn bytes(&self) -> usize {
-        let readies = self.readies_ns.iter().map(|own| 40 + 8 * own.capacity());
-        self.tile.len() + size_of_val(&*self.slots) + readies.sum::<usize>()
-    }
-}
-
-impl ShardDetail {
-    /// Moves it from its segment's clock to the run's.
-    fn shift(&mut self, by: Nanos) {
-        let times = self.began.iter_mut().chain(&mut self.start).chain(&mut self.end);
-        times.for_each(|time| *time += by);
-        self.slots.iter_mut().for_each(|slot| slot.time += by);
-    }
-}
-
-/// Fills in the events between a tile's waits.
-fn expand(setting: Setting<'_>, log: Log) -> Result<ShardDetail, SimError> {
-    let (Setting { model, rules, window, shard, .. }, Log { tile, began, slots, readies_ns, .. }) =
-        (setting, log);
-    let detail = Decoder::default().detail(shard, &tile)?;
-    let Events { detail, pricing, .. } = Events::new(setting, detail, &began)?;
-    let own_slot = |slot| slots[detail.program_slot(slot) as usize];
-    let slots: Vec<_> = (0..slots.len() as u32).map(own_slot).collect();
-    let (plan, tile, began) = (model.plan(), detail.tile, began.into_clocks());
+/// Fills in the events between the waits of the tile that `alone` has just run.
+fn expand(
+    setting: Setting<'_>,
+    (log, tile): (&Log, &Bytes),
+    alone: &mut Alone,
+) -> Result<ShardDetail, SimError> {
+    let (Setting { model, rules, window, shard, .. }, base) = (setting, alone.base());
+    let detail = alone.decoder().detail(shard, tile)?;
+    let Events { detail, pricing, .. } = Events::new(setting, detail, &log.began)?;
+    let own_slot = |slot| alone.slot(detail.program_slot(slot));
+    let slots: Vec<_> = (0..detail.tile.slots()).map(own_slot).collect();
+    let mut readies_ns = vec![Vec::new(); detail.tile.tracks.len()];
+    alone.passages().iter().for_each(|own| readies_ns[own.track as usize].push(own.ready_ns));
+    let (plan, tile, began) = (model.plan(), detail.tile, log.began.clone().into_clocks());
     let Lengths { gap_ns, residual_ns, cost_ns } = pricing.lengths;
     let (mut start, mut end) =
         (Vec::with_capacity(tile.entries()), Vec::with_capacity(tile.entries()));
@@ -185,17 +178,18 @@ fn expand(setting: Setting<'_>, log: Log) -> Result<ShardDetail, SimError> {
         for entry in entries.clone() {
             let (waits, active) = (tile.action_of(entry).edges > 0, pricing.noise[entry]);
             now_ns = work(now_ns, gap_ns[entry], active, false);
-            start.push(Nanos(now_ns));
+            start.push(base + Nanos(now_ns));
             if waits {
                 now_ns = readies.next().ok_or(SimError::Inconsistent("a wait never ended"))?;
             }
             now_ns = work(now_ns, residual_ns[entry], active, waits);
-            end.push(Nanos(now_ns));
+            end.push(base + Nanos(now_ns));
         }
         if plan.windows[window.index()].cut && !entries.is_empty() {
             end[entries.end - 1] = slots[tile.carry[0] as usize].time;
         }
     }
     let edge_cost = cost_ns.into_iter().map(Nanos).collect();
+    let began = began.iter().map(|&clock| base + clock).collect();
     Ok(ShardDetail { tile, began, start, end, edge_cost, slots })
 }

@@ -56,6 +56,10 @@ impl Replayer {
         Self { source: wrap(self.source.clone()), ..self.clone() }
     }
 
+    pub fn source(&self) -> &Arc<dyn Source> {
+        &self.source
+    }
+
     pub fn plan(&self) -> &Arc<GraphPlan> {
         self.model.plan()
     }
@@ -122,7 +126,12 @@ impl Replayer {
         let (fresh, first) = (self.model.fresh_start(window), self.model.segment_of(window).start);
         let base = self.outline.window_start(WindowId(first));
         let mut earlier = (fresh.0 + 1..=window.0).rev();
-        let kept = earlier.find_map(|at| Some((at, self.source.checkpoint(WindowId(at))?)));
+        // The recording's state before any window is in that window's tiles.
+        let is_recorded = fresh < window && !self.model.touches(self.model.segment_of(window));
+        let recorded = is_recorded
+            .then(|| (window.0, Checkpoint::recorded(self.model.recorded_start(window))));
+        let kept = recorded
+            .or_else(|| earlier.find_map(|at| Some((at, self.source.checkpoint(WindowId(at))?))));
         let after_cut =
             || (fresh.0, Checkpoint::AfterCut(vec![self.outline.window_start(fresh) - base]));
         let (next, state) = kept.unwrap_or_else(after_cut);
@@ -205,7 +214,13 @@ impl Walk {
         if self.changed.is_none() && outline != self.run.outline.windows[window.index()] {
             return Err(OTHER_DIGEST);
         }
-        let detail = detail.then(|| WindowDetail::new(model.clone(), window, base, output.detail));
+        let detail = detail.then(|| {
+            WindowDetail::new(
+                (model.clone(), self.run.source.clone()),
+                (window, base),
+                output.detail.into(),
+            )
+        });
         let phases = (tally.phases.into_iter())
             .map(|((_, phase), part)| (phase, PhaseOutline { end: base + part.end, ..part }))
             .collect();

@@ -25,8 +25,8 @@ use ripplecast_tile::{Phase, RegionId, ShardId, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::epoch::Epoch;
-use self::epoch::{Cell, Track};
+use self::epoch::Cell;
+pub(crate) use self::epoch::{Epoch, Round, Track};
 use self::farm::{Farm, Totals};
 use self::network::Traffic;
 use self::peers::{Peers, Role};
@@ -322,14 +322,27 @@ impl Excess {
         let tracks = plan.shards[epoch.shards[0].index()].ranks.len();
         let sample =
             Vec::from_iter(spread(&epoch.shards, PEER_SHARDS.max(PEER_RANKS / tracks)).copied());
-        let kept =
-            sample.par_iter().map(|&shard| epoch.read(run, shard)).collect::<Result<Vec<_>>>()?;
-        let mut members = Vec::from_iter(kept.iter().flatten());
+        let is_wanted =
+            |shard: &ShardId| focus.is_none_or(|own| own.contains(shard) || sample.contains(shard));
+        let wanted = Vec::from_iter(epoch.shards.iter().copied().filter(is_wanted));
+        // A focus is read at once, and not with a round trip for each shard.
+        let rounds = focus.map(|_| epoch.rounds(run, &wanted)).unwrap_or_default();
+        let ahead = if let [only] = &rounds[..] { Some(run.having_read(only)?) } else { None };
+        let run = ahead.as_ref().unwrap_or(run);
+        let (ready, kept) = match rounds.len() > 1 && epoch.has_long_steps(run) {
+            true => (&wanted, epoch.gather(run, &wanted)?),
+            false => (
+                &sample,
+                sample.par_iter().map(|&shard| epoch.read(run, shard)).collect::<Result<_>>()?,
+            ),
+        };
+        let of_peers = ready.iter().zip(&kept).filter(|own| sample.contains(own.0));
+        let mut members = Vec::from_iter(of_peers.flat_map(|own| own.1));
         members.sort_by_key(|own| own.rank);
         let peers = Peers::of(epoch, &members);
         // The ranks that `pace_of` leaves out are not examined.
         let examine = |shard: ShardId, pace_of: &(dyn Fn(RankId) -> Option<f32> + Sync)| {
-            let place = sample.binary_search(&shard);
+            let place = ready.binary_search(&shard);
             let read = place.is_err().then(|| epoch.read(run, shard)).transpose()?;
             let tracks = read.as_ref().unwrap_or_else(|| &kept[place.unwrap_or(0)]);
             let each = tracks.par_iter().with_min_len(tracks.len() / 16).filter_map(|track| {
@@ -353,10 +366,7 @@ impl Excess {
                 }
                 Ok::<_, crate::BlameError>((found, loads, traffic))
             };
-        let is_wanted =
-            |shard: &ShardId| focus.is_none_or(|own| own.contains(shard) || sample.contains(shard));
-        let (mut found, mut loads, traffic) =
-            examine_all(epoch.shards.iter().copied().filter(is_wanted).collect(), &|_| Some(1.))?;
+        let (mut found, mut loads, traffic) = examine_all(wanted.clone(), &|_| Some(1.))?;
         loads.sort_by_key(|own| own.rank);
         let paces = roles::slow_ranks(plan, &peers, &loads);
         let mut shards = Vec::from_iter(paces.keys().map(|&rank| run.summary.place_of(rank).0));

@@ -12,7 +12,7 @@ use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::{CriticalPath, Efficiency, PathRank, PathRegion, Waits};
 use crate::path::{Leg, Path};
-use crate::{Result, Run};
+use crate::{Result, Run, Summary};
 
 /// A range of up to this many events is followed whole.
 const WHOLE_EVENTS: u64 = 8_000_000;
@@ -89,15 +89,22 @@ fn last_windows(run: &Run, windows: Range<u32>, mut events: u64) -> Range<u32> {
     windows.clone().rev().take_while(fits).last().unwrap_or(windows.end)..windows.end
 }
 
-pub(super) fn add(
-    waits: &mut Waits,
+/// A critical path, with how long its span would take with free communication.
+pub(super) struct Followed {
+    tally: Tally,
+    free_ns: f64,
+}
+
+pub(super) fn follow(
     run: &Run,
     phases: &RangeInclusive<Phase>,
-    busiest: Nanos,
     whole_path: bool,
-) -> Result<()> {
+    notes: &mut Vec<String>,
+) -> Result<Followed> {
+    let span_ns = run.summary.span_ns(phases);
     let summary = &*run.summary;
-    let (events, elapsed_ns) = (summary.events_in(summary.windows_of(phases)), waits.elapsed_ns.0);
+    let (events, elapsed_ns) =
+        (summary.events_in(summary.windows_of(phases)), span_ns.end - span_ns.start);
     let (legs, mut tally) = (Leg::of_phases(summary, phases), Tally::default());
     let free_ns = if whole_path || events <= WHOLE_EVENTS {
         let whole = || tally.follow_whole(run, &legs, summary.windows_of(phases).start);
@@ -106,12 +113,12 @@ pub(super) fn add(
     } else {
         sample(&mut tally, run, phases, events)?;
         let followed_ns = tally.compute_ns + tally.transfer_ns;
-        waits.notes.push(format!(
+        notes.push(format!(
             "The critical path is a sample of {} out of {}, and serialisation and transfer \
              efficiency are estimated from it. Ask for the whole path, or for fewer steps, to get \
              them exactly.",
             time(Nanos(followed_ns)),
-            time(waits.elapsed_ns)
+            time(Nanos(elapsed_ns))
         ));
         // Transfers take about as long in every step, also in one that stalled.
         let usual_ns = (phases.start().0..=phases.end().0)
@@ -120,35 +127,47 @@ pub(super) fn add(
         let share = tally.transfer_ns as f64 / followed_ns.max(1) as f64;
         elapsed_ns as f64 - share * usual_ns.sum::<i64>() as f64
     };
-    if elapsed_ns > 0 && busiest.0 > 0 {
-        // A rank that runs behind the others can be busy for longer than the steps last.
-        let elapsed_ns = (elapsed_ns as f64).max(busiest.0 as f64);
-        let free_ns = free_ns.clamp(busiest.0 as f64, elapsed_ns);
-        let groups = summary.plan.group_at(*phases.start())..=summary.plan.group_at(*phases.end());
-        let ranks: usize = groups.map(|group| summary.plan.group_ranks(group).count()).sum();
-        let mean_ns = waits.compute_ns.0 as f64 / ranks as f64;
-        waits.efficiency = Some(Efficiency {
-            parallel: mean_ns / elapsed_ns,
-            load_balance: mean_ns / busiest.0 as f64,
-            serialisation: busiest.0 as f64 / free_ns,
-            transfer: free_ns / elapsed_ns,
+    Ok(Followed { tally, free_ns })
+}
+
+impl Followed {
+    pub fn add_to(
+        self,
+        waits: &mut Waits,
+        (summary, phases): (&Summary, &RangeInclusive<Phase>),
+        busiest: Nanos,
+    ) {
+        let (Self { tally, free_ns }, elapsed_ns) = (self, waits.elapsed_ns.0);
+        if elapsed_ns > 0 && busiest.0 > 0 {
+            // A rank that runs behind the others can be busy for longer than the steps last.
+            let elapsed_ns = (elapsed_ns as f64).max(busiest.0 as f64);
+            let free_ns = free_ns.clamp(busiest.0 as f64, elapsed_ns);
+            let groups =
+                summary.plan.group_at(*phases.start())..=summary.plan.group_at(*phases.end());
+            let ranks: usize = groups.map(|group| summary.plan.group_ranks(group).count()).sum();
+            let mean_ns = waits.compute_ns.0 as f64 / ranks as f64;
+            waits.efficiency = Some(Efficiency {
+                parallel: mean_ns / elapsed_ns,
+                load_balance: mean_ns / busiest.0 as f64,
+                serialisation: busiest.0 as f64 / free_ns,
+                transfer: free_ns / elapsed_ns,
+            });
+        }
+        let rank =
+            |(rank, ns)| PathRank { rank, node: summary.plan.node_of(rank).id, time_ns: Nanos(ns) };
+        let region = |(region, ns)| PathRegion {
+            region: summary.region_path(region).to_owned(),
+            time_ns: Nanos(ns),
+        };
+        waits.critical_path = Some(CriticalPath {
+            length_ns: Nanos(tally.compute_ns + tally.transfer_ns),
+            compute_ns: Nanos(tally.compute_ns),
+            transfer_ns: Nanos(tally.transfer_ns),
+            hops: tally.hops,
+            ranks: longest_first(tally.ranks_ns).map(rank).collect(),
+            regions: longest_first(tally.regions_ns).map(region).collect(),
         });
     }
-    let rank =
-        |(rank, ns)| PathRank { rank, node: summary.plan.node_of(rank).id, time_ns: Nanos(ns) };
-    let region = |(region, ns)| PathRegion {
-        region: summary.region_path(region).to_owned(),
-        time_ns: Nanos(ns),
-    };
-    waits.critical_path = Some(CriticalPath {
-        length_ns: Nanos(tally.compute_ns + tally.transfer_ns),
-        compute_ns: Nanos(tally.compute_ns),
-        transfer_ns: Nanos(tally.transfer_ns),
-        hops: tally.hops,
-        ranks: longest_first(tally.ranks_ns).map(rank).collect(),
-        regions: longest_first(tally.regions_ns).map(region).collect(),
-    });
-    Ok(())
 }
 
 fn longest_first<K>(times_ns: BTreeMap<K, i64>) -> impl Iterator<Item = (K, i64)> {

@@ -116,13 +116,22 @@ impl Summary {
         });
         let ((loads, reruns), add) =
             (self.split(&phases, stored), |own: Totals| sums.lock().add(&own));
-        if !reruns.is_empty() {
-            add(run.ok_or(BlameError::NeedsDetail)?.totals_of(&reruns)?);
-        }
+        // Other servers do their parts while this one follows the path.
+        let (is_whole, mut notes) = (query.whole_path == Some(true), Vec::new());
+        let edges = (!reruns.is_empty())
+            .then(|| run.map(|run| run.start_totals(&reruns)).ok_or(BlameError::NeedsDetail))
+            .transpose()?;
+        let moved_ns = roots::moved_ns(self, run, (&phases, is_whole), &mut notes)?;
         loads.iter().try_for_each(|stretches| stored.totals(stretches, false, &add))?;
-        let (mut sums, mut notes) = (sums.into_inner(), Vec::new());
-        sums.moved_ns =
-            roots::moved_ns(self, run, (&phases, query.whole_path == Some(true)), &mut notes)?;
+        let path = run
+            .filter(|_| query.no_path != Some(true))
+            .map(|run| critical::follow(run, &phases, is_whole, &mut notes))
+            .transpose()?;
+        if let Some(edges) = edges {
+            add(edges()?);
+        }
+        let sums = Sums { moved_ns: moved_ns()?, ..sums.into_inner() };
+
         let (steps, span_ns) =
             (&self.group().steps[self.step_indices(query.steps)?], self.span_ns(&phases));
         let total = sum(sums.ranks.iter());
@@ -139,9 +148,9 @@ impl Summary {
             efficiency: None,
             notes,
         };
-        if let Some(run) = run.filter(|_| query.no_path != Some(true)) {
+        if let Some(path) = path {
             let busiest = sums.ranks.iter().map(|own| own.busy).max().unwrap_or_default();
-            critical::add(&mut waits, run, &phases, busiest, query.whole_path == Some(true))?;
+            path.add_to(&mut waits, (self, &phases), busiest);
         }
         Ok(waits)
     }

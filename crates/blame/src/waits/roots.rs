@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use ripplecast_tile::{Phase, WindowId};
 
 use crate::books::{Scope, WHOLE_EVENTS};
-use crate::{Result, Run, Summary};
+use crate::{Pending, Result, Run, Summary};
 
 /// Unless the whole path is asked for, waits are followed in about so many events.
 pub(super) const TRACED_EVENTS: u64 = WHOLE_EVENTS;
@@ -15,18 +15,18 @@ const PIECE_EVENTS: u64 = TRACED_EVENTS / 8;
 
 /// By rank and by region: how much more of the waiting in some phases began there than was for calls
 /// made there. Each adds up to zero.
-pub(super) fn moved_ns(
+pub(super) fn moved_ns<'a>(
     summary: &Summary,
-    run: Option<&Run>,
+    run: Option<&'a Run>,
     (phases, is_whole): (&RangeInclusive<Phase>, bool),
     notes: &mut Vec<String>,
-) -> Result<[Vec<i64>; 2]> {
+) -> Result<Pending<'a, [Vec<i64>; 2]>> {
     let lengths = [summary.plan.ranks() as usize, summary.plan.regions.len()];
     let Some(run) = run else {
         notes.push(
             "Waiting is charged to the rank that was waited for, and not to where it began.".into(),
         );
-        return Ok(lengths.map(|length| vec![0; length]));
+        return Ok(Box::new(move || Ok(lengths.map(|length| vec![0; length]))));
     };
     let (model, mut windows) = (run.replayer.model(), summary.windows_of(phases));
     let fresh = model.fresh_start(WindowId(windows.start)).0;
@@ -73,15 +73,18 @@ pub(super) fn moved_ns(
         ));
     }
     let books = run.is_affordable().then(|| run.books(&Scope::default())).transpose()?;
-    let (_, account) =
-        run.account_of((parts, &Default::default()), Some(phases.clone()), books.as_deref())?;
+    let account =
+        run.start_account((parts, &Default::default()), Some(phases.clone()), books.as_deref());
     let moved = |caused: &[i64], direct: &[i64], length: usize| {
         Vec::from_iter(
             (0..length).map(|at| caused.get(at).zip(direct.get(at)).map_or(0, |(a, b)| a - b)),
         )
     };
-    Ok([
-        moved(&account.caused_ns, &account.direct_ns, lengths[0]),
-        moved(&account.region_caused_ns, &account.region_direct_ns, lengths[1]),
-    ])
+    Ok(Box::new(move || {
+        let (_, account) = account()?;
+        Ok([
+            moved(&account.caused_ns, &account.direct_ns, lengths[0]),
+            moved(&account.region_caused_ns, &account.region_direct_ns, lengths[1]),
+        ])
+    }))
 }

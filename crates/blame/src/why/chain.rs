@@ -18,13 +18,15 @@ pub(super) fn trace(run: &Run, why: &mut Why, target: &Target, finding: &Finding
     let (mut victim, mut hops) = (None, None);
     if let Some(place) = target.wait {
         let view = run.view(place.window)?;
-        let call = view.call(place);
+        let call = view.call(place)?;
         victim = Some(Piece::of(&call, call.awaited().as_ref()));
     }
     if !finding.removal.is_empty() && !finding.is_undecided() {
         let wave = Wave::follow(run, target, finding)?;
-        victim = victim.or(wave.victim());
-        hops = victim.map_or(Some(Vec::new()), |victim| wave.hops_from(victim));
+        if victim.is_none() {
+            victim = wave.victim()?;
+        }
+        hops = victim.map_or(Ok(Some(Vec::new())), |victim| wave.hops_from(victim))?;
         why.reach = Some(wave.reach());
     }
     let on_path = &finding.on_path;

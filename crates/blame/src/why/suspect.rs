@@ -276,7 +276,7 @@ impl Finding {
         let mut partners = Vec::new();
         for piece in &late {
             partners
-                .push(Vec::from_iter(run.view(piece.place.window)?.call(piece.place).senders()));
+                .push(Vec::from_iter(run.view(piece.place.window)?.call(piece.place)?.senders()));
         }
         let only = |is_it: &dyn Fn(usize) -> bool| {
             let mut found = (0..late.len()).filter(|&at| is_it(at));
@@ -340,7 +340,7 @@ impl Run {
     pub(crate) fn locate(&self, own: &Overrun) -> Result<Option<Piece>> {
         let view = self.view(own.window)?;
         let calls = view
-            .calls(own.rank)
+            .calls(own.rank)?
             .filter(|call| (call.phase, call.action.region) == (own.phase, own.region));
         let pieces = calls.flat_map(|call| [Piece::gap_before(&call), view.own_part(&call).0]);
         let alike = pieces.filter(|piece| activity_of(piece) == own.activity);

@@ -67,7 +67,8 @@ impl Target {
             {
                 continue;
             }
-            for call in run.view(WindowId(window))?.calls(rank).filter(|call| call.phase == phase) {
+            for call in run.view(WindowId(window))?.calls(rank)?.filter(|call| call.phase == phase)
+            {
                 if call.waited_ns() > best_ns {
                     best_ns = call.waited_ns();
                     longest = Some((call.place, call.start_ns..call.start_ns + best_ns));

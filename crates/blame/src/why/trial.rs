@@ -53,7 +53,7 @@ pub(super) fn gain_ns(run: &Run, target: &Target, finding: &Finding) -> Result<i
         None if target.whole_run => run_gain_ns(run, trial.walk, finding.windows.end - 1),
         None => step_gain_ns(run, target.phase, trial.walk, finding.windows.end - 1),
         Some(wait) if wait.window < trial.first => Ok(0),
-        Some(wait) => Ok(target.duration_ns() - trial.view(wait.window)?.call(wait).waited_ns()),
+        Some(wait) => Ok(target.duration_ns() - trial.view(wait.window)?.call(wait)?.waited_ns()),
     }
 }
 

@@ -46,6 +46,12 @@ impl Waits {
             whole_path: whole_path.then_some(true),
             no_path: None,
         };
+        if output.json {
+            // It has a line for every rank, and is passed on as it came.
+            let reply: Box<serde_json::value::RawValue> =
+                Session::open()?.ask(&run, "waits", &query)?;
+            return output.show(&reply, |_, _| ());
+        }
         let reply: Reply<queries::Waits> = Session::open()?.ask(&run, "waits", &query)?;
         output.show(&reply, |text, reply| {
             describe(text, &reply.body, steps.is_some(), top);

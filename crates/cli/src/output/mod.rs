@@ -121,6 +121,9 @@ pub fn harmless(text: &str) -> String {
 }
 
 fn escape(text: &str, spell: impl Fn(char) -> String) -> String {
+    if text.bytes().fold(true, |is_plain, byte| is_plain & matches!(byte, b' '..=b'~')) {
+        return text.to_owned();
+    }
     let mut safe = String::with_capacity(text.len());
     for letter in text.chars() {
         let reorders = matches!(letter, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');

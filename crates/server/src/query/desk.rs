@@ -40,7 +40,9 @@ const MOST_SWEEP_THREADS: u64 = 16;
 const CACHE_BYTES: u64 = 672 * MIB;
 /// How long a question waits for other work's memory, before its client is sent elsewhere.
 const MEMORY_WAIT: Duration = Duration::from_secs(10);
-/// The same for a share, before it goes to another holder.
+/// Quick questions do not, within this part of `--memory`. Caches go to make room for them.
+const OVERDRAFT_PART: u64 = 16;
+/// The same wait for a share, before it goes to another holder.
 const TASK_MEMORY_WAIT: Duration = Duration::from_secs(1);
 /// Large shares run behind questions, and ahead of runs.
 const BACKGROUND_PRIORITY: i32 = 6;
@@ -67,12 +69,14 @@ pub(super) enum Work {
     Totals,
     /// Re-simulates a few windows without their detail.
     Sample,
-    /// Re-simulates a few windows, and these events besides.
+    /// Re-simulates a few windows with the detail of a few shards, and these events besides.
+    Path { events: u64 },
+    /// The same with the detail of all shards.
     Detail { events: u64 },
     /// Reads the programs of so many events, and simulates them a few times without their detail.
     Sweep { events: u64 },
-    /// A share of a question, which waits for no other work once it has begun.
-    Task { events: u64, bytes: u64 },
+    /// A share of a question. Once it has begun, it waits only for shares that have no tasks themselves.
+    Task { events: u64, bytes: u64, has_tasks: bool },
     /// Lasts as long as its client takes to read, and holds this much beside its windows.
     Stream { bytes: u64 },
 }
@@ -90,6 +94,7 @@ pub(super) struct Desk {
     quick: Queue,
     wide: Queue,
     tasks: Queue,
+    leading_tasks: Queue,
     pub exports: Queue,
 }
 
@@ -118,6 +123,7 @@ impl Desk {
                 quick: Queue::new("places for questions", share(8, 256)),
                 wide: Queue::new("places for questions over many steps", share(16, 256)),
                 tasks: Queue::new("places for shares of questions", share(4, 256)),
+                leading_tasks: Queue::new("places for explaining stalls", share(16, 256)),
                 exports: Queue::new("places for exports", share(16, 256)),
             })
         };
@@ -190,20 +196,25 @@ impl Opened {
         let plan = &self.summary.plan;
         let window_events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
         let window_bytes = window_events * DETAIL_BYTES_PER_EVENT;
+        let path_bytes =
+            ripplecast_blame::path_bytes(plan, window_events, self.server.config.threads);
         let sweeping = (plan.events() / SWEEP_THREAD_EVENTS).min(MOST_SWEEP_THREADS) as usize;
         let threads =
             |most: usize| ((window_events / THREAD_EVENTS) as usize).max(sweeping).min(most).max(1);
         let (all, half) =
             (threads(self.server.config.threads), threads(self.server.config.threads / 2));
-        let Desk { quick, wide, tasks, exports, .. } = &*self.desk;
+        let Desk { quick, wide, tasks, leading_tasks, exports, .. } = &*self.desk;
         let (queue, bytes, threads) = match work {
             Work::Totals => (quick, 0, all),
             Work::Sample => (quick, window_bytes / 4, all),
             // One window as it was, beside the same window without a stall.
+            Work::Path { events: ..=QUICK_EVENTS } => (quick, 2 * path_bytes, all),
+            Work::Path { .. } => (wide, 2 * path_bytes, half),
             Work::Detail { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),
             Work::Detail { .. } => (wide, 2 * window_bytes, half),
             Work::Sweep { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),
             Work::Sweep { .. } => (wide, 2 * window_bytes, all),
+            Work::Task { bytes, has_tasks: true, .. } => (leading_tasks, bytes, all),
             Work::Task { bytes, .. } => (tasks, bytes, all),
             Work::Stream { bytes } => (exports, window_bytes + window_bytes.max(bytes), half),
         };
@@ -212,7 +223,17 @@ impl Opened {
             return Err(memory::refusal("this question", bytes, room_bytes));
         }
         let mut ticket = queue.admit(bytes, threads).await?;
-        ticket.is_background = matches!(work, Work::Task { events, .. } if events > QUICK_EVENTS);
+        ticket.is_background =
+            matches!(work, Work::Task { events, has_tasks: false, .. } if events > QUICK_EVENTS);
+        let (overdraft_bytes, held_bytes) =
+            (self.server.config.memory_bytes / OVERDRAFT_PART, memory::held_bytes(&self.server));
+        if std::ptr::eq(queue, quick)
+            && bytes <= overdraft_bytes
+            && held_bytes + bytes <= room_bytes + overdraft_bytes
+        {
+            ticket.memory = Some(memory::reserve_now(&self.server, bytes));
+            return Ok(ticket);
+        }
         let wait = if matches!(work, Work::Task { .. }) { TASK_MEMORY_WAIT } else { MEMORY_WAIT };
         let reserved = timeout(wait, memory::reserve(&self.server, User::Other, bytes));
         ticket.memory = Some(reserved.await.map_err(|_| {

@@ -31,6 +31,8 @@ use self::opened::Opened;
 pub use self::route::{Query, answer};
 use crate::Server;
 
+const WAITS_BYTES_PER_LINE: usize = 160;
+
 type Answered<T> = Result<Reply<T>, ApiError>;
 
 pub(crate) fn register(server: &Arc<Server>) {
@@ -68,14 +70,14 @@ pub async fn stalls(server: &Arc<Server>, run: RunId, query: StallsQuery) -> Ans
         (run, _) => run?.stalls(&query),
     };
     let note = opened.summary.group_note();
-    let mut reply = opened.ask(Question::Stalls(query), Work::Detail { events: 0 }, answer).await?;
+    let mut reply = opened.ask(Question::Stalls(query), Work::Path { events: 0 }, answer).await?;
     reply.body.notes.extend(note);
     Ok(reply)
 }
 
 pub async fn why(server: &Arc<Server>, run: RunId, query: WhyQuery) -> Answered<Why> {
     let WhyQuery { step, rank, group, offset, limit } = query;
-    let (opened, work) = (Opened::new(server, run).await?, Work::Detail { events: 0 });
+    let (opened, work) = (Opened::new(server, run).await?, Work::Path { events: 0 });
     let own = rank.map(|rank| opened.summary.ranks(Some(Interval { first: rank.0, last: rank.0 })));
     let own = own.transpose().map_err(opened.failure())?;
     let opened = opened.of_group(group, own.unwrap_or_default())?;
@@ -98,9 +100,17 @@ pub async fn waits(server: &Arc<Server>, run: RunId, query: WaitsQuery) -> Answe
         }
         let refusal = opened.replayer.as_ref().err();
         waits.notes.extend(refusal.map(|refusal| format!("There is no critical path: {refusal}.")));
-        Ok(waits)
+        let bytes =
+            WAITS_BYTES_PER_LINE * (waits.ranks.len() + waits.nodes.len() + waits.regions.len());
+        Ok((waits, bytes))
     };
-    opened.ask(Question::Waits(query), Work::Detail { events }, answer).await
+    let work = if query.whole_path == Some(true) {
+        Work::Detail { events }
+    } else {
+        Work::Path { events }
+    };
+    let opened = Arc::new(opened);
+    Ok(opened.reply(opened.once(Question::Waits(query), work, answer).await?))
 }
 
 pub async fn heat_map(server: &Arc<Server>, run: RunId, query: HeatMapQuery) -> Answered<HeatMap> {
@@ -114,7 +124,7 @@ pub async fn heat_map(server: &Arc<Server>, run: RunId, query: HeatMapQuery) -> 
     }
     let events = opened.summary.rank_heat_events(&query).map_err(opened.failure())?;
     opened
-        .ask(question, Work::Detail { events }, move |opened, run| run?.rank_heat(&query, opened))
+        .ask(question, Work::Path { events }, move |opened, run| run?.rank_heat(&query, opened))
         .await
 }
 

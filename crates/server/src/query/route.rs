@@ -29,6 +29,9 @@ use crate::calls::NO_TIMEOUT;
 /// After this long the second holder is asked too, in case the first has a slow disk.
 const HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 
+/// A list of more ranks is put together by the server that was asked for it.
+const FORWARDED_RANKS: usize = 16_384;
+
 /// A question as its client put it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
@@ -104,6 +107,13 @@ impl Query {
             Self::Why(WhyQuery { step, rank, group, .. }) => {
                 let ranks = rank.map_or(Ok(0..0), |rank| summary.ranks(one(rank.0))).ok()?;
                 of_steps(group, ranks, one(step.0))
+            }
+            // Such an answer is larger than the few tiles that it needs.
+            Self::Waits(WaitsQuery { ranks, whole_path: None | Some(false), .. })
+                if summary.plan.events() > WHOLE_EVENTS
+                    && summary.ranks(ranks).ok()?.len() > FORWARDED_RANKS =>
+            {
+                None
             }
             Self::Waits(WaitsQuery { steps, group, .. })
             | Self::TopWaits(WaitsQuery { steps, group, .. })

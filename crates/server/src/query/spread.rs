@@ -11,12 +11,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use ripplecast_api::{ApiError, ErrorKind, RunId};
-use ripplecast_blame::{BlameError, Cluster, Outcome, Task};
+use ripplecast_blame::{Cluster, Outcome, Pending, Task};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::{Scheduler, Sizes, Spread, Window, WorkerGroup};
 use ripplecast_trace::ServerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::desk::{Question, Work};
 use super::opened::Opened;
@@ -66,15 +67,19 @@ pub(super) fn register(server: &Arc<Server>) {
 pub(super) struct Holders(pub Arc<Opened>);
 
 impl Cluster for Holders {
-    fn gather(&self, task: Task) -> Result<Outcome, BlameError> {
-        let opened = self.0.clone();
-        let (runtime, shares) =
-            (opened.runtime.clone(), shares::of_holders(&opened.run.graph, &task));
-        let (gathering, teams) =
-            (Gathering { opened, has_memory: true }, shares::of_teams(&shares));
-        let has_teams = teams.is_some();
-        stopping::wait(&runtime, gathering.hand_out(&task, teams.unwrap_or(shares), has_teams))
-            .map_err(|error| source_failure(error).into())
+    fn start(&self, task: Task) -> Pending<'static, Outcome> {
+        let (runtime, gathering) =
+            (self.0.runtime.clone(), Gathering { opened: self.0.clone(), has_memory: true });
+        let outcome = AbortOnDropHandle::new(runtime.spawn(async move {
+            let shares = shares::of_holders(&gathering.opened.run.graph, &task);
+            let teams = shares::of_teams(&shares);
+            let has_teams = teams.is_some();
+            gathering.hand_out(&task, teams.unwrap_or(shares), has_teams).await
+        }));
+        Box::new(move || {
+            let outcome = stopping::wait(&runtime, outcome).map_err(ApiError::internal);
+            outcome.flatten().map_err(|error| source_failure(error).into())
+        })
     }
 }
 
@@ -97,15 +102,15 @@ impl Gathering {
         let question = Question::Task(blake3::hash(&task));
         let task: Task = blocking(move || decode(&task)).await?;
         let plan = &self.opened.summary.plan;
-        let events =
-            task.parts().iter().map(|own| self.opened.summary.events_in(own.clone())).sum();
+        let events = task.events(plan);
         let bytes =
             if self.has_memory { 0 } else { task.bytes(plan, self.opened.server.config.threads) };
+        let has_tasks = task.has_tasks();
         let perform = move |opened: &Opened, run: super::desk::MaybeRun| {
             let outcome = encode(&run?.perform(task, Some(opened))?);
             Ok((outcome.clone(), outcome.len()))
         };
-        self.opened.once(question, Work::Task { events, bytes }, perform).await
+        self.opened.once(question, Work::Task { events, bytes, has_tasks }, perform).await
     }
 
     fn try_on(

@@ -1,6 +1,8 @@
-//! Lets a question fetch many tiles at once, so that their round trips overlap.
+//! Reads a question's tiles: its server's own on the thread that wants them, and many of the others'
+//! at once, so that their round trips overlap.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,7 +14,9 @@ use crate::Server;
 use crate::build::Graph;
 use crate::run::{source_failure, stopping};
 
-const FETCHES_AT_ONCE: usize = 16;
+const FETCHES_AT_ONCE: usize = 24;
+/// After a read that took this long, the disk gets the rest all at once.
+const SLOW_READ: Duration = Duration::from_millis(20);
 
 pub(super) struct Overlapped {
     pub source: Arc<dyn Source>,
@@ -23,11 +27,24 @@ pub(super) struct Overlapped {
 
 impl Source for Overlapped {
     fn read(&self, read: &Read) -> Result<Vec<Bytes>, SimError> {
-        self.source.read(read)
+        self.graph.local(&self.server, read).map_or_else(|| self.source.read(read), Ok)
     }
 
     fn read_many(&self, reads: &[Read]) -> Result<Vec<Vec<Bytes>>, SimError> {
-        let fetches = stream::iter(reads).map(|read| self.graph.fetch(&self.server, read));
+        let mut is_quick = true;
+        let here = |read| {
+            let begun = Instant::now();
+            let tiles = is_quick.then(|| self.graph.local(&self.server, read)).flatten();
+            is_quick &= begun.elapsed() < SLOW_READ;
+            (read, tiles)
+        };
+        let fetches =
+            stream::iter(Vec::from_iter(reads.iter().map(here))).map(|(read, tiles)| async move {
+                match tiles {
+                    Some(tiles) => Ok(tiles),
+                    None => self.graph.fetch(&self.server, read).await,
+                }
+            });
         stopping::wait(&self.runtime, fetches.buffered(FETCHES_AT_ONCE).try_collect())
             .map_err(source_failure)
     }

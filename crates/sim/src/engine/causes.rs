@@ -6,7 +6,7 @@
 
 use ripplecast_tile::edges::{Runs, Sources};
 use ripplecast_tile::packed::Short;
-use ripplecast_tile::program::{Code, Instruction, LANES, Mask};
+use ripplecast_tile::program::{Code, Instruction, LANES, Mask, lanes_of};
 
 use super::memory::{Bundle, ByKind};
 use super::prices::Prices;
@@ -129,4 +129,38 @@ pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
     }
     *outer = tape;
     Causes { ready, latest: latest.max(start), slot, kinds }
+}
+
+/// When each lane of a wait ends, and the slot that sets that time: of several, the last. The
+/// tape stands at the wait's edges.
+#[inline(always)]
+pub(super) fn bindings<V: Vector, const PART: bool>(
+    mut tape: Tape<'_, PART>,
+    ([times, link_ns], prices): ([&[V::Word]; 2], &Prices),
+    (bundle, wait): (&Bundle<V::Word>, Instruction),
+    start: &Lanes<V::Word>,
+) -> [(i64, u32); LANES] {
+    let mut all = std::array::from_fn(|lane| (start.get(lane), 0));
+    let mut arrive = |lane: usize, slot: u32, cost_ns: i64| {
+        let ready_ns = row_of(times, slot)[0].into() + cost_ns;
+        all[lane] =
+            std::hint::select_unpredictable(ready_ns >= all[lane].0, (ready_ns, slot), all[lane]);
+    };
+    if wait.code == Code::Cut {
+        let slot = tape.edges(wait.mask).0.of_lane(1, 0);
+        lanes_of(wait.mask).for_each(|lane| arrive(lane, slot, 0));
+    }
+    while tape.code() == Code::Edge {
+        let edge = tape.take();
+        let (sources, links) = tape.edges(edge.mask);
+        let link_ns = entries::<V>(link_ns, links, edge.mask);
+        let costs = cost_ns::<V, PART, false>(&mut tape, prices, (bundle, wait, edge), link_ns);
+        let left_out =
+            if prices.leaves_edges_out { link_ns.less(V::splat(0), edge.mask) } else { 0 };
+        let costs = costs.lanes();
+        for lane in lanes_of(edge.mask & !left_out) {
+            arrive(lane, sources.of_lane(edge.mask, lane as u32), costs.get(lane));
+        }
+    }
+    all
 }

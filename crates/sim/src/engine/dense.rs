@@ -14,6 +14,7 @@ use ripplecast_tile::{Arrival, Decoder, Part, ShardId, WindowId};
 use ripplecast_trace::Nanos;
 
 use super::accounts::{Booked, Ledger};
+use super::alone::Log;
 use super::baseline::Baseline;
 use super::levels::{Levels, Staged};
 use super::memory::{Spares, Workspace};
@@ -22,7 +23,7 @@ use super::state::{STALE, ShardState, Wave};
 use super::tile_run::{Setting, TileRun};
 use super::timestamps::Timestamps;
 use super::{Checkpoint, Frame, Keeps, Output, Partition, Poll, SimError, Task, Traffic};
-use crate::detail::Log;
+
 use crate::{Model, Tally};
 
 /// Instructions between two looks at the network: about a millisecond's work.
@@ -68,8 +69,7 @@ impl Context {
         }
         self.add(turn, &booked);
         if let Some(log) = self.detail.get_mut((setting.shard.0 - self.shards.start) as usize) {
-            log.slots = (0..run.program.wiring.slots()).map(|slot| run.memory.get(slot)).collect();
-            log.readies_ns = run.state.ready_log.take().unwrap_or_default();
+            log.close(setting, run);
             log.phases = booked.phases;
         }
     }
@@ -80,11 +80,10 @@ impl Context {
         (place, bytes, state): (usize, &Bytes, ShardState),
         open: impl FnOnce(&mut Self, ShardState) -> Result<TileRun, SimError>,
     ) -> Result<TileRun, SimError> {
-        let Some(log) = self.detail.get_mut(place) else { return open(self, state) };
-        *log = Log::new(bytes.clone(), &state);
-        let mut run = open(self, state)?;
-        run.state.ready_log = Some(vec![Vec::new(); run.program.wiring.tracks as usize]);
-        Ok(run)
+        if let Some(log) = self.detail.get_mut(place) {
+            *log = Log::new(bytes.clone(), &state);
+        }
+        open(self, state)
     }
 
     fn add(&mut self, turn: Turn, booked: &Booked) {

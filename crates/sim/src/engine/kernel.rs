@@ -9,7 +9,8 @@ use ripplecast_tile::program::{Code, Instruction, LANES, Mask, lanes_of};
 use ripplecast_tile::{Phase, Wiring};
 
 use super::accounts::{Accounts, Ledger, Waiting};
-use super::causes::{Causes, causes};
+use super::alone::Passage;
+use super::causes::{Causes, bindings, causes};
 use super::memory::{Bundle, ByKind, Memory, Width};
 use super::prices::Prices;
 use super::slots::Slots;
@@ -109,7 +110,7 @@ struct Kernel<'a, W> {
     by_kind: &'a mut ByKind<W>,
     prices: &'a mut Prices,
     accounts: &'a mut Accounts,
-    ready_log: &'a mut Option<Vec<Vec<i64>>>,
+    passages: &'a mut Option<Vec<Passage>>,
     overflow: &'a mut Option<Overflow>,
     /// Where the slots of posts end, and how many sources of noise each bundle has.
     posts: usize,
@@ -130,7 +131,7 @@ impl<'a, W: Word> Kernel<'a, W> {
     #[inline(always)]
     fn new(
         (wiring, rules, ledger, until): (&'a Wiring, &'a Rules, &'a mut Ledger, u32),
-        State { prices, accounts, ready_log, posts_end }: &'a mut State,
+        State { prices, accounts, passages, posts_end }: &'a mut State,
         Memory { bundles, detours, slots, link_ns, by_kind }: &'a mut Memory<W>,
         overflow: &'a mut Option<Overflow>,
     ) -> (Self, &'a mut [Bundle<W>]) {
@@ -140,7 +141,7 @@ impl<'a, W: Word> Kernel<'a, W> {
             if ledger.has_totals && accounts.counts_waiting { prices.computes } else { 0 };
         #[rustfmt::skip]
         let kernel = Self {
-            wiring, rules, ledger, slots, link_ns, by_kind, prices, accounts, ready_log, overflow,
+            wiring, rules, ledger, slots, link_ns, by_kind, prices, accounts, passages, overflow,
             detours, posts, sources, computes, until,
         };
         (kernel, bundles)
@@ -365,6 +366,26 @@ impl<'a, W: Word> Kernel<'a, W> {
         let (bundle, mask) = (&mut *row.bundle, wait.mask);
         let event = V::Narrow::load(&bundle.event, mask) + tape.even_times(mask);
         event.store_all(&mut bundle.event, mask);
+        if let Some(log) = self.passages.as_mut().filter(|_| !PART) {
+            cold_path();
+            let (edges, own, index, zero_ns) = (*tape, &*bundle, row.index, self.slots.zero_ns);
+            let (tables, start) =
+                (([&self.slots.times[..], self.link_ns], &*self.prices), start.lanes());
+            V::apart(
+                #[inline(always)]
+                move || {
+                    let all = bindings::<V, PART>(edges, tables, (own, wait), &start);
+                    log.extend(lanes_of(mask).map(|lane| Passage {
+                        track: (index * LANES + lane) as u32,
+                        phase: Phase(own.phase.0[lane] as u32),
+                        start_ns: zero_ns + start.get(lane),
+                        ready_ns: zero_ns + all[lane].0,
+                        binding: all[lane].1,
+                        is_cut: wait.code == Code::Cut,
+                    }));
+                },
+            );
+        }
         let tables = ([&self.slots.times[..], self.link_ns], &*self.prices);
         let Causes { ready, latest, slot, kinds } = match self.prices.changes_edges() {
             true => causes::<V, PART, false>(tape, tables, (bundle, wait), start, self.by_kind),
@@ -402,12 +423,6 @@ impl<'a, W: Word> Kernel<'a, W> {
         }
         if self.prices.scales {
             V::Narrow::splat(HALF).store(&mut bundle.fraction, mask);
-        }
-        if let Some(log) = self.ready_log.as_mut().filter(|_| wait.code == Code::Wait) {
-            cold_path();
-            let (ready, zero_ns) = (ready.lanes(), self.slots.zero_ns);
-            lanes_of(mask)
-                .for_each(|lane| log[row.index * LANES + lane].push(zero_ns + ready.get(lane)));
         }
         ready
     }

@@ -6,6 +6,7 @@
 //! only the tiles that a change reaches, and takes the rest from the `baseline`.
 
 mod accounts;
+mod alone;
 mod awake;
 mod baseline;
 mod budget;
@@ -30,16 +31,16 @@ use bytes::Bytes;
 use ripplecast_tile::{Part, ShardId, TileError, WindowId};
 use serde::{Deserialize, Serialize};
 
+pub use alone::{Alone, Log, Passage};
 pub use baseline::Baseline;
 pub use budget::RARITY;
 pub use difference::{Shift, difference};
 pub use memory::Workspace;
 use slots::Batch;
-pub use state::{Checkpoint, ShardState};
+pub use state::Checkpoint;
 pub use sweep::{Scratch, Slab, Unpacker};
 pub(crate) use tile_run::{Events, Setting};
 
-use crate::detail::Log;
 use crate::{Costs, Model, ScenarioError, Tally, Totals};
 
 /// A query goes back at most this many windows to find a checkpoint.
@@ -91,7 +92,7 @@ pub enum Keeps {
     Summaries,
     /// Also what a [`difference`] needs. Only for the run as recorded, under [`Protocol::Ahead`].
     Baseline,
-    /// Also every entry's times. Only for a task of one window.
+    /// Also what every entry's times follow from. Only for a task of one window.
     Detail,
 }
 
@@ -146,8 +147,7 @@ impl Task {
 
     /// What a partition reads of a window, in the order of its shards.
     pub fn reads(&self, model: &Model, window: WindowId, partition: u32) -> Vec<Read> {
-        let all_whole = self.keeps == Keeps::Detail || model.costs() == Costs::Model;
-        let least = if all_whole { Part::Detail } else { Part::Program };
+        let least = if model.costs() == Costs::Model { Part::Detail } else { Part::Program };
         let mut reads = Vec::<Read>::new();
         for shard in self.shards(partition) {
             let part = model.part(window, ShardId(shard)).max(least);

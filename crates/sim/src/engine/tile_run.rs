@@ -8,6 +8,7 @@ use ripplecast_trace::{Nanos, with_newer_instructions};
 
 use super::SimError;
 use super::accounts::{Accounts, Booked, Ledger};
+use super::alone::Passage;
 use super::kernel::Execute;
 use super::memory::{Bundle, Memory, Spares, Width, either};
 use super::prices::Prices;
@@ -38,8 +39,8 @@ pub(crate) struct Setting<'a> {
 pub(super) struct State {
     pub prices: Prices,
     pub accounts: Accounts,
-    /// If detail is wanted: for each track, when each of its waits ended.
-    pub ready_log: Option<Vec<Vec<i64>>>,
+    /// Each wait, if the tile runs [alone](super::alone).
+    pub passages: Option<Vec<Passage>>,
     /// A post may write anything to the slots after its own, up to this one.
     pub posts_end: u32,
 }
@@ -190,7 +191,7 @@ impl TileRun {
         let state = State {
             prices,
             accounts,
-            ready_log: None,
+            passages: None,
             posts_end: program.wiring.first_inlet_slot(),
         };
         Ok(Self { program, memory, state, start, fractions })

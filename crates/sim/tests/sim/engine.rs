@@ -293,7 +293,7 @@ fn detail_adds_up_to_the_summaries() {
         let mut ends = BTreeMap::new();
         for window in (0..graph.plan.windows.len() as u32).map(WindowId) {
             let walked = run.replayer.walk(window).unwrap().step(true).unwrap().unwrap();
-            for shard in walked.detail.unwrap().shards() {
+            for shard in walked.detail.unwrap().shards().unwrap() {
                 let phases =
                     shard.tile.spans.iter().flat_map(|s| vec![s.phase; s.entries as usize]);
                 for (phase, &end) in phases.zip(&shard.end) {

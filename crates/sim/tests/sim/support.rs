@@ -37,7 +37,7 @@ pub fn timeline(run: &LocalRun) -> Timeline {
     let (mut timeline, mut starts) =
         (vec![Vec::new(); plan.rank_start.len()], vec![0; plan.rank_start.len()]);
     while let Some(walked) = walk.step(true).unwrap() {
-        for (shard, own) in plan.shards.iter().zip(walked.detail.unwrap().shards()) {
+        for (shard, own) in plan.shards.iter().zip(walked.detail.unwrap().shards().unwrap()) {
             for (rank, (_, entries)) in shard.ranks.iter().zip(own.tile.track_spans()) {
                 for entry in entries {
                     let (action, start) = (own.tile.action_of(entry), &mut starts[rank.index()]);

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use ripplecast_sim::Activity;
 use ripplecast_tile::{Phase, RegionId, ShardId, WindowId};
 use ripplecast_trace::RankId;
+use serde::{Deserialize, Serialize};
 
 use self::cells::Cells;
 use crate::stats::median_ns;
@@ -28,8 +29,10 @@ const ROW_NS: i64 = 2_000_000;
 const PLENTY_OF_ROWS: usize = 2_048;
 /// One thread reads about so many of a shard's events.
 const PART_EVENTS: u64 = 1_000_000;
+/// A step is long with so many events for each cell that it may have.
+const LONG_STEP_EVENTS: u64 = 16;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Epoch {
     pub group: usize,
     /// The first and the last epoch have start-up and shut-down too, each in a row of its own.
@@ -44,9 +47,12 @@ pub(crate) struct Epoch {
     pub least_ns: f32,
 }
 
+/// One part of each of some shards, as its windows.
+pub(crate) type Round = Vec<(ShardId, Range<u32>)>;
+
 /// One rank's work of one activity, in one region and row.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Cell {
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Cell {
     pub row: u32,
     pub region: RegionId,
     pub ns: f32,
@@ -57,8 +63,8 @@ pub(super) struct Cell {
     pub window: WindowId,
 }
 
-#[derive(Clone, Debug)]
-pub(super) struct Track {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Track {
     pub rank: RankId,
     /// Those of the epoch that are its group's.
     pub phases: RangeInclusive<Phase>,
@@ -204,22 +210,71 @@ impl Epoch {
         Phase(first(*rows.start()))..=Phase(first(*rows.end() + 1) - 1)
     }
 
-    /// The tracks of a shard's ranks that are in the group.
-    pub(super) fn read(&self, run: &Run, shard: ShardId) -> Result<Vec<Track>> {
+    /// The windows that are read of a shard in one go, in order.
+    fn parts(&self, run: &Run, shard: ShardId) -> impl Iterator<Item = Range<u32>> {
         let plan = &run.summary.plan;
         let events = plan.shards[shard.index()].events / plan.windows.len() as u64;
         let length = (PART_EVENTS / events.max(1)).max(1) as usize;
-        let firsts = Vec::from_iter(self.windows.clone().step_by(length));
-        let part = |first: u32| {
-            self.read_part(run, shard, first..self.windows.end.min(first + length as u32))
-        };
-        let mut parts = firsts.into_par_iter().map(part).collect::<Result<Vec<_>>>()?.into_iter();
+        let firsts = self.windows.clone().step_by(length);
+        firsts.map(move |first| first..self.windows.end.min(first + length as u32))
+    }
+
+    fn join(&self, parts: impl IntoIterator<Item = Vec<Track>>) -> Vec<Track> {
+        let mut parts = parts.into_iter();
         let mut tracks = parts.next().unwrap_or_default();
         for part in parts {
             tracks.iter_mut().zip(part).for_each(|(own, later)| own.append(later, self.has_rows()));
         }
         tracks.retain(|own| !own.phases.is_empty());
-        Ok(tracks)
+        tracks
+    }
+
+    /// The tracks of a shard's ranks that are in the group.
+    pub(super) fn read(&self, run: &Run, shard: ShardId) -> Result<Vec<Track>> {
+        let parts = Vec::from_iter(self.parts(run, shard)).into_par_iter();
+        Ok(self.join(parts.map(|own| self.read_part(run, shard, own)).collect::<Result<Vec<_>>>()?))
+    }
+
+    /// The first part of each of some shards, then the second, and so on.
+    pub(super) fn rounds(&self, run: &Run, shards: &[ShardId]) -> Vec<Round> {
+        let mut rounds = Vec::<Round>::new();
+        for &shard in shards {
+            for (at, windows) in self.parts(run, shard).enumerate() {
+                rounds.resize_with(rounds.len().max(at + 1), Vec::new);
+                rounds[at].push((shard, windows));
+            }
+        }
+        rounds
+    }
+
+    /// Whether its tracks are far smaller than the programs that they are read from.
+    pub(super) fn has_long_steps(&self, run: &Run) -> bool {
+        let plan = &run.summary.plan;
+        let cells =
+            2 * self.step_rows().len() as u64 * u64::from(plan.ranks()) * plan.regions.len() as u64;
+        self.has_rows() && run.summary.events_in(self.windows.clone()) >= LONG_STEP_EVENTS * cells
+    }
+
+    /// The tracks of some shards, each of whose rounds is read where its tiles are.
+    pub(super) fn gather(&self, run: &Run, shards: &[ShardId]) -> Result<Vec<Vec<Track>>> {
+        let (rounds, mut parts) = (self.rounds(run, shards), vec![Vec::new(); shards.len()]);
+        let owners = Vec::from_iter(
+            rounds.iter().flatten().map(|own| shards.partition_point(|it| *it < own.0)),
+        );
+        owners
+            .into_iter()
+            .zip(run.tracks_of(self, rounds)?)
+            .for_each(|(at, own)| parts[at].push(own));
+        Ok(parts.into_iter().map(|own| self.join(own)).collect())
+    }
+
+    /// The tracks of each part, with all their programs fetched at once.
+    pub(crate) fn read_round(&self, run: &Run, round: &Round) -> Result<Vec<Vec<Track>>> {
+        let run = run.having_read(round)?;
+        round
+            .par_iter()
+            .map(|(shard, windows)| self.read_part(&run, *shard, windows.clone()))
+            .collect()
     }
 
     fn read_part(&self, run: &Run, shard: ShardId, windows: Range<u32>) -> Result<Vec<Track>> {

@@ -4,6 +4,8 @@
 //! durable. A server has them in its cache, or simulates the windows again and checks their digests.
 //! Any server gives the same sums, so a late one is replaced.
 
+mod columns;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
+use self::columns::Columns;
 use super::record::{self, Stretch, Sums};
 use super::{PublishedRun, failure, stopping};
 use crate::Server;
@@ -28,10 +31,9 @@ use crate::calls::Until;
 
 const KIND: u32 = u32::from_be_bytes(*b"totl");
 /// With more holders than this, some of them add up the others' sums.
-const FAN_IN: usize = 6;
+const FAN_IN: usize = 4;
 
 /// A task's totals, as its head caches them.
-#[derive(Serialize, Deserialize)]
 pub(super) enum Cached {
     Whole(Totals),
     /// What they have more than those of the run as recorded.
@@ -45,12 +47,19 @@ fn key(run: RunId, windows: &Range<u32>) -> CacheKey {
 impl Cached {
     /// They only save time, so a full disk is no error. It writes to the disk.
     pub fn put(&self, server: &Server, (owner, run): (Owner, RunId), windows: &Range<u32>) {
-        server.store.cache().put(owner, key(run, windows), &record::encode(self)).ok();
+        let entry: Entry = match self {
+            Self::Whole(totals) => (Columns::of(totals), None),
+            Self::Difference(totals, shifts) => (Columns::of(totals), Some(shifts.clone())),
+        };
+        server.store.cache().put(owner, key(run, windows), &record::encode(&entry)).ok();
     }
+}
 
-    fn get(server: &Server, (owner, run): (Owner, RunId), windows: &Range<u32>) -> Option<Self> {
-        record::decode(&server.store.cache().get(owner, key(run, windows))?).ok()
-    }
+/// The same in the cache. Only a difference has shifts.
+type Entry = (Columns, Option<Vec<Shift>>);
+
+fn cached(server: &Server, (owner, run): (Owner, RunId), windows: &Range<u32>) -> Option<Entry> {
+    record::decode(&server.store.cache().get(owner, key(run, windows))?).ok()
 }
 
 /// Asks for the sum of some stretches' totals.
@@ -98,26 +107,26 @@ pub(super) async fn gather(
         shares.entry(holder.unwrap_or(server.id)).or_default().push(stretch);
     }
     let shares = shares.into_iter().collect();
-    Gather { run: run.id, version: catalogue.version, with_heat, shares }.sum(server).await
+    let sum =
+        Gather { run: run.id, version: catalogue.version, with_heat, shares }.sum(server).await?;
+    Ok(server.compute(move || sum.into_totals()).await)
 }
 
 impl Gather {
-    fn sum<'a>(&'a self, server: &'a Arc<Server>) -> BoxFuture<'a, Result<Totals, ApiError>> {
+    fn sum<'a>(&'a self, server: &'a Arc<Server>) -> BoxFuture<'a, Result<Columns, ApiError>> {
         let part = move |shares: &[(ServerId, Vec<Stretch>)]| {
             let part = Self { shares: shares.to_vec(), ..*self };
             async move { part.at_first_holder(server).await }
         };
         let size = self.shares.len().div_ceil(FAN_IN).max(1);
         let parts = FuturesUnordered::from_iter(self.shares.chunks(size).map(part));
-        let add = async |sum: Option<Totals>, part| match sum {
-            Some(sum) => Ok(Some(server.compute(move || Totals::sum([sum, part])).await)),
-            None => Ok(Some(part)),
-        };
-        async move { Ok(parts.try_fold(None, add).await?.unwrap_or_default()) }.boxed()
+        let add =
+            async |mut sum: Columns, part| Ok(server.compute(move || (sum.add(part), sum).1).await);
+        parts.try_fold(Columns::default(), add).boxed()
     }
 
     /// If that server fails or is slow to answer pings, this one stands in.
-    async fn at_first_holder(mut self, server: &Arc<Server>) -> Result<Totals, ApiError> {
+    async fn at_first_holder(mut self, server: &Arc<Server>) -> Result<Columns, ApiError> {
         let holder = self.shares[0].0;
         if holder != server.id {
             match server.call(holder, &self, Until::SlowOrSilent(Limits { leniency: 0 })).await {
@@ -130,25 +139,24 @@ impl Gather {
         if self.shares.len() > 1 { self.sum(server).await } else { self.here(server).await }
     }
 
-    async fn here(mut self, server: &Arc<Server>) -> Result<Totals, ApiError> {
+    async fn here(mut self, server: &Arc<Server>) -> Result<Columns, ApiError> {
         let (server, runtime, over) = (server.clone(), Handle::current(), CancellationToken::new());
         let (_until_dropped, stretches) = (over.clone().drop_guard(), self.shares.swap_remove(0).1);
         let turn = server.state::<Turn>().0.clone().lock_owned().await;
         let threads = ("totals", server.config.threads.max(1));
         let work = move || {
             let (_turn, _runtime) = (turn, runtime.enter());
-            let sum = parking_lot::Mutex::new(Totals::default());
-            let take = |mut part: Totals| {
+            let mut sum = Columns::default();
+            let mut take = |mut part: Columns| {
                 if !self.with_heat {
-                    part.heat.clear();
+                    part.rest.heat.clear();
                 }
-                let mut sum = sum.lock();
-                *sum = Totals::sum([std::mem::take(&mut *sum), part]);
+                sum.add(part);
             };
             for stretch in &stretches {
                 // A server that has them cached need not fetch the run's manifest.
-                if let Some(Cached::Whole(totals)) =
-                    Cached::get(&server, (stretch.owner, self.run), &stretch.windows)
+                if let Some((totals, None)) =
+                    cached(&server, (stretch.owner, self.run), &stretch.windows)
                 {
                     take(totals);
                     continue;
@@ -157,9 +165,9 @@ impl Gather {
                     server.control.reach(self.version).await?;
                     super::open(&server, self.run).await
                 };
-                take(stopping::wait(&runtime, open)?.totals_here(&server, stretch)?);
+                take(Columns::of(&stopping::wait(&runtime, open)?.totals_here(&server, stretch)?));
             }
-            Ok(sum.into_inner())
+            Ok(sum)
         };
         let work = move || stopping::on_own_threads(threads, move || over.is_cancelled(), work);
         tokio::task::spawn_blocking(work).await.map_err(ApiError::internal)?
@@ -175,10 +183,10 @@ impl PublishedRun {
         stretch: &Stretch,
     ) -> Result<Totals, ApiError> {
         let (name, windows) = ((stretch.owner, self.id), stretch.windows.clone());
-        let difference = match Cached::get(server, name, &windows) {
-            Some(Cached::Whole(totals)) => return Ok(totals),
-            Some(Cached::Difference(totals, shifts)) => {
-                vec![totals, Shift::totals(&shifts, &self.graph.plan)]
+        let difference = match cached(server, name, &windows) {
+            Some((totals, None)) => return Ok(totals.into_totals()),
+            Some((totals, Some(shifts))) => {
+                vec![totals.into_totals(), Shift::totals(&shifts, &self.graph.plan)]
             }
             None if matches!(stretch.totals, Sums::AsRecorded) => Vec::new(),
             None => {
