@@ -81,14 +81,16 @@ impl Staged {
         self.sends_before(first)..self.sends_before(stage)
     }
 
-    /// Asks for what those sends will read of the wiring, which has left the cache since the last.
-    fn prefetch_sends(&self, sends: Range<usize>) {
+    /// Asks for what one of the list of sends will read of the wiring, and gives its shard.
+    #[inline(always)]
+    fn prefetch_send(&self, index: usize) -> ShardId {
         let wiring = self.wiring();
-        for &Prefix { channel, values } in &wiring.sends[sends] {
-            let (all, unsent) = (wiring.outlets[channel as usize], &self.unsent[channel as usize]);
-            let count = (unsent.end - all + values).saturating_sub(unsent.start);
-            prefetch(&wiring.outlet_slot, unsent.start as usize, 4 * count as usize + 32);
-        }
+        let Prefix { channel, values } = wiring.sends[index];
+        let (outlet, unsent) =
+            (self.run.program.outlets[channel as usize], &self.unsent[channel as usize]);
+        prefetch(&wiring.outlet_slot, unsent.start as usize, 64);
+        prefetch(&wiring.outlet_slot, (unsent.end - outlet.values + values) as usize, 64);
+        outlet.to
     }
 
     /// Takes one of the list of sends: the shard that it is for, the first value's place in that
@@ -282,7 +284,15 @@ impl Levels {
                 // Only a baseline has anything to do between stages.
                 _ if context.task.keeps != Keeps::Baseline => {
                     let sends = open.staged.pass_until(reach);
-                    open.staged.prefetch_sends(sends.clone());
+                    // Each send reads a little of another tile, which has left the cache.
+                    for to in sends.clone().map(|send| open.staged.prefetch_send(send)) {
+                        if let Some(Place::Open(other)) =
+                            context.place(to).map(|at| &self.places[at])
+                            && let Ok((inlet, _)) = other.inlets.find(from)
+                        {
+                            prefetch(&other.received, inlet, 4);
+                        }
+                    }
                     open.staged.catch_up(setting, &mut context.ledger);
                     sends
                 }

@@ -242,27 +242,38 @@ pub(crate) trait Vector:
         }
     }
 
-    /// Each lane's entry of a table that has at least [`LANES`]. An index past its end reads any.
+    /// Each lane's entry of a table that is not empty. An index past its end reads any.
+    ///
+    /// A load for each lane is faster than the processor's gather.
     #[inline(always)]
     fn look_up(table: &[Self::Word], indices: Self::Narrow, mask: Mask) -> Self {
-        let indices = indices.lanes();
-        let entry = |lane| table[(indices.get(lane) as usize).min(table.len() - 1)].into();
-        Self::load(&Lanes::of(entry), mask)
+        let last = table.len().checked_sub(1).expect("a table is not empty").min(i32::MAX as usize);
+        let indices = (indices & Self::Narrow::splat(i32::MAX.into()))
+            .min(Self::Narrow::splat(last as i64))
+            .lanes();
+        let indices = std::hint::black_box(&indices);
+        let mut all = Lanes::splat(0);
+        for (entry, &index) in all.0.iter_mut().zip(&indices.0) {
+            // SAFETY: no index is past the last. Plain reads would be made into a gather.
+            #[allow(unsafe_code)]
+            unsafe {
+                *entry = table.as_ptr().add(index as u32 as usize).read_volatile()
+            };
+        }
+        Self::load(&all, mask)
     }
 
-    /// The same, for a mask that often has few lanes. A gather takes as long for those as for all.
+    /// The same, for a mask that often has few lanes.
     #[inline(always)]
     fn look_up_few(table: &[Self::Word], indices: Self::Narrow, mut mask: Mask) -> Self {
-        if mask.count_ones() > Self::Word::BITS / 8 {
+        if mask.count_ones() > 4 {
             return Self::look_up(table, indices, mask);
         }
         let (indices, last, mut all) = (indices.lanes(), table.len() - 1, Self::splat(0));
-        while mask != 0 {
-            for _ in 0..4 {
-                let index = indices.get(mask.trailing_zeros() as usize) as usize;
-                let (entry, lane) = (table[index.min(last)].into(), mask & mask.wrapping_neg());
-                (all, mask) = (all.with(Self::splat(entry), lane), mask ^ lane);
-            }
+        for _ in 0..4 {
+            let index = indices.get(mask.trailing_zeros() as usize) as usize;
+            let (entry, lane) = (table[index.min(last)].into(), mask & mask.wrapping_neg());
+            (all, mask) = (all.with(Self::splat(entry), lane), mask ^ lane);
         }
         all
     }

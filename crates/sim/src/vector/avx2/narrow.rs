@@ -266,16 +266,6 @@ impl Vector for Narrow {
     }
 
     #[inline(always)]
-    fn look_up(table: &[i32], index: Self, _: Mask) -> Self {
-        let last = table.len().checked_sub(1).expect("a table is not empty");
-        let last = Self::splat(last as i64 & i64::from(i32::MAX));
-        // SAFETY: no index is past the last.
-        each!(index, last => {
-            _mm256_i32gather_epi32::<4>(table.as_ptr(), _mm256_min_epu32(index, last))
-        })
-    }
-
-    #[inline(always)]
     fn look_up_near(table: &[i32], (pack, index): (Short<'_>, Self), mask: Mask) -> Self {
         match table.get(pack.base as usize..).and_then(<[i32]>::first_chunk) {
             Some(&near) if pack.width <= NEAR_BITS => {

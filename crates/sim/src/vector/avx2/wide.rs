@@ -172,14 +172,4 @@ impl Vector for Wide {
             to[before..][..4].copy_from_slice(&packed[first..][..4]);
         }
     }
-
-    #[inline(always)]
-    fn look_up(table: &[i64], index: Narrow, _: Mask) -> Self {
-        let last = table.len().checked_sub(1).expect("a table is not empty");
-        let (index, last) = (in_quarters(index), last as i32 & i32::MAX);
-        // SAFETY: no index is past the last.
-        each!(index => {
-            _mm256_i32gather_epi64::<8>(table.as_ptr(), _mm_min_epu32(index, _mm_set1_epi32(last)))
-        })
-    }
 }

@@ -175,16 +175,6 @@ impl Vector for Narrow {
     }
 
     #[inline(always)]
-    fn look_up(table: &[i32], index: Self, mask: Mask) -> Self {
-        let last = table.len().checked_sub(1).expect("a table is not empty");
-        // SAFETY: no index is past the last.
-        Self(unsafe {
-            let index = _mm512_min_epu32(index.0, _mm512_set1_epi32(last as i32 & i32::MAX));
-            _mm512_mask_i32gather_epi32::<4>(_mm512_setzero_si512(), mask, index, table.as_ptr())
-        })
-    }
-
-    #[inline(always)]
     fn look_up_near(table: &[i32], (pack, index): (Short<'_>, Self), mask: Mask) -> Self {
         let near = table.get(pack.base as usize..).unwrap_or_default().as_chunks().0;
         let offset = index - Self::splat(pack.base.into());

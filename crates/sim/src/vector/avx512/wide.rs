@@ -132,18 +132,6 @@ impl Vector for Wide {
     }
 
     #[inline(always)]
-    fn look_up(table: &[i64], index: Narrow, mask: Mask) -> Self {
-        let last = table.len().checked_sub(1).expect("a table is not empty");
-        let last = Narrow::splat(last as i64 & i64::from(i32::MAX));
-        let (index, mask) =
-            (in_halves(Narrow(unsafe { _mm512_min_epu32(index.0, last.0) })), split(mask));
-        // SAFETY: no index is past the last.
-        each!(index, mask => {
-            _mm512_mask_i32gather_epi64::<8>(_mm512_setzero_si512(), mask, index, table.as_ptr())
-        })
-    }
-
-    #[inline(always)]
     fn look_up_near(table: &[i64], (pack, index): (Short<'_>, Narrow), mask: Mask) -> Self {
         let near = table.get(pack.base as usize..).unwrap_or_default().as_chunks().0.first_chunk();
         let Some(&[low, high]) = near.filter(|_| pack.width <= NEAR_BITS) else {
