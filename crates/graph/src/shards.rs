@@ -19,18 +19,28 @@ const MIN_SHARDS: usize = 64;
 const EVENTS_FOR_A_RANK: u64 = 1 << 17;
 /// Ranks with this many events each get whole bundles, however few they are.
 const LONG_RANK_EVENTS: u64 = 1 << 13;
-/// In a smaller job, nodes always stay whole.
+/// In a smaller job, it does not matter how many messages cross shards.
 const MIN_SCATTERED_RANKS: usize = 4096;
 
 /// Nodes stay whole, unless ranks are so scattered over them that most messages would cross shards.
+/// Small shards pay only if they keep a change to themselves, so a job in which a third of the
+/// messages would cross gets full ones.
 pub(crate) fn shards(ranks: &[RankSurvey], rank_node: &[u32], nodes: usize) -> Vec<Shard> {
-    let by_node = of_units(ranks, rank_node, nodes);
+    let by_node = of_units(ranks, (rank_node, nodes), MIN_SHARDS);
     let messages: u64 = ranks.iter().flat_map(|rank| &rank.peers).map(|&(_, n)| u64::from(n)).sum();
-    if ranks.len() < MIN_SCATTERED_RANKS || 2 * crossing(ranks, &by_node) <= messages {
+    let crossing_by_node = crossing(ranks, &by_node);
+    if ranks.len() < MIN_SCATTERED_RANKS || 3 * crossing_by_node <= messages {
         return by_node;
     }
-    let by_rank = of_units(ranks, &Vec::from_iter(0..ranks.len() as u32), ranks.len());
-    if 2 * crossing(ranks, &by_rank) < crossing(ranks, &by_node) { by_rank } else { by_node }
+    if 2 * crossing_by_node > messages {
+        let own = Vec::from_iter(0..ranks.len() as u32);
+        let by_rank = of_units(ranks, (&own, ranks.len()), MIN_SHARDS);
+        if 2 * crossing(ranks, &by_rank) < crossing_by_node {
+            return by_rank;
+        }
+    }
+    let are_small = by_node.len() > ranks.len() / SHARD_RANKS;
+    if are_small { of_units(ranks, (rank_node, nodes), 1) } else { by_node }
 }
 
 pub(crate) fn joined(shards: &[Shard]) -> Shard {
@@ -51,8 +61,12 @@ fn crossing(ranks: &[RankSurvey], shards: &[Shard]) -> u64 {
     crosses.map(|(_, &(_, messages))| u64::from(messages)).sum()
 }
 
-/// Shards that are each some whole units, or a part of one.
-fn of_units(ranks: &[RankSurvey], rank_unit: &[u32], units: usize) -> Vec<Shard> {
+/// Shards that are each some whole units, or a part of one. They are smaller to make up `at_least`.
+fn of_units(
+    ranks: &[RankSurvey],
+    (rank_unit, units): (&[u32], usize),
+    at_least: usize,
+) -> Vec<Shard> {
     let mut members = vec![Vec::new(); units];
     let mut messages = vec![BTreeMap::<u32, i64>::new(); units];
     for (rank, &unit) in ranks.iter().zip(rank_unit) {
@@ -67,7 +81,7 @@ fn of_units(ranks: &[RankSurvey], rank_unit: &[u32], units: usize) -> Vec<Shard>
     let events: u64 = ranks.iter().map(|rank| rank.events).sum();
     let fewest = if events >= LONG_RANK_EVENTS * ranks.len() as u64 { LANES as u64 } else { 1 };
     let least_ranks = (events / EVENTS_FOR_A_RANK).clamp(fewest, SHARD_RANKS as u64 / 4) as usize;
-    let wanted = (ranks.len() / SHARD_RANKS).max((ranks.len() / least_ranks).clamp(1, MIN_SHARDS));
+    let wanted = (ranks.len() / SHARD_RANKS).max((ranks.len() / least_ranks).clamp(1, at_least));
     let weight = |ranks: &Vec<&RankSurvey>| ranks.iter().map(|rank| rank.calls + 1).sum();
     let mut graph = UnitGraph {
         weights: members.iter().map(weight).collect(),
@@ -194,5 +208,29 @@ impl UnitGraph {
         order[..half].iter().for_each(|&node| left[self.place[node as usize] - first] = true);
         let links = order[..half].iter().flat_map(|&node| self.inner(node, first, order.len()));
         (links.filter(|&(other, _)| !left[other]).map(|(_, messages)| messages).sum(), half)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_gets_small_shards_only_if_most_messages_stay_within_them() {
+        let count = |peer: fn(u32, u32) -> u32| {
+            let survey = |rank| RankSurvey {
+                rank,
+                calls: 100,
+                events: 100,
+                peers: (1..=4).map(|nth| (peer(rank, nth) % 4096, 10)).collect(),
+                ..RankSurvey::default()
+            };
+            let rank_node = Vec::from_iter((0..4096).map(|rank| rank / 32));
+            shards(&Vec::from_iter((0..4096).map(survey)), &rank_node, 128).len()
+        };
+        assert_eq!(count(|rank, nth| rank + nth), MIN_SHARDS);
+        let anywhere =
+            |rank: u32, nth: u32| (4 * rank + nth).pow(2).wrapping_mul(0x9e37_79b1) >> 20;
+        assert_eq!(count(anywhere), 4096 / SHARD_RANKS);
     }
 }

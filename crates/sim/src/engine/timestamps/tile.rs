@@ -260,8 +260,11 @@ impl Tracked {
     ) -> Option<Stop> {
         let Track { row: index, mut unknown } = self.tracks[track as usize];
         let Some(row) = self.rows.get_mut(index as usize) else { return Some(Stop::Done) };
-        let slots = &self.all_edges.slots[row.unfilled as usize..row.edges.edge as usize];
-        row.unfilled += self.run.memory.filled(slots) as u32;
+        // In timestamp order, the lanes of a row are seldom ready together.
+        if ordered.is_none() {
+            let slots = &self.all_edges.slots[row.unfilled as usize..row.edges.edge as usize];
+            row.unfilled += self.run.memory.filled(slots) as u32;
+        }
         let row = &self.rows[index as usize];
         // The last edge is likely to be the last one filled.
         while row.unfilled < row.edges.edge
