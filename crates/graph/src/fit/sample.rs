@@ -87,9 +87,14 @@ impl Sampling {
         self.follows(rank).then_some(move |call| mix(rank.into(), call) <= below)
     }
 
-    /// Whether halves with this peer may be wanted for their keys.
-    pub fn seeks(&self, peer: u32) -> bool {
-        matches!(self, Self::Partners { sampled, .. } if sampled.binary_search(&peer).is_ok())
+    /// Says whether halves with a peer may be wanted for their keys.
+    pub fn seeker(&self) -> impl Fn(u32) -> bool {
+        const WORDS: usize = 64;
+        let place = |rank: u32| (rank as usize / 64 % WORDS, 1u64 << (rank % 64));
+        let (mut filter, none) = ([0; WORDS], [].as_slice());
+        let sampled = if let Self::Partners { sampled, .. } = self { sampled } else { none };
+        sampled.iter().map(|&rank| place(rank)).for_each(|(word, bit)| filter[word] |= bit);
+        move |peer| filter[place(peer).0] & place(peer).1 != 0
     }
 
     #[inline]

@@ -36,9 +36,8 @@ impl<'a> Watcher<'a> {
     pub fn read(&mut self, batch: &Batch) {
         let sampling = &self.spec.sampling;
         self.channels.truncate(if batch.begins_chunk { 0 } else { usize::MAX });
-        let routes = batch.routes[self.channels.len()..].iter();
-        self.channels
-            .extend(routes.map(|it| sampling.seeks(it.peer).then(|| Keys::of(it.channel))));
+        let (routes, seeks) = (batch.routes[self.channels.len()..].iter(), sampling.seeker());
+        self.channels.extend(routes.map(|it| seeks(it.peer).then(|| Keys::of(it.channel))));
         for (index, half) in batch.halves.iter().enumerate() {
             if self.channels[half.route as usize]
                 .is_some_and(|it| sampling.has_key(it.key(half.number)))

@@ -22,13 +22,17 @@ impl Ends {
         // Both counts share a word, so that a call takes one addition.
         let word = |kind: &Kind| u64::from(kind.closes) << 32 | u64::from(kind.opens);
         let words: Vec<_> = batch.kinds.items.iter().map(word).collect();
-        let (mut sums, mut most) = (0, 0);
-        self.all.resize(batch.kind.len(), [0; 2]);
-        for (end, &kind) in self.all.iter_mut().zip(&batch.kind) {
-            (sums, most) = (sums + words[kind as usize], most.max(words[kind as usize]));
-            *end = [sums as u32, (sums >> 32) as u32];
+        let (mut sums, words) = (0, words.as_slice());
+        self.all.clear();
+        self.all.extend(batch.kind.iter().map(move |&kind| {
+            sums += words[kind as usize];
+            [sums as u32, (sums >> 32) as u32]
+        }));
+        // A kind may be listed that no call has.
+        if batch.kinds.items.iter().any(|kind| kind.closes > self.most_closes) {
+            let closes = batch.kind.iter().map(|&kind| (words[kind as usize] >> 32) as u32);
+            self.most_closes = closes.fold(self.most_closes, u32::max);
         }
-        self.most_closes = self.most_closes.max((most >> 32) as u32);
         self.all.last().copied().unwrap_or_default()
     }
 }

@@ -4,6 +4,7 @@
 //! Whatever `decode` returns has columns of one length, indices in range, and times that are in
 //! order and within [`MAX_TIME`].
 
+mod columns;
 mod shapes;
 mod times;
 
@@ -11,12 +12,17 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use zstd::bulk::{Compressor, Decompressor};
 
 use self::times::Code;
-use crate::{ChunkBody, Nanos, Notes, Op, Part, RegionKey, Step, with_newer_instructions};
+use crate::{ChunkBody, Nanos, Notes, Op, Part, RegionKey, Shape, Step, with_newer_instructions};
 
-const VERSION: u8 = 2;
+/// The version of a chunk that lists its shapes, and of one that has them in columns.
+const LISTED: u8 = 2;
+const IN_COLUMNS: u8 = 3;
+/// A chunk with more shapes has them in columns.
+const FEW_SHAPES: usize = 1 << 8;
 const ZSTD_LEVEL: i32 = 1;
 
 /// The most events in one chunk.
@@ -32,7 +38,7 @@ const MAX_FIRST_EVENT: u64 = 1 << 48;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
-    #[error("the chunk has format version {0}, and this release reads version {VERSION}")]
+    #[error("the chunk has format version {0}, and this release reads {LISTED} and {IN_COLUMNS}")]
     Version(u8),
     #[error("the chunk is damaged: {0}")]
     Damaged(&'static str),
@@ -65,19 +71,6 @@ pub(crate) struct Columns<'a> {
     pub lengths_ns: Vec<u64>,
 }
 
-/// All of a chunk but its times. The sequence of shapes follows it.
-#[derive(Serialize)]
-struct Outline<'a> {
-    notes: &'a Notes,
-    first_event: u64,
-    origin: Nanos,
-    shapes: Vec<ShapeRef<'a>>,
-    steps: Vec<(Step, u32)>,
-    /// One for each shape, or none if every value is 0.
-    gap_codes: Vec<Code>,
-    length_codes: Vec<Code>,
-}
-
 thread_local! {
     // Making a context costs as much as coding a small chunk.
     static COMPRESSOR: RefCell<Compressor<'static>> =
@@ -89,26 +82,48 @@ fn has_narrow_indices(shapes: usize) -> bool {
     shapes <= 1 << 8
 }
 
+fn append(value: &impl Serialize, out: &mut Vec<u8>) {
+    *out = postcard::to_extend(value, std::mem::take(out)).expect("an outline serialises");
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
 pub(crate) fn encode(columns: Columns<'_>) -> Result<Bytes, TooLarge> {
     let Columns { notes, first_event, origin, shapes, steps, shape, gaps_ns, lengths_ns } = columns;
     let gap_codes = times::fit(&gaps_ns, shape, shapes.len());
     let length_codes = times::fit(&lengths_ns, shape, shapes.len());
-    let outline = Outline { notes, first_event, origin, shapes, steps, gap_codes, length_codes };
-    let mut plain = postcard::to_stdvec(&outline).expect("an outline serialises");
-    if has_narrow_indices(outline.shapes.len()) {
-        plain.extend(shape.iter().map(|&index| index as u8));
+    let parts: usize = shapes.iter().map(|shape| shape.parts.len()).sum();
+    let has_columns = shapes.len() > FEW_SHAPES && parts <= columns::MAX_PARTS;
+    let mut plain = Vec::new();
+    append(&(notes, first_event, origin), &mut plain);
+    if has_columns {
+        columns::write_shapes(&shapes, &mut plain);
+        append(&steps, &mut plain);
+        columns::write_codes(&gap_codes, &mut plain);
+        columns::write_codes(&length_codes, &mut plain);
+        columns::write_sequence(shape, &mut plain);
     } else {
-        plain.extend(shape.iter().flat_map(|index| index.to_le_bytes()));
+        append(&(&shapes, steps, &gap_codes, &length_codes), &mut plain);
+        if has_narrow_indices(shapes.len()) {
+            plain.extend(shape.iter().map(|&index| index as u8));
+        } else {
+            plain.extend(shape.iter().flat_map(|index| index.to_le_bytes()));
+        }
     }
     if plain.len() > MAX_OUTLINE_BYTES {
         return Err(TooLarge(plain.len()));
     }
     let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&plain));
     let packed = packed.expect("compressing in memory succeeds");
-    let gaps = times::write(&gaps_ns, shape, &outline.gap_codes);
-    let lengths = times::write(&lengths_ns, shape, &outline.length_codes);
+    let gaps = times::write(&gaps_ns, shape, &gap_codes);
+    let lengths = times::write(&lengths_ns, shape, &length_codes);
     let sizes = [plain.len(), packed.len(), gaps.len()].map(|size| size as u32);
-    let head = postcard::to_stdvec(&(VERSION, sizes)).expect("numbers serialise");
+    let version = if has_columns { IN_COLUMNS } else { LISTED };
+    let head = postcard::to_stdvec(&(version, sizes)).expect("numbers serialise");
     Ok([head, packed, gaps, lengths].concat().into())
 }
 
@@ -124,7 +139,7 @@ pub(crate) fn decode(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeErr
 fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError> {
     use DecodeError::Damaged;
     let (&version, rest) = bytes.split_first().ok_or(Damaged("it is empty"))?;
-    if version != VERSION {
+    if version != LISTED && version != IN_COLUMNS {
         return Err(DecodeError::Version(version));
     }
     let (sizes, rest) =
@@ -140,28 +155,28 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
     if size.ok() != Some(plain_bytes) {
         return Err(Damaged("it does not decompress"));
     }
-    const UNPARSED: DecodeError = Damaged("its outline does not parse");
-    let ((notes, first_event, origin), mut rest) =
-        postcard::take_from_bytes::<(Notes, u64, Nanos)>(&plain).or(Err(UNPARSED))?;
-    shapes::read(&mut rest, &mut body.shapes).ok_or(UNPARSED)?;
-    let ((steps, gap_codes, length_codes), sequence) =
-        postcard::take_from_bytes::<(Vec<(Step, u32)>, Vec<Code>, Vec<Code>)>(rest)
-            .or(Err(UNPARSED))?;
+    let mut sequence = plain.as_slice();
+    let (head, (steps, gap_codes, length_codes)) =
+        read_outline(version, &mut sequence, &mut body.shapes)
+            .ok_or(Damaged("its outline does not parse"))?;
+    let (notes, first_event, origin) = head;
     let shapes = &body.shapes;
     let events: u64 = steps.iter().map(|&(_, events)| u64::from(events)).sum();
     let index_bytes = if has_narrow_indices(shapes.len()) { 1 } else { 2 };
     if events > MAX_CHUNK_EVENTS as u64 || first_event > MAX_FIRST_EVENT {
         return Err(Damaged("it has too many events"));
     }
-    if sequence.len() != events as usize * index_bytes {
-        return Err(Damaged("its columns differ in length"));
-    }
     body.step.clear();
     for (step, events) in steps {
         body.step.extend(std::iter::repeat_n(step, events as usize));
     }
     body.shape.clear();
-    if index_bytes == 1 {
+    const UNEVEN: DecodeError = Damaged("its columns differ in length");
+    if version == IN_COLUMNS {
+        columns::read_sequence(sequence, events as usize, &mut body.shape).ok_or(UNEVEN)?;
+    } else if sequence.len() != events as usize * index_bytes {
+        return Err(UNEVEN);
+    } else if index_bytes == 1 {
         body.shape.extend(sequence.iter().map(|&index| u32::from(index)));
     } else {
         let pairs = sequence.as_chunks().0.iter();
@@ -179,6 +194,21 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
     accumulate(origin, &mut body.start, &mut body.end)?;
     (body.notes, body.first_event) = (notes, first_event);
     Ok(())
+}
+
+/// What an outline has before its shapes, and between them and their sequence.
+type Outline = ((Notes, u64, Nanos), (Vec<(Step, u32)>, Vec<Code>, Vec<Code>));
+
+#[inline(always)]
+fn read_outline(version: u8, bytes: &mut &[u8], shapes: &mut Vec<Shape>) -> Option<Outline> {
+    let head = take(bytes)?;
+    if version == LISTED {
+        shapes::read(bytes, shapes)?;
+        return Some((head, take(bytes)?));
+    }
+    columns::read_shapes(bytes, shapes)?;
+    let (steps, gap_codes) = (take(bytes)?, columns::read_codes(bytes, shapes.len())?);
+    Some((head, (steps, gap_codes, columns::read_codes(bytes, shapes.len())?)))
 }
 
 /// Turns gaps and lengths, none of them negative, into starts and ends. No gaps stand for zeros.

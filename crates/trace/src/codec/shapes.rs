@@ -1,6 +1,6 @@
 //! Reads a chunk's shapes, as postcard wrote them.
 //!
-//! An irregular job has nearly as many shapes as events. This takes a third of the time of the
+//! This takes a third of the time of the
 //! derived code, and keeps the memory of the shapes before.
 
 use std::sync::LazyLock;
@@ -12,6 +12,7 @@ use crate::{CommId, Op, Part, PartKind, RankId, RegionKey, Shape};
 
 /// A list of parts keeps room for this many beyond its own.
 const SPARE_PARTS: usize = 16;
+const BLANK: Part = Part::new(PartKind::Send);
 
 /// By byte, the variant that it stands for by itself.
 struct Variants {
@@ -26,23 +27,34 @@ static VARIANTS: LazyLock<Variants> = LazyLock::new(|| Variants {
 
 pub(super) fn read(bytes: &mut &[u8], shapes: &mut Vec<Shape>) -> Option<()> {
     let (mut rest, Variants { ops, kinds }) = (*bytes, &*VARIANTS);
-    let blank = || Shape { op: Op::Compute, region: RegionKey::NONE, parts: SmallVec::new() };
-    shapes.resize_with(length(&mut rest)?, blank);
-    for Shape { op, region, parts } in shapes {
-        (*op, region.0) = (listed(&mut rest, ops)?, number(&mut rest)?);
-        let count = length(&mut rest)?;
-        if parts.len() != count {
-            if !(count..=count + SPARE_PARTS).contains(&parts.capacity()) {
-                *parts = SmallVec::with_capacity(count);
-            }
-            parts.resize(count, Part::new(PartKind::Send));
-        }
-        for part in parts {
+    resize(shapes, length(&mut rest)?);
+    for shape in shapes {
+        (shape.op, shape.region.0) = (listed(&mut rest, ops)?, number(&mut rest)?);
+        for part in resize_parts(shape, length(&mut rest)?) {
             read_part(&mut rest, kinds, part)?;
         }
     }
     *bytes = rest;
     Some(())
+}
+
+/// Leaves so many shapes, whose contents mean nothing.
+pub(super) fn resize(shapes: &mut Vec<Shape>, count: usize) {
+    let blank = || Shape { op: Op::Compute, region: RegionKey::NONE, parts: [BLANK].into() };
+    shapes.resize_with(count, blank);
+}
+
+/// The same for a shape's parts.
+#[inline(always)]
+pub(super) fn resize_parts(Shape { parts, .. }: &mut Shape, count: usize) -> &mut [Part] {
+    if parts.len() != count {
+        if !(count..=count + SPARE_PARTS).contains(&parts.capacity()) {
+            *parts = SmallVec::with_capacity(count);
+        }
+        parts.truncate(count);
+        (parts.len()..count).for_each(|_| parts.push(BLANK));
+    }
+    parts
 }
 
 #[inline(always)]

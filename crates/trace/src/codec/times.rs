@@ -18,8 +18,8 @@ const MAX_ORDER: u8 = 62;
 /// the bits below its highest. Bits fill bytes from the low end.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Code {
-    least_ns: u64,
-    order: u8,
+    pub least_ns: u64,
+    pub order: u8,
 }
 
 /// A code for each shape, or none if there are no values.

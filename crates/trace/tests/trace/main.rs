@@ -119,6 +119,56 @@ proptest! {
     }
 }
 
+/// Events whose shapes differ in every field, with so many parts each.
+fn irregular(events: u64, parts: u64) -> ChunkBody {
+    let mut body = ChunkBody::default();
+    for n in 0..events {
+        let part = |at: u64| Part {
+            peer: if n % 7 == 0 { RankId::NONE } else { RankId((n * 977) as u32) },
+            tag: [i32::MIN, -1, n as i32, i32::MAX][n as usize % 4],
+            comm: CommId(n % 3),
+            bytes: u64::MAX >> (n % 64),
+            request: (n % 5 > 0).then_some(at.wrapping_sub(n << (n % 64))),
+            ..Part::new(PartKind::Send)
+        };
+        let (op, parts) = (Op::Start, (0..parts).map(part).collect());
+        body.shapes.push(Shape { op, region: RegionKey(n / 2), parts });
+        for shape in [n, n / 3] {
+            let now_ns = 100 * body.len() as i64;
+            body.shape.push(shape as u32);
+            body.step.push(Step(n as u32 / 100));
+            body.start.push(Nanos(now_ns + n as i64 % 9));
+            body.end.push(Nanos(now_ns + 10 + n as i64 % 89));
+        }
+    }
+    body
+}
+
+#[test]
+fn many_shapes_are_columns_unless_their_parts_are_too_many_for_that() {
+    let mut decoded = ChunkBody::default();
+    for (shapes, parts, version) in [(256, 1, 2), (300, 2, 3), (300, 300, 2), (257, 1, 3)] {
+        let body = irregular(shapes, parts);
+        let bytes = body.encode();
+        decoded.decode_from(&bytes).unwrap();
+        assert_eq!((bytes[0], &decoded.shapes), (version, &body.shapes));
+        assert!(decoded.events().eq(body.events()));
+    }
+}
+
+#[test]
+fn damaged_columns_give_an_error_or_a_sound_chunk() {
+    let (good, mut size) = (irregular(260, 1).encode(), 0);
+    with_outline(&good, |outline| size = outline.len());
+    for place in 0..size {
+        let byte = [0, 1, 9, 0x80, 0xff][place % 5];
+        check_if_accepted(&with_outline(&good, |outline| outline[place] = byte));
+    }
+    for length in (0..size).step_by(7) {
+        assert!(ChunkBody::decode(&with_outline(&good, |it| it.truncate(length))).is_err());
+    }
+}
+
 fn event(parts: &[Part], start_ns: i64, end_ns: i64) -> Event<'_> {
     let (start, end) = (Nanos(start_ns), Nanos(end_ns));
     Event { op: Op::Wait, region: RegionKey::NONE, parts, step: Step(0), start, end }
