@@ -1,5 +1,6 @@
 //! Whole runs by seed, in virtual time. `RIPPLECAST_TEST_SEEDS` sets how many seeds each test takes.
 
+mod copies;
 mod relay;
 mod world;
 

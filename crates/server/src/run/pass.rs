@@ -191,6 +191,7 @@ impl<'a> Pass<'a> {
     }
 
     fn replan(&mut self) -> Result<(), ApiError> {
+        self.tasks.scheduler.handle_company(self.leader.runs() as u32 - 1);
         let workers = self.leader.workers(&self.shape)?;
         if workers != self.workers || !self.knows_speeds {
             self.groups = self

@@ -1,11 +1,10 @@
 //! Hands out one pass over the windows as tasks, and replaces those that fail or straggle.
 //!
-//! Every window is accepted from exactly one task, and is in at most two at once. A backup takes
-//! only a worker group that has nothing else to do, so it cannot add to a backlog.
-//!
-//! A group takes its own windows first, then those that it has copies of, and last any others.
+//! Every window is accepted from exactly one task, and is in at most two at once.
 
-use std::cmp::Reverse;
+mod backups;
+mod taking;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -15,14 +14,10 @@ use ripplecast_trace::ServerId;
 use crate::queue::WorkQueue;
 use crate::{Backoff, Limits, Sizes, Window};
 
-/// A task straggles once it has taken this many times the usual time.
-const STRAGGLER_FACTOR: f64 = 2.;
+/// A group that lacks a task's data is not used before it, or the task, has waited this long.
 const LEAST_STRAGGLE: Duration = Duration::from_millis(250);
-/// The same for a group that has the task's data, and so takes nobody else's time.
-const LEAST_STRAGGLE_NEARBY: Duration = Duration::from_millis(60);
-/// Sending data costs its holder much of what the task would. So windows that have two holders go
-/// to a third group only if theirs have this much left to do, or once it has long been idle.
-const LEAST_BACKLOG: Duration = Duration::from_millis(500);
+/// The waits before tiles cross the network grow with the number of jobs, up to this many times.
+const MOST_PATIENCE: u32 = 4;
 /// After so many failures, windows go to one server by itself.
 const SHARED_TRIES: u32 = 3;
 /// From the second failure on: a fault that lasts should not be tried against at full speed.
@@ -84,14 +79,6 @@ struct Held {
     copies: Vec<Range<usize>>,
 }
 
-/// Where a group looks for its next task.
-#[derive(Clone, Copy)]
-enum Source {
-    Home,
-    Copies,
-    Afar,
-}
-
 struct Running {
     pieces: Range<usize>,
     events: u64,
@@ -99,14 +86,17 @@ struct Running {
     head: ServerId,
     servers: Vec<ServerId>,
     since: Instant,
-    /// The other task with the same windows.
-    twin: Option<u32>,
+    /// The other tasks with some of its windows: its backups, or the one that it backs up.
+    twins: Vec<u32>,
 }
 
 pub struct Scheduler {
     queue: WorkQueue,
     all_events: u64,
+    least_events: u64,
     most_events: u64,
+    /// How many times as long it waits before tiles cross the network.
+    patience: u32,
     groups: Vec<WorkerGroup>,
     /// By group.
     held: Vec<Held>,
@@ -114,6 +104,8 @@ pub struct Scheduler {
     unshared: Vec<Range<usize>>,
     /// By head: since when a group has had no task.
     idle: BTreeMap<ServerId, Instant>,
+    /// By head: the events of its finished tasks.
+    finished: BTreeMap<ServerId, u64>,
     is_one_server: bool,
     crowded_until: Option<Instant>,
     recent_failures: VecDeque<Instant>,
@@ -149,20 +141,19 @@ impl Scheduler {
         sizes: Sizes,
         groups: Vec<WorkerGroup>,
     ) -> Self {
-        let events = |own: &Range<u32>| -> u64 {
-            windows[own.start as usize..own.end as usize].iter().map(|it| it.events).sum()
-        };
         let copies = groups.iter().flat_map(|group| &group.copies);
-        let copies = copies.filter(|own| 2 * events(own) > sizes.least);
         let edges = groups.iter().map(|it| &it.home).chain(copies).map(|own| own.start).collect();
         let mut scheduler = Self {
             queue: WorkQueue::new(windows, done, sizes, [&edges, starts]),
             all_events: windows.iter().map(|window| window.events).sum(),
+            least_events: sizes.least,
             most_events: sizes.most.max(1),
+            patience: 1,
             groups: Vec::new(),
             held: Vec::new(),
             unshared: Vec::new(),
             idle: BTreeMap::new(),
+            finished: BTreeMap::new(),
             is_one_server: false,
             crowded_until: None,
             recent_failures: VecDeque::new(),
@@ -206,7 +197,7 @@ impl Scheduler {
             self.held.iter().partition(|it| it.parts.is_empty());
         self.unshared = plain.iter().map(|own| own.home.clone()).collect();
         shared.extend(plain.iter().chain(&copied).map(|own| own.home.clone()));
-        self.unshared.extend(gaps(shared, self.queue.pieces.len()));
+        self.unshared.extend(gaps(shared, 0..self.queue.pieces.len()));
         (self.groups, self.has_news) = (groups, true);
     }
 
@@ -214,6 +205,11 @@ impl Scheduler {
     pub fn handle_start(&mut self, window: u32) {
         self.queue.within(&(window..window + 1)).for_each(|at| self.queue.free(at));
         self.has_news = true;
+    }
+
+    /// So many other jobs share the servers, so a group with no task of this one is seldom idle.
+    pub fn handle_company(&mut self, others: u32) {
+        self.patience = (others + 1).min(MOST_PATIENCE);
     }
 
     /// For a while, tasks put up with slow peers and with longer silences.
@@ -224,26 +220,30 @@ impl Scheduler {
     /// Says whether the result counts. That of a task that was cancelled does not.
     pub fn handle_success(&mut self, now: Instant, id: u32) -> bool {
         let Some(task) = self.remove(id) else { return false };
-        if let Some(twin) = task.twin {
-            self.remove(twin);
+        // A straggler is cancelled by one of its backups. The others go on, and cover what is left.
+        for &twin in &task.twins {
+            let twin_task = self.remove(twin).expect("twins are running");
             self.actions.push_back(Action::Cancel(twin));
+            let left = self.uncovered(&twin_task, Some(&task.pieces));
+            left.into_iter().for_each(|pieces| self.queue.put_back(pieces));
         }
         let pace = (now - task.since).as_secs_f64() / task.events.max(1) as f64;
         self.paces.insert(self.paces.partition_point(|&other| other < pace), pace);
+        *self.finished.entry(task.head).or_default() += task.events;
         self.queue.finish(task.pieces);
         true
     }
 
     pub fn handle_failure(&mut self, now: Instant, id: u32) {
-        let Some(Running { pieces, twin, .. }) = self.remove(id) else { return };
+        let Some(task) = self.remove(id) else { return };
         self.actions.push_back(Action::Cancel(id));
         while self.recent_failures.pop_front_if(|at| now - *at > FAILURES_COUNT_FOR).is_some() {}
         self.recent_failures.push_back(now);
         if self.recent_failures.len() as u64 > 2 * self.slots() + 3 {
             self.handle_crowding(now);
         }
-        self.queue.pieces[pieces.clone()].iter_mut().for_each(|piece| piece.failures += 1);
-        if twin.is_none() {
+        self.queue.pieces[task.pieces.clone()].iter_mut().for_each(|piece| piece.failures += 1);
+        for pieces in self.uncovered(&task, None) {
             let earlier = self.failures(&pieces).checked_sub(2);
             let pause = earlier.map_or(Duration::ZERO, |pauses| RETRIES.after(pauses));
             self.resting.insert((now + pause, pieces.start, pieces.end));
@@ -290,96 +290,10 @@ impl Scheduler {
         self.queue.pieces[pieces.clone()].iter().map(|piece| piece.failures).max().unwrap_or(0)
     }
 
-    fn fill_slots(&mut self, now: Instant) {
-        if !self.queue.has_ready() {
-            return;
-        }
-        let slots = self.slots();
-        let has_room = |&group: &usize| self.tasks_of(group).len() < self.groups[group].slots;
-        let free: Vec<usize> = (0..self.groups.len()).filter(has_room).collect();
-        let most_slots = free.iter().map(|&group| self.groups[group].slots).max().unwrap_or(0);
-        // What no group may take from afar is the same for all of them.
-        let mut is_any_left = [true; 2];
-        for source in [Source::Home, Source::Copies, Source::Afar] {
-            for (slot, &group) in
-                (0..most_slots).flat_map(|slot| free.iter().map(move |it| (slot, it)))
-            {
-                if self.tasks_of(group).len() > slot || slot >= self.groups[group].slots {
-                    continue;
-                }
-                let events = self.portion(slots);
-                let pieces = match source {
-                    Source::Home => self.take_own(group, events),
-                    Source::Copies => self.take_copied(group, events),
-                    Source::Afar => {
-                        let is_bored = self.has_long_been_idle(now, group);
-                        let is_any_left = &mut is_any_left[usize::from(is_bored)];
-                        let pieces =
-                            is_any_left.then(|| self.take_afar(is_bored, events)).flatten();
-                        *is_any_left = pieces.is_some();
-                        pieces
-                    }
-                };
-                if let Some(pieces) = pieces {
-                    self.start(now, group, pieces, None);
-                }
-            }
-        }
-    }
-
-    fn fullest<'a>(&self, of: impl IntoIterator<Item = &'a Range<usize>>) -> Option<Range<usize>> {
-        let sized = of.into_iter().map(|part| (self.queue.ready_events(part), part));
-        let ready = sized.filter(|(_, part)| self.queue.has_ready_in(part));
-        ready.max_by_key(|&(events, part)| (events, Reverse(part.start))).map(|it| it.1.clone())
-    }
-
-    /// Where others have copies, each is left something to take until the end.
-    fn take_own(&mut self, group: usize, events: u64) -> Option<Range<usize>> {
-        let Held { home, parts, .. } = &self.held[group];
-        if parts.is_empty() {
-            let mut parts = self.idle_parts(group).into_iter().chain([home.clone()]);
-            return parts.find_map(|part| self.queue.take_first(part, events));
-        }
-        let share = self.queue.ready_events(home) / (self.groups[group].slots as u64 + 1);
-        let part = self.fullest(parts)?;
-        let share = share.min(self.queue.ready_events(&part) * 2 / 3);
-        self.queue.take_first(part, share.min(self.most_events))
-    }
-
-    /// It takes from the home that is furthest behind, and only what it can start on soon.
-    fn take_copied(&mut self, group: usize, events: u64) -> Option<Range<usize>> {
-        if 2 * self.tasks_of(group).len() >= self.groups[group].slots {
-            return None;
-        }
-        let backlog = |copy: &&Range<usize>| {
-            let home = self.held.iter().map(|own| &own.home).find(|it| it.contains(&copy.start));
-            home.map_or(u64::MAX, |home| self.queue.ready_events(home))
-        };
-        let copies = self.held[group].copies.iter().filter(|copy| self.queue.has_ready_in(copy));
-        let part = copies.max_by_key(backlog)?.clone();
-        let events = events.max(self.queue.ready_events(&part) / 2).min(self.most_events);
-        self.queue.take_last(part, events)
-    }
-
-    fn take_afar(&mut self, is_bored: bool, events: u64) -> Option<Range<usize>> {
-        let pace = self.usual_pace().unwrap_or(0.);
-        let is_far_behind = |(held, group): &(&Held, &WorkerGroup)| {
-            let each = self.queue.ready_events(&held.home) / group.slots as u64;
-            is_bored || pace * each as f64 > LEAST_BACKLOG.as_secs_f64()
-        };
-        let behind = self.held.iter().zip(&self.groups).filter(is_far_behind);
-        let part = self.fullest(self.unshared.iter().chain(behind.map(|(held, _)| &held.home)));
-        let part = part.or(is_bored.then_some(0..self.queue.pieces.len()))?;
-        self.queue.take_last(part, events)
-    }
-
-    /// If it is idle, but not yet for long, the scheduler looks again when it is.
-    fn has_long_been_idle(&mut self, now: Instant, group: usize) -> bool {
-        if !self.tasks_of(group).is_empty() {
-            return false;
-        }
-        let due = *self.idle.entry(self.groups[group].servers[0]).or_insert(now) + LEAST_STRAGGLE;
-        self.is_due(now, due)
+    /// The pieces of a task that has ended which none of its twins has, and which are not `done`.
+    fn uncovered(&self, task: &Running, done: Option<&Range<usize>>) -> Vec<Range<usize>> {
+        let twins = task.twins.iter().map(|twin| &self.running[twin].pieces);
+        gaps(twins.chain(done).cloned().collect(), task.pieces.clone())
     }
 
     fn is_due(&mut self, now: Instant, due: Instant) -> bool {
@@ -392,55 +306,6 @@ impl Scheduler {
     /// Seconds for each event, from a task's start to its result.
     fn usual_pace(&self) -> Option<f64> {
         self.paces.get(self.paces.len() / 2).copied()
-    }
-
-    /// Of one part of a group's home for each slot, those where it has no task. Tasks far apart in
-    /// time have their busy ranks in different partitions, and so even each other out.
-    fn idle_parts(&self, group: usize) -> Vec<Range<usize>> {
-        let WorkerGroup { home, slots, .. } = &self.groups[group];
-        let bound = |slot: usize| home.start + (home.len() * slot / slots) as u32;
-        let parts = (0..*slots).map(|slot| self.queue.within(&(bound(slot)..bound(slot + 1))));
-        let starts = self.tasks_of(group).iter().map(|id| self.running[id].pieces.start);
-        parts.filter(|part| !starts.clone().any(|start| part.contains(&start))).collect()
-    }
-
-    /// How many events the next task should have. The first are small, to learn who is slow, and so
-    /// are the last, so that the groups end together.
-    fn portion(&self, slots: u64) -> u64 {
-        if self.is_one_server {
-            // As many for each slot, with room for the last piece, so that no remainder is left.
-            let count = slots * self.all_events.div_ceil(slots * self.most_events).max(1);
-            return self.all_events / count + self.all_events / count / 8;
-        }
-        let wanted = if self.paces.is_empty() { 0 } else { self.queue.untaken_events / slots };
-        wanted.min(self.most_events)
-    }
-
-    fn back_up_stragglers(&mut self, now: Instant) {
-        let is_idle = |&group: &usize| self.tasks_of(group).is_empty();
-        let idle = Vec::from_iter((0..self.groups.len()).filter(is_idle));
-        let Some(pace) = self.usual_pace().filter(|_| !idle.is_empty()) else { return };
-        let single = self.running.iter().filter(|(_, task)| task.twin.is_none());
-        let single = Vec::from_iter(single.map(|(&id, task)| (id, task.since, task.events)));
-        for (least, is_nearby) in [(LEAST_STRAGGLE_NEARBY, true), (LEAST_STRAGGLE, false)] {
-            for &(id, since, events) in &single {
-                let allowed = Duration::from_secs_f64(STRAGGLER_FACTOR * pace * events as f64);
-                if !self.is_due(now, since + allowed.max(least)) {
-                    continue;
-                }
-                let task = &self.running[&id];
-                let may_help = |&&group: &&usize| {
-                    let (Held { home, copies, .. }, own) = (&self.held[group], &self.groups[group]);
-                    let mut held = copies.iter().chain([home]);
-                    self.tasks_of(group).is_empty()
-                        && !task.servers.iter().any(|it| own.servers.contains(it))
-                        && (!is_nearby || held.any(|own| own.contains(&task.pieces.start)))
-                };
-                if let Some(&group) = idle.iter().find(may_help).filter(|_| task.twin.is_none()) {
-                    self.start(now, group, task.pieces.clone(), Some(id));
-                }
-            }
-        }
     }
 
     fn start(&mut self, now: Instant, group: usize, pieces: Range<usize>, twin: Option<u32>) {
@@ -469,31 +334,32 @@ impl Scheduler {
         let head = self.groups[group].servers[0];
         self.by_head.entry(head).or_default().push(id);
         self.idle.remove(&head);
-        self.set_twin(twin, Some(id));
-        self.running.insert(id, Running { pieces, events, head, servers, since: now, twin });
+        let twins = Vec::from_iter(twin);
+        self.change_twins(&twins, |own| own.push(id));
+        self.running.insert(id, Running { pieces, events, head, servers, since: now, twins });
     }
 
     fn remove(&mut self, id: u32) -> Option<Running> {
         let task = self.running.remove(&id)?;
         self.by_head.entry(task.head).or_default().retain(|&other| other != id);
-        self.set_twin(task.twin, None);
+        self.change_twins(&task.twins, |own| own.retain(|&other| other != id));
         self.has_news = true;
         Some(task)
     }
 
-    fn set_twin(&mut self, of: Option<u32>, twin: Option<u32>) {
-        if let Some(task) = of.and_then(|id| self.running.get_mut(&id)) {
-            task.twin = twin;
+    fn change_twins(&mut self, of: &[u32], change: impl Fn(&mut Vec<u32>)) {
+        for id in of {
+            change(&mut self.running.get_mut(id).expect("twins are running").twins);
         }
     }
 }
 
-/// The parts of `0..end` that lie in none of `ranges`.
-fn gaps(mut ranges: Vec<Range<usize>>, end: usize) -> Vec<Range<usize>> {
-    ranges.retain(|range| !range.is_empty());
+/// The parts of `whole` that lie in none of `ranges`.
+fn gaps(mut ranges: Vec<Range<usize>>, whole: Range<usize>) -> Vec<Range<usize>> {
+    ranges.retain(|range| !range.is_empty() && range.start < whole.end);
     ranges.sort_by_key(|range| range.start);
-    let (mut gaps, mut next) = (Vec::new(), 0);
-    for range in ranges.into_iter().chain(std::iter::once(end..end)) {
+    let (mut gaps, mut next) = (Vec::new(), whole.start);
+    for range in ranges.into_iter().chain(std::iter::once(whole.end..whole.end)) {
         gaps.extend((next < range.start).then_some(next..range.start));
         next = next.max(range.end);
     }

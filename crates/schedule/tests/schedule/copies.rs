@@ -1,0 +1,84 @@
+//! Four servers with homes whose thirds have copies on the three others.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use ripplecast_schedule::{Action, Scheduler, Sizes, Spread, Window, WorkerGroup};
+use ripplecast_trace::ServerId;
+
+fn scheduler(home: u32, least: u64) -> Scheduler {
+    let group = |at: u32| {
+        let start = |third| (at + 3 - third) % 4 * home + third * home / 3;
+        WorkerGroup {
+            servers: vec![ServerId(at.into())],
+            home: at * home..(at + 1) * home,
+            copies: (0..3).map(|third| start(third)..start(third) + home / 3).collect(),
+            slots: 2,
+        }
+    };
+    let windows = vec![Window { events: 1, starts_segment: true }; 4 * home as usize];
+    let sizes = Sizes { least, most: 100, longest_segment: 100 };
+    Scheduler::new(&windows, &[], sizes, (0..4).map(group).collect())
+}
+
+/// Each task that starts, with its group and windows, and those that are cancelled.
+fn actions(scheduler: &mut Scheduler, now: Instant) -> (Vec<(u32, usize, Range<u32>)>, Vec<u32>) {
+    let (mut started, mut cancelled) = (Vec::new(), Vec::new());
+    while let Some(action) = scheduler.poll_action(now) {
+        match action {
+            Action::Start(task) => {
+                let Spread::Group(group) = task.spread else { panic!("{task:?}") };
+                started.push((task.id, group, task.windows));
+            }
+            Action::Cancel(id) => cancelled.push(id),
+        }
+    }
+    (started, cancelled)
+}
+
+/// Task 0 straggles, and tasks 4 to 6 back it up.
+fn backed_up() -> (Scheduler, Instant) {
+    let (mut scheduler, begun) = (scheduler(6, 8), Instant::now());
+    let homes = vec![(0, 0, 0..6), (1, 1, 6..12), (2, 2, 12..18), (3, 3, 18..24)];
+    assert_eq!(actions(&mut scheduler, begun), (homes, vec![]));
+    (1..4).for_each(|id| assert!(scheduler.handle_success(begun + Duration::from_millis(10), id)));
+    let now = begun + Duration::from_millis(100);
+    let parts = vec![(4, 1, 0..2), (5, 2, 2..4), (6, 3, 4..6)];
+    assert_eq!(actions(&mut scheduler, now), (parts, vec![]));
+    (scheduler, now)
+}
+
+#[test]
+fn a_straggler_that_ends_first_cancels_all_its_backups() {
+    let (mut scheduler, now) = backed_up();
+    assert!(scheduler.handle_success(now, 0));
+    assert_eq!(actions(&mut scheduler, now), (vec![], vec![4, 5, 6]));
+    assert!(scheduler.is_finished() && !scheduler.handle_success(now, 4));
+}
+
+#[test]
+fn the_part_of_a_failed_backup_is_done_again_only_once_the_straggler_has_lost() {
+    let (mut scheduler, now) = backed_up();
+    scheduler.handle_failure(now, 5);
+    assert_eq!(actions(&mut scheduler, now), (vec![], vec![5]));
+    assert!(scheduler.handle_success(now, 4));
+    assert_eq!(actions(&mut scheduler, now), (vec![(7, 0, 2..4)], vec![0]));
+    assert!(!scheduler.handle_success(now, 0));
+    assert!(scheduler.handle_success(now, 6) && !scheduler.is_finished());
+    assert!(scheduler.handle_success(now, 7) && scheduler.is_finished());
+}
+
+#[test]
+fn a_slow_servers_windows_are_taken_before_the_others_have_ended_their_own() {
+    let (mut scheduler, now) = (scheduler(30, 1), Instant::now());
+    let mut order = Vec::new();
+    while order.len() < 30 {
+        for (id, group, windows) in actions(&mut scheduler, now).0 {
+            if group > 0 && scheduler.handle_success(now, id) && group == 1 {
+                order.extend(windows);
+            }
+        }
+    }
+    let first_copy = order.iter().position(|window| (0..10).contains(window)).unwrap();
+    assert!(first_copy < 10, "{order:?}");
+}
