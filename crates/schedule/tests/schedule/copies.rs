@@ -21,8 +21,11 @@ fn scheduler(home: u32, least: u64) -> Scheduler {
     Scheduler::new(&windows, &[], sizes, (0..4).map(group).collect())
 }
 
-/// Each task that starts, with its group and windows, and those that are cancelled.
-fn actions(scheduler: &mut Scheduler, now: Instant) -> (Vec<(u32, usize, Range<u32>)>, Vec<u32>) {
+/// A task, its group and its windows.
+type Started = (u32, usize, Range<u32>);
+
+/// The tasks that start, and those that are cancelled.
+fn actions(scheduler: &mut Scheduler, now: Instant) -> (Vec<Started>, Vec<u32>) {
     let (mut started, mut cancelled) = (Vec::new(), Vec::new());
     while let Some(action) = scheduler.poll_action(now) {
         match action {
