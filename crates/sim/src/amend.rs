@@ -6,15 +6,13 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
 
-use ripplecast_tile::edges::EdgeReader;
-use ripplecast_tile::packed::{self, Pack};
-use ripplecast_tile::program::{Class, Code, LANES, Mask, Preamble, lanes_of};
 use ripplecast_tile::{GraphPlan, Phase, Program, RegionId, ShardId, WindowId, WorkKind};
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
 use crate::model::{Rule, Rules};
 use crate::replay::task;
+use crate::rewrite::{Edit, Kinds, Regions, rewrite};
 use crate::scenario::changes::{Change, Times};
 use crate::scenario::select::{disjoint, overlaps};
 use crate::{Model, Probe, Replayer, SimError, Tally, Wait, run_task};
@@ -36,7 +34,7 @@ impl Activity {
     pub fn of(kind: WorkKind) -> Self {
         match kind {
             WorkKind::Compute => Self::Compute,
-            WorkKind::Fixed => Self::Away,
+            WorkKind::OffCpu | WorkKind::Tracer => Self::Away,
             _ => Self::Calls,
         }
     }
@@ -63,21 +61,24 @@ pub struct Amendment {
 }
 
 impl Amendment {
-    pub fn covers(&self, class: Class) -> bool {
-        self.activity == Activity::of(class.kind)
-            && self.region.is_none_or(|it| it == class.region)
-            && (class.kind != WorkKind::LocalCall || !matches!(self.by, Shortening::Transfers(_)))
+    fn edit(&self) -> Edit<'static> {
+        let kinds = match (self.activity, self.by) {
+            (Activity::Compute, _) => Kinds::of(WorkKind::Compute),
+            (Activity::Calls, Shortening::Transfers(_)) => Kinds::TRANSFERS.and(Kinds::EDGES),
+            (Activity::Calls, _) => Kinds::CALLS,
+            (Activity::Away, _) => Kinds::of(WorkKind::OffCpu).and(Kinds::of(WorkKind::Tracer)),
+        };
+        let (over_ns, kept, most_ns) = match self.by {
+            Shortening::Scale(kept) | Shortening::Transfers(kept) => (0, kept.min(1.), i64::MAX),
+            Shortening::Trim { over_ns, to_ns } => (over_ns as i64, 1., to_ns as i64),
+        };
+        let regions = self.region.map_or(Regions::All, Regions::One);
+        Edit { kinds, regions, over_ns, kept: kept.into(), most_ns }
     }
 
     /// What is left of a piece that it covers.
     pub fn left_ns(&self, ns: i64) -> i64 {
-        match self.by {
-            Shortening::Scale(kept) | Shortening::Transfers(kept) => {
-                (ns as f64 * f64::from(kept.min(1.))) as i64
-            }
-            Shortening::Trim { over_ns, to_ns } if ns > over_ns as i64 => ns.min(to_ns as i64),
-            Shortening::Trim { .. } => ns,
-        }
+        self.edit().left_ns(ns)
     }
 }
 
@@ -86,6 +87,8 @@ impl Amendment {
 pub struct Amendments {
     /// By rank and first phase, each with the last phase of any of its rank's up to it.
     all: Vec<(Amendment, Phase)>,
+    /// Where each rank's begin, and the last one's end.
+    firsts: Vec<u32>,
     /// For each shard, the phases in which it has any: ascending, and apart.
     reach: Vec<Vec<RangeInclusive<Phase>>>,
     has_transfers: bool,
@@ -104,30 +107,25 @@ impl Amendments {
         }
         let reach = reach.into_iter().map(disjoint).collect();
         let has_transfers = all.iter().any(|own| matches!(own.1.by, Shortening::Transfers(_)));
-        Self { all: all.into_iter().map(|(last, own)| (own, last)).collect(), reach, has_transfers }
+        let mut firsts = Vec::new();
+        (0..).zip(&all).for_each(|(at, own)| firsts.resize(own.1.rank.index() + 1, at));
+        firsts.push(all.len() as u32);
+        let all = all.into_iter().map(|(last, own)| (own, last)).collect();
+        Self { all, firsts, reach, has_transfers }
     }
 
     pub fn list(&self) -> Vec<Amendment> {
         self.all.iter().map(|(own, _)| own.clone()).collect()
     }
 
-    /// Those of a rank in a phase, in the order in which they apply.
-    pub fn of(&self, rank: RankId, phase: Phase) -> Vec<&Amendment> {
-        let end =
-            self.all.partition_point(|(own, _)| (own.rank, *own.phases.start()) <= (rank, phase));
-        let near = self.all[..end]
-            .iter()
-            .rev()
-            .take_while(|(own, last)| own.rank == rank && *last >= phase);
-        let mut found =
-            Vec::from_iter(near.map(|(own, _)| own).filter(|own| own.phases.contains(&phase)));
-        found.sort_by_key(|own| !matches!(own.by, Shortening::Trim { .. }));
-        found
-    }
-
-    /// What those of one rank and phase leave of a piece.
-    pub fn left_ns(own: &[&Amendment], class: Class, ns: i64) -> i64 {
-        own.iter().filter(|it| it.covers(class)).fold(ns, |ns, it| it.left_ns(ns))
+    /// Adds those of a rank in a phase, in the order in which they apply.
+    fn edits_of(&self, rank: RankId, phase: Phase, edits: &mut Vec<Edit<'_>>) {
+        let Some(&[first, end]) = self.firsts.get(rank.index()..rank.index() + 2) else { return };
+        let own = &self.all[first as usize..end as usize];
+        let begun = &own[..own.partition_point(|own| *own.0.phases.start() <= phase)];
+        let near = begun.iter().rev().take_while(|own| own.1 >= phase);
+        edits.extend(near.filter(|own| phase <= *own.0.phases.end()).map(|own| own.0.edit()));
+        edits.sort_by_key(|own| own.most_ns == i64::MAX);
     }
 
     pub(crate) fn reach(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
@@ -143,26 +141,18 @@ impl Amendments {
 
     /// The program of a tile with these ranks, amended.
     pub(crate) fn apply(&self, ranks: &[RankId], program: Program) -> Program {
-        rewrite(
-            (ranks, program),
-            |rank, phase| self.of(rank, phase),
-            |own, class, ns| match class {
-                Some(class) => Self::left_ns(own, class, ns),
-                None => {
-                    let each = own.iter().filter(|it| matches!(it.by, Shortening::Transfers(_)));
-                    each.fold(ns, |ns, it| it.left_ns(ns))
-                }
-            },
-            self.has_transfers,
-        )
+        let of = |rank, phase, edits: &mut _| self.edits_of(rank, phase, edits);
+        rewrite((ranks, program), of, self.has_transfers)
     }
 }
 
 impl Rule {
-    /// If it is a trim that a program can show: of what, over which length, and to which.
-    pub(crate) fn program_trim(&self) -> Option<(Activity, i64, i64)> {
+    /// The edit of a trim that a program can show.
+    pub(crate) fn program_trim(&self) -> Option<Edit<'_>> {
         let Change::Trim { of, over_ns, to_ns } = self.change else { return None };
-        Some((of.in_pieces().filter(|_| self.times == Times::Recorded)?, over_ns, to_ns))
+        let kinds = of.in_pieces().filter(|_| self.times == Times::Recorded)?;
+        let regions = Regions::Selected(&self.selection);
+        Some(Edit { kinds, regions, over_ns, kept: 1., most_ns: to_ns })
     }
 }
 
@@ -175,93 +165,20 @@ impl Rules {
         program: Program,
     ) -> Program {
         let each = self.in_shard(shard).filter_map(|(_, rule)| Some((rule, rule.program_trim()?)));
-        let trims = Vec::from_iter(each.filter(|own| own.0.reaches(plan, window)));
+        let has_any = |edit: &Edit| program.wiring.classes.iter().any(|it| edit.kinds.has(it.kind));
+        let trims =
+            Vec::from_iter(each.filter(|own| own.0.reaches(plan, window) && has_any(&own.1)));
         if trims.is_empty() {
             return program;
         }
-        let of = |rank, phase| {
+        let of = |rank, phase, edits: &mut Vec<_>| {
             let holds = |(rule, _): &&(&Rule, _)| {
                 rule.selection.has_rank(rank) && rule.selection.has_any_phase(phase, phase)
             };
-            trims.iter().filter(holds).copied().collect()
+            edits.extend(trims.iter().filter(holds).map(|own| own.1));
         };
-        rewrite(
-            (&plan.shards[shard.index()].ranks, program),
-            of,
-            |own, class, ns| {
-                own.iter().fold(ns, |ns, &(rule, (of, over_ns, to_ns))| {
-                    let is_cut = ns > over_ns
-                        && class.is_some_and(|it| {
-                            of == Activity::of(it.kind) && rule.selection.has_region(it.region)
-                        });
-                    if is_cut { to_ns } else { ns }
-                })
-            },
-            false,
-        )
+        rewrite((&plan.shards[shard.index()].ranks, program), of, false)
     }
-}
-
-/// Gives each piece of work the length that is left of it by the changes `of` its rank and phase.
-/// `with_edges`, so it does with the cost of each edge, which has no class.
-fn rewrite<T: Clone>(
-    (ranks, program): (&[RankId], Program),
-    of: impl Fn(RankId, Phase) -> Vec<T>,
-    left_of: impl Fn(&[T], Option<Class>, i64) -> i64,
-    with_edges: bool,
-) -> Program {
-    let (wiring, Preamble { link_cost_ns, mut rest, .. }) = (&*program.wiring, program.preamble());
-    let mut edges = EdgeReader { stream: &wiring.edge_stream, lowest: 0 };
-    for bundle in ranks.chunks(LANES) {
-        Pack::take(&mut rest, bundle.len() as u32);
-    }
-    let place = |rest: &[u8]| program.times.len() - rest.len();
-    let (mut times, mut copied) = (Vec::new(), 0);
-    let mut active = vec![Vec::new(); wiring.bundles() * LANES];
-    let (mut masks, mut bundle) = (vec![0 as Mask; wiring.bundles()], 0);
-    for instruction in &wiring.instructions {
-        let (code, mask) = (instruction.code, instruction.mask);
-        if code == Code::Row {
-            bundle = instruction.operand as usize;
-        }
-        if !code.has_pack() {
-            continue;
-        }
-        let (first, pack) = (place(rest), Pack::take(&mut rest, mask.count_ones()));
-        let links = (with_edges && matches!(code, Code::Edge | Code::Cut))
-            .then(|| edges.take(mask).1)
-            .filter(|_| code == Code::Edge);
-        if code == Code::Enter {
-            for (lane, at) in lanes_of(mask).zip(0..) {
-                let Some(&rank) = ranks.get(bundle * LANES + lane) else { continue };
-                let own = of(rank, Phase(pack.get(at) as u32));
-                masks[bundle] = masks[bundle] & !(1 << lane) | Mask::from(!own.is_empty()) << lane;
-                active[bundle * LANES + lane] = own;
-            }
-        } else if (code == Code::Work || links.is_some()) && mask & masks[bundle] != 0 {
-            let class = links.is_none().then(|| wiring.classes[instruction.operand as usize]);
-            let (mut values, mut changed) = ([0; LANES], false);
-            for ((lane, at), left_ns) in lanes_of(mask).zip(0..).zip(&mut values) {
-                let (ns, own) = (pack.get(at), &active[bundle * LANES + lane]);
-                let link = links.map(|own| own.of_lane(mask, lane as u32) as usize);
-                *left_ns = match link.and_then(|link| link_cost_ns.get(link)) {
-                    Some(dearest_ns) => dearest_ns - left_of(own, None, (dearest_ns - ns).max(0)),
-                    None => left_of(own, class, ns),
-                };
-                changed |= *left_ns != ns;
-            }
-            if changed {
-                times.extend_from_slice(&program.times[copied..first]);
-                packed::push(&values[..mask.count_ones() as usize], &mut times);
-                copied = place(rest);
-            }
-        }
-    }
-    if copied == 0 {
-        return program;
-    }
-    times.extend_from_slice(&program.times[copied..]);
-    Program { times: times.into(), ..program }
 }
 
 /// The waits of some consecutive windows, each after those that led to it.

@@ -7,6 +7,7 @@ use ripplecast_tile::{Phase, ShardId, WorkKind};
 use ripplecast_trace::RankId;
 
 use crate::model::{Rule, Rules};
+use crate::rewrite::Kinds;
 use crate::scenario::changes::{Change, CommKind};
 
 /// Factors have 32 bits after the point.
@@ -152,13 +153,11 @@ fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Eff
                 let slows = |own| kind.is_none_or(|kind| kind == own);
                 let slows = [CommKind::PointToPoint, CommKind::Collective].map(slows);
                 let slows_work = match class.kind {
-                    _ if kind == Some(CommKind::Residual) => {
-                        !matches!(class.kind, WorkKind::Compute | WorkKind::Fixed)
-                    }
+                    _ if kind == Some(CommKind::Residual) => Kinds::CALLS.has(class.kind),
                     WorkKind::PointToPoint | WorkKind::Poll => slows[0],
                     WorkKind::Collective => slows[1],
                     WorkKind::OtherCall => kind.is_none(),
-                    WorkKind::Compute | WorkKind::Fixed | WorkKind::LocalCall => false,
+                    _ => false,
                 };
                 for (own, slows) in edge.iter_mut().zip(slows).chain([(&mut work, slows_work)]) {
                     *own *= if slows { factor } else { 1. };

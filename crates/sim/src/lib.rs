@@ -19,6 +19,7 @@ mod outline;
 mod priced;
 mod replay;
 mod rerun;
+mod rewrite;
 mod scenario;
 mod span;
 pub mod stop;
@@ -52,7 +53,7 @@ pub use scenario::{
 pub use tolerance::LatencySearch;
 pub use totals::{RankTotals, RegionTotals, Totals, TotalsPlan};
 pub use vector::InstructionSet;
-pub use work::{Piece, Pieces, ReadTiles, Work, lanes_where};
+pub use work::{Piece, ReadTiles, Work, lanes_where};
 
 /// Goes up whenever the same trace and scenario would give another timeline.
 pub const MODEL_VERSION: u32 = 3;

@@ -1,15 +1,19 @@
 //! What each rank does between its waits, read from programs without simulating them.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_tile::packed::{PADDING, Pack};
-use ripplecast_tile::program::{Class, Code, LANES, Mask, lanes_of};
-use ripplecast_tile::{Action, Decoder, Part, Phase, Program, ShardId, Tile, WindowId, WorkKind};
+use ripplecast_tile::program::{Class, Code, Instruction, LANES, Mask, lanes_of};
+use ripplecast_tile::{
+    Action, Decoder, Part, Phase, Program, ShardId, Tile, WindowId, Wiring, WorkKind,
+};
 
 use crate::effects::HALF;
 use crate::priced::Pricing;
-use crate::{Costs, Read, Replayer, SimError};
+use crate::vector::{Vector, Vectorised, unpack};
+use crate::{Costs, InstructionSet, Read, Replayer, SimError};
 
 /// Neighbouring work of one class, with no post or wait inside it.
 /// A call's work is its residual.
@@ -23,21 +27,15 @@ pub struct Piece {
     pub ns: i64,
 }
 
-/// One piece for each lane of a bundle.
-#[derive(Clone, Debug, Default)]
-pub struct Pieces {
-    pub ns: [i64; LANES],
-    pub phases: [Phase; LANES],
-    pub windows: [WindowId; LANES],
-}
-
-/// The pieces of some of a bundle's lanes, all of one class.
+/// The pieces of some of a bundle's lanes, all of one class. The other lanes hold anything.
 #[derive(Clone, Copy, Debug)]
 pub struct Work<'a> {
     pub bundle: usize,
     pub mask: Mask,
     pub class: Class,
-    pub pieces: &'a Pieces,
+    pub window: WindowId,
+    pub ns: &'a [i64; LANES],
+    pub phases: &'a [Phase; LANES],
 }
 
 #[inline(always)]
@@ -45,27 +43,25 @@ pub fn lanes_where(holds: impl Fn(usize) -> bool) -> Mask {
     (0..LANES).fold(0, |mask, lane| mask | Mask::from(holds(lane)) << lane)
 }
 
-impl Pieces {
-    /// Takes over those of some lanes.
-    #[inline]
-    pub fn copy(&mut self, mask: Mask, from: &Self) {
-        for lane in lanes_of(mask) {
-            (self.ns[lane], self.phases[lane], self.windows[lane]) =
-                (from.ns[lane], from.phases[lane], from.windows[lane]);
-        }
-    }
-}
-
 impl Work<'_> {
-    fn each(self) -> impl Iterator<Item = Piece> {
-        let Self { bundle, mask, class, pieces: Pieces { ns, phases, windows } } = self;
+    pub fn each(self) -> impl Iterator<Item = Piece> {
+        let Self { bundle, mask, class, window, ns, phases } = self;
         lanes_of(mask).map(move |lane| Piece {
             track: bundle * LANES + lane,
-            window: windows[lane],
+            window,
             phase: phases[lane],
             class,
             ns: ns[lane],
         })
+    }
+}
+
+impl Piece {
+    #[inline(always)]
+    pub fn as_work<T>(self, take: impl FnOnce(Work<'_>) -> T) -> T {
+        let Self { track, window, phase, class, ns } = self;
+        let (bundle, mask) = (track / LANES, 1 << (track % LANES));
+        take(Work { bundle, mask, class, window, ns: &[ns; LANES], phases: &[phase; LANES] })
     }
 }
 
@@ -89,8 +85,7 @@ pub(crate) fn recorded(
     (shard, windows): (ShardId, impl Iterator<Item = u32>),
     mut take: impl FnMut(Piece),
 ) -> Result<(), SimError> {
-    let (mut decoder, mut reader) =
-        (Decoder::default(), Reader { keeps_empty: true, ..Reader::default() });
+    let (mut decoder, mut reader) = (Decoder::default(), Reader::default());
     let mut take = |work: Work<'_>| work.each().for_each(&mut take);
     for window in windows.map(WindowId) {
         reader.read(
@@ -103,57 +98,136 @@ pub(crate) fn recorded(
     Ok(())
 }
 
-/// Reads consecutive programs of a shard. A piece is held back until its rank posts, waits or does
-/// other work, so that the end of a window divides none.
+/// Reads consecutive programs of a shard. A rank's last piece in one is held back, so that the end of
+/// a window divides none.
 #[derive(Default)]
 struct Reader {
-    /// By bundle.
-    held: Vec<Held>,
-    keeps_empty: bool,
+    /// By track.
+    held: Vec<Option<Piece>>,
+    /// By bundle: the lanes that hold one, and the phases that they are in.
+    bundles: Vec<(Mask, [Phase; LANES])>,
+    /// The last wiring, and its instructions that are some lanes' last work, from the last to the first.
+    lasts: (Option<Arc<Wiring>>, Vec<(usize, Mask)>),
 }
 
-#[derive(Default)]
-struct Held {
-    pieces: Pieces,
-    /// The lanes that have one, by its class.
-    classes: Vec<(Class, Mask)>,
-    /// The lanes whose piece may go on.
-    open: Mask,
-}
-
-impl Held {
-    /// Holds new work, and hands over the pieces that it does not continue.
-    #[inline]
-    fn replace(&mut self, new: Work<'_>, take: &mut impl FnMut(Work<'_>)) {
-        let (held, mut going_on, mut alike) = (&mut self.pieces, 0, new.mask);
-        self.classes.retain_mut(|(class, mask)| {
-            let mut ended = *mask & new.mask;
-            if *class == new.class {
-                if ended & self.open != 0 {
-                    let in_phase = lanes_where(|lane| held.phases[lane] == new.pieces.phases[lane]);
-                    going_on = ended & self.open & in_phase;
-                }
-                (ended, alike) = (ended & !going_on, alike | *mask);
+/// The instructions after which some lanes neither work, post nor wait, from the last to the first.
+fn last_work(wiring: &Wiring) -> Vec<(usize, Mask)> {
+    let (mut later, mut found) = (vec![0; wiring.bundles()], Vec::new());
+    let (mut end, mut tracks) = (wiring.instructions.len(), 0);
+    while tracks < wiring.tracks
+        && let Some(row) = wiring.instructions[..end].iter().rposition(|it| it.code == Code::Row)
+    {
+        let later: &mut Mask = &mut later[wiring.instructions[row].operand as usize];
+        for (at, own) in (row..end).zip(&wiring.instructions[row..end]).rev() {
+            let new = own.mask & !*later;
+            if new != 0 && matches!(own.code, Code::Work | Code::Post | Code::Wait) {
+                found.extend((own.code == Code::Work).then_some((at, new)));
+                (*later, tracks) = (*later | new, tracks + new.count_ones());
             }
-            if ended != 0 {
-                take(Work { mask: ended, class: *class, pieces: held, ..new });
-            }
-            *mask &= !new.mask;
-            *mask != 0 && *class != new.class
-        });
-        for lane in lanes_of(going_on) {
-            if new.pieces.ns[lane] > held.ns[lane] {
-                held.windows[lane] = new.pieces.windows[lane];
-            }
-            held.ns[lane] += new.pieces.ns[lane];
         }
-        match self.classes.is_empty() && alike == new.mask && going_on == 0 {
-            true => held.clone_from(new.pieces),
-            false => held.copy(new.mask & !going_on, new.pieces),
-        }
-        self.classes.push((new.class, alike));
-        self.open |= new.mask;
+        end = row;
     }
+    found
+}
+
+/// One program on its way through a [`Reader`]. It gives whether its times were whole.
+struct Reading<'a, T> {
+    reader: &'a mut Reader,
+    window: WindowId,
+    program: &'a Program,
+    take: &'a mut T,
+}
+
+impl<T: FnMut(Work<'_>)> Vectorised for Reading<'_, T> {
+    type Output = bool;
+
+    #[inline(always)]
+    fn run<V: Vector<Word = i64>>(self) -> bool {
+        let Self { reader: Reader { held, bundles, lasts }, window, program, take } = self;
+        let (wiring, mut times) = (&*program.wiring, program.preamble().rest);
+        for first in (0..held.len()).step_by(LANES) {
+            Pack::take(&mut times, LANES.min(held.len() - first) as u32);
+        }
+        let (mut lasts, mut bundle) = (&lasts.1[..], 0);
+        for (at, &Instruction { code, mask, operand, .. }) in wiring.instructions.iter().enumerate()
+        {
+            if code == Code::Row || code == Code::Join {
+                bundle = if code == Code::Row { operand as usize } else { bundle };
+                continue;
+            }
+            let (holding, phases) = &mut bundles[bundle];
+            if code != Code::Work {
+                if *holding & mask != 0 && matches!(code, Code::Post | Code::Wait) {
+                    release((held, bundle), *holding & mask, take);
+                    *holding &= !mask;
+                }
+                if code == Code::Enter {
+                    let new = unpack::<V>(&mut times, mask).lanes().0;
+                    lanes_of(mask).for_each(|lane| phases[lane] = Phase(new[lane] as u32));
+                } else if code != Code::Post {
+                    Pack::take(&mut times, mask.count_ones());
+                }
+                continue;
+            }
+            let ns = &unpack::<V>(&mut times, mask).lanes().0;
+            let class = wiring.classes[operand as usize];
+            let (mut work, mut last) = (Work { bundle, mask, class, window, ns, phases }, 0);
+            if let Some((&(_, lanes), rest)) = lasts.split_last().filter(|own| own.0.0 == at) {
+                (last, lasts) = (lanes, rest);
+            }
+            let rare = (*holding | last) & mask;
+            if rare != 0 {
+                hold(held, Work { mask: rare, ..work }, last, take);
+                (*holding, work.mask) = (*holding & !mask | last, mask & !rare);
+            }
+            if work.mask != 0 {
+                take(work);
+            }
+        }
+        *times == PADDING
+    }
+}
+
+#[inline(never)]
+fn release(of: (&mut [Option<Piece>], usize), mask: Mask, take: &mut impl FnMut(Work<'_>)) {
+    let pieces = lanes_of(mask).filter_map(|lane| of.0.get_mut(of.1 * LANES + lane)?.take());
+    hand_over(pieces, take);
+}
+
+/// Hands over pieces of different lanes of one bundle, together where they can be.
+#[inline(never)]
+fn hand_over(pieces: impl Iterator<Item = Piece>, take: &mut impl FnMut(Work<'_>)) {
+    let (mut pieces, mut mask) = (pieces.peekable(), 0);
+    let (mut ns, mut phases) = ([0; LANES], [Phase(0); LANES]);
+    while let Some(Piece { track, window, phase, class, ns: own_ns }) = pieces.next() {
+        let (bundle, lane) = (track / LANES, track % LANES);
+        (ns[lane], phases[lane], mask) = (own_ns, phase, mask | 1 << lane);
+        if pieces.peek().is_none_or(|next| (next.class, next.window) != (class, window)) {
+            let mask = std::mem::take(&mut mask);
+            take(Work { bundle, mask, class, window, ns: &ns, phases: &phases });
+        }
+    }
+}
+
+/// Joins work to the held pieces that it continues, and holds that of the `last` lanes in turn.
+#[inline(never)]
+fn hold(held: &mut [Option<Piece>], work: Work<'_>, last: Mask, take: &mut impl FnMut(Work<'_>)) {
+    let mut ended = 0;
+    for new in work.each() {
+        let is_other = |own: Piece| (own.class, own.phase) != (new.class, new.phase);
+        ended |= Mask::from(held.get(new.track).is_some_and(|own| own.is_some_and(is_other)))
+            << (new.track % LANES);
+    }
+    release((held, work.bundle), ended, take);
+    for mut new in work.each() {
+        let Some(place) = held.get_mut(new.track) else { continue };
+        if let Some(own) = *place {
+            new.window = if new.ns > own.ns { new.window } else { own.window };
+            new.ns += own.ns;
+        }
+        *place = Some(new);
+    }
+    release((held, work.bundle), work.mask & !last, take);
 }
 
 impl Reader {
@@ -163,52 +237,20 @@ impl Reader {
         program: &Program,
         take: &mut impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
-        let (wiring, mut times) = (&*program.wiring, program.preamble().rest);
-        let tracks = wiring.tracks as usize;
-        for first in (0..tracks).step_by(LANES) {
-            Pack::take(&mut times, LANES.min(tracks - first) as u32);
+        let wiring = &program.wiring;
+        if !self.lasts.0.as_ref().is_some_and(|own| Arc::ptr_eq(own, wiring)) {
+            self.lasts = (Some(wiring.clone()), last_work(wiring));
         }
-        self.held.resize_with(wiring.bundles(), Held::default);
-        let fresh = Pieces { windows: [window; LANES], ..Pieces::default() };
-        let (mut latest, mut bundle) = (vec![fresh; wiring.bundles()], 0);
-        for instruction in &wiring.instructions {
-            let (code, mask, operand) =
-                (instruction.code, instruction.mask, instruction.operand as usize);
-            let pack = code.has_pack().then(|| Pack::take(&mut times, mask.count_ones()));
-            let values =
-                lanes_of(mask).zip(0..).filter_map(|(lane, at)| Some((lane, pack?.get(at))));
-            match code {
-                Code::Row => bundle = operand,
-                Code::Post | Code::Wait => self.held[bundle].open &= !mask,
-                Code::Enter => {
-                    values.for_each(|(lane, own)| latest[bundle].phases[lane] = Phase(own as u32))
-                }
-                Code::Work => {
-                    let (class, pieces) = (wiring.classes[operand], &mut latest[bundle]);
-                    values.for_each(|(lane, ns)| pieces.ns[lane] = ns);
-                    let mask = match class.kind {
-                        WorkKind::Compute if !self.keeps_empty => {
-                            mask & lanes_where(|lane| pieces.ns[lane] > 0)
-                        }
-                        _ => mask,
-                    };
-                    if mask != 0 {
-                        self.held[bundle].replace(Work { bundle, mask, class, pieces }, take);
-                    }
-                }
-                Code::Edge | Code::Cut | Code::Join => {}
-            }
-        }
-        if *times == PADDING {
-            Ok(())
-        } else {
-            Err(SimError::Inconsistent("a tile's times are damaged"))
-        }
+        self.held.resize(wiring.tracks as usize, None);
+        self.bundles.resize(wiring.bundles(), Default::default());
+        let is_whole =
+            InstructionSet::default().run(Reading { reader: self, window, program, take });
+        is_whole.then_some(()).ok_or(SimError::Inconsistent("a tile's times are damaged"))
     }
 
-    fn finish(self, mut take: impl FnMut(Work<'_>)) {
-        for (bundle, Held { pieces, classes, .. }) in self.held.iter().enumerate() {
-            classes.iter().for_each(|&(class, mask)| take(Work { bundle, mask, class, pieces }));
+    fn finish(mut self, mut take: impl FnMut(Work<'_>)) {
+        for (bundle, own) in self.bundles.iter().enumerate() {
+            release((&mut self.held, bundle), own.0, &mut take);
         }
     }
 }
@@ -233,7 +275,8 @@ pub(crate) fn in_tile(
 }
 
 impl Replayer {
-    /// Hands over the run's work, before noise, in some windows of one shard.
+    /// Hands over the run's work, before noise, in some windows of one shard. `take` is compiled for the
+    /// processor's vectors as far as it is `#[inline(always)]`.
     pub fn work(
         &self,
         (shard, windows): (ShardId, Range<u32>),

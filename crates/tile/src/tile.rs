@@ -148,19 +148,22 @@ pub enum WorkKind {
     Collective,
     /// Any other MPI call that may move data.
     OtherCall,
-    /// Time that is not the program's: the tracer's, or time off the processor.
-    Fixed,
+    /// Time off the processor.
+    OffCpu,
     /// An MPI call that is no communication, such as `MPI_Init`, `MPI_Finalize` or `MPI_Pack`.
     LocalCall,
     /// A test or a probe. It is point-to-point, and what lies between two may be only a pause.
     Poll,
+    /// The tracer's own time.
+    Tracer,
 }
 
 impl WorkKind {
     pub fn of(op: Op) -> Self {
         match op {
             Op::Compute => Self::Compute,
-            Op::Flush | Op::OffCpu(_) => Self::Fixed,
+            Op::Flush => Self::Tracer,
+            Op::OffCpu(_) => Self::OffCpu,
             Op::Other | Op::Unmodelled(ripplecast_trace::Unmodelled::FileIo) => Self::LocalCall,
             Op::Unmodelled(_) | Op::Resume => Self::OtherCall,
             Op::Collective(_) | Op::Icollective(_) | Op::Named(_) => Self::Collective,

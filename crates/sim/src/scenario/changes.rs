@@ -2,11 +2,14 @@
 
 use ripplecast_tile::{LogGps, Network};
 
+use ripplecast_tile::WorkKind;
+
 use super::clause::{Reader, missing};
 use super::select::Selector;
 use super::units::{self, duration_ns, length_ns, percent, whole};
 use super::{Costs, NoiseClock, Scenario, ScenarioError, detours, refuse};
 use crate::noise::{Pattern, Sharing};
+use crate::rewrite::Kinds;
 
 const DEFAULT_DETOUR_NS: i64 = 1_000_000;
 const LEAST_DETOUR_NS: i64 = 1_000;
@@ -42,11 +45,13 @@ pub(crate) enum Trimmed {
 
 impl Trimmed {
     /// Whose pieces it cuts, if those are the pieces of work that a program holds.
-    pub fn in_pieces(self) -> Option<crate::Activity> {
+    pub fn in_pieces(self) -> Option<Kinds> {
         match self {
-            Self::Work => Some(crate::Activity::Compute),
-            Self::Calls => Some(crate::Activity::Calls),
-            _ => None,
+            Self::Work => Some(Kinds::of(WorkKind::Compute)),
+            Self::Calls => Some(Kinds::CALLS),
+            Self::Tracer => Some(Kinds::of(WorkKind::Tracer)),
+            Self::OffCpu => Some(Kinds::of(WorkKind::OffCpu)),
+            Self::Compute => None,
         }
     }
 }

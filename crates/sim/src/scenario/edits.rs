@@ -11,9 +11,9 @@ use ripplecast_tile::program::Class;
 use ripplecast_tile::{GraphPlan, Lengths, Phase, ShardId, Tile, WorkKind};
 use ripplecast_trace::{Op, RankId};
 
-use super::changes::{Change, Trimmed};
-use crate::Activity;
+use super::changes::Change;
 use crate::model::Rule;
+use crate::rewrite::Kinds;
 
 /// What each `--shorten` found no time for, by entry and by whether it is in the gap. That comes
 /// off a `--delay` in the same place, so that the two cancel.
@@ -86,14 +86,14 @@ impl Place<'_> {
             Change::Shorten { event, gap, ns } => (self.entry_of(event, gap), gap, -ns),
             Change::ShortenCompute { share } => {
                 let less = |ns| ns - libm::round(ns as f64 * share).min(ns as f64) as i64;
-                return self.change_each(rule, Trimmed::Compute, lengths, |ns| less(ns).max(0));
+                return self.change_each(rule, lengths, |ns| less(ns).max(0));
             }
-            Change::Trim { of, over_ns, to_ns } if let Some(activity) = of.in_pieces() => {
-                return self.trim_pieces((rule, activity), (over_ns, to_ns), lengths);
+            Change::Trim { of, over_ns, to_ns } if let Some(kinds) = of.in_pieces() => {
+                return self.trim_pieces((rule, kinds), (over_ns, to_ns), lengths);
             }
-            Change::Trim { of, over_ns, to_ns } => {
+            Change::Trim { over_ns, to_ns, .. } => {
                 let trimmed = |ns| if ns > over_ns { to_ns } else { ns };
-                return self.change_each(rule, of, lengths, trimmed);
+                return self.change_each(rule, lengths, trimmed);
             }
             _ => return,
         };
@@ -109,14 +109,14 @@ impl Place<'_> {
     /// Trims the pieces of work as a program holds them, each at its longest parts.
     fn trim_pieces(
         &self,
-        (rule, of): (&Rule, Activity),
+        (rule, of): (&Rule, Kinds),
         (over_ns, to_ns): (i64, i64),
         all: &mut Lengths,
     ) {
         let (mut parts, mut open, mut seen) = (Vec::<(usize, bool)>::new(), None, Vec::new());
         let mut close = |class: Option<Class>, parts: &mut Vec<(usize, bool)>| {
             let is_selected =
-                |own: Class| Activity::of(own.kind) == of && rule.selection.has_region(own.region);
+                |own: Class| of.has(own.kind) && rule.selection.has_region(own.region);
             let length = |&(entry, gap): &(usize, bool)| {
                 if gap { all.gap_ns[entry] } else { all.residual_ns[entry] }
             };
@@ -151,23 +151,15 @@ impl Place<'_> {
         close(open, &mut parts);
     }
 
-    /// Changes every block of one kind in the rule's regions.
-    fn change_each(&self, rule: &Rule, of: Trimmed, all: &mut Lengths, to: impl Fn(i64) -> i64) {
+    /// Changes every compute block and gap in the rule's regions.
+    fn change_each(&self, rule: &Rule, all: &mut Lengths, to: impl Fn(i64) -> i64) {
         for entry in self.own.clone() {
             let action = self.tile.action_of(entry);
             if !rule.selection.has_region(action.region) {
                 continue;
             }
-            if of == Trimmed::Compute {
-                all.gap_ns[entry] = to(all.gap_ns[entry]);
-            }
-            let own = match action.op {
-                Op::Compute => Trimmed::Compute,
-                Op::Flush => Trimmed::Tracer,
-                Op::OffCpu(_) => Trimmed::OffCpu,
-                _ => continue,
-            };
-            if of == own {
+            all.gap_ns[entry] = to(all.gap_ns[entry]);
+            if action.op == Op::Compute {
                 all.residual_ns[entry] = to(all.residual_ns[entry]);
             }
         }

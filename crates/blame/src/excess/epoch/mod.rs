@@ -287,7 +287,11 @@ impl Epoch {
             Track { rank, phases, cells: Default::default(), collectives: 0 }
         }));
         let mut cells = Cells::new(self, tracks, regions);
-        run.replayer.work((shard, windows), |work| cells.take(work))?;
+        run.replayer.work(
+            (shard, windows),
+            #[inline(always)]
+            |work| cells.take(work),
+        )?;
         Ok(cells.finish())
     }
 }

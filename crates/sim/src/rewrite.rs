@@ -1,0 +1,228 @@
+//! Shortens pieces of work in a program's times, just before it runs.
+//!
+//! Only the packs that a change may touch are read, and the others are copied as they are.
+
+use ripplecast_tile::edges::EdgeReader;
+use ripplecast_tile::packed::{self, Pack, SHORT_BITS};
+use ripplecast_tile::program::{Class, Code, LANES, Mask, Preamble, lanes_of};
+use ripplecast_tile::{Phase, Program, RegionId, WorkKind};
+use ripplecast_trace::{RankId, with_newer_instructions};
+
+use crate::scenario::select::Selection;
+
+/// Regions share so many marks, by their numbers.
+const REGION_MARKS: usize = 128;
+
+/// Some kinds of work, and maybe the edges that calls wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Kinds(u16);
+
+impl Kinds {
+    const EDGE_BIT: usize = 15;
+    pub const EDGES: Self = Self(1 << Self::EDGE_BIT);
+    /// The calls that communicate.
+    pub const TRANSFERS: Self = Self::of(WorkKind::PointToPoint)
+        .and(Self::of(WorkKind::Collective))
+        .and(Self::of(WorkKind::OtherCall))
+        .and(Self::of(WorkKind::Poll));
+    pub const CALLS: Self = Self::TRANSFERS.and(Self::of(WorkKind::LocalCall));
+
+    pub const fn of(kind: WorkKind) -> Self {
+        Self(1 << kind as u16)
+    }
+
+    pub const fn and(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub fn has(self, kind: WorkKind) -> bool {
+        self.0 & Self::of(kind).0 != 0
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Regions<'a> {
+    All,
+    One(RegionId),
+    Selected(&'a Selection),
+}
+
+/// One change to the work of a rank in a phase. It leaves alone what is not over `over_ns`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Edit<'a> {
+    pub kinds: Kinds,
+    pub regions: Regions<'a>,
+    pub over_ns: i64,
+    /// What is left: a share, and at most so much.
+    pub kept: f64,
+    pub most_ns: i64,
+}
+
+impl Edit<'_> {
+    #[inline(always)]
+    pub fn left_ns(&self, ns: i64) -> i64 {
+        if ns > self.over_ns { ((ns as f64 * self.kept) as i64).min(self.most_ns) } else { ns }
+    }
+
+    /// An edge has no class.
+    #[inline(always)]
+    fn covers(&self, class: Option<Class>) -> bool {
+        let Some(Class { region, kind }) = class else { return self.kinds.0 & Kinds::EDGES.0 != 0 };
+        self.kinds.has(kind)
+            && match self.regions {
+                Regions::All => true,
+                Regions::One(own) => own == region,
+                Regions::Selected(own) => own.has_region(region),
+            }
+    }
+}
+
+/// The edits of a bundle's lanes in the phases that they are in.
+struct Active<'a> {
+    edits: [Vec<Edit<'a>>; LANES],
+    /// By lane: no edit changes a piece that is not longer.
+    over_ns: [i64; LANES],
+    /// By kind: the lanes with an edit of it in one region, and those with one in several.
+    kinds: [[Mask; 16]; 2],
+    /// The lanes with an edit in just that region.
+    regions: [Mask; REGION_MARKS],
+}
+
+impl Active<'_> {
+    #[inline(always)]
+    fn forget(&mut self, lanes: Mask) {
+        self.kinds.as_flattened_mut().iter_mut().for_each(|own| *own &= !lanes);
+        self.regions.iter_mut().for_each(|own| *own &= !lanes);
+    }
+
+    #[inline(always)]
+    fn mark(&mut self, lane: usize) {
+        let (mut kinds, mut over_ns) = ([0; 2], i64::MAX);
+        for edit in &self.edits[lane] {
+            over_ns = over_ns.min(edit.over_ns);
+            if let Regions::One(region) = edit.regions {
+                self.regions[region.index() % REGION_MARKS] |= 1 << lane;
+                kinds[0] |= edit.kinds.0;
+                kinds[1] |= edit.kinds.0 & Kinds::EDGES.0;
+            } else {
+                kinds[1] |= edit.kinds.0;
+            }
+        }
+        self.over_ns[lane] = over_ns;
+        for (marks, kinds) in self.kinds.iter_mut().zip(kinds) {
+            lanes_of(kinds).for_each(|kind| marks[kind] |= 1 << lane);
+        }
+    }
+
+    /// At least the lanes that have an edit for a class.
+    #[inline(always)]
+    fn lanes(&self, Class { region, kind }: Class) -> Mask {
+        self.kinds[1][kind as usize]
+            | self.kinds[0][kind as usize] & self.regions[region.index() % REGION_MARKS]
+    }
+
+    #[inline(always)]
+    fn left_ns(&self, lane: usize, class: Option<Class>, ns: i64) -> i64 {
+        if ns <= self.over_ns[lane] {
+            return ns;
+        }
+        self.edits[lane].iter().filter(|it| it.covers(class)).fold(ns, |ns, it| it.left_ns(ns))
+    }
+}
+
+/// Gives each piece of work the length that is left of it. `edits_of` adds those of a rank and phase
+/// to a list, in the order in which they apply. They reach edges only `with_edges`.
+pub(crate) fn rewrite<'a>(
+    (ranks, program): (&[RankId], Program),
+    edits_of: impl Fn(RankId, Phase, &mut Vec<Edit<'a>>),
+    with_edges: bool,
+) -> Program {
+    let times = with_newer_instructions(
+        #[inline(always)]
+        || edited_times((ranks, &program), edits_of, with_edges),
+    );
+    if times.is_empty() { program } else { Program { times: times.into(), ..program } }
+}
+
+/// Empty if nothing changes.
+#[inline(always)]
+fn edited_times<'a>(
+    (ranks, program): (&[RankId], &Program),
+    edits_of: impl Fn(RankId, Phase, &mut Vec<Edit<'a>>),
+    with_edges: bool,
+) -> Vec<u8> {
+    let (wiring, Preamble { link_cost_ns, mut rest, .. }) = (&*program.wiring, program.preamble());
+    let mut edges = EdgeReader { stream: &wiring.edge_stream, lowest: 0 };
+    let mut bundles = Vec::from_iter(ranks.chunks(LANES).map(|bundle| {
+        Pack::take(&mut rest, bundle.len() as u32);
+        let (edits, over_ns, kinds) = Default::default();
+        Active { edits, over_ns, kinds, regions: [0; REGION_MARKS] }
+    }));
+    let place = |rest: &[u8]| program.times.len() - rest.len();
+    let (mut times, mut copied, mut bundle) = (Vec::new(), 0, 0);
+    for instruction in &wiring.instructions {
+        let (code, mask) = (instruction.code, instruction.mask);
+        if !code.has_pack() {
+            bundle = if code == Code::Row { instruction.operand as usize } else { bundle };
+            continue;
+        }
+        let (first, pack) = (place(rest), Pack::take(&mut rest, mask.count_ones()));
+        let (active, mut links, mut class) = (&mut bundles[bundle], None, None);
+        let lanes = match code {
+            Code::Work => active.lanes(*class.insert(wiring.classes[instruction.operand as usize])),
+            Code::Edge | Code::Cut if with_edges => {
+                links = Some(edges.take(mask).1);
+                if code == Code::Edge { active.kinds[1][Kinds::EDGE_BIT] } else { 0 }
+            }
+            Code::Enter => {
+                active.forget(mask);
+                for (lane, at) in lanes_of(mask).zip(0..) {
+                    let Some(&rank) = ranks.get(bundle * LANES + lane) else { continue };
+                    active.edits[lane].clear();
+                    edits_of(rank, Phase(pack.get(at) as u32), &mut active.edits[lane]);
+                    active.mark(lane);
+                }
+                0
+            }
+            _ => 0,
+        };
+        if lanes & mask == 0 {
+            continue;
+        }
+        let (mut values, mut changed) = ([0; LANES], 0 as Mask);
+        for lane in lanes_of(lanes & mask) {
+            let at = (mask & !(Mask::MAX << lane)).count_ones();
+            let (ns, link) = (pack.get(at), links.map(|own| own.of_lane(mask, lane as u32)));
+            let left_ns = match link.and_then(|link| link_cost_ns.get(link as usize)) {
+                Some(dearest_ns) => {
+                    dearest_ns - active.left_ns(lane, None, (dearest_ns - ns).max(0))
+                }
+                None => active.left_ns(lane, class, ns),
+            };
+            values[at as usize % LANES] = left_ns;
+            changed |= Mask::from(left_ns != ns) << at;
+        }
+        if changed != 0 {
+            let count = mask.count_ones() as usize;
+            let others = !changed & Mask::MAX >> (LANES - count);
+            lanes_of(others).for_each(|at| values[at] = pack.get(at as u32));
+            times.reserve(if copied == 0 { 2 * program.times.len() } else { 0 });
+            times.extend_from_slice(&program.times[copied..first]);
+            push_loosely(&values, count, &mut times);
+            copied = place(rest);
+        }
+    }
+    times.extend_from_slice(if copied == 0 { &[] } else { &program.times[copied..] });
+    times
+}
+
+/// The first `count` values as a pack with no base, which is quick to write but takes more room.
+#[inline(always)]
+fn push_loosely(values: &[i64; LANES], count: usize, out: &mut Vec<u8>) {
+    if values.iter().fold(0, |all, value| all | value) >> SHORT_BITS != 0 {
+        return packed::push(&values[..count], out);
+    }
+    out.push((SHORT_BITS << 2) as u8);
+    out.extend_from_slice(values.map(|value| (value as u32).to_le_bytes()).as_flattened());
+    out.truncate(out.len() - 4 * (LANES - count));
+}
