@@ -6,20 +6,20 @@
 mod common;
 
 use std::error::Error;
-use std::time::Instant;
 
 use ripplecast_blame::Run;
 use ripplecast_graph::{Tuning, build_in_memory_with};
 use ripplecast_sim::{MemoryGraph, Protocol, Scenario};
 
-/// The least of three times, in nanoseconds, and the result.
-fn timed<T>(work: impl Fn() -> T + Sync) -> (f64, T) {
-    let once = |_| {
-        let began = Instant::now();
+/// Does some work on a thread with this name, and gives its processor time in nanoseconds too.
+fn timed<T: Send>(name: &'static str, work: impl FnOnce() -> T + Send) -> (f64, T) {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(move |_| name.into());
+    pool.build().expect("a thread can be started").install(|| {
         let result = work();
-        (began.elapsed().as_nanos() as f64, result)
-    };
-    (0..3).map(once).min_by(|a, b| a.0.total_cmp(&b.0)).expect("there are three")
+        std::thread::yield_now();
+        let times = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+        (times.split(' ').next().and_then(|ns| ns.parse().ok()).unwrap_or(f64::NAN), result)
+    })
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -30,11 +30,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     jitter.add_flag("jitter", "share=2%")?;
     let recorded = graph.run(&Scenario::default(), 1, Protocol::Ahead)?.replayer;
     let cold = || Run::alone(recorded.clone());
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "timed".into());
-    let (run, stalls, diagnosis) = pool.build()?.install(|| {
-        let run = timed(|| graph.run(&jitter, 1, Protocol::Ahead).map(drop));
-        (run, timed(|| cold().stalls(&Default::default())), timed(|| cold().diagnose()))
-    });
+    let run = timed("run", || graph.run(&jitter, 1, Protocol::Ahead).map(drop));
+    let stalls = timed("stalls", || cold().stalls(&Default::default()));
+    let diagnosis = timed("diagnose", || cold().diagnose());
     run.1?;
     println!("{}", serde_json::to_string_pretty(&(stalls.1?, diagnosis.1?))?);
     let [run, stalls, diagnose] = [run.0, stalls.0, diagnosis.0].map(|ns| ns / events);

@@ -1,6 +1,50 @@
 //! Statistics that hold while a large minority of the values is disturbed. Faults only add time.
 
+use ripplecast_tile::RegionId;
+
 use crate::thresholds::{FEWEST, KNOWN_ERROR, SLOW_DEVIATIONS, SLOW_GAP, USUAL_PARTS};
+
+/// A value for each region that is asked for, in that order.
+#[derive(Clone, Debug, Default)]
+pub struct ByRegion<T> {
+    /// By region: its place, counted from 1.
+    places: Vec<u32>,
+    all: Vec<(RegionId, T)>,
+}
+
+impl<T: Default> ByRegion<T> {
+    #[inline(always)]
+    pub fn entry(&mut self, region: RegionId) -> &mut T {
+        if !self.has(region) {
+            self.add(region);
+        }
+        &mut self.all[self.places[region.index()] as usize - 1].1
+    }
+
+    #[cold]
+    fn add(&mut self, region: RegionId) {
+        self.places.resize(self.places.len().max((region.index() + 1).next_multiple_of(64)), 0);
+        self.all.push((region, T::default()));
+        self.places[region.index()] = self.all.len() as u32;
+    }
+
+    #[inline(always)]
+    pub fn has(&self, region: RegionId) -> bool {
+        self.places.get(region.index()).is_some_and(|&place| place > 0)
+    }
+
+    pub fn iter(&self) -> std::slice::Iter<'_, (RegionId, T)> {
+        self.all.iter()
+    }
+}
+
+/// The natural logarithm of a positive number, to within 0.002.
+#[inline(always)]
+pub fn rough_ln(value: f32) -> f32 {
+    let (power, bits) = ((value.to_bits() >> 23) as i32 - 127, value.to_bits() & 0x7f_ffff);
+    let part = bits as f32 / (1 << 23) as f32;
+    (power as f32 + part + part * (1. - part) * (0.4228 - 0.1564 * part)) * std::f32::consts::LN_2
+}
 
 /// The lower one, where it falls between two. Zero if there are no values.
 pub fn quantile(values: &mut [f32], share: f32) -> f32 {
@@ -110,6 +154,13 @@ mod tests {
             let load = |at| 1. + 0.05 * scatter(at) + if at < slow { 0.2 } else { 0. };
             let bar = outliers((0..100).map(load).collect(), [0., 0.02]).map_or(2., |(bar, _)| bar);
             assert_eq!((0..100).filter(|&at| load(at) >= bar).count(), slow);
+        }
+    }
+
+    #[test]
+    fn a_rough_logarithm_is_near_the_true_one() {
+        for value in (0..3_000).map(|at| 1.01f32.powi(at - 500)) {
+            assert!((rough_ln(value) - value.ln()).abs() < 0.002, "{value}");
         }
     }
 

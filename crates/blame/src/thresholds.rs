@@ -16,6 +16,8 @@ pub const ERRORS: f32 = 6.;
 /// If each of its steps stands out, stalls that come often must be less likely than this to fall
 /// next to each other so.
 pub const CHANCE: f32 = 0.05;
+/// A rank is cleared without a close look if all its work stays within this share of each bar.
+pub const SCREEN: f32 = 0.75;
 /// An excess must also be this share of a usual step, since less would not be worth anybody's time.
 pub const LEAST_STEP_SHARE: f32 = 0.01;
 /// And this long, which any interrupt takes.

@@ -13,6 +13,7 @@ mod owners;
 mod peers;
 mod pieces;
 mod roles;
+mod screen;
 mod series;
 mod spells;
 
@@ -395,8 +396,14 @@ impl Excess {
             (peers.role_of(track, epoch), Role::default(), Self::default());
         let role = number.map_or(&alone, |at| &peers.roles[at]);
         let load = if epoch.has_rows() {
-            Series::new(epoch, track, role, Activity::Calls).examine(pace, &mut found);
-            Series::new(epoch, track, role, Activity::Compute).examine(pace, &mut found)
+            let [_, load] = [Activity::Calls, Activity::Compute].map(|activity| {
+                let calm =
+                    (pace == 1.).then(|| screen::calm(epoch, track, role, activity)).flatten();
+                calm.unwrap_or_else(|| {
+                    Series::new(epoch, track, role, activity).examine(pace, &mut found)
+                })
+            });
+            load
         } else {
             let load = pieces::examine(epoch, track, role, pace, &mut found);
             found.add_slow_calls(epoch, track);

@@ -8,12 +8,11 @@ use std::ops::Range;
 
 use ripplecast_sim::{Activity, Shortening};
 use ripplecast_tile::{Phase, RegionId};
-use rustc_hash::FxHashMap;
 
 use super::epoch::{Epoch, Track};
 use super::{Excess, Overrun, Slowdown, spells};
 use crate::Summary;
-use crate::stats::median;
+use crate::stats::{ByRegion, median, rough_ln};
 use crate::thresholds::{LEAST_NS, SLOW_NETWORK_SHARE, SPIKE};
 
 /// One row, summed over the ranks.
@@ -39,16 +38,16 @@ impl Traffic {
             for cell in track.of(Activity::Compute).iter().chain(track.of(Activity::Away)) {
                 rows[cell.row as usize].work_ns += f64::from(cell.ns);
             }
-            let (cells, mut means) =
-                (track.of(Activity::Calls), FxHashMap::<_, [f32; 2]>::default());
-            let logs = Vec::from_iter(cells.iter().map(|it| (it.ns / it.pieces as f32 + 1.).ln()));
+            let (cells, mut means) = (track.of(Activity::Calls), ByRegion::<[f32; 2]>::default());
+            let logs =
+                Vec::from_iter(cells.iter().map(|it| rough_ln(it.ns / it.pieces as f32 + 1.)));
             for (cell, log) in cells.iter().zip(&logs) {
-                let own = means.entry(cell.region).or_default();
+                let own = means.entry(cell.region);
                 *own = [own[0] + log, own[1] + 1.];
             }
             for (cell, log) in cells.iter().zip(logs) {
                 let (own, pieces) = (&mut rows[cell.row as usize], cell.pieces as f32);
-                let [sum, count] = means[&cell.region];
+                let [sum, count] = *means.entry(cell.region);
                 own.logs += f64::from(log - sum / count);
                 own.calls_ns += f64::from(cell.ns);
                 (own.calls, own.cells) = (own.calls + f64::from(pieces), own.cells + 1.);
@@ -132,6 +131,7 @@ impl Excess {
             is_throughout: false,
             is_ordinary: false,
         };
+        self.disown(epoch, &Vec::from_iter(slow.iter().map(phases)));
         // All ranks' calls together show a stretch that some ranks' scatter too much to show.
         for own in &slow {
             let pace = median(paces[own.clone()].iter().copied()) / usual;

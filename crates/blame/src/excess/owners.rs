@@ -5,6 +5,7 @@
 //! same step; or else to its own rank, if no other's calls did; or else to nobody, such as the network.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use ripplecast_sim::Activity;
 use ripplecast_tile::{Phase, RegionId};
@@ -12,7 +13,7 @@ use ripplecast_trace::{Op, RankId};
 
 use super::{Epoch, Excess, Overrun};
 use crate::stats::deviations;
-use crate::thresholds::{DEVIATIONS, OTHER_KIND, UNEVEN_RANK, UNEVEN_STEPS};
+use crate::thresholds::{ALIKE, DEVIATIONS, OTHER_KIND, UNEVEN_RANK, UNEVEN_STEPS};
 use crate::view::track_rows;
 use crate::{Result, Run};
 
@@ -119,6 +120,27 @@ impl Excess {
             });
             let is_own = is_beside || 2. * in_steps.sum::<f32>() >= own.excess_ns;
             own.owner = (is_own && !is_common).then_some(own.rank);
+        }
+    }
+
+    /// In `slow` stretches all ranks' calls are long. They are not the doing of a rank that lost as much
+    /// in as many other steps, in which it held up no such calls.
+    pub(super) fn disown(&mut self, epoch: &Epoch, slow: &[RangeInclusive<Phase>]) {
+        let is_slow = |phase: &Phase| slow.iter().any(|own| own.contains(phase));
+        let mut losses = BTreeMap::<RankId, [Vec<f32>; 2]>::new();
+        for (row, ranks) in self.rows(epoch, |own| !slow.is_empty() && own != Activity::Calls) {
+            let within = usize::from(is_slow(epoch.phases_of(row..=row).start()));
+            ranks
+                .into_iter()
+                .for_each(|(rank, ns)| losses.entry(rank).or_default()[within].push(ns));
+        }
+        losses.retain(|_, [beyond, within]| {
+            let most_ns = within.iter().copied().fold(0., f32::max);
+            let like = beyond.iter().filter(|&&ns| ALIKE * ns > most_ns).count();
+            (1..=like).contains(&within.len())
+        });
+        for own in self.overruns.iter_mut().filter(|own| own.activity == Activity::Calls) {
+            own.owner.take_if(|rank| is_slow(&own.phase) && losses.contains_key(rank));
         }
     }
 

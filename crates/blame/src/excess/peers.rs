@@ -13,7 +13,7 @@ use super::Heavier;
 use super::epoch::{Epoch, Track};
 use super::noise::Noise;
 use super::spells::flutter;
-use crate::stats::{median, quantile, spread, usual};
+use crate::stats::{ByRegion, median, quantile, spread, usual};
 use crate::thresholds::{
     DEVIATIONS, FEW_PEERS, FEWEST, SAME_ROLE, SHARED_WORK, SLOW_SHARE, USUAL_PARTS,
     USUAL_STEP_SHARE,
@@ -36,31 +36,31 @@ pub(crate) struct Level {
 /// What tells one role from another. No fault changes it much.
 #[derive(Clone, Debug)]
 struct Signature {
-    /// Where it computes: for each region, the share of its pieces, and of its time.
-    regions: FxHashMap<RegionId, [f32; 2]>,
+    /// Where it computes: its pieces and its time, by region and in all.
+    regions: ByRegion<[f32; 2]>,
+    all: [f32; 2],
     collectives: f32,
 }
 
 impl Signature {
     fn of(track: &Track, epoch: &Epoch) -> Self {
-        let mut regions = FxHashMap::<_, [f32; 2]>::default();
-        let mut all = [0.; 2];
-        let is_step = |row: u32| !epoch.has_rows() || epoch.step_rows().contains(&row);
+        let (mut regions, steps) = (ByRegion::<[f32; 2]>::default(), epoch.step_rows());
+        let is_step = |row: u32| !epoch.has_rows() || steps.contains(&row);
         for cell in track.of(Activity::Compute).iter().filter(|cell| is_step(cell.row)) {
-            for sums in [regions.entry(cell.region).or_default(), &mut all] {
-                *sums = [sums[0] + cell.pieces as f32, sums[1] + cell.ns];
-            }
+            let sums = regions.entry(cell.region);
+            *sums = [sums[0] + cell.pieces as f32, sums[1] + cell.ns];
         }
-        regions.values_mut().for_each(|own| *own = [own[0] / all[0], own[1] / all[1]]);
-        Self { regions, collectives: track.collectives as f32 }
+        let all = [0, 1].map(|of| regions.iter().map(|own| own.1[of]).sum());
+        Self { regions, all, collectives: track.collectives as f32 }
     }
 
     /// Whether it has this share of its work where the other has any.
     fn is_within(&self, other: &Self, share: f32) -> bool {
-        let shared = self.regions.iter().filter(|own| other.regions.contains_key(own.0));
+        let shared = self.regions.iter().filter(|own| other.regions.has(own.0));
         let [pieces, time] =
-            shared.fold([0.; 2], |sum, (_, own)| [sum[0] + own[0], sum[1] + own[1]]);
-        time >= share || pieces >= share && self.regions.len() > 1 || self.regions.is_empty()
+            [0, 1].map(|of| shared.clone().map(|own| own.1[of]).sum::<f32>() / self.all[of]);
+        let count = self.regions.iter().len();
+        time >= share || pieces >= share && count > 1 || count == 0
     }
 
     fn works_like(&self, other: &Self) -> bool {
@@ -69,7 +69,8 @@ impl Signature {
 
     /// Whether one does the other's work, and maybe more.
     fn shares_work(&self, other: &Self) -> bool {
-        let is_part = |a: &Self, b: &Self| a.regions.len() > 1 && a.is_within(b, SHARED_WORK);
+        let is_part =
+            |a: &Self, b: &Self| a.regions.iter().len() > 1 && a.is_within(b, SHARED_WORK);
         is_part(self, other) || is_part(other, self)
     }
 

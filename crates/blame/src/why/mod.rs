@@ -136,7 +136,7 @@ impl Run {
         // Ranks that mark the same steps are one model, even if they fell out of time with the others.
         let is_twin = |own: &Overrun| {
             let other = summary.plan.group_of(own.rank);
-            other != group
+            !std::ptr::eq(other, group)
                 && other.steps == group.steps
                 && other.step_index(own.phase) == Some(target.step)
                 && own.excess_ns as i64 >= books.notable_ns(summary.lengths.usual_ns)
