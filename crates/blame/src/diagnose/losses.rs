@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ripplecast_sim::Activity;
+use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
 
 use super::spell::{self, Spell};
-use crate::Run;
 use crate::books::{Books, Replay};
 use crate::excess::{Overrun, Slowdown};
 use crate::thresholds::{ALIKE, CLOSE, FEW_RANKS, FEWEST, OTHER_KIND, TOGETHER_PARTS, USUAL_PARTS};
+use crate::{Run, Summary};
 
 /// A spell is compared with so many groups, those of the largest spells.
 const OPEN_GROUPS: usize = 256;
@@ -134,12 +135,14 @@ pub(super) fn gather<'a>(
     let network = [&mut lasting, &mut brief].map(|all| all.extract_if(.., |own| own.is_network()));
     let network = slow_networks(network.into_iter().flatten().collect(), &mut brief);
     let mut all = with_hits(lasting, noisy_together(brief), &is_notable);
+    let mut networks = Vec::new();
     for mut own in network {
         let rank = own.ranks().next().unwrap_or_default();
         // Slow calls add up along a chain of ranks, so no one rank's excess bounds their cost.
         own.cost_ns = spell::felt_ns((run, books, ideal), rank, &own.span(), ideal.gain_ns as f32);
-        all.push(own);
+        networks.push(own);
     }
+    all.extend(across_groups(&run.summary, networks));
     all.retain(is_notable);
     all.sort_by(|a, b| b.cost_ns.total_cmp(&a.cost_ns));
     all
@@ -328,6 +331,33 @@ fn slow_networks<'a>(mut parts: Vec<Loss<'a>>, others: &mut Vec<Loss<'a>>) -> Ve
             }
             None if at < count => found.push(Loss { owners: BTreeSet::new(), ..own }),
             None => others.push(own),
+        }
+    }
+    found
+}
+
+/// Step groups share one network, so its losses in several of them at one time are one loss.
+fn across_groups<'a>(summary: &Summary, parts: Vec<Loss<'a>>) -> Vec<Loss<'a>> {
+    let place = |own: &Loss| {
+        let (span, group) = (own.span(), summary.plan.group_at(Phase(own.span().start)));
+        let end_ns = |phase: u32| summary.outline.phases[phase as usize].end.0;
+        let is_first = summary.plan.groups[group].start_up.0 == span.start;
+        (group, if is_first { 0 } else { end_ns(span.start - 1) }, end_ns(span.end - 1))
+    };
+    let mut found = Vec::<Loss>::new();
+    for mut own in parts {
+        let (group, from_ns, to_ns) = place(&own);
+        let coincides = |whole: &&mut Loss| {
+            let (other, start_ns, end_ns) = place(whole);
+            let shorter_ns = (to_ns - from_ns).min(end_ns - start_ns);
+            other != group && 2 * (to_ns.min(end_ns) - from_ns.max(start_ns)) > shorter_ns
+        };
+        match found.iter_mut().find(coincides) {
+            Some(whole) => {
+                whole.cost_ns = whole.cost_ns.max(own.cost_ns);
+                whole.spells.append(&mut own.spells);
+            }
+            None => found.push(own),
         }
     }
     found
