@@ -13,7 +13,7 @@ use super::epoch::{Epoch, Track};
 use super::{Excess, Overrun, Slowdown, spells};
 use crate::Summary;
 use crate::stats::{ByRegion, median, rough_ln};
-use crate::thresholds::{LEAST_NS, SLOW_NETWORK_SHARE, SPIKE};
+use crate::thresholds::{ERRORS, LEAST_NS, SLOW_NETWORK_SHARE, SPIKE};
 
 /// One row, summed over the ranks.
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,6 +69,9 @@ impl Traffic {
 /// The usual one of some times, and the stretches of longer ones.
 fn stretches(times: &[f32]) -> (f32, Vec<Range<usize>>) {
     let deviation = spells::flutter(times);
+    // Times that are all far out make one spell, though they differ by more than usual ones do.
+    let most = median(times.iter().copied()) * SPIKE.max((1. + deviation).powf(ERRORS));
+    let times = &Vec::from_iter(times.iter().map(|own| own.min(most)));
     let all = spells::spells(times, deviation);
     let usual = spells::usual(&all, SLOW_NETWORK_SHARE, None);
     (usual, spells::slow((times, &all), usual, [deviation, SLOW_NETWORK_SHARE]))
