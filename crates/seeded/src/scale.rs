@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use fastrand::Rng;
-use ripplecast_api::Client;
+use ripplecast_api::{Client, TraceState};
 use ripplecast_faults::{History, User};
 use ripplecast_synth::{Pattern, Ring, Spec};
 use serde_json::Value;
@@ -19,6 +19,8 @@ use crate::delays::{MOST_LOST, simulate};
 use crate::{client, kernel, network};
 
 const MOST_PEERS: usize = 99;
+/// A wide trace has few windows, and each would otherwise take most of a minute.
+const WIDE_SLOWDOWN: u64 = 1;
 const RUN_SLOWDOWN: u64 = 300;
 /// By then a cluster has made the copies that it makes after a build.
 const SETTLING: Duration = Duration::from_secs(15);
@@ -65,23 +67,33 @@ impl Site {
         Spec::new(ring, 16 * self.cluster.all().len() as u32, 60, 5)
     }
 
-    /// Uploads and builds a trace, and makes its first run.
-    fn import(&mut self, name: &str, spec: &Spec) -> anyhow::Result<Duration> {
+    /// Gives the time from the seal to the graph.
+    fn build(&mut self, name: &str, spec: &Spec) -> Duration {
         self.user.send(name, spec, true);
-        let begun = Instant::now();
+        let (begun, server) = (Instant::now(), self.cluster.server(0).expect("it has started"));
         tracing::warn!(name, "sealed");
         network::take_traffic();
+        let state = || server.control.catalogue().trace_named(name).map(|it| it.state);
+        while !matches!(state(), Some(TraceState::Ready | TraceState::Failed)) {
+            sleep(Duration::from_millis(1));
+        }
+        begun.elapsed()
+    }
+
+    fn import_long(&mut self, name: &str) -> anyhow::Result<()> {
+        self.build(name, &self.long());
         self.cluster.client.wait_for_trace(name, |_| {})?;
-        Ok(begun.elapsed())
+        sleep(SETTLING);
+        Ok(())
     }
 
     /// Builds a wide trace and runs a long one. Gives that run's digests, and its time.
     fn work(&mut self, [wide, long]: [&str; 2]) -> anyhow::Result<(Value, Duration)> {
-        kernel::set_slowdown(crate::TIMED_SLOWDOWN);
-        let took = self.import(wide, &self.wide())?;
+        kernel::set_slowdown(WIDE_SLOWDOWN);
+        let took = self.build(wide, &self.wide());
         self.note_traffic(&format!("a build of {took:.2?}"));
-        self.import(long, &self.long())?;
-        sleep(SETTLING);
+        self.cluster.client.wait_for_trace(wide, |_| {})?;
+        self.import_long(long)?;
         network::take_traffic();
         let (digests, usual) = self.usual_run(long)?;
         self.note_traffic(&format!("two runs of {usual:.2?}"));
@@ -181,8 +193,7 @@ pub fn growth(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyho
 /// Runs go on while a random tenth of the machines is cut off.
 pub fn outage(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<String> {
     let mut site = Site::start(settings, history, &mut rng)?;
-    site.import("long", &site.long())?;
-    sleep(SETTLING);
+    site.import_long("long")?;
     let (expected, usual) = site.usual_run("long")?;
     let hit = rng.choose_multiple(site.cluster.all(), settings.servers / 10);
     let client = Client::new(&client::config(0..CONTACTS))?;

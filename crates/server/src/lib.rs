@@ -12,6 +12,7 @@ mod config;
 mod context;
 mod dispatch;
 mod folder;
+mod hot;
 pub mod http;
 mod memory;
 mod own_user;
@@ -34,6 +35,7 @@ pub use start::yield_to_control;
 /// Each driver adds its handlers, job runners and background tasks, before any request is served.
 fn register(server: &Arc<Server>) {
     collect::register(server);
+    hot::register(server);
     build::register(server);
     run::register(server);
     query::register(server);

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use ripplecast_trace::{Chunk, ChunkHash, RankId, ServerId};
@@ -35,7 +34,7 @@ impl Store {
         self.open_trace_from(seal, &self.get(&seal.root).await?)
     }
 
-    /// The same for a server that has been given another's [`SealedTrace::root`].
+    /// The same for a caller that has read the seal's root.
     pub fn open_trace_from(&self, seal: &Seal, root: &[u8]) -> Result<SealedTrace, StoreError> {
         let groups = manifest::decode(root)?.into();
         Ok(SealedTrace { store: self.clone(), seal: *seal, groups, cached: Arc::default() })
@@ -45,10 +44,6 @@ impl Store {
 impl SealedTrace {
     pub fn seal(&self) -> &Seal {
         &self.seal
-    }
-
-    pub fn root(&self) -> Bytes {
-        manifest::encode(&self.groups)
     }
 
     /// The servers where a rank can be read without the network, once any repair is done.

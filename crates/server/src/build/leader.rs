@@ -5,19 +5,16 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::{ApiError, Finding, Health, TraceId, TraceSummary};
 use ripplecast_control::{Attempt, Finished, Member};
 use ripplecast_graph::{BuildError, Built, Groups, Input, Recipe, StretchReport, StretchSpec};
 use ripplecast_graph::{Partners, Survey, SurveySpec, Workers};
-use ripplecast_net::Payload;
 use ripplecast_store::SealedTrace;
 use ripplecast_tile::Network;
 use ripplecast_trace::{Nanos, RankId, ServerId};
-use tokio::sync::oneshot;
-use tokio::time::timeout;
 
 use super::finish::{Finish, finish};
 use super::gather::Sliced;
@@ -26,16 +23,13 @@ use super::recall::{Roster, Rosters, StageKey};
 use super::slices::Basis;
 use super::stages::{Matching, Reading};
 use super::tasks::{self, Collect, Collected, Inputs, StageId};
-use super::teams::MAX_DIRECT;
 use super::{Graph, Placement, Published, api_error, build_error, encode, find_trace, save};
-use super::{blocking, deal, peers, room};
+use super::{deal, peers, room};
 use crate::memory::room_bytes;
 use crate::{Server, upgrade};
 
 /// Surveys that could not be collected are made again so often at most.
 const MAX_COLLECTIONS: usize = 6;
-/// Servers that have not been handed the graph by then read it from the store.
-const HANDING_OUT: Duration = Duration::from_millis(500);
 /// Less work than this is not worth another server.
 pub(crate) const SERVER_EVENTS: u64 = 250_000;
 /// From this size on, a build's leader takes no tasks, so that its core is free and its loss loses nothing.
@@ -83,17 +77,15 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         builders,
     };
     let built = ripplecast_graph::build(&mut leader, &input).await;
-    let tell = |basis, graph| {
+    let tell = |basis| {
         let servers = server.control.catalogue().bulk_workers().map(|member| member.id).collect();
-        let (told, all) =
-            (finish(server.clone(), Finish { basis, graph, servers }), oneshot::channel());
-        server.spawn(async { _ = all.0.send(told.await) });
-        all.1
+        let told = finish(server.clone(), Finish { basis, servers });
+        server.spawn(async { _ = told.await });
     };
     if let Some(sliced) = &leader.sliced
         && built.as_ref().is_err_and(|error| !peers::is_transient(error))
     {
-        drop(tell(sliced.basis, None));
+        tell(sliced.basis);
     }
     let built = built.map_err(|error| upgrade::word_failure(api_error(error), input.accepted))?;
     let (summary, sliced) = (summarise(&built), leader.sliced.expect("a build slices"));
@@ -108,14 +100,9 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         seams,
         hashes: built.hashes,
     };
-    let (basis, own) = (graph.sliced.basis, Arc::new(graph));
-    let graph = save(&server, trace, own.clone()).await?;
-    if leader.builders.len() > MAX_DIRECT {
-        let bytes = Payload(blocking(move || encode(&own)).await);
-        timeout(HANDING_OUT, tell(basis, Some((graph, bytes)))).await.ok();
-    } else {
-        drop(tell(basis, None));
-    }
+    let basis = graph.sliced.basis;
+    let graph = save(&server, trace, Arc::new(graph)).await?;
+    tell(basis);
     Ok(Finished { result: encode(&Published { summary, graph }), then })
 }
 
@@ -244,8 +231,7 @@ impl Leader {
 
 impl Workers for Leader {
     async fn survey(&mut self, spec: &SurveySpec) -> Result<Survey, BuildError> {
-        let (root, spec) = (Payload(self.sealed.root()), Arc::new(spec.clone()));
-        let inputs = Inputs::Survey { trace: self.trace, root, spec };
+        let inputs = Inputs::Survey { trace: self.trace, spec: Arc::new(spec.clone()) };
         let ((mut reading, seats), mut all) = (self.read(inputs)?, Collected::default());
         for _ in 0..MAX_COLLECTIONS {
             let servers = self.servers();

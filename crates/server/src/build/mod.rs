@@ -216,7 +216,7 @@ where
     T: DeserializeOwned + Send + Sync + 'static,
 {
     let read = || async {
-        let bytes = server.store.get(&blob).await?;
+        let bytes = server.read_hot(blob).await?;
         blocking(move || decode(&bytes)).await
     };
     remembered(server, blob).get_or_try_init(read).await.cloned()

@@ -24,7 +24,7 @@ use super::ranks::{self, abandoned};
 use super::recall::{self, Kind, StageKey};
 use super::slices::{self, Basis};
 use super::stretches::{self, Parked, Windows};
-use super::{blocking, build_error, decode, encode, find_trace, remembered, teams};
+use super::{blocking, build_error, decode, encode, remembered, teams};
 use crate::Server;
 
 /// Surveys that take longer than this to collect may be made again elsewhere.
@@ -41,20 +41,9 @@ pub(super) struct StageId {
 /// What all tasks of a stage share.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Inputs {
-    /// With the seal's root, which all would otherwise read from its three holders.
-    Survey {
-        trace: TraceId,
-        root: Payload,
-        spec: Arc<SurveySpec>,
-    },
-    Slice {
-        basis: Basis,
-        recipe: Arc<Recipe>,
-    },
-    Match {
-        sliced: Sliced,
-        network: Network,
-    },
+    Survey { trace: TraceId, spec: Arc<SurveySpec> },
+    Slice { basis: Basis, recipe: Arc<Recipe> },
+    Match { sliced: Sliced, network: Network },
 }
 
 #[derive(Default)]
@@ -125,11 +114,6 @@ async fn fetch(
     if let Inputs::Slice { basis, recipe } = &*inputs {
         remembered(server, basis.recipe).set(recipe.clone()).ok();
     }
-    if let Inputs::Survey { trace, root, .. } = &*inputs {
-        let trace =
-            find_trace(server, *trace, |it| !it.seal.is_empty()).await.map_err(build_error)?;
-        server.open_trace_from(&trace, Some(root.0.clone())).await.map_err(build_error)?;
-    }
     Ok(inputs)
 }
 
@@ -175,7 +159,7 @@ pub(super) async fn run(
                 .await;
         }
         let done = match (&**inputs, task.work) {
-            (Inputs::Survey { trace, spec, .. }, Work::Groups(groups)) => {
+            (Inputs::Survey { trace, spec }, Work::Groups(groups)) => {
                 let survey = ranks::survey(&server, *trace, spec, groups).await?;
                 let (own, key) = (server.clone(), (id.key, Kind::Survey, task.number));
                 let survey =

@@ -11,7 +11,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunId, TraceId};
 use ripplecast_control::{Catalogue, Command, Trace};
@@ -88,23 +87,11 @@ impl Server {
 
     /// A reader for a sealed trace's chunks.
     pub async fn open_trace(&self, trace: &Trace) -> Result<SealedTrace, ApiError> {
-        self.open_trace_from(trace, None).await
-    }
-
-    /// The same, with no read if it is given the seal's root.
-    pub(crate) async fn open_trace_from(
-        &self,
-        trace: &Trace,
-        root: Option<Bytes>,
-    ) -> Result<SealedTrace, ApiError> {
         let (seal, last) = (seal_of(trace)?, self.state::<LastOpened>());
         if let Some(opened) = last.0.lock().as_ref().filter(|opened| *opened.seal() == seal) {
             return Ok(opened.clone());
         }
-        let opened = match root {
-            Some(root) => self.store.open_trace_from(&seal, &root)?,
-            None => self.store.open_trace(&seal).await?,
-        };
+        let opened = self.store.open_trace_from(&seal, &self.read_hot(seal.root).await?)?;
         Ok(last.0.lock().insert(opened).clone())
     }
 }

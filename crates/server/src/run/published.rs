@@ -77,7 +77,7 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
         }
     };
     let (graph, Manifest { outline, stretches, variant_steps, tally, recorded }) =
-        tokio::try_join!(graph, record::load_any(server, &manifest))?;
+        tokio::try_join!(graph, record::manifest(server, manifest))?;
     let spec = Spec::of(run)?;
     let (plan, scenario, outline) = (spec.plan(&graph.plan), spec.scenario, Arc::new(outline));
     let run = Arc::new(PublishedRun {

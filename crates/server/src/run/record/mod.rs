@@ -160,6 +160,12 @@ pub(super) async fn load_any<T: Released + DeserializeOwned + Send + 'static>(
     server.compute(move || decode_any(&bytes)).await
 }
 
+/// Every server that takes part in a wide question reads it.
+pub(super) async fn manifest(server: &Server, blob: BlobRef) -> Result<Manifest, ApiError> {
+    let bytes = server.read_hot(blob).await?;
+    server.compute(move || decode_any(&bytes)).await
+}
+
 /// A run's summary, once it is published.
 pub fn summary(run: &Run) -> Option<RunSummary> {
     publication(run).ok().map(|publication| publication.summary)
