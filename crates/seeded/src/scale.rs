@@ -94,9 +94,8 @@ impl Site {
         self.note_traffic(&format!("a build of {took:.2?}"));
         self.cluster.client.wait_for_trace(wide, |_| {})?;
         self.import_long(long)?;
-        network::take_traffic();
         let (digests, usual) = self.usual_run(long)?;
-        self.note_traffic(&format!("two runs of {usual:.2?}"));
+        self.note_traffic(&format!("a run of {usual:.2?}"));
         Ok((digests, usual))
     }
 
@@ -128,6 +127,8 @@ impl Site {
     fn usual_run(&self, trace: &str) -> anyhow::Result<(Value, Duration)> {
         kernel::set_slowdown(RUN_SLOWDOWN);
         let (_, digests) = simulate(&self.cluster.client, trace, 1)?;
+        tracing::warn!(trace, "running");
+        network::take_traffic();
         let begun = Instant::now();
         ensure!(simulate(&self.cluster.client, trace, 1)?.1 == digests, "a run's digest changed");
         Ok((digests, begun.elapsed()))
