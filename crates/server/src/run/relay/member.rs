@@ -1,34 +1,28 @@
 //! A server's part in a relay: it unpacks a slab, waits for the baton, sweeps, and hands it on.
-//!
-//! The next server asks for each part of the baton long before there is one, so it takes a single trip.
-//! The saved copy, which the leader tells of, is for those that could not ask or got no answer.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::stream::{self, FuturesUnordered, StreamExt};
-use parking_lot::Mutex;
+use futures::stream::{self, StreamExt};
 use ripplecast_api::{ApiError, Effort};
-use ripplecast_net::{Frame, Lane, Payload, Request};
+use ripplecast_net::{Payload, Request};
 use ripplecast_sim::{Checkpoint, Model, Slab, Unpacker, stop};
 use ripplecast_store::BlobRef;
 use ripplecast_tile::WindowId;
-use ripplecast_trace::{Nanos, ServerId};
+use ripplecast_trace::Nanos;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use super::baton::{self, Baton, Batons, Place, Slot, Source, Sweeping};
 use crate::Server;
 use crate::build::Graph;
-use crate::calls::NO_TIMEOUT;
 use crate::memory::{self, Reservation, User};
 use crate::run::member::{Prepared, mailboxes};
-use crate::run::messages::{Address, Failure, Terms};
+use crate::run::messages::{Failure, Terms};
 use crate::run::planner::window_bytes;
 use crate::run::stopping::given_up;
 use crate::run::{failure, kept, record};
@@ -36,23 +30,12 @@ use crate::run::{failure, kept, record};
 /// How many windows' tiles are being read while one is unpacked, counting its own.
 const READ_AHEAD: usize = 3;
 
-/// The start of a window in one pass of the attempt that a task belongs to.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Place {
-    pub task: Address,
-    pub pass: u32,
-    pub window: u32,
-}
-
 #[derive(Serialize, Deserialize)]
 pub(super) struct SweepSlab {
     pub terms: Terms,
     pub first: Place,
     pub end: u32,
-    /// If it is saved already.
-    pub start: Option<BlobRef>,
-    /// Otherwise, whom to ask for it.
-    pub after: Vec<ServerId>,
+    pub source: Source,
     /// A slab that turns out larger is swept in parts.
     pub most_bytes: u64,
     /// Whether batons may come and go a few shards at a time.
@@ -75,95 +58,8 @@ impl Request for SweepSlab {
     type Reply = Result<Swept, Failure>;
 }
 
-/// An encoded [`Checkpoint`].
-#[derive(Clone, Serialize, Deserialize)]
-enum Baton {
-    /// That of some shards, or of all.
-    Part(Payload),
-    /// It came in so many parts.
-    Ended(usize),
-    Saved(BlobRef),
-}
-
-/// It is answered once the server has that part of the baton.
-#[derive(Serialize, Deserialize)]
-struct GetBaton(Place, usize);
-
-impl Request for GetBaton {
-    const NAME: &'static str = "run.baton";
-    const LANE: Lane = Lane::Bulk;
-    const CANCELLABLE: bool = true;
-    type Reply = Baton;
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Known(pub Place, pub BlobRef);
-
-impl Frame for Known {
-    const NAME: &'static str = "run.baton_saved";
-}
-
-/// A baton's parts so far. Any but a part is the last, and stands for all later ones too.
-type Slot = watch::Sender<Vec<Baton>>;
-
-/// What a server keeps of one attempt's relays.
-#[derive(Default)]
-pub(in crate::run) struct Batons {
-    /// By pass and window.
-    held: Mutex<BTreeMap<(u32, u32), Slot>>,
-    sweeping: watch::Sender<usize>,
-}
-
-impl Batons {
-    fn at(&self, place: Place) -> Slot {
-        self.held.lock().entry((place.pass, place.window)).or_default().clone()
-    }
-
-    async fn until<T>(&self, place: Place, find: impl Fn(&[Baton]) -> Option<T>) -> T {
-        let held = self.at(place);
-        let found =
-            held.subscribe().wait_for(|all| find(all).is_some()).await.map(|all| find(&all));
-        found.ok().flatten().expect("the sender is held")
-    }
-
-    async fn get(&self, place: Place, part: usize) -> Baton {
-        let is_last = |own: &&Baton| !matches!(own, Baton::Part(_));
-        self.until(place, |all| all.get(part).or(all.last().filter(is_last)).cloned()).await
-    }
-
-    async fn saved(&self, place: Place) -> BlobRef {
-        self.until(place, |all| if let [Baton::Saved(blob)] = all { Some(*blob) } else { None })
-            .await
-    }
-
-    /// Whether sweeps need all of so many cores. The whole run waits for them, so its other work
-    /// should then [give way](Self::give_way).
-    pub fn fill(&self, cores: usize) -> bool {
-        *self.sweeping.borrow() >= cores.max(1)
-    }
-
-    pub async fn give_way(&self, cores: usize) {
-        self.sweeping.subscribe().wait_for(|&sweeps| sweeps < cores.max(1)).await.ok();
-    }
-}
-
-/// Counts as a sweep until it is dropped.
-struct Sweeping<'a>(&'a Batons);
-
-impl<'a> Sweeping<'a> {
-    fn new(batons: &'a Batons) -> Self {
-        batons.sweeping.send_modify(|sweeps| *sweeps += 1);
-        Self(batons)
-    }
-}
-
-impl Drop for Sweeping<'_> {
-    fn drop(&mut self) {
-        self.0.sweeping.send_modify(|sweeps| *sweeps -= 1);
-    }
-}
-
 pub(in crate::run) fn register(server: &Arc<Server>) {
+    baton::register(server);
     server.handle(|server, _, request: SweepSlab| async move {
         let (attempt, mailboxes) = mailboxes(&server, request.first.task);
         let work = async {
@@ -172,12 +68,6 @@ pub(in crate::run) fn register(server: &Arc<Server>) {
             Ok(Sweeper { server: &server, graph, model, batons, request: &request }.run().await?)
         };
         mailboxes.over.run_until_cancelled(work).await.unwrap_or_else(|| Err(given_up().into()))
-    });
-    server.handle(|server, _, GetBaton(place, part)| async move {
-        mailboxes(&server, place.task).0.batons.get(place, part).await
-    });
-    server.on_frame(|server, _, Known(place, blob)| {
-        mailboxes(server, place.task).0.batons.at(place).send_replace(vec![Baton::Saved(blob)]);
     });
 }
 
@@ -215,64 +105,20 @@ type Parts = mpsc::UnboundedReceiver<Bytes>;
 impl Sweeper<'_> {
     async fn run(&self) -> Result<Swept, ApiError> {
         let ((sender, parts), begun) = (mpsc::unbounded_channel(), CancellationToken::new());
+        let SweepSlab { first, ref source, in_strips, .. } = *self.request;
+        let receive = async {
+            if self.model.segment_of(WindowId(first.window)).start == first.window {
+                begun.cancel();
+                return Ok(());
+            }
+            baton::receive((self.server, self.batons), (first, source), in_strips, sender, &begun)
+                .await
+        };
         tokio::select! {
             biased;
-            Err(error) = self.receive(sender, &begun) => Err(error),
+            Err(error) = receive => Err(error),
             swept = self.sweep_all(parts, &begun) => swept,
         }
-    }
-
-    /// Passes the parts of the slab's start on as they come, and says when they have `begun` to.
-    async fn receive(
-        &self,
-        parts: mpsc::UnboundedSender<Bytes>,
-        begun: &CancellationToken,
-    ) -> Result<(), ApiError> {
-        let (Self { server, model, .. }, &SweepSlab { first, start, ref after, in_strips, .. }) =
-            (self, self.request);
-        if model.segment_of(WindowId(first.window)).start != first.window {
-            let ask = |(from, part)| async move {
-                if from == server.id {
-                    return Some((from, self.batons.get(first, part).await));
-                }
-                Some((from, server.net.call(from, &GetBaton(first, part), NO_TIMEOUT).await.ok()?))
-            };
-            let count = if in_strips { Slab::PARTS } else { 1 };
-            let each = after.iter().flat_map(|&from| (0..=count).map(move |part| (from, part)));
-            // By server, the parts that have come, and how many there are.
-            let mut counts = BTreeMap::<ServerId, (usize, Option<usize>)>::new();
-            let mut asked = FuturesUnordered::from_iter(each.map(ask));
-            let mut saved = pin!(self.batons.saved(first));
-            let blob = loop {
-                let (from, baton) = match start {
-                    Some(blob) => break blob,
-                    None => tokio::select! {
-                        biased;
-                        Some(reply) = asked.next() => match reply {
-                            Some(reply) => reply,
-                            None => continue,
-                        },
-                        blob = &mut saved => break blob,
-                    },
-                };
-                let (come, all) = counts.entry(from).or_default();
-                match baton {
-                    Baton::Part(Payload(bytes)) => {
-                        *come += 1;
-                        parts.send(bytes).ok();
-                        begun.cancel();
-                    }
-                    Baton::Ended(count) => *all = Some(count),
-                    Baton::Saved(blob) => break blob,
-                }
-                if *all == Some(*come) {
-                    return Ok(());
-                }
-            };
-            parts.send(server.store.get(&blob).await?).ok();
-        }
-        begun.cancel();
-        Ok(())
     }
 
     /// Unpacks the slab before its start has `begun` to come, if there is room. Adds to `waited`.
@@ -337,9 +183,10 @@ impl Sweeper<'_> {
             let state = if slab.windows().is_empty() {
                 self.whole(&mut parts).await?
             } else {
-                let (state, work, idle) =
+                let (state, own) =
                     self.sweep(slab, parts, (next == end).then(|| baton.clone())).await?;
-                (effort.work_ns, waited) = (effort.work_ns + work, waited + idle);
+                waited += Duration::from_nanos(own.waiting_ns.0 as u64);
+                (effort.work_ns, effort.frames) = (effort.work_ns + own.work_ns, own.frames);
                 state
             };
             if next == end {
@@ -356,7 +203,7 @@ impl Sweeper<'_> {
             sender.send(state).ok();
         };
         drop(held);
-        (effort.frames, effort.frame_bytes) = (1, state.len() as u64);
+        effort.frame_bytes = state.len() as u64;
         let end = self.server.store.put(terms.owner, state).await?;
         baton.send_replace(vec![Baton::Saved(end)]);
         Ok(Swept { end, took: began.elapsed().saturating_sub(waited), lag, effort })
@@ -426,7 +273,7 @@ impl Sweeper<'_> {
         mut slab: Slab,
         mut parts: Parts,
         baton: Option<Slot>,
-    ) -> Result<(Bytes, Nanos, Duration), ApiError> {
+    ) -> Result<(Bytes, Effort), ApiError> {
         let (over, (sender, result)) = (CancellationToken::new(), oneshot::channel());
         let (_until_dropped, batons) = (over.clone().drop_guard(), self.batons.clone());
         let (scratch, most_bytes) =
@@ -455,8 +302,8 @@ fn run_slab(
     slab: &mut Slab,
     parts: &mut Parts,
     (batons, baton): (&Batons, Option<&Slot>),
-) -> Result<(Bytes, Nanos, Duration), ApiError> {
-    let (began, mut waited, mut count, mut end) = (Instant::now(), Duration::ZERO, 0, None);
+) -> Result<(Bytes, Effort), ApiError> {
+    let (began, mut waiting_ns, mut count, mut end) = (Instant::now(), Nanos::ZERO, 0, None);
     let hand_on = |at: usize, own: Baton| {
         // An earlier try on this server may have got further.
         let is_next =
@@ -480,7 +327,7 @@ fn run_slab(
                 drop(sweeping);
                 let ready = Instant::now();
                 let part = parts.blocking_recv().ok_or_else(no_baton)?;
-                (sweeping, waited) = (Sweeping::new(batons), waited + ready.elapsed());
+                (sweeping, waiting_ns) = (Sweeping::new(batons), waiting_ns + since(ready));
                 part
             }
         };
@@ -488,5 +335,6 @@ fn run_slab(
     }
     hand_on(count, Baton::Ended(count));
     let end = end.filter(|_| count > 1).map_or(last, |end| record::encode(&end));
-    Ok((end, Nanos(began.elapsed().saturating_sub(waited).as_nanos() as i64), waited))
+    let (work_ns, frames) = (since(began) - waiting_ns, count as u64);
+    Ok((end, Effort { work_ns, waiting_ns, frames, ..Effort::default() }))
 }

@@ -7,6 +7,7 @@
 //! A sweep only makes a start known early. The task before it ends with the same bytes, which is
 //! [checked](check_batons) before a run is published, and which stands in for any sweep that fails.
 
+mod baton;
 mod member;
 mod plan;
 
@@ -22,8 +23,10 @@ use ripplecast_schedule::{Limits, Relay, RelayAction, Sweep, Workers};
 use ripplecast_store::BlobRef;
 use tokio::time::sleep_until;
 
-pub(super) use self::member::{Batons, register};
-use self::member::{Known, Place, SweepSlab, Swept};
+pub(super) use self::baton::Batons;
+use self::baton::{Known, Place, Source};
+pub(super) use self::member::register;
+use self::member::{SweepSlab, Swept};
 pub(super) use self::plan::{RelayPlan, plan};
 use super::leader::Leader;
 use super::messages::Failure;
@@ -160,8 +163,10 @@ impl<'a> Sweeps<'a> {
             terms: self.leader.terms.clone(),
             first: self.place(sweep.windows.start),
             end: sweep.windows.end,
-            start: self.start_of(sweep.windows.start),
-            after: sweep.after.clone(),
+            source: Source {
+                saved: self.start_of(sweep.windows.start),
+                after: sweep.after.clone(),
+            },
             in_strips: self.plan.in_strips,
             most_bytes: self.plan.most_bytes(member.as_deref()),
         };
