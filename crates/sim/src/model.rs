@@ -31,6 +31,13 @@ pub const MAX_VARIANTS: usize = 8;
 const FLOODED_WINDOWS: usize = 32;
 const FLOODING_SHARE: f64 = 0.01;
 
+/// How many windows end at a cut, and the mean recorded length of all.
+fn cuts_and_window_ns(plan: &GraphPlan) -> (usize, i64) {
+    let end = plan.windows.last().map_or(Nanos::ZERO, |last| last.end);
+    let window_ns = (end - plan.window_start(WindowId(0))).0 / plan.windows.len().max(1) as i64;
+    (plan.windows.iter().filter(|own| own.cut).count(), window_ns)
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Rule {
     pub selection: Selection,
@@ -76,16 +83,13 @@ impl Rule {
         else {
             return false;
         };
-        let (windows, cuts) =
-            (plan.windows.len(), plan.windows.iter().filter(|own| own.cut).count());
-        let end = plan.windows.last().map_or(Nanos::ZERO, |last| last.end);
-        let window_ns = (end - plan.window_start(WindowId(0))).0 / windows.max(1) as i64;
+        let (cuts, window_ns) = cuts_and_window_ns(plan);
         let mean_events = plan.events() / u64::from(plan.ranks().max(1));
         let is_busy = |(at, own): (u32, &ripplecast_tile::Shard)| {
             self.selection.has_shard(ShardId(at))
                 && 2 * own.events >= mean_events * own.ranks.len() as u64
         };
-        windows >= FLOODED_WINDOWS * (cuts + 1)
+        plan.windows.len() >= FLOODED_WINDOWS * (cuts + 1)
             && detour_ns >= window_ns / 2
             && share >= FLOODING_SHARE
             && (0..).zip(&plan.shards).any(is_busy)
@@ -467,6 +471,22 @@ impl Model {
         self.has_only_rules()
             && (1..=self.plan.shards.len() / (2 * RARITY as usize)).contains(&selected)
             && !self.variants.iter().flat_map(|own| &own.rules).any(|rule| rule.floods(&self.plan))
+    }
+
+    /// Whether it has noise, and most windows end at a cut and meet no detour. A [sweep](crate::Slab)
+    /// then passes over most of the run.
+    pub fn is_mostly_quiet(&self) -> bool {
+        let detours_a_ns = |rule: &Rule| {
+            let Change::Jitter { pattern, sharing } = &rule.change else { return 0. };
+            let (detour_ns, share) = pattern.longest();
+            sharing.owners(&self.plan, &rule.selection) as f64 * share / detour_ns as f64
+        };
+        let (cuts, window_ns) = cuts_and_window_ns(&self.plan);
+        let is_quiet = |own: &Rules| {
+            let detours = own.rules.iter().map(detours_a_ns).sum::<f64>() * window_ns as f64;
+            detours > 0. && detours < 0.5
+        };
+        2 * cuts > self.plan.windows.len() && self.variants.iter().all(is_quiet)
     }
 
     /// Whether the segments in these windows can differ from the recording.

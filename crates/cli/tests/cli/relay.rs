@@ -57,7 +57,7 @@ fn a_relay_goes_on_without_servers_that_are_paused_or_killed() {
 fn sweeps_that_overlap_give_the_same_digest_through_faults() {
     let mut site = Site::embedded();
     // With no delay the servers would split the ranks.
-    let mut up = site.command("--json cluster up --servers 5 --threads 2 --dir cluster");
+    let mut up = site.command("--json cluster up --servers 10 --threads 1 --dir cluster");
     let up = up.env("RIPPLECAST_TEST_DELAY_US", "2000").output().unwrap();
     site.cluster = Some(serde_json::from_slice(&up.stdout).unwrap());
     site.json("generate split-uncut --name t --ranks 16384 --steps 1 --seed 7");
@@ -66,7 +66,7 @@ fn sweeps_that_overlap_give_the_same_digest_through_faults() {
     let submit = || site.json(&format!("run t {flags} --fresh --detach"));
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
     let whole = wait(submit());
-    // It has a few slabs, so their batons came in parts.
+    // It has at most a slab for each server, so their batons came in parts.
     assert!(was_relayed(&whole) && int(&whole["effort"]["frames"]) > 20, "{whole}");
     assert_eq!(whole["variants"], alone["variants"]);
     for (server, signal) in [(3, Signal::STOP), (4, Signal::KILL)] {

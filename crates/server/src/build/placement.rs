@@ -3,7 +3,8 @@
 //! A row is a range of windows between cuts. A cell is a range of its shards, for one server, with a
 //! second copy on another machine. Where cuts abound a row has one cell, and a server has a few rows
 //! side by side, each with its copy on another server of its team. Otherwise servers share a row,
-//! and the copies of all its cells lie on one server, for a relay to read whole windows there.
+//! and one of them has copies of all its cells, for a relay to read whole windows there. So the team
+//! that is given a row has it both ways.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -125,9 +126,9 @@ impl Placement {
             let others = (0..servers.len()).map(|step| index + count.div_ceil(2) + step);
             others.map(|other| other % servers.len()).find(|&other| is_apart(index, other))
         };
-        let holders = |index: usize, whole: Option<usize>| {
-            let apart = whole.filter(|&whole| is_apart(index, whole)).or_else(|| copy(index));
-            let near = whole.filter(|&whole| whole != index && Some(whole) != apart);
+        let holders = |index: usize, whole: usize| {
+            let apart = Some(whole).filter(|_| is_apart(index, whole)).or_else(|| copy(index));
+            let near = Some(whole).filter(|_| whole != index && Some(whole) != apart);
             [Some(index), apart, near].into_iter().flatten().map(|at| servers[at].id).collect()
         };
         let may_overlap =
@@ -145,7 +146,7 @@ impl Placement {
                 let own = share(pair[1] - pair[0], turns, at);
                 let cell = |(shards, index): (&[u32], usize)| Cell {
                     shards: shards[0]..shards[1],
-                    holders: holders(index, copy(member)),
+                    holders: holders(index, member),
                 };
                 let cells = cuts.windows(2).zip(crew.clone()).map(cell).collect();
                 rows.push(Row { windows: pair[0] + own.start..pair[0] + own.end, cells });

@@ -53,7 +53,10 @@ pub(super) async fn simulate(
 ) -> Result<(), ApiError> {
     let Work { pass, windows, mut done, recorded } = work;
     // A baton shows that the difference was given up. Its states could not be compared with one.
-    if !recorded.is_empty() && done.iter().all(|stretch| stretch.baton.is_none()) {
+    if !recorded.is_empty()
+        && done.iter().all(|stretch| stretch.baton.is_none())
+        && !relay::beats_a_difference(leader, model, &windows)?
+    {
         done = Pass::new(leader, (pass, &windows), (model, &recorded), done).await?.run().await?;
     }
     Pass::new(leader, (pass, &windows), (model, &[]), done).await?.run().await.map(drop)

@@ -88,7 +88,7 @@ pub(super) struct Shape {
     pub scope: Range<u32>,
     events: u64,
     /// How many segments could be simulated side by side for as long as the largest takes.
-    parallel_segments: usize,
+    pub parallel_segments: usize,
     window_bytes: u64,
     /// What it needs of a server that simulates it alone, as one may have to after faults.
     pub least_bytes: u64,

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
+use ripplecast_api::ApiError;
 use ripplecast_control::Member;
 use ripplecast_schedule::{Slab, Window};
 use ripplecast_sim::{Model, Read, Unpacker};
@@ -39,6 +40,8 @@ const BATON_RANK_NS: f64 = 40.;
 const SAVE_NS: f64 = 5e6;
 /// A relay takes over twice the CPU time, so it must promise to be this much faster.
 const LEAST_GAIN: f64 = 1.2;
+/// A relay that sweeps next to nothing takes about so many times the CPU time of a difference on one node.
+const DIFFERENCE_CORES: u64 = 20;
 /// A segment with fewer events takes any plan only milliseconds.
 const LEAST_EVENTS: u64 = 500_000;
 /// A slab may take in a row with fewer events from another server. Fetching costs more than unpacking.
@@ -138,6 +141,22 @@ fn chains(windows: &[Window], unwanted: &[Range<u32>]) -> Vec<Range<u32>> {
         }
     }
     chains
+}
+
+/// Whether a relay on all ranks is faster than following a difference through these windows, which one
+/// core does for each segment.
+pub(in crate::run) fn beats_a_difference(
+    leader: &Leader<'_>,
+    model: &Model,
+    windows: &Range<u32>,
+) -> Result<bool, ApiError> {
+    let shape = Shape::of(model, leader.spec, windows, false);
+    let (catalogue, servers) = (leader.server.control.catalogue(), leader.fit(&shape)?);
+    let members = servers.iter().filter_map(|id| catalogue.members.get(id));
+    let cores: u64 = members.map(|member| u64::from(member.cores)).sum();
+    Ok(shape.may_be_relayed()
+        && cores >= DIFFERENCE_CORES * shape.parallel_segments.max(1) as u64
+        && model.is_mostly_quiet())
 }
 
 /// `None` if the `groups` are as fast.
