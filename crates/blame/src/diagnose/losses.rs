@@ -185,16 +185,18 @@ fn joint<'a>(
     owned.iter().for_each(|own| sizes.entry(own.owner).or_default().push(own.size));
     let mut occasions = Vec::new();
     for near in split_by(owned, |own| own.moment) {
-        let alike = |spells, within: f32| {
+        let alike = |spells, [steps, size]: [f32; 2]| {
             let fits =
-                |group: &[Spell], own: &Spell| coincide(&group[0].phases, &own.phases, within);
-            chains(spells, (|own: &Spell<'a>| own.size, within), fits)
+                |group: &[Spell], own: &Spell| coincide(&group[0].phases, &own.phases, steps);
+            chains(spells, (|own: &Spell<'a>| own.size, size), fits)
         };
         let closely = |group: Vec<Spell<'a>>| {
-            let is_few = group.len() <= FEW_RANKS && !group[0].slowdowns.is_empty();
-            if is_few { alike(group, CLOSE) } else { vec![group] }
+            // To begin and end together says more than to be of one size.
+            let has_ends = group[0].slowdowns.iter().any(|own| !own.is_throughout);
+            let within = [CLOSE, if has_ends { ALIKE } else { CLOSE }];
+            if group.len() <= FEW_RANKS { alike(group, within) } else { vec![group] }
         };
-        for group in alike(near, ALIKE).into_iter().flat_map(closely) {
+        for group in alike(near, [ALIKE; 2]).into_iter().flat_map(closely) {
             match BTreeSet::from_iter(group.iter().map(|own| own.owner)) {
                 owners if owners.len() > 1 => occasions.push((owners, group)),
                 _ => rest.extend(group),
@@ -205,7 +207,10 @@ fn joint<'a>(
     let has_same_owners = |series: &[Occasion], own: &Occasion| {
         let both = series[0].0.intersection(&own.0).count();
         let either = series[0].0.len() + own.0.len() - both;
-        2 * both > either && (either > FEW_RANKS || both == either || own.1[0].slowdowns.is_empty())
+        // Another rank may stall with them by chance, but is not slow with them so.
+        let has_all =
+            both == if own.1[0].slowdowns.is_empty() { series[0].0.len() } else { either };
+        2 * both > either && (either > FEW_RANKS || has_all)
     };
     let mut found = Vec::new();
     let all = chains(occasions, (|own| own.1[0].size, OTHER_KIND), has_same_owners);
@@ -246,7 +251,7 @@ fn repeated<'a, T>(series: Vec<T>, spell: impl Fn(&T) -> &Spell<'a>) -> Vec<Vec<
 /// themselves go with the next smaller ones.
 fn by_owner<'a>(spells: Vec<Spell<'a>>, is_notable: impl Fn(&Loss) -> bool) -> Vec<Loss<'a>> {
     let mut found = Vec::new();
-    for own in split_by(spells, |own| (own.owner, own.moment.0)) {
+    for own in split_by(spells, |own| (own.owner, own.moment.0, own.is_throughout())) {
         let mut slight = Vec::new();
         let sorts = chains(own, (|own| own.size, OTHER_KIND), |_, _| true);
         for mut sort in sorts.into_iter().flat_map(|own| repeated(own, |it| it)) {

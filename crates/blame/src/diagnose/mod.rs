@@ -52,19 +52,17 @@ impl Run {
         let mut losses = losses::gather((self, &books, &ideal), |own| {
             (ALIKE * own.cost_ns) as i64 >= if own.times < FEWEST { stall_ns } else { other_ns }
         });
-        // No finding is listed that one of the unpriced might outdo.
         let unpriced = losses.split_off(MOST_PRICED.min(losses.len()));
-        let floor_ns = unpriced.first().map_or(0, |own| own.cost_ns as i64);
-        if !unpriced.is_empty() {
+        if let Some(first) = unpriced.first() {
             let (more, most) =
-                (counted(unpriced.len() as u64, "more delay"), time(Nanos(floor_ns)));
+                (counted(unpriced.len() as u64, "more delay"), time(Nanos(first.cost_ns as i64)));
             notes.push(format!(
                 "The list leaves out {more} of up to {most} each. `stalls` lists stalls one by one."
             ));
         }
         let least_ns = |own: &Suspect| match own.kind {
-            FindingKind::Stall => stall_ns.max(floor_ns),
-            kind => self.least_ns(kind).max(floor_ns),
+            FindingKind::Stall => stall_ns,
+            kind => self.least_ns(kind),
         };
         let mut pricer = Pricer::new(self);
         let suspects = losses.iter().map(|own| Suspect::of(summary, &books, own, *CLAUSES.end()));
@@ -92,7 +90,8 @@ impl Run {
             notes.push("Mending all includes delays that are too small to list.".into());
         }
 
-        let known = (&known[..], unpriced.iter().map(|own| own.excess_ns as i64).sum());
+        let unpriced_ns: i64 = unpriced.iter().map(|own| own.excess_ns as i64).sum();
+        let known = (&known[..], [unpriced_ns, lost_ns]);
         let imbalance = has_others
             .then(|| overheads::imbalance(summary, (excess, &ideal.account), known, &mut notes));
         let rest = imbalance.flatten().into_iter().chain([overheads::communication(summary)]);

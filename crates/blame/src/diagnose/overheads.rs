@@ -15,7 +15,7 @@ use crate::account::Account;
 use crate::answer::FindingKind;
 use crate::excess::{Excess, Speciality};
 use crate::mend::Settings;
-use crate::thresholds::{HEADROOM, LEAST_PARTS, ONE_REGION};
+use crate::thresholds::{HEADROOM, LEAST_PARTS, ONE_REGION, OTHER_KIND};
 use crate::{Run, Summary};
 
 const MOST_BOTTLENECKS: usize = 3;
@@ -97,25 +97,26 @@ impl Bottleneck<'_> {
 pub(super) fn imbalance(
     summary: &Summary,
     (excess, account): (&Excess, &Account),
-    (found, unpriced_ns): (&[&Suspect], i64),
+    (found, [unpriced_ns, lost_ns]): (&[&Suspect], [i64; 2]),
     notes: &mut Vec<String>,
 ) -> Option<Suspect> {
     let left = excess.uneven_ns.iter().map(|(&(group, region), &ns)| {
-        let here = found
-            .iter()
-            .filter(|own| own.group == group && own.region.zip(region).is_none_or(|(a, b)| a == b));
+        let here = found.iter().filter(|own| {
+            !own.ranks.is_empty()
+                && own.group == group
+                && own.region.zip(region).is_none_or(|(a, b)| a == b)
+        });
+        // An excess that cost the run far less was hidden, and did not make its rank the busiest.
+        let known_ns = unpriced_ns + here.map(|own| own.excess_ns).sum::<i64>();
+        let known_ns = known_ns.min((OTHER_KIND * lost_ns as f32) as i64);
         // Regions whose unevenness cancels out are balanced already.
-        (
-            (ns.min(excess.uneven_ns[&(group, None)]) - here.map(|own| own.excess_ns).sum::<i64>()),
-            group,
-            region,
-        )
+        (ns.min(excess.uneven_ns[&(group, None)]) - known_ns, group, region)
     });
     let (excess_ns, group, region) =
         left.max_by_key(
             |&(ns, _, region)| if region.is_some() { (ns as f32 / ONE_REGION) as i64 } else { ns },
         )?;
-    let (plan, excess_ns) = (&summary.plan, excess_ns - unpriced_ns);
+    let plan = &summary.plan;
     let lasts = |own: &&&Suspect| own.kind != FindingKind::Stall;
     let faulty = BTreeSet::from_iter(found.iter().filter(lasts).flat_map(|own| &own.ranks));
     let ranks = Vec::from_iter(plan.group_ranks(group).filter(|rank| !faulty.contains(rank)));

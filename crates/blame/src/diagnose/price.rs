@@ -4,7 +4,8 @@ use ripplecast_sim::Scenario;
 
 use super::MOST_CLAUSES;
 use super::suspect::Suspect;
-use crate::thresholds::{ALIKE, LEAST_PARTS};
+use crate::answer::FindingKind;
+use crate::thresholds::{ALIKE, CLOSE, LEAST_PARTS};
 use crate::{Result, Run};
 
 #[derive(Clone, Debug)]
@@ -61,7 +62,11 @@ impl<'a> Pricer<'a> {
         let share_ns = self.run.summary.outline.total().0 / LEAST_PARTS;
         // Where each has gone, if another took it in.
         let mut places = Vec::from_iter(0..faults.len());
+        let first_stall = faults.iter().position(|own| own.suspect.kind == FindingKind::Stall);
         for at in 1..faults.len() {
+            // `stalls` leads with the costliest stall, so that one is worth a line however it is hidden.
+            let share_ns =
+                if Some(at) == first_stall { least_ns(&faults[at].suspect) } else { share_ns };
             let shared_ns =
                 Vec::from_iter(profiles[..at].iter().map(|other| {
                     other.iter().zip(&profiles[at]).map(|(a, &b)| a.min(b)).sum::<f32>()
@@ -71,14 +76,24 @@ impl<'a> Pricer<'a> {
             let hider = shared_ns.iter().rposition(|ns| ns * ALIKE.sqrt() > most_ns);
             let is_hidden =
                 own.gain_ns < least_ns(&own.suspect) && most_ns as i64 + own.gain_ns >= share_ns;
-            let Some(hider) = hider.filter(|_| is_hidden) else { continue };
+            // Of two that lose about as much in the same steps, each hides a part of the other.
+            let all_ns = |at: usize| profiles[at].iter().sum::<f32>();
+            let is_twin = |&other: &usize| ALIKE * shared_ns[other] > all_ns(other).max(all_ns(at));
+            let is_short = (ALIKE * own.gain_ns as f32) < all_ns(at);
+            let twin = (0..at)
+                .rfind(is_twin)
+                .filter(|_| is_short && own.gain_ns >= least_ns(&own.suspect));
+            let Some(hider) = hider.filter(|_| is_hidden).or(twin) else { continue };
             let (hider, before) = (places[hider], faults[places[hider]].scenario());
             let both = before.and(&own.suspect.mend);
             if super::clauses(&both) > MOST_CLAUSES {
                 continue;
             }
             let gain_ns = self.gain_ns(&both)? - self.gain_ns(&before)?;
-            if faults[hider].gain_ns < least_ns(&faults[hider].suspect) {
+            if twin.is_some() && (gain_ns as f32) < CLOSE * own.gain_ns as f32 {
+                continue;
+            }
+            if twin.is_none() && faults[hider].gain_ns < least_ns(&faults[hider].suspect) {
                 let suspect = own.suspect.clone();
                 faults[hider].suspect.absorb(suspect);
                 faults[hider].gain_ns += gain_ns;

@@ -34,11 +34,15 @@ pub(super) enum Moment {
     /// Without steps, only the window says which overruns may have come together.
     Hit(Phase, Option<WindowId>),
     /// Of ranks that are slow throughout, those above a gap in the paces have a fault of their own.
-    /// It says how many such gaps lie below.
-    Stretch(Activity, usize),
+    /// It says how many such gaps lie below, and is `None` for a stretch of the run.
+    Stretch(Activity, Option<usize>),
 }
 
 impl Spell<'_> {
+    pub fn is_throughout(&self) -> bool {
+        self.slowdowns.iter().any(|own| own.is_throughout)
+    }
+
     pub fn a_step_ns(&self) -> f32 {
         self.excess_ns / self.phases.len() as f32
     }
@@ -81,7 +85,8 @@ pub(super) fn all<'a>(run: &Run, books: &'a Books, ideal: &Replay) -> [Vec<Spell
     paces.sort_by(f32::total_cmp);
     let gaps = Vec::from_iter(paces.windows(2).filter(|it| it[1] > it[0] * (1. + SLOW_GAP)));
     let stretches = all.into_iter().map(|own| {
-        let below = gaps.iter().filter(|it| own.is_throughout && it[0] < own.overall_pace).count();
+        let below = gaps.iter().filter(|it| it[0] < own.overall_pace).count();
+        let below = own.is_throughout.then_some(below);
         let phases = own.phases.start().0..own.phases.end().0 + 1;
         Spell {
             owner: own.owner,

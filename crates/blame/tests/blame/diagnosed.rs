@@ -203,3 +203,27 @@ fn real_traces_show_their_stall_and_their_tracer() {
     let found = diagnosis(&real("lammps-melt-4-flush", None).unwrap());
     assert!(found.findings.iter().any(|own| own.kind == FindingKind::Tracer), "{found:?}");
 }
+
+#[test]
+fn ranks_that_partly_hide_each_other_gain_together_what_they_cost() {
+    // Each is last in every other step, so mending one alone gives back only half of the lead.
+    let found = diagnosis(&Built::new(&job(200, |rank, step| match (rank, step % 10) {
+        (1, 2) | (4, 7) => 30 * MS,
+        (1, 7) | (4, 2) => 22 * MS,
+        _ => 0,
+    })));
+    assert_near(found.findings.iter().map(|own| own.gain_ns.0).sum(), 40 * 30 * MS, 10 * MS);
+}
+
+#[test]
+fn a_stall_on_both_ranks_that_meet_apart_is_no_heavy_step() {
+    let found = diagnosis(&Built::new(&Job::run(6, 40, |job| {
+        job.work("fft", &[(4, 20, 90 * MS), (5, 20, 90 * MS)]);
+        job.shift();
+        job.work("solve", &[]);
+        (0..4).for_each(|_| job.allreduce_of(1, &[4, 5]));
+        job.allreduce();
+    })));
+    assert_eq!(outline(&found), [(FindingKind::Stall, vec![4, 5], Some(20), None)]);
+    assert_near(found.lost_ns.0, 90 * MS, MS);
+}
