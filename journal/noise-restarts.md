@@ -27,6 +27,18 @@ In a *crowd*, with 8 or more ranks in a detour at any time, some are under way a
 detour before the segment, and 16 fixed cuts are enough. On `solver` with 2,048 ranks, random and periodic noise gave +0.12% ± 0.16 and
 -0.02% ± 0.06, and with 4 cuts +0.13% ± 0.16 and +0.14% ± 0.06.
 
+We first kept 16, for safety. But on the full hour of `solver` a server then has under four segments, and one of them
+ends in its neighbour's tiles: a run on 32 machines spent 18% of the CPU time on the network and 23% idle. So the rule is 4 cuts.
+
+| Crowded noise | Seeds | 16 cuts | 4 cuts |
+|---|---|---|---|
+| `solver`, 512 ranks, which is barely a crowd: random; periodic | 64 | -0.01% ± 0.07; -0.01% ± 0.02 | +0.03% ± 0.07; -0.03% ± 0.02 |
+| The same, with random detours of 10 ms | 64 | +0.24% ± 0.13 | +0.20% ± 0.14 |
+| `solver`, 4,096 ranks: random; periodic | 24 | 0.00% ± 0.16; -0.02% ± 0.05 | -0.07% ± 0.11; -0.04% ± 0.15 |
+| `hotspot`, 2,048 ranks, with detours of 10 ms | 500 | 0.00% ± 0.20 | -0.03% ± 0.22 |
+
+FD4 and `ocean` keep their segments, since 100 detours pass sooner than 4 cuts.
+
 ## Where the clock goes on
 
 | `ocean`, 4,096 ranks, 32 seeds | A drawn place | The recorded time, stretched by the share |

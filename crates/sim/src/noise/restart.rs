@@ -16,7 +16,7 @@ use crate::scenario::select::Selection;
 /// cut meets one, and no one phase matters.
 const CROWD: f64 = 8.;
 /// So many fixed cuts of crowded noise make a segment, however short they were in the recording.
-const CROWDED_CUTS: u32 = 16;
+const CROWDED_CUTS: u32 = 4;
 /// The recorded length of a segment, in longest detours.
 const RANDOM_DETOURS: i64 = 50;
 const CROWDED_DETOURS: i64 = 100;
