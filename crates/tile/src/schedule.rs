@@ -16,6 +16,7 @@ const STEP: u32 = 4;
 /// How far the wait for a cut's last entry comes before the wait that leaves it.
 pub(crate) const CUT_LEAD: u32 = STEP - 1;
 const NONE: u32 = u32::MAX;
+const SWEPT_RANKS: usize = 64;
 
 /// One tile's part of the order.
 #[derive(Debug, Default)]
@@ -49,45 +50,41 @@ struct Vertices {
 
 impl Vertices {
     fn of(tile: &Tile, ends_at_cut: bool) -> Self {
-        let mut all = Self { slot_vertex: vec![NONE; tile.carried as usize], ..Self::default() };
+        let mut all = Self {
+            slot_vertex: vec![NONE; tile.first_inlet_slot() as usize + 1],
+            ..Self::default()
+        };
         all.leaves_after.clone_from(&all.slot_vertex);
-        all.slot_vertex.reserve(tile.slots() as usize);
-        all.leaves_after.reserve(tile.posts as usize);
-        all.causes.reserve(tile.edge_slot.len() + tile.tracks.len() + tile.join_slot.len());
-        let most = tile.edge_slot.len() + tile.tracks.len();
-        all.follows.reserve(most);
-        all.ends.reserve(most + tile.join_inputs.len());
+        let most = tile.edge_slot.len() + tile.tracks.len() + 1;
+        (all.ends, all.follows) = (vec![0; most], vec![true; most]);
+        all.causes.reserve(most + tile.join_slot.len());
         let actions: Vec<_> =
-            tile.actions.iter().map(|action| (action.edges, action.posts)).collect();
-        let mut edges = tile.edge_slot.as_slice();
+            tile.actions.iter().map(|action| [action.edges, action.posts.into()]).collect();
+        let (mut edges, mut next) = (tile.edge_slot.as_slice(), [0, tile.carried as usize]);
         for (_, entries) in tile.track_spans() {
-            let (mut previous, mut own) = (NONE, &tile.action[entries]);
-            let mut add = |posts: bool, causes: &[u32]| {
-                if posts {
-                    all.slot_vertex.push(previous);
-                    all.leaves_after.push(if let &[only] = causes { only } else { NONE });
-                }
-                if !causes.is_empty() {
-                    all.follows.push(previous != NONE);
-                    causes.iter().for_each(|&cause| all.causes.push(cause));
-                    previous = all.ends.len() as u32;
-                    all.ends.push(all.causes.len() as u32);
-                }
-            };
+            let (mut own, [first, _]) = (&tile.action[entries], next);
             let entering = if ends_at_cut { own.split_off_last() } else { None };
-            for &action in own {
-                let (count, posts) = actions[action as usize];
-                if count > 0 || posts {
-                    let causes;
-                    (causes, edges) = edges.split_at(count as usize);
-                    add(posts, causes);
-                }
-            }
+            let count;
+            (next, count) = all.add_track((own, &actions), edges, next);
+            all.causes
+                .extend_from_slice(edges.split_off(..count).expect("every wait has its edges"));
             if let Some(&action) = entering {
-                add(actions[action as usize].1, &tile.carry);
+                let [wait, slot] = next;
+                if actions[action as usize][1] > 0 {
+                    all.slot_vertex[slot] = if wait > first { wait as u32 - 1 } else { NONE };
+                    all.leaves_after[slot] = tile.carry[0];
+                }
+                all.causes.push(tile.carry[0]);
+                all.ends[wait] = all.causes.len() as u32;
+                next = [wait + 1, slot + actions[action as usize][1] as usize];
             }
+            all.follows[first] &= next[0] == first;
         }
-        all.waits = all.ends.len() as u32;
+        all.waits = next[0] as u32;
+        all.ends.truncate(next[0]);
+        all.follows.truncate(next[0]);
+        all.slot_vertex.truncate(next[1]);
+        all.leaves_after.truncate(next[1]);
         all.slot_vertex.resize(tile.first_join_slot() as usize, NONE);
         all.slot_vertex.extend((all.waits..).take(tile.join_inputs.len()));
         let mut end = all.causes.len() as u32;
@@ -97,6 +94,31 @@ impl Vertices {
             all.ends.push(end);
         }
         all
+    }
+
+    /// Takes the next wait and the next post slot, and gives those after the track with its number of edges.
+    #[inline(never)]
+    fn add_track(
+        &mut self,
+        (own, actions): (&[u32], &[[u32; 2]]),
+        edges: &[u32],
+        [mut wait, mut slot]: [usize; 2],
+    ) -> ([usize; 2], usize) {
+        let (first, mut edge, mut previous) = (self.causes.len() as u32, 0, NONE);
+        let (ends, vertices) = (self.ends.as_mut_slice(), self.slot_vertex.as_mut_slice());
+        for &action in own {
+            let [count, posts] = actions[action as usize];
+            vertices[slot] = previous;
+            if count > 0 {
+                if count == 1 && posts > 0 {
+                    self.leaves_after[slot] = edges[edge as usize];
+                }
+                (edge, previous) = (edge + count, wait as u32);
+                (ends[wait], wait) = (first + edge, wait + 1);
+            }
+            slot += posts as usize;
+        }
+        ([wait, slot], edge as usize)
     }
 
     #[inline(always)]
@@ -118,6 +140,7 @@ pub(crate) fn schedule(
     ends_at_cut: bool,
 ) -> Result<(Vec<Schedule>, Slots), TileError> {
     let window = Window::new(tiles, ends_at_cut);
+    window.sweep();
     window.find_levels()?;
     let mut schedules: Vec<_> =
         (0..tiles.len()).into_par_iter().map(|shard| window.schedule_of(shard)).collect();
@@ -187,6 +210,41 @@ impl<'a> Window<'a> {
             self.levels[vertex as usize].store(highest + STEP, Relaxed);
         }
         is_ready
+    }
+
+    /// With few ranks, nearly every wait depends on another's last. Then it is quicker to let each
+    /// rank, and each shard's joins, go as far as they can in turn. The search does what is left.
+    fn sweep(&self) {
+        if self.tiles.iter().map(|(tile, _)| tile.tracks.len()).sum::<usize>() > SWEPT_RANKS {
+            return;
+        }
+        let mut chains = Vec::new();
+        for own in &self.vertices {
+            let mut first = 0;
+            for track in own.follows.chunk_by(|_, &follows| follows) {
+                chains.push((own, first..first + track.len(), 0));
+                first += track.len();
+            }
+            chains.push((own, first..own.ends.len(), 0));
+        }
+        let mut progress = usize::MAX;
+        while progress > chains.len() / 8 {
+            progress = 0;
+            for (own, rest, before) in &mut chains {
+                'chain: while rest.start < rest.end {
+                    let mut highest = *before;
+                    for &cause in own.causes_of(rest.start).iter().filter(|&&cause| cause != NONE) {
+                        match self.level(cause) {
+                            0 => break 'chain,
+                            level => highest = highest.max(level),
+                        }
+                    }
+                    self.levels[own.first as usize + rest.start].store(highest + STEP, Relaxed);
+                    *before = if rest.start < own.waits as usize { highest + STEP } else { 0 };
+                    (rest.start, progress) = (rest.start + 1, progress + 1);
+                }
+            }
+        }
     }
 
     /// Each thread searches backwards from its own shards' vertices. Two may find the same level

@@ -32,34 +32,25 @@ impl Pieces {
             tile.actions.iter().map(|action| u8::from(action.events > 0) * HAS_RESIDUAL).collect();
         let has = |(flags, &action): (&u8, &u32)| flags & HAS_GAP | ends[action as usize];
         let has: Vec<_> = flags.iter().zip(&tile.action).map(has).collect();
-        let begun = |flags: &u8| {
-            usize::from(flags & GAP_BEGINS != 0) + usize::from(flags & RESIDUAL_BEGINS != 0)
+        let count = |bytes: &[u8], bits: [u8; 2]| -> usize {
+            let of = |byte: &u8| u8::from(byte & bits[0] != 0) + u8::from(byte & bits[1] != 0);
+            bytes.chunks(64).map(|some| usize::from(some.iter().map(of).sum::<u8>())).sum()
         };
-        // For each piece, its first part and its first action. The first part begins one, whatever its flags.
-        let mut firsts = vec![[0; 2]; flags.iter().map(begun).sum::<usize>() + 2];
-        let (mut parts, mut pieces) = (0, 0);
-        for ((&has, &flags), &action) in has.iter().zip(flags).zip(&tile.action) {
-            if has & HAS_GAP != 0 {
-                firsts[pieces] = [parts, action];
-                (pieces, parts) =
-                    (pieces + usize::from((flags & GAP_BEGINS != 0) | (parts == 0)), parts + 1);
-            }
-            if has & HAS_RESIDUAL != 0 {
-                firsts[pieces] = [parts, action];
-                (pieces, parts) = (
-                    pieces + usize::from((flags & RESIDUAL_BEGINS != 0) | (parts == 0)),
-                    parts + 1,
-                );
-            }
+        let (begun, parts) =
+            (count(flags, [GAP_BEGINS, RESIDUAL_BEGINS]), count(&has, [HAS_GAP, HAS_RESIDUAL]));
+        // The first part begins a piece, whatever its flags.
+        let (mut bounds, mut actions) = (vec![0; begun + 2], vec![0; begun + 2]);
+        let pieces = begin_pieces((&has, flags, &tile.action), &mut bounds, &mut actions);
+        bounds[pieces] = parts as u32;
+        bounds.truncate(pieces + 1);
+        let (mut divided, mut count) = (vec![[0; 2]; pieces.min(parts - pieces) + 1], 0);
+        for (piece, ((first, end), &action)) in
+            bounds.iter().zip(&bounds[1..]).zip(&actions).enumerate()
+        {
+            divided[count] = [piece as u32, action];
+            count += usize::from(end - first > 1);
         }
-        firsts[pieces] = [parts, 0];
-        let bounds: Vec<_> = firsts[..=pieces].iter().map(|first| first[0]).collect();
-        let mut divided = Vec::new();
-        for (piece, pair) in (0..).zip(firsts[..=pieces].windows(2)) {
-            if pair[1][0] - pair[0][0] > 1 {
-                divided.push([piece, pair[0][1]]);
-            }
-        }
+        divided.truncate(count);
         Self { has, bounds, divided }
     }
 
@@ -110,6 +101,27 @@ impl Pieces {
     pub fn bytes(&self) -> usize {
         self.has.len() + 4 * self.bounds.len() + 8 * self.divided.len()
     }
+}
+
+/// Notes each piece's first part and its action, and gives how many there are.
+#[inline(never)]
+fn begin_pieces(
+    (has, flags, action): (&[u8], &[u8], &[u32]),
+    bounds: &mut [u32],
+    actions: &mut [u32],
+) -> usize {
+    let (actions, mut parts, mut pieces) = (&mut actions[..bounds.len()], 0, 0);
+    for ((&has, &flags), &action) in has.iter().zip(flags).zip(action) {
+        for (part, begins) in [(HAS_GAP, GAP_BEGINS), (HAS_RESIDUAL, RESIDUAL_BEGINS)] {
+            if has & part != 0 {
+                if flags & begins != 0 || parts == 0 {
+                    (bounds[pieces], actions[pieces], pieces) = (parts, action, pieces + 1);
+                }
+                parts += 1;
+            }
+        }
+    }
+    pieces
 }
 
 /// What a program's times are made of, all in the order of the tracks.

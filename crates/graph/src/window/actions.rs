@@ -18,7 +18,7 @@ pub(super) struct Linked {
 pub(super) struct Actions {
     pub items: Vec<Action>,
     words: Table<Words>,
-    /// By kind, its latest action.
+    /// For the action of a plain call, that of the latest of its kind with edges or sends.
     latest: Vec<([u64; 3], u32)>,
 }
 
@@ -91,13 +91,15 @@ pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
 }
 
 impl Actions {
-    /// Begins on tracks with so many other kinds.
-    pub fn set_kinds(&mut self, count: usize) {
-        self.latest.clear();
-        self.latest.resize(count, ([u64::MAX; 3], 0));
+    /// For each kind, the action of a call with neither edges nor sends.
+    pub fn of_kinds(&mut self, kinds: &[Kind]) -> Vec<u32> {
+        let plain = |kind| self.number(whole(kind, Linked::default(), Sends::default()), kind);
+        let all = kinds.iter().map(plain).collect();
+        self.latest.resize(self.items.len(), ([u64::MAX; 3], 0));
+        all
     }
 
-    /// The number of a [`whole`] call's action. `index` is that of its kind.
+    /// The number of a [`whole`] call's action. `index` is the one for its kind.
     #[inline(always)]
     pub fn of_whole(&mut self, (index, kind): (usize, &Kind), linked: Linked, sent: Sends) -> u32 {
         let pair = |low: u32, high: u32| u64::from(low) | u64::from(high) << 32;

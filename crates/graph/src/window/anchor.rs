@@ -6,6 +6,7 @@ use ripplecast_tile::{
     Action, Arrival, Durations, Link, LinkKind, Recorded, RegionId, Seen, Shard, Tile,
 };
 use ripplecast_trace::{Collective, Nanos, Op, RankId};
+use rustc_hash::FxHashMap;
 
 use super::Matched;
 use super::actions::{Actions, Linked, Sends, whole};
@@ -61,8 +62,10 @@ pub(super) struct Drafter<'a> {
     seen: Table<&'a [Seen]>,
     /// Those used last, by a hash.
     prices: Box<[Price; PRICES]>,
-    /// Those that the actions know.
-    kinds: &'a [Kind],
+    /// By the address of a group's kinds, [their actions](Actions::of_kinds).
+    plain: FxHashMap<usize, Vec<u32>>,
+    /// The current track's calls that open halves or are more than work.
+    busy: Vec<u32>,
     /// For the current track's entries, and its edges.
     lengths_ns: [Vec<i64>; 2],
     costs_ns: Vec<i64>,
@@ -82,8 +85,8 @@ impl<'a> Drafter<'a> {
         draft.edge_slot.reserve_exact(edges);
         let prices =
             Box::new([Price { bytes: 0, way: u8::MAX, cause: (0, 0), pull: (0, 0) }; PRICES]);
-        let (seen, kinds, lengths_ns, costs_ns) = Default::default();
-        Self { window, layout, bans, draft, seen, prices, kinds, lengths_ns, costs_ns }
+        let (seen, plain, busy, lengths_ns, costs_ns) = Default::default();
+        Self { window, layout, bans, draft, seen, prices, plain, busy, lengths_ns, costs_ns }
     }
 
     /// Adds a rank's entries. If it `checks` that the rank is causal and it is not, the draft is void.
@@ -114,50 +117,63 @@ impl<'a> Drafter<'a> {
     #[inline(never)]
     fn add_calls(&mut self, rank: u32, track: &'a Track, checks: bool) -> Option<()> {
         let (kinds, calls, done) = (&*track.kinds, track.calls.as_slice(), track.done as usize);
-        if !std::ptr::eq(std::mem::replace(&mut self.kinds, kinds).as_ptr(), kinds.as_ptr()) {
-            self.draft.actions.set_kinds(kinds.len());
-        }
         let [mut gaps_ns, mut residuals_ns] = std::mem::take(&mut self.lengths_ns);
-        let mut all_actions = std::mem::take(&mut self.draft.tile.action);
+        let (mut all_actions, mut busy) =
+            (std::mem::take(&mut self.draft.tile.action), std::mem::take(&mut self.busy));
+        let plain = self
+            .plain
+            .entry(kinds.as_ptr().addr())
+            .or_insert_with(|| self.draft.actions.of_kinds(kinds));
         let first = all_actions.len();
         all_actions.resize(first + calls.len(), 0);
+        busy.resize(calls.len(), 0);
         gaps_ns.resize(calls.len(), 0);
         residuals_ns.resize(calls.len(), 0);
+        let own = &mut all_actions[first..];
+        let count = as_work(track, plain, (&mut gaps_ns, &mut residuals_ns, own), &mut busy);
         self.costs_ns.clear();
 
         let mut anchor =
-            Anchor { drafter: self, rank, track, checks, index: 0, end_ns: 0, tied_ns: None };
+            Anchor { drafter: self, rank, track, checks, index: 0, end_ns: 0, tied: None };
         let (mut halves, mut close) = (&track.halves[track.carried as usize..], 0);
-        let mut end_ns = if track.resumed { calls[0].start_ns } else { track.previous_end_ns };
-        let columns = gaps_ns.iter_mut().zip(&mut residuals_ns).zip(&mut all_actions[first..]);
-        for (index, (call, ((gap_ns, residual_ns), action))) in
-            calls[..done].iter().zip(columns).enumerate()
+        for index in
+            busy[..count].iter().map(|&index| index as usize).take_while(|&index| index < done)
         {
-            let (kind, mut linked) = (&kinds[call.kind()], Linked::default());
-            (*gap_ns, end_ns) = (call.start_ns - end_ns, call.end_ns);
-            if anchor.tied_ns == Some(end_ns) {
-                anchor.tie(index, anchor.drafter.layout.call(rank, index), Firmness::Certain);
+            let (call, mut linked) = (&calls[index], Linked::default());
+            let kind = &kinds[call.kind()];
+            if anchor.tied.is_some() {
+                anchor.follow_ties(index + 1);
             }
-            *residual_ns = end_ns - call.start_ns;
-            if *residual_ns > kind.usual_ns {
-                (*residual_ns, linked) = anchor.close(index, (call, kind), close)?;
+            if residuals_ns[index] > kind.usual_ns {
+                (residuals_ns[index], linked) = anchor.close(index, (call, kind), close)?;
                 close += kind.closes as usize;
             }
-            let (actions, opened) =
-                (&mut anchor.drafter.draft.actions, halves.split_off(..kind.opens as usize));
-            *action = if index == 0 && track.resumed {
-                let sent = Sends(track.resumed_sends.0, track.resumed_sends.1, 0);
-                actions.number(Action { resumes: true, ..whole(kind, linked, sent) }, kind)
-            } else {
-                actions.of_whole((call.kind(), kind), linked, Sends::of(opened.unwrap_or_default()))
-            };
+            let sent = Sends::of(halves.split_off(..kind.opens as usize).unwrap_or_default());
+            if linked.edges | sent.0 | u32::from(linked.unlinked) != 0 {
+                own[index] = anchor.drafter.draft.actions.of_whole(
+                    (own[index] as usize, kind),
+                    linked,
+                    sent,
+                );
+            }
         }
+        anchor.follow_ties(done);
         let draft = &mut self.draft;
+        if track.resumed {
+            let (sends, off_node_sends) = track.resumed_sends;
+            let action = Action {
+                resumes: true,
+                sends,
+                off_node_sends,
+                ..draft.actions.items[own[0] as usize]
+            };
+            own[0] = draft.actions.number(action, track.kind(0));
+        }
         if let Some(call) = calls.get(done) {
             let kind = &kinds[call.kind()];
             let action = Action { events: 0, ..whole(kind, Linked::default(), Sends::of(halves)) };
             all_actions[first + done] = draft.actions.number(action, kind);
-            (gaps_ns[done], residuals_ns[done]) = (call.start_ns - end_ns, 0);
+            residuals_ns[done] = 0;
         }
         // Time off the CPU cost the rank only what is left once the call's causes had come.
         for index in (1..done).take_while(|_| track.has_off_cpu) {
@@ -170,7 +186,7 @@ impl<'a> Drafter<'a> {
         draft.tile.gap.extend_ns(&gaps_ns);
         draft.tile.residual.extend_ns(&residuals_ns);
         draft.tile.edge_cost.extend_ns(&self.costs_ns);
-        self.lengths_ns = [gaps_ns, residuals_ns];
+        (self.lengths_ns, self.busy) = ([gaps_ns, residuals_ns], busy);
         Some(())
     }
 
@@ -225,6 +241,30 @@ impl<'a> Drafter<'a> {
     }
 }
 
+/// Fills in each call's gap, residual and action as if it were only work. Lists those that may be
+/// more, or that open halves, and gives their number.
+#[inline(never)]
+fn as_work(
+    track: &Track,
+    plain: &[u32],
+    (gaps_ns, residuals_ns, actions): (&mut [i64], &mut [i64], &mut [u32]),
+    busy: &mut [u32],
+) -> usize {
+    let (kinds, calls, mut count) = (&*track.kinds, track.calls.as_slice(), 0);
+    let (plain, mut end_ns) = (
+        &plain[..kinds.len()],
+        if track.resumed { calls[0].start_ns } else { track.previous_end_ns },
+    );
+    let columns = gaps_ns.iter_mut().zip(residuals_ns).zip(actions);
+    for (index, (call, ((gap_ns, residual_ns), action))) in calls.iter().zip(columns).enumerate() {
+        let (kind, took_ns) = (&kinds[call.kind()], call.end_ns - call.start_ns);
+        (*gap_ns, *residual_ns, *action) = (call.start_ns - end_ns, took_ns, plain[call.kind()]);
+        (busy[count], end_ns) = (index as u32, call.end_ns);
+        count += usize::from((took_ns > kind.usual_ns) | (kind.opens > 0));
+    }
+    count
+}
+
 /// Notes where a rank begins, and the slots that it carries in.
 fn record(rank: u32, track: &Track, all: &mut Recorded) {
     let arrival = |ns, rank, region| Arrival { time: Nanos(ns), rank: RankId(rank), region };
@@ -251,8 +291,8 @@ struct Anchor<'a, 'b> {
     /// The current call, and its end.
     index: usize,
     end_ns: i64,
-    /// When the rank's latest call with a tie ended.
-    tied_ns: Option<i64>,
+    /// The rank's latest call with a tie, until the one after it has been looked at.
+    tied: Option<usize>,
 }
 
 impl Anchor<'_, '_> {
@@ -263,7 +303,21 @@ impl Anchor<'_, '_> {
         if self.track.calls.get(index + 1).is_some_and(|next| next.start_ns == end_ns) {
             let next = self.drafter.layout.call(rank, index + 1);
             self.drafter.draft.ties.push(Tie { rank, index, next, cause, firmness });
-            self.tied_ns = Some(end_ns);
+            self.tied = Some(index);
+        }
+    }
+
+    /// A call before `end` that ends in the instant of the tie before it is tied to its own start.
+    #[inline(never)]
+    fn follow_ties(&mut self, end: usize) {
+        while let Some(before) = self.tied.take_if(|before| *before + 1 < end) {
+            if self.track.calls[before + 1].end_ns == self.track.calls[before].end_ns {
+                self.tie(
+                    before + 1,
+                    self.drafter.layout.call(self.rank, before + 1),
+                    Firmness::Certain,
+                );
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! Appends each rank's part of a slice to its track, in one pass that also joins and indexes its halves.
+//! Appends each rank's part of a slice to its track, with its halves joined to its calls.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,6 +20,9 @@ struct Dealer<'a> {
     slice: &'a Decoded<'a>,
     sides: Vec<Stencil>,
     linker: Linker,
+    /// For the current rank, by half and by close: one more than the index of its call, if it is that
+    /// call's first, or else a lower number.
+    marks: [Vec<u32>; 2],
     /// The next rank's indices into the slice's columns.
     call: usize,
     half: usize,
@@ -159,8 +162,17 @@ pub(super) fn deal(
     }
     let (kinds, linker) =
         (Arc::<[Kind]>::from(kinds), Linker::new(ranks.clone(), pattern.side.len()));
-    let mut dealer =
-        Dealer { recipe, slice, sides, linker, call: 0, half: 0, close: 0, phase_change: 0 };
+    let mut dealer = Dealer {
+        recipe,
+        slice,
+        sides,
+        linker,
+        marks: Default::default(),
+        call: 0,
+        half: 0,
+        close: 0,
+        phase_change: 0,
+    };
     for (place, (rank, track)) in ranks.zip(&mut *tracks).enumerate() {
         track.kinds = kinds.clone();
         dealer.deal((rank, place), track);
@@ -186,47 +198,93 @@ impl Dealer<'_> {
             track.add_span(phase, end - std::mem::replace(&mut first, end));
         }
 
-        let mut joiner = track.join_halves();
+        let wait_end_ns = track.join_halves();
         let (gap_ns, took_ns) = (&lengths.gap_ns[calls.clone()], &lengths.took_ns[calls.clone()]);
         let before_ns = track.calls.last().map_or(track.previous_end_ns, |call| call.end_ns);
         track.is_in_order &=
             gap_ns.first().is_none_or(|&ns| head.previous_end_ns.wrapping_add(ns) >= before_ns);
-        self.linker.begin(rank, track, halves.len());
-        track.calls.reserve_exact(calls.len());
-        track.halves.reserve_exact(halves.len());
+        for (marks, count) in self.marks.iter_mut().zip([halves.len(), closes.len()]) {
+            marks.clear();
+            marks.resize(count + 1, 0);
+        }
+        let [openers, closers] = &mut self.marks;
+        let before = (head.previous_end_ns, wait_end_ns, part.worked_in);
+        add_calls(track, (&pattern.kind[calls], gap_ns, took_ns), before, [openers, closers]);
+        let sides = (self.sides.as_slice(), &pattern.side[halves.clone()], &numbers[halves]);
+        add_halves(track, (rank, &self.recipe.plan.rank_node), sides, openers);
+        let first = track.closes.len();
         track.closes.reserve_exact(closes.len());
         track.closes.extend(closes.iter().map(|close| close.wrapping_add(head.first_ordinal)));
-
-        let Track { kinds, halves: own, index, .. } = track;
-        let (kinds, stencils, linker) = (&**kinds, self.sides.as_slice(), &mut self.linker);
-        let mut closes = &track.closes[track.closes.len() - closes.len()..];
-        let (nodes, firsts) =
-            (self.recipe.plan.rank_node.as_slice(), (track.carried as usize, track.first_ordinal));
-        let (sides, numbers, node) =
-            (&pattern.side[halves.clone()], &numbers[halves], nodes[rank as usize]);
-        let (mut end_ns, mut worked_in, mut half) = (head.previous_end_ns, part.worked_in, 0);
-        for ((&number, &gap_ns), &took_ns) in pattern.kind[calls].iter().zip(gap_ns).zip(took_ns) {
-            let (kind, start_ns) = (&kinds[number as usize], end_ns.wrapping_add(gap_ns));
-            end_ns = start_ns.wrapping_add(took_ns);
-            worked_in = if matches!(kind.op, Op::Compute) { Some(kind.region) } else { worked_in };
-            let (origin, tight) = (worked_in.unwrap_or(kind.region), joiner.is_tight(start_ns));
-            let mut call = Call::new([start_ns, end_ns], origin, number);
-            call.set_tight(tight);
-            track.calls.push(call);
-            let opened = half + kind.opens as usize;
-            while half < opened {
-                let bare = stencils[sides[half] as usize].half((rank, node), numbers[half], nodes);
-                let made = Half { start_ns, call: joiner.index, tight, origin, ..bare };
-                linker.add(rank, index, own.len() as u32, &made);
-                own.push(made);
-                half += 1;
-            }
-            let closed;
-            (closed, closes) = closes.split_at(kind.closes as usize);
-            joiner.close((&call, kind), closed, own, firsts);
-        }
-        joiner.finish(track);
+        track.close(first..track.closes.len(), calls_of(closers));
+        self.linker.add(rank, track);
     }
+}
+
+/// Fills in the marks of those that are not their call's first.
+#[inline(always)]
+fn calls_of(marks: &[u32]) -> impl Iterator<Item = u32> {
+    let mut latest = 0;
+    marks.iter().map(move |&mark| {
+        latest = mark.max(latest);
+        latest
+    })
+}
+
+/// Takes the ends of the rank's last call and last wait, and the region of its last compute block.
+#[inline(never)]
+fn add_calls(
+    track: &mut Track,
+    (numbers, gap_ns, took_ns): (&[u32], &[i64], &[i64]),
+    (mut end_ns, mut wait_end_ns, worked_in): (i64, i64, Option<RegionId>),
+    [openers, closers]: [&mut [u32]; 2],
+) {
+    let (kinds, mut worked_in) = (&*track.kinds, worked_in.map_or(NONE, |region| region.0));
+    let (mut half, mut close, mut events, mut off_cpu_us) = (0, 0, 0, 0);
+    for (mark, &number) in (track.calls.len() as u32 + 1..).zip(numbers) {
+        let kind = &kinds[number as usize];
+        (openers[half], closers[close]) = (mark, mark);
+        (half, close) = (half + kind.opens as usize, close + kind.closes as usize);
+        (events, off_cpu_us) = (events + u64::from(kind.events), off_cpu_us | kind.off_cpu_us);
+    }
+    (track.events, track.has_off_cpu) =
+        (track.events + events, track.has_off_cpu | (off_cpu_us > 0));
+    let call = move |((&number, &gap_ns), &took_ns): ((&u32, &i64), &i64)| {
+        let (kind, start_ns) = (&kinds[number as usize], end_ns.wrapping_add(gap_ns));
+        end_ns = start_ns.wrapping_add(took_ns);
+        worked_in = if matches!(kind.op, Op::Compute) { kind.region.0 } else { worked_in };
+        let origin = if worked_in == NONE { kind.region } else { RegionId(worked_in) };
+        let mut call = Call::new([start_ns, end_ns], origin, number);
+        call.set_tight(start_ns == wait_end_ns);
+        wait_end_ns = if kind.may_wait(&call) { end_ns } else { wait_end_ns };
+        call
+    };
+    track.calls.reserve_exact(numbers.len());
+    track.calls.extend(numbers.iter().zip(gap_ns).zip(took_ns).map(call));
+}
+
+/// `nodes` are by rank.
+#[inline(never)]
+fn add_halves(
+    track: &mut Track,
+    (rank, nodes): (u32, &[u32]),
+    (stencils, sides, numbers): (&[Stencil], &[u32], &[u32]),
+    openers: &[u32],
+) {
+    let (calls, node, mut mark) = (track.calls.as_slice(), nodes[rank as usize], 0);
+    let half = move |((&side, &number), &own): ((&u32, &u32), &u32)| {
+        mark = own.max(mark);
+        let (call, bare) =
+            (&calls[mark as usize - 1], stencils[side as usize].half((rank, node), number, nodes));
+        Half {
+            start_ns: call.start_ns,
+            call: mark - 1,
+            tight: call.entry().tight,
+            origin: call.origin,
+            ..bare
+        }
+    };
+    track.halves.reserve_exact(sides.len());
+    track.halves.extend(sides.iter().zip(numbers).zip(openers).map(half));
 }
 
 /// As it would have been carried into a window.

@@ -315,16 +315,20 @@ fn name(window: &Matched, layout: &Layout, carry: &Carry, id: u32, mut draft: Dr
     }
     draft.tile.carried = layout.carried[id as usize];
 
-    let (mut far, mut count) = (vec![(0, 0); slots.len() + 1], 0);
-    for (at, slot) in (0u32..).zip(&slots) {
-        far[count] = (u64::from(slot.shard) << 32 | u64::from(slot.id), at);
-        count += usize::from(slot.shard != id);
-    }
-    far[..count].sort_unstable_by_key(|&(slot, _)| slot);
+    // Each far slot's id and place, by its shard.
     let (mut ids, mut imports) = (Vec::from_iter(slots.iter().map(|slot| slot.id)), Vec::new());
-    for same in far[..count].chunk_by(|a, b| a.0 == b.0) {
-        same.iter().for_each(|&(_, at)| ids[at as usize] = IMPORT | imports.len() as u32);
-        imports.push(slots[same[0].1 as usize]);
+    let mut far = FxHashMap::<u32, Vec<u64>>::default();
+    for (at, slot) in slots.iter().enumerate().filter(|(_, slot)| slot.shard != id) {
+        far.entry(slot.shard).or_default().push(u64::from(slot.id) << 32 | at as u64);
+    }
+    let mut far = Vec::from_iter(far);
+    far.sort_unstable_by_key(|&(shard, _)| shard);
+    for (shard, mut named) in far {
+        named.sort_unstable();
+        for same in named.chunk_by(|a, b| a >> 32 == b >> 32) {
+            same.iter().for_each(|&at| ids[at as u32 as usize] = IMPORT | imports.len() as u32);
+            imports.push(Slot { shard, id: (same[0] >> 32) as u32 });
+        }
     }
     (draft.tile.carry, draft.tile.join_slot) = (ids.split_off(inputs), ids.split_off(edges));
     draft.tile.edge_slot = ids;
@@ -353,22 +357,12 @@ fn number(
 
     // A node's NIC needs the time of every send that leaves the node.
     let takes_nic: Vec<_> = actions.iter().map(|action| u32::from(action.takes_nic())).collect();
-    let mut action_of = vec![u32::MAX; 2 * actions.len()];
-    let (mut posting, mut posts) = (vec![0; tile.entries() + 1], 0);
-    for ((entry, action), slot) in (0..).zip(&mut tile.action).zip(&mut slot_of[carried..]) {
-        let is_post = std::mem::replace(slot, tile.carried + posts) | takes_nic[*action as usize];
-        posting[posts as usize] = entry;
-        posts += is_post;
-        let known = &mut action_of[2 * *action as usize + is_post as usize];
-        if *known == u32::MAX {
-            *known = tile.actions.len() as u32;
-            tile.actions.push(Action { posts: is_post == 1, ..actions[*action as usize] });
-        }
-        *action = *known;
-    }
+    let posting = find_posts(&mut tile.action, &takes_nic, (&mut slot_of[carried..], tile.carried));
+    tile.actions = list_actions(&mut tile.action, &actions);
+    let posts = posting.len() as u32;
     tile.posts = posts;
     recorded.slots.reserve_exact(posts as usize);
-    let mut posting = &posting[..posts as usize];
+    let mut posting = posting.as_slice();
     for (place, (&rank, (_, entries))) in shard.ranks.iter().zip(tile.track_spans()).enumerate() {
         shard.ranks.get(place + 2).inspect(|next| tracks[next.index()].prefetch_calls());
         let own;
@@ -397,4 +391,38 @@ fn number(
     tile.inlets = imports.chunk_by(|a, b| a.shard == b.shard).map(inlet).collect();
     tile.links = links.items;
     (tile, recorded)
+}
+
+/// Gives the entries that post. Their marks become their slots, from `first` on, and each action
+/// twice itself, plus one if its entry posts.
+#[inline(never)]
+fn find_posts(
+    actions: &mut [u32],
+    takes_nic: &[u32],
+    (marks, first): (&mut [u32], u32),
+) -> Vec<u32> {
+    let (mut posting, mut posts) = (vec![0; actions.len() + 1], 0);
+    for (entry, (action, mark)) in actions.iter_mut().zip(marks).enumerate() {
+        let is_post = std::mem::replace(mark, first + posts as u32) | takes_nic[*action as usize];
+        (posting[posts], *action) = (entry as u32, 2 * *action + is_post);
+        posts += is_post as usize;
+    }
+    posting.truncate(posts);
+    posting
+}
+
+/// Lists those that are in use, in their order, and numbers the entries' by that list.
+#[inline(never)]
+fn list_actions(doubled: &mut [u32], actions: &[Action]) -> Vec<Action> {
+    let (mut numbers, mut listed) = (vec![u32::MAX; 2 * actions.len()], Vec::new());
+    for action in doubled {
+        let number = &mut numbers[*action as usize];
+        if *number == u32::MAX {
+            std::hint::cold_path();
+            *number = listed.len() as u32;
+            listed.push(Action { posts: *action % 2 == 1, ..actions[*action as usize / 2] });
+        }
+        *action = *number;
+    }
+    listed
 }

@@ -60,48 +60,47 @@ pub(super) struct Linker {
     ranks: Range<u32>,
     near: Vec<Seeker>,
     far: Vec<Seeker>,
+    /// Empty between tracks.
+    collectives: Vec<u32>,
 }
 
 impl Linker {
     pub fn new(ranks: Range<u32>, halves: usize) -> Self {
-        Self { ranks, near: Vec::with_capacity(halves / 2), far: Vec::with_capacity(halves / 2) }
+        let [near, far] = [(); 2].map(|()| Vec::with_capacity(halves / 2));
+        Self { ranks, near, far, collectives: Vec::new() }
     }
 
-    /// Indexes the halves that a track has, and leaves room for so many `more`.
-    pub fn begin(&mut self, rank: u32, track: &mut Track, more: usize) {
-        let (count, Index { halves: table, mask, first_collective }) =
-            (track.halves.len() + more, &mut track.index);
+    #[inline(never)]
+    pub fn add(&mut self, rank: u32, track: &mut Track) {
+        let count = track.halves.len();
         let size = (count + count / 2).next_power_of_two();
-        table.clear();
-        table.reserve_exact(size + count + count / 8);
+        let mut table = Vec::with_capacity(size + count + count / 8);
         table.resize(size + count, NONE);
-        (*mask, *first_collective) = (size - 1, size + count);
-        for (at, half) in (0..).zip(&mut track.halves) {
-            *half.partner.get_mut() = NONE;
-            self.add(rank, &mut track.index, at, half);
+        let ((lasts, befores), mut collectives) =
+            (table.split_at_mut(size), std::mem::take(&mut self.collectives));
+        for ((at, half), before) in (0..).zip(&track.halves).zip(befores) {
+            let (peer, key) = (half.peer, half.key as u32);
+            match half.role {
+                Role::Recv | Role::Probe | Role::From | Role::To => {
+                    let seekers =
+                        if self.ranks.contains(&peer) { &mut self.near } else { &mut self.far };
+                    seekers.push(Seeker { rank, half: at, peer, key });
+                    continue;
+                }
+                Role::Send | Role::SyncSend | Role::BufferedSend => {}
+                Role::Void => continue,
+                Role::Collective(kind) => {
+                    collectives.extend((!half.is_joined()).then_some(at));
+                    if kind != Collective::Alltoall {
+                        continue;
+                    }
+                }
+            }
+            *before = std::mem::replace(&mut lasts[key as usize & (size - 1)], at);
         }
-    }
-
-    #[inline(always)]
-    pub fn add(
-        &mut self,
-        rank: u32,
-        Index { halves: table, mask, .. }: &mut Index,
-        at: u32,
-        half: &Half,
-    ) {
-        let (role, peer, key) = (half.role, half.peer, half.key as u32);
-        if matches!(role, Role::Recv | Role::Probe | Role::From | Role::To) {
-            let seekers = if self.ranks.contains(&peer) { &mut self.near } else { &mut self.far };
-            return seekers.push(Seeker { rank, half: at, peer, key });
-        }
-        if role.sends() || matches!(role, Role::Collective(Collective::Alltoall)) {
-            table[*mask + 1 + at as usize] =
-                std::mem::replace(&mut table[key as usize & *mask], at);
-        }
-        if matches!(role, Role::Collective(_)) && !half.is_joined() {
-            table.push(at);
-        }
+        table.append(&mut collectives);
+        self.collectives = collectives;
+        track.index = Index { halves: table, mask: size - 1, first_collective: size + count };
     }
 
     /// Gives the halves whose peers are elsewhere.
@@ -116,7 +115,8 @@ pub(super) fn link_again(tracks: &mut [Track], ranks: Range<u32>) -> Vec<Seeker>
     let mut linker = Linker::new(ranks.clone(), 0);
     for (rank, track) in ranks.zip(&mut *tracks) {
         track.join_halves();
-        linker.begin(rank, track, 0);
+        track.halves.iter_mut().for_each(|half| *half.partner.get_mut() = NONE);
+        linker.add(rank, track);
     }
     linker.finish(tracks)
 }

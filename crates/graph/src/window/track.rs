@@ -3,6 +3,7 @@
 //! All that one window tells the next is in the tracks, and [`Track::hash`] covers all of it.
 
 use std::hash::{Hash, Hasher};
+use std::ops::Range;
 use std::sync::atomic::{AtomicI64, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -205,46 +206,6 @@ fn carried_half(carried: &[Half], ordinal: u32) -> Option<usize> {
     }
 }
 
-/// Goes through a track's calls in order, and finds out what follows from their times.
-#[derive(Clone, Copy)]
-pub(super) struct Joiner {
-    /// The index of the next call.
-    pub index: u32,
-    wait_end_ns: i64,
-    events: u64,
-    off_cpu_us: u32,
-}
-
-impl Joiner {
-    /// Takes the next call, with its closes. The halves that it opens are already among `halves`.
-    #[inline(always)]
-    pub fn close(
-        &mut self,
-        (call, kind): (&Call, &Kind),
-        closes: &[u32],
-        halves: &mut [Half],
-        (carried, first_ordinal): (usize, u32),
-    ) {
-        self.wait_end_ns = if kind.may_wait(call) { call.end_ns } else { self.wait_end_ns };
-        (self.index, self.events) = (self.index + 1, self.events + u64::from(kind.events));
-        self.off_cpu_us |= kind.off_cpu_us;
-        for &ordinal in closes {
-            if let Some(at) = half_of(halves, (carried, first_ordinal), ordinal) {
-                halves[at].closed_by = self.index;
-            }
-        }
-    }
-
-    #[inline(always)]
-    pub fn is_tight(&self, start_ns: i64) -> bool {
-        start_ns == self.wait_end_ns
-    }
-
-    pub fn finish(self, track: &mut Track) {
-        (track.events, track.has_off_cpu) = (self.events, self.off_cpu_us > 0);
-    }
-}
-
 #[inline(always)]
 fn half_of(halves: &[Half], (carried, first_ordinal): (usize, u32), ordinal: u32) -> Option<usize> {
     match ordinal.checked_sub(first_ordinal) {
@@ -292,26 +253,42 @@ impl Track {
     }
 
     /// Links halves to their calls. Needed again after any change of times.
-    pub fn join_halves(&mut self) -> Joiner {
+    /// Gives the end of its last call that may wait.
+    pub fn join_halves(&mut self) -> i64 {
         self.returns.take();
-        let mut joiner = Joiner { index: 0, wait_end_ns: i64::MIN, events: 0, off_cpu_us: 0 };
-        let firsts = (self.carried as usize, self.first_ordinal);
-        let (mut half, mut closes, mut end_ns) = (firsts.0, &self.closes[..], self.previous_end_ns);
-        self.is_in_order = true;
-        for call in &mut self.calls {
+        let (mut half, mut closes, mut wait_end_ns) = (self.carried as usize, 0, i64::MIN);
+        let mut end_ns = self.previous_end_ns;
+        (self.is_in_order, self.events, self.has_off_cpu) = (true, 0, false);
+        for index in 0..self.calls.len() {
+            let call = &mut self.calls[index];
             let kind = &self.kinds[call.kind()];
             self.is_in_order &= call.start_ns >= std::mem::replace(&mut end_ns, call.end_ns);
-            call.set_tight(joiner.is_tight(call.start_ns));
+            self.events += u64::from(kind.events);
+            self.has_off_cpu |= kind.off_cpu_us > 0;
+            call.set_tight(call.start_ns == wait_end_ns);
+            wait_end_ns = if kind.may_wait(call) { call.end_ns } else { wait_end_ns };
             for own in &mut self.halves[half..][..kind.opens as usize] {
                 (own.start_ns, own.tight) = (call.start_ns, call.entry().tight);
-                (own.call, own.origin, half) = (joiner.index, call.origin, half + 1);
+                (own.call, own.origin, half) = (index as u32, call.origin, half + 1);
             }
-            let own = closes.split_off(..kind.closes as usize).expect("a call has its closes");
-            joiner.close((call, kind), own, &mut self.halves, firsts);
+            let own = closes..closes + kind.closes as usize;
+            closes = own.end;
+            self.close(own, std::iter::repeat(index as u32 + 1));
         }
         self.follows_cut = self.halves.first().is_some_and(Half::is_joined);
-        joiner.finish(self);
-        joiner
+        wait_end_ns
+    }
+
+    /// Notes who closes the halves of some closes: one more than the index of each one's call.
+    #[inline]
+    pub fn close(&mut self, closes: Range<usize>, closers: impl Iterator<Item = u32>) {
+        let (halves, firsts) =
+            (self.halves.as_mut_slice(), (self.carried as usize, self.first_ordinal));
+        for (&ordinal, closer) in self.closes[closes].iter().zip(closers) {
+            if let Some(at) = half_of(halves, firsts, ordinal) {
+                halves[at].closed_by = closer;
+            }
+        }
     }
 
     /// Starts to bring all of it into the cache, or the beginning of a long one.
@@ -382,6 +359,7 @@ impl Track {
         for half in self.halves.iter_mut().chain(&mut halves) {
             half.closed_by = if half.closed_by > self.done { NONE } else { half.closed_by };
         }
+        halves.iter_mut().for_each(|half| *half.partner.get_mut() = NONE);
         self.backlog = Some(Box::new(Backlog { calls, halves, closes }));
     }
 
@@ -430,7 +408,7 @@ impl Track {
             half.call =
                 if from < carried { half.call } else { self.first_ordinal + from - carried };
             half.closed_by = if half.closed_by <= done { 0 } else { NONE };
-            half.tight = false;
+            (half.tight, *half.partner.get_mut()) = (false, NONE);
         }
         self.halves.truncate(live.len());
         (self.carried, self.first_ordinal) = (live.len() as u32, self.first_ordinal + posted);
