@@ -71,8 +71,11 @@ pub(super) struct ShardTemplate {
 struct Rules {
     /// The entries whose starts fill slots, each with its origin.
     posts: Vec<(u32, RegionId)>,
-    /// Any other entry is only work, however long it takes.
+    /// The entries with edges, and those without that must not take long. Any other is only work.
+    waits: Vec<Check>,
     checks: Vec<Check>,
+    /// Without the one that it resumes.
+    calls: u32,
     /// The longest that it may take to leave the cut that its last entry enters.
     leaving_ns: i64,
     /// Whether its first entry begins a phase.
@@ -87,8 +90,8 @@ struct Rules {
 struct Check {
     entry: u32,
     edges: u32,
-    /// Whether it must take time, lest it be part of a tie.
-    closes: bool,
+    /// A call that closes anything must take time, lest it be part of a tie.
+    least_ns: u32,
     /// The longest residual that needs no other edge or mark.
     usual_ns: i64,
 }
@@ -157,7 +160,9 @@ impl ShardTemplate {
                 last_in_mpi: track.each_call().skip(resumed).rposition(|(_, it)| it.is_mpi)? as u32
                     + 1,
                 posts: Vec::with_capacity(entries.len() / 2),
-                checks: Vec::with_capacity(entries.len()),
+                waits: Vec::with_capacity(entries.len() / 2),
+                checks: Vec::with_capacity(entries.len() / 2),
+                calls: kinds.len() as u32,
                 leaving_ns: 0,
             };
             let has_gap = |(&kind, entry): (&u32, usize)| {
@@ -191,9 +196,10 @@ impl ShardTemplate {
                     let hops =
                         links.split_off(..edges as usize)?.iter().map(|&it| hops_ns[it as usize]);
                     let usual_ns = FAR_OVER_NS + hops.fold(0, i64::max);
-                    own.checks.push(Check { entry, edges, closes: true, usual_ns });
+                    let list = if edges > 0 { &mut own.waits } else { &mut own.checks };
+                    list.push(Check { entry, edges, least_ns: 1, usual_ns });
                 } else if (0..i64::MAX).contains(&kind.usual_ns) {
-                    own.checks.push(Check { entry, edges, closes: false, usual_ns: kind.usual_ns });
+                    own.checks.push(Check { entry, edges, least_ns: 0, usual_ns: kind.usual_ns });
                 }
             }
             match tracks.last() {
@@ -204,6 +210,7 @@ impl ShardTemplate {
         let (mut rules, last_entry) = (rules.items, tile.carry.first().copied());
         for own in &mut rules {
             own.posts.shrink_to_fit();
+            own.waits.shrink_to_fit();
             own.checks.shrink_to_fit();
         }
         Some(Self { rules, tracks, edge_slot: tile.edge_slot.clone(), link_ns, last_entry })
@@ -220,12 +227,13 @@ impl ShardTemplate {
         let mut slots = Vec::with_capacity(1 + rules().map(|it| it.posts.len()).sum::<usize>());
         let cut = if let Start::Cut(cut) = start { Some(Nanos(cut.last_entry_ns)) } else { None };
         slots.extend(cut.map(|time| Arrival { time, rank: RankId::NONE, region: RegionId(0) }));
-        let entries = shard.ranks.iter().map(|&rank| reader.head(rank).calls as usize + 1).sum();
+        let entries = rules().map(|it| it.calls as usize + 1).sum();
         let mut began = Vec::with_capacity(shard.ranks.len());
         let mut own = Own {
             gap_ns: Vec::with_capacity(entries),
             residual_ns: Vec::with_capacity(entries),
-            waits: Vec::with_capacity(self.edge_slot.len()),
+            ends_ns: Vec::with_capacity(rules().map(|it| it.waits.len()).sum()),
+            resumed: cut.is_some().into(),
             ..Own::default()
         };
         // All lengths together, which tells whether any is too long for a column.
@@ -251,11 +259,12 @@ impl ShardTemplate {
                 }
                 Start::Rest(tracks) => (0, tracks[rank.index()].previous_end_ns),
             };
+            (took_ns.len() == rules.calls as usize).then_some(())?;
             own.first_events.push(head.first_event as i64 - resumed);
             let mut is_usual = previous_end_ns == head.previous_end_ns
                 && phases.first() != Some(&head.phase)
                 && phases.windows(2).all(|pair| pair[0] != pair[1]);
-            let before = own.gap_ns.len().wrapping_sub(1);
+            let first = own.gap_ns.len() - resumed as usize;
             own.gap_ns.extend(gap_ns.iter().map(|&ns| ns as u32));
             own.residual_ns.extend(took_ns.iter().map(|&ns| ns as u32));
             let end_of = |entry: usize| starts_ns[entry] + took_ns[entry - 1];
@@ -263,17 +272,18 @@ impl ShardTemplate {
             if (last_end_ns - head.previous_end_ns) >> 32 != 0 {
                 any_ns = gap_ns.iter().chain(took_ns).fold(any_ns, |any, ns| any | ns);
             }
-            for &Check { entry, edges, closes, usual_ns } in &rules.checks {
-                let at = before.wrapping_add(entry as usize);
-                let took_ns = i64::from(own.residual_ns[at]);
-                is_usual &= !closes | (took_ns > 0);
-                if edges == 0 {
-                    is_usual &= took_ns <= usual_ns;
-                } else {
-                    let end_ns = starts_ns[entry as usize] + took_ns;
-                    own.waits.push(Waited { end_ns, usual_ns, entry: at as u32, edges });
-                }
-            }
+            let (lengths_ns, skipped) = (&own.residual_ns[first..], 1 - resumed as usize);
+            let length_ns = |check: &Check| lengths_ns[check.entry as usize - skipped];
+            is_usual &= rules
+                .checks
+                .iter()
+                .all(|it| (it.least_ns.into()..=it.usual_ns).contains(&length_ns(it).into()));
+            own.ends_ns.extend(
+                rules
+                    .waits
+                    .iter()
+                    .map(|it| starts_ns[it.entry as usize] + i64::from(length_ns(it))),
+            );
             if self.last_entry.is_some() {
                 *own.residual_ns.last_mut()? = 0;
                 own.times_ns.push((starts_ns[took_ns.len()], last_end_ns));
@@ -301,17 +311,28 @@ impl ShardTemplate {
         let (mut cost_ns, mut edge, mut is_usual) = (vec![0; self.edge_slot.len()], 0, true);
         let (edge_slot, edge_link) =
             (&self.edge_slot[..cost_ns.len()], &tile.edge_link()[..cost_ns.len()]);
-        for Waited { end_ns, usual_ns, entry, edges } in std::mem::take(&mut own.waits) {
-            let residual_ns = &mut own.residual_ns[entry as usize];
-            let mut left_ns = i64::from(*residual_ns);
-            for _ in 0..edges {
-                let since_ns = end_ns - slots[edge_slot[edge] as usize].time.0;
-                let own_ns = self.link_ns[edge_link[edge] as usize].min(since_ns);
-                is_usual &= (since_ns > 0) & (own_ns >> 32 == 0);
-                (cost_ns[edge], left_ns, edge) =
-                    (own_ns as u32, left_ns.min(since_ns - own_ns), edge + 1);
+        let (ends_ns, mut residuals_ns) =
+            (std::mem::take(&mut own.ends_ns), own.residual_ns.as_mut_slice());
+        let mut ends_ns = ends_ns.iter();
+        for rules in self.tracks.iter().map(|&rules| &self.rules[rules as usize]) {
+            let track = residuals_ns.split_off_mut(..rules.calls as usize + own.resumed)?;
+            for (&Check { entry, edges, usual_ns, .. }, &end_ns) in
+                rules.waits.iter().zip(&mut ends_ns)
+            {
+                let residual_ns = &mut track[entry as usize + own.resumed - 1];
+                let (mut left_ns, mut least_ns, mut costs_ns) =
+                    (i64::from(*residual_ns), i64::from(*residual_ns), 0);
+                let end = edge + edges as usize;
+                while edge < end {
+                    let since_ns = end_ns - slots[edge_slot[edge] as usize].time.0;
+                    let own_ns = self.link_ns[edge_link[edge] as usize].min(since_ns);
+                    (least_ns, costs_ns) = (least_ns.min(since_ns), costs_ns | own_ns);
+                    (cost_ns[edge], left_ns, edge) =
+                        (own_ns as u32, left_ns.min(since_ns - own_ns), edge + 1);
+                }
+                is_usual &= (least_ns > 0) & (costs_ns >> 32 == 0) & (left_ns <= usual_ns);
+                *residual_ns = left_ns as u32;
             }
-            (*residual_ns, is_usual) = (left_ns as u32, is_usual & (left_ns <= usual_ns));
         }
         if let Some(slot) = self.last_entry {
             let last_entry_ns = slots[slot as usize].time.0;
@@ -356,11 +377,6 @@ struct Read<'a> {
 }
 
 impl Reader<'_> {
-    fn head(&self, rank: RankId) -> &Head {
-        let (group, place) = self.groups.place(rank.0);
-        self.times[group].head(place)
-    }
-
     /// `None` if the slice is damaged.
     fn read(&mut self, rank: RankId) -> Option<Read<'_>> {
         let (group, place) = self.groups.place(rank.0);
@@ -392,24 +408,19 @@ impl Reader<'_> {
 /// One shard's share of a window.
 #[derive(Default)]
 struct Own {
+    /// How many entries each track resumes.
+    resumed: usize,
     /// For each entry. Until it is priced, a wait's residual is its whole length.
     gap_ns: Vec<u32>,
     residual_ns: Vec<u32>,
-    waits: Vec<Waited>,
+    /// For each entry with edges.
+    ends_ns: Vec<i64>,
     phases: Vec<Phase>,
     first_events: Vec<i64>,
     /// Where it ends: at a cut, or else at rest.
     last_entry_ns: Option<i64>,
     times_ns: Vec<(i64, i64)>,
     rests: Vec<Rest>,
-}
-
-/// An entry with edges.
-struct Waited {
-    end_ns: i64,
-    usual_ns: i64,
-    entry: u32,
-    edges: u32,
 }
 
 impl Template {
@@ -476,8 +487,11 @@ impl Template {
 
     /// About the memory that it holds.
     pub fn bytes(&self) -> usize {
-        let of_rules =
-            |rules: &Rules| size_of_val(&rules.posts[..]) + size_of_val(&rules.checks[..]);
+        let of_rules = |rules: &Rules| {
+            size_of_val(&rules.posts[..])
+                + size_of_val(&rules.waits[..])
+                + size_of_val(&rules.checks[..])
+        };
         let of_shard = |own: &ShardTemplate| {
             4 * (own.tracks.len() + own.edge_slot.len())
                 + own.rules.iter().map(of_rules).sum::<usize>()
