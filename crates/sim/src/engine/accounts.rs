@@ -31,6 +31,7 @@ pub(super) struct Waiting<V: Vector> {
 struct BundleTotals {
     waits: [Lanes; WaitKind::COUNT],
     busy_ns: Lanes,
+    nodes: Lanes<i32>,
 }
 
 /// A partition's running totals, in the form that is cheapest to add to.
@@ -55,23 +56,27 @@ pub(super) struct Ledger {
 
 impl Ledger {
     pub fn new(plan: &std::sync::Arc<GraphPlan>) -> Self {
+        Self::probed(plan, None, true)
+    }
+
+    pub fn probed(
+        plan: &std::sync::Arc<GraphPlan>,
+        probe: Option<Probe>,
+        has_totals: bool,
+    ) -> Self {
+        let has_totals = has_totals && probe.as_ref().is_none_or(Probe::counts_any);
         Self {
             plan: plan.clone(),
             regions: vec![RegionTotals::default(); plan.regions.len()],
-            caused_ns: vec![0; plan.rank_node.len() + 1],
+            caused_ns: vec![0; if has_totals { plan.rank_node.len() + 1 } else { 0 }],
             causes: Box::new([[0; CAUSES + LANES]; 2]),
             cause_count: 0,
             ranks: vec![Vec::new(); plan.shards.len()],
             heat: BTreeMap::new(),
             naming: Origins::of(plan),
-            probe: None,
-            has_totals: true,
+            probe,
+            has_totals,
         }
-    }
-
-    pub fn probed(self, probe: Option<Probe>, has_totals: bool) -> Self {
-        let has_totals = has_totals && probe.as_ref().is_none_or(Probe::counts_any);
-        Self { probe, has_totals, ..self }
     }
 
     /// Books waiting, which is zero outside `late` and `sum_ns` in all, to the origins of some slots.
@@ -337,13 +342,12 @@ impl Accounts {
         if sum_ns == 0 {
             return;
         }
-        let (heat, node) = (
-            ledger.heat.entry(phase).or_default(),
-            bundle.node.get(mask.trailing_zeros() as usize),
-        );
-        if V::Narrow::load(&bundle.node, mask).equal(V::Narrow::splat(node), mask) != mask {
+        let nodes = &ledger.ranks[self.shard.index()][index].nodes;
+        let (heat, node) =
+            (ledger.heat.entry(phase).or_default(), nodes.get(mask.trailing_zeros() as usize));
+        if V::Narrow::load(nodes, mask).equal(V::Narrow::splat(node), mask) != mask {
             let waited = waited.lanes();
-            let of_lane = |lane| (bundle.node.get(lane) as u32, Nanos(waited.get(lane)));
+            let of_lane = |lane| (nodes.get(lane) as u32, Nanos(waited.get(lane)));
             return heat.extend(lanes_of(mask).map(of_lane));
         }
         match heat.last_mut() {
@@ -403,8 +407,12 @@ impl Ledger {
     fn totals_of(&mut self, shard: ShardId, bundle: usize) -> &mut BundleTotals {
         let own = &mut self.ranks[shard.index()];
         if own.is_empty() {
-            let bundles = self.plan.shards[shard.index()].ranks.len().div_ceil(LANES);
-            own.resize(bundles, BundleTotals::default());
+            cold_path();
+            let node = |rank: &RankId| self.plan.rank_node[rank.index()].into();
+            let bundles = self.plan.shards[shard.index()].ranks.chunks(LANES);
+            let new =
+                |ranks| BundleTotals { nodes: Lanes::of_first(ranks, node), ..Default::default() };
+            own.extend(bundles.map(new));
         }
         &mut own[bundle]
     }

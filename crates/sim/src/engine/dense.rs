@@ -204,8 +204,11 @@ impl Dense {
             context: Context {
                 decoder: Decoder::default(),
                 detail: vec![Log::default(); detailed],
-                ledger: Ledger::new(model.plan())
-                    .probed(model.probe.clone(), task.keeps != Keeps::Tallies),
+                ledger: Ledger::probed(
+                    model.plan(),
+                    model.probe.clone(),
+                    task.keeps != Keeps::Tallies,
+                ),
                 spares: Spares::default(),
                 tallies: vec![Tally::default(); variants],
                 baseline: Baseline::default(),

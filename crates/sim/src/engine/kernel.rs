@@ -52,16 +52,16 @@ impl<const PART: bool> Vectorised for Execute<'_, PART> {
     #[inline(always)]
     fn run<V: Vector<Word = i64>>(self) {
         match PART {
-            true => self.either::<Single, Single, V>(),
-            false => self.either::<V, Portable<i64>, V>(),
+            true => self.either::<Single, Single>(),
+            false => self.either::<V, Portable<i64>>(),
         }
     }
 }
 
 impl<const PART: bool> Execute<'_, PART> {
-    /// `R` takes the rest of a row that overflows, and `A` has the processor's instructions.
+    /// `R` takes the rest of a row that overflows.
     #[inline(always)]
-    fn either<V: Vector<Word = i64>, R: Vector<Word = i64>, A: Vector>(self) {
+    fn either<V: Vector<Word = i64>, R: Vector<Word = i64>>(self) {
         let Self {
             run: TileRun { program, memory, state, .. },
             rules,
@@ -76,10 +76,7 @@ impl<const PART: bool> Execute<'_, PART> {
         if let Width::Narrow(memory) = memory {
             let (kernel, bundles) =
                 Kernel::new((wiring, rules, ledger, until), state, memory, &mut overflow);
-            tape = A::apart(
-                #[inline(always)]
-                || kernel.rows::<V::Narrow, PART>(tape, bundles, cursor),
-            );
+            tape = kernel.rows_apart::<V::Narrow, PART>(tape, bundles, cursor);
         }
         if overflow.is_some() {
             memory.widen();
@@ -91,10 +88,7 @@ impl<const PART: bool> Execute<'_, PART> {
             if let Some(rest) = rest {
                 tape = kernel.resume::<R, PART>(tape, bundles, &rest);
             }
-            tape = A::apart(
-                #[inline(always)]
-                || kernel.rows::<V, PART>(tape, bundles, cursor),
-            );
+            tape = kernel.rows_apart::<V, PART>(tape, bundles, cursor);
         }
         tape.save(program, cursor, until);
     }
@@ -145,6 +139,23 @@ impl<'a, W: Word> Kernel<'a, W> {
             detours, posts, sources, computes, until,
         };
         (kernel, bundles)
+    }
+
+    /// One lane of one row is not worth a call.
+    #[inline(always)]
+    fn rows_apart<'t, V: Vector<Word = W>, const PART: bool>(
+        self,
+        tape: Tape<'t, PART>,
+        bundles: &mut [Bundle<W>],
+        cursor: &mut Cursor,
+    ) -> Tape<'t, PART> {
+        if PART {
+            return self.rows::<V, PART>(tape, bundles, cursor);
+        }
+        V::apart(
+            #[inline(always)]
+            || self.rows::<V, PART>(tape, bundles, cursor),
+        )
     }
 
     /// It stops early only at an overflow.

@@ -32,7 +32,6 @@ pub(super) struct Bundle<W> {
     pub fraction: Lanes<i32>,
     pub profile: Lanes<i32>,
     pub salt: Lanes<i32>,
-    pub node: Lanes<i32>,
     /// The time up to which the span is booked.
     pub booked: Lanes<W>,
 }
@@ -85,7 +84,7 @@ impl Width {
         let Self::Narrow(Memory { bundles, detours, slots, link_ns, .. }) = self else { return };
         let wide = |lanes: &Lanes<i32>| lanes.map(|word| word);
         let bundle = |own: &Bundle<i32>| {
-            let Bundle { in_span, kinds, event, fraction, profile, phase, salt, node, .. } = *own;
+            let Bundle { in_span, kinds, event, fraction, profile, phase, salt, .. } = *own;
             let Bundle { clock, origin, busy_ns, booked, .. } = own;
             let [clock, origin, busy_ns, booked] = [clock, origin, busy_ns, booked].map(wide);
             // Each rank's next piece of work finds it again.
@@ -94,7 +93,7 @@ impl Width {
             #[rustfmt::skip]
             let own = Bundle {
                 in_span, kinds, clock, quiet_ns, origin, event, busy_ns, waits,
-                fraction, profile, phase, salt, node, booked,
+                fraction, profile, phase, salt, booked,
             };
             own
         };

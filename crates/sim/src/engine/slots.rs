@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use ripplecast_tile::program::LANES;
 use ripplecast_tile::{Arrival, GraphPlan, Inlet, RegionId, ShardId, WindowId};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::{Nanos, RankId, with_newer_instructions};
 use serde::{Deserialize, Serialize};
 
 use super::SimError;
@@ -111,6 +111,37 @@ impl<W: Word> Slots<W> {
         span::holds::<W>(time_ns)
     }
 
+    fn get_all(&self, slots: &[u32]) -> Vec<Arrival> {
+        let Self { times, origins, zero_ns, naming } = self;
+        let (times, origins, zero_ns, naming) =
+            (&times[..], &origins[..times.len()], *zero_ns, *naming);
+        let of = move |&slot: &u32| {
+            let (rank, region) = naming.split(origins[slot as usize].into());
+            Arrival { time: Nanos(zero_ns.wrapping_add(times[slot as usize].into())), rank, region }
+        };
+        slots.iter().map(of).collect()
+    }
+
+    /// The same for the slots from `first` on.
+    fn set_all(&mut self, first: u32, values: &[Arrival]) -> bool {
+        let (own, zero_ns, naming) =
+            (first as usize..first as usize + values.len(), self.zero_ns, self.naming);
+        let places = self.times[own.clone()].iter_mut().zip(&mut self.origins[own]);
+        with_newer_instructions(
+            #[inline(always)]
+            || {
+                let mut fit = true;
+                for ((time, origin), value) in places.zip(values) {
+                    let time_ns = value.time.0.wrapping_sub(zero_ns);
+                    (*time, *origin) =
+                        (W::cut(time_ns), W::cut(naming.join(value.rank, value.region)));
+                    fit &= span::holds::<W>(time_ns);
+                }
+                fit
+            },
+        )
+    }
+
     /// The same for the slots from `first` on, with some of another tile's.
     #[inline(always)]
     fn copy<T: Word>(&mut self, first: u32, from: &Slots<T>, slots: &[u32]) -> bool {
@@ -169,6 +200,17 @@ impl Width {
     #[inline(always)]
     pub fn set_time(&mut self, slot: u32, time: Nanos) {
         while !either!(self, memory => memory.slots.set_time(slot, time)) {
+            self.widen();
+        }
+    }
+
+    pub fn get_all(&self, slots: &[u32]) -> Vec<Arrival> {
+        either!(self, memory => memory.slots.get_all(slots))
+    }
+
+    /// Fills the slots from `first` on.
+    pub fn set_all(&mut self, first: u32, values: &[Arrival]) {
+        while !either!(self, memory => memory.slots.set_all(first, values)) {
             self.widen();
         }
     }

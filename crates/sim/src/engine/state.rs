@@ -49,10 +49,15 @@ impl ShardState {
     /// The earliest of its times, and the latest.
     pub(super) fn bounds_ns(&self) -> (i64, i64) {
         let widen = |(first, last): (i64, i64), time: Nanos| (first.min(time.0), last.max(time.0));
-        let carried = self.carried.iter().map(|own| own.time).fold((i64::MAX, i64::MIN), widen);
         with_newer_instructions(
             #[inline(always)]
-            || self.clocks.iter().copied().fold(carried, widen),
+            || {
+                let mut bounds = (i64::MAX, i64::MIN);
+                for own in &self.carried {
+                    bounds = widen(bounds, own.time);
+                }
+                self.clocks.iter().copied().fold(bounds, widen)
+            },
         )
     }
 

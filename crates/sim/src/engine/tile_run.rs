@@ -179,7 +179,7 @@ impl TileRun {
 
         let (mut memory, zero_ns) = (spares.take(is_narrow), first_ns.wrapping_sub(FIRST_NS));
         either!(&mut memory, own => own.begin((wiring.slots(), zero_ns, Origins::of(plan)), &prices.link_ns));
-        (0..).zip(&state.carried).for_each(|(slot, &value)| memory.set(slot, value));
+        memory.set_all(0, &state.carried);
         let prepare = Prepare { setting, state: &state, times: preamble.rest, memory: &mut memory };
         let start = Cursor {
             times: (program.times.len() - model.instructions.run(prepare).len()) as u32,
@@ -306,7 +306,7 @@ impl TileRun {
         if let Some(priced) = self.fractions.take() {
             *fractions = priced;
         }
-        carried.extend(self.program.wiring.carry.iter().map(|&slot| self.memory.get(slot)));
+        *carried = self.memory.get_all(&self.program.wiring.carry);
         let is_cut = model.plan().windows[window.index()].cut;
         if is_cut {
             carried[0] = after_cut(carried[0].time);
@@ -359,7 +359,6 @@ fn prepare<'t, V: Vector>(
         bundle.origin = (V::of_narrow(numbers) << slots.naming.region_bits).lanes();
         bundle.event = (salt(numbers) + unpack(&mut times, mask)).lanes();
         (bundle.salt, bundle.booked) = (salt(numbers).lanes(), bundle.clock);
-        bundle.node = Lanes::of_first(own, |rank| plan.rank_node[rank.index()].into());
         bundle.fraction = match state.fractions.get(first..) {
             Some(own @ [_, ..]) => Lanes::of_first(own, |&fraction| fraction),
             _ => Lanes::splat(HALF),
