@@ -21,10 +21,12 @@ const EVENTS_FOR_A_RANK: u64 = 1 << 17;
 const LONG_RANK_EVENTS: u64 = 1 << 13;
 /// In a smaller job, it does not matter how many messages cross shards.
 const MIN_SCATTERED_RANKS: usize = 4096;
+/// More than the neighbours in any grid of three dimensions.
+const MANY_PEERS: usize = 27;
 
 /// Nodes stay whole, unless ranks are so scattered over them that most messages would cross shards.
-/// Small shards pay only if they keep a change to themselves, so a job in which a third of the
-/// messages would cross gets full ones.
+/// Small shards pay only if they keep a change to themselves, so a job gets full ones if its ranks
+/// have many peers and a third of the messages would cross.
 pub(crate) fn shards(ranks: &[RankSurvey], rank_node: &[u32], nodes: usize) -> Vec<Shard> {
     let by_node = of_units(ranks, (rank_node, nodes), MIN_SHARDS);
     let messages: u64 = ranks.iter().flat_map(|rank| &rank.peers).map(|&(_, n)| u64::from(n)).sum();
@@ -40,7 +42,9 @@ pub(crate) fn shards(ranks: &[RankSurvey], rank_node: &[u32], nodes: usize) -> V
         }
     }
     let are_small = by_node.len() > ranks.len() / SHARD_RANKS;
-    if are_small { of_units(ranks, (rank_node, nodes), 1) } else { by_node }
+    let is_mixed =
+        2 * ranks.iter().filter(|rank| rank.peers.len() >= MANY_PEERS).count() > ranks.len();
+    if are_small && is_mixed { of_units(ranks, (rank_node, nodes), 1) } else { by_node }
 }
 
 pub(crate) fn joined(shards: &[Shard]) -> Shard {
@@ -216,21 +220,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_job_gets_small_shards_only_if_most_messages_stay_within_them() {
-        let count = |peer: fn(u32, u32) -> u32| {
+    fn a_job_gets_full_shards_if_its_ranks_have_many_peers_elsewhere() {
+        let count = |peers, peer: fn(u32, u32) -> u32| {
             let survey = |rank| RankSurvey {
                 rank,
                 calls: 100,
                 events: 100,
-                peers: (1..=4).map(|nth| (peer(rank, nth) % 4096, 10)).collect(),
+                peers: (1..=peers).map(|nth| (peer(rank, nth) % 4096, 10)).collect(),
                 ..RankSurvey::default()
             };
             let rank_node = Vec::from_iter((0..4096).map(|rank| rank / 32));
             shards(&Vec::from_iter((0..4096).map(survey)), &rank_node, 128).len()
         };
-        assert_eq!(count(|rank, nth| rank + nth), MIN_SHARDS);
+        assert_eq!(count(32, |rank, nth| rank / 32 * 32 + nth % 32), MIN_SHARDS);
         let anywhere =
             |rank: u32, nth: u32| (4 * rank + nth).pow(2).wrapping_mul(0x9e37_79b1) >> 20;
-        assert_eq!(count(anywhere), 4096 / SHARD_RANKS);
+        assert_eq!(count(32, anywhere), 4096 / SHARD_RANKS);
+        assert_eq!(count(4, anywhere), MIN_SHARDS);
     }
 }
