@@ -3,6 +3,7 @@
 //! Nothing is stored twice. The program has the wiring and each piece's length, so this has the
 //! actions and how a piece divides among its events.
 
+use ripplecast_trace::with_newer_instructions;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{compress, decompress};
@@ -114,7 +115,15 @@ impl Template {
 }
 
 impl Detail {
-    pub(crate) fn read(program: Program, mut stream: &[u8]) -> Result<Self, TileError> {
+    pub(crate) fn read(program: Program, stream: &[u8]) -> Result<Self, TileError> {
+        with_newer_instructions(
+            #[inline(always)]
+            || Self::parse(program, stream),
+        )
+    }
+
+    #[inline(always)]
+    fn parse(program: Program, mut stream: &[u8]) -> Result<Self, TileError> {
         let plain = decompress(&mut stream)?;
         let (tables, mut columns) = postcard::take_from_bytes::<Tables>(&plain).or(Err(DAMAGED))?;
         let (wiring, columns) = (&*program.wiring, &mut columns);
@@ -188,6 +197,7 @@ impl Detail {
 }
 
 /// Gives a tile its program's wiring, with posts and edges back in the order of its entries.
+#[inline(always)]
 fn rewire(tile: &mut Tile, (program, all): (&Program, &Edges), starts: &[Start]) -> Vec<u32> {
     let wiring = &*program.wiring;
     let edges = starts[starts.len() - 1][Code::Edge as usize] as usize;
@@ -196,24 +206,29 @@ fn rewire(tile: &mut Tile, (program, all): (&Program, &Edges), starts: &[Start])
     (tile.edge_slot, tile.edge_link) = (vec![0; edges], vec![0; edges]);
     let (mut post, mut edge) = (wiring.carried, 0);
     let own = |instruction: &Instruction| ..instruction.mask.count_ones() as usize;
-    each_lane(&wiring.instructions, starts, |instruction, indices| match instruction.code {
-        Code::Post => {
-            for &index in &indices[own(instruction)] {
-                posts[index as usize] = post;
-                slot_of[post as usize] = wiring.carried + index;
-                post += 1;
+    each_lane(
+        &wiring.instructions,
+        starts,
+        #[inline(always)]
+        |instruction, indices| match instruction.code {
+            Code::Post => {
+                for &index in &indices[own(instruction)] {
+                    posts[index as usize] = post;
+                    slot_of[post as usize] = wiring.carried + index;
+                    post += 1;
+                }
             }
-        }
-        Code::Edge => {
-            for &index in &indices[own(instruction)] {
-                tile.edge_slot[index as usize] = all.slots[edge];
-                tile.edge_link[index as usize] = all.links[edge];
-                edge += 1;
+            Code::Edge => {
+                for &index in &indices[own(instruction)] {
+                    tile.edge_slot[index as usize] = all.slots[edge];
+                    tile.edge_link[index as usize] = all.links[edge];
+                    edge += 1;
+                }
             }
-        }
-        Code::Cut => edge += 1,
-        _ => {}
-    });
+            Code::Cut => edge += 1,
+            _ => {}
+        },
+    );
     let renumber = |slots: &[u32]| slots.iter().map(|&slot| slot_of[slot as usize]).collect();
     let joins = wiring.instructions.iter().filter(|instruction| instruction.code == Code::Join);
     tile.edge_slot = renumber(&tile.edge_slot);

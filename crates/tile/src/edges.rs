@@ -163,15 +163,20 @@ impl Edges {
     }
 
     /// `None` if the stream is not that of the instructions.
+    #[inline(always)]
     pub(crate) fn of_stream(stream: &[u8], instructions: &[Instruction]) -> Option<Self> {
-        let count = instructions.iter().map(count_of).sum();
-        let mut all = Self { slots: Vec::with_capacity(count), links: Vec::with_capacity(count) };
-        let mut reader = EdgeReader { stream, lowest: 0 };
+        let count: usize = instructions.iter().map(count_of).sum();
+        let mut all = Self { slots: vec![0; count], links: vec![0; count] };
+        let (mut reader, mut places) =
+            (EdgeReader { stream, lowest: 0 }, all.slots.iter_mut().zip(&mut all.links));
         for instruction in instructions.iter().filter(|instruction| count_of(instruction) > 0) {
-            let (mask, (sources, links)) = (instruction.mask, reader.take(instruction.mask));
-            for lane in lanes_of(mask).take(count_of(instruction)) {
-                all.slots.push(sources.of_lane(mask, lane as u32));
-                all.links.push(links.of_lane(mask, lane as u32));
+            let (mut mask, (sources, links)) = (instruction.mask, reader.take(instruction.mask));
+            for (at, (slot, link)) in (0..count_of(instruction) as u32).zip(&mut places) {
+                *slot = match sources {
+                    Sources::Any(pack) => pack.base.wrapping_add(pack.offset(at)),
+                    _ => sources.of_lane(mask, mask.trailing_zeros()),
+                };
+                (*link, mask) = (links.base.wrapping_add(links.offset(at)), mask & (mask - 1));
             }
         }
         reader.is_at_end().then_some(all)

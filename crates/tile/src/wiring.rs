@@ -6,6 +6,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use ripplecast_trace::with_newer_instructions;
 use serde::{Deserialize, Serialize};
 
 use crate::column::{from_deltas, narrow, to_deltas, widen};
@@ -183,22 +184,33 @@ impl Wiring {
     /// The stream's edges, once they and the posts are known to be in range.
     pub fn edges(&self) -> Result<&Arc<Edges>, TileError> {
         let expand = || {
-            let edges = Edges::of_stream(&self.edge_stream, &self.instructions)?;
-            let posts = self.instructions.iter().filter(|it| it.code == Code::Post);
-            let rows = self.instructions.chunk_by(|_, next| next.code != Code::Row);
-            let is_whole = { rows }.all(|row| row.iter().all(|it| it.mask & !row[0].mask == 0))
-                && posts.map(|it| u64::from(it.mask.count_ones())).sum::<u64>()
-                    == u64::from(self.posts)
-                && below(&edges.slots, self.slots().into())
-                && below(&edges.links, self.links.count.max(1).into())
-                && (self.links.count > 0
-                    || self.instructions.iter().all(|it| it.code != Code::Edge));
-            is_whole.then_some(edges.into())
+            with_newer_instructions(
+                #[inline(always)]
+                || self.expand(),
+            )
         };
         self.edges.get_or_init(expand).as_ref().ok_or(DAMAGED)
     }
+
+    #[inline(always)]
+    fn expand(&self) -> Option<Arc<Edges>> {
+        let edges = Edges::of_stream(&self.edge_stream, &self.instructions)?;
+        let (mut row, mut strays, mut posts) = (0, 0, 0);
+        for &Instruction { code, mask, .. } in &self.instructions {
+            row = if code == Code::Row { mask } else { row };
+            strays |= mask & !row;
+            posts += u64::from(mask.count_ones()) * u64::from(code == Code::Post);
+        }
+        let is_whole = strays == 0
+            && posts == u64::from(self.posts)
+            && below(&edges.slots, self.slots().into())
+            && below(&edges.links, self.links.count.max(1).into())
+            && (self.links.count > 0 || self.instructions.iter().all(|it| it.code != Code::Edge));
+        is_whole.then_some(edges.into())
+    }
 }
 
+#[inline(always)]
 fn below(values: &[u32], limit: u64) -> bool {
     // The sign tells, and every processor has vectors for that.
     let last = (limit.min(MAX_SLOTS) as u32).wrapping_sub(1);

@@ -87,7 +87,7 @@ impl Awake {
                     tile.pass().for_each(|send| _ = tile.send(send));
                 }
                 let until = wiring.stages[stages.start - 1].instructions;
-                tile.run.skip(setting.rules, &mut tile.cursor, until, true);
+                tile.run.skip(setting.rules, &mut tile.cursor, until);
                 tile.run.memory.set(cut.last, after_cut(after + offset));
                 tile.run.restart_at(cut.last);
             }

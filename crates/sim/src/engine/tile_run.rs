@@ -215,7 +215,7 @@ impl TileRun {
     }
 
     /// Moves a cursor on without running anything. Ranks learn only their phases and event numbers.
-    pub fn skip(&mut self, rules: &Rules, cursor: &mut Cursor, until: u32, learns: bool) {
+    pub fn skip(&mut self, rules: &Rules, cursor: &mut Cursor, until: u32) {
         let (mut tape, mut index) = (Tape::<false>::new(&self.program, cursor, until, 0), 0);
         while let Some(instruction) = tape.next() {
             let (mask, pack) = (instruction.mask, tape.skip(instruction));
@@ -227,11 +227,11 @@ impl TileRun {
                     (cursor.input, cursor.join) =
                         (cursor.input + instruction.operand, cursor.join + 1)
                 }
-                Code::Wait | Code::Cut if learns => {
+                Code::Wait | Code::Cut => {
                     let event = either!(&mut self.memory, own => &mut own.bundles[index].event.0);
                     values.for_each(|(lane, more)| event[lane] = event[lane].wrapping_add(more));
                 }
-                Code::Enter if learns => {
+                Code::Enter => {
                     either!(&mut self.memory, Memory { bundles, slots, .. } => {
                         let own = &mut bundles[index];
                         values.for_each(|(lane, phase)| own.phase.0[lane] = phase);

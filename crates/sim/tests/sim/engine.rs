@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use ripplecast_judge::{Machine, Scale, execute, generate};
 use ripplecast_sim::{
-    Frame, InstructionSet, MODEL_VERSION, MemoryGraph, Model, Outline, Output, Poll, Probe,
+    Frame, InstructionSet, Keeps, MODEL_VERSION, MemoryGraph, Model, Outline, Output, Poll, Probe,
     Protocol, Rerun, Shorten, SimError, Task, Totals, partition, run_task,
 };
 use ripplecast_synth::Pattern;
@@ -138,6 +138,20 @@ fn every_instruction_set_gives_the_same_bits() {
             let results: Vec<_> = results.collect();
             assert!(results.iter().all(|own| *own == results[0]), "{pattern} {case:?}");
         }
+    }
+}
+
+#[test]
+fn a_task_without_totals_gives_the_same_tallies() {
+    let graph = graph(&generated(Pattern::Hotspot));
+    for flags in ["--jitter share=5%", "--slow-comm by=20%", "--costs model"] {
+        let model = Arc::new(Model::new(graph.plan.clone(), &scenario(flags)).unwrap());
+        let [whole, bare] = [Keeps::Summaries, Keeps::Tallies].map(|keeps| {
+            let task = Task { keeps, ..Task::new(&model, 0..graph.plan.windows.len() as u32, 2) };
+            run_task(&model, task, None, &graph).unwrap().0
+        });
+        assert!(whole.tallies == bare.tallies, "{flags}");
+        assert!(!whole.totals.ranks.is_empty() && bare.totals.ranks.is_empty(), "{flags}");
     }
 }
 

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use ripplecast_tile::edges;
 use ripplecast_tile::program::{Code, LANES, Mask, lanes_of};
 use ripplecast_tile::{ShardId, Wiring};
+use ripplecast_trace::with_newer_instructions;
 
 use super::foresight::{Foresee, Foresight};
 use crate::InstructionSet;
@@ -19,7 +20,7 @@ use crate::engine::SimError;
 use crate::engine::accounts::Ledger;
 use crate::engine::kernel::Execute;
 use crate::engine::slots::InletSlots;
-use crate::engine::tape::Cursor;
+use crate::engine::tape::{Cursor, Tape};
 use crate::engine::tile_run::{Setting, TileRun};
 
 const NONE: u32 = u32::MAX;
@@ -110,16 +111,21 @@ pub(super) fn place_in(mask: Mask, track: u32) -> u32 {
 }
 
 /// A program's rows, and each join's part of `join_slot`.
-fn rows_of(
-    setting: Setting<'_>,
-    run: &mut TileRun,
-) -> Result<(Vec<Row>, Vec<Range<u32>>), SimError> {
-    let (wiring, mut cursor) = (run.program.wiring.clone(), run.start);
-    let (mut rows, mut joins, mut edge) = (Vec::new(), Vec::new(), 0);
-    for unit in wiring.instructions.chunk_by(|_, it| !matches!(it.code, Code::Row | Code::Join)) {
+#[inline(always)]
+fn rows_of(run: &TileRun) -> Result<(Vec<Row>, Vec<Range<u32>>), SimError> {
+    let (program, mut cursor) = (&run.program, run.start);
+    let (instructions, mut joins, mut edge) = (&program.wiring.instructions, Vec::new(), 0);
+    let mut rows =
+        Vec::with_capacity(instructions.iter().filter(|it| it.code == Code::Row).count());
+    for unit in instructions.chunk_by(|_, it| !matches!(it.code, Code::Row | Code::Join)) {
         let (from, until) = (cursor, cursor.instruction + unit.len() as u32);
-        run.skip(setting.rules, &mut cursor, until, false);
+        let mut tape = Tape::<false>::new(program, &cursor, until, 0);
+        while let Some(instruction) = tape.next() {
+            tape.skip(instruction);
+        }
+        tape.save(program, &mut cursor, until);
         if unit[0].code == Code::Join {
+            (cursor.input, cursor.join) = (cursor.input + unit[0].operand, cursor.join + 1);
             joins.push(from.input..cursor.input);
             continue;
         }
@@ -158,7 +164,10 @@ fn least_factor(Setting { rules, shard, .. }: Setting<'_>) -> i64 {
 impl Tracked {
     pub fn new(setting: Setting<'_>, mut run: TileRun) -> Result<Self, SimError> {
         let all_edges = run.program.wiring.edges()?.clone();
-        let (mut rows, joins) = rows_of(setting, &mut run)?;
+        let (mut rows, joins) = with_newer_instructions(
+            #[inline(always)]
+            || rows_of(&run),
+        )?;
         let wiring = run.program.wiring.clone();
         run.memory.empty(wiring.carried..wiring.slots());
         let mut firsts = vec![NONE; wiring.bundles()];
