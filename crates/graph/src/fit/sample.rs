@@ -158,3 +158,20 @@ pub(super) fn exchanges<'a>(samples: &'a [Sample], rank_node: &[u32]) -> Vec<Vec
         .map(<[_]>::to_vec)
         .collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_placed_as_by_bisection_however_the_keys_lie() {
+        for (count, shift) in [(0, 0), (1, 0), (9, 0), (3000, 0), (3000, 1), (3000, 56)] {
+            let mut keys = Vec::from_iter((0..count).map(|it| mix(it / 2, 3) >> shift));
+            keys.sort_unstable();
+            let near = keys.iter().flat_map(|key| [0, 1, u64::MAX].map(|by| key.wrapping_add(by)));
+            for key in near.chain([0, 1 << 63, u64::MAX]) {
+                assert_eq!(place_of(&keys, key, |&it| it), keys.partition_point(|&it| it < key));
+            }
+        }
+    }
+}

@@ -549,10 +549,9 @@ impl<'a> Reader<'a> {
         let message = part.request.filter(|_| is_matched);
         let takes_turn = message.is_none() && !matches!(role, Role::Probe | Role::From | Role::To);
         let side = if role.sends() { !channel } else { channel };
-        let counter = self.counter_of.get(&side).copied().unwrap_or_else(|| {
+        let counter = *self.counter_of.entry(side).or_insert_with(|| {
             let limit = reading.limits.get(&channel).map_or(u32::MAX, |&n| n);
             let (posted, probed, freed) = Default::default();
-            self.counter_of.insert(side, self.counters.len() as u32);
             self.counters.push(Counter {
                 role,
                 peer,

@@ -64,7 +64,13 @@ impl Order {
 impl Lengths {
     pub fn encode(&self, order: Option<&Order>, out: &mut Vec<u8>) {
         let any = |values: &[i64]| values.iter().fold(0, |any, value| any | value);
-        let order = order.filter(|_| (any(&self.took_ns) | any(&self.gap_ns)) >> 32 == 0);
+        let is_short = |_: &&Order| {
+            with_newer_instructions(
+                #[inline(always)]
+                || (any(&self.took_ns) | any(&self.gap_ns)) >> 32 == 0,
+            )
+        };
+        let order = order.filter(is_short);
         out.push(order.is_some().into());
         let Some(order) = order else {
             pack_wide(&self.took_ns, out);

@@ -350,3 +350,47 @@ impl Counts {
         self.usual.retain(|mark, _| self.known.contains_key(mark));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_trace::{Part, PartKind, RankId, RegionKey, Shape};
+
+    use super::*;
+    use crate::table::mix;
+
+    #[test]
+    fn a_skimmed_mark_has_its_exact_count_and_ends_and_keeps_its_scatter_and_its_stall() {
+        const ROUNDS: u64 = 30_000;
+        let shape = |op, parts: &[Part]| Shape { op, region: RegionKey::NONE, parts: parts.into() };
+        let send = Part { peer: RankId(1), ..Part::new(PartKind::Send) };
+        let shapes = vec![shape(Op::Compute, &[]), shape(Op::Send, &[send])];
+        let stall_ns = |round| if round == 25_000 { 300_000_000 } else { 0 };
+        let work_ns = |round| 1000 + (mix(round, 1) % 9000) as i64 + stall_ns(round);
+        let (mut body, mut now) = (ChunkBody { shapes, ..ChunkBody::default() }, Nanos(0));
+        for (shape, ns) in (0..ROUNDS).flat_map(|round| [(0, work_ns(round)), (1, 50)]) {
+            body.shape.push(shape);
+            body.start.push(now);
+            now += Nanos(ns);
+            body.end.push(now);
+        }
+        let mut finder = Finder::default();
+        finder.read(&body);
+        let mut counts = std::mem::take(&mut finder.counts);
+        assert!(counts.usual.values().any(|&(_, skimmed)| skimmed > 0), "nothing was skimmed");
+        counts.add(&mut finder.span);
+        let mark = counts.seen.iter().find(|it| it.is_call).unwrap();
+        assert_eq!((mark.count.into(), mark.first.event), (ROUNDS, 1));
+        assert_eq!((mark.last.event, mark.longest_ns), (2 * ROUNDS - 1, work_ns(25_000) as f64));
+
+        let debut =
+            Debut { op: mark.op, region: mark.region, place: mark.first, earliest_event: 0 };
+        let (mut whole, mut place) = (Recurrences::new(0, 0, &debut), mark.first);
+        for round in 1..ROUNDS {
+            (place.call, place.work_ns) = (place.call + 1, place.work_ns + work_ns(round) as f64);
+            whole.add(&place);
+        }
+        for of in [Recurrences::evenness, Recurrences::steadiness, Recurrences::likeness] {
+            assert!((of(mark) - of(&whole)).abs() < 0.02, "{} and {}", of(mark), of(&whole));
+        }
+    }
+}

@@ -148,6 +148,11 @@ pub struct Survey {
 
 /// Samples are large, so only their keys are sorted, and each is then moved once.
 pub(crate) fn sort(samples: &mut Vec<Sample>) {
+    /// More are sorted in place, since a copy would count against the server's memory.
+    const COPIED: usize = 1 << 18;
+    if samples.len() > COPIED {
+        return samples.sort_unstable();
+    }
     let place = |(index, sample): (usize, &Sample)| sample.key >> 32 << 32 | index as u64;
     let mut order = Vec::from_iter(samples.iter().enumerate().map(place));
     order.sort_unstable();
