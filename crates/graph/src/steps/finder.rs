@@ -364,7 +364,7 @@ mod tests {
         let shape = |op, parts: &[Part]| Shape { op, region: RegionKey::NONE, parts: parts.into() };
         let send = Part { peer: RankId(1), ..Part::new(PartKind::Send) };
         let shapes = vec![shape(Op::Compute, &[]), shape(Op::Send, &[send])];
-        let stall_ns = |round| if round == 25_000 { 300_000_000 } else { 0 };
+        let stall_ns = |round| if round == 14_000 { 300_000_000 } else { 0 };
         let work_ns = |round| 1000 + (mix(round, 1) % 9000) as i64 + stall_ns(round);
         let (mut body, mut now) = (ChunkBody { shapes, ..ChunkBody::default() }, Nanos(0));
         for (shape, ns) in (0..ROUNDS).flat_map(|round| [(0, work_ns(round)), (1, 50)]) {
@@ -380,7 +380,7 @@ mod tests {
         counts.add(&mut finder.span);
         let mark = counts.seen.iter().find(|it| it.is_call).unwrap();
         assert_eq!((mark.count.into(), mark.first.event), (ROUNDS, 1));
-        assert_eq!((mark.last.event, mark.longest_ns), (2 * ROUNDS - 1, work_ns(25_000) as f64));
+        assert_eq!((mark.last.event, mark.longest_ns), (2 * ROUNDS - 1, work_ns(14_000) as f64));
 
         let debut =
             Debut { op: mark.op, region: mark.region, place: mark.first, earliest_event: 0 };
