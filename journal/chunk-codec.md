@@ -55,3 +55,22 @@ speed would not be felt. Tiles are read by every run, and do use bitpacking.
   successors (a compute block in a run of them) took a quarter of the writer's time. Columns of 32
   bits that are not stored while they are zero are as small, and a cursor into the chunk's own history
   foresees a whole loop. Together they took the writer from 30 to 41 million events a second.
+
+## Shapes as columns
+
+An irregular job has nearly as many shapes as events. Listed one by one, each repeats a region's key of nine bytes, zstd spends a match on
+every field that recurs, and the reader branches on every varint. That was nearly a third of all the instructions before matching.
+
+Version 3 lists the distinct calls and labels once, and has the rest as columns of byte planes under the same zstd. The sequence gives 0 for a shape's
+first use, since rising indices are noise to a compressor. Decoding is in ns an event, the least of five runs on a busy machine.
+
+| Trace | Bytes an event: listed | Columns | With the new sequence | Decoding: listed | Columns, with the new sequence |
+|---|---|---|---|---|---|
+| FD4 | 5.87 | 4.41 | 3.45 | 42 | 22 |
+| `irregular` | 4.84 | 4.08 | 3.30 | 54 | 42 |
+| Quantum ESPRESSO | 2.55 | 2.42 | 2.22 | 19 | 11 |
+| GROMACS | 2.99 | 2.84 | 2.68 | 11 | 12 |
+| CP2K | 2.05 | 2.04 | 2.04 | 7.1 | 7.6 |
+
+LAMMPS, with 200 shapes a chunk, gained 1% of its size and no time. So chunks of up to 256 shapes keep version 2 and their bytes, and only an
+irregular trace's unfinished import has to begin again after an upgrade.
