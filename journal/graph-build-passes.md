@@ -74,7 +74,7 @@ windows as the stall takes to cross the grid. A warm-up could not know of it, so
 A rank first counted as asleep only if it started no call in a window. That changed nothing at 4,096 ranks: windows hold equal numbers of
 calls, so one of them spans most of the stall, and ranks fall asleep early in the one before. It now takes fewer than 32 calls, on a rank that usually makes many more.
 
-An old send is also kept if it started after the last call in which its receiver closed a half that the warm-up does not know. With that, one window
-of warm-up does what two did, so the least is now one.
+An old send is also kept if it started after the last call in which its receiver closed a half that the warm-up does not know. That seemed to let one window
+of warm-up do for two, but short traces with a stall take longer warm-ups by themselves. Forced to one, five to seven tasks of `split` were done again, so the least stays two.
 
 With every window a task of its own, stalls of 3 to 300 ms on 4,096 to 16,384 ranks need no second try. Before, two to four tasks of four windows did. The full hour was not built again.

@@ -156,7 +156,7 @@ pub(crate) fn warm_up_windows(samples: &[Sample], boundaries: &[Boundary]) -> u3
     let mut crossed: Vec<_> = samples.chunk_by(|a, b| a.key == b.key).filter_map(crossed).collect();
     crossed.sort_unstable();
     let usual = crossed.get(crossed.len() * 999 / 1000).copied().unwrap_or(0);
-    (usual + 1).min(MAX_WARM_UP_WINDOWS) as u32
+    (usual + 1).clamp(2, MAX_WARM_UP_WINDOWS) as u32
 }
 
 #[cfg(test)]
