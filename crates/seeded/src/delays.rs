@@ -70,11 +70,11 @@ pub fn run(
             }
             client.wait_for_trace("calm", |_| {})?;
             // A first run warms the servers' caches.
-            let (first, _) = simulate(&client, "calm", 1)?;
+            let (first, _) = jitter(&client, "1")?;
             Ok(match work {
                 Work::Run => {
                     kernel::set_slowdown(RUN_SLOWDOWN);
-                    Box::new(move || Ok(simulate(&client, "calm", 8)?.1))
+                    Box::new(move || Ok(jitter(&client, "8")?.1))
                 }
                 _ => Box::new(move || ask(&client, first)),
             })
@@ -109,11 +109,18 @@ pub fn run(
     Ok(measured)
 }
 
+fn jitter(client: &Client, seeds: &str) -> anyhow::Result<(RunId, Value)> {
+    simulate(client, "calm", &[("jitter", "share=2%"), ("seeds", seeds)])
+}
+
 /// Gives the run and its digests.
-pub fn simulate(client: &Client, trace: &str, seeds: u32) -> anyhow::Result<(RunId, Value)> {
+pub fn simulate(
+    client: &Client,
+    trace: &str,
+    flags: &[(&str, &str)],
+) -> anyhow::Result<(RunId, Value)> {
     let mut scenario = Scenario::default();
-    scenario.add_flag("jitter", "share=2%")?;
-    scenario.add_flag("seeds", &seeds.to_string())?;
+    flags.iter().try_for_each(|(flag, value)| scenario.add_flag(flag, value))?;
     let request =
         RunRequest { trace: trace.into(), scenario, fresh: true, ..RunRequest::default() };
     let run = client.wait_for_run(client.submit(&request)?, |_| {})?;

@@ -45,7 +45,7 @@ struct Cli {
     /// One seed, or a range such as 0..200
     #[arg(value_parser = seeds)]
     seeds: Range<u64>,
-    /// [default: 3 to 66 by the seed for the promises, 5 for delays, and otherwise 70]
+    /// [default: 3 to 66 by the seed for the promises, 5 for delays and losses, and otherwise 70]
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..=2000))]
     servers: Option<u16>,
     /// How many seeds run side by side [default: one for each core]
@@ -69,6 +69,8 @@ enum Check {
     Growth,
     /// Runs go on while a tenth of the machines is cut off
     Outage,
+    /// A lost machine's tiles are copied again, also by servers that have restarted since
+    Losses,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -180,6 +182,7 @@ impl Cli {
             }
             Check::Delays => delays::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
             Check::Growth => scale::growth(scale::settings(servers), &history, rng)?,
+            Check::Losses => scale::losses(scale::settings(servers.or(Some(5))), &history, rng)?,
             Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,
         };
         history.close();

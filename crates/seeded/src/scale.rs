@@ -1,4 +1,4 @@
-//! One seed of a large cluster: it grows to over three times its size, or a tenth of it is cut off.
+//! One seed of a large cluster: it more than triples, a tenth of it is cut off, or it loses machines in turn.
 //!
 //! Clients make runs meanwhile, of a trace that has tiles on every server.
 
@@ -16,8 +16,11 @@ use serde_json::Value;
 
 use crate::cluster::{CONTACTS, Cluster, Settings};
 use crate::delays::{MOST_LOST, simulate};
+use crate::fault::Fault;
 use crate::{client, kernel, network};
 
+/// With no noise, every step is a segment, so each server simulates what it holds.
+const SLOWER_HALOS: &[(&str, &str)] = &[("slow-comm", "region=halo,by=20%")];
 const MOST_PEERS: usize = 99;
 /// A wide trace has few windows, and each would otherwise take most of a minute.
 const WIDE_SLOWDOWN: u64 = 1;
@@ -126,11 +129,14 @@ impl Site {
     /// The digests of a run, and how long it takes once the caches are warm.
     fn usual_run(&self, trace: &str) -> anyhow::Result<(Value, Duration)> {
         kernel::set_slowdown(RUN_SLOWDOWN);
-        let (_, digests) = simulate(&self.cluster.client, trace, 1)?;
+        let (_, digests) = simulate(&self.cluster.client, trace, SLOWER_HALOS)?;
         tracing::warn!(trace, "running");
         network::take_traffic();
         let begun = Instant::now();
-        ensure!(simulate(&self.cluster.client, trace, 1)?.1 == digests, "a run's digest changed");
+        ensure!(
+            simulate(&self.cluster.client, trace, SLOWER_HALOS)?.1 == digests,
+            "a run's digest changed"
+        );
         Ok((digests, begun.elapsed()))
     }
 
@@ -153,7 +159,7 @@ fn repeat(stop: &AtomicBool, call: impl Fn() -> anyhow::Result<()>) -> anyhow::R
 }
 
 fn run_again(client: &Client, expected: &Value) -> anyhow::Result<()> {
-    ensure!(simulate(client, "long", 1)?.1 == *expected, "a run's digest changed");
+    ensure!(simulate(client, "long", SLOWER_HALOS)?.1 == *expected, "a run's digest changed");
     Ok(())
 }
 
@@ -212,5 +218,31 @@ pub fn outage(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyho
     let lost = longest.saturating_sub(usual);
     let said = format!("a run of {usual:.2?} lost {lost:.2?} to {} machines", hit.len());
     ensure!(lost <= MOST_LOST_TO_OUTAGE, "{said}");
+    Ok(said)
+}
+
+/// A machine is destroyed, and the others restart at once. Later a second is lost, and no run waits
+/// for tiles that only those two had.
+pub fn losses(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<String> {
+    let mut site = Site::start(settings, history, &mut rng)?;
+    site.import_long("long")?;
+    let (expected, _) = site.usual_run("long")?;
+    let cluster = &mut site.cluster;
+    let [first, second] = rng.choose_multiple(cluster.all(), 2)[..] else { unreachable!() };
+    Fault::Destroy.inject(cluster, first, &mut rng);
+    sleep(Duration::from_secs(5));
+    kernel::set_slowdown(crate::TIMED_SLOWDOWN);
+    for index in cluster.all().filter(|&index| index != first) {
+        cluster.kill(index);
+        cluster.revive(index);
+    }
+    sleep(3 * SETTLING);
+    let (_, usual) = site.usual_run("long")?;
+    Fault::Destroy.inject(&mut site.cluster, second, &mut rng);
+    let begun = Instant::now();
+    run_again(&site.cluster.client, &expected)?;
+    let lost = begun.elapsed().saturating_sub(usual);
+    let said = format!("a run of {usual:.2?} lost {lost:.2?} to the second machine");
+    ensure!(lost <= MOST_LOST, "{said}");
     Ok(said)
 }

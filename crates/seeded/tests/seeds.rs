@@ -38,6 +38,16 @@ fn runs_go_on_while_a_tenth_of_the_machines_is_cut_off() {
 }
 
 #[test]
+fn a_cluster_triples_under_load_with_no_election_and_no_copy_moved() {
+    run(&["growth", "0", "--servers", "30"]);
+}
+
+#[test]
+fn lost_tiles_are_copied_again_by_servers_that_have_restarted() {
+    run(&["losses", "0..4"]);
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
     let hash = |seed| {
         let (said, complaints) = run(&["promises", seed]);
