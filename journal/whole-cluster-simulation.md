@@ -75,8 +75,8 @@ they need about 13 CPU hours in the test profile.
 
 ## The 2 s
 
-`delays` fails 14 of 81 seeds, so it is not yet in the suite. [promises.md](../docs/promises.md#the-whole-cluster-from-one-seed) has the table.
-The causes are read from the logs of nine of them. None is mended.
+`delays` first failed 14 of 81 seeds, by up to 1.1 s. The causes below are read from the logs of nine of them, and the remedies are those
+that were first thought of. [Others](resuming-builds.md) were [built](ousting-a-slow-leader.md), and all 81 now pass.
 
 | Seeds | Cause | Remedy |
 |---|---|---|
