@@ -142,10 +142,10 @@ fn repeated_after_changes(
 /// Blocking sends to ranks that the stall holds up stay undelivered for many windows.
 #[test]
 fn a_stall_that_spreads_over_windows_is_built_at_the_first_try() {
-    let trace = Spec::new(Pattern::Split, 256, 2, 3).with_stall(41, 1, 300_000_000).in_memory();
+    let trace = Spec::new(Pattern::Split, 512, 2, 1).with_stall(417, 1, 300_000_000).in_memory();
     for calls in [20, 76] {
         let [(apart, effort), (whole, _)] = [1, u32::MAX / 2].map(|windows| {
-            let (window_events, stretch_windows) = (Some(256 * calls), Some(windows));
+            let (window_events, stretch_windows) = (Some(512 * calls), Some(windows));
             build_with_effort(
                 &trace,
                 Tuning { window_events, stretch_windows, ..Tuning::default() },
