@@ -7,7 +7,7 @@ mod common;
 use std::error::Error;
 use std::sync::Arc;
 
-use ripplecast_sim::{InstructionSet, MemoryGraph, Model, Protocol, Scenario, Task};
+use ripplecast_sim::{InstructionSet, Keeps, MemoryGraph, Model, Protocol, Scenario, Task};
 use ripplecast_sim::{Source, Unpacker, partition, run_alone};
 use ripplecast_tile::program::Code;
 use ripplecast_tile::{Decoder, ShardId, WindowId};
@@ -67,7 +67,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
         let mut model = Model::new(graph.plan.clone(), &scenario)?;
         model.instructions = instructions;
-        let task = Task { protocol, ..Task::new(&model, 0..graph.plan.windows.len() as u32, 1) };
+        let task = Task {
+            protocol,
+            keeps: Keeps::Tallies,
+            ..Task::new(&model, 0..graph.plan.windows.len() as u32, 1)
+        };
         let (model, task, mut rates) = (Arc::new(model), Arc::new(task), Vec::new());
         for _ in 0..REPEATS {
             let began = cpu_time::ThreadTime::now();

@@ -146,9 +146,15 @@ pub(crate) struct Order {
 }
 
 impl Order {
+    #[inline(always)]
     pub fn of(instructions: &[Instruction], starts: &[Start]) -> Self {
         let mut all = Self::new(starts);
-        each_lane(instructions, starts, |instruction, own| all.push(instruction, own));
+        each_lane(
+            instructions,
+            starts,
+            #[inline(always)]
+            |instruction, own| all.push(instruction, own),
+        );
         all
     }
 
@@ -233,6 +239,7 @@ impl Order {
     }
 
     /// `None` if the times are not those of the instructions.
+    #[inline(always)]
     pub fn read(&self, program: &Program) -> Option<Vec<i64>> {
         let (mut stream, mut indices) = (program.preamble().rest, self.indices.iter());
         take_all(&mut stream, program.wiring.tracks as usize);

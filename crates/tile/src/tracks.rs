@@ -319,6 +319,7 @@ impl Waits<'_> {
 
 /// Where each track's values begin, by counting the lanes of a program's instructions. One more
 /// follows the last track.
+#[inline(always)]
 pub(crate) fn starts_of(instructions: &[Instruction], tracks: usize) -> Vec<Start> {
     let mut starts = vec![Start::default(); tracks + 1];
     let ends = each_lane(instructions, &starts, |_, _| {});
