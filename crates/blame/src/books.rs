@@ -341,7 +341,7 @@ mod tests {
             by: Shortening::Transfers(0.5),
         };
         let amended = run.replay((0..4).map(amendment).collect(), false).unwrap();
-        for gain_ns in [amended.gain_ns, run.gain_ns(&mend).unwrap()] {
+        for gain_ns in [amended.gain_ns, run.gains_ns(&[mend]).unwrap()[0]] {
             assert!((gain_ns - 200 * 25_000).abs() <= 400, "{gain_ns}");
         }
     }

@@ -62,7 +62,7 @@ enum Job {
         phases: Option<Phases>,
         overruns: Vec<Overrun>,
     },
-    /// A scenario as JSON, which is its only encoding.
+    /// Scenarios as JSON, which is their only encoding.
     Gain(String),
     Totals(Vec<Sum>),
     /// What the ranks of a few shards did in an epoch.
@@ -90,7 +90,7 @@ pub struct Outcome {
     excess: Excess,
     tally: Tally,
     account: Account,
-    gain_ns: i64,
+    gains_ns: Vec<i64>,
     totals: Totals,
     heat: HeatSums,
     answers: Vec<(Why, Vec<Removal>)>,
@@ -103,7 +103,8 @@ impl Outcome {
         self.excess.merge(later.excess);
         self.tally.merge(&later.tally);
         self.account.merge(later.account);
-        self.gain_ns += later.gain_ns;
+        self.gains_ns.resize(self.gains_ns.len().max(later.gains_ns.len()), 0);
+        self.gains_ns.iter_mut().zip(later.gains_ns).for_each(|(own, ns)| *own += ns);
         self.totals = Totals::sum([std::mem::take(&mut self.totals), later.totals]);
         self.heat.merge(later.heat);
         self.answers.extend(later.answers);
@@ -223,10 +224,11 @@ impl Run {
                 (outcome.tally, outcome.account) =
                     self.account_here((parts, &amendments), phases, books.as_ref())?;
             }
-            Job::Gain(mend) => {
-                let mend = serde_json::from_str(&mend)
+            Job::Gain(mends) => {
+                let mends: Vec<_> = serde_json::from_str(&mends)
                     .map_err(|_| SimError::Inconsistent("a task's scenario is damaged"))?;
-                outcome.gain_ns = self.replayer.gain_in(&mend, parts, || self.go_on())?.0;
+                let gains = self.replayer.gains_in(&mends, parts, || self.go_on())?;
+                outcome.gains_ns = gains.into_iter().map(|own| own.0).collect();
             }
             Job::Tracks(epoch, rounds) => {
                 for round in &rounds {
@@ -351,10 +353,10 @@ impl Run {
         parts.into_par_iter().with_max_len(1).map(replay).try_reduce(Default::default, merge)
     }
 
-    /// The time that a mend, which has no noise, takes off the run when it joins its scenario.
-    pub(crate) fn gain_ns(&self, mend: &Scenario) -> Result<i64> {
-        let job = Job::Gain(serde_json::to_string(mend).expect("a scenario is plain data"));
-        Ok(self.gather(job, self.replayer.touched(mend)?)?.gain_ns)
+    /// The time that each mend, none of which has noise, takes off the run when it joins its scenario.
+    pub(crate) fn gains_ns(&self, mends: &[Scenario]) -> Result<Vec<i64>> {
+        let job = Job::Gain(serde_json::to_string(mends).expect("a scenario is plain data"));
+        Ok(self.gather(job, self.replayer.touched(mends)?)?.gains_ns)
     }
 
     /// Simulates windows again without their detail.

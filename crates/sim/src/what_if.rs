@@ -10,66 +10,104 @@ use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;
 
 use crate::replay::task;
-use crate::{Keeps, Model, Replayer, Scenario, SimError, Task, run_task};
+use crate::{Costs, Keeps, MAX_VARIANTS, Model, Replayer, Scenario, SimError, Task, run_task};
 
 /// Fewer events do not pay for a task's start, and more would delay its being stopped.
 const TASK_EVENTS: Range<u64> = 250_000..40_000_000;
 
+/// Some consecutive segments, and the places of the changes that touch any of them.
+type Pass = (Range<u32>, Vec<usize>);
+
 impl Replayer {
-    /// The segments that `changes` may lengthen or shorten when they join the run's scenario.
-    pub fn touched(&self, changes: &Scenario) -> Result<Vec<Range<u32>>, SimError> {
-        let model = |scenario: &Scenario| Model::new(self.plan().clone(), scenario);
-        let (alone, model) = (model(changes)?, model(&self.scenario().then(changes))?);
-        Ok(model.segments().filter(|own| alone.touches(own.clone())).collect())
+    fn model_of(&self, scenario: &Scenario) -> Result<Model, SimError> {
+        Ok(Model::new(self.plan().clone(), scenario)?)
     }
 
-    /// The time that `changes`, which have no noise, take off some of the segments that they touch.
-    /// It gives up at the first failure of `go_on`.
-    pub fn gain_in<E: From<SimError> + Send>(
+    /// The segments that any of some changes may lengthen or shorten when it joins the run's scenario.
+    pub fn touched(&self, each: &[Scenario]) -> Result<Vec<Range<u32>>, SimError> {
+        let alone = each.iter().map(|own| self.model_of(own)).collect::<Result<Vec<_>, _>>()?;
+        let is_touched = |segment: &Range<u32>| alone.iter().any(|it| it.touches(segment.clone()));
+        Ok(self.model().segments().filter(is_touched).collect())
+    }
+
+    /// For each of some changes, which have no noise, the time that it alone takes off some segments.
+    /// They share each reading of a tile. It gives up at the first failure of `go_on`.
+    pub fn gains_in<E: From<SimError> + Send>(
         &self,
-        changes: &Scenario,
-        touched: Vec<Range<u32>>,
+        each: &[Scenario],
+        segments: Vec<Range<u32>>,
         go_on: impl Fn() -> Result<(), E> + Sync,
-    ) -> Result<Nanos, E> {
-        let plan = self.plan();
-        let model = Model::new(plan.clone(), &self.scenario().then(changes));
-        let model = Arc::new(model.map_err(SimError::from)?);
-        let phases = plan.phases_in(touched.iter().cloned().flatten());
-        model.measure_in(Some(&phases), &|read| self.source.read(read))?;
-        let events = |windows: &Range<u32>| -> u64 {
-            windows.clone().map(|window| plan.windows[window as usize].events).sum()
+    ) -> Result<Vec<Nanos>, E> {
+        let phases = self.plan().phases_in(segments.iter().cloned().flatten());
+        let prepare = |changes| {
+            let model = self.model_of(&self.scenario().then(changes))?;
+            model.measure_in(Some(&phases), &|read| self.source.read(read))?;
+            Ok((self.model_of(changes)?, model))
         };
-        let threads = rayon::current_num_threads();
-        let all: u64 = touched.iter().map(events).sum();
-        let size = (all / (2 * threads as u64)).clamp(TASK_EVENTS.start, TASK_EVENTS.end);
-        let (mut tasks, mut last_events) = (Vec::<Range<u32>>::new(), 0);
-        for segment in touched {
-            match tasks.last_mut().filter(|last| last.end == segment.start && last_events < size) {
-                Some(last) => last.end = segment.end,
-                None => {
-                    tasks.push(segment.clone());
-                    last_events = 0;
-                }
-            }
-            last_events += events(&segment);
-        }
-        let threads = threads / tasks.len().max(1);
-        let gain = |windows: Range<u32>| {
+        let (alone, models): (Vec<_>, Vec<_>) =
+            each.par_iter().map(prepare).collect::<Result<_, SimError>>()?;
+        let passes = self.passes(&alone, segments);
+        let threads = rayon::current_num_threads() / passes.len().max(1);
+        let gains = |(windows, places): Pass| {
             go_on()?;
+            let mut model = models[places[0]].clone();
+            model.variants.extend(places[1..].iter().map(|&at| models[at].variants[0].clone()));
+            let model = Arc::new(model);
             let task = Task { keeps: Keeps::Tallies, ..task(&model, windows.clone(), threads) };
             let (output, _) = run_task(&model, task, None, &*self.source)?;
-            let (ends, outline) = (&output.tallies[0].windows, self.outline());
-            let mut gain = outline.window_start(WindowId(windows.end))
-                - outline.window_start(WindowId(windows.start));
-            let mut next = windows.start;
-            while next < windows.end {
-                let segment = model.segment_of(WindowId(next));
-                let own = ends.range(WindowId(segment.start)..WindowId(segment.end));
-                gain = gain - own.map(|(_, window)| window.end).max().unwrap_or_default();
-                next = segment.end;
+            let [began, ended] =
+                [windows.start, windows.end].map(|at| self.outline().window_start(WindowId(at)));
+            let mut gains = vec![Nanos::ZERO; each.len()];
+            for (&at, tally) in places.iter().zip(&output.tallies) {
+                let mut next = windows.start;
+                gains[at] = ended - began;
+                while next < windows.end {
+                    let segment = model.segment_of(WindowId(next));
+                    let own = tally.windows.range(WindowId(segment.start)..WindowId(segment.end));
+                    gains[at] = gains[at] - own.map(|own| own.1.end).max().unwrap_or_default();
+                    next = segment.end;
+                }
             }
-            Ok(gain)
+            Ok(gains)
         };
-        tasks.into_par_iter().with_max_len(1).map(gain).try_reduce(Nanos::default, |a, b| Ok(a + b))
+        let add = |a: Vec<Nanos>, b| Ok(a.into_iter().zip(b).map(|(a, b)| a + b).collect());
+        let none = || vec![Nanos::ZERO; each.len()];
+        passes.into_par_iter().with_max_len(1).map(gains).try_reduce(none, add)
+    }
+
+    /// Divides the work into enough passes for all threads: by segments, and then by changes.
+    fn passes(&self, alone: &[Model], segments: Vec<Range<u32>>) -> Vec<Pass> {
+        let events = |windows: &Range<u32>| -> u64 {
+            windows.clone().map(|window| self.plan().windows[window as usize].events).sum()
+        };
+        let threads = rayon::current_num_threads();
+        let all: u64 = segments.iter().map(events).sum();
+        let size = (all / (2 * threads as u64)).clamp(TASK_EVENTS.start, TASK_EVENTS.end);
+        let (mut passes, mut last_events) = (Vec::<Pass>::new(), 0);
+        for segment in segments {
+            let places = (0..alone.len()).filter(|&at| alone[at].touches(segment.clone()));
+            let (places, more) = (Vec::from_iter(places), events(&segment));
+            let goes_on = |last: &&mut Pass| {
+                let most = if last.1 == places { size } else { TASK_EVENTS.start };
+                last.0.end == segment.start && last_events < most
+            };
+            if let Some((windows, known)) = passes.last_mut().filter(goes_on) {
+                known.extend(places);
+                known.sort_unstable();
+                known.dedup();
+                (windows.end, last_events) = (segment.end, last_events + more);
+            } else {
+                passes.push((segment, places));
+                last_events = more;
+            }
+        }
+        // Under model costs a window takes too much memory to have many variants open.
+        let most = if self.model().costs() == Costs::Anchored { MAX_VARIANTS } else { 1 };
+        let count: usize = passes.iter().map(|own| own.1.len()).sum();
+        let together = if threads > 1 { (count / (2 * threads)).clamp(1, most) } else { most };
+        let each = passes.iter().flat_map(|(windows, places)| {
+            places.chunks(together).map(|own| (windows.clone(), own.to_vec()))
+        });
+        each.collect()
     }
 }

@@ -66,14 +66,19 @@ impl Run {
         };
         let mut pricer = Pricer::new(self);
         let suspects = losses.iter().map(|own| Suspect::of(summary, &books, own, *CLAUSES.end()));
-        let mut found = pricer.price_all(suspects)?;
+        let bottlenecks = overheads::bottlenecks(summary, excess, &ideal.account);
+        let others = bottlenecks.iter().map(|own| own.suspect(summary));
+        let [suspects, others] =
+            [Vec::from_iter(suspects), others.chain(overheads::tracer(excess)).collect()];
+        let communication = overheads::communication(summary);
+        pricer
+            .learn(suspects.iter().chain(&others).chain([&communication]).map(|own| &own.mend))?;
+        let mut found = pricer.price_all(suspects.into_iter())?;
         let mut mend = self.mend_all(&books, &losses, &found);
         let profiles = Vec::from_iter(losses.iter().map(|own| own.profile(summary.plan.phases())));
         pricer.look_behind((&mut found, &profiles), least_ns)?;
 
-        let bottlenecks = overheads::bottlenecks(summary, excess, &ideal.account);
-        let others = bottlenecks.iter().map(|own| own.suspect(summary));
-        found.extend(pricer.price_all(others.chain(overheads::tracer(excess)))?);
+        found.extend(pricer.price_all(others.into_iter())?);
         mend = found[losses.len()..].iter().fold(mend, |all, own| all.and(&own.suspect.mend));
         amendments.extend(bottlenecks.iter().flat_map(|own| own.amendments(self)));
         let lost_ns = match bottlenecks.is_empty() {
@@ -94,7 +99,7 @@ impl Run {
         let known = (&known[..], [unpriced_ns, lost_ns]);
         let imbalance = has_others
             .then(|| overheads::imbalance(summary, (excess, &ideal.account), known, &mut notes));
-        let rest = imbalance.flatten().into_iter().chain([overheads::communication(summary)]);
+        let rest = imbalance.flatten().into_iter().chain([communication]);
         found.extend(pricer.price_all(rest)?);
         let mut order = Vec::from_iter((0..found.len()).filter(|&at| is_listed(&found[at])));
         order.sort_by_key(|&at| Reverse(found[at].gain_ns));

@@ -34,21 +34,30 @@ impl<'a> Pricer<'a> {
         Self { run, known: vec![(Scenario::default(), 0)] }
     }
 
-    pub fn gain_ns(&mut self, mend: &Scenario) -> Result<i64> {
-        if let Some((_, ns)) = self.known.iter().find(|(own, _)| own == mend) {
-            return Ok(*ns);
+    /// Prices those of some mends that are new, in one pass over the run.
+    pub fn learn<'s>(&mut self, mends: impl IntoIterator<Item = &'s Scenario>) -> Result<()> {
+        let mut new = Vec::new();
+        for mend in mends.into_iter().filter(|&it| self.known.iter().all(|own| own.0 != *it)) {
+            new.extend((!new.contains(mend)).then(|| mend.clone()));
         }
-        let gain_ns = self.run.gain_ns(mend)?;
-        self.known.push((mend.clone(), gain_ns));
-        Ok(gain_ns)
+        let gains_ns = if new.is_empty() { Vec::new() } else { self.run.gains_ns(&new)? };
+        self.known.extend(new.into_iter().zip(gains_ns));
+        Ok(())
+    }
+
+    pub fn gain_ns(&mut self, mend: &Scenario) -> Result<i64> {
+        self.learn([mend])?;
+        Ok(self.known.iter().find(|own| own.0 == *mend).map_or(0, |own| own.1))
     }
 
     pub fn price_all(&mut self, suspects: impl Iterator<Item = Suspect>) -> Result<Vec<Priced>> {
+        let suspects = Vec::from_iter(suspects);
+        self.learn(suspects.iter().map(|own| &own.mend))?;
         let price = |suspect: Suspect| {
             let gain_ns = self.gain_ns(&suspect.mend)?;
             Ok(Priced { suspect, gain_ns, behind: None, before: Scenario::default() })
         };
-        suspects.map(price).collect()
+        suspects.into_iter().map(price).collect()
     }
 
     /// Prices again each fault that gains too little alone, with the costlier one mended that

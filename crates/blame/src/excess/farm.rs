@@ -24,6 +24,14 @@ pub(crate) struct Totals {
     pub busy_ns: i64,
 }
 
+impl Totals {
+    pub fn add(&mut self, other: &Self) {
+        (self.calls, self.repeats) = (self.calls + other.calls, self.repeats + other.repeats);
+        self.usual_ns += other.usual_ns;
+        self.busy_ns += other.busy_ns;
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Farm {
     /// Each with its time in overruns.

@@ -247,14 +247,14 @@ impl Excess {
                 None => self.specialities.push(own),
             }
         }
-        for (rank, own) in other.totals {
-            let sums = self.totals.entry(rank).or_default();
-            *sums = Totals {
-                calls: sums.calls + own.calls,
-                repeats: sums.repeats + own.repeats,
-                usual_ns: sums.usual_ns + own.usual_ns,
-                busy_ns: sums.busy_ns + own.busy_ns,
-            };
+        // The epochs of one group have the same ranks.
+        if self.totals.keys().eq(other.totals.keys()) {
+            self.totals.values_mut().zip(other.totals.values()).for_each(|(own, it)| own.add(it));
+        } else {
+            other
+                .totals
+                .iter()
+                .for_each(|(&rank, it)| self.totals.entry(rank).or_default().add(it));
         }
         other
             .uneven_ns

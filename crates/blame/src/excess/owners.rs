@@ -79,18 +79,17 @@ impl Excess {
         self.mark_ordinary(epoch);
         let outside = self.rows(epoch, |activity| activity != Activity::Calls);
         let calls = self.rows(epoch, |activity| activity == Activity::Calls);
-        let none = BTreeMap::new();
+        let (outside_by_size, calls_by_size) = (by_size(&outside), by_size(&calls));
         let owner = |rank: RankId, row: u32, ns: f32| {
-            let (outside, near) =
-                (outside.get(&row).unwrap_or(&none), calls.range(row.saturating_sub(1)..=row + 1));
-            let worst = outside.iter().max_by(|a, b| a.1.total_cmp(b.1).then(b.0.cmp(a.0)));
-            let is_cause = |own: &(&RankId, &f32)| 2. * own.1 >= ns;
-            let is_shared = |(&at, ranks): (&u32, &BTreeMap<RankId, f32>)| {
-                let is_like = |own: f32| 2. * own >= ns && (at == row || own < OTHER_KIND * ns);
-                ranks.iter().any(|own| *own.0 != rank && is_like(*own.1))
+            let own = outside.get(&row).and_then(|ranks| Some((rank, *ranks.get(&rank)?)));
+            let worst = outside_by_size.get(&row).map(|ranks| ranks[0]);
+            let is_shared = |(&at, ranks): (&u32, &Vec<(RankId, f32)>)| {
+                let first = ranks.partition_point(|own| at != row && own.1 >= OTHER_KIND * ns);
+                ranks[first..].iter().take_while(|own| 2. * own.1 >= ns).any(|own| own.0 != rank)
             };
-            let cause = outside.get_key_value(&rank).filter(is_cause).or(worst.filter(is_cause));
-            cause.map(|own| *own.0).or((!near.into_iter().any(is_shared)).then_some(rank))
+            let is_alone = || !calls_by_size.range(row.saturating_sub(1)..=row + 1).any(is_shared);
+            let cause = own.into_iter().chain(worst).find(|own| 2. * own.1 >= ns);
+            cause.map(|own| own.0).or_else(|| is_alone().then_some(rank))
         };
         for own in self.overruns.iter_mut().filter(|own| own.activity == Activity::Calls) {
             let row = row_of(epoch, own);
@@ -175,6 +174,16 @@ impl Excess {
             );
         }
     }
+}
+
+/// Each row's ranks, with the largest excess first.
+fn by_size(rows: &Rows) -> BTreeMap<u32, Vec<(RankId, f32)>> {
+    let sorted = |(&row, ranks): (&u32, &BTreeMap<RankId, f32>)| {
+        let mut ranks = Vec::from_iter(ranks.iter().map(|(&rank, &ns)| (rank, ns)));
+        ranks.sort_by(|a, b| b.1.total_cmp(&a.1));
+        (row, ranks)
+    };
+    rows.iter().map(sorted).collect()
 }
 
 /// If nearly every step has an excess of one size, on changing ranks, the most that is of that size.
