@@ -3,6 +3,7 @@
 //! An edit of recorded times comes before all scaling, so a mended trace answers any what-if as one
 //! that never had the fault. An edit of predicted times comes after it.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,6 +28,7 @@ pub(crate) fn apply<'a>(
     owed: &mut Owed,
 ) {
     let ranks = &plan.shards[shard.index()].ranks;
+    let events = vec![OnceCell::new(); tile.tracks.len()];
     for rule in rules.filter(|rule| rule.edits() && rule.selection.has_shard(shard)) {
         let tracks = tile.track_spans().enumerate();
         for (track, (spans, entries)) in tracks.filter(|own| rule.selection.has_rank(ranks[own.0]))
@@ -35,7 +37,13 @@ pub(crate) fn apply<'a>(
             for span in spans {
                 own = own.end..own.end + span.entries as usize;
                 if rule.selection.has_any_phase(span.phase, span.phase) {
-                    let place = Place { tile, track, first: entries.start, own: own.clone() };
+                    let place = Place {
+                        tile,
+                        track,
+                        entries: entries.clone(),
+                        own: own.clone(),
+                        events: &events[track],
+                    };
                     place.edit(rule, (plan, span.phase), lengths, owed);
                 }
             }
@@ -66,9 +74,11 @@ pub(crate) fn fill_idle(
 struct Place<'a> {
     tile: &'a Tile,
     track: usize,
-    /// The track's first entry.
-    first: usize,
+    /// The track's, and the span's.
+    entries: Range<usize>,
     own: Range<usize>,
+    /// For each of the track's entries and for its end, the number of the next event.
+    events: &'a OnceCell<Vec<u64>>,
 }
 
 impl Place<'_> {
@@ -171,7 +181,9 @@ impl Place<'_> {
         let wanted =
             |region, compute| rule.selection.has_region(region) && (compute || !rule.has_compute);
         let seen = &tile.seen[track.seen as usize];
-        if self.own.start == self.first && seen.iter().any(|own| wanted(own.region, own.compute)) {
+        if self.own.start == self.entries.start
+            && seen.iter().any(|own| wanted(own.region, own.compute))
+        {
             return None;
         }
         let entry = self.own.clone().find(|&entry| {
@@ -184,12 +196,23 @@ impl Place<'_> {
 
     /// The entry that has an event's body or the gap before it, if it is here.
     fn entry_of(&self, event: u64, gap: bool) -> Option<usize> {
-        let mut next = self.tile.tracks[self.track].first_event;
-        let entry = (self.first..self.own.end).find(|&entry| {
-            let (action, first) = (self.tile.action_of(entry), next);
-            next += u64::from(action.events);
-            if gap { first == event && !action.resumes } else { (first..next).contains(&event) }
-        })?;
+        let (tile, first) = (self.tile, self.entries.start);
+        let events = self.events.get_or_init(|| {
+            let mut next = tile.tracks[self.track].first_event;
+            let counts = self.entries.clone().map(|entry| tile.action_of(entry).events).chain([0]);
+            let after = |count| {
+                next += u64::from(count);
+                next - u64::from(count)
+            };
+            counts.map(after).collect()
+        });
+        let [from, to] =
+            [event, event.saturating_add(1)].map(|it| events.partition_point(|&own| own < it));
+        let entry = match gap {
+            true => (first + from..self.entries.end.min(first + to))
+                .find(|&at| !tile.action_of(at).resumes)?,
+            false => first + to.checked_sub(1)?,
+        };
         self.own.contains(&entry).then_some(entry)
     }
 }
