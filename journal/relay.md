@@ -106,6 +106,12 @@ win. So first copies stay split by ranks, and second copies lie by windows. The 
 two slots. So 675 of 1,229 engine tasks were taken by a server that had to fetch them, at about twice the cost of running them. With rounds, where they come apart, none was. A server in a relay now has six more slots. The leader spent 0.3 to 0.7 s in the scheduler and
 0.06 in the relay's own; runs with a segment for every eight servers now go through teams.
 
+**Teams then made every slab remote.** On 32 machines with a 300th of the hour each, `split` still took 7.2 to 8.4 s, with 37% of the CPU time in the network and 1.5% in sweeps. The copy of a whole window lay half
+the cluster away, and so in the other team. Our trials on one machine had too few servers for teams. That copy now lies on a member of the row's own crew.
+
+**A difference is a chain too.** There, periodic noise on one node of `solver` took 4.0 to 4.5 s for a tenth of the hour: it keeps one clock, and one core followed the difference, at 1 ns for each event of the trace. With 20 cores
+for each segment such a run is now relayed on all ranks, since its sweeps [pass over most sections](quiet-sections.md).
+
 **Fresh pages.** Filling new memory ran at 0.3 to 0.6 GB/s on our virtual machine, and reading it at 22. Clearing pages was 30% of the servers' CPU time in a relayed run. So swept slabs leave their buffers, routes
 and tables to the next. On 16 servers, a repeated run of 550 M events went from 5.4 to 6.8 CPU seconds to 4.6 to 4.8 at best; the machine was too busy to say more.
 
@@ -133,6 +139,29 @@ unpacking is not, and [the wavefront](wavefront.md) orders single operations. Th
 We had expected rows to take 12 cycles and be four times as fast as the interpreter. They compiled to 200 instructions, mostly for bounds and for unpacking three widths, and were slower. Columns have about 80 a row. With everything in the
 second cache, on 8,192 ranks, they still took 0.22 ns, so the core binds; the roof, from 1.9 bytes an event at 22 GB/s, is 0.09. Three quarters of the time for a detour was one cache miss, and asking for all of a column's at once took the sweep from 0.45 to 0.41.
 Loading lengths past the cache, and asking ahead for clocks and values, changed nothing.
+
+## Whole runs after that
+
+Six one-thread servers at 2 ms a round trip, 4,096 ranks and about 45 M events, on a machine under a load of 110. The three builds ran in turn. Seconds, and the least CPU seconds:
+
+| Trace and scenario | 9e84fc9 | 8d6db6b | Now |
+|---|---|---|---|
+| `split`, jitter | 2.91, 2.67, 2.59; 2.4 | 0.42, 0.36, 0.51; 0.91 | 0.24, 0.29, 0.27; 0.49 |
+| `split`, slower halos | 2.63, 2.48, 2.58; 2.4 | 0.41, 0.39, 0.44; 0.95 | 0.26, 0.29, 0.26; 0.48 |
+| `split`, jitter on a node | 2.68, 2.42, 2.51; 2.2 | 0.50, 0.41, 0.41; 0.88 | 0.23, 0.26, 0.27; 0.44 |
+| `solver`, coscheduled | 3.60, 3.31, 3.52; 1.9 | 0.91, 0.49, 0.30; 0.57 | 0.52, 0.29, 0.34; 0.45 |
+| `solver`, periodic on a node, as a difference | 0.52, 0.59, 0.52; 0.18 | 0.58, 0.58, 0.57; 0.23 | 0.55, 0.70, 0.59; 0.25 |
+| `solver`, jitter, which is not relayed | 2.72, 2.88, 3.00; 2.0 | 0.42, 0.43, 0.63; 0.72 | 0.70, 0.72, 0.57; 1.02 |
+| `coupled`, jitter | 2.31, 2.91, 2.83; 1.7 | 0.55, 0.50, 0.66; 0.93 | 0.53, 0.48, 0.60; 0.73 |
+| `coupled`, slower halos | 2.92, 2.37, 2.15; 1.5 | 0.57, 0.47, 0.35; 0.70 | 0.44, 0.39, 0.39; 0.54 |
+
+We did not find why `solver` with jitter was slower in that trial. `hotspot` on 65,536 ranks and four servers took a median of 2.0 s with jitter and 2.2 with slower halos, and its even twin 2.4 and 2.2, under a load of 180.
+
+**Faults with overlapping sweeps,** on 26 servers, `split-uncut` with 16,384 ranks and 118 M events. Runs took 0.9 to 1.1 s between faults, and one 2.4. A pause: 1.43, 1.23 and 1.40 s. Quarter speed: 1.08, 1.37 and 1.01. A kill: 1.54. Every digest was that of one partition.
+The hour's slabs are 7 to 15 times as large, and so is what a backup must fetch.
+
+**One machine.** On six busy cores, the larger OpenFOAM took 0.24 to 0.29 s with periodic noise on one clock, as before, and 0.11 to 0.18 with random noise. One partition took 0.17 to 0.25 s with a quarter of the CPU time, so the relay
+gains there only if the cores are free. Unpacking binds.
 
 ## Not built
 
