@@ -4,6 +4,7 @@
 //! waiting (Böhme and others, 2010 and 2016). An account is a pure function of some windows' waits,
 //! has one line for each rank and region, and adds to that of other windows in any order.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -85,8 +86,12 @@ impl<'a> Accountant<'a> {
     }
 
     pub fn take(&mut self, batch: WaitBatch<'_>) {
-        let mut since = (None, 0);
-        for wait in batch.waits.iter().filter(|wait| wait.cause != RankId::NONE) {
+        let (mut since, mut waits) = ((None, 0), Cow::Borrowed(batch.waits));
+        // A send can leave its NIC after its rank's later waits, which the engine gives in any order.
+        if self.model.books_nics() {
+            waits.to_mut().sort_by_key(|wait| (wait.until_ns, wait.rank));
+        }
+        for wait in waits.iter().filter(|wait| wait.cause != RankId::NONE) {
             if since.0 != Some(wait.window) {
                 since = (Some(wait.window), self.model.fresh_start(wait.window).0);
             }

@@ -149,6 +149,11 @@ impl Task {
         Self { job, parts }
     }
 
+    /// Whether merging outcomes only puts them side by side, so that a tree would spare nobody.
+    pub fn has_lists(&self) -> bool {
+        matches!(self.job, Job::Tracks(..))
+    }
+
     /// Whether doing it may hand out tasks of other kinds.
     pub fn has_tasks(&self) -> bool {
         matches!(self.job, Job::Explain(_))

@@ -46,6 +46,7 @@ fn overlap_ns(edges_ns: &[i64], column: usize, span_ns: &Range<i64>) -> i64 {
 /// A grid to which many threads add waits, each at the same cost however many columns it covers.
 struct Waited {
     edges_ns: Vec<i64>,
+    columns_per_ns: f64,
     /// By rank, where its row begins.
     rows: Vec<Option<u32>>,
     /// The waiting that begins or ends in a cell, and how many more waits cover it whole than the
@@ -56,7 +57,17 @@ struct Waited {
 impl Waited {
     fn add(&self, rank: RankId, span_ns: &Range<i64>) {
         let Some(row) = self.rows[rank.index()] else { return };
-        let (cells, columns) = (&self.cells[row as usize..], columns_of(&self.edges_ns, span_ns));
+        let cells = &self.cells[row as usize..];
+        // Columns are even, and nearly every wait lies within one.
+        let guess = ((span_ns.start - self.edges_ns[0]) as f64 * self.columns_per_ns) as usize;
+        if let Some(&[from_ns, to_ns, ..]) = self.edges_ns.get(guess..)
+            && from_ns <= span_ns.start
+            && span_ns.end <= to_ns
+        {
+            cells[guess][0].fetch_add(span_ns.end - span_ns.start, Relaxed);
+            return;
+        }
+        let columns = columns_of(&self.edges_ns, span_ns);
         let add =
             |at: usize| cells[at][0].fetch_add(overlap_ns(&self.edges_ns, at, span_ns), Relaxed);
         if !columns.is_empty() {
@@ -183,7 +194,8 @@ impl Run {
         let mut rows = vec![None; summary.plan.rank_node.len()];
         (0..).zip(&ranks).for_each(|(item, rank)| rows[rank.index()] = Some(grid.row(item) as u32));
         let cells = grid.sums_ns.iter().map(|_| Default::default()).collect();
-        let waited = Arc::new(Waited { edges_ns, rows, cells });
+        let columns_per_ns = grid.columns as f64 / (frame.span_ns.end - frame.span_ns.start) as f64;
+        let waited = Arc::new(Waited { edges_ns, columns_per_ns, rows, cells });
         let own = waited.clone();
         let probe = Probe::of_waits(&self.replayer, move |wait| {
             own.add(wait.rank, &(wait.start_ns..wait.until_ns))

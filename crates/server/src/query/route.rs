@@ -26,7 +26,8 @@ use super::shares;
 use crate::Server;
 use crate::calls::NO_TIMEOUT;
 
-/// After this long the second holder is asked too, in case the first has a slow disk.
+/// After this long the second holder is asked too, in case the first has a slow disk. Behind a slow
+/// link it is asked sooner.
 const HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 
 /// A list of more ranks is put together by the server that was asked for it.
@@ -150,23 +151,36 @@ pub async fn answer(server: &Arc<Server>, run: RunId, query: Query) -> Result<By
     };
     let hedged = if may_hedge { holders.len().saturating_sub(1) } else { 0 };
     holders.extend((!holders.contains(&server.id)).then_some(server.id));
-    ask_in_turn((&holders, hedged), server.id, ask, |id| silence(server, id)).await
+    ask_in_turn(
+        (&holders, hedged),
+        server.id,
+        ask,
+        |id| silence(server, id),
+        |id| slowness(server, id),
+    )
+    .await
 }
 
 /// The first answer from `servers`, of which `own` is one. The next is asked when one fails or
 /// falls silent, or is late and among the first `hedged`. It gives up once all have failed or are silent.
-async fn ask_in_turn<T, A: Future<Output = Result<T, ApiError>>, S: Future<Output = ()>>(
+async fn ask_in_turn<
+    T,
+    A: Future<Output = Result<T, ApiError>>,
+    S: Future<Output = ()>,
+    L: Future<Output = ()>,
+>(
     (servers, hedged): (&[ServerId], usize),
     own: ServerId,
     ask: impl Fn(ServerId) -> A,
     silence: impl Fn(ServerId) -> S,
+    slowness: impl Fn(ServerId) -> L,
 ) -> Result<T, ApiError> {
     let failed = watch::Sender::new(Vec::new());
     let (mut own_error, mut passing_error) = (None, None);
     let is_late = async |id| {
         tokio::select! {
             () = silence(id) => {}
-            () = tokio::time::sleep(HEDGE_DELAY), if servers[..hedged].contains(&id) => {}
+            _ = tokio::time::timeout(HEDGE_DELAY, slowness(id)), if servers[..hedged].contains(&id) => {}
         }
     };
     let take = |from, reply: Result<T, ApiError>| {
@@ -220,13 +234,20 @@ pub(super) fn is_fit(server: &Server, id: ServerId) -> bool {
 
 /// Resolves once another server no longer answers pings.
 pub(super) async fn silence(server: &Server, id: ServerId) {
+    link_reaches(server, id, Link::Silent).await;
+}
+
+async fn slowness(server: &Server, id: ServerId) {
+    link_reaches(server, id, Link::Slow).await;
+}
+
+async fn link_reaches(server: &Server, id: ServerId, link: Link) {
     if id == server.id {
         return std::future::pending().await;
     }
-    let is_silent = |health: &ripplecast_schedule::Health, now| {
-        (health.link(now, id) == Link::Silent).then_some(())
-    };
-    server.net.watch(&[id], is_silent).await;
+    let is_bad =
+        |health: &ripplecast_schedule::Health, now| (health.link(now, id) >= link).then_some(());
+    server.net.watch(&[id], is_bad).await;
 }
 
 #[cfg(test)]
@@ -260,8 +281,16 @@ mod tests {
         let silence = |id| async move {
             if id == OTHER && is_cut { sleep_until(cut).await } else { pending().await }
         };
-        let reply = ask_in_turn((&servers, 1), OWN, ask, silence);
+        let reply = ask_in_turn((&servers, 1), OWN, ask, silence, |_| pending());
         timeout(Duration::from_secs(6), reply).await.expect("the question ends")
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_second_holder_is_asked_as_soon_as_the_link_to_the_first_is_slow() {
+        let (begun, soon) = (Instant::now(), Duration::from_millis(400));
+        let ask = |id| async move { if id == OWN { Ok(()) } else { pending().await } };
+        ask_in_turn((&[OTHER, OWN], 1), OWN, ask, |_| pending(), |_| sleep(soon)).await.unwrap();
+        assert_eq!(begun.elapsed(), soon);
     }
 
     #[tokio::test(start_paused = true)]
@@ -285,7 +314,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_question_for_which_no_server_has_room_is_refused_for_good() {
         let ask = |_| async { Err::<(), _>(no_room()) };
-        let error = ask_in_turn((&[OTHER, OWN], 1), OWN, ask, |_| pending()).await.unwrap_err();
+        let error = ask_in_turn((&[OTHER, OWN], 1), OWN, ask, |_| pending(), |_| pending())
+            .await
+            .unwrap_err();
         assert_eq!((error.kind, error.is_transient()), (ErrorKind::Full, false));
     }
 }

@@ -72,7 +72,7 @@ impl Cluster for Holders {
             (self.0.runtime.clone(), Gathering { opened: self.0.clone(), has_memory: true });
         let outcome = AbortOnDropHandle::new(runtime.spawn(async move {
             let shares = shares::of_holders(&gathering.opened.run.graph, &task);
-            let teams = shares::of_teams(&shares);
+            let teams = shares::of_teams(&shares).filter(|_| !task.has_lists());
             let has_teams = teams.is_some();
             gathering.hand_out(&task, teams.unwrap_or(shares), has_teams).await
         }));
