@@ -5,11 +5,10 @@
 //! has one line for each rank and region, and adds to that of other windows in any order.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use ripplecast_sim::{Model, Wait, WaitBatch};
-use ripplecast_tile::{Phase, RegionId};
+use ripplecast_tile::{Phase, RegionId, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
@@ -50,13 +49,35 @@ impl Account {
 /// A wait that has been charged.
 #[derive(Clone, Copy, Debug)]
 struct Charged {
-    start_ns: i64,
     until_ns: i64,
-    cause: RankId,
-    /// The first window after the cut before it. No delay is passed on across a cut.
-    since: u32,
+    length_ns: i64,
     /// Where most of it began. What it passes on is charged there.
-    root: (RankId, RegionId),
+    root: Root,
+    cause: RankId,
+    /// Its rank's wait before it, as a place in the log.
+    before: u32,
+}
+
+/// It stands first in the log, before every rank's first wait.
+const NO_WAIT: Charged =
+    Charged { until_ns: i64::MIN, length_ns: 0, root: Root(0), cause: RankId::NONE, before: 0 };
+
+/// A rank and a region, in that order.
+#[derive(Clone, Copy, Debug)]
+struct Root(u64);
+
+impl Root {
+    fn new(rank: RankId, region: RegionId) -> Self {
+        Self(u64::from(rank.0) << 32 | u64::from(region.0))
+    }
+
+    fn rank(self) -> usize {
+        (self.0 >> 32) as usize
+    }
+
+    fn region(self) -> usize {
+        self.0 as u32 as usize
+    }
 }
 
 /// For a delay of so many nanoseconds on a rank in a phase, the region that it lies in, if that is known.
@@ -68,8 +89,14 @@ pub(crate) struct Accountant<'a> {
     /// Only the waits in these are charged.
     phases: RangeInclusive<Phase>,
     region_of: RegionOf<'a>,
-    /// By rank, its waits in the batch and the last few before.
-    waits: Vec<Vec<Charged>>,
+    /// The first window after the last cut. No delay is passed on across a cut.
+    since: Option<WindowId>,
+    /// The waits since then in the order in which they came, which keeps neighbours' recent ones together.
+    log: Vec<Charged>,
+    /// By rank, the place of its last.
+    lasts: Vec<u32>,
+    /// How many came before this batch.
+    earlier: u32,
     pub account: Account,
 }
 
@@ -82,101 +109,147 @@ impl<'a> Accountant<'a> {
         {
             column.resize(length, 0);
         }
-        Self { model, phases, region_of, waits: vec![Vec::new(); ranks], account }
+        Self {
+            model,
+            phases,
+            region_of,
+            since: None,
+            log: vec![NO_WAIT],
+            lasts: vec![0; ranks],
+            earlier: 0,
+            account,
+        }
     }
 
     pub fn take(&mut self, batch: WaitBatch<'_>) {
-        let (mut since, mut waits) = ((None, 0), Cow::Borrowed(batch.waits));
-        // A send can leave its NIC after its rank's later waits, which the engine gives in any order.
+        let mut waits = Cow::Borrowed(batch.waits);
         if self.model.books_nics() {
-            waits.to_mut().sort_by_key(|wait| (wait.until_ns, wait.rank));
+            // A send can leave its NIC after its rank's later waits, which the engine gives in any order.
+            waits.to_mut().sort_by_key(|wait| (wait.window, wait.until_ns, wait.rank));
+        } else if !waits.is_sorted_by_key(|wait| wait.window) {
+            waits.to_mut().sort_by_key(|wait| wait.window);
         }
-        for wait in waits.iter().filter(|wait| wait.cause != RankId::NONE) {
-            if since.0 != Some(wait.window) {
-                since = (Some(wait.window), self.model.fresh_start(wait.window).0);
+        self.thin();
+        self.earlier = self.log.len() as u32;
+        let mut passed = [0; RECENT_WAITS];
+        for own in waits.chunk_by(|a, b| a.window == b.window) {
+            let since = Some(self.model.fresh_start(own[0].window));
+            if std::mem::replace(&mut self.since, since) != since {
+                self.log.truncate(1);
+                self.lasts.fill(0);
+                self.earlier = 0;
             }
-            self.charge(wait, since.1);
+            self.log.reserve(own.len());
+            for wait in own.iter().filter(|wait| wait.cause != RankId::NONE) {
+                self.charge(wait, &mut passed);
+            }
         }
-        self.follow_path(&batch);
-        self.waits
-            .iter_mut()
-            .for_each(|own| _ = own.drain(..own.len().saturating_sub(RECENT_WAITS)));
+        self.follow_path(&waits, batch.span_ns);
+    }
+
+    /// Forgets the waits that no later one looks at, once they are half of the log.
+    fn thin(&mut self) {
+        let Self { log, lasts, .. } = self;
+        if log.len() <= 2 * RECENT_WAITS * lasts.len() {
+            return;
+        }
+        // First how many of its rank's stay up to each, and then its new place.
+        let mut places = vec![0; log.len()];
+        lasts.iter().for_each(|&last| places[last as usize] = RECENT_WAITS as u32);
+        for at in (1..log.len()).rev() {
+            places[log[at].before as usize] = places[at].saturating_sub(1);
+        }
+        places[0] = 0;
+        let mut kept = 1;
+        for at in 1..log.len() {
+            if places[at] > 0 {
+                log[kept] = Charged { before: places[log[at].before as usize], ..log[at] };
+                (places[at], kept) = (kept as u32, kept + 1);
+            }
+        }
+        log.truncate(kept);
+        lasts.iter_mut().for_each(|last| *last = places[*last as usize]);
     }
 
     /// Since the two ranks last met, the cause worked longer than the waiter, or waited itself. The
     /// wait is divided among those in proportion.
-    fn charge(&mut self, wait: &Wait, since: u32) {
-        let Self { waits, account, .. } = self;
-        let (own, other) = (&waits[wait.rank.index()], &waits[wait.cause.index()]);
-        let known =
-            other.len() - other.iter().rev().take_while(|it| it.until_ns > wait.until_ns).count();
-        let [own, other] =
-            [own, &other[..known]].map(|all| &all[all.len().saturating_sub(RECENT_WAITS)..]);
-        let (mut a, mut b, mut own_ns, mut other_ns) = (own.len(), other.len(), 0, 0);
+    #[inline(always)]
+    fn charge(&mut self, wait: &Wait, passed: &mut [u32; RECENT_WAITS]) {
+        let Self { log, lasts, account, .. } = self;
+        let (mut own, mut at) =
+            (&log[lasts[wait.rank.index()] as usize], lasts[wait.cause.index()]);
+        let (mut own_left, mut most_passed) = (RECENT_WAITS, RECENT_WAITS);
+        while log[at as usize].until_ns > wait.until_ns {
+            most_passed = most_passed.saturating_sub(usize::from(at < self.earlier));
+            at = log[at as usize].before;
+        }
+        let (mut count, mut own_ns, mut other_ns) = (0, 0, 0);
+        let mut other = &log[if most_passed > 0 { at as usize } else { 0 }];
         loop {
-            let last = |all: &[Charged], end: usize| {
-                all[..end].last().copied().filter(|it| it.since == since)
-            };
-            match (last(own, a), last(other, b)) {
-                (Some(x), Some(y)) if (x.until_ns, x.cause) == (y.until_ns, y.cause) => break,
-                (Some(x), y) if y.is_none_or(|y| x.until_ns >= y.until_ns) => {
-                    match x.cause == wait.cause {
-                        true => break,
-                        false => (a, own_ns) = (a - 1, own_ns + x.until_ns - x.start_ns),
-                    }
+            if own.until_ns >= other.until_ns {
+                if own.cause == wait.cause
+                    || (own.until_ns, own.cause) == (other.until_ns, other.cause)
+                {
+                    break;
                 }
-                (_, Some(y)) if y.cause != wait.rank => {
-                    (b, other_ns) = (b - 1, other_ns + y.until_ns - y.start_ns)
-                }
-                _ => break,
+                (own_ns, own_left) = (own_ns + own.length_ns, own_left - 1);
+                own = &log[if own_left > 0 { own.before as usize } else { 0 }];
+            } else if other.cause == wait.rank {
+                break;
+            } else {
+                passed[count % RECENT_WAITS] = at;
+                (other_ns, count) = (other_ns + other.length_ns, count + 1);
+                at = if count < most_passed { other.before } else { 0 };
+                other = &log[at as usize];
             }
         }
         let length_ns = wait.until_ns - wait.start_ns;
         let delay_ns = (length_ns + own_ns - other_ns).max(0);
         let (share, counts) =
             (length_ns as f64 / (delay_ns + other_ns) as f64, self.phases.contains(&wait.phase));
-        let mut book = |(rank, region): (RankId, RegionId), ns: i64| {
-            if let Some(sum_ns) =
-                account.region_caused_ns.get_mut(region.index()).filter(|_| counts)
+        let mut book = |root: Root, ns: i64| {
+            if let Some(sum_ns) = account.region_caused_ns.get_mut(root.region()).filter(|_| counts)
             {
                 *sum_ns += ns;
-                account.caused_ns[rank.index()] += ns;
+                account.caused_ns[root.rank()] += ns;
             }
         };
-        let (mut left_ns, mut most) = (length_ns, (0, (wait.cause, wait.cause_region)));
-        for passed in &other[b..] {
-            let ns = (((passed.until_ns - passed.start_ns) as f64 * share) as i64).min(left_ns);
+        // The largest part, above its root.
+        let (mut left_ns, mut most) =
+            (length_ns, u128::from(Root::new(wait.cause, wait.cause_region).0));
+        for passed in passed[..count].iter().rev().map(|&at| &log[at as usize]) {
+            let ns = ((passed.length_ns as f64 * share) as i64).min(left_ns);
             book(passed.root, ns);
-            (left_ns, most) = (left_ns - ns, most.max((ns, passed.root)));
+            (left_ns, most) =
+                (left_ns - ns, most.max((ns as u128) << 64 | u128::from(passed.root.0)));
         }
         let region = (self.region_of)(wait.cause, wait.phase, left_ns).unwrap_or(wait.cause_region);
-        book((wait.cause, region), left_ns);
-        let root = if left_ns >= length_ns - left_ns { (wait.cause, region) } else { most.1 };
+        let direct = Root::new(wait.cause, region);
+        book(direct, left_ns);
+        let root = if left_ns >= length_ns - left_ns { direct } else { Root(most as u64) };
         if let Some(sum_ns) =
             account.region_direct_ns.get_mut(wait.cause_region.index()).filter(|_| counts)
         {
             *sum_ns += length_ns;
             account.direct_ns[wait.cause.index()] += length_ns;
         }
-        let &Wait { start_ns, until_ns, cause, .. } = wait;
-        waits[wait.rank.index()].push(Charged { start_ns, until_ns, cause, since, root });
+        let before = std::mem::replace(&mut lasts[wait.rank.index()], log.len() as u32);
+        log.push(Charged { until_ns: wait.until_ns, length_ns, root, cause: wait.cause, before });
     }
 
-    /// From the batch's last wait back to its start, always on to the rank that was waited for.
-    fn follow_path(&mut self, batch: &WaitBatch<'_>) {
-        let last = batch.waits.iter().max_by_key(|wait| (wait.until_ns, wait.rank));
-        let (mut rank, mut now_ns) = (last.map_or(RankId(0), |wait| wait.rank), batch.span_ns.end);
-        // For each rank on the path, how many of its waits are still ahead.
-        let mut ahead = BTreeMap::<RankId, usize>::new();
-        while now_ns > batch.span_ns.start {
-            let waits = &self.waits[rank.index()];
-            let count = ahead.entry(rank).or_insert(waits.len());
-            *count = waits[..*count].partition_point(|own| own.until_ns <= now_ns);
-            let wait = count.checked_sub(1).map(|at| waits[at]);
-            let from_ns = wait.map_or(i64::MIN, |own| own.until_ns).max(batch.span_ns.start);
+    /// From the last of some waits back to their span's start, always on to the rank that was waited
+    /// for. Each stands after those that led to it.
+    fn follow_path(&mut self, waits: &[Wait], span_ns: Range<i64>) {
+        let last = waits.iter().max_by_key(|wait| (wait.until_ns, wait.rank));
+        let (mut rank, mut now_ns) = (last.map_or(RankId(0), |wait| wait.rank), span_ns.end);
+        let mut ahead = waits.iter().rev();
+        while now_ns > span_ns.start {
+            let wait = ahead.find(|own| {
+                own.rank == rank && own.until_ns <= now_ns && own.cause != RankId::NONE
+            });
+            let from_ns = wait.map_or(i64::MIN, |own| own.until_ns).max(span_ns.start);
             self.account.path_ns[rank.index()] += now_ns - from_ns;
-            (now_ns, *count) = (from_ns, count.saturating_sub(1));
-            rank = wait.map_or(rank, |own| own.cause);
+            (now_ns, rank) = (from_ns, wait.map_or(rank, |own| own.cause));
         }
     }
 }
