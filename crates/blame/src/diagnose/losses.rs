@@ -326,7 +326,9 @@ fn slow_networks<'a>(mut parts: Vec<Loss<'a>>, others: &mut Vec<Loss<'a>>) -> Ve
         let span = own.span();
         let holds = |whole: &&mut Loss| {
             let near = whole.span().start.saturating_sub(1)..whole.span().end + 1;
-            2 * shared(&near, &span) > span.len()
+            // One rank's far longer calls are its own, whatever the network did meanwhile.
+            let is_apart = at >= count && !own.owners.is_empty() && own.excess_ns > whole.excess_ns;
+            2 * shared(&near, &span) > span.len() && !is_apart
         };
         match found.iter_mut().find(holds) {
             Some(whole) => {

@@ -242,6 +242,7 @@ impl Search<'_> {
                 (true, _) if own.ranks_ns.len() > usual.ranks_ns.len() => {
                     CauseKind::OneAfterAnother
                 }
+                (true, _) if is_call && usual.events > 0 => CauseKind::SlowTransfers,
                 (true, _) => CauseKind::MoreWork,
                 (_, Some(all)) if 2. * all.excess_ns >= excess_ns as f32 => CauseKind::AllRanks,
                 _ => CauseKind::ManySmallDelays,

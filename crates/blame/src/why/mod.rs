@@ -81,14 +81,20 @@ impl Run {
         if is_beside {
             found = self.stall_meanwhile(&search.books, target)?;
         }
+        let mut doubted = None;
         if is_beside && found.is_none() && self.summary.plan.clocks_are_estimated {
             // The slack that seems to absorb a stall is then an estimate too.
             let is_own = |own: &Finding| {
                 (own.piece.phase, own.kind) == (target.phase, OriginKind::Compute)
                     && own.excess_ns >= search.notable_ns().max(target.duration_ns() / ORIGIN_PARTS)
-                    && search.books.stands_out(own.rank())
             };
-            found = search.tried.iter().position(is_own).map(|at| search.tried.remove(at));
+            // So is a rank's compute, unless it overruns again and again.
+            match search.tried.iter().position(is_own) {
+                Some(at) if search.books.stands_out(search.tried[at].rank()) => {
+                    found = Some(search.tried.remove(at));
+                }
+                at => doubted = at.map(|at| search.tried[at].rank()),
+            }
         }
         let is_beside = is_beside && found.is_some();
         if found.is_none() && self.summary.always_slow(&search.books).is_empty() {
@@ -116,6 +122,9 @@ impl Run {
             if let Some(ranks) = search.suspects_of_wait(&why.causes) {
                 (why.verdict, why.causes) = (Verdict::Undecided, Vec::new());
                 why.candidates = ranks.into_iter().take(MOST_CANDIDATES).collect();
+            }
+            if let Some(rank) = doubted.filter(|_| why.verdict == Verdict::Healthy) {
+                (why.verdict, why.candidates) = (Verdict::Undecided, vec![rank]);
             }
             if let (Some(wait), true) = (target.wait, whole) {
                 chain::trace_without_origin(self, why, &search.path, wait.rank);
