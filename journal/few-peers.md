@@ -23,6 +23,7 @@ into which planted faults disappeared. Each miss was read off the table, with th
 | 3000642, 3001713, 2012466 | Under estimated clocks, slack that is only an estimate absorbed a stall | A rank that overruns again and again is the origin, and any other a candidate |
 | MITgcm, a shared core | A slight slowness of the network took in one rank's calls of 10 ms | Calls that lost more than the network's are their rank's |
 | Quantum ESPRESSO | Its six ranks made three roles of two, by their collectives. A delay of 1.4 s on one pair was a heavy step, and each pair a bottleneck | Roles of under three join those whose work they share |
+| 2013069 | That joining took a coupled model of two ranks for a part of the other | They must go through their main region about as often |
 | PETSc, GROMACS | Two ranks are often within a factor of 1.5 by chance | Up to four must agree within 15% |
 | CP2K, NWChem, MITgcm | A slow network of three steps: steps make unlike calls, and a spell next to the first step took that in | Calls are compared region by region, and such a spell is trimmed |
 | Meep, NWChem | A slow rank owned its share of a slow network | Nobody owns slow calls that most ranks have |

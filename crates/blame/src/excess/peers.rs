@@ -69,8 +69,15 @@ impl Signature {
 
     /// Whether one does the other's work, and maybe more.
     fn shares_work(&self, other: &Self) -> bool {
-        let is_part =
-            |a: &Self, b: &Self| a.regions.iter().len() > 1 && a.is_within(b, SHARED_WORK);
+        // Another model may have the same regions, but goes through them at a pace of its own.
+        let is_as_often = |a: &Self, b: &Self| {
+            let main = a.regions.iter().max_by(|x, y| x.1[1].total_cmp(&y.1[1]));
+            let both = main.and_then(|own| Some((own, b.regions.iter().find(|it| it.0 == own.0)?)));
+            both.is_some_and(|(own, it)| own.1[0].min(it.1[0]) >= SAME_ROLE * own.1[0].max(it.1[0]))
+        };
+        let is_part = |a: &Self, b: &Self| {
+            a.regions.iter().len() > 1 && a.is_within(b, SHARED_WORK) && is_as_often(a, b)
+        };
         is_part(self, other) || is_part(other, self)
     }
 
