@@ -60,6 +60,9 @@ The walk without branches was built first, with each wait's cut in the entry. In
 measured: it has about twice the instructions, and no load runs ahead. The chosen one empties the log at a cut instead.
 A true vector form needs five gathers a step of the walk, and as many steps as its longest lane. It was estimated to gain nothing, and not built.
 
+In the product the gain is smaller, since the kernel and its log of waits remain. With one core, `waits` for all of `ocean` went
+from 3.3 to 2.3 CPU seconds, and for two steps of `split` from 9.4 to 6.6, at loads of 10 and 150 and with other work landed in between.
+
 ## Wrong turns
 
 - **Fetching 64 tiles at once made `why` slower.** Each read took a blocking thread, and each new thread cleared huge

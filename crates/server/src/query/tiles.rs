@@ -15,7 +15,9 @@ use crate::build::Graph;
 use crate::run::{source_failure, stopping};
 
 const FETCHES_AT_ONCE: usize = 24;
-/// After a read that took this long, the disk gets the rest all at once.
+/// After so many reads in a row that each took this long, the disk gets the rest all at once. One
+/// alone may only have lost its core.
+const SLOW_READS: u32 = 3;
 const SLOW_READ: Duration = Duration::from_millis(20);
 
 pub(super) struct Overlapped {
@@ -31,11 +33,13 @@ impl Source for Overlapped {
     }
 
     fn read_many(&self, reads: &[Read]) -> Result<Vec<Vec<Bytes>>, SimError> {
-        let mut is_quick = true;
+        let mut slow_reads = 0;
         let here = |read| {
-            let begun = Instant::now();
-            let tiles = is_quick.then(|| self.graph.local(&self.server, read)).flatten();
-            is_quick &= begun.elapsed() < SLOW_READ;
+            if slow_reads == SLOW_READS {
+                return (read, None);
+            }
+            let (begun, tiles) = (Instant::now(), self.graph.local(&self.server, read));
+            slow_reads = if begun.elapsed() < SLOW_READ { 0 } else { slow_reads + 1 };
             (read, tiles)
         };
         let fetches =

@@ -271,10 +271,13 @@ impl Epoch {
     /// The tracks of each part, with all their programs fetched at once.
     pub(crate) fn read_round(&self, run: &Run, round: &Round) -> Result<Vec<Vec<Track>>> {
         let run = run.having_read(round)?;
-        round
-            .par_iter()
-            .map(|(shard, windows)| self.read_part(&run, *shard, windows.clone()))
-            .collect()
+        let read = |(shard, windows): &(ShardId, Range<u32>)| {
+            let mut tracks = self.read_part(&run, *shard, windows.clone())?;
+            // A part has few rows, and is kept until all rounds are in.
+            tracks.iter_mut().flat_map(|own| &mut own.cells).for_each(|own| *own = own.to_vec());
+            Ok(tracks)
+        };
+        round.par_iter().map(read).collect()
     }
 
     fn read_part(&self, run: &Run, shard: ShardId, windows: Range<u32>) -> Result<Vec<Track>> {
