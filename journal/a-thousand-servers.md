@@ -15,8 +15,9 @@ each connection. Virtual seconds say nothing here about cores, or about TLS.
 
 The last three were not measured by themselves.
 
-Growth from 300 to 1,000 brought no election and moved no copy. No call failed, no run was slower, and the slowest status took 0.56 s.
-The median server had 15 to 18 peers in a build of `ring`, and the busiest 110 on 300 servers, of which 56 took its tiles.
+Growth from 300 to 1,000 brought no election and moved no copy. No call failed, runs of 108 ms took at most 113, and the slowest status took 0.56 s.
+The median server had 15 to 18 peers in a build of `ring`, and the busiest 107 on 300 servers and 192 on 1,000. Some 60 of those took its tiles.
+In a run the busiest had 45 and 44.
 
 A wrong guess: the check's first scenario was jitter, and one server read tiles from 68 others. With the check's tiny windows a
 segment of noise spans many servers, so few took part. It now slows the halos.

@@ -4,9 +4,10 @@
 
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ripplecast_trace::ChunkHash;
+use ripplecast_schedule::{Health, Link};
+use ripplecast_trace::{ChunkHash, ServerId};
 
-use crate::record::{BATCH_BYTES, Id, Key, Record, batches};
+use crate::record::{BATCH_BYTES, Group, Id, Key, Record, batches};
 use crate::store::persist;
 use crate::vote::Ballot;
 use crate::write::SMALL_BYTES;
@@ -54,10 +55,34 @@ impl Store {
         };
         let saves: Vec<_> = batches(&records, Record::weight_bytes)
             .into_iter()
-            .map(|batch| persist(move || self.replicate(owner, batch.to_vec(), Ballot::None, None)))
+            .map(|batch| persist(move || self.save(owner, batch)))
             .collect();
-        stream::iter(saves).buffer_unordered(TRANSFERS).map_ok(drop).try_collect::<()>().await?;
+        stream::iter(saves).buffer_unordered(TRANSFERS).try_collect::<()>().await?;
         Ok(references)
+    }
+
+    /// When many machines fall silent, verdicts on them wait. So if two of a copyset have, its
+    /// stand-ins are asked too, and repair later hands their copies over.
+    async fn save(&self, owner: Owner, batch: &[Record]) -> Result<(), StoreError> {
+        let layout = self.layout();
+        let around = async {
+            let group = |record: &Record| Group { owner, number: record.id.group() };
+            let sets = Vec::from_iter(batch.iter().map(|record| layout.holders(group(record))));
+            let mut silent = sets.concat();
+            let look = |health: &Health, now| {
+                let is_silent = |id: &&ServerId| health.link(now, **id) == Link::Silent;
+                let is_stuck = sets.iter().any(|set| set.iter().filter(is_silent).count() > 1);
+                is_stuck.then(|| Vec::from_iter(silent.iter().filter(is_silent).copied()))
+            };
+            silent = self.0.net.watch(&silent, look).await;
+            let layout = layout.without(&silent);
+            self.replicate_under(&layout, owner, batch.to_vec(), Ballot::None, None).await
+        };
+        tokio::select! {
+            biased;
+            saved = self.replicate(owner, batch.to_vec(), Ballot::None, None) => saved.map(drop),
+            Ok(_) = around, if layout.copysets(owner) > 0 => Ok(()),
+        }
     }
 
     pub async fn get(&self, blob: &BlobRef) -> Result<Bytes, StoreError> {

@@ -140,6 +140,13 @@ impl Layout {
         layout
     }
 
+    /// This layout as it would be with these servers down.
+    pub fn without(&self, servers: &[ServerId]) -> Self {
+        let mut layout = self.clone();
+        layout.candidates.retain(|candidate| !servers.contains(&candidate.0));
+        layout
+    }
+
     pub fn with(&self, wanted: impl Fn(Standing) -> bool) -> Vec<ServerId> {
         self.members.iter().filter(|(_, member)| wanted(member.1)).map(|(id, _)| *id).collect()
     }

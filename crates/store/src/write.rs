@@ -18,6 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::layout::Layout;
 use crate::record::{Group, Id, Key, Record};
 use crate::store::{ASK_TIMEOUT, BULK_TIMEOUT};
 use crate::vote::{Ballot, Votes};
@@ -177,7 +178,18 @@ impl Store {
         ballot: Ballot,
         admission: Option<Admission>,
     ) -> Result<BTreeSet<ServerId>, StoreError> {
-        let (layout, quorum) = (self.layout(), self.quorum());
+        self.replicate_under(&self.layout(), owner, records, ballot, admission).await
+    }
+
+    pub(crate) async fn replicate_under(
+        &self,
+        layout: &Layout,
+        owner: Owner,
+        records: Vec<Record>,
+        ballot: Ballot,
+        admission: Option<Admission>,
+    ) -> Result<BTreeSet<ServerId>, StoreError> {
+        let quorum = self.quorum();
         let mut holders = BTreeMap::new();
         let mut shares = BTreeMap::<ServerId, Vec<usize>>::new();
         let mut tallies = vec![Tally::default(); records.len()];
