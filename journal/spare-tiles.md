@@ -20,3 +20,16 @@ The same pass fetches tiles that a holder missed in the build or lost with its p
 forgets an earlier loss. With spares, the same two seeds lost 0.8 and 1.8 s.
 
 A wrong guess: a new trace's first pass also stood in for holders that were down just then. The test of holders that soon return caught it.
+
+## Spares were not enough
+
+Those seeds ran jitter, which took a second and used few servers. With a run of 0.1 s on every server, again and again, five of six seeds failed.
+
+| Seeds | Cause | Lost, s | Now |
+|---|---|---|---|
+| 0, 4, and probably 1 | A run's results went to a copyset with two members away. A leader that misses 30 machines delays its verdicts, so the layout did not change | 5.9, 18.2; 12.3 | 1.1, 0.9; 2.4 |
+| 2 | Three of the five voters were away | 20 | The same |
+| 5 | Both holders and both spares of a row were away | 20 | The same |
+
+A blob now goes to the stand-ins too once two of its holders are silent to pings. Quicker verdicts would also have done, but on a cluster that is merely
+overloaded they would mark up to a quarter of it down. Uploads still wait for the verdicts.
