@@ -47,6 +47,16 @@ pub struct PublishedRun {
 #[derive(Default)]
 struct Recent(Mutex<VecDeque<Arc<PublishedRun>>>);
 
+impl Recent {
+    /// One that is in use stays open, however many others come and go.
+    fn get(&self, id: RunId, is_former: bool) -> Option<Arc<PublishedRun>> {
+        let mut runs = self.0.lock();
+        let at = runs.iter().position(|run| run.id == id && run.is_former == is_former)?;
+        runs.make_contiguous()[..=at].rotate_right(1);
+        runs.front().cloned()
+    }
+}
+
 /// Opens a run that this server's copy of the catalogue shows as published.
 pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, ApiError> {
     let catalogue = server.control.catalogue();
@@ -65,9 +75,8 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
         || build::is_outdated(trace)
         || run.generation != trace.generation();
     let recent = server.state::<Recent>();
-    if let Some(run) = recent.0.lock().iter().find(|run| run.id == id && run.is_former == is_former)
-    {
-        return Ok(run.clone());
+    if let Some(run) = recent.get(id, is_former) {
+        return Ok(run);
     }
     let Publication { summary, manifest, .. } = record::publication(run)?;
     let graph = async {
