@@ -43,6 +43,23 @@ Faults were planted once, and their graphs kept, so that a change was scored in 
 | Stretches apart from what lasts throughout, without LAMMPS | 192 | 1 | 18 |
 | Twins, without LAMMPS and OpenFOAM | 168 | 1 | 14 |
 
+Then 173 faults with new seeds, in eight of the same recordings. Twins and the rest gained less than on the seeds above:
+
+| | Not named | Not priced | A hit step is healthy | Not in `lost_ns` |
+|---|---|---|---|---|
+| The start | 7 | 27 | 2 | 28 |
+| The end | 3 | 22 | 1 | 30 |
+
+The judge's blocks, each scored before its misses were looked at:
+
+| Seeds | Programs | Wrong rank | False healthy | Cannot tell |
+|---|---|---|---|---|
+| 2006000 on | 1,000 | 4 | 1 | 6 |
+| 2007000 on | 2,000 | 4 | 3 | 14 |
+| 2009000 on | 3,000 | 0 | 1 | 19 |
+| 2012000 on | 2,000 | 1 | 3 | 10 |
+| 2014000 on, stopped for want of cores. The rules at the start miss the same four | About 1,600 | 2 | 2 | 9 |
+
 ## Wrong guesses
 
 - **A lower floor where steps were found,** an eighth of it. It mended neither seed: with four steps as one, most steps are hit, and the hit ones are the usual.
@@ -59,4 +76,6 @@ Faults were planted once, and their graphs kept, so that a change was scored in 
   ideal run by more than a small fault costs. An expectation that is continuous in the loads was not built.
 - NWChem's found steps are its iterations, of which every fifth does other work on half of the ranks. Its scatter is then 64%, and hides a rank that is twice as slow.
 - Judge 2008457 names one of two ranks for 1.2% of a step, which is its scatter.
+- Where two ranks are slowed beside a recording's own slow rank, the lighter is priced behind that one too, and their gains come to 1.6 times the cost (Meep).
+- OpenFOAM's first step has a stall on all six ranks, which `stalls` joins. `diagnose` gives half of it to the ranks that are slow anyway, and the rest then gains too little.
 - In FD4, hundreds of ranks that are 17 to 26% slower lie within the spread of the loads.
