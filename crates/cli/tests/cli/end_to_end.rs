@@ -41,7 +41,8 @@ fn a_real_ocean_model_s_stall_is_found_on_eight_servers() {
 
     let top = &site.json("diagnose m")["findings"][0];
     assert_eq!((top["kind"].as_str(), int(&top["ranks"][0])), (Some("stall"), 7));
-    let mend = format!("run m {} {}", top["scenario"][0], top["scenario"][1]).replace('"', "");
+    let flags = top["scenario"].as_array().unwrap().iter().map(|word| word.as_str().unwrap());
+    let mend = format!("run m {}", Vec::from_iter(flags).join(" "));
     let change = &site.json(&mend)["against_recording"]["total"]["change_ns"];
     assert_eq!(-int(change), int(&top["gain_ns"]));
 
