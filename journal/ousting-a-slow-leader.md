@@ -30,6 +30,8 @@ timeouts fell from 0.5 and 0.4 s to 0.35 and 0.3 s.
 - An ousted leader with a slow link is marked down and then up again, and it got the next job. That was the 4.0 s.
 - Followers first judged their own disks by their last write. When all disks turned slow, they had not yet written, and ousted the leader into
   an election that outlasted a call. The test of slow disks caught it. Each now makes a write for the poll.
+- Those writes then kept slow disks busy, and Raft's own waited behind them. At 1 s a write, new leaders lost their terms, and the same test took
+  53 to 76 virtual seconds on its 4 seeds. A voter whose last write was slow now declines without writing: 38 to 49 s, and at most 55 on 40 seeds.
 - With a build's leader judged quickly, a new Raft leader marked one down whose connection was still opening. The test of 300 servers
   caught it. The short timeouts now need a connection that has worked.
 

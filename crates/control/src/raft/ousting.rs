@@ -65,6 +65,10 @@ impl Request for Stand {
 pub(super) fn register(node: &Arc<Node>) {
     node.handle(|node, Echo| async move { node.log.write_time() });
     node.handle(|node, Poll(vote)| async move {
+        // A trial write on a disk that is known to be slow would only hold up Raft's own.
+        if node.log.write_time() > SLOW_TRIP {
+            return None;
+        }
         let metrics = node.raft()?.server_metrics();
         let echo = node.net.call(vote.leader_id.node_id, &Echo, SLOW_TRIP);
         let (echo, written) =
