@@ -177,7 +177,7 @@ class Targets:
         return runs[0]
 
     def _model(self, sites: list[Cluster], name: str, trace: str) -> None:
-        """Also checks the model without noise. Its mean step is fitted, so the median is the test."""
+        """Also checks the model without noise, by the median step, since the mean is fitted."""
         self._rate(sites, name, f"{trace} {JITTER} {MODEL}")
         against = sites[0].call(f"run {trace} {MODEL}").reply["against_recording"]
         for kind in "mean", "median":
