@@ -85,7 +85,11 @@ fn capacity<'a>(members: impl Iterator<Item = &'a Arc<Member>>) -> Needs {
 impl Catalogue {
     /// Refuses a run that the queue has no room for, or that the cluster could never hold.
     pub(super) fn check_admissible(&self, user: &str, needs: Needs) -> Result<(), ApiError> {
-        let queued = self.jobs.values().filter(|job| !job.admitted);
+        // A build and its as-recorded run enter however full the queue is, so they take no place.
+        let takes_a_place = |job: &Job| {
+            self.rules < Rules::V3 || self.pending_job(&self.traces[&job.trace]) != Some(job.id)
+        };
+        let queued = self.jobs.values().filter(|job| !job.admitted && takes_a_place(job));
         let (all, own) = (queued.clone().count(), queued.filter(|job| job.owner == user).count());
         check_room("places in the queue for one user", own as u64, MAX_QUEUED_RUNS_PER_USER, 1)
             .and(check_room("places in the queue", all as u64, MAX_QUEUED_RUNS, 1))

@@ -109,6 +109,28 @@ fn memory_is_reserved_and_refusals_give_their_numbers() {
 }
 
 #[test]
+fn an_import_takes_no_place_from_its_owner_s_runs() {
+    let mut catalogue = catalogue();
+    let other = apply(&mut catalogue, create("other")).unwrap().trace();
+    apply(&mut catalogue, seal(other)).unwrap();
+    let owner = catalogue.traces[&other].owner.clone();
+    while submit(&mut catalogue, &owner, fresh(LARGE)).is_ok() {}
+
+    let fence = catalogue.jobs[&JobId::Build(other)].fence();
+    let ending = Ok(Finished { then: Some(fresh(LARGE)), ..Finished::default() });
+    apply(&mut catalogue, Command::End { fence, ending }).unwrap();
+    let trace = apply(&mut catalogue, create("third")).unwrap().trace();
+    let (seal, stored_bytes) = Default::default();
+    let by = Caller::admin();
+    apply(&mut catalogue, Command::SealTrace { by, trace, seal, stored_bytes, needs: LARGE })
+        .unwrap();
+
+    assert_eq!(catalogue.queue().len() as u64, MAX_QUEUED_RUNS_PER_USER + 2);
+    let refusal = submit(&mut catalogue, &owner, fresh(LARGE)).unwrap_err().refusal.unwrap();
+    assert_eq!(refusal.usage, MAX_QUEUED_RUNS_PER_USER);
+}
+
+#[test]
 fn a_retry_makes_one_run_and_an_identical_run_is_reused() {
     let mut catalogue = catalogue();
     let keyed = Submission { key: Some("k".into()), ..fresh(LARGE) };
