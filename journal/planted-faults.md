@@ -38,7 +38,7 @@ Its `diagnose`, on seeds 20004..20603, is in [account.md](account.md), and its o
 ## Release 0.3.0: the books
 
 The scores of [the books](account.md), taken by someone who wrote none of them. Each block was scored once, and nothing was
-changed for it. [Accuracy](../docs/accuracy.md) has the tables by trace and by kind. **Every aim but "cannot tell" and the clean check was missed.**
+changed for it. **Every aim but "cannot tell" and the clean check was missed.**
 
 | Block | Commit | Result |
 |---|---|---|
@@ -210,6 +210,155 @@ those that miss only in their disguise.
 | Compute | 30009 | 30055, 30081, 30232, 30331, 30361, 30436 (twice), 30454, 30457, 30458, 30489, 30569, 30586 |
 | Network | 30101, 30362 | 30040, 30255, 30345, 30416, 30488, 30506, 30562 |
 | In a farm | | 30118, 30470, 30533 |
+
+## Release 0.3.0: six new programs
+
+The scores of 42ea672, after [the mends for few peers](few-peers.md), taken by someone who wrote none of them. Each block was scored once, and nothing
+was changed for it. [Accuracy](../docs/accuracy.md) has the tables by trace and by kind. The faults were drawn and scored by the functions of
+`benches/planted.py`, through the binary. Nothing had been adjusted on the six recordings, which have 6 ranks each and were made on a busy machine.
+
+| Block | Result | Aim |
+|---|---|---|
+| Six recordings, 9000..9050, and FD4's steps 170..189, 9000..9029 | Of 336: 6 not named, 22 not priced, 0 with a healthy hit step, 53 not in `lost_ns`, 4 not explained. 66 missed something | Missed, but for hit steps |
+| The same seven with no fault | No finding blames ranks for more than they lost | Met |
+| Judge, 2100000..2101999 | Wrong rank, false healthy, cannot tell: 0, 0, 2 of 986 large; 2, 4, 13 of 1,014 small | Missed, but for "cannot tell" |
+| `diagnosed`, 40000..40599 | Of 664 costly faults: 632 priced within 10%, 24 further off, 8 missed. None invented | Missed |
+
+`diagnosed` missed 3 of 645 on 09e3b9d, with other seeds. Not run: slow servers, which none of these traces has, the judge through the binary or under a real MPI,
+and the injections. The next scores need new programs, planted seeds from 9100, judge seeds from 2102000, and `diagnosed` seeds from 40600.
+
+### Against 0.2.0, in the new programs
+
+The same seeds were scored with 9e84fc9. Each binary plants with its own engine and steps.
+
+| Trace | Faults | Not named, 0.2.0 → now | Not priced | A hit step is healthy |
+|---|---|---|---|---|
+| ABINIT | 51 | 11 → 0 | 21 → 2 | 0 → 0 |
+| Elk | 51 | 15 → 5 | 19 → 8 | 0 → 0 |
+| Gerris | 51 | 7 → 0 | 15 → 3 | 1 → 0 |
+| GPAW | 51 | 11 → 0 | 15 → 1 | 2 → 0 |
+| OpenFOAM's interFoam | 51 | 9 → 0 | 22 → 1 | 0 → 0 |
+| LIGGGHTS | 51 | 9 → 1 | 21 → 5 | 16 → 0 |
+| FD4's steps 170..189 | 30 | 2 → 0 | 3 → 2 | 0 → 0 |
+| All | 336 | 64 → 6 | 116 → 22 | 19 → 0 |
+
+The price check allows for what the culprits lost in the clean recording, which is a lot here. Without that allowance, 16 more of the six recordings'
+306 faults would miss, and 10 more under 0.2.0. For the same reason the clean check is loose.
+
+### Steps, and the clean recordings
+
+| Program | True steps | Found by 0.2.0 | Found now | Run, ms | `lost_ns`, ms | With other steps |
+|---|---|---|---|---|---|---|
+| ABINIT | 14 | 14 | 14 | 16,771 | 7,280 | 8,134 with 58 |
+| Elk | 24 | 24 | 24 | 4,652 | 1,995 | |
+| Gerris | 120 | 497 | **496** | 4,708 | 2,072 | 1,924 with 120 |
+| GPAW | 8 | 59 | **59** | 10,027 | 3,825 | 3,788 with 8; 3,265 with 9 |
+| interFoam | 150 | 151 | 151 | 6,314 | 2,209 | |
+| LIGGGHTS | 3,000 | 3,000 | 3,000 | 4,385 | 2,661 | |
+
+Both wrong counts are flagged as guesses, and the true count is among the others offered. After `restep`, the first finding keeps its ranks in ABINIT and Gerris.
+GPAW's "ranks 3, 5" becomes one finding for each, and rank 0's stall of 407 ms in step 1 becomes 210 ms in five of steps 3..8.
+
+### What the misses show
+
+These are read off the answers. None was traced through the code.
+
+1. **A standing finding swallows a fault on its rank.** In elk 9012, five delays on rank 0 cost 370 ms. No finding has their steps, and rank 0 is "slow throughout" as before.
+2. **Gains move between ranks that hide each other.** In elk 9036, rank 5 is slowed at a cost of 899 ms. Its finding goes from 1,092 to 913 ms, and that of rank 3, which
+   did not change, from 319 to 1,397 ms and first place. Elk 9007 and 9017 are alike. All three list rank 5, but count as not named since its gain did not grow.
+3. **The usual moves with the fault.** In interfoam 9017, two more slow ranks cost 1,128 ms, and `lost_ns` falls by 1,324 ms.
+
+### Every planted miss in the new programs
+
+Times are in ms, and the columns are as [above](#every-planted-miss). `fd4-end.csv` is FD4's steps 170..189.
+
+| Trace | Seed | Fault | Cost | Miss |
+|---|---|---|---|---|
+| abinit | 9007 | `--slow-compute rank=0..1,step=11..14,by=127%` | 1301.4 (7.2%) | lost +1862.3 |
+| abinit | 9010 | `--delay rank=2,step=6,only=abinit+0x140eb36,for=2837120556ns` | 2504.1 (13.0%) | lost +3781.4 |
+| abinit | 9011 | `--delay 'rank=2,4,step=5,only=before abinit+0x13e3c8f,for=6452330885ns'` | 6447.9 (27.8%) | lost +8203.8 |
+| abinit | 9015 | `--slow-compute rank=0,4,step=8..12,by=107%` | 987.2 (5.6%) | lost +2028.1 |
+| abinit | 9016 | `--slow-compute rank=3,step=1..14,by=5%` | 758.9 (4.3%) | lost +1006.5 |
+| abinit | 9022 | `--delay rank=3,step=2,5,…,14,for=222439847ns` | 1112.2 (6.2%) | lost +523.1 |
+| abinit | 9023 | `--delay rank=0,2,step=2,3,7,10,only=abinit+0x13e8579,for=179575999ns` | 718.3 (4.1%) | lost +385.9 |
+| abinit | 9026 | `--slow-compute rank=3,step=1..14,by=5%` | 758.9 (4.3%) | lost +1006.5 |
+| abinit | 9028 | `--jitter rank=4,step=3..7,detour=4ms,share=65%` | 2617.2 (13.5%) | lost +4152.9 |
+| abinit | 9032 | `--delay rank=1,step=2,4,7,10,only=abinit+0x13e3c8f,for=121581882ns` | 467.6 (2.7%) | lost +1158.9 |
+| abinit | 9034 | `--slow-compute rank=1,step=3..7,by=218%` | 2185.5 (11.5%) | lost +3578.6 |
+| abinit | 9035 | `--slow-compute rank=0,3,step=11..14,by=37%` | 1729.6 (9.3%) | lost +2833.0 |
+| abinit | 9036 | `--slow-compute rank=3,step=7..14,by=6%` | 557.2 (3.2%) | lost +214.7 |
+| abinit | 9037 | `--slow-compute rank=1,4,step=6..14,by=125%` | 2738.4 (14.0%) | priced at 3660.1 |
+| abinit | 9042 | `--delay rank=5,step=4,6,12,13,for=755977715ns` | 1655.3 (9.0%) | lost +3014.5 |
+| abinit | 9043 | `--delay rank=4..5,step=4,10,12,for=607843277ns` | 937.7 (5.3%) | lost +2176.2 |
+| abinit | 9044 | `--slow-compute rank=1,step=8..12,by=217%` | 2240.4 (11.8%) | lost +3490.5 |
+| abinit | 9045 | `--slow-compute rank=1,3,step=10..14,by=38%` | 2206.6 (11.6%) | lost +3499.4 |
+| abinit | 9047 | `--slow-compute rank=1..2,step=1..14,by=144%` | 4238.8 (20.2%) | priced at 2911.5 |
+| elk | 9003 | `--delay rank=3..4,step=2,3,…,20,only=elk-lapw+0x200fbe,for=41910034ns` | 206.1 (4.2%) | lost +285.1 |
+| elk | 9004 | `--slow-compute rank=3,step=13..19,by=41%` | 474.0 (9.2%) | priced at 1917.2 |
+| elk | 9005 | `--slow-compute rank=1,3,step=11..16,by=13%` | 127.8 (2.7%) | lost +40.2 |
+| elk | 9007 | `--slow-compute rank=2,5,step=1..24,by=33%` | 1067.5 (18.7%) | **not named**; lost +359.1 |
+| elk | 9012 | `--delay rank=0,step=5,9,…,21,only=elk-lapw+0x163f7d,for=118317166ns` | 370.1 (7.4%) | **not named** |
+| elk | 9013 | `--delay rank=0..1,step=7,10,…,21,for=59035805ns` | 223.3 (4.6%) | **not named**; lost -168.6 |
+| elk | 9017 | `--slow-compute rank=1,5,step=1..24,by=31%` | 983.0 (17.4%) | **not named**; lost +288.4 |
+| elk | 9027 | `--slow-compute rank=3..4,step=16..24,by=32%` | 460.9 (9.0%) | lost +134.1 |
+| elk | 9028 | `--jitter rank=5,step=14..16,detour=10ms,share=75%` | 1332.9 (22.3%) | priced at 1943.1 |
+| elk | 9035 | `--slow-compute rank=0,3,step=8..13,by=82%` | 811.1 (14.8%) | priced at 2269.5 |
+| elk | 9036 | `--slow-compute rank=5,step=1..24,by=29%` | 899.2 (16.2%) | **not named** |
+| elk | 9037 | `--slow-compute rank=1,3,step=1..24,by=9%` | 392.0 (7.8%) | lost +272.2 |
+| elk | 9047 | `--slow-compute rank=1,3,step=1..24,by=23%` | 1018.9 (18.0%) | lost +428.9 |
+| fd4-end.csv | 9004 | `--delay rank=838..839,step=171,174,…,189,for=247559854ns` | 1454.0 (8.6%) | priced at 1058.7 |
+| fd4-end.csv | 9020 | `--delay rank=5,6,…,1017,step=173,175,…,188,only=MAIN__/test_IP_runbench_fd4_,for=571768693ns` | 2830.6 (15.5%) | priced at 1914.6; lost +1873.7 |
+| gerris | 9003 | `--delay rank=4..5,step=9,10,…,496,only=libgfs2D-1.3.so.2+0x43517,for=10570330ns` | 547.2 (10.4%) | lost +306.9 |
+| gerris | 9017 | `--slow-compute rank=0..1,step=1..496,by=9%` | 280.8 (5.6%) | priced at 193.9; lost +36.8 |
+| gerris | 9032 | `--delay rank=5,step=61,76,…,488,for=8851288ns` | 395.6 (7.8%) | lost +276.2 |
+| gerris | 9035 | `--slow-compute rank=2,5,step=239..345,by=41%` | 276.3 (5.5%) | lost +347.6 |
+| gerris | 9037 | `--slow-compute rank=0,5,step=1..496,by=43%` | 1044.2 (18.2%) | priced at 754.8 |
+| gerris | 9045 | `--slow-compute rank=2..3,step=249..299,by=618%` | 1437.6 (23.4%) | lost +543.5 |
+| gerris | 9047 | `--slow-compute rank=0..1,step=1..496,by=5%` | 143.6 (3.0%) | priced at 95.0; lost -5.5 |
+| gpaw | 9005 | `--slow-compute rank=1,4,step=40..55,by=132%` | 476.8 (4.5%) | lost +1131.6 |
+| gpaw | 9007 | `--slow-compute rank=4..5,step=1..59,by=29%` | 1954.7 (16.3%) | lost +2488.3 |
+| gpaw | 9023 | `--delay rank=0,2,step=13,27,41,55,only=bc_unpack1,for=70055989ns` | 280.2 (2.7%) | lost +106.0 |
+| gpaw | 9024 | `--slow-compute rank=3,step=23..39,by=66%` | 1187.3 (10.6%) | lost +1620.8 |
+| gpaw | 9026 | `--slow-compute rank=1,step=24..59,by=111%` | 437.5 (4.2%) | lost +318.5 |
+| gpaw | 9034 | `--slow-compute rank=3,step=47..58,by=55%` | 491.3 (4.7%) | lost +777.6 |
+| gpaw | 9042 | `--delay 'rank=4,step=8,11,…,56,only=before _gpaw.cpython-311-x86_64-linux-gnu.so+0x31a7b,for=44568577ns'` | 461.4 (4.4%) | lost +263.7 |
+| gpaw | 9044 | `--slow-compute rank=1,step=38..56,by=133%` | 389.4 (3.7%) | lost +630.8 |
+| gpaw | 9047 | `--slow-compute rank=0,4,step=1..59,by=92%` | 1745.6 (14.8%) | lost +77.1 |
+| gpaw | 9048 | `--jitter rank=3,step=36..45,detour=1ms,share=37%` | 587.2 (5.5%) | priced at 418.6 |
+| interfoam | 9007 | `--slow-compute rank=3..4,step=1..151,by=16%` | 575.5 (8.4%) | lost +18.9 |
+| interfoam | 9017 | `--slow-compute rank=2,4,step=1..151,by=111%` | 1127.6 (15.2%) | priced at 656.5; lost -1324.3 |
+| interfoam | 9026 | `--slow-compute rank=0,step=79..151,by=44%` | 243.2 (3.7%) | lost +322.6 |
+| interfoam | 9036 | `--slow-compute rank=4,step=1..151,by=117%` | 1141.1 (15.3%) | lost +748.9 |
+| interfoam | 9044 | `--slow-compute rank=0,step=3..52,by=57%` | 224.6 (3.4%) | lost +315.2 |
+| liggghts | 9005 | `--slow-compute rank=3..4,step=1242..1769,by=20%` | 159.6 (3.5%) | lost -94.6; unexplained +129.0 |
+| liggghts | 9006 | `--slow-compute rank=1,step=2144..3000,by=48%` | 154.4 (3.4%) | lost -168.5; unexplained +80.8 |
+| liggghts | 9007 | `--slow-compute rank=1,5,step=797..3000,by=13%` | 125.1 (2.8%) | **not named**; lost -113.9; unexplained +48.6 |
+| liggghts | 9009 | `--slow-comm step=1683..3000,by=115%` | 163.6 (3.6%) | priced at 215.5 |
+| liggghts | 9017 | `--slow-compute rank=0,3,step=1..3000,by=6%` | 184.7 (4.0%) | lost -220.8 |
+| liggghts | 9018 | `--jitter rank=2,step=1885..2705,detour=1ms,share=49%` | 479.0 (9.8%) | priced at 346.6 |
+| liggghts | 9024 | `--slow-compute rank=0,step=119..440,by=370%` | 211.7 (4.6%) | lost +82.7 |
+| liggghts | 9025 | `--slow-compute rank=2,4,step=1264..2213,by=95%` | 262.2 (5.6%) | lost +183.3; unexplained +108.7 |
+| liggghts | 9027 | `--slow-compute rank=1..2,step=1901..3000,by=34%` | 204.3 (4.5%) | priced at 1151.5; lost -30.7 |
+| liggghts | 9045 | `--slow-compute rank=0,4,step=1213..1709,by=197%` | 550.2 (11.1%) | priced at 823.6 |
+
+### Every miss in the new blocks of random programs
+
+A star marks those that give that answer only in their disguise.
+
+| Miss of the judge | Seeds |
+|---|---|
+| A slower network makes a solver's steps 22% longer than usual, and `why` calls them healthy | 2100440 |
+| With no marks, a coupled job's stall is another rank's ordinary work | 2100357\* |
+| With no regions, four innocent ranks are slow after one that is 3% slower. Undisguised, `stalls` lists nothing | 2100799\* |
+| With no marks, a slower network or a stall of under 3% of a step is healthy | 2100117\*, 2101925\* |
+| Under clock offsets, `stalls` lists nothing, and `why` cannot tell | 2101249\* |
+| Cannot tell | 2100059, 2100558, 2100566, 2100586, 2100679, 2100833, 2100863, 2100866, 2100945, 2101318, 2101368, 2101506, 2101650, 2101738, 2101860 |
+
+| Fault in `diagnosed` | Missed | Priced over 10% off |
+|---|---|---|
+| Compute | 40211, 40439, 40468, 40507, 40519, 40540, 40587 (twice) | 40017, 40028, 40053, 40057, 40103 (twice), 40192, 40237, 40243 (twice), 40282, 40311, 40366, 40373 (twice), 40385, 40393, 40573 |
+| Network | | 40120, 40408 |
+| In a farm | | 40091, 40394, 40433, 40551 |
 
 ## Does the scorer see wrong answers?
 
