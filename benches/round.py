@@ -102,10 +102,6 @@ def cold(site: Cluster, trace: Trace) -> None:
         asked = site.call(command)
         say(label, asked.seconds, asked.client_cpu_seconds)
         replies[label] = asked.reply
-    # A new server spends much of its time in clearing huge pages.
-    site.environment["MIMALLOC_ALLOW_THP"] = "0"
-    small = run(site, f"{trace.name} {JITTER}")
-    say("small pages", small.seconds, small.client_cpu_seconds)
     origins = [replies["why"], *replies["stalls"]["stalls"][:1]]
     check([it["origin"]["rank"] for it in origins] == [rank] * 2, "the planted stall was missed")
     check([rank] in (it["ranks"] for it in replies["diagnose"]["findings"]), "`diagnose` missed it")

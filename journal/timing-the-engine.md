@@ -65,6 +65,46 @@ None was bisected or profiled. `waits` now charges waiting to where the delay be
   (7.8 at best), and 2 bytes an event of derived data (2.49 for `ocean`).
 - **Not timed again:** the rest of this page, and the manual's figures of earlier releases.
 
+## Against 0.2.0, after lean runs and cheaper passes
+
+`42ea672` took turns with `9e84fc9` on one quiet machine with AVX2, by `benches/round.py` with seeds 41570 to 41572. The host
+held the virtual CPUs back for 1 to 7 s a round in all. Every check held.
+
+| By round | 0.2.0 | `42ea672` |
+|---|---|---|
+| `ocean`, one core, M events/s | 426, 380, 397 | 424, 482, 421 |
+| `solver` | 353, 333, 350 | 422, 403, 407 |
+| `split` | 184, 174, 179 | 369, 329, 338 |
+| `coupled` | 212, 215, 163 | 263, 241, 246 |
+| `hotspot` | 153, 168, 162 | 213, 200, 217 |
+| `irregular` | 88, 94, 92 | 104, 108, 106 |
+| `ocean`, 32 CPUs | 3,988, 3,873, 3,605 | 5,097, 5,239, 4,849 |
+| 32 independent runs | 5,001, 5,453, 5,571 | 7,035, 7,680, 7,608 |
+| A billion events' build, M events a CPU second | 5.97, 6.26, 6.42 | 6.65, 6.23, 6.48 |
+| `ocean`'s build on one core | 5.14, 5.14, 4.97 | 5.50, 5.68, 5.62 |
+| `split`'s build | 1.57, 1.53, 1.51 | 3.41, 3.23, 3.34 |
+| `coupled`'s build | 1.53, 1.55, 1.46 | 1.56, 1.56, 1.59 |
+| Cold `run`, CPU s | 6.29, 5.75, 5.87 | 4.66, 4.54, 4.40 |
+| Cold `stalls` | 2.43, 2.65, 2.62 | 1.29, 1.33, 1.33 |
+| Cold `why` | 1.80, 1.73, 1.79 | 1.22, 1.17, 1.21 |
+| **Slower:** cold `waits` | 0.63, 0.67, 0.68 | 4.88, 4.50, 4.53 |
+| **Slower:** cold `waits` of a what-if | 0.71, 0.70, 0.69 | 11.7, 10.9, 11.3 |
+| **Slower:** cold `diagnose` | 12.0, 11.9, 11.9 | 25.8, 21.7, 24.5 |
+| **Slower:** jitter on one node, CPU ms | 15.0, 14.9, 13.7 | 17.7, 15.4, 15.6 |
+| **Larger:** `coupled`'s derived bytes an event | 2.60, 2.57, 2.59 | 4.10, 2.59, 4.67 |
+
+- **The busy machine's gains did not carry over.** There, with AVX-512, whole runs gained 1.3x on `ocean`, 2.3x on `solver` and 1.7x on
+  `hotspot`, and the engine alone 2x on `irregular`. Here they gain 1.07x, 1.16x, 1.3x and 1.16x. With all 32 CPUs busy, `ocean` gains
+  1.3x to 1.4x. So [touching fewer lines](lean-runs.md) may pay most when caches are shared; the two machines' causes were not separated.
+- **Cheaper passes hardly show in a server.** Matching alone gained 1.1x to 1.4x, and whole builds of generated traces gain 1.0x to 1.1x.
+  `split`'s 2.2x was mostly there at `49cf4c2`.
+- **A wrong guess:** that huge pages slow a cold run. With `MIMALLOC_ALLOW_THP=0` it took 0.383, 0.389 and 0.379 s, against 0.340,
+  0.360 and 0.377 s with them, and the same CPU time.
+- **`coupled`'s bytes are counted as the trace becomes ready,** while the build's last slices are being deleted. That is the likely cause, and
+  is not confirmed: half that trace on two cores, with a slightly earlier build, held 2.67 bytes from the first moment on.
+- **The build on one core has 48 M events here,** and had 100 M above, where 0.2.0 did 8.0 M a second. The two do not compare.
+- **Still missed:** 500 M events/s on one core, builds at 20 M events a CPU second (6.5 at best), 1.2 derived bytes an event, and 80% of independent runs.
+
 ## More figures of 0.2.0
 
 From `5b2fea8`, with a repeat on another machine at `e756fd0` or `d440ac0`. The manual at `9e84fc9` has every table.
