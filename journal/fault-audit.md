@@ -439,3 +439,65 @@ taken. Most were then cancelled, and the rest had the reference's digest.
 | A rank that is a tenth slower has 40 seeds, not 200 | The same shares, and now end to end, but a weaker sample |
 | A rank that loses in bursts | Checks the order in `diagnose` instead. That bursts alone name no slow rank is implied, but no longer asserted |
 | Lengths that scatter evenly | Looser. It asserts that no step is long, and no longer the usual length |
+
+## The audit of 0.3.0, repeated
+
+After resumed builds, ousting, spares, strips, chunks of version 3 and questions from programs. Apart from the code under test, on 12 CPUs
+of a machine at a load average of 30 to 170. Nothing in the harness was changed, and no seed was run twice. All clusters had full disks, and those
+with a star had `RIPPLECAST_TEST_TEAM_SIZE=3`. `0284439` differs from `42ea672` in how the queue counts its places.
+
+| Code | Seed | Size | Servers | Faults | Runs (hit by a fault; relayed of those) | Answers | Violations |
+|---|---|---|---|---|---|---|---|
+| `7fde95d` | 1071100 | long | 5 | 56 | 112 (75; 27) | 255 | 0 |
+| | 1071200 | long | 26* | 24 | 148 (28; 6) | 949 | 0 |
+| `42ea672` | 1082000 | medium | 5 and 3 | 255 | 1,536 (605; 0) | 3,334 | 0 |
+| | 1082100 | long | 5 | 92 | 495 (181; 41) | 991 | 0 |
+| | 1082200 | long | 26* | 128 | 324 (170; 42) | 1,839 | 0 |
+| | 1082300 | small | 66 | 117 | 579 (290; 0) | 5,460 | 0 |
+| `0284439` | 1093000 | small | 5 and 3 | 150 | 1,224 (479; 0) | 2,228 | 0 |
+| | 1093200 | long | 26* | 47 | 150 (68; 20) | 732 | 0 |
+
+The seven directed faults passed on `42ea672`. The whole cluster from one seed:
+
+| Code | Check | Seeds | Result |
+|---|---|---|---|
+| `7fde95d` | `promises` | 710000..710064 | No violation in 526 faults |
+| `42ea672` | `promises` | 820000..820256, and 823000..823008 on 26 servers | None in 2,088 and 62 faults, with 218 refusals for a full queue or disk |
+| | `delays` | 8100..8262 | All pass. The worst loses 1.94 s of the 2 allowed |
+| | `losses`; `outage` | 8300..8306; 8300..8302 | All pass, and lose at most 1.53 s; 0.88 s |
+| `0284439` | `promises` | 830000..830096 | None in 768 faults, but only one such refusal |
+
+The suite's own seeds found what these missed at `42ea672`: a refusal at 201 of 200 places, mended in `5d20fd1`. At `0284439` one user then filled the queue of
+three servers by hand, with a build pending and through a kill of all. All 60 refusals gave 200 of 200, and all 204 runs that were taken were listed.
+
+The harness's traces are generated, and have at most 64 shards. So a script, which is not in the suite, used the command line on ten servers with `RIPPLECAST_TEST_DELAY_US=2000`. It kept
+importing `ocean` on 65,536 ranks, `split-uncut` on 16,384, an irregular table and a real recording, while it killed or paused one or two servers, killed all, or removed a cache.
+At `42ea672`, through 46 faults, 29 builds, 85 runs and 212 answers equalled an embedded server's. 22 runs were relayed, with lags of 0.1 to 0.4.
+Under those faults the slowest import took 64 s, and the slowest `why` 39 s.
+
+Nothing recorded shows how often a build was resumed or a spare was read. Only their results are checked. No graph was read through a proxy among over 66 servers.
+
+### Upgrades
+
+Homes written by `9e84fc9` and `01bac7c` open whole: traces, runs, summaries, and exports to the byte, but for sizes of 0.
+
+| Found | Now |
+|---|---|
+| A collective's size of 0 is exported as unknown: 10,665 of 1,186,655 rows of FD4, in that cell alone. The upgraded trace and a new import predict differently | Meant, and now in the manual |
+| Importing an irregular table again is refused as a conflict even if the trace is finished. The trace is unharmed, but the message suggests deleting it | In the manual, which named only unfinished ones |
+| `01bac7c` kept no fingerprint, so a table that it imported or began is refused as another trace. So is FD4 from `9e84fc9`, whose fingerprint has changed | Delete it, or use another name |
+| Half the ranks in version 2, and the rest sent later in version 3, make one trace | |
+
+### Changed tests
+
+Since `8d6db6b`. No fault test lost a limit, a seed or an assertion.
+
+| Change | Verdict |
+|---|---|
+| A full queue's refusal must give the promised limit exactly; the wiped server starts with and without its flag | Stricter |
+| 195 clean runs, not 194; farms may not be mispriced; more seeds once missed; under 70 peers, not 100; spells with and without peers | Stricter |
+| Sweeps are compared whole and in strips; damaged slices have two kinds of window and twice the seeds | Stricter |
+| An empty member holds nobody, and runs are told what the trace shows | The behaviour changed on purpose. The same cases are checked as exactly, with three messages in place of two |
+| A segment has 11 slabs, not 17 | Follows larger slabs. The last one's end is now exact |
+| A finding's gain is checked with all its flags, not the first | The same equality |
+| New arguments and types | As strict |
