@@ -3,7 +3,23 @@
 [scale.md](../docs/scale.md) has the current figures and the method. This file has them against their targets, and
 then those that came before, on the same kind of machine.
 
-## Release 0.3.0
+## Release 0.3.0, at 9d9770b
+
+[Scale](../docs/scale.md) has these figures. Against 09e3b9d, slower halos went from 0.9-1.5 s to 0.5-0.9, and 20 users got 323 what-ifs where they had
+154; [crowds.md](crowds.md) and [lean-runs.md](lean-runs.md) part the gain. `solver` under coscheduled noise went from 49-53 s to 8-9, and
+`diagnose` from 12.8 to 14.0, though it got cheaper on one machine. Three things showed only at this size.
+
+**`split` took 413 s to build, against 149.** The warm-ups that see through a stall had needed no second try on short traces. Here the first
+pass took 50 s, and then 3, 6 and 17 stretches were matched again, for 24 s, 61 s and about four minutes; the log of that last part was not kept.
+The stall was in step 300 of 516. The earlier trials did not record where theirs was, so this may be a worse case and not a worse build.
+Each round goes further back on one core, and makes spent slices again.
+
+**699 servers that join at once cost the Raft leader its term.** The whole cluster's simulation, which has no TLS and no contention for
+cores, showed no election. Two voters' logs show two elections during the growth and two during the next build. The cause was not looked for.
+
+**999 machines are no faster than 300.** A server works for 0.14 s of a run's 0.6 to 1.0. The rest was not profiled. Matching took 92 s against 43, with those elections in it.
+
+## Release 0.3.0, at 09e3b9d
 
 At `09e3b9d`, on 300 machines with default settings. Seconds, with every try.
 
@@ -63,6 +79,67 @@ with jitter on one node. On `solver` it works for 1.05 s and reads for 0.25 s. W
 busiest server works for 9.7 s and reads 1.9 GB in 16.2 s, so that run is largely serial.
 
 **`--protocol ordered`** had 4 partitions, 59 million data messages and 63,038 null messages. The mean server worked for 10.5 to 11.8 s, so work binds.
+
+### Its figures
+
+#### An hour of `ocean`
+
+| What | This release | 0.2.0 |
+|---|---|---|
+| Generating and uploading | 45 | 61 |
+| Sealed to first answer | 79 | 83 |
+| Random jitter of 2% on node 417 | 0.40, 0.21, 0.27 | 1.0 to 1.9 |
+| Periodic jitter on node 417 | 0.29, 0.20, 0.24 | 50 |
+| Halos 20% slower | 1.46, 1.16, 1.04; ten more took 0.91 to 1.46 | 3.2 to 4.1 |
+| The same with `--protocol ordered`: 63,038 null messages, and the same digest | 16.4, 14.5, 13.8 | 17 to 18 for the same share on 16 machines |
+| Random jitter everywhere | 1.18, 1.11, 1.11 | 3.2 to 4.1 |
+| Periodic jitter everywhere | 1.58, 1.18, 1.33 | 13% done after 60 |
+| Coscheduled jitter everywhere | 1.15, 1.08, 1.09 | |
+| `why` for the stall, from cold; asked again | 3.4; 0.05 | 3.4; 0.03 |
+| `why` for three ordinary steps, from cold | 1.3, 0.9, 0.9 | |
+| `stalls`, after that `why` | 0.65 | 4.1 to 5.0 from cold |
+| `waits` for three ranges of 200 steps, from cold | 4.3, 3.6, 4.1 | 1.5 to 1.9 |
+| `waits` for the whole run, from cold | 3.2 | 2.8 to 3.2 |
+| `diagnose`, after those questions; asked again | 12.8; 0.1 | 67 for a fortieth of the hour, on 8 machines |
+
+Every repeat of a scenario gave the same digest. `why`, `stalls` and `diagnose` named the planted stall, and `diagnose`
+found nothing else.
+
+From the seal, reading the ranks takes 15 s, numbering messages 8 s, matching them 51 s and the first run 3 s.
+In a run on all ranks, the mean server works for 0.4 to 0.5 s, reads for under 0.05 s and never waits for a peer.
+`run --json` gives these figures for any run, as `effort` and `busiest_server`.
+
+After all of this and the 20 users below, the median server had peaked at 1,071 MiB of resident memory and the largest at
+1,581 MiB, of the 2,989 MiB that `--memory` allowed. No server had over 1.5 GiB on disk. The five voters hold no trace data.
+
+#### Twenty users at once
+
+Each user asked without pause for 45 s, a few steps and nodes far more often than the rest, and every run was `--fresh`.
+The last answer came after 55 s. None failed, and repeated questions had the same answers.
+
+| Request | Answers | Median | 90th percentile | Worst | 0.2.0: 90th percentile; worst |
+|---|---|---|---|---|---|
+| `why` | 230 | 0.05 | 2.2 | 7.0 | 22; 30 |
+| Jitter on one node | 118 | 2.2 | 5.1 | 8.8 | 7; 11 |
+| Slower halos | 36 | 13.3 | 19.4 | 20.7 | |
+
+#### Jobs that are harder to split in time
+
+The same cluster then took `split` and `solver`, each with as many events.
+
+| What | `split` | In 0.2.0 | `solver` | In 0.2.0 |
+|---|---|---|---|---|
+| Generating and uploading | 54 | | 34 | |
+| Sealed to first answer | 149 | 227 | 61 | 84 |
+| Random jitter everywhere | 7.5, 6.5, 6.8 | About 100 | 2.9, 3.2, 2.9 | 13 to 14 |
+| Periodic jitter everywhere | | | 2.9, 3.2, 2.8 | |
+| Coscheduled jitter everywhere | | | Cancelled at 40; then 53, 52, 49 | |
+| Halos 20% slower | 7.5, 7.4, 7.5 | | | |
+| Random jitter on node 417 | 7.2, 7.1, 6.9 | | | |
+| `why` for the stall, from cold | 12.5 | | 14.0 | |
+
+Repeats gave the same digests, and `why` named the planted rank in both. Of the build of `split`, 69 s went to matching about a dozen
+of its 2,655 tasks again, twice, with a longer warm-up. After `split`, the median server had peaked at 1,699 MiB, and one at 3,059 MiB, which is 2% over `--memory`.
 
 ## Release 0.2.0
 

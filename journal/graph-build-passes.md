@@ -77,4 +77,4 @@ calls, so one of them spans most of the stall, and ranks fall asleep early in th
 An old send is also kept if it started after the last call in which its receiver closed a half that the warm-up does not know. That seemed to let one window
 of warm-up do for two, but short traces with a stall take longer warm-ups by themselves. Forced to one, five to seven tasks of `split` were done again, so the least stays two.
 
-With every window a task of its own, stalls of 3 to 300 ms on 4,096 to 16,384 ranks need no second try, and nor do tasks of three windows on 65,536. Before, two to four tasks of four windows did. The full hour was not built again.
+With every window a task of its own, stalls of 3 to 300 ms on 4,096 to 16,384 ranks need no second try, and nor do tasks of three windows on 65,536. Before, two to four tasks of four windows did. On [the full hour](full-hour.md) the second tries came back, and took longer than before.
