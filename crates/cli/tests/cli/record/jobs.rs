@@ -150,13 +150,13 @@ fn a_command_without_mpi_is_named_as_the_cause() {
 
 #[test]
 fn a_spool_of_each_release_opens_whole() {
-    for release in ["0.1.0", "0.2.0"] {
+    for (release, events) in [("0.1.0", 126), ("0.2.0", 126), ("0.3.0", 134)] {
         let site = Site::embedded();
         // `steps 12 stall` on two ranks.
         let spools = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/record/spools");
         let trace = site.json(&format!("import {spools}/{release} --name t"));
         assert_whole(&trace, 12);
-        assert_eq!(int(&trace["events"]), 126);
+        assert_eq!(int(&trace["events"]), events);
         let origin = &site.json("why t --step 8")["origin"];
         assert_eq!((int(&origin["rank"]), origin["region"].as_str()), (1, Some("before pass_on")));
     }
