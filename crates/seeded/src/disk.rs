@@ -117,6 +117,10 @@ impl DiskFile for Timed<Box<dyn DiskFile>> {
         self.1.access(|| self.0.read_at(offset, bytes))
     }
 
+    fn truncate(&self, size_bytes: u64) -> io::Result<()> {
+        self.1.access(|| self.0.truncate(size_bytes))
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.1.sync(|| self.0.sync())
     }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::record::{Group, Id, mix};
-use crate::repair::Difference;
+use crate::repair::{Difference, Held};
 use crate::spread::Spread;
 use crate::store::ASK_TIMEOUT;
 use crate::{Owner, Standing, Store};
@@ -59,6 +59,7 @@ struct Survey;
 pub(crate) struct Findings {
     epoch: u64,
     doubt_age: Option<Duration>,
+    is_blind: bool,
     /// The records that a holder lacks. No holder stands for the copies that have no machine.
     missing: Vec<((Group, Option<ServerId>), u64)>,
     /// Empty unless a server is down.
@@ -101,6 +102,17 @@ impl Store {
         damaged.last().map(|latest| latest.2).or(*since_start).map(|since| since.elapsed())
     }
 
+    /// Whether a pack of `owner` cannot be read, and no count has shown that others have it all.
+    pub(crate) fn is_blind_to(&self, owner: Owner) -> bool {
+        self.0.packs.log(owner).is_some_and(|log| log.is_blind())
+            && self.0.doubt.lock().since_start.is_some()
+            && !self.is_deleted(owner)
+    }
+
+    fn is_blind(&self) -> bool {
+        self.0.packs.logs().into_iter().any(|(owner, _)| self.is_blind_to(owner))
+    }
+
     pub(crate) fn serve_health(&self) {
         self.serve_proxy::<Survey>();
         self.serve_proxy::<Settle>();
@@ -114,10 +126,13 @@ impl Store {
 
     async fn survey(&self) -> Findings {
         let layout = self.layout();
-        let (held, mut missing) = (self.held(&layout), Vec::new());
+        let is_blind = self.is_blind();
+        let (mut held, mut missing) = (self.held(&layout), Vec::new());
+        held.retain(Held::has_any);
         for held in &held {
             let homeless = layout.wanted_copies.saturating_sub(held.holders.len()) as u64;
             missing.push(((held.group, None), homeless * held.digest.records));
+            missing.push(((held.group, Some(self.id())), held.pending_records));
         }
         let comparisons: Vec<_> = self
             .peers(held.iter())
@@ -138,13 +153,13 @@ impl Store {
                 }
             }
         }
+        missing.retain(|(_, records)| *records > 0);
         if missing.iter().any(|((_, holder), _)| holder.is_some()) {
             self.0.repair_wanted.notify_one();
         }
-        missing.retain(|(_, records)| *records > 0);
         let counted = if layout.down().is_empty() { &[] } else { &held[..] };
         let chunks = counted.iter().map(|it| (it.group, self.0.packs.chunks(it.group))).collect();
-        Findings { epoch: layout.epoch, doubt_age: self.doubt(), missing, chunks }
+        Findings { epoch: layout.epoch, doubt_age: self.doubt(), is_blind, missing, chunks }
     }
 
     /// Has every server compare its groups with their holders, and adds up what is missing.
@@ -171,11 +186,13 @@ impl Store {
         let took = begun.elapsed();
         let (mut missing, mut silent, mut doubters) = (BTreeMap::new(), Vec::new(), Vec::new());
         let (mut agreed, mut chunks) = (layout.epoch > 0, BTreeMap::new());
+        let mut blind = Vec::new();
         for (server, reply) in replies {
             let Ok(findings) = reply else {
                 silent.push(server);
                 continue;
             };
+            blind.extend(findings.is_blind.then_some(server));
             agreed &= findings.epoch == layout.epoch;
             doubters.extend(findings.doubt_age.map(|age| (server, age)));
             for (group, count) in findings.chunks {
@@ -188,7 +205,9 @@ impl Store {
             }
         }
         silent.sort_unstable();
-        let unknown = !agreed || !silent.is_empty();
+        let is_dark = !blind.is_empty()
+            && self.may_hide_data(layout.machines(blind.into_iter().chain(layout.down())), false);
+        let unknown = !agreed || !silent.is_empty() || is_dark;
         let under_replicated = missing.values().sum::<u64>().max(unknown.into());
         let complete = !unknown
             && missing.keys().all(|(_, holder)| holder.is_none())
@@ -219,7 +238,12 @@ impl Store {
     /// Whether this server is draining and has handed over all that it had.
     pub fn is_drained(&self) -> bool {
         let layout = self.layout();
-        layout.epoch > 0 && !layout.is_up(self.id()) && self.held(&layout).is_empty()
+        // In this order: a write that ends after the look at the layout confirms nothing.
+        layout.epoch > 0
+            && !layout.is_up(self.id())
+            && !self.0.packs.is_writing()
+            && !self.is_blind()
+            && !self.held(&layout).iter().any(Held::has_any)
     }
 
     pub(crate) async fn settle_forever(self) {

@@ -32,6 +32,8 @@ struct Holdings(Owner);
 struct Held {
     epoch: u64,
     in_doubt: bool,
+    /// It may have more than it can tell.
+    is_blind: bool,
     groups: Vec<u32>,
 }
 
@@ -53,8 +55,8 @@ struct List {
 impl Request for List {
     const NAME: &'static str = "store.list";
     const LANE: Lane = Lane::Bulk;
-    /// The server's epoch and its entries.
-    type Reply = (u64, Vec<Entry>);
+    /// The server's epoch, and its entries with whether each is sound.
+    type Reply = (u64, Vec<(Entry, bool)>);
 }
 
 /// Where all of one group's acknowledged records are, for as long as the epoch lasts.
@@ -68,6 +70,7 @@ pub(crate) struct Sources {
 #[derive(Debug, Default)]
 pub(crate) struct Sighting {
     pub bytes: u32,
+    /// Those whose copy is sound.
     pub servers: Vec<ServerId>,
     /// How many of them voted for this variant.
     pub votes: usize,
@@ -77,10 +80,10 @@ pub(crate) struct Sighting {
 pub(crate) struct Sightings(pub BTreeMap<Id, Sighting>);
 
 impl Sightings {
-    pub fn add(&mut self, server: ServerId, entries: Vec<Entry>) {
-        for Entry { id, bytes, voteless } in entries {
+    pub fn add(&mut self, server: ServerId, entries: Vec<(Entry, bool)>) {
+        for (Entry { id, bytes, voteless }, is_sound) in entries {
             let sighting = self.0.entry(id).or_insert(Sighting { bytes, ..Sighting::default() });
-            sighting.servers.push(server);
+            sighting.servers.extend(is_sound.then_some(server));
             sighting.votes += usize::from(!voteless);
         }
     }
@@ -102,16 +105,14 @@ impl Store {
     pub(crate) fn serve_inventory(&self) {
         self.serve_proxy::<Holdings>();
         self.handle(|store, Holdings(owner)| async move {
+            let is_blind = store.is_blind_to(owner);
             let groups = store.0.packs.log(owner).map(|log| log.index.read().groups());
             let (epoch, in_doubt) = (store.layout().epoch, store.doubt().is_some());
-            Held { epoch, in_doubt, groups: groups.unwrap_or_default() }
+            Held { epoch, in_doubt, is_blind, groups: groups.unwrap_or_default() }
         });
         self.handle(|store, List { group, only }| async move {
             // A seal may count on what a listing of the whole group shows.
-            let entries = match only {
-                None => store.0.packs.rely_on(group),
-                Some(_) => store.0.packs.entries(group, only),
-            };
+            let entries = store.0.packs.list(group, only);
             (store.layout().epoch, entries)
         });
     }
@@ -134,11 +135,13 @@ impl Store {
     ) -> Result<BTreeMap<u32, Sources>, StoreError> {
         let layout = self.layout();
         let (mut silent, mut in_doubt) = (layout.down(), false);
+        let mut blind = Vec::new();
         let mut havers = BTreeMap::<u32, Vec<ServerId>>::new();
         for (server, reply) in self.ask_all(layout.live(), &Holdings(owner), ASK_TIMEOUT).await {
             match reply {
                 Ok(held) if held.epoch == layout.epoch => {
                     in_doubt |= held.in_doubt;
+                    blind.extend(held.is_blind.then_some(server));
                     held.groups.into_iter().for_each(|n| havers.entry(n).or_default().push(server));
                 }
                 Ok(_) => return Err(changing()),
@@ -148,8 +151,9 @@ impl Store {
         if layout.epoch == 0 {
             return Err(changing());
         }
-        if self.may_hide_data(layout.machines(silent.iter().copied()), in_doubt) {
-            return Err(StoreError::Away(silent[0]));
+        if self.may_hide_data(layout.machines(silent.iter().chain(&blind).copied()), in_doubt) {
+            let unreadable = || StoreError::Disk(format!("server {} cannot read a pack", blind[0]));
+            return Err(silent.first().map_or_else(unreadable, |&it| StoreError::Away(it)));
         }
         let sources = numbers.into_iter().map(|number| {
             let holders = layout.holders(Group { owner, number });

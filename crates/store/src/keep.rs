@@ -46,11 +46,18 @@ impl Store {
             store.find_room(owner, &new, Purpose::Write).map(|room| (room, records))
         };
         let (_room, records) = self.offload(check).await?;
-        // Taking nothing new lets a draining server come to hold nothing.
-        if !self.layout().is_up(self.id()) {
-            return Err(StoreError::Unavailable(format!("server {} takes no data now", self.id())));
+        self.check_takes_data()?;
+        let votes = self.0.packs.write(owner, records, ballot).await?;
+        // A server that began to drain meanwhile may have found that it holds nothing.
+        self.check_takes_data()?;
+        Ok(votes)
+    }
+
+    fn check_takes_data(&self) -> Result<(), StoreError> {
+        if self.layout().is_up(self.id()) {
+            return Ok(());
         }
-        self.0.packs.write(owner, records, ballot).await
+        Err(StoreError::Unavailable(format!("server {} takes no data now", self.id())))
     }
 
     /// Promises space for records. It blocks.

@@ -76,7 +76,9 @@ impl Store {
         ids: Vec<Id>,
     ) -> Result<Vec<Option<Bytes>>, StoreError> {
         let log = self.0.packs.log(owner);
-        match log.filter(|log| ids.iter().any(|&id| log.index.read().get(id).is_some())) {
+        match log.filter(|log| {
+            log.is_blind() || ids.iter().any(|&id| log.index.read().get(id).is_some())
+        }) {
             Some(log) => Ok(self.offload(move || log.read(&ids)).await?),
             None => Ok(vec![None; ids.len()]),
         }

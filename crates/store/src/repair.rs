@@ -49,7 +49,16 @@ impl Request for Lacks {
 pub(crate) struct Held {
     pub group: Group,
     pub digest: Digest,
+    /// Records outside the digest, which wait to be read or written again.
+    pub pending_records: u64,
     pub holders: Vec<ServerId>,
+}
+
+impl Held {
+    /// False if all that is left of it here is garbled.
+    pub fn has_any(&self) -> bool {
+        self.digest.records + self.pending_records > 0
+    }
 }
 
 /// A holder whose copy of a group is not the same as this server's.
@@ -80,8 +89,9 @@ impl Store {
             }
             let numbers = log.index.read().groups();
             all.extend(numbers.into_iter().map(|number| {
-                let (group, digest) = (Group { owner, number }, log.index.read().digest(number));
-                Held { group, digest, holders: layout.holders(group) }
+                let (group, index) = (Group { owner, number }, log.index.read());
+                let (digest, pending_records) = (index.digest(number), index.pending_in(number));
+                Held { group, digest, pending_records, holders: layout.holders(group) }
             }));
         }
         all
@@ -201,20 +211,30 @@ impl Store {
     }
 
     async fn hand_over(&self, held: &Held, layout: &Layout, transfers: &Semaphore) -> bool {
-        let (group, entries) = (held.group, self.0.packs.entries(held.group, None));
+        let group = held.group;
+        let Some(log) = self.0.packs.log(group.owner) else { return true };
+        let [entries, mut unreadable] =
+            [true, false].map(|readable| log.index.read().entries(group.number, None, readable));
         let mut confirmed = held.holders.len() >= layout.wanted_copies.max(self.quorum());
         for &holder in &held.holders {
             confirmed &=
                 self.offer(holder, group, entries.clone(), transfers).await == Ok(layout.epoch);
+            if !unreadable.is_empty() {
+                let request = Lacks(group.owner, unreadable.clone());
+                match self.call(holder, &request, BULK_TIMEOUT).await {
+                    Ok((epoch, lacking)) if epoch == layout.epoch => unreadable
+                        .retain(|it| lacking.binary_search_by_key(&it.id, |it| it.id).is_err()),
+                    _ => confirmed = false,
+                }
+            }
         }
-        let Some(log) = self.0.packs.log(group.owner) else { return true };
         // The layout cannot change while it is borrowed.
         let current = self.0.layout.borrow();
         if !confirmed || current.epoch != layout.epoch {
             return false;
         }
         let mut index = log.index.write();
-        entries.iter().for_each(|entry| index.remove(entry.id));
+        entries.iter().chain(&unreadable).for_each(|entry| index.remove(entry.id));
         true
     }
 }

@@ -105,10 +105,10 @@ impl Store {
             sleep(SWEEP_PERIOD).await;
             self.sweep().await;
             for (owner, log) in self.0.packs.logs() {
-                if !log.sparse_packs().is_empty()
-                    && let Err(error) = self.offload(move || log.compact()).await
+                if (log.needs_retry() || !log.sparse_packs().is_empty())
+                    && let Err(error) = self.offload(move || log.retry().and(log.compact())).await
                 {
-                    tracing::debug!(%owner, %error, "a pack could not be compacted yet");
+                    tracing::debug!(%owner, %error, "a pack could not be read or rewritten yet");
                 }
             }
         }
@@ -148,6 +148,10 @@ impl Store {
     }
 
     async fn scrub_resting(&self, rest: u32) {
+        let store = self.clone();
+        if let Err(error) = self.offload(move || store.0.packs.discover()).await {
+            tracing::warn!(%error, "the packs could not be listed");
+        }
         for (owner, log) in self.0.packs.logs() {
             for pack in log.packs() {
                 let (log, begun) = (log.clone(), Instant::now());

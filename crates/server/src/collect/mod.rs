@@ -97,19 +97,15 @@ impl Server {
 }
 
 async fn retire_when_drained(server: Arc<Server>) {
-    let draining = |c: &Arc<Catalogue>| c.members.get(&server.id)?.draining.then_some(());
-    let mut was_drained = false;
+    let draining =
+        |c: &Arc<Catalogue>| c.members.get(&server.id)?.draining.then_some(c.members_version);
     loop {
-        server.control.until(draining).await;
-        // Twice in a row, since a write that was let in just before the drain may yet land.
-        let is_drained = server.store.is_drained();
-        if was_drained
-            && is_drained
+        server.store.reach(server.control.until(draining).await).await;
+        if server.store.is_drained()
             && let Err(error) = server.control.propose(Command::Retire { server: server.id }).await
         {
             tracing::debug!(%error, "this server is drained, but cannot leave yet");
         }
-        was_drained = is_drained;
         tokio::time::sleep(DRAIN_PERIOD).await;
     }
 }

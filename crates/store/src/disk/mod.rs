@@ -16,7 +16,7 @@ use std::time::Duration;
 pub use claim::Claim;
 pub use real::RealDisk;
 pub use reserve::{Reserve, is_full};
-pub use simulated::SimDisk;
+pub use simulated::{Outage, SimDisk};
 
 /// The size of the file system that holds a [`Disk`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,7 +50,10 @@ pub trait DiskFile: Send + Sync {
     fn append(&self, parts: &[&[u8]]) -> io::Result<()>;
     /// Reads exactly `bytes` bytes.
     fn read_at(&self, offset: u64, bytes: usize) -> io::Result<Vec<u8>>;
+    /// After an error, a later call may succeed without having written what this one failed to.
     fn sync(&self) -> io::Result<()>;
+    /// Cuts off what comes after `size_bytes`.
+    fn truncate(&self, size_bytes: u64) -> io::Result<()>;
 }
 
 /// Runs blocking `work` without holding up other tasks.

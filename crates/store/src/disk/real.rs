@@ -106,7 +106,12 @@ impl Disk for RealDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        self.file(name, false)
+        self.file(name, false).or_else(|error| match error.kind() {
+            io::ErrorKind::ReadOnlyFilesystem | io::ErrorKind::PermissionDenied => {
+                Ok(Box::new(RealFile(File::open(self.folder.join(name))?, self.guards.clone())))
+            }
+            _ => Err(error),
+        })
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -158,6 +163,11 @@ impl DiskFile for RealFile {
         let mut buffer = vec![0; bytes];
         self.0.read_exact_at(&mut buffer, offset)?;
         Ok(buffer)
+    }
+
+    fn truncate(&self, size_bytes: u64) -> io::Result<()> {
+        self.1.check()?;
+        self.0.set_len(size_bytes)
     }
 
     fn sync(&self) -> io::Result<()> {

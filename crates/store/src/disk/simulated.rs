@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,22 @@ use super::{Disk, DiskFile, Space};
 struct Content {
     bytes: Vec<u8>,
     synced_bytes: usize,
+    /// What a failed sync has left in memory alone, as Linux does.
+    holes: Vec<Range<usize>>,
+}
+
+/// A way in which a disk fails for a while, and loses nothing that was synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outage {
+    ReadErrors,
+    /// No file is listed or can be opened.
+    MissingFiles,
+    /// Files seem to be half as long as they are.
+    ShortFiles,
+    /// Reads give zeros.
+    Zeros,
+    /// Syncs fail, and so does cutting a file.
+    SyncErrors,
 }
 
 #[derive(Clone)]
@@ -27,9 +44,19 @@ struct State {
     /// Counts the processes that have used the disk. Only the latest one's calls succeed.
     life: u64,
     changes_left: Option<u32>,
+    outage: Option<Outage>,
 }
 
 impl State {
+    fn fail_during(&self, outage: Outage) -> io::Result<()> {
+        if self.outage == Some(outage) { Err(rustix::io::Errno::IO.into()) } else { Ok(()) }
+    }
+
+    fn visible(&self, file: usize) -> &[u8] {
+        let bytes = &self.contents[file].bytes;
+        if self.outage == Some(Outage::ShortFiles) { &bytes[..bytes.len() / 2] } else { bytes }
+    }
+
     fn free_bytes(&self) -> u64 {
         let used: usize = self.names.values().map(|&file| self.contents[file].bytes.len()).sum();
         self.capacity_bytes.saturating_sub(used as u64)
@@ -54,6 +81,7 @@ impl SimDisk {
             capacity_bytes: 1 << 40,
             life: 0,
             changes_left: None,
+            outage: None,
         };
         Self { state: Arc::new(Mutex::new(state)), life: 0 }
     }
@@ -76,7 +104,8 @@ impl SimDisk {
             synced_names.clone_from(names);
         }
         names.clone_from(synced_names);
-        for Content { bytes, synced_bytes } in contents {
+        for Content { bytes, synced_bytes, holes } in contents {
+            holes.drain(..).for_each(|hole| bytes[hole].fill(0));
             let point = random.usize(*synced_bytes..=bytes.len());
             match random.u8(..5) {
                 0 | 1 => bytes.truncate(*synced_bytes),
@@ -96,6 +125,10 @@ impl SimDisk {
     /// Fails every call after `changes` more changes, so that a crash can fall between any two.
     pub fn fail_after(&self, changes: u32) {
         self.state.lock().changes_left = Some(changes);
+    }
+
+    pub fn set_outage(&self, outage: Option<Outage>) {
+        self.state.lock().outage = outage;
     }
 
     /// Flips one random bit of one random file.
@@ -139,7 +172,9 @@ impl SimDisk {
 
 impl Disk for SimDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.access()?.names.keys().cloned().collect())
+        let state = self.access()?;
+        let names = state.names.keys().filter(|_| state.outage != Some(Outage::MissingFiles));
+        Ok(names.cloned().collect())
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
@@ -154,7 +189,9 @@ impl Disk for SimDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        let file = *self.access()?.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        let state = self.access()?;
+        let file = state.names.get(name).filter(|_| state.outage != Some(Outage::MissingFiles));
+        let file = *file.ok_or(io::ErrorKind::NotFound)?;
         Ok(Box::new(SimFile { disk: self.clone(), file }))
     }
 
@@ -193,7 +230,7 @@ struct SimFile {
 
 impl DiskFile for SimFile {
     fn size_bytes(&self) -> io::Result<u64> {
-        Ok(self.disk.access()?.contents[self.file].bytes.len() as u64)
+        Ok(self.disk.access()?.visible(self.file).len() as u64)
     }
 
     fn append(&self, parts: &[&[u8]]) -> io::Result<()> {
@@ -206,14 +243,28 @@ impl DiskFile for SimFile {
 
     fn read_at(&self, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
         let state = self.disk.access()?;
-        let rest = state.contents[self.file].bytes.get(offset as usize..);
-        let range = rest.and_then(|rest| rest.get(..bytes));
-        Ok(range.ok_or(io::ErrorKind::UnexpectedEof)?.to_vec())
+        state.fail_during(Outage::ReadErrors)?;
+        let rest = state.visible(self.file).get(offset as usize..);
+        let range = rest.and_then(|rest| rest.get(..bytes)).ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok(if state.outage == Some(Outage::Zeros) { vec![0; bytes] } else { range.to_vec() })
     }
 
     fn sync(&self) -> io::Result<()> {
-        let content = &mut self.disk.change()?.contents[self.file];
-        content.synced_bytes = content.bytes.len();
+        let mut state = self.disk.change()?;
+        let outcome = state.fail_during(Outage::SyncErrors);
+        let Content { bytes, synced_bytes, holes } = &mut state.contents[self.file];
+        holes.extend(outcome.is_err().then_some(*synced_bytes..bytes.len()));
+        *synced_bytes = bytes.len();
+        outcome
+    }
+
+    fn truncate(&self, size_bytes: u64) -> io::Result<()> {
+        let mut state = self.disk.change()?;
+        state.fail_during(Outage::SyncErrors)?;
+        let Content { bytes, synced_bytes, holes } = &mut state.contents[self.file];
+        bytes.truncate(size_bytes as usize);
+        *synced_bytes = bytes.len().min(*synced_bytes);
+        holes.retain(|hole| hole.end <= bytes.len());
         Ok(())
     }
 }

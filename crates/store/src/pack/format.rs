@@ -39,6 +39,8 @@ pub struct Contents {
     pub records: Vec<(Entry, u64)>,
     /// How many of them are in the last frame, which no later frame vouches for.
     pub unconfirmed: usize,
+    /// Whether some bytes that could hold a record belong to no whole frame.
+    pub has_gap: bool,
 }
 
 /// Reads the directories in the first `size_bytes` of a pack, stepping over damage.
@@ -46,7 +48,9 @@ pub fn scan(file: &dyn DiskFile, size_bytes: u64) -> io::Result<Contents> {
     let (mut contents, mut offset) = (Contents::default(), 0);
     while offset + HEADER_BYTES as u64 <= size_bytes {
         let Some((entries, head_bytes)) = read_head(file, offset, size_bytes)? else {
-            offset = find_magic(file, offset + 1, size_bytes)?;
+            let next = find_magic(file, offset + 1, size_bytes)?;
+            contents.has_gap |= next - offset > frame_head(0, &[]).len() as u64;
+            offset = next;
             continue;
         };
         offset += head_bytes;
@@ -60,6 +64,7 @@ pub fn scan(file: &dyn DiskFile, size_bytes: u64) -> io::Result<Contents> {
             }
         }
     }
+    contents.has_gap |= offset != size_bytes;
     Ok(contents)
 }
 
@@ -80,9 +85,12 @@ fn read_head(
         return Ok(None);
     }
     if version != VERSION {
-        return Err(io::Error::other(format!(
-            "a pack file has format version {version}, and this release reads version {VERSION}"
-        )));
+        return Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!(
+                "a pack file has format version {version}, and this release reads version {VERSION}"
+            ),
+        ));
     }
     Ok(postcard::from_bytes(&directory).ok().map(|entries| (entries, head_bytes)))
 }

@@ -1,6 +1,7 @@
 //! Where one owner's records lie on this server. It lives in memory, and is rebuilt at each start.
 //!
-//! A record enters only once it is durable, so whatever a server says it has, it has fsynced.
+//! Only a *sound* record counts as a copy: it has been fsynced, and its last read was good. Any
+//! other stays listed, and keeps its pack on the disk, until there is a sound one in its stead.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,28 @@ pub struct Place {
     pub bytes: u32,
     pub voteless: bool,
     pub reliance: Reliance,
+    pub is_synced: bool,
+    pub state: State,
+}
+
+/// How a record's last read went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Readable,
+    Unreadable,
+    /// The bytes did not have its hash.
+    Garbled,
+}
+
+impl Place {
+    pub fn is_sound(self) -> bool {
+        self.is_synced && self.state == State::Readable
+    }
+
+    /// Whether trying again is likely to make it sound.
+    fn is_pending(self) -> bool {
+        !self.is_sound() && self.state != State::Garbled
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,20 +44,25 @@ pub struct PackUse {
     pub size_bytes: u64,
     /// The bytes of all records ever written to the pack.
     pub written_bytes: u64,
+    /// Of the sound records.
     pub live_bytes: u64,
     pub live_records: u64,
+    pub unsound_records: u64,
 }
 
 #[derive(Default)]
 struct GroupIndex {
     places: BTreeMap<Id, Place>,
-    sum: u128,
+    /// Of the sound records.
+    digest: Digest,
+    pending_records: u64,
 }
 
 #[derive(Default)]
 pub struct Index {
     groups: BTreeMap<u32, GroupIndex>,
     pub packs: BTreeMap<u32, PackUse>,
+    pending_records: u64,
 }
 
 impl Index {
@@ -42,27 +70,48 @@ impl Index {
         self.groups.get(&id.group())?.places.get(&id).copied()
     }
 
+    pub fn has(&self, id: Id) -> bool {
+        self.get(id).is_some_and(Place::is_sound)
+    }
+
     /// Adds a record, or points it at a newer copy.
     pub fn insert(&mut self, id: Id, place: Place) {
-        let pack = self.packs.entry(place.pack).or_default();
-        pack.written_bytes += u64::from(place.bytes);
-        pack.live_bytes += u64::from(place.bytes);
-        pack.live_records += 1;
-        let group = self.groups.entry(id.group()).or_default();
-        match group.places.insert(id, place) {
-            Some(earlier) => self.release(earlier),
-            None => group.sum = group.sum.wrapping_add(id.fingerprint()),
+        self.packs.entry(place.pack).or_default().written_bytes += u64::from(place.bytes);
+        self.update(id, place);
+    }
+
+    /// Changes what is known of a copy.
+    pub fn update(&mut self, id: Id, place: Place) {
+        if let Some(earlier) = self.groups.entry(id.group()).or_default().places.insert(id, place) {
+            self.count(id, earlier, -1);
         }
+        self.count(id, place, 1);
     }
 
     pub fn remove(&mut self, id: Id) {
         let Some(group) = self.groups.get_mut(&id.group()) else { return };
         let Some(place) = group.places.remove(&id) else { return };
-        group.sum = group.sum.wrapping_sub(id.fingerprint());
-        if group.places.is_empty() {
+        let is_last = group.places.is_empty();
+        self.count(id, place, -1);
+        if is_last {
             self.groups.remove(&id.group());
         }
-        self.release(place);
+    }
+
+    fn count(&mut self, id: Id, place: Place, sign: i64) {
+        let pack = self.packs.get_mut(&place.pack).expect("a record's pack is listed");
+        let group = self.groups.get_mut(&id.group()).expect("a record's group is listed");
+        let add = |total: &mut u64, amount: i64| *total = total.wrapping_add_signed(sign * amount);
+        add(&mut group.pending_records, place.is_pending().into());
+        add(&mut self.pending_records, place.is_pending().into());
+        if !place.is_sound() {
+            return add(&mut pack.unsound_records, 1);
+        }
+        add(&mut pack.live_bytes, place.bytes.into());
+        add(&mut pack.live_records, 1);
+        add(&mut group.digest.records, 1);
+        let term = id.fingerprint().wrapping_mul(i128::from(sign) as u128);
+        group.digest.sum = group.digest.sum.wrapping_add(term);
     }
 
     pub fn set_reliance(&mut self, id: Id, reliance: Reliance) {
@@ -85,32 +134,43 @@ impl Index {
         !kept.is_empty()
     }
 
+    /// How many of a group's chunks can be read.
     pub fn chunks(&self, group: u32) -> u64 {
-        let Some(GroupIndex { places, .. }) = self.groups.get(&group) else { return 0 };
-        let others = places.keys().rev().take_while(|id| !matches!(id.key, Key::Chunk { .. }));
-        (places.len() - others.count()) as u64
-    }
-
-    fn release(&mut self, place: Place) {
-        let pack = self.packs.get_mut(&place.pack).expect("a record's pack is listed");
-        pack.live_bytes -= u64::from(place.bytes);
-        pack.live_records -= 1;
+        let readable = self.entries(group, None, true).into_iter();
+        readable.filter(|entry| matches!(entry.id.key, Key::Chunk { .. })).count() as u64
     }
 
     /// A group's records in order: all of them, or the variants of one key.
-    pub fn entries(&self, group: u32, only: Option<Key>) -> Vec<Entry> {
-        let Some(group) = self.groups.get(&group) else { return Vec::new() };
-        let places =
-            only.map_or(group.places.range(..), |key| group.places.range(Id::variants(key)));
-        places
-            .map(|(&id, place)| Entry { id, bytes: place.bytes, voteless: place.voteless })
-            .collect()
+    pub fn places(&self, group: u32, only: Option<Key>) -> impl Iterator<Item = (Entry, Place)> {
+        let places = self.groups.get(&group).into_iter().flat_map(move |group| {
+            only.map_or(group.places.range(..), |key| group.places.range(Id::variants(key)))
+        });
+        places.map(|(&id, &it)| (Entry { id, bytes: it.bytes, voteless: it.voteless }, it))
+    }
+
+    /// Those of them that could be read when last tried, or those that could not.
+    pub fn entries(&self, group: u32, only: Option<Key>, readable: bool) -> Vec<Entry> {
+        let places = self.places(group, only);
+        places.filter(|it| (it.1.state == State::Readable) == readable).map(|it| it.0).collect()
     }
 
     pub fn digest(&self, group: u32) -> Digest {
-        let digest =
-            |group: &GroupIndex| Digest { records: group.places.len() as u64, sum: group.sum };
-        self.groups.get(&group).map(digest).unwrap_or_default()
+        self.groups.get(&group).map(|group| group.digest).unwrap_or_default()
+    }
+
+    /// How many records wait to be read or written again.
+    pub fn pending_records(&self) -> u64 {
+        self.pending_records
+    }
+
+    pub fn pending_in(&self, group: u32) -> u64 {
+        self.groups.get(&group).map_or(0, |group| group.pending_records)
+    }
+
+    pub fn pending(&self) -> impl Iterator<Item = (Id, Place)> {
+        let groups = self.groups.values().filter(|group| group.pending_records > 0);
+        let all = groups.flat_map(|group| &group.places).map(|(id, place)| (*id, *place));
+        all.filter(|(_, place)| place.is_pending())
     }
 
     pub fn groups(&self) -> Vec<u32> {

@@ -11,8 +11,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
-use super::format::{frame_head, scan};
-use super::index::{Index, Place};
+use super::format::frame_head;
+use super::index::{Index, Place, State};
+use super::recovery::Reading;
 use super::{EXTENSION, Folder, Queue};
 use crate::Owner;
 use crate::disk::DiskFile;
@@ -35,56 +36,35 @@ pub struct Log {
     /// Held from a commit's decisions to their entry in the index.
     pub(super) tail: Mutex<Tail>,
     pub(super) queue: Mutex<Queue>,
-}
-
-/// Whether an error means that the bytes are gone, rather than that this attempt failed.
-pub(super) fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-        || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+    /// The packs that this process did not write.
+    pub(super) readings: Mutex<BTreeMap<u32, Reading>>,
 }
 
 impl Log {
     pub(super) fn new(owner: Owner, folder: Arc<Folder>) -> Self {
-        let (index, tail, queue) = Default::default();
-        Self { owner, folder, index, tail, queue }
+        let (index, tail, queue, readings) = Default::default();
+        Self { owner, folder, index, tail, queue, readings }
     }
 
     pub(super) fn name(&self, pack: u32) -> String {
         self.owner.file_name(pack, EXTENSION)
     }
 
-    /// Indexes a pack from before this start.
-    pub(super) fn recover(&self, pack: u32) -> io::Result<()> {
-        let mut index = self.index.write();
-        index.packs.entry(pack).or_default();
-        let file = self.folder.disk.open(&self.name(pack))?;
-        let size_bytes = file.size_bytes()?;
-        let contents = scan(&*file, size_bytes.min(u32::MAX.into()))?;
-        if contents.unconfirmed > 0 {
-            // A killed process can leave a whole frame that only the page cache holds.
-            file.sync()?;
-            self.folder.disk.sync_names()?;
-        }
-        let confirmed = contents.records.len() - contents.unconfirmed;
-        for (position, (Entry { id, bytes, voteless }, offset)) in
-            contents.records.into_iter().enumerate()
-        {
-            if position < confirmed || id.names(&file.read_at(offset, bytes as usize)?) {
-                let reliance = Reliance::Anyone;
-                index.insert(id, Place { pack, offset: offset as u32, bytes, voteless, reliance });
-            }
-        }
-        index.packs.entry(pack).or_default().size_bytes = size_bytes;
-        Ok(())
-    }
-
-    /// The bytes of each record that is here and whole. One that is damaged leaves the index.
+    /// The bytes of each record that is here and whole. It fails if the disk may have one that it
+    /// does not give.
     pub fn read(&self, ids: &[Id]) -> io::Result<Vec<Option<Bytes>>> {
-        let mut open = None;
-        ids.iter().map(|&id| self.read_one(id, &mut open)).collect()
+        let (mut open, is_blind) = (None, self.is_blind());
+        let read = |&id| match self.read_one(id, &mut open)? {
+            None if is_blind => {
+                Err(io::Error::other(format!("a pack of {} cannot be read", self.owner)))
+            }
+            found => Ok(found),
+        };
+        ids.iter().map(read).collect()
     }
 
-    fn read_one(
+    /// Notes in the index how the read went.
+    pub(super) fn read_one(
         &self,
         id: Id,
         open: &mut Option<(u32, Box<dyn DiskFile>)>,
@@ -98,18 +78,28 @@ impl Log {
             let read = file.and_then(|file| {
                 open.insert((place.pack, file)).1.read_at(place.offset.into(), place.bytes as usize)
             });
-            match read {
-                Ok(bytes) if id.names(&bytes) => return Ok(Some(bytes.into())),
-                Err(error) if !is_damage(&error) => return Err(error),
-                _ => {}
+            let (state, outcome) = match read {
+                Ok(bytes) if id.names(&bytes) => (State::Readable, Ok(Some(bytes.into()))),
+                Ok(_) => (State::Garbled, Ok(None)),
+                Err(error) => {
+                    let cause = format!("cannot read {}: {error}", self.name(place.pack));
+                    (State::Unreadable, Err(io::Error::new(error.kind(), cause)))
+                }
+            };
+            if (state, place.state) == (State::Readable, State::Readable) {
+                return outcome;
             }
-            // If the record has just been moved, the next turn finds it.
             let mut index = self.index.write();
+            // If the record has just been moved, the next turn finds it.
             if index.get(id) == Some(place) {
-                tracing::warn!(file = self.name(place.pack), key = ?id.key, "a copy is damaged");
-                index.remove(id);
-                self.folder.damaged_records.fetch_add(1, Relaxed);
-                self.folder.newly_damaged.lock().push((self.owner, id));
+                index.update(id, Place { state, ..place });
+                if place.state == State::Readable {
+                    let (file, key) = (self.name(place.pack), id.key);
+                    tracing::warn!(file, ?key, ?state, "a copy is damaged, at least for now");
+                    self.folder.damaged_records.fetch_add(1, Relaxed);
+                    self.folder.newly_damaged.lock().push((self.owner, id));
+                }
+                return outcome;
             }
         }
     }
@@ -128,7 +118,8 @@ impl Log {
             for (position, record) in (0..).zip(write) {
                 let id = record.id;
                 // Reading the old copy keeps a damaged one from standing in for this one.
-                let stored = touched.contains_key(&id) || self.read_one(id, &mut open)?.is_some();
+                let stored = touched.contains_key(&id)
+                    || self.read_one(id, &mut open).is_ok() && self.index.read().has(id);
                 let before = self.index.read().get(id).map(|place| place.reliance);
                 let before = touched.get(&id).copied().or(before).filter(|_| stored);
                 if before.is_some_and(|before| before != Reliance::Nobody) {
@@ -193,7 +184,9 @@ impl Log {
             Some((pack, size_bytes)) => (pack, size_bytes, disk.open(&self.name(pack))?),
             None => {
                 let pack = self.folder.next_pack.fetch_add(1, Relaxed);
-                let file = disk.create(&self.name(pack))?;
+                self.folder.known.lock().insert((self.owner, pack));
+                let forget = |_: &_| _ = self.folder.known.lock().remove(&(self.owner, pack));
+                let file = disk.create(&self.name(pack)).inspect_err(forget)?;
                 self.index.write().packs.entry(pack).or_default();
                 (pack, 0, file)
             }
@@ -205,17 +198,23 @@ impl Log {
         let head = frame_head(start, &entries);
         let mut parts = vec![&head[..]];
         parts.extend(records.iter().map(|record| &record.bytes()[..]));
-        file.append(&parts)?;
-        file.sync()?;
-        if start == 0 {
-            disk.sync_names()?;
+        let sync_name = || if start == 0 { disk.sync_names() } else { Ok(()) };
+        if let Err(error) =
+            file.append(&parts).and_then(|()| file.sync()).and_then(|()| sync_name())
+        {
+            // Nothing of it was confirmed. If it stays, the next start sees that.
+            file.truncate(start).ok();
+            return Err(error);
         }
 
         let mut offset = start + head.len() as u64;
         let mut index = self.index.write();
         for Entry { id, bytes, voteless } in entries {
-            let reliance = reliance(id);
-            index.insert(id, Place { pack, offset: offset as u32, bytes, voteless, reliance });
+            let (reliance, is_synced, state) = (reliance(id), true, State::Readable);
+            index.insert(
+                id,
+                Place { pack, offset: offset as u32, bytes, voteless, reliance, is_synced, state },
+            );
             offset += u64::from(bytes);
         }
         index.packs.entry(pack).or_default().size_bytes = offset;

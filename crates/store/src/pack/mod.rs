@@ -6,9 +6,10 @@
 mod format;
 mod index;
 mod log;
+mod recovery;
 mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -27,6 +28,8 @@ const EXTENSION: &str = "pack";
 struct Folder {
     disk: Arc<dyn Disk>,
     next_pack: AtomicU32,
+    /// Each pack that this process has written or found.
+    known: Mutex<BTreeSet<(Owner, u32)>>,
     damaged_records: AtomicU64,
     newly_damaged: Mutex<Vec<(Owner, Id)>>,
 }
@@ -46,22 +49,28 @@ pub struct Packs {
 impl Packs {
     /// Indexes what is on the disk. It reads the packs' directories, not their records.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let mut files: Vec<_> =
-            disk.list()?.iter().filter_map(|name| Owner::of_file(name, EXTENSION)).collect();
-        files.sort_unstable();
-        let next_pack = files.iter().map(|(_, pack)| pack + 1).max().unwrap_or(0).into();
-        let (damaged_records, newly_damaged) = Default::default();
-        let folder = Arc::new(Folder { disk, next_pack, damaged_records, newly_damaged });
+        let (next_pack, known, damaged_records, newly_damaged) = Default::default();
+        let folder = Arc::new(Folder { disk, next_pack, known, damaged_records, newly_damaged });
         let packs = Self { folder, logs: RwLock::default() };
-        for (owner, pack) in files {
-            match packs.log_or_new(owner).recover(pack) {
-                Err(error) if log::is_damage(&error) => {
-                    tracing::warn!(%owner, pack, %error, "a pack cannot be read");
-                }
-                other => other?,
-            }
-        }
+        packs.discover()?;
+        // What fails here is tried again by the sweep.
+        packs.logs().into_iter().for_each(|(_, log)| _ = log.retry());
         Ok(packs)
+    }
+
+    /// Indexes the packs that have not been seen yet: all at the start, and later any that was
+    /// missing then. It blocks.
+    pub fn discover(&self) -> io::Result<()> {
+        let names = self.folder.disk.list()?;
+        let mut files: Vec<_> =
+            names.iter().filter_map(|name| Owner::of_file(name, EXTENSION)).collect();
+        files.sort_unstable();
+        files.retain(|file| self.folder.known.lock().insert(*file));
+        for (owner, pack) in files {
+            self.folder.next_pack.fetch_max(pack + 1, Relaxed);
+            self.log_or_new(owner).adopt(pack)?;
+        }
+        Ok(())
     }
 
     pub fn log(&self, owner: Owner) -> Option<Arc<Log>> {
@@ -79,22 +88,32 @@ impl Packs {
         self.logs.read().iter().map(|(owner, log)| (*owner, log.clone())).collect()
     }
 
+    /// A group's records that can be read.
     pub fn entries(&self, group: Group, only: Option<Key>) -> Vec<Entry> {
         let log = self.log(group.owner);
-        log.map(|log| log.index.read().entries(group.number, only)).unwrap_or_default()
+        log.map(|log| log.index.read().entries(group.number, only, true)).unwrap_or_default()
     }
 
-    /// All of a group's entries, none of which can be withdrawn from now on.
-    pub fn rely_on(&self, group: Group) -> Vec<Entry> {
+    /// A group's records, each with whether its copy is sound. If all of them are asked for, none
+    /// can be withdrawn from now on.
+    pub fn list(&self, group: Group, only: Option<Key>) -> Vec<(Entry, bool)> {
         let Some(log) = self.log(group.owner) else { return Vec::new() };
         let mut index = log.index.write();
-        let entries = index.entries(group.number, None);
-        entries.iter().for_each(|entry| index.set_reliance(entry.id, Reliance::Anyone));
+        let places = index.places(group.number, only);
+        let entries: Vec<_> = places.map(|(entry, place)| (entry, place.is_sound())).collect();
+        if only.is_none() {
+            entries.iter().for_each(|(entry, _)| index.set_reliance(entry.id, Reliance::Anyone));
+        }
         entries
     }
 
     pub fn has(&self, owner: Owner, id: Id) -> bool {
-        self.log(owner).is_some_and(|log| log.index.read().get(id).is_some())
+        self.log(owner).is_some_and(|log| log.index.read().has(id))
+    }
+
+    /// Whether any write has been let in and has not ended.
+    pub fn is_writing(&self) -> bool {
+        self.logs.read().values().any(|log| log.queue.lock().committing)
     }
 
     /// Whether the key of any of `entries` has other bytes here.
@@ -119,11 +138,11 @@ impl Packs {
         self.log(group.owner).map(|log| log.index.read().digest(group.number)).unwrap_or_default()
     }
 
-    /// Those of `entries` that are not here.
+    /// Those of `entries` that have no sound copy here.
     pub fn lacking(&self, owner: Owner, mut entries: Vec<Entry>) -> Vec<Entry> {
         if let Some(log) = self.log(owner) {
             let index = log.index.read();
-            entries.retain(|entry| index.get(entry.id).is_none());
+            entries.retain(|entry| !index.has(entry.id));
         }
         entries
     }

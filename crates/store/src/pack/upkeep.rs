@@ -1,14 +1,15 @@
 //! Scrubbing, compacting and removing one owner's packs. Every call here blocks.
 //!
-//! A pack is removed only after each good record in it is durable in another.
+//! A pack is removed only once each record in it is durable in another pack, or on all its holders.
 
 use std::io;
 
 use ripplecast_net::Payload;
 
 use super::format::scan;
-use super::log::{Log, is_damage};
-use crate::record::{Record, batches};
+use super::index::Place;
+use super::log::Log;
+use crate::record::{Id, Record, batches};
 use crate::vote::Reliance;
 
 impl Log {
@@ -18,38 +19,34 @@ impl Log {
 
     /// Reads a pack as a restart would, and checks every record's hash.
     pub fn scrub(&self, pack: u32) -> io::Result<()> {
+        let recovered = self.recover(pack);
         let usage = || self.index.read().packs.get(&pack).copied().unwrap_or_default();
         let before = usage();
         let file = self.folder.disk.open(&self.name(pack));
-        let listed = match file.and_then(|file| scan(&*file, before.size_bytes)) {
-            Ok(contents) => contents.records,
-            Err(error) if is_damage(&error) => Vec::new(),
-            Err(error) => return Err(error),
-        };
-        let mut good_records = 0;
-        for batch in batches(&listed, |(entry, _)| entry.bytes as usize) {
-            let index = self.index.read();
-            let live = batch.iter().filter(|(entry, offset)| {
-                let place = index.get(entry.id);
-                place.is_some_and(|place| place.pack == pack && u64::from(place.offset) == *offset)
-            });
-            let ids: Vec<_> = live.map(|(entry, _)| entry.id).collect();
-            drop(index);
-            good_records += self.read(&ids)?.iter().flatten().count() as u64;
+        let listed = file.and_then(|file| scan(&*file, before.size_bytes)).unwrap_or_default();
+        let (mut good_records, mut open) = (0, None);
+        for (entry, offset) in listed.records {
+            let is_here = |place: Place| place.pack == pack && u64::from(place.offset) == offset;
+            if self.index.read().get(entry.id).is_some_and(is_here) {
+                let read = self.read_one(entry.id, &mut open);
+                good_records += u64::from(read.is_ok() && self.index.read().has(entry.id));
+            }
         }
         // Records that only the index still knows would be gone after a restart.
         if good_records < before.live_records.min(usage().live_records) {
             tracing::warn!(file = self.name(pack), "a pack is damaged, and is being rewritten");
             self.evacuate(pack)?;
         }
-        Ok(())
+        recovered
     }
 
-    /// The packs that are mostly records no longer held.
+    /// The packs that are mostly records no longer held, and can go once the rest has been moved.
     pub fn sparse_packs(&self) -> Vec<u32> {
         let index = self.index.read();
-        let sparse = index.packs.iter().filter(|(_, usage)| {
-            usage.live_records == 0 || usage.live_bytes * 3 < usage.written_bytes * 2
+        let sparse = index.packs.iter().filter(|(pack, usage)| {
+            (usage.live_records == 0 || usage.live_bytes * 3 < usage.written_bytes * 2)
+                && usage.unsound_records == 0
+                && self.is_understood(**pack)
         });
         sparse.map(|(pack, _)| *pack).collect()
     }
@@ -61,23 +58,38 @@ impl Log {
             let _no_commit = self.tail.lock();
             self.sparse_packs()
         };
-        packs.into_iter().try_for_each(|pack| self.evacuate(pack))
+        packs.into_iter().map(|pack| self.evacuate(pack)).fold(Ok(()), Result::and)
     }
 
     fn evacuate(&self, pack: u32) -> io::Result<()> {
         self.tail.lock().open.take_if(|(open, _)| *open == pack);
-        let mut live = self.index.read().in_pack(pack);
-        live.sort_by_key(|(_, place)| place.offset);
-        for batch in batches(&live, |(_, place)| place.bytes as usize) {
-            let ids: Vec<_> = batch.iter().map(|(id, _)| *id).collect();
-            let found = batch.iter().zip(self.read(&ids)?).filter_map(|(&(id, place), bytes)| {
-                Some(Record { id, voteless: place.voteless, payload: Payload(bytes?) })
-            });
-            self.append(&mut self.tail.lock(), &found.collect::<Vec<_>>(), |_| Reliance::Anyone)?;
+        let live = self.index.read().in_pack(pack);
+        self.rewrite(live)?;
+        self.recover(pack)?;
+        let _no_commit = self.tail.lock();
+        let usage = self.index.read().packs.get(&pack).copied().unwrap_or_default();
+        if usage.live_records + usage.unsound_records > 0 || !self.is_understood(pack) {
+            return Ok(());
         }
         self.remove(pack)?;
         self.index.write().packs.remove(&pack);
+        self.readings.lock().remove(&pack);
         self.folder.disk.sync_names()
+    }
+
+    /// Makes new copies of those of these records that can be read.
+    pub(super) fn rewrite(&self, mut records: Vec<(Id, Place)>) -> io::Result<()> {
+        records.sort_by_key(|(_, place)| place.offset);
+        let mut open = None;
+        for batch in batches(&records, |(_, place)| place.bytes as usize) {
+            let found = batch.iter().filter_map(|&(id, place)| {
+                let bytes = self.read_one(id, &mut open).ok()??;
+                Some(Record { id, voteless: place.voteless, payload: Payload(bytes) })
+            });
+            let found: Vec<_> = found.collect();
+            self.append(&mut self.tail.lock(), &found, |_| Reliance::Anyone)?;
+        }
+        Ok(())
     }
 
     /// Removes every pack. Later writes fail.
@@ -85,7 +97,12 @@ impl Log {
         let mut tail = self.tail.lock();
         tail.freed = true;
         let index = std::mem::take(&mut *self.index.write());
-        index.packs.into_keys().try_for_each(|pack| self.remove(pack))
+        let remove = |pack| {
+            // One that stays behind is found again by the next scrub.
+            self.folder.known.lock().remove(&(self.owner, pack));
+            self.remove(pack)
+        };
+        index.packs.into_keys().map(remove).fold(Ok(()), Result::and)
     }
 
     fn remove(&self, pack: u32) -> io::Result<()> {

@@ -11,14 +11,14 @@ use ripplecast_trace::{ChunkHash, RankId, ServerId};
 use crate::history::{RANKS, chunk, single, whole};
 use crate::world::{World, pause_ms, simulate};
 
-const TRACE: Owner = Owner::Trace(1);
+pub const TRACE: Owner = Owner::Trace(1);
 
-async fn upload_at(store: &Store, variant: u32) -> Result<(), StoreError> {
+pub async fn upload_at(store: &Store, variant: u32) -> Result<(), StoreError> {
     let admission = store.admit(100).await?;
     store.upload(TRACE, RANKS, single(chunk(TRACE, 1, 0, variant)), admission).await.map(drop)
 }
 
-fn isolate(world: &World, one: u64, others: [u64; 2]) {
+pub fn isolate(world: &World, one: u64, others: [u64; 2]) {
     for (one, other) in others.map(|other| (one.to_string(), other.to_string())) {
         world.network.cut(&one, &other);
         world.network.cut(&other, &one);
@@ -322,7 +322,7 @@ fn sealing_copies_a_chunk_that_only_one_machine_has() {
     });
 }
 
-fn lone_store(disk: &SimDisk) -> Store {
+pub fn lone_store(disk: &SimDisk) -> Store {
     let net = MemoryNetwork::new(0).attach(ServerId(1), "1");
     let settings = Settings { single_copy: true, ..Settings::default() };
     let store = Store::open(Arc::new(disk.clone()), Arc::new(SimDisk::new(0)), net, settings);
@@ -363,6 +363,8 @@ fn blobs_of_any_size_come_back_and_a_lost_one_is_reported() {
             assert!(store.get(saved.last().unwrap()).await.unwrap() == bytes);
         }
         disk.remove(&disk.list().unwrap()[0]).unwrap();
+        assert!(matches!(store.get(&saved[1]).await, Err(StoreError::Disk(_))));
+        let store = lone_store(&disk.restart());
         assert_eq!(store.get(&saved[1]).await, Err(StoreError::Lost(Owner::Run(1))));
     });
 }

@@ -3,5 +3,6 @@
 mod cache;
 mod cases;
 mod history;
+mod outages;
 mod simulation;
 mod world;

@@ -1,0 +1,112 @@
+//! Disks that fail for a while, and writes that are slow.
+
+use ripplecast_store::Standing;
+use ripplecast_store::disk::{Outage, SimDisk};
+use ripplecast_trace::RankId;
+
+use crate::cases::{TRACE, lone_store, upload_at};
+use crate::history::{RANKS, chunk, whole};
+use crate::world::{World, pause_ms, simulate};
+
+const READ_OUTAGES: [Outage; 4] =
+    [Outage::ReadErrors, Outage::MissingFiles, Outage::ShortFiles, Outage::Zeros];
+
+#[test]
+fn an_outage_of_all_disks_loses_nothing_and_makes_nothing_absent() {
+    for outage in READ_OUTAGES {
+        simulate(async {
+            let (world, upload) = (World::start(1, &[1, 2, 3]).await, whole(TRACE, 0..RANKS));
+            world.upload(TRACE, RANKS, upload.clone()).await.unwrap();
+            world.repaired().await;
+            let store = world.store(1);
+            (1..=3).for_each(|id| world.disk(id).set_outage(Some(outage)));
+            pause_ms(60_000).await;
+            let read = store.read_back(TRACE, RankId(35), 2, None).await;
+            assert!(read.as_ref().is_err_and(|error| error.is_transient()), "{outage:?}: {read:?}");
+            assert!(outage == Outage::Zeros || store.health().await.under_replicated > 0);
+
+            (1..=3).for_each(|id| world.disk(id).set_outage(None));
+            pause_ms(60_000).await;
+            assert_eq!(store.health().await.under_replicated, 0);
+            let survivors = world.survivors();
+            for chunk in upload.chunks {
+                assert_eq!(survivors.machines_with(&chunk.bytes), 3, "{outage:?}");
+                let read = store.read_back(TRACE, chunk.rank, chunk.number, None).await;
+                assert_eq!(read, Ok(Some(chunk.bytes)));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_server_that_starts_during_an_outage_finds_its_only_copies_afterwards() {
+    for outage in READ_OUTAGES {
+        simulate(async {
+            let disk = SimDisk::new(0);
+            upload_at(&lone_store(&disk), 0).await.unwrap();
+            disk.set_outage(Some(outage));
+            let store = lone_store(&disk.restart());
+            pause_ms(60_000).await;
+            if outage == Outage::ReadErrors {
+                let read = store.read_back(TRACE, RankId(1), 0, None).await;
+                assert!(read.unwrap_err().is_transient());
+                assert!(store.seal(TRACE, RANKS, true).await.unwrap_err().is_transient());
+            }
+            disk.set_outage(None);
+            pause_ms(60_000).await;
+            let read = store.read_back(TRACE, RankId(1), 0, None).await;
+            assert_eq!(read, Ok(Some(chunk(TRACE, 1, 0, 0).bytes)), "{outage:?}");
+        });
+    }
+}
+
+#[test]
+fn what_a_failed_sync_left_is_written_again_before_it_is_acknowledged() {
+    for is_full in [false, true] {
+        simulate(async {
+            let disk = SimDisk::new(0);
+            let store = lone_store(&disk);
+            store.put(TRACE, "earlier".into()).await.unwrap();
+            disk.set_outage(Some(Outage::SyncErrors));
+            upload_at(&store, 0).await.unwrap_err();
+            let disk = disk.restart();
+            disk.set_outage(None);
+            if is_full {
+                disk.set_capacity(disk.used_bytes());
+            }
+            let store = lone_store(&disk);
+            assert_eq!(upload_at(&store, 0).await.is_err(), is_full);
+            disk.set_capacity(1 << 30);
+            upload_at(&store, 0).await.unwrap();
+            let found = lone_store(&disk.power_loss()).read_back(TRACE, RankId(1), 0, None).await;
+            assert_eq!(found, Ok(Some(chunk(TRACE, 1, 0, 0).bytes)));
+        });
+    }
+}
+
+#[test]
+fn servers_that_count_as_drained_confirm_no_write_that_was_under_way() {
+    for delay_ms in 0..40 {
+        simulate(async {
+            let world = World::start(delay_ms, &[1, 2, 3]).await;
+            let store = world.store(1);
+            let upload = tokio::spawn(async move { upload_at(&store, 0).await });
+            pause_ms(delay_ms).await;
+            (4..=6).for_each(|machine| _ = world.join(machine));
+            (1..=3).for_each(|id| world.set_standing(id, Standing::Draining));
+            let mut leaving = vec![1, 2, 3];
+            while !leaving.is_empty() {
+                pause_ms(1).await;
+                for id in leaving.extract_if(.., |id| world.store(*id).is_drained()) {
+                    // From here on it may leave at any time, so nothing may need its disk.
+                    (4..=6).for_each(|to| world.network.cut(&id.to_string(), &to.to_string()));
+                }
+            }
+            if upload.await.unwrap().is_ok() {
+                (1..=3).for_each(|id| world.remove(id));
+                let copies = world.survivors().machines_with(&chunk(TRACE, 1, 0, 0).bytes);
+                assert!(copies >= 2, "{copies} copies if drained after {delay_ms} ms");
+            }
+        });
+    }
+}

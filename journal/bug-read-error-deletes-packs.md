@@ -1,0 +1,24 @@
+# A passing read error deleted sound packs
+
+**Found by** testers of the store, of faults and of disks (models) that had not written the code.
+
+**How it showed.** One `EIO` while a command started lost a home's only copy of a trace. After 15 s of `EIO` on shared storage,
+three servers had unlinked all their packs, answered 404 and were "healthy". A mount that was away for 55 ms did the same.
+
+**Cause.** `EIO`, a missing file and a short read counted as damage. The record left the index, and a pack with no records was removed.
+
+**Fix.** No read takes a record out of the index. It is marked, counts as no copy, is still listed to inventories, and keeps its pack
+until a sound copy is here or on all its holders. Reads, the sweep and the scrub try it again. A pack that could not be scanned makes
+its server unable to say "absent". One that was scanned only in part is scanned again by each scrub, and never removed. The scrub also
+takes in packs that were missing at the start. Packs on a read-only disk can now be read.
+
+The other places of the store that remove or cut files: a deleted owner's packs (after the commit; those that fail to go are now tried again),
+the cache (recomputable), the reserve, quiet claims, and the new cut of a frame that was never confirmed.
+
+**Tests.** `outages::an_outage_of_all_disks_…` and `outages::a_server_that_starts_during_an_outage_…` in `crates/store`, with errors, missing files, short
+files and zeros. Both failed before. `blobs_of_any_size_come_back_…` expected "lost" for a file that vanishes under a running server; it now expects
+"unavailable" then, and "lost" after a restart.
+
+**Cost.** A pack with a torn or damaged frame is not compacted, so up to 64 MiB stay until its trace or run is deleted. A read of a record that no
+disk gives is retried for 20 s before it fails. If packs are missing or cut short on *all* holders as they start, nothing tells that from lost disks,
+and their chunks are absent until the scrub finds them again.
