@@ -10,7 +10,8 @@ use ripplecast_store::disk::{Disk, DiskFile};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 has the same layout. The releases that wrote it refuse a file of this one.
+const FORMAT_VERSION: u32 = 2;
 const HEADER_BYTES: usize = 20;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -78,7 +79,7 @@ fn parse(mut bytes: &[u8]) -> io::Result<Contents> {
             bytes = &bytes[1..];
             continue;
         };
-        if version != FORMAT_VERSION {
+        if version > FORMAT_VERSION {
             let cause = format!("it has format {version}, and this build reads {FORMAT_VERSION}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
         }

@@ -36,12 +36,12 @@ pub struct Crashes {
     /// Servers that die together count once.
     pub count: u32,
     /// Of those since the job last saved progress.
-    weight: u32,
+    pub(super) weight: u32,
     /// What they weigh more, for as long as all that follow die at the same ceiling.
-    ceiling_weight: u32,
-    servers: BTreeSet<ServerId>,
+    pub(super) ceiling_weight: u32,
+    pub(super) servers: BTreeSet<ServerId>,
     /// What the last of them held, if it was growing.
-    ceiling_bytes: u64,
+    pub(super) ceiling_bytes: u64,
 }
 
 impl Crashes {

@@ -17,6 +17,7 @@ mod steps;
 mod stored;
 mod v1;
 mod v2;
+mod v3;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -265,6 +266,7 @@ enum Rules {
     V1,
     V2,
     V3,
+    V4,
 }
 
 impl Catalogue {

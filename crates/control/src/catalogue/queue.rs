@@ -137,7 +137,7 @@ impl Catalogue {
             // A run is compared with the as-recorded one, and may simulate only what differs from it.
             let first = match self.rules {
                 Rules::V1 | Rules::V2 => Some(JobId::Build(job.trace)),
-                Rules::V3 => self.pending_job(&self.traces[&job.trace]),
+                Rules::V3 | Rules::V4 => self.pending_job(&self.traces[&job.trace]),
             };
             let first = first.filter(|first| job.id != *first && self.jobs.contains_key(first));
             let rival = held.iter().find(|it| it.crashes.is_suspect() && job.crashes.is_suspect());
@@ -172,7 +172,7 @@ impl Catalogue {
         let slots = limit.events / SMALL_EVENTS_PER_CORE / CORES_PER_SMALL_SLOT;
         match self.rules {
             Rules::V1 | Rules::V2 => SMALL_SLOTS,
-            Rules::V3 => (slots as usize).clamp(SMALL_SLOTS, JOB_LEADERS - LARGE_SLOTS),
+            Rules::V3 | Rules::V4 => (slots as usize).clamp(SMALL_SLOTS, JOB_LEADERS - LARGE_SLOTS),
         }
     }
 
@@ -219,7 +219,7 @@ impl Catalogue {
     fn choose_leader(&self, job: &Job) -> Option<ServerId> {
         let (candidates, turn): (Vec<_>, _) = match self.rules {
             Rules::V1 | Rules::V2 => (self.workers().map(|it| it.id).collect(), self.version),
-            Rules::V3 => (self.job_leaders().collect(), job.attempt.into()),
+            Rules::V3 | Rules::V4 => (self.job_leaders().collect(), job.attempt.into()),
         };
         let leaders: Vec<ServerId> = self.jobs.values().filter_map(|job| job.leader).collect();
         let load = |id: ServerId| leaders.iter().filter(|&&leader| leader == id).count();

@@ -9,10 +9,10 @@ use ripplecast_common::ApiError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Catalogue, Change, Outcome, Rules, v1, v2};
+use super::{Catalogue, Change, Outcome, Rules, v1, v2, v3};
 use crate::records;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// Version 1 begins with the number of changes applied, which in a snapshot is never zero.
 const SNAPSHOT_MARK: u8 = 0;
 
@@ -32,8 +32,8 @@ impl Catalogue {
     pub(crate) fn replay(&mut self, encoded: &[u8]) -> io::Result<Result<Outcome, ApiError>> {
         match postcard::take_from_bytes(encoded).map_err(io::Error::other)? {
             (change, []) => Ok(self.apply_by_present_rules(&change)),
-            (change, [2]) => {
-                self.rules = self.rules.max(Rules::V2);
+            (change, [version @ (2 | 3)]) => {
+                self.rules = self.rules.max(if *version == 2 { Rules::V2 } else { Rules::V3 });
                 Ok(self.apply_by_present_rules(&change))
             }
             (change, [VERSION]) => Ok(self.apply(&change)),
@@ -47,12 +47,14 @@ impl Catalogue {
     }
 
     pub(crate) fn from_snapshot<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Self, T)> {
-        match bytes {
-            [SNAPSHOT_MARK, VERSION, rest @ ..] => records::decode(rest),
-            [SNAPSHOT_MARK, 2, rest @ ..] => records::decode(&v2::convert(rest)?),
-            [SNAPSHOT_MARK, version, ..] => Err(too_new(*version)),
-            _ => records::decode::<(v1::Catalogue, T)>(bytes).map(|(old, it)| (old.into(), it)),
-        }
+        let (old, beside): (v3::Catalogue, T) = match bytes {
+            [SNAPSHOT_MARK, VERSION, rest @ ..] => return records::decode(rest),
+            [SNAPSHOT_MARK, 3, rest @ ..] => records::decode(rest)?,
+            [SNAPSHOT_MARK, 2, rest @ ..] => records::decode(&v2::convert(rest)?)?,
+            [SNAPSHOT_MARK, version, ..] => return Err(too_new(*version)),
+            _ => records::decode::<(v1::Catalogue, T)>(bytes).map(|(old, it)| (old.into(), it))?,
+        };
+        Ok((old.into(), beside))
     }
 }
 
@@ -79,7 +81,9 @@ mod tests {
             Command::Submit { by, trace, submission },
             end(JobId::Run(RunId(2)), None),
         ];
-        for (version, state) in [(2, RunState::Published), (VERSION, RunState::Queued)] {
+        for (version, state) in
+            [(2, RunState::Published), (3, RunState::Queued), (VERSION, RunState::Queued)]
+        {
             let mut catalogue = Catalogue::default();
             for command in commands.clone() {
                 let change = Change { unix_ms: 0, command };

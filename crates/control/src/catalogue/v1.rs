@@ -11,6 +11,7 @@ use ripplecast_common::{ApiError, RunId, RunState, TraceId, TraceState};
 use ripplecast_trace::{ServerId, TraceHeader};
 use serde::Deserialize;
 
+use super::v3::{self, convert};
 use super::{Caller, JobId, Needs, Profile, Submission, TokenHash};
 
 #[derive(Deserialize)]
@@ -81,11 +82,7 @@ struct Job {
     setback: Option<String>,
 }
 
-fn convert<K: Ord, Old: Into<New>, New>(old: BTreeMap<K, Old>) -> BTreeMap<K, Arc<New>> {
-    old.into_iter().map(|(key, value)| (key, Arc::new(value.into()))).collect()
-}
-
-impl From<Catalogue> for super::Catalogue {
+impl From<Catalogue> for v3::Catalogue {
     fn from(old: Catalogue) -> Self {
         Self {
             version: old.version,
@@ -106,7 +103,7 @@ impl From<Catalogue> for super::Catalogue {
     }
 }
 
-impl From<Member> for super::Member {
+impl From<Member> for v3::Member {
     fn from(old: Member) -> Self {
         Self {
             kernel: None,
@@ -123,7 +120,7 @@ impl From<Member> for super::Member {
     }
 }
 
-impl From<Trace> for super::Trace {
+impl From<Trace> for v3::Trace {
     fn from(old: Trace) -> Self {
         Self {
             id: old.id,
@@ -146,7 +143,7 @@ impl From<Trace> for super::Trace {
     }
 }
 
-impl From<Run> for super::Run {
+impl From<Run> for v3::Run {
     fn from(old: Run) -> Self {
         Self {
             id: old.id,
@@ -163,7 +160,7 @@ impl From<Run> for super::Run {
     }
 }
 
-impl From<Job> for super::Job {
+impl From<Job> for v3::Job {
     fn from(old: Job) -> Self {
         Self {
             id: old.id,
