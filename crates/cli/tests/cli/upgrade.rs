@@ -2,14 +2,14 @@
 //!
 //! The scripts in `data` make them.
 
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
 use serde_json::{Value, json};
 
 use crate::support::{Site, eventually, int};
 
-const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
+const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
 /// A site with both stored copies, and what the release said about the one called `name`.
 fn stored(release: &str, name: &str) -> (Site, Value) {
@@ -47,13 +47,15 @@ fn assert_old_runs_are_kept(site: &Site, said: &Value) {
         waits["ranks"].as_array().unwrap().iter().map(|it| it["waiting_ns"].clone()).collect();
     assert_eq!(waits, said["waits"]);
     for (run, ranks) in said["ranks"].as_object().into_iter().flatten() {
-        // It left out some windows, whose totals the release found by simulating them.
-        if run == "run-9" {
-            assert!(site.error("waits run-9").contains("`ripplecast run sea --delay"));
-            continue;
+        let mut now = site.json(&format!("waits {run}"))["ranks"].take();
+        // Release 0.2.0 had only that, under the other name.
+        if ranks[0].get("direct_ns").is_none() {
+            now.as_array_mut()
+                .unwrap()
+                .iter_mut()
+                .for_each(|it| it["caused_ns"] = it["direct_ns"].take());
         }
-        let now = &site.json(&format!("waits {run}"))["ranks"];
-        assert!(keeps(now, ranks), "{run}: {now}\n{ranks}");
+        assert!(keeps(&now, ranks), "{run}: {now}\n{ranks}");
     }
     assert_eq!(site.json("stalls run-1")["stalls"][0]["step"], 8);
     assert_eq!(site.json("compare run-3")["base"], "run-1");
@@ -74,9 +76,14 @@ fn assert_whole(site: &Site, said: &Value) {
     assert_eq!(unfinished["against_recording"]["base"], why["run"]);
 
     assert_old_runs_are_kept(site, said);
-    let no_detail = site.error("why run-3 --step 8");
-    let again = "`ripplecast run sea --jitter node=1,share=2% --seeds 3`";
-    assert!(no_detail.contains("earlier release") && no_detail.contains(again), "{no_detail}");
+    if said.get("ranks").is_some() {
+        let why = site.json("why run-3 --step 8");
+        assert_eq!((&why["run"], &why["origin"]["rank"]), (&json!("run-3"), &json!(7)));
+    } else {
+        let no_detail = site.error("why run-3 --step 8");
+        let again = "`ripplecast run sea --jitter node=1,share=2% --seeds 3`";
+        assert!(no_detail.contains("earlier release") && no_detail.contains(again), "{no_detail}");
+    }
     assert_eq!(site.json("access revoke ana")["tokens"], 1);
     site.json("delete run-3");
 }
@@ -90,25 +97,45 @@ fn a_released_home_opens_whole_and_rebuilds_only_what_is_asked_for() {
             let now = site.json(&format!("traces {}", text(&trace["trace"])));
             assert!(keeps(&now, trace), "{now}\n{trace}");
         }
+        site.json("why sea --step 8");
+        assert!(keeps(&site.json("traces cg"), &said["traces"][1]));
         assert_old_runs_are_kept(&site, &said);
         assert_whole(&site, &said);
-        assert!(keeps(&site.json("traces cg"), &said["traces"][1]));
         assert_ne!(site.json("wait cg")["run"], said["traces"][1]["run"]);
     }
 }
 
 #[test]
-fn every_released_scenario_runs_again_and_chosen_steps_are_kept() {
-    let (site, said) = stored("0.2.0", "home");
-    for run in said["runs"].as_array().unwrap() {
-        let refusal = site.error(&format!("export {} --format csv --output -", text(&run["run"])));
-        let (_, again) = refusal.split_once("`ripplecast ").unwrap_or_else(|| panic!("{refusal}"));
-        let again = site.json(again.split('`').next().unwrap());
-        assert_eq!((&again["trace"], &again["scenario"]), (&run["trace"], &run["scenario"]));
-        assert_ne!(again["run"], run["run"]);
+fn a_released_run_has_detail_unless_its_timeline_has_changed_and_chosen_steps_are_kept() {
+    for release in &RELEASES[1..] {
+        let (site, said) = stored(release, "home");
+        for then in said["runs"].as_array().unwrap() {
+            let export = format!("export {} --format csv --output -", text(&then["run"]));
+            let Output { status, stderr, .. } = site.command(&export).output().unwrap();
+            if status.success() {
+                let runs = site.json("runs");
+                let is_successor = |it: &&Value| it["digest"] == then["digest"] && *it != then;
+                let mut runs = runs["runs"].as_array().unwrap().iter();
+                let successor = text(&runs.rfind(is_successor).unwrap()["run"]);
+                assert_ne!(successor, then["run"]);
+                let fresh = format!("export {successor} --format csv --output -");
+                assert_eq!(site.text(&export), site.text(&fresh));
+                continue;
+            }
+            let has = |key| !then["scenario"][key].is_null();
+            assert!(has("costs") || has("jitter"), "{then}");
+            let again = site.json(&named_command(&String::from_utf8(stderr).unwrap()));
+            assert_eq!((&again["trace"], &again["scenario"]), (&then["trace"], &then["scenario"]));
+            assert_ne!(again["digest"], then["digest"]);
+        }
+        let halves = site.json("traces halves");
+        assert_eq!([&halves["steps"], &halves["first_step"]].map(int), [6, 100]);
     }
-    let halves = site.json("traces halves");
-    assert_eq!([&halves["steps"], &halves["first_step"]].map(int), [6, 100]);
+}
+
+fn named_command(refusal: &str) -> String {
+    let (_, again) = refusal.split_once("`ripplecast ").unwrap_or_else(|| panic!("{refusal}"));
+    again.split('`').next().unwrap().to_owned()
 }
 
 #[test]

@@ -43,6 +43,17 @@ pub(crate) async fn named_run(
     find_run(&*upgrade::catalogue_for(server, name).await?, name)
 }
 
+/// The same for a question that needs more than the run's summaries.
+pub(crate) async fn detailed_run(
+    server: &Arc<Server>,
+    caller: &Caller,
+    name: &str,
+) -> Result<RunId, ApiError> {
+    let run = named_run(server, caller, name).await?;
+    upgrade::make_successor(server, caller, run).await?;
+    Ok(run)
+}
+
 pub(crate) async fn answer(
     server: &Arc<Server>,
     run: RunId,
@@ -66,8 +77,14 @@ macro_rules! question {
             Path(name): Path<String>,
             Query(query): Query<$query>,
         ) -> Result<Response, Failure> {
-            let run = named_run(&server, &caller, &name).await?;
-            answer(&server, run, $ask(query)).await
+            let query = $ask(query);
+            let run = match query {
+                query::Query::Steps(StepsQuery { ranks: None, .. }) => {
+                    named_run(&server, &caller, &name).await?
+                }
+                _ => detailed_run(&server, &caller, &name).await?,
+            };
+            answer(&server, run, query).await
         }
     };
 }
@@ -198,7 +215,7 @@ async fn export(
     Path(name): Path<String>,
     Query(query): Query<ExportQuery>,
 ) -> Result<Response, Failure> {
-    let run = named_run(&server, &caller, &name).await?;
+    let run = detailed_run(&server, &caller, &name).await?;
     let (content_type, extension) = match query.format {
         ExportFormat::Csv => ("text/csv; charset=utf-8", "csv"),
         ExportFormat::Parquet => ("application/vnd.apache.parquet", "parquet"),

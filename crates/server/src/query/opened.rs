@@ -7,16 +7,15 @@ use std::sync::Arc;
 use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_blame::{BlameError, Stored, Summary};
-use ripplecast_control::Trace;
+use ripplecast_control::{Run, Trace};
 use ripplecast_sim::{Replayer, Totals};
 use ripplecast_store::{Owner, Pin};
 use tokio::runtime::Handle;
 
 use super::desk::Desk;
 use super::tiles::Overlapped;
-use crate::Server;
-use crate::build;
 use crate::run::{self, PublishedRun};
+use crate::{Server, build, upgrade};
 
 const SUMMARY_BYTES_PER_ITEM: usize = 128;
 
@@ -24,6 +23,8 @@ pub(super) struct Opened {
     pub server: Arc<Server>,
     pub desk: Arc<Desk>,
     pub trace: Arc<Trace>,
+    /// The run that was asked about. If that is an earlier release's, `run` may be its successor.
+    asked: RunId,
     pub run: Arc<PublishedRun>,
     pub summary: Arc<Summary>,
     /// Or the reason why the run gives no detail.
@@ -33,8 +34,9 @@ pub(super) struct Opened {
 }
 
 impl Opened {
-    pub async fn new(server: &Arc<Server>, id: RunId) -> Result<Self, ApiError> {
+    pub async fn new(server: &Arc<Server>, asked: RunId) -> Result<Self, ApiError> {
         let catalogue = server.control.catalogue();
+        let id = upgrade::answering_run(&catalogue, catalogue.run(asked)?);
         let trace = catalogue.trace(catalogue.run(id)?.trace)?.clone();
         let pins = [Owner::Run(id.0), Owner::Trace(trace.id.0), Owner::Trace(trace.chunks_of.0)]
             .map(|owner| server.store.pin(owner));
@@ -51,12 +53,14 @@ impl Opened {
             Arc::new(Overlapped { source, server, graph, runtime }) as _
         };
         let replayer = replayer.map(|own| own.through(overlapped));
-        Ok(Self { server, desk, trace, run, summary, replayer, runtime, _pins: pins })
+        Ok(Self { server, desk, trace, asked, run, summary, replayer, runtime, _pins: pins })
     }
 
     /// The same for a server that saw the run published in this `version` of the catalogue.
     pub async fn for_peer(server: &Arc<Server>, id: RunId, version: u64) -> Result<Self, ApiError> {
-        if !server.control.catalogue().run(id).is_ok_and(|run| run.state.is_final()) {
+        let catalogue = server.control.catalogue();
+        let is_settled = |run: &Run| run.state.is_final() && !run::is_former(&catalogue, run);
+        if !catalogue.run(id).is_ok_and(|run| is_settled(run)) {
             server.control.reach(version).await?;
         }
         let opened = Self::new(server, id).await?;
@@ -72,7 +76,7 @@ impl Opened {
 
     pub fn reply<T>(&self, body: T) -> Reply<T> {
         let partial = build::summary(&self.trace).and_then(|summary| summary.partial);
-        Reply { run: self.run.id, trace: self.trace.name.clone(), partial, body }
+        Reply { run: self.asked, trace: self.trace.name.clone(), partial, body }
     }
 
     /// Words a failure for the user.

@@ -36,9 +36,10 @@ use ripplecast_control::JobKind;
 use ripplecast_sim::SimError;
 
 pub(crate) use kept::drop_kept;
+pub(crate) use published::is_former;
 pub use published::{PublishedRun, open};
-pub(crate) use record::is_outdated;
 pub use record::{Stretch, summary};
+pub(crate) use record::{has_comparable_digest, is_outdated, model_version};
 pub use spec::{Gives, Spec, as_recorded, submit, submit_for};
 
 use crate::Server;

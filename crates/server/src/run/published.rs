@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunId, RunState, RunSummary};
+use ripplecast_control::{Catalogue, Run, Trace};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Link;
 use ripplecast_sim::{Checkpoint, Outline, Read, Replayer, Scenario, SimError, Source, Task};
@@ -20,8 +21,8 @@ use tokio::runtime::Handle;
 
 use super::record::{self, Manifest, Publication, Stretch, TaskId};
 use super::{Spec, failure, source_failure, stopping};
-use crate::Server;
 use crate::build::{self, Graph};
+use crate::{Server, upgrade};
 
 const RUNS_KEPT_OPEN: usize = 16;
 /// A checkpoint that is slow to come is not worth waiting for: an earlier one will do.
@@ -57,6 +58,13 @@ impl Recent {
     }
 }
 
+/// Whether a published run's model or graph has been replaced.
+pub(crate) fn is_former(catalogue: &Catalogue, run: &Run) -> bool {
+    let is_replaced =
+        |trace: &Trace| build::is_outdated(trace) || run.generation != trace.generation();
+    record::is_outdated(run) || catalogue.trace(run.trace).is_ok_and(|trace| is_replaced(trace))
+}
+
 /// Opens a run that this server's copy of the catalogue shows as published.
 pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, ApiError> {
     let catalogue = server.control.catalogue();
@@ -71,9 +79,7 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
         }
     }
     let trace = catalogue.trace(run.trace)?;
-    let is_former = record::is_outdated(run)
-        || build::is_outdated(trace)
-        || run.generation != trace.generation();
+    let is_former = is_former(&catalogue, run);
     let recent = server.state::<Recent>();
     if let Some(run) = recent.get(id, is_former) {
         return Ok(run);
@@ -87,8 +93,8 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
     };
     let (graph, Manifest { outline, stretches, variant_steps, tally, recorded }) =
         tokio::try_join!(graph, record::manifest(server, manifest))?;
-    let spec = Spec::of(run)?;
-    let (plan, scenario, outline) = (spec.plan(&graph.plan), spec.scenario, Arc::new(outline));
+    let (plan, outline) = (Spec::of(run)?.plan(&graph.plan), Arc::new(outline));
+    let scenario = upgrade::scenario::of_published(run)?;
     let run = Arc::new(PublishedRun {
         id,
         graph,
@@ -119,7 +125,8 @@ impl PublishedRun {
     pub fn replayer(self: &Arc<Self>, server: &Arc<Server>) -> Result<Replayer, ApiError> {
         if self.is_former {
             let cause = format!(
-                "{} is from an earlier release or graph, and keeps only its summaries",
+                "{} is from an earlier release or graph, whose timeline this one does not give \
+                 again, and keeps only its summaries",
                 self.id
             );
             let trace = server.control.catalogue().trace(self.graph.trace)?.name.clone();

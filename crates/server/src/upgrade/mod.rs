@@ -9,6 +9,8 @@
 //! release tries again.
 
 pub(crate) mod layouts;
+pub(crate) mod scenario;
+mod successor;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +19,7 @@ use ripplecast_api::{ApiError, ErrorKind, RunId, RunState, TraceState};
 use ripplecast_control::{Catalogue, Command, JobId, Trace};
 use ripplecast_graph::Accepted;
 
+pub(crate) use self::successor::{answering_run, make_successor};
 use crate::{Server, build, collect, run};
 
 /// Shorter than a client's timeout for a silent connection.

@@ -16,7 +16,7 @@ use utoipa_axum::routes;
 
 use super::step_chart::{self, DEFAULT_COLUMNS, MAX_COLUMNS, StepChart, StepChartQuery};
 use crate::auth::Auth;
-use crate::http::{Answer, Failure, Routes, answer, named_run};
+use crate::http::{Answer, Failure, Routes, answer, detailed_run, named_run};
 use crate::{Server, build, query, run};
 
 /// How many ranks, nodes and regions the top of a list has.
@@ -76,7 +76,7 @@ async fn top_waits(
     Path(name): Path<String>,
     Query(query): Query<WaitsQuery>,
 ) -> Result<Response, Failure> {
-    let id = named_run(&server, &caller, &name).await?;
+    let id = detailed_run(&server, &caller, &name).await?;
     answer(&server, id, query::Query::TopWaits(query)).await
 }
 

@@ -2,19 +2,21 @@
 
 use std::ops::Range;
 
-use ripplecast_store::BlobRef;
+use ripplecast_store::Owner;
 
 use super::{Manifest, Publication, Stretch, Sums, TaskId};
-use crate::upgrade::layouts::{Released, v1, v2};
+use crate::upgrade::layouts::{Released, v1, v2, v3};
 
 impl Released for Publication {
     type V1 = v1::Publication;
     type V2 = v2::Publication;
+    type V3 = v3::Publication;
 }
 
 impl Released for Manifest {
     type V1 = v1::Manifest;
     type V2 = v2::Manifest;
+    type V3 = v3::Manifest;
 }
 
 impl From<v1::Publication> for Publication {
@@ -29,9 +31,15 @@ impl From<v2::Publication> for Publication {
     }
 }
 
+impl From<v3::Publication> for Publication {
+    fn from(v3::Publication { model_version, summary, manifest }: v3::Publication) -> Self {
+        Self { model_version, summary: summary.into(), manifest }
+    }
+}
+
 /// One that is never simulated again, and so has no checkpoints.
-fn stretch(windows: Range<u32>, tallies: BlobRef, totals: Sums) -> Stretch {
-    let (task, owner) = (TaskId { attempt: 0, team: 0, number: 0 }, tallies.owner);
+fn stretch(windows: Range<u32>, owner: Owner, totals: Sums) -> Stretch {
+    let task = TaskId { attempt: 0, team: 0, number: 0 };
     let (pass, baseline, baton, end, servers) = Default::default();
     Stretch { windows, pass, totals, baseline, baton, end, servers, task, owner }
 }
@@ -39,7 +47,11 @@ fn stretch(windows: Range<u32>, tallies: BlobRef, totals: Sums) -> Stretch {
 impl From<v1::Manifest> for Manifest {
     fn from(old: v1::Manifest) -> Self {
         let stretches = old.stretches.into_iter().map(|old| {
-            stretch(old.windows, old.tallies, old.totals.map_or(Sums::Relative(None), Sums::Own))
+            stretch(
+                old.windows,
+                old.tallies.owner,
+                old.totals.map_or(Sums::Relative(None), Sums::Own),
+            )
         });
         Self {
             outline: old.outline.into(),
@@ -58,7 +70,7 @@ impl From<v2::Manifest> for Manifest {
                 v2::Sums::Own(blob) => Sums::Own(blob),
                 v2::Sums::Relative(difference) => Sums::Relative(difference),
             };
-            stretch(old.windows, old.tallies, totals)
+            stretch(old.windows, old.tallies.owner, totals)
         });
         Self {
             outline: old.outline.into(),
@@ -66,6 +78,25 @@ impl From<v2::Manifest> for Manifest {
             variant_steps: old.variant_steps,
             tally: None,
             recorded: old.recorded,
+        }
+    }
+}
+
+impl From<v3::Manifest> for Manifest {
+    fn from(old: v3::Manifest) -> Self {
+        let stretches = old.stretches.into_iter().map(|old| {
+            let totals = match old.totals {
+                v3::Sums::Simulated => Sums::Simulated,
+                v3::Sums::AsRecorded => Sums::AsRecorded,
+            };
+            stretch(old.windows, old.owner, totals)
+        });
+        Self {
+            outline: old.outline.into(),
+            stretches: stretches.collect(),
+            variant_steps: old.variant_steps,
+            tally: None,
+            recorded: Vec::new(),
         }
     }
 }

@@ -18,7 +18,7 @@ use super::spec::MAX_PARTITIONS;
 use crate::Server;
 use crate::upgrade::layouts::Released;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const CHECKPOINT_KIND: u32 = u32::from_be_bytes(*b"ckpt");
 
 /// One try at one stretch. It is unique within a run, over all attempts.
@@ -171,9 +171,22 @@ pub fn summary(run: &Run) -> Option<RunSummary> {
     publication(run).ok().map(|publication| publication.summary)
 }
 
+/// Those of its format and its model, with which every publication starts.
+fn versions(run: &Run) -> Option<(u8, u32)> {
+    postcard::from_bytes(&run.result).ok()
+}
+
+/// The model under which a run was published.
+pub(crate) fn model_version(run: &Run) -> Option<u32> {
+    versions(run).map(|(_, model)| model)
+}
+
 /// Whether a run was published in an earlier format, or under an earlier model.
 pub(crate) fn is_outdated(run: &Run) -> bool {
-    // Every publication starts with these two.
-    let versions = postcard::from_bytes::<(u8, u32)>(&run.result);
-    versions.is_ok_and(|(format, model)| format < VERSION || model < MODEL_VERSION)
+    versions(run).is_some_and(|(format, model)| format < VERSION || model < MODEL_VERSION)
+}
+
+/// Whether the same timeline has the same digest now. Release 0.1.0 hashed it in another way.
+pub(crate) fn has_comparable_digest(run: &Run) -> bool {
+    versions(run).is_some_and(|(format, _)| format > 1)
 }

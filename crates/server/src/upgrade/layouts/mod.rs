@@ -1,9 +1,9 @@
 //! What earlier releases stored of graphs and runs, as far as it is still read: all that their runs
 //! can answer without being simulated again.
 //!
-//! The types in `v1` (release 0.1.0) and `v2` (0.2.0) never change, and hold no present type but ids,
-//! times and references to blobs. Postcard stores no names and no nesting, so only their order
-//! counts. When a present type changes, only its conversion does.
+//! The types in `v1` (release 0.1.0), `v2` (0.2.0) and `v3` (0.3.0) never change, and hold no present
+//! type but ids, times and references to blobs. Postcard stores no names and no nesting, so only their
+//! order counts. When a present type changes, only its conversion does.
 
 /// Moves the fields that kept their names. Any that were added since get their defaults.
 macro_rules! convert {
@@ -19,6 +19,7 @@ macro_rules! convert {
 
 pub(crate) mod v1;
 pub(crate) mod v2;
+pub(crate) mod v3;
 
 use ripplecast_sim::{Shift, Totals};
 use ripplecast_tile::GraphPlan;
@@ -29,12 +30,14 @@ use serde::de::DeserializeOwned;
 pub(crate) trait Released: Sized {
     type V1: DeserializeOwned + Into<Self>;
     type V2: DeserializeOwned + Into<Self>;
+    type V3: DeserializeOwned + Into<Self>;
 
     /// Reads it from the start of `bytes`. None unless an earlier release wrote them.
     fn from_earlier(bytes: &[u8]) -> Option<Self> {
         match bytes.split_first()? {
             (1, rest) => postcard::from_bytes::<Self::V1>(rest).ok().map(Into::into),
             (2, rest) => postcard::from_bytes::<Self::V2>(rest).ok().map(Into::into),
+            (3, rest) => postcard::from_bytes::<Self::V3>(rest).ok().map(Into::into),
             _ => None,
         }
     }
@@ -44,23 +47,27 @@ pub(crate) trait Released: Sized {
 impl Released for GraphPlan {
     type V1 = v1::Graph;
     type V2 = v2::Graph;
+    type V3 = v3::Graph;
 }
 
 impl Released for Totals {
     type V1 = v1::Totals;
     type V2 = v1::Totals;
+    type V3 = v1::Totals;
 }
 
 /// Each variant's step durations.
 impl Released for Vec<Vec<Nanos>> {
     type V1 = Self;
     type V2 = Self;
+    type V3 = Self;
 }
 
-/// How a run's totals differ from the recording's. Release 0.1.0 stored none.
+/// How a run's totals differ from the recording's. Only release 0.2.0 stored any.
 impl Released for (Totals, Vec<Shift>) {
     type V1 = v2::Difference;
     type V2 = v2::Difference;
+    type V3 = v2::Difference;
 }
 
 fn all<Old: Into<New>, New>(old: Vec<Old>) -> Vec<New> {

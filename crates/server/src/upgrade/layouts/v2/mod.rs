@@ -1,8 +1,8 @@
 //! The layouts of release 0.2.0. Those that it kept from 0.1.0 are in `v1`.
 
-mod plan;
-mod results;
-mod summaries;
+pub(super) mod plan;
+pub(super) mod results;
+pub(super) mod summaries;
 
 pub(crate) use self::plan::Graph;
 pub(crate) use self::results::{Difference, Manifest, Sums};

@@ -37,13 +37,13 @@ struct GraphPlan {
 }
 
 #[derive(Deserialize)]
-struct StepGroup {
+pub(crate) struct StepGroup {
     start_up: Phase,
     steps: Vec<Step>,
 }
 
 #[derive(Deserialize)]
-struct Window {
+pub(crate) struct Window {
     end: Nanos,
     cut: bool,
     fixed: bool,

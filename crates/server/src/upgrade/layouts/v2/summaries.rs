@@ -23,7 +23,7 @@ pub(crate) struct TraceSummary {
 }
 
 #[derive(Deserialize)]
-pub(super) struct Evidence {
+pub(crate) struct Evidence {
     off_node: bool,
     parameter: Parameter,
     value: u64,
@@ -72,7 +72,7 @@ pub(crate) struct RunSummary {
 }
 
 #[derive(Deserialize)]
-struct Effort {
+pub(crate) struct Effort {
     work_ns: Nanos,
     reading_ns: Nanos,
     waiting_ns: Nanos,

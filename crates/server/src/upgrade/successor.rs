@@ -1,0 +1,70 @@
+//! Gives an earlier release's run its detail back, where this release arrives at the same timeline.
+//!
+//! Detail is always simulated again, and only the present model and graph can be. So the first
+//! question that needs it has the scenario run once more. That run is the earlier one's *successor*,
+//! and answers for it if their digests are equal.
+
+use std::sync::Arc;
+
+use ripplecast_api::{ApiError, RunId, RunRequest, RunState, Scenario};
+use ripplecast_control::{Caller, Catalogue, JobId, Run};
+
+use super::{LONGEST_WAIT, scenario};
+use crate::Server;
+use crate::run::{self, Gives, Spec};
+
+/// Of the first variant, which is the one that has detail.
+fn timeline(scenario: &Scenario) -> Option<Scenario> {
+    Some(scenario.variants().ok()?.swap_remove(0).scenario)
+}
+
+/// What a successor has to simulate. None if the run needs none.
+fn wanted(catalogue: &Catalogue, run: &Run) -> Option<Scenario> {
+    let is_former = run.state == RunState::Published && run::is_former(catalogue, run);
+    timeline(&is_former.then(|| scenario::of_published(run).ok())??)
+}
+
+fn successor<'a>(catalogue: &'a Catalogue, run: &Run, wanted: &Scenario) -> Option<&'a Arc<Run>> {
+    catalogue.runs.values().find(|it| {
+        (it.trace, it.state) == (run.trace, RunState::Published)
+            && !run::is_former(catalogue, it)
+            && Spec::of(it).is_ok_and(|spec| timeline(&spec.scenario).as_ref() == Some(wanted))
+    })
+}
+
+/// The run that answers questions about this one: a successor with its digest, or else itself.
+pub(crate) fn answering_run(catalogue: &Catalogue, run: &Run) -> RunId {
+    let digest = |run: &Run| run::summary(run).map(|summary| summary.digest);
+    let successor = wanted(catalogue, run).and_then(|wanted| successor(catalogue, run, &wanted));
+    successor.filter(|it| digest(it) == digest(run)).map_or(run.id, |it| it.id)
+}
+
+/// Has a successor made if the run lacks one, and waits for it. If this release refuses the
+/// scenario, or fails at it, the run is left with its summaries.
+pub(crate) async fn make_successor(
+    server: &Arc<Server>,
+    by: &Caller,
+    id: RunId,
+) -> Result<(), ApiError> {
+    let catalogue = server.control.catalogue();
+    let run = catalogue.run(id)?;
+    let is_missing = |wanted: &Scenario| successor(&catalogue, run, wanted).is_none();
+    let wanted = wanted(&catalogue, run).filter(|_| run::has_comparable_digest(run));
+    let Some(mut scenario) = wanted.filter(is_missing) else { return Ok(()) };
+    scenario.seed.take_if(|seed| *seed == 0);
+    let trace = catalogue.trace(run.trace)?;
+    let made = async {
+        super::catalogue_for(server, &trace.name).await?;
+        let trace = server.control.catalogue().trace(trace.id)?.clone();
+        let request = RunRequest { scenario, ..RunRequest::default() };
+        let job =
+            JobId::Run(run::submit_for(server, by.clone(), &trace, request, Gives::Figures).await?);
+        server.settled(|now| now.jobs.contains_key(&job).then_some(job)).await
+    };
+    match tokio::time::timeout(LONGEST_WAIT, made).await {
+        Ok(Err(error)) if error.is_transient() => Err(error),
+        Ok(_) => Ok(()),
+        Err(_) => Err(ApiError::unavailable(format!("{id} is being run again for this release"))
+            .cure("`ripplecast runs` shows how far that is")),
+    }
+}
