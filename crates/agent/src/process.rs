@@ -10,13 +10,13 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use ripplecast_trace::{Nanos, TraceHeader};
+use ripplecast_trace::{Nanos, RankId};
 
 use crate::clock::Clock;
 use crate::cores::{self, Cores};
 use crate::rank::{Error, Hello, Rank, records};
 use crate::source::Source;
-use crate::spool::RankFile;
+use crate::spool::Arrival;
 use crate::upload::Upload;
 use crate::wire::Ring;
 use crate::{signals, variable};
@@ -41,18 +41,18 @@ pub(crate) fn now() -> Nanos {
 
 /// Runs the agent, and never returns. The process must have no other thread yet.
 pub fn run() -> ! {
-    let Ok((ring, socket)) = detach() else {
+    let Ok((ring, socket, arrival)) = detach() else {
         warn("record-agent is started by the recorder's library; use `ripplecast record`");
         std::process::exit(2);
     };
     let source = Source::new(ring, socket).map_err(Error::from);
-    if let Err(error) = source.and_then(|mut source| serve(&mut source)) {
+    if let Err(error) = source.and_then(|mut source| serve(&mut source, &arrival)) {
         warn(&format!("a rank is not recorded: {error}"));
     }
     std::process::exit(0)
 }
 
-fn detach() -> io::Result<(&'static Ring, UnixStream)> {
+fn detach() -> io::Result<(&'static Ring, UnixStream, Arrival)> {
     use libc::{MAP_FAILED, MAP_SHARED, PROT_READ, PROT_WRITE};
     // SAFETY: the process has one thread and owns its descriptors. The mapping's size is checked,
     // it is never unmapped, and a `Ring` is valid for any bytes.
@@ -77,6 +77,8 @@ fn detach() -> io::Result<(&'static Ring, UnixStream)> {
         // The allocator asks for huge pages, and clearing one takes milliseconds.
         #[cfg(target_os = "linux")]
         let _ = rustix::thread::disable_transparent_huge_pages(true);
+        let spool = PathBuf::from(std::env::var_os(variable::SPOOL).unwrap_or_default());
+        let arrival = Arrival::at(&spool);
         match libc::fork() {
             -1 => return Err(io::Error::last_os_error()),
             0 => libc::setsid(),
@@ -84,15 +86,14 @@ fn detach() -> io::Result<(&'static Ring, UnixStream)> {
         };
         // Page faults are slow, and better had now than while the job runs.
         (0..size).step_by(4096).for_each(|at| _ = ring.cast::<u8>().add(at).read_volatile());
-        Ok((&*ring.cast::<Ring>(), UnixStream::from_raw_fd(0)))
+        Ok((&*ring.cast::<Ring>(), UnixStream::from_raw_fd(0), arrival))
     }
 }
 
-fn serve(source: &mut Source) -> Result<(), Error> {
-    let spool = PathBuf::from(std::env::var_os(variable::SPOOL).unwrap_or_default());
+fn serve(source: &mut Source, arrival: &Arrival) -> Result<(), Error> {
     let host = std::fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned();
     // While MPI starts, so that even a short job has compared its clocks.
-    let mut clock = Clock::start(&spool, &host);
+    let mut clock = Clock::start(&arrival.folder(), &host);
     let hello = loop {
         source.wait(false);
         source.take();
@@ -102,11 +103,15 @@ fn serve(source: &mut Source) -> Result<(), Error> {
             None => {}
         }
     };
-    let source_name = format!("recorded under {}", hello.mpi);
-    let header = TraceHeader { ranks: hello.ranks, source: source_name, ..TraceHeader::default() };
-    let file = RankFile::create(&spool, hello.rank, &header)?;
-    let upload = Upload::start(&file, hello.rank);
-    let mut rank = Rank::new(&hello, &host, &file);
+    // Only Open MPI is sure to have this name from its own launcher.
+    let launch = std::env::var("PMIX_NAMESPACE").ok().filter(|_| hello.mpi.starts_with("Open MPI"));
+    let seat = arrival.seat(hello.rank, hello.ranks, &hello.mpi, &launch.unwrap_or_default())?;
+    if !seat.is_first && hello.rank == RankId(0) {
+        let folder = seat.folder.display();
+        warn(&format!("the spool holds another job, so this one is only recorded in {folder}"));
+    }
+    let upload = seat.is_first.then(|| Upload::start(&seat.file, hello.rank)).flatten();
+    let mut rank = Rank::new(&hello, &host, &seat.file);
     let mut cores = Cores::new();
     let [began, mut saved, mut uploaded] = [Instant::now(); 3];
     let mut next_thread_count = UPLOAD_EVERY / 2;
@@ -150,13 +155,11 @@ fn serve(source: &mut Source) -> Result<(), Error> {
     clock.report(&mut rank.timeline.writer, true);
     rank.count_untraced_threads();
     // A rank that was cut off stays undeclared, so that only `--partial` can seal its trace.
-    let whole = rank.ended;
-    match whole {
+    match rank.ended {
         true => rank.timeline.finish()?,
         false => rank.timeline.abandon()?,
     }
-    match upload.is_some_and(Upload::finish) && whole {
-        true => Ok(file.mark_uploaded()?),
-        false => Ok(file.sync()?),
-    }
+    seat.file.sync()?;
+    upload.into_iter().for_each(Upload::finish);
+    Ok(())
 }

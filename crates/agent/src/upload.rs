@@ -1,17 +1,18 @@
 //! Follows a rank's spool file on a thread of its own, and uploads what is new.
 //!
-//! After any failure it goes on from the last frame that was acknowledged. Frames are synced before
-//! they are sent, so the cluster never holds a chunk that the spool could lose.
+//! After any failure it goes on from the last frame that the same trace acknowledged. Frames are synced
+//! before they are sent, so the cluster never holds a chunk that the spool could lose.
 
+use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::time::{Duration, Instant};
 
 use ripplecast_api::upload::{UploadLimits, Uploader};
-use ripplecast_api::{Client, ClientConfig};
+use ripplecast_api::{Client, ClientConfig, TraceId};
 use ripplecast_trace::{ChunkSink, RankId, StepChoice, TraceHeader};
 
 use crate::process::warn;
-use crate::spool::{Frame, Frames, RankFile};
+use crate::spool::{Frame, Frames, RankFile, is_mixed};
 use crate::variable;
 
 /// How long the end of the job waits for the cluster.
@@ -24,16 +25,19 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 pub struct Upload {
     /// Closing it says that the file is complete.
     wake: SyncSender<()>,
-    /// Whether the last attempt worked.
-    outcome: Receiver<bool>,
+    /// Closes after the last attempt.
+    ended: Receiver<()>,
 }
 
 struct Follower {
     client: Client,
     name: String,
     header: TraceHeader,
+    folder: PathBuf,
     frames: Frames,
     uploader: Option<Uploader>,
+    /// The trace that has acknowledged the file, and up to which byte.
+    trace: Option<TraceId>,
     acknowledged: u64,
 }
 
@@ -51,20 +55,22 @@ impl Upload {
         let client = Client::new(&config).inspect_err(|error| say(error)).ok()?;
         let (header, frames) = (file.header.clone(), Frames::open(&file.path).ok()?);
         let client = client.with_patience(END_PATIENCE / 2);
-        let follower = Follower { client, name, header, frames, uploader: None, acknowledged: 0 };
-        let ((wake, woken), (report, outcome)) = (sync_channel(1), channel());
-        std::thread::Builder::new().spawn(move || follower.run(&woken, &report, say)).ok()?;
-        Some(Self { wake, outcome })
+        let (folder, uploader, trace) = (file.path.parent()?.to_owned(), None, None);
+        let follower =
+            Follower { client, name, header, folder, frames, uploader, trace, acknowledged: 0 };
+        let ((wake, woken), (running, ended)) = (sync_channel(1), channel());
+        std::thread::Builder::new().spawn(move || follower.run(&woken, running, say)).ok()?;
+        Some(Self { wake, ended })
     }
 
     pub fn wake(&self) {
         let _ = self.wake.try_send(());
     }
 
-    /// Returns whether the whole file was acknowledged in time.
-    pub fn finish(self) -> bool {
+    /// Waits a while for the rest of the file to be acknowledged.
+    pub fn finish(self) {
         drop(self.wake);
-        self.outcome.recv_timeout(END_PATIENCE) == Ok(true)
+        let _ = self.ended.recv_timeout(END_PATIENCE);
     }
 }
 
@@ -78,7 +84,7 @@ impl Follower {
     fn run(
         mut self,
         woken: &Receiver<()>,
-        report: &Sender<bool>,
+        _running: Sender<()>,
         say: impl Fn(&dyn std::fmt::Display),
     ) {
         let mut say = Some(say);
@@ -96,7 +102,7 @@ impl Follower {
                 }
             }
         }
-        let _ = report.send(self.catch_up().is_ok());
+        let _ = self.catch_up();
     }
 
     fn catch_up(&mut self) -> Result<(), Failure> {
@@ -120,12 +126,20 @@ impl Follower {
                     let uploader = Uploader::with_limits(self.client.clone(), &self.name, limits)
                         .with_steps(chosen_steps());
                     uploader.begin(&self.header)?;
+                    let trace = uploader.info().map(|info| info.id);
+                    if std::mem::replace(&mut self.trace, trace) != trace && self.acknowledged > 0 {
+                        (self.uploader, self.acknowledged) = (Some(uploader), 0);
+                        self.frames.position = 0;
+                        continue;
+                    }
                     uploader
                 }
             };
             for frame in batch {
                 match frame {
                     Frame::Chunk(chunk) => uploader.chunk(chunk)?,
+                    // A trace whose ranks are all declared is published.
+                    Frame::Declaration(_) if is_mixed(&self.folder)? => {}
                     Frame::Declaration(declaration) => uploader.declare(declaration)?,
                     Frame::Header(_) | Frame::Uploaded => {}
                 }

@@ -20,7 +20,8 @@ pub(crate) enum Frame {
     Header(TraceHeader),
     Chunk(Chunk),
     Declaration(RankDeclaration),
-    /// Stands in for the chunks and the declaration, which a cluster has acknowledged.
+    /// Releases before 0.4 left this in place of the chunks and the declaration, once a cluster had
+    /// acknowledged them.
     Uploaded,
 }
 
@@ -50,14 +51,8 @@ pub struct RankFile {
 impl RankFile {
     pub fn create(spool: &Path, rank: RankId, header: &TraceHeader) -> io::Result<Self> {
         let path = path_of(spool, rank);
-        let file = fs::create_dir_all(spool).and_then(|()| File::create_new(&path));
-        let mut file = file.map_err(|error| match error.kind() {
-            ErrorKind::AlreadyExists => io::Error::other(format!(
-                "{} is from an earlier job, and a spool holds only one",
-                path.display()
-            )),
-            _ => io::Error::other(format!("cannot create {}: {error}", path.display())),
-        })?;
+        fs::create_dir_all(spool)?;
+        let mut file = File::create_new(&path)?;
         // Some cluster file systems have no locks. Then nobody can wait for this agent.
         let _ = file.try_lock();
         file.write_all(&[MAGIC, &Frame::Header(header.clone()).encode()].concat())?;
@@ -71,14 +66,6 @@ impl RankFile {
 
     pub(crate) fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
-    }
-
-    /// Frees the file's space, but keeps its name taken.
-    pub(crate) fn mark_uploaded(&self) -> io::Result<()> {
-        let header = Frame::Header(self.header.clone()).encode();
-        let stub = self.path.with_extension("new");
-        fs::write(&stub, [MAGIC, &header, &Frame::Uploaded.encode()].concat())?;
-        fs::rename(stub, &self.path)
     }
 }
 
@@ -114,6 +101,16 @@ impl Frames {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
             result => result.map(|()| Some(bytes)),
         }
+    }
+
+    /// Whether the file's last bytes are a frame after which a rank has no other.
+    pub fn ends_its_rank(mut self) -> bool {
+        const LONGEST_ENDING: u64 = 64;
+        let length = self.file.metadata().map_or(0, |file| file.len());
+        (length.saturating_sub(LONGEST_ENDING).max(1)..length).any(|start| {
+            self.position = start;
+            matches!(self.next_frame(), Ok(Some(Frame::Declaration(_) | Frame::Uploaded)))
+        })
     }
 
     /// None where the file ends, also within a frame.

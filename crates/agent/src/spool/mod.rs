@@ -1,9 +1,10 @@
 //! A spool: the folder in which a job's agents leave one file for each rank.
 //!
 //! Sending one is repeatable: it gives the same chunks that the agents may have uploaded already.
-//! A rank that has no file here is left to the server, which may have heard from it directly.
+//! Agents never shorten a file, since a trace can be deleted or lost after it has acknowledged them.
 
 mod file;
+mod job;
 
 use std::collections::BTreeSet;
 use std::fs::{self, TryLockError};
@@ -15,6 +16,8 @@ use ripplecast_trace::{ChunkSink, RankId, SinkError, TraceHeader, TracePart};
 
 pub use self::file::RankFile;
 pub(crate) use self::file::{Frame, Frames};
+pub(crate) use self::job::{Arrival, is_mixed};
+pub use self::job::{clear, recordings};
 
 /// How long the agent of a rank that has just been killed may take to finish.
 const AGENT_PATIENCE: Duration = Duration::from_secs(20);
@@ -29,6 +32,11 @@ pub enum SpoolError {
     Running(RankId),
     #[error("{0} is from another job than the rest of its spool; remove it")]
     Foreign(PathBuf),
+    #[error(
+        "two MPI jobs of one size started at once in {0}, and their ranks cannot be told apart; \
+         run each under a `record` of its own"
+    )]
+    Mixed(PathBuf),
     #[error(
         "rank {0} did not reach MPI_Finalize, or its recording stopped early; import the spool \
          with --partial to use the steps that are complete"
@@ -67,11 +75,18 @@ impl Spool {
     }
 
     pub fn open(folder: &Path) -> Result<Self, SpoolError> {
-        let ranks = ranks_in(folder).map_err(|error| SpoolError::Read(folder.into(), error))?;
+        let unreadable = |error| SpoolError::Read(folder.into(), error);
+        let ranks = ranks_in(folder).map_err(unreadable)?;
+        if is_mixed(folder).map_err(unreadable)? {
+            return Err(SpoolError::Mixed(folder.into()));
+        }
         for &rank in &ranks {
             let path = file::path_of(folder, rank);
             match Frames::open(&path).and_then(|mut frames| frames.next_frame()) {
                 Ok(Some(Frame::Header(header))) => {
+                    if let Some(&beyond) = ranks.range(RankId(header.ranks)..).next() {
+                        return Err(SpoolError::Foreign(file::path_of(folder, beyond)));
+                    }
                     return Ok(Self { folder: folder.into(), ranks, header });
                 }
                 Ok(_) => {}
@@ -81,8 +96,21 @@ impl Spool {
         Err(SpoolError::Empty(folder.into()))
     }
 
-    /// Gives `sink` all of `part` that a cluster has not acknowledged, and `progress` the number of
-    /// ranks done and to do. With `partial`, a rank that was cut off is sent without a declaration.
+    /// Its `source` ends in the recording's identity.
+    pub fn header(&self) -> &TraceHeader {
+        &self.header
+    }
+
+    /// Whether every rank is here and has reached its end.
+    pub fn is_whole(&self) -> bool {
+        let ends = |&rank| {
+            Frames::open(&file::path_of(&self.folder, rank)).is_ok_and(Frames::ends_its_rank)
+        };
+        self.ranks.len() == self.header.ranks as usize && self.ranks.iter().all(ends)
+    }
+
+    /// Gives `sink` all of `part`, and `progress` the number of ranks done and to do. With
+    /// `partial`, a rank that was cut off is sent without a declaration.
     pub fn send(
         &self,
         options: SendOptions,

@@ -3,6 +3,7 @@
 //! A spool is removed only once its trace is ready, and every failure says where it is.
 
 mod exports;
+mod kept;
 mod launch;
 mod options;
 mod reach;
@@ -13,17 +14,19 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
-use ripplecast_agent::spool::{SendOptions, Spool};
+use ripplecast_agent::spool::{self, SendOptions, Spool, SpoolError};
 use ripplecast_agent::variable;
+use ripplecast_api::upload::Uploader;
 use ripplecast_api::{Client, ClientConfig, ErrorKind, TraceInfo, TraceList, check_trace_name};
-use ripplecast_trace::StepChoice;
+use ripplecast_trace::{ChunkSink, StepChoice};
 
+use self::kept::Kept;
 use self::launch::quoted;
 pub use self::signals::JobFailed;
 use super::restep::StepFlags;
-use super::upload::{show_diagnosed, upload};
+use super::upload::{follow, show_diagnosed, upload};
 use crate::output::{self, Output, note};
 use crate::session::Session;
 use crate::{embedded, files};
@@ -83,7 +86,8 @@ impl Record {
             command.stdout(std::io::stderr());
         }
         note(format!("Recording {name} through {}", spool.display()));
-        let status = launch::run(command, &spool).inspect_err(|_| self.remove_spool(&spool))?;
+        let status =
+            launch::run(command, &spool).inspect_err(|_| self.remove_spool(&spool, &[]))?;
         match self.conclude(&spool, status, output) {
             concluded if status.success() => concluded,
             Err(error) => Err(error.context(JobFailed(status))),
@@ -106,8 +110,9 @@ impl Record {
         }
     }
 
-    fn remove_spool(&self, spool: &Path) {
-        if self.spool.is_none() {
+    /// Removes a default spool that is seen to hold no recording but those `imported`.
+    fn remove_spool(&self, spool: &Path, imported: &[PathBuf]) {
+        if self.spool.is_none() && spool::recordings(spool).is_ok_and(|held| held == imported) {
             let _ = std::fs::remove_dir_all(spool);
         }
     }
@@ -115,8 +120,12 @@ impl Record {
     /// Makes a trace of what the job has left, or says how to.
     fn conclude(&self, spool: &Path, status: ExitStatus, output: Output) -> anyhow::Result<()> {
         let name = &self.name;
-        if !Spool::is_at(spool) {
-            self.remove_spool(spool);
+        let recordings = match spool::recordings(spool) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
+            found => found.map_err(|error| SpoolError::Read(spool.into(), error))?,
+        };
+        if recordings.is_empty() {
+            self.remove_spool(spool, &[]);
             ensure!(status.success(), "no rank had been recorded by then");
             bail!(
                 "no rank was recorded. The program must call MPI_Init from a shared Open MPI or \
@@ -125,31 +134,58 @@ impl Record {
                 spool.display()
             );
         }
-        let partial = if status.success() { "" } else { " --partial" };
+        for folder in &recordings {
+            if let Err(error @ SpoolError::Mixed(_)) = Spool::open(folder) {
+                return Err(error.into());
+            }
+        }
         let steps = self
             .chosen_steps()
             .map(|(_, flag, value)| format!(" --step-{flag} {}", quoted(value.as_ref())));
-        let steps = steps.unwrap_or_default();
-        let later =
-            format!("ripplecast import {} --name {name}{steps}{partial}", quoted(spool.as_ref()));
+        let kept = Kept { name, steps: steps.unwrap_or_default(), client: None };
         if self.offline {
+            let later = kept.command(&recordings);
             let reply = serde_json::json!({ "trace": name, "spool": spool });
-            output.show(&reply, |text, _| text.line(format!("Import it with `{later}`.")))?;
-        } else {
-            let options = SendOptions { partial: self.partial, ..SendOptions::default() };
-            let imported = Session::open().and_then(|session| {
-                Ok((
-                    import_spool(&session.client, spool, name, options, self.steps.choice())?,
-                    session,
-                ))
-            });
-            let (trace, session) = imported.inspect_err(|_| {
-                note(format!("The job ended ({status}), and its recording is kept: {later}"));
-            })?;
-            self.remove_spool(spool);
-            show_diagnosed(&session, &trace, output)?;
+            return output.show(&reply, |text, _| text.line(format!("Import it with `{later}`.")));
         }
-        Ok(())
+        let say_kept = |kept: Kept| {
+            let later = kept.command(&recordings);
+            note(format!("The job ended ({status}), and its recording is kept: {later}"));
+        };
+        let session = match Session::open() {
+            Ok(session) => session,
+            Err(error) => {
+                say_kept(kept);
+                return Err(error);
+            }
+        };
+        let imported = match &recordings[..] {
+            [only] => self.import(&session.client, only),
+            all => Err(anyhow!("the command ran {} MPI jobs, and a trace holds one", all.len())),
+        };
+        let client = session.client.clone().with_patience(START_PATIENCE);
+        let trace = imported.inspect_err(|_| say_kept(Kept { client: Some(&client), ..kept }))?;
+        self.remove_spool(spool, &recordings);
+        show_diagnosed(&session, &trace, output)
+    }
+
+    /// Sends the spool, unless its ranks' own uploads have made the whole trace.
+    fn import(&self, client: &Client, folder: &Path) -> anyhow::Result<TraceInfo> {
+        let spool = Spool::open(folder).context("the spool cannot be imported")?;
+        let is_begun = match client.trace(&self.name) {
+            Err(error) if error.kind != ErrorKind::NotFound => return Err(error.into()),
+            found => found.is_ok(),
+        };
+        let uploader = Uploader::new(client.clone(), &self.name).with_steps(self.steps.choice());
+        if is_begun && uploader.begin(spool.header()).is_ok() && uploader.finish_part()? {
+            let trace = follow(client, &self.name)?;
+            let is_whole = trace.summary.as_ref().is_some_and(|summary| summary.partial.is_none());
+            if is_whole && trace.source == spool.header().source {
+                return Ok(trace);
+            }
+        }
+        let options = SendOptions { partial: self.partial, ..SendOptions::default() };
+        import_spool(client, folder, &self.name, options, self.steps.choice())
     }
 
     fn new_spool(&self) -> anyhow::Result<PathBuf> {
@@ -163,12 +199,13 @@ impl Record {
         };
         files::create_private_dir(&spool)?;
         ensure!(
-            !Spool::is_at(&spool),
+            spool::recordings(&spool)
+                .map_err(|error| SpoolError::Read(spool.clone(), error))?
+                .is_empty(),
             "{} already holds a recording; import and remove it, or give another --spool",
             spool.display()
         );
-        // A job that failed within MPI_Init leaves these, and they are no use to the next.
-        let _ = std::fs::remove_dir_all(spool.join(ripplecast_agent::CLOCKS_FOLDER));
+        spool::clear(&spool);
         Ok(spool)
     }
 }
@@ -207,7 +244,7 @@ fn is_in_home(name: &str) -> anyhow::Result<bool> {
     Ok(list.traces.iter().any(|trace| trace.trace == name))
 }
 
-/// Sends what the job's ranks could not, and waits for the as-recorded run.
+/// Sends a spool's first job, and waits for the as-recorded run.
 pub fn import_spool(
     client: &Client,
     path: &Path,
@@ -216,6 +253,9 @@ pub fn import_spool(
     steps: Option<StepChoice>,
 ) -> anyhow::Result<TraceInfo> {
     let spool = Spool::open(path).context("the spool cannot be imported")?;
+    for later in spool::recordings(path).unwrap_or_default().iter().skip(1) {
+        note(format!("{} holds another job, to be imported by itself.", later.display()));
+    }
     upload(client, name, options.part, steps, |sink, meter| {
         Ok(spool.send(options, sink, &|done, total| meter.set("sending ranks", done, total))?)
     })

@@ -3,6 +3,7 @@
 mod calls;
 mod complete;
 mod jobs;
+mod kept;
 mod recorded;
 mod safety;
 mod signals;

@@ -1,5 +1,5 @@
-/* steps STEPS [stall|die|flood]: a ring with a barrier each step. In step 8, rank 1 sleeps for
- * 300 ms, or is killed, or makes more calls than the recorder's ring holds. */
+/* steps STEPS [stall|die|flood|pause]: a ring with a barrier each step. In step 8, rank 1 sleeps for
+ * 300 ms, or is killed, or makes more calls than the recorder's ring holds, or waits for a file. */
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
@@ -23,6 +23,7 @@ int main(int argc, char **argv) {
         const char *fate = step == 8 && rank == 1 && argc > 2 ? argv[2] : "";
         usleep(strcmp(fate, "stall") ? 2000 : 302000);
         if (!strcmp(fate, "die")) raise(SIGKILL);
+        while (!strcmp(fate, "pause") && access("go-on", F_OK)) usleep(10000);
         for (int i = 0; !strcmp(fate, "flood") && i < 300000; i++)
             MPI_Send(&i, 1, MPI_INT, MPI_PROC_NULL, 0, MPI_COMM_WORLD);
         if (pass_on(rank, ranks) != (rank + ranks - 1) % ranks) abort();

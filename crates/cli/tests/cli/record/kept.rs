@@ -1,0 +1,112 @@
+//! A trace holds one recording, and a recording that is called kept can be imported whole.
+
+use std::process::{Child, Stdio};
+
+use serde_json::Value;
+
+use super::{MPIS, build, launcher, script};
+use crate::support::{Site, eventually, int};
+
+fn start(site: &Site, line: &str) -> Child {
+    site.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+/// Runs the commands that `record` gave for what it kept.
+fn import_kept(site: &Site, said: &str) -> Vec<Value> {
+    let line = said.lines().find_map(|line| line.split_once("is kept: ")).expect(said).1;
+    line.split("; ").map(|it| site.json(it.strip_prefix("ripplecast ").unwrap())).collect()
+}
+
+fn sizes(traces: &[Value]) -> Vec<(i64, i64)> {
+    assert!(traces.iter().all(|trace| trace["partial"].is_null()));
+    traces.iter().map(|trace| (int(&trace["ranks"]), int(&trace["steps"]))).collect()
+}
+
+#[test]
+fn of_two_jobs_with_one_name_one_gets_it_and_the_other_is_kept() {
+    let site = Site::cluster(2);
+    if !build(&site, "mpich", "steps") {
+        return;
+    }
+    // Neither starts before both have found the name free.
+    let both = "touch ready-$1; until [ -e ready-11 -a -e ready-12 ]; do sleep 0.01; done";
+    script(&site, "job", &format!("{both}; mpirun.mpich -n 2 ./steps $1"));
+    let jobs = [11, 12].map(|steps| start(&site, &format!("record --name t -- ./job {steps}")));
+    let ended = jobs.map(|job| job.wait_with_output().unwrap());
+    let refused = Vec::from_iter(ended.iter().filter(|it| !it.status.success()));
+    assert_eq!(refused.len(), 1);
+    let mut traces = import_kept(&site, &String::from_utf8_lossy(&refused[0].stderr));
+    traces.push(site.json("traces t"));
+    traces.sort_by_key(|trace| int(&trace["steps"]));
+    assert_eq!(sizes(&traces), [(2, 11), (2, 12)]);
+}
+
+#[test]
+fn parts_of_two_spools_make_no_trace_and_an_import_can_be_repeated() {
+    let site = Site::embedded();
+    if !build(&site, "mpich", "steps") {
+        return;
+    }
+    for spool in ["a", "b"] {
+        let job = "mpirun.mpich -n 2 ./steps 9";
+        site.text(&format!("record --name t --offline --spool {spool} -- {job}"));
+    }
+    site.text("import a --name t --part 0/2");
+    assert!(site.error("import b --name t --part 1/2").contains("another trace is named"));
+    let traces = ["import a --name t --part 1/2", "import a --name t"].map(|it| site.json(it));
+    assert_eq!(sizes(&traces), [(2, 9); 2]);
+    assert_eq!(traces[0]["id"], traces[1]["id"]);
+    std::fs::copy(site.path("b/rank-1.spool"), site.path("a/rank-1.spool")).unwrap();
+    assert!(site.error("import a --name u").contains("from another job"));
+}
+
+#[test]
+fn each_job_of_a_script_is_kept() {
+    for (mpi, site) in MPIS.into_iter().zip([Site::embedded(), Site::cluster(2)]) {
+        if !build(&site, mpi, "steps") {
+            continue;
+        }
+        let jobs = [(1, 9), (3, 10), (3, 11)];
+        let lines = jobs.map(|(ranks, steps)| format!("{} ./steps {steps}", launcher(mpi, ranks)));
+        script(&site, "job", &lines.join("\n"));
+        let said = site.error("record --name t -- ./job");
+        assert_eq!(sizes(&import_kept(&site, &said)), [(1, 9), (3, 10), (3, 11)]);
+    }
+}
+
+#[test]
+fn a_trace_that_is_deleted_under_its_job_takes_nothing_from_the_spool() {
+    let site = Site::cluster(2);
+    if !build(&site, "mpich", "steps") {
+        return;
+    }
+    let job = start(&site, "record --name t --spool s -- mpirun.mpich -n 2 ./steps 2000 pause");
+    eventually("a chunk is acknowledged", || {
+        let Ok(trace) = site.client().trace("t") else { return false };
+        let path = format!("/v1/uploads/{}/chunks/0/0", trace.id);
+        site.client().download(&path, &(), &mut Vec::new()).is_ok()
+    });
+    site.text("delete t");
+    std::fs::write(site.path("go-on"), []).unwrap();
+    let ended = job.wait_with_output().unwrap();
+    assert!(ended.status.success(), "{}", String::from_utf8_lossy(&ended.stderr));
+    let live = site.json("traces t");
+    site.text("delete t");
+    assert_eq!(sizes(&[live, site.json("import s --name again")]), [(2, 2000); 2]);
+}
+
+#[test]
+fn the_kept_steps_of_a_killed_job_export_in_every_format() {
+    let site = Site::embedded();
+    if !build(&site, "mpich", "steps") {
+        return;
+    }
+    let record = "record --name t -- mpirun.mpich -n 2 ./steps 12 die";
+    let said = site.command(record).output().unwrap().stderr;
+    import_kept(&site, &String::from_utf8_lossy(&said));
+    for format in ["csv", "parquet", "json", "goal"] {
+        site.text(&format!("export t --output t.{format}"));
+    }
+    let table = std::fs::read_to_string(site.path("t.csv")).unwrap();
+    assert_eq!(table.lines().filter(|row| row.contains(",barrier,")).count(), 2 * 7);
+}

@@ -1,0 +1,24 @@
+# Two jobs made one trace
+
+**Found by** a tester of the recorder (a model) that had not written the code.
+
+**How it showed.** Two `record --name ocean` that started together published one trace with a rank of each, and
+neither spool could be imported. `record -- sh -c 'mpirun -n 1 prep && mpirun -n 4 model'` published the
+preparation, exited with 0 and removed the model's ranks.
+
+**Cause.** A header held only the number of ranks and MPI's name, so any two such jobs joined one upload. A spool was
+read only up to the first header's count of ranks, and a rank whose file was taken was dropped.
+
+**Fix.** A job's first agent claims a folder and draws an identity, which goes in the header's `source`. Servers and
+`import` already compare headers, so no stored format changes, and no digest holds it. A later job claims `job-2` inside
+the spool. An agent looks at the claims before its rank enters `MPI_Init`, so it does not fill a gap in a job that has ended.
+`record` prints an `import` for each recording that it keeps, with a free name and with `--partial` where that is needed.
+
+**Not taken.** An identity in the environment would miss the hosts of a script that lists its variables by hand, and is the
+same for all jobs of one command. The ranks could agree on one by a message, but that hangs a job with unrecorded ranks. So two jobs of one
+size that start together in one spool are told apart only by Open MPI's own name for a job. Otherwise both are refused.
+
+**Tests.** `record::kept` in `crates/cli`, whose first three fail on 0.3.0, and `spool::job::tests` in `crates/agent`.
+
+**Cost.** A command with several MPI jobs now exits with 1. Hosts that did not share the spool, which the manual
+already required, no longer upload into one trace.
