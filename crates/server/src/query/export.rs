@@ -162,13 +162,18 @@ impl Export<'_> {
         groups
     }
 
-    /// The chunk that holds an event, and its number. Chunks are about equally long.
+    /// The chunk that holds an event, and its number. Chunks are about equally long. The count that
+    /// the rank declared is only a hint, since nothing checks it and a rank that was cut off has none.
     async fn seek(&self, rank: RankId, event: u64) -> Result<(u32, ChunkBody), ApiError> {
         let manifest = self.trace.rank(rank).await?;
         let (mut numbers, mut events) = (0..manifest.chunks.len() as u32, 0..manifest.events);
-        while !numbers.is_empty() && events.contains(&event) {
-            let into = u128::from(event - events.start) * numbers.len() as u128;
-            let number = numbers.start + (into / u128::from(events.end - events.start)) as u32;
+        while !numbers.is_empty() && events.start <= event {
+            let (into, span) = match events.contains(&event) {
+                true => (event - events.start, events.end - events.start),
+                false => (1, 2),
+            };
+            let ahead = u128::from(into) * numbers.len() as u128 / u128::from(span);
+            let number = numbers.start + ahead as u32;
             let Some(chunk) = self.trace.read(rank, number..number + 1).await?.pop() else { break };
             let body = ChunkBody::decode(&chunk.bytes).map_err(ApiError::internal)?;
             let end = body.first_event + body.len() as u64;
