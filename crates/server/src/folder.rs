@@ -1,7 +1,6 @@
 //! A server's data folder: who may use it, and whether what is in it belongs together.
 //!
-//! A folder that holds data never starts an empty catalogue, since that would hide the data and
-//! then give its ids to other traces.
+//! A folder that holds data never starts an empty catalogue, since that would hide the data.
 
 use std::fmt::Display;
 use std::fs::{self, File, Permissions, TryLockError};
@@ -43,6 +42,10 @@ fn unusable(path: &Path, error: &io::Error) -> ApiError {
         _ if is_full(error) => ApiError::new(ErrorKind::Full, cause).cure("make room there"),
         _ => ApiError::invalid(cause),
     }
+}
+
+fn owner_of(file: &str) -> Option<Owner> {
+    Some(Owner::of_file(file, file.split_once('.')?.1)?.0)
 }
 
 impl Folder {
@@ -106,19 +109,23 @@ impl Folder {
                 None => settings.founding = Founding::Never,
             }
         }
+        if !identity.has_cluster() && !settings.join.is_empty() {
+            let files = [self.packs.list()?, self.cache.list()?].concat();
+            if files.iter().filter_map(|name| owner_of(name)).any(|owner| !owner.is_tagged()) {
+                return Err(io::Error::other(format!(
+                    "{STORE}/ holds data of an earlier release, and without {CONTROL}/ nothing \
+                     says which cluster that is from"
+                )));
+            }
+        }
         settings.profile.id = identity.id;
         Ok(identity)
     }
 
     /// Refuses a catalogue that is older than the packs. Only one without peers can stay so.
     pub fn check_catalogue(&self, catalogue: &Catalogue) -> Result<(), ApiError> {
-        let (trace, run) = catalogue.last_ids();
         let mut strays = self.packs.list().map_err(|error| unusable(&self.path, &error))?;
-        strays.retain(|name| match Owner::of_file(name, "pack") {
-            Some((Owner::Trace(id), _)) => id > trace.0,
-            Some((Owner::Run(id), _)) => id > run.0,
-            None => false,
-        });
+        strays.retain(|name| owner_of(name).is_some_and(|owner| !catalogue.has_issued(owner)));
         if strays.is_empty() {
             return Ok(());
         }

@@ -12,21 +12,53 @@ pub enum Owner {
     Run(u64),
 }
 
+/// A file's number is followed by this many digits of its owner's tag, if that has one.
+const TAG_DIGITS: usize = 10;
+
 impl Owner {
-    pub(crate) fn file_name(self, number: u32, extension: &str) -> String {
-        match self {
-            Self::Trace(id) => format!("trace-{id}-{number:06}.{extension}"),
-            Self::Run(id) => format!("run-{id}-{number:06}.{extension}"),
-        }
+    /// An id is a number with a random tag in these low bits, or from earlier releases only a number.
+    /// The first eight million stay exact in JSON.
+    pub const TAG_BITS: u32 = 30;
+
+    pub fn join_id(number: u64, tag: u32) -> u64 {
+        if tag == 0 { number } else { number << Self::TAG_BITS | u64::from(tag) }
+    }
+
+    pub fn id(self) -> u64 {
+        let (Self::Trace(id) | Self::Run(id)) = self;
+        id
+    }
+
+    pub fn is_tagged(self) -> bool {
+        self.id() >> Self::TAG_BITS > 0
+    }
+
+    /// Its place among its cluster's traces or runs.
+    pub fn number(self) -> u64 {
+        if self.is_tagged() { self.id() >> Self::TAG_BITS } else { self.id() }
+    }
+
+    pub(crate) fn file_name(self, file: u32, extension: &str) -> String {
+        let kind = if matches!(self, Self::Trace(_)) { "trace" } else { "run" };
+        let tag = match self.is_tagged() {
+            true => format!("{:0TAG_DIGITS$}", self.id() % (1 << Self::TAG_BITS)),
+            false => String::new(),
+        };
+        format!("{kind}-{}-{file:06}{tag}.{extension}", self.number())
     }
 
     pub fn of_file(name: &str, extension: &str) -> Option<(Self, u32)> {
         let (kind, rest) = name.strip_suffix(extension)?.strip_suffix('.')?.split_once('-')?;
-        let (id, number) = rest.split_once('-')?;
-        let (id, number) = (id.parse().ok()?, number.parse().ok()?);
+        let (number, digits) = rest.split_once('-')?;
+        let (file, tag) = match digits.len() {
+            ..=TAG_DIGITS => (digits, "0"),
+            length => digits.split_at_checked(length - TAG_DIGITS)?,
+        };
+        let (id, file) =
+            (Self::join_id(number.parse().ok()?, tag.parse().ok()?), file.parse().ok()?);
         match kind {
-            "trace" => Some((Self::Trace(id), number)),
-            "run" => Some((Self::Run(id), number)),
+            "trace" => Some((Self::Trace(id), file)),
+            "run" => Some((Self::Run(id), file)),
             _ => None,
         }
     }
@@ -36,7 +68,7 @@ impl fmt::Display for Owner {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Trace(id) => write!(f, "trace {id}"),
-            Self::Run(id) => write!(f, "run {id}"),
+            Self::Run(_) => write!(f, "run {}", self.number()),
         }
     }
 }

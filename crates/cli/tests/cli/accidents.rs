@@ -8,12 +8,12 @@ use crate::support::{Site, eventually};
 const GENERATE: &str =
     "generate ocean --name t --ranks 16 --steps 12 --stall rank=7,step=8,for=300ms";
 
-fn files(folder: &Path) -> Vec<PathBuf> {
+pub fn files(folder: &Path) -> Vec<PathBuf> {
     let entries = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
     entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
@@ -82,7 +82,7 @@ fn tiles_that_cannot_be_made_again_fail_at_once_and_a_new_import_mends_the_trace
     let site = Site::embedded();
     site.json(GENERATE);
     std::fs::remove_dir_all(site.path("home/data/store/cache")).unwrap();
-    let pack = site.path("home/data/store/packs/trace-1-000000.pack");
+    let pack = files(&site.path("home/data/store/packs")).into_iter().min().unwrap();
     let mut bytes = std::fs::read(&pack).unwrap();
     // The chunks come first, after a directory of about 50 bytes a rank.
     bytes[2000] ^= 4;

@@ -101,7 +101,8 @@ fn a_build_during_which_servers_keep_dying_over_their_memory_fails_with_that_cau
     assert!(error.contains("keeps killing servers"), "{error}");
     // The upload's seal may come again this late, if a kill lost its reply.
     let (client, resent) = (site.client(), json!({ "keep_failure": true }));
-    assert_eq!(client.post::<Value>("/v1/uploads/1/seal", &resent).unwrap()["sealed"], true);
+    let seal = format!("/v1/uploads/{}/seal", site.json("traces")["traces"][0]["id"]);
+    assert_eq!(client.post::<Value>(&seal, &resent).unwrap()["sealed"], true);
     assert_eq!(site.json("traces")["traces"][0]["state"], "failed");
 
     let _servers = serve(&mut site, "1GiB", &addresses(servers));

@@ -15,6 +15,7 @@ mod questions;
 mod real_traces;
 mod record;
 mod relay;
+mod restores;
 mod runs;
 mod steps;
 mod support;

@@ -249,9 +249,9 @@ impl Catalogue {
         if self.rules >= super::Rules::V3 {
             self.renew_copysets();
         }
-        self.last_trace.0 += 1;
+        let id = self.next_trace_id();
         let trace = Trace {
-            id: self.last_trace,
+            id,
             name,
             owner: by.user,
             header,
@@ -266,10 +266,10 @@ impl Catalogue {
             build_attempts: 0,
             former: Vec::new(),
             steps: None,
-            chunks_of: self.last_trace,
+            chunks_of: id,
         };
         self.traces.insert(trace.id, Arc::new(trace));
-        Ok(self.last_trace)
+        Ok(id)
     }
 
     /// Keeps their keys, since a paused server may pass on a submit long after it was retried.
@@ -339,8 +339,7 @@ impl Catalogue {
         submission: Submission,
         unix_ms: u64,
     ) -> RunId {
-        self.last_run.0 += 1;
-        let id = self.last_run;
+        let id = self.next_run_id();
         self.enqueue(JobId::Run(id), trace, owner.clone(), submission.needs);
         let run = Run {
             id,

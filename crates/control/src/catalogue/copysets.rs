@@ -35,9 +35,10 @@ impl Catalogue {
         }
         let traces = self.traces.values().flat_map(|trace| [trace.id, trace.chunks_of]);
         let owners = traces.map(|id| Owner::Trace(id.0));
-        let owners = owners.chain(self.runs.keys().map(|id| Owner::Run(id.0)));
+        let owners = owners.chain(self.runs.keys().map(|&id| self.run_owner(id)));
         let used: BTreeSet<_> = owners.filter_map(|owner| Era::of(owner, &self.eras)).collect();
-        let new = Era { last_trace: self.last_trace.0, last_run: self.last_run.0, sets };
+        let last_run = self.run_owner(self.last_run).id();
+        let new = Era { last_trace: self.last_trace.0, last_run, sets };
         self.eras = used.into_iter().map(|index| self.eras[index].clone()).chain([new]).collect();
         self.members_version = self.version;
     }

@@ -9,6 +9,7 @@ mod caller;
 mod command;
 mod copysets;
 mod crashes;
+mod ids;
 mod late;
 mod machines;
 mod members;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_common::{ApiError, RunId, RunState, TraceId, TraceState};
-use ripplecast_store::Era;
+use ripplecast_store::{Era, Owner};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
@@ -247,6 +248,10 @@ pub struct Catalogue {
     pub retired: BTreeMap<ServerId, u64>,
     last_trace: TraceId,
     last_run: RunId,
+    trace_tags: ids::Tags,
+    run_tags: ids::Tags,
+    /// That of the leader which made the latest change.
+    tag: u32,
     /// The version at which each user last had a job started.
     turns: BTreeMap<String, u64>,
     /// Hashes of the latest deleted runs' owners and keys, oldest first.
@@ -313,14 +318,9 @@ impl Catalogue {
         self.jobs.contains_key(&job).then_some(job)
     }
 
-    /// The highest ids given out so far.
-    pub fn last_ids(&self) -> (TraceId, RunId) {
-        (self.last_trace, self.last_run)
-    }
-
     /// True only for a trace that existed and is gone for good, however far this copy lags.
     pub fn trace_is_deleted(&self, id: TraceId) -> bool {
-        id <= self.last_trace && !self.traces.contains_key(&id)
+        self.has_issued(Owner::Trace(id.0)) && !self.traces.contains_key(&id)
     }
 
     /// True only for a run that existed and is gone for good, however far this copy lags.

@@ -22,8 +22,9 @@ fn too_new(version: u8) -> io::Error {
 }
 
 impl Change {
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        records::encode(&(self, VERSION))
+    /// The ids that it gives out get this `tag`.
+    pub(crate) fn encode(&self, tag: u32) -> Vec<u8> {
+        records::encode(&(self, VERSION, tag))
     }
 }
 
@@ -36,7 +37,10 @@ impl Catalogue {
                 self.rules = self.rules.max(if *version == 2 { Rules::V2 } else { Rules::V3 });
                 Ok(self.apply_by_present_rules(&change))
             }
-            (change, [VERSION]) => Ok(self.apply(&change)),
+            (change, [VERSION, tag @ ..]) => {
+                self.tag = records::decode(tag)?;
+                Ok(self.apply(&change))
+            }
             (_, [version, ..]) => Err(too_new(*version)),
         }
     }
@@ -87,7 +91,11 @@ mod tests {
             let mut catalogue = Catalogue::default();
             for command in commands.clone() {
                 let change = Change { unix_ms: 0, command };
-                catalogue.replay(&records::encode(&(change, version))).unwrap().ok();
+                let encoded = match version {
+                    VERSION => change.encode(0),
+                    _ => records::encode(&(change, version)),
+                };
+                catalogue.replay(&encoded).unwrap().ok();
             }
             assert_eq!(catalogue.runs[&RunId(2)].state, state);
         }

@@ -11,7 +11,9 @@ use std::sync::Arc;
 use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use ripplecast_common::ApiError;
+use ripplecast_net::memory::Dice;
 use ripplecast_net::{Lane, Request};
+use ripplecast_store::Owner;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +67,9 @@ async fn commit(
     if let Command::Join { profile, .. } | Command::JoinOn { profile, .. } = &command {
         node.net.set_address(profile.id, &profile.address);
     }
-    let change = Change { unix_ms: node.unix_ms(), command }.encode().into();
+    let term = raft.server_metrics().borrow_watched().vote.leader_id.term;
+    let tag = 1 + Dice::new(node.settings.profile.boot ^ term).below((1 << Owner::TAG_BITS) - 1);
+    let change = Change { unix_ms: node.unix_ms(), command }.encode(tag as u32).into();
     Some(raft.client_write(Proposal { id, change }).await.ok()?.data)
 }
 

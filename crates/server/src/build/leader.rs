@@ -55,7 +55,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let trace = find_trace(&server, attempt.job.trace, |trace| !trace.seal.is_empty()).await?;
     room::check(&server, Input::least_bytes(trace.header.ranks)).map_err(api_error)?;
     let sealed = server.open_trace(&trace).await?;
-    let input = input(&sealed, &trace).await?;
+    let (input, seal) = (input(&sealed, &trace).await?, *sealed.seal());
     let mut input =
         Input { accepted: upgrade::accepted(&server.control.catalogue(), &trace), ..input };
     input.tuning.window_events =
@@ -101,7 +101,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         hashes: built.hashes,
     };
     let basis = graph.sliced.basis;
-    let graph = save(&server, trace, Arc::new(graph)).await?;
+    let graph = save(&server, seal, trace, Arc::new(graph)).await?;
     tell(basis);
     Ok(Finished { result: encode(&Published { summary, graph }), then })
 }
@@ -260,7 +260,9 @@ impl Workers for Leader {
         recipe: &Arc<Recipe>,
     ) -> Result<(Vec<Range<u32>>, Partners), BuildError> {
         self.window_builders(recipe, self.servers())?;
-        let saved = save(&self.server, self.trace, recipe.clone()).await.map_err(build_error)?;
+        let saved = save(&self.server, *self.sealed.seal(), self.trace, recipe.clone())
+            .await
+            .map_err(build_error)?;
         let (basis, began) = (Basis { trace: self.trace, recipe: saved }, Instant::now());
         let (mut reading, seats) = self.read(Inputs::Slice { basis, recipe: recipe.clone() })?;
         self.run("numbering messages", (seats, &self.servers()), &mut reading, &[]).await?;

@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use ripplecast_api::{ApiError, ErrorKind, TraceId, TraceSummary};
 use ripplecast_control::{JobKind, Trace};
 use ripplecast_graph::{BuildError, Seam};
-use ripplecast_store::{BlobRef, Owner};
+use ripplecast_store::{BlobRef, Owner, Seal};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::ChunkHash;
 use serde::de::DeserializeOwned;
@@ -224,11 +224,19 @@ where
 }
 
 /// Makes `value` durable, and spares this server from reading it back.
-async fn save<T>(server: &Server, trace: TraceId, value: Arc<T>) -> Result<BlobRef, ApiError>
+///
+/// Its name follows from the seal too. Tiles are cached under their recipe's name, and a trace that
+/// was open in a backup can be sealed a second time, with other chunks.
+async fn save<T>(
+    server: &Server,
+    seal: Seal,
+    trace: TraceId,
+    value: Arc<T>,
+) -> Result<BlobRef, ApiError>
 where
     T: Serialize + Send + Sync + 'static,
 {
-    let (bytes, value) = blocking(move || (encode(&value), value)).await;
+    let (bytes, value) = blocking(move || (encode(&(&value, seal.root.hash)), value)).await;
     let blob = server.store.put(Owner::Trace(trace.0), bytes).await?;
     remembered(server, blob).set(value).ok();
     Ok(blob)

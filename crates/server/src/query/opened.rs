@@ -38,8 +38,9 @@ impl Opened {
         let catalogue = server.control.catalogue();
         let id = upgrade::answering_run(&catalogue, catalogue.run(asked)?);
         let trace = catalogue.trace(catalogue.run(id)?.trace)?.clone();
-        let pins = [Owner::Run(id.0), Owner::Trace(trace.id.0), Owner::Trace(trace.chunks_of.0)]
-            .map(|owner| server.store.pin(owner));
+        let pins =
+            [catalogue.run_owner(id), Owner::Trace(trace.id.0), Owner::Trace(trace.chunks_of.0)]
+                .map(|owner| server.store.pin(owner));
         let (run, desk) = (run::open(server, id).await?, Desk::of(server));
         let Ok(summary) = desk.summaries.get(&id, || {
             let plan = &run.graph.plan;

@@ -46,8 +46,11 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     if let Some(base) = recorded.filter(|&base| base != run.id) {
         check_published(catalogue.run(base)?)?;
     }
-    let owner =
-        if recorded == Some(run.id) { Owner::Trace(run.trace.0) } else { Owner::Run(run.id.0) };
+    let owner = if recorded == Some(run.id) {
+        Owner::Trace(run.trace.0)
+    } else {
+        catalogue.run_owner(run.id)
+    };
     let base = recorded.and_then(|id| super::record::summary(catalogue.runs.get(&id)?));
     let is_recorded = recorded == Some(run.id);
     let recorded = resume::recorded(&server, recorded, &spec, &passes).await;

@@ -30,6 +30,10 @@ pub fn upload(server: &Server, trace: &MemoryTrace) {
     });
 }
 
+pub async fn trace_id(server: &Server) -> TraceId {
+    server.control.read().await.unwrap().trace_named("t").unwrap().id
+}
+
 pub async fn ended(server: &Server) -> Arc<Trace> {
     let has_ended =
         |trace: &&Arc<Trace>| matches!(trace.state, TraceState::Ready | TraceState::Failed);
@@ -60,13 +64,13 @@ async fn lost_tiles_come_from_a_copy_or_are_rebuilt_to_the_same_bytes() {
     let (servers, expected) = (cluster(folder.path(), 4).await, build_in_memory(&trace).unwrap());
     upload(&servers[0], &trace);
     assert_serves(&servers[1], &expected).await;
-    let graph = build::graph(&servers[0], TraceId(1)).await.unwrap();
+    let graph = build::graph(&servers[0], trace_id(&servers[0]).await).await.unwrap();
     let cells = &graph.placement.rows[0].cells;
     assert!(cells.len() == 4 && cells.iter().all(|cell| cell.holders.len() == 2));
 
     servers[3].stop().await;
     assert_serves(&servers[0], &expected).await;
-    servers.iter().for_each(|server| server.store.cache().free(Owner::Trace(1)));
+    servers.iter().for_each(|server| server.store.cache().free(Owner::Trace(graph.trace.0)));
     tokio::join!(assert_serves(&servers[1], &expected), assert_serves(&servers[2], &expected));
     futures::future::join_all(servers[..3].iter().map(|server| server.stop())).await;
 }
@@ -81,7 +85,7 @@ async fn a_server_that_dies_in_mid_build_costs_only_time() {
         let watcher = servers[0].clone();
         watcher.control.until(|catalogue| (catalogue.voters.len() >= 3).then_some(())).await;
         upload(&watcher, &trace);
-        let job = JobId::Build(TraceId(1));
+        let job = JobId::Build(trace_id(&watcher).await);
         let catalogue = watcher.control.read().await.unwrap();
         let leader = catalogue.jobs.get(&job).and_then(|job| job.leader).expect("it is building");
         let doing = || async { watcher.progress(job).await.expect("it is still building").doing };
@@ -194,8 +198,8 @@ async fn slices_that_were_made_for_lost_tiles_go_once_they_are_idle() {
     upload(&server, &Spec::new(Pattern::Ocean, 16, 2, 9).in_memory());
     ended(&server).await;
     server.control.until(|catalogue| catalogue.jobs.is_empty().then_some(())).await;
-    let graph = build::graph(&server, TraceId(1)).await.unwrap();
-    server.store.cache().free(Owner::Trace(1));
+    let graph = build::graph(&server, trace_id(&server).await).await.unwrap();
+    server.store.cache().free(Owner::Trace(graph.trace.0));
     let read = Read { window: WindowId(0), shards: 0..1, part: Part::Detail };
     let tiles = graph.fetch(&server, &read).await.unwrap();
     let first_bin = format!(".{}.cache", u32::from_be_bytes(*b"slc\0"));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use ripplecast_api::upload::{MAX_BATCH_BYTES, UploadLimits, Uploader};
-use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind, TraceId, TraceState};
+use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind, TraceState};
 use ripplecast_control::{Caller, Command};
 use ripplecast_server::{Config, Server};
 use ripplecast_store::Owner;
@@ -50,9 +50,14 @@ fn send(uploader: &Uploader, ranks: Range<u32>) {
     uploader.flush().unwrap();
 }
 
+fn chunks_path(client: &Client) -> String {
+    let trace: serde_json::Value = client.get("/v1/traces/t", &()).unwrap();
+    format!("/v1/uploads/{}/chunks", trace["id"])
+}
+
 fn read_back(client: &Client, rank: u32, number: u32) -> Result<Vec<u8>, ApiError> {
     let mut bytes = Vec::new();
-    client.download(&format!("/v1/uploads/1/chunks/{rank}/{number}"), &(), &mut bytes)?;
+    client.download(&format!("{}/{rank}/{number}", chunks_path(client)), &(), &mut bytes)?;
     Ok(bytes)
 }
 
@@ -136,7 +141,8 @@ async fn a_whole_trace_seals_itself_outlives_a_drain_and_is_freed_when_deleted()
     leaving.stop().await;
     assert_eq!(sealed_chunks(&servers[1]).await, all_chunks());
 
-    control.propose(Command::DeleteTrace { by: Caller::admin(), trace: TraceId(1) }).await.unwrap();
+    let trace = crate::build::trace_id(&servers[1]).await;
+    control.propose(Command::DeleteTrace { by: Caller::admin(), trace }).await.unwrap();
     let packs = |index: usize| folder.path().join(format!("{index}/store/packs")).read_dir();
     eventually("freeing", async || (0..3).all(|index| packs(index).unwrap().count() == 0)).await;
 }
@@ -179,7 +185,7 @@ async fn an_embedded_server_resumes_and_cuts_a_killed_job() {
     let server = start(Config::embedded(folder.path())).await;
     let client = client(std::slice::from_ref(&server));
     block_in_place(|| {
-        let post = |body: Vec<u8>| client.post_bytes("/v1/uploads/1/chunks", body.into());
+        let post = |body: Vec<u8>| client.post_bytes(&chunks_path(&client), body.into());
         assert_eq!(post(b"RCU1C".to_vec()).unwrap_err().kind, ErrorKind::Invalid);
         assert_eq!(post(vec![0; MAX_BATCH_BYTES + 1]).unwrap_err().kind, ErrorKind::TooLarge);
         let stray = begin(&client, true);

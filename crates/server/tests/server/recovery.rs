@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ripplecast_api::{ErrorKind, RunRequest, RunState, TraceId};
+use ripplecast_api::{ErrorKind, RunRequest, RunState};
 use ripplecast_control::{Caller, Command, JobId, Submission};
 use ripplecast_graph::{MemoryGraph, build_in_memory};
 use ripplecast_server::{Config, Server, build, run};
@@ -15,7 +15,7 @@ use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::MemoryTrace;
 
-use crate::build::{assert_serves, ended, split, upload};
+use crate::build::{assert_serves, ended, split, trace_id, upload};
 use crate::common::{cluster, member, start};
 
 async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
@@ -42,7 +42,7 @@ async fn rebuilt_tiles_return_to_all_their_holders() {
     let servers = cluster(folder.path(), 4).await;
     upload(&servers[0], &trace);
     idle(&servers[0]).await;
-    let graph = build::graph(&servers[0], TraceId(1)).await.unwrap();
+    let graph = build::graph(&servers[0], trace_id(&servers[0]).await).await.unwrap();
     let mut held = Vec::new();
     for cell in &graph.placement.rows[0].cells {
         let read = Read { window: WindowId(0), shards: cell.shards.clone(), part: Part::Detail };
@@ -51,7 +51,7 @@ async fn rebuilt_tiles_return_to_all_their_holders() {
         }
     }
     assert_eq!(held.len(), 8);
-    servers.iter().for_each(|server| server.store.cache().free(Owner::Trace(1)));
+    servers.iter().for_each(|server| server.store.cache().free(Owner::Trace(graph.trace.0)));
     graph.fetch(&servers[0], &held[0].1).await.unwrap();
     for (holder, read, tiles) in held {
         eventually("a holder has its tiles", async || graph.local(holder, &read).is_some()).await;
@@ -66,7 +66,7 @@ async fn a_stand_in_copies_a_lost_holders_tiles_before_anyone_asks() {
     let mut servers = cluster(folder.path(), 4).await;
     upload(&servers[0], &trace);
     idle(&servers[0]).await;
-    let graph = build::graph(&servers[0], TraceId(1)).await.unwrap();
+    let graph = build::graph(&servers[0], trace_id(&servers[0]).await).await.unwrap();
     let (row, lost) = (&graph.placement.rows[0], graph.placement.rows[0].cells[0].holders[0]);
     let reads = row.windows.clone().map(|window| Read {
         window: WindowId(window),
@@ -96,10 +96,11 @@ async fn lost_tiles_come_back_whole_after_disks_that_took_no_writes() {
     upload(&servers[0], &trace);
     idle(&servers[0]).await;
     let caches = Vec::from_iter(servers.iter().map(|it| it.config.data.join("store/cache")));
-    servers.iter().for_each(|server| server.store.cache().free(Owner::Trace(1)));
+    let owner = Owner::Trace(trace_id(&servers[0]).await.0);
+    servers.iter().for_each(|server| server.store.cache().free(owner));
     // Filling a disk takes the right to mount. To a build, any write that fails is the same.
     caches.iter().for_each(|cache| std::fs::remove_dir_all(cache).unwrap());
-    let graph = build::graph(&servers[0], TraceId(1)).await.unwrap();
+    let graph = build::graph(&servers[0], trace_id(&servers[0]).await).await.unwrap();
     let read =
         Read { window: WindowId(0), shards: 0..expected.tiles[0].len() as u32, part: Part::Detail };
     assert!(graph.fetch(&servers[0], &read).await.unwrap() == expected.tiles[0]);
@@ -117,9 +118,9 @@ async fn lost_tiles_that_fit_neither_disk_nor_memory_are_refused_with_the_cause(
     let servers = [first.clone(), start(config(1, Some(&first))).await];
     upload(&first, &Spec::new(Pattern::Ocean, 32, 2000, 9).in_memory());
     idle(&first).await;
-    let graph = build::graph(&first, TraceId(1)).await.unwrap();
+    let graph = build::graph(&first, trace_id(&first).await).await.unwrap();
     for server in &servers {
-        server.store.cache().free(Owner::Trace(1));
+        server.store.cache().free(Owner::Trace(graph.trace.0));
         std::fs::remove_dir_all(server.config.data.join("store/cache")).unwrap();
     }
     let read = Read { window: WindowId(0), shards: 0..1, part: Part::Detail };
@@ -152,7 +153,7 @@ async fn kill_after_slices_were_freed(trace: &MemoryTrace, expected: &MemoryGrap
     }
     servers[0].control.until(|catalogue| (catalogue.voters.len() == 3).then_some(())).await;
     upload(&servers[0], trace);
-    let job = JobId::Build(TraceId(1));
+    let job = JobId::Build(trace_id(&servers[0]).await);
     let leader = servers[0].control.read().await.unwrap().jobs[&job].leader.unwrap();
     let victim = servers.remove(servers.iter().position(|it| it.id != leader).unwrap());
     let (cache, mut seen) = (victim.config.data.join("store/cache"), BTreeSet::new());

@@ -8,7 +8,6 @@ use ripplecast_api::{RunId, RunRequest, RunSummary};
 use ripplecast_control::{Caller, JobId};
 use ripplecast_server::{Config, Server, build, query, run};
 use ripplecast_sim::Scenario;
-use ripplecast_store::Owner;
 use ripplecast_synth::{Pattern, Spec};
 
 use crate::build::{ended, upload};
@@ -65,7 +64,9 @@ async fn teams_give_the_digest_and_totals_of_one_partition_even_if_one_of_them_s
     let (gone, left): (Vec<_>, Vec<_>) =
         servers.into_iter().partition(|it| team.contains(&it.id) && it.id != asker.id);
     join_all(gone.iter().map(|server| server.stop())).await;
-    left.iter().for_each(|server| server.store.cache().free(Owner::Run(earlier.0)));
+    left.iter().for_each(|server| {
+        server.store.cache().free(server.control.catalogue().run_owner(earlier))
+    });
     for run in [hit, submit(&asker, &scenario, None).await, earlier] {
         assert_eq!(published(&asker, run).await.digest, digest);
         assert!(waits(run).await == expected);

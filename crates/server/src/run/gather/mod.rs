@@ -40,8 +40,10 @@ pub(super) enum Cached {
     Difference(Totals, Vec<Shift>),
 }
 
-fn key(run: RunId, windows: &Range<u32>) -> CacheKey {
-    CacheKey { kind: KIND, a: u64::from(windows.start) << 32 | u64::from(windows.end), b: run.0 }
+/// An as-recorded run's are kept under its trace, so the key names the run as the store does.
+fn key(server: &Server, run: RunId, windows: &Range<u32>) -> CacheKey {
+    let b = server.control.catalogue().run_owner(run).id();
+    CacheKey { kind: KIND, a: u64::from(windows.start) << 32 | u64::from(windows.end), b }
 }
 
 impl Cached {
@@ -51,7 +53,7 @@ impl Cached {
             Self::Whole(totals) => (Columns::of(totals), None),
             Self::Difference(totals, shifts) => (Columns::of(totals), Some(shifts.clone())),
         };
-        server.store.cache().put(owner, key(run, windows), &record::encode(&entry)).ok();
+        server.store.cache().put(owner, key(server, run, windows), &record::encode(&entry)).ok();
     }
 }
 
@@ -59,7 +61,7 @@ impl Cached {
 type Entry = (Columns, Option<Vec<Shift>>);
 
 fn cached(server: &Server, (owner, run): (Owner, RunId), windows: &Range<u32>) -> Option<Entry> {
-    record::decode(&server.store.cache().get(owner, key(run, windows))?).ok()
+    record::decode(&server.store.cache().get(owner, key(server, run, windows))?).ok()
 }
 
 /// Asks for the sum of some stretches' totals.

@@ -1,0 +1,68 @@
+//! Gives out the ids under which data is stored, so that none ever stands for two things.
+//!
+//! A catalogue that was restored, taken over or founded afresh counts the same numbers again, while
+//! packs, caches and uploaders outlive it. So an id is a number and a random tag. Each leader has a
+//! tag of its own, and two histories never share a leader after they have parted.
+
+use std::sync::Arc;
+
+use ripplecast_common::{RunId, TraceId};
+use ripplecast_store::Owner;
+use serde::{Deserialize, Serialize};
+
+use super::Catalogue;
+
+/// The first number that got each tag, in order. Earlier releases gave no tags.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Tags(Arc<Vec<(u64, u32)>>);
+
+impl Tags {
+    fn id_of(&self, number: u64) -> u64 {
+        let begun = &self.0[..self.0.partition_point(|&(first, _)| first <= number)];
+        Owner::join_id(number, begun.last().map_or(0, |&(_, tag)| tag))
+    }
+
+    fn begin(&mut self, number: u64, tag: u32) {
+        if self.0.last().map_or(0, |&(_, last)| last) != tag {
+            Arc::make_mut(&mut self.0).push((number, tag));
+        }
+    }
+}
+
+impl Catalogue {
+    pub(super) fn next_trace_id(&mut self) -> TraceId {
+        let number = Owner::Trace(self.last_trace.0).number() + 1;
+        self.trace_tags.begin(number, self.tag);
+        self.last_trace = TraceId(self.trace_tags.id_of(number));
+        self.last_trace
+    }
+
+    /// People type these, so they are only the number.
+    pub(super) fn next_run_id(&mut self) -> RunId {
+        self.last_run.0 += 1;
+        self.run_tags.begin(self.last_run.0, self.tag);
+        self.last_run
+    }
+
+    /// What a run's own data is stored under.
+    pub fn run_owner(&self, run: RunId) -> Owner {
+        Owner::Run(self.run_tags.id_of(run.0))
+    }
+
+    /// Whether this catalogue has given out the id. Any other's data is neither used nor freed.
+    pub fn has_issued(&self, owner: Owner) -> bool {
+        let (tags, last) = match owner {
+            Owner::Trace(_) => (&self.trace_tags, Owner::Trace(self.last_trace.0).number()),
+            Owner::Run(_) => (&self.run_tags, self.last_run.0),
+        };
+        owner.number() <= last && tags.id_of(owner.number()) == owner.id()
+    }
+
+    /// True only if nothing that is stored under `owner` will be read again, however far this copy lags.
+    pub fn may_free(&self, owner: Owner) -> bool {
+        match owner {
+            Owner::Trace(id) => self.trace_data_is_unused(TraceId(id)),
+            Owner::Run(_) => self.has_issued(owner) && self.run_is_deleted(RunId(owner.number())),
+        }
+    }
+}

@@ -1,0 +1,25 @@
+# Ids came back, over another job's data
+
+**Found by** four testers (models) of the store, the runs, recovery and the operator's tools, which had not written the code.
+
+**How it showed.** After a take-over, a restore or a lost `control/`, a new trace was sealed from a lost one's chunks before a byte
+was sent, `why` blamed the other job's rank, and `waits` gave a lost run's totals.
+
+**Cause.** Packs and caches were named by a counter of the catalogue, and outlived that catalogue.
+
+**Fix.** An id is the counter and 30 random bits, which each leader draws for its term. Two histories share no leader after they
+part, so they share an id with a chance of one in a billion. A trace's id is that whole number, so an uploader that outlives its
+catalogue gets 404. A run keeps its short name, and its data is stored under the long one. The catalogue lists the tags that it gave out,
+and frees only data under those. A recipe's name now follows from the seal, since a trace that was open in a backup can be sealed twice.
+
+Ids of earlier releases have no tag, and stay as they are. A folder that holds such data and has lost `control/` is refused by `--join`,
+since nothing says whose the data is.
+
+**Not taken.** Raising the counters, or looking for stray files at the start, misses a server that is away just then. A cluster's id in
+each pack misses a restore of the same cluster.
+
+**Tests.** `restores` in `crates/cli`. The two about restores fail on 0.3.0.
+
+**Cost.** Trace ids have ten digits or more, and are no longer consecutive. The catalogue keeps about 8 bytes for each leader
+that made a trace, and again for runs. Data of a lost history stays on disk until someone removes it. After a restore, though not a
+take-over, a lost run's short name can be given to a new run.
