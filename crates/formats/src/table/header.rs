@@ -5,7 +5,8 @@ use ripplecast_trace::words::shorten;
 
 use super::Fault;
 use super::cells::{COLUMNS, Column};
-use super::row::Block;
+use super::lines::{Block, lines};
+use super::number::{self, Meaning, Style};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 const REQUIRED: [Column; 4] = [Column::Rank, Column::Op, Column::Start, Column::End];
@@ -19,14 +20,16 @@ pub(super) struct Header {
     pub width: usize,
     /// The names of other columns.
     pub ignored: Vec<String>,
+    /// Whether the first column holds free text, which may start with a `#`.
+    pub starts_with_text: bool,
 }
 
 impl Header {
     /// Reads the header, and leaves only the rows below it in `block`.
     pub fn take_from(block: &mut Block) -> Result<Self, Fault> {
-        let is_break = |byte: &u8| matches!(byte, b'\n' | b'\r');
-        let (mut end, mut line, mut best) = (0, 1, (0, 1, [usize::MAX; COLUMNS.len()]));
-        for text in block.text.split_inclusive(is_break).take(MAX_TITLE_LINES) {
+        let (mut end, mut best) = (0, (0, 1, [usize::MAX; COLUMNS.len()]));
+        let titles: Vec<&[u8]> = lines(&block.text).take(MAX_TITLE_LINES).collect();
+        for (line, text) in (1..).zip(titles) {
             end += text.len();
             for separator in SEPARATORS {
                 let (header, twice) = Self::parse(text, separator);
@@ -39,11 +42,16 @@ impl Header {
                     let cause = format!("the header has the column `{name}` twice; remove one");
                     return Err(Fault { line, cause });
                 }
-                block.first_line = line + u64::from(text.ends_with(b"\n"));
+                let is_row = |text: &[u8]| header.fits(text) && !text.starts_with(b"#");
+                if let Some(above) = lines(&block.text[..end]).position(is_row) {
+                    let cause =
+                        format!("this row is above the header of line {line}; move the header up");
+                    return Err(Fault { line: above as u64 + 1, cause });
+                }
+                block.first_line = line + 1;
                 block.text.drain(..end);
                 return Ok(header);
             }
-            line += u64::from(text.ends_with(b"\n"));
         }
         let (known, line, places) = best;
         let missing = REQUIRED.iter().filter(|&&column| places[column as usize] == usize::MAX);
@@ -60,8 +68,19 @@ impl Header {
         let mut cells = ByteRecord::new();
         // A line that does not parse leaves no cells, and so is no header.
         _ = reader(separator).from_reader(line).read_byte_record(&mut cells);
+        Self::of(&cells, separator)
+    }
+
+    fn of(cells: &ByteRecord, separator: u8) -> (Self, Option<&'static str>) {
         let (places, width) = ([usize::MAX; COLUMNS.len()], cells.len());
-        let (mut header, mut twice) = (Self { separator, places, width, ignored: vec![] }, None);
+        let first = String::from_utf8_lossy(cells.get(0).unwrap_or_default());
+        // A data frame's index has no name.
+        let starts_with_text = match column_named(&first) {
+            Some(column) => column == Column::Region as usize,
+            None => !first.trim().is_empty(),
+        };
+        let mut header = Self { separator, places, width, ignored: vec![], starts_with_text };
+        let mut twice = None;
         for (place, cell) in cells.iter().enumerate() {
             let name = String::from_utf8_lossy(cell);
             match column_named(&name) {
@@ -79,10 +98,38 @@ impl Header {
     pub fn has(&self, column: Column) -> bool {
         self.places[column as usize] != usize::MAX
     }
+
+    pub fn style(&self, meaning: Meaning) -> Style {
+        Style { decimal_point: self.separator == b',', meaning }
+    }
+
+    /// Whether the cells of the rank and the times all start as numbers do.
+    pub fn is_numbered<'a>(&self, cell_at: impl Fn(usize) -> Option<&'a [u8]>) -> bool {
+        [Column::Rank, Column::Start, Column::End]
+            .iter()
+            .all(|&column| cell_at(self.places[column as usize]).is_some_and(number::starts_as_one))
+    }
+
+    /// Whether a line looks like a row, whatever its quotes.
+    pub fn fits(&self, line: &[u8]) -> bool {
+        self.is_numbered(|place| line.split(|&byte| byte == self.separator).nth(place))
+    }
+
+    /// Whether `cells` are this header again. Another header is an error.
+    pub fn is_repeated_by(&self, cells: &ByteRecord) -> Result<bool, String> {
+        let (other, _) = Self::of(cells, self.separator);
+        let required = REQUIRED.iter().filter(|&&column| other.has(column)).count();
+        if required > 1 && other.places != self.places {
+            return Err("this header has other columns than the first, or has them in another \
+                order; give all joined files the same header"
+                .to_owned());
+        }
+        Ok(required > 1)
+    }
 }
 
 /// The column with this name, whatever its case, spaces and punctuation.
-pub(super) fn column_named(name: &str) -> Option<usize> {
+fn column_named(name: &str) -> Option<usize> {
     let letters = |name: &str| -> String {
         name.chars().filter(|c| c.is_alphanumeric()).map(|c| c.to_ascii_lowercase()).collect()
     };

@@ -7,6 +7,7 @@
 pub(crate) mod cells;
 mod excerpt;
 mod header;
+mod lines;
 mod mentions;
 mod number;
 mod probes;
@@ -24,7 +25,8 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use rayon::prelude::*;
 
 use self::header::Header;
-use self::row::{Block, Names};
+use self::lines::{Block, last_row_end, lines};
+use self::row::Names;
 use self::spill::Spill;
 use self::unit::Lengths;
 use crate::import::{Job, refuse};
@@ -127,19 +129,7 @@ impl<R: Read> Blocks<'_, R> {
             self.rest = text.split_off(end + 1);
         }
         let first_line = self.line;
-        self.line += memchr::memchr_iter(b'\n', &text).count() as u64;
+        self.line += lines(&text).count() as u64;
         Ok((!text.is_empty()).then_some(Block { text, first_line }))
     }
-}
-
-/// The last line break outside quotes, or if a stray quote hides them all, the very last.
-fn last_row_end(text: &[u8]) -> Option<usize> {
-    let quotes = |text: &[u8]| memchr::memchr_iter(b'"', text).count();
-    let (mut before, mut from) = (quotes(text), text.len());
-    let outside = memchr::memrchr_iter(b'\n', text).find(|&at| {
-        before -= quotes(&text[at..from]);
-        from = at;
-        before % 2 == 0
-    });
-    outside.or(memchr::memrchr(b'\n', text)).or(memchr::memrchr(b'\r', text))
 }

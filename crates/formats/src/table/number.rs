@@ -7,9 +7,22 @@
 pub(super) struct Style {
     /// Whether a point can only be a decimal point, as in a table separated by commas.
     pub decimal_point: bool,
-    /// Whether a fraction is rounded instead of refused.
-    pub round: bool,
+    pub meaning: Meaning,
 }
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Meaning {
+    /// A fraction is rounded instead of refused.
+    Time,
+    Count,
+    /// Every digit matters.
+    Id,
+}
+
+/// A spreadsheet keeps 15 digits of a number, and a float hardly more.
+const EXACT_IN_A_FLOAT: i128 = 1_000_000_000_000_000;
+const ROUNDED_ID: &str = "has passed through a float, and may have lost its last digits; read and \
+    save this column as text, as with `dtype=str` in pandas";
 
 /// The number in a trimmed cell, `None` for no value, or what is wrong with it.
 #[inline]
@@ -22,6 +35,11 @@ pub(super) fn parse(cell: &[u8], style: Style) -> Result<Option<i128>, &'static 
         return Ok(Some(value.into()));
     }
     parse_decimal(cell, style)
+}
+
+/// Whether a cell, with any spaces or quote before it, starts as a number does.
+pub(super) fn starts_as_one(cell: &[u8]) -> bool {
+    cell.iter().find(|byte| !b" \t\"+-.".contains(byte)).is_some_and(u8::is_ascii_digit)
 }
 
 pub(super) fn is_missing(cell: &[u8]) -> bool {
@@ -58,17 +76,22 @@ fn parse_decimal(cell: &[u8], style: Style) -> Result<Option<i128>, &'static str
     let value = digits().fold(0i128, |value, digit| value * 10 + i128::from(digit - b'0'));
     let shift = i32::from(exponent.unwrap_or(0)) - fraction.len() as i32;
     let scale = 10i128.checked_pow(shift.unsigned_abs());
+    let may_be_rounded = style.meaning == Meaning::Id && count != text.len();
+    let exact = |value: i128| match may_be_rounded && value >= EXACT_IN_A_FLOAT {
+        true => Err(ROUNDED_ID),
+        false => Ok(Some(sign * value)),
+    };
     if shift > 0 {
         let value = scale.and_then(|scale| value.checked_mul(scale)).ok_or("is too large")?;
         // A spreadsheet shows, and then saves, 6 digits of any number that has 12 or more.
         if value >= 100_000_000_000 && (3..=6).contains(&count) {
             return Err("has lost its last digits in a spreadsheet; save it with all its digits");
         }
-        return Ok(Some(sign * value));
+        return exact(value);
     }
     let scale = scale.unwrap_or(i128::MAX);
-    if value % scale != 0 && !style.round {
+    if value % scale != 0 && style.meaning != Meaning::Time {
         return Err("is not a whole number");
     }
-    Ok(Some(sign * ((value + scale / 2) / scale)))
+    exact((value + scale / 2) / scale)
 }

@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Fault;
 use super::cells::{self, COLUMNS, Column, NO_MESSAGE};
-use super::header::{self, Header};
+use super::header::Header;
+use super::lines::{Block, Place, Records};
 use super::mentions::Mention;
-use super::number::{self, Style};
+use super::number::{self, Meaning};
 use super::spill::Bins;
 use super::unit::{BRIEF_NS, Lengths};
 use crate::calls;
@@ -23,12 +24,6 @@ const MAX_NAME_BYTES: usize = 4096;
 const MAX_NAMES: usize = 1 << 22;
 const MAX_PARTS: usize = 1 << 16;
 const MAX_BYTES: i128 = 1 << 48;
-
-/// Whole rows of text.
-pub(super) struct Block {
-    pub text: Vec<u8>,
-    pub first_line: u64,
-}
 
 /// A row but for its parts, which follow it in a bin.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -87,26 +82,15 @@ pub(super) fn parse(
     names: &Names,
     partial: bool,
 ) -> Result<Rows, Fault> {
-    let mut reader = header::reader(header.separator).from_reader(&block.text[..]);
+    let mut records = Records::new(block, header);
     let (nodes, regions, ops, parts, cells) = Default::default();
     let mut parser = Parser { header, names, cells, nodes, regions, ops, parts };
     let mut rows =
         Rows { bins: Bins::default(), count: 0, cut_off: false, lengths: Lengths::default() };
     let mut has_short_rows = false;
-    while reader.read_byte_record(&mut parser.cells).expect("flexible rows in memory always parse")
-    {
-        // The reader's own line is that of any blank lines before the row.
-        let (before, after) = (parser.cells.position().expect("it is set"), reader.position());
-        let blank = block.text[before.byte() as usize..].iter();
-        let blank = blank.take_while(|b| matches!(b, b'\n' | b'\r')).filter(|&&b| b == b'\n');
-        let line = block.first_line + before.line() - 1 + blank.count() as u64;
+    while let Some(Place { line, is_unended }) = records.next(&mut parser.cells)? {
         let is_short = parser.cells.len() < header.width;
-        let is_unended = after.byte() as usize == block.text.len()
-            && !matches!(block.text.last(), Some(b'\n' | b'\r'));
         let row = parser.row(line);
-        if !matches!(row, Ok(Some(_))) && parser.is_not_data() {
-            continue;
-        }
         if is_unended && is_short && (!has_short_rows || row.is_err()) {
             rows.cut_off = true;
             let cause = format!("the table is cut off in this row. Save it again, {TRY_PARTIAL}");
@@ -145,15 +129,6 @@ impl Parser<'_> {
         self.cells.get(self.header.places[column as usize]).unwrap_or_default().trim_ascii()
     }
 
-    /// Whether the row is blank, a comment, or the header of another file joined to the first.
-    fn is_not_data(&self) -> bool {
-        let is_header = header::column_named(&String::from_utf8_lossy(self.cell(Column::Rank)));
-        // A row with all its cells is no comment: it may begin with a spreadsheet's `#VALUE!`.
-        let is_short = self.cells.len() < self.header.width;
-        self.cells.as_slice().trim_ascii().first().is_none_or(|&first| first == b'#' && is_short)
-            || is_header == Some(Column::Rank as usize)
-    }
-
     #[inline]
     fn number(&self, column: Column, min: i128, max: i128) -> Result<Option<i128>, String> {
         self.number_in(self.cell(column), column, min, max)
@@ -167,8 +142,12 @@ impl Parser<'_> {
         min: i128,
         max: i128,
     ) -> Result<Option<i128>, String> {
-        let round = matches!(column, Column::Start | Column::End);
-        match number::parse(cell, Style { decimal_point: self.header.separator == b',', round }) {
+        let meaning = match column {
+            Column::Start | Column::End => Meaning::Time,
+            Column::Comm | Column::Request => Meaning::Id,
+            _ => Meaning::Count,
+        };
+        match number::parse(cell, self.header.style(meaning)) {
             Ok(Some(value)) if value < min || value > max => {
                 Err(wrong(column, cell, &format!("is outside the range {min} to {max}")))
             }
@@ -177,8 +156,7 @@ impl Parser<'_> {
     }
 
     fn has_fraction(&self, cell: &[u8]) -> bool {
-        number::parse(cell, Style { decimal_point: self.header.separator == b',', round: false })
-            .is_err()
+        number::parse(cell, self.header.style(Meaning::Count)).is_err()
     }
 
     /// The row, with its parts in `self.parts`. `None` if it has no rank.
@@ -294,7 +272,7 @@ impl Parser<'_> {
             let cells =
                 [Column::Peer, Column::Tag, Column::Comm, Column::Bytes].map(|c| self.cell(c));
             let found_nothing = op == Op::Probe && number::is_missing(cells[0]);
-            let is_elsewhere = cells.iter().all(|cell| cell.is_empty())
+            let is_elsewhere = cells.iter().all(|cell| number::is_missing(cell))
                 && items.clone().next().is_some_and(is_spelt);
             let is_null =
                 cells[0].len() > 8 && cells[0].to_ascii_lowercase().ends_with(b"proc_null");

@@ -100,6 +100,103 @@ fn wrong_tables_name_the_line_and_the_cause() {
     assert_refused(table([0x1f, 0x8b, 8]), &["compressed"]);
 }
 
+/// The clean table with a column of notes, first or last, that has text on some lines.
+fn with_notes(first: bool, notes: &[(usize, &str)]) -> String {
+    each_row(|at, cells| {
+        let note = notes.iter().find(|it| it.0 == at + 1).map_or("", |it| it.1);
+        let (note, row) = (if at == 0 { "note" } else { note }, cells.join(","));
+        if first { format!("{note},{row}") } else { format!("{row},{note}") }
+    })
+}
+
+fn assert_clean(text: &str) {
+    for ending in ["\n", "\r\n", "\r"] {
+        let trace = table(text.replace('\n', ending)).unwrap_or_else(|it| panic!("{it}\n{text}"));
+        assert_eq!(trace.csv(), CLEAN, "{text}");
+    }
+}
+
+fn assert_always_refused(text: &str, words: &[&str]) {
+    for ending in ["\n", "\r\n", "\r"] {
+        assert_refused(table(text.replace('\n', ending)), words);
+    }
+}
+
+#[test]
+fn an_open_quote_swallows_no_row() {
+    for first in [false, true] {
+        let stray: [&[(usize, &str)]; 4] = [
+            &[(7, "\"slow from here")],
+            &[(7, "\"slow from here"), (11, "to here\"")],
+            &[(7, "\""), (8, "\"")],
+            &[(7, "\"slow"), (10, "\"a, b\"")],
+        ];
+        for notes in stray {
+            assert_always_refused(&with_notes(first, notes), &["line 7", "quote is not closed"]);
+        }
+        assert_clean(&with_notes(first, &[(7, "\"one,\n2, 3, \"\"4\"\"\""), (9, "a 5\" disk")]));
+    }
+    assert_clean(&CLEAN.replace('\n', "\n# restarted,\"as before\n"));
+}
+
+#[test]
+fn a_commented_row_is_never_imported() {
+    let row = "0,0,1,compute,more,9700000,9800000,,,,,";
+    assert_clean(&format!("{CLEAN}#{row}\n# {row}\n# padded,,,,,,,,,,,\n\"# a, b\",,,,,,,,,,,\n"));
+    let indexed = with_notes(true, &[]).replacen("note", "", 1);
+    assert_clean(&format!("{indexed}#12,{row}\n"));
+    assert_always_refused(&with_notes(true, &[(7, "# slow")]), &["line 7", "may be a comment"]);
+    assert_clean(&with_notes(true, &[(7, "\"# slow\""), (8, "#N/A")]));
+}
+
+#[test]
+fn rows_are_never_read_by_another_files_header() {
+    let (header, rows) = CLEAN.split_once('\n').unwrap();
+    let others = [
+        header.replace("tag,comm,bytes", "bytes,comm,tag"),
+        header.replace("_ns", "_us"),
+        format!("# {}", header.replace("peer,tag", "tag,peer")),
+    ];
+    for other in others {
+        assert_always_refused(&format!("{CLEAN}{other}\n"), &["line 14", "same header"]);
+    }
+    assert_always_refused(&format!("title\n{rows}{CLEAN}"), &["line 2", "above the header"]);
+}
+
+#[test]
+fn words_for_an_empty_number_add_no_part() {
+    let csv = |blank: &str| {
+        let cells = [blank; 4].join(",");
+        let text = format!(
+            "rank,op,start_ns,end_ns,peer,tag,comm,bytes,request\n\
+             0,send,0,90,{cells},no-message\n\
+             {cells},{cells},{blank}\n\
+             0,alltoall,90,180,{cells},sparse_alltoall:comm=0 from:peer=0:bytes=8\n"
+        );
+        table(text).unwrap().csv()
+    };
+    for blank in ["NA", "NaN", "null"] {
+        assert_eq!(csv(blank), csv(""));
+    }
+}
+
+#[test]
+fn an_id_that_passed_through_a_float_is_refused() {
+    let with_comm = |id: &str| table(CLEAN.replace(",0,16,", &format!(",{id},16,")));
+    for id in ["3.9828983307820677e+18", "3982898330782067712.0", "-4E+18"] {
+        assert_refused(with_comm(id), &["line 6", "`comm`", "last digits"]);
+    }
+    assert!(with_comm("3982898330782067713").is_ok() && with_comm("-1140850688.0").is_ok());
+}
+
+#[test]
+fn line_endings_change_neither_the_header_nor_a_line_number() {
+    assert_clean(&format!("{}{CLEAN}", "# VAR=1\n".repeat(150)));
+    let long =
+        format!("{CLEAN}{}0,0,1,bogus,,1,2\n", "# a comment, to fill blocks\n\n".repeat(200_000));
+    assert_always_refused(&long, &["line 400014:", "bogus"]);
+}
+
 #[test]
 fn partial_keeps_what_is_there_and_counts_the_rest() {
     let text = CLEAN.replace("9000400,1,7", "9000400,2,7").replace("9551000,1,,4,8,\n", "955");
