@@ -26,7 +26,7 @@ pub use runs::{
     Effort, PredictionRange, Protocol, RunInfo, RunList, RunRequest, RunSummary, StallAt,
     StepTimes, VariantSummary, Wait,
 };
-pub use tokens::{Revoked, Token, TokenRequest};
+pub use tokens::{OwnerProof, Revoked, Token, TokenRequest, hash_token};
 pub use traces::{Deleted, Finding, Health, RestepRequest, TraceInfo, TraceList, TraceSummary};
 
 /// In a reply, the version that the server's catalogue has reached. In a call that changes

@@ -28,3 +28,31 @@ pub struct Revoked {
     pub user: String,
     pub tokens: u64,
 }
+
+/// What the cluster keeps of a token.
+pub fn hash_token(token: &str) -> [u8; 32] {
+    blake3::derive_key("ripplecast token", token.trim().as_bytes())
+}
+
+/// A server's word on which user of its machine it runs as. Only one that knows a token's hash can
+/// give it for that token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OwnerProof {
+    pub uid: u32,
+    pub proof: String,
+}
+
+impl OwnerProof {
+    pub fn new(token_hash: &[u8; 32], uid: u32) -> Self {
+        Self { uid, proof: sign(token_hash, &format!("owner {uid}")) }
+    }
+
+    /// Names a token without giving it or its hash away.
+    pub fn subject(token_hash: &[u8; 32]) -> String {
+        sign(token_hash, "subject")
+    }
+}
+
+fn sign(token_hash: &[u8; 32], text: &str) -> String {
+    blake3::keyed_hash(token_hash, text.as_bytes()).to_string()
+}

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use ripplecast_sockets::Listener;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -78,11 +79,34 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     SockRef::from(socket).set_tcp_keepalive(&probes)
 }
 
+/// The greeting proves the secret, so no other user's listener may get it.
+async fn connect_in_the_clear(name: &str) -> io::Result<TcpStream> {
+    let connect = async |address| {
+        let listener = Listener::at(address)?;
+        if listener.stranger().is_some() {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
+        let socket = TcpStream::connect(address).await?;
+        listener.confirm().map(|()| socket)
+    };
+    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in tokio::net::lookup_host(name).await? {
+        outcome = connect(address).await;
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
+}
+
 impl Dialer for Tcp {
     fn dial(&self, address: &str, lane: Lane) -> BoxFuture<'static, io::Result<Stream>> {
         let (address, tls) = (address.to_owned(), self.tls.clone());
         Box::pin(async move {
-            let mut socket = TcpStream::connect(address).await?;
+            let mut socket = match tls {
+                Some(_) => TcpStream::connect(address).await?,
+                None => connect_in_the_clear(&address).await?,
+            };
             tune(&socket)?;
             #[cfg(target_os = "linux")]
             SockRef::from(&socket).set_tcp_user_timeout(Some(SILENCE_TIMEOUT))?;

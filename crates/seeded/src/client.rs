@@ -22,7 +22,7 @@ use crate::network::{self, CLIENTS, Socket};
 /// For a client that knows of these machines.
 pub fn config(machines: impl IntoIterator<Item = usize>) -> ClientConfig {
     let url = Vec::from_iter(machines.into_iter().map(network::address)).join(",");
-    let agent = |config| Agent::with_parts(config, Simulated, Simulated);
+    let agent = |config, _: Option<&str>| Agent::with_parts(config, Simulated, Simulated);
     ClientConfig { agent, ..ClientConfig::new(url, None) }
 }
 

@@ -24,6 +24,8 @@ const AUTHORITY_KEY_FILE: &str = "ca.key";
 const CERTIFICATE_FILE: &str = "server.pem";
 const KEY_FILE: &str = "server.key";
 pub const SECRET_FILE: &str = "cluster.secret";
+/// Held while the other files are written, and while a server reads them.
+const LOCK_FILE: &str = "setup.lock";
 const MIN_SECRET_BYTES: usize = 32;
 
 pub(crate) struct Access {
@@ -61,6 +63,9 @@ impl Access {
             return Ok(Self { secret, tls: None });
         };
         let load = || {
+            // A copy of the folder may lack it, and is then one that no setup writes to.
+            let lock = File::open(folder.join(LOCK_FILE));
+            lock.iter().for_each(|lock| drop(lock.lock_shared()));
             let secret = read_secret(folder)?;
             // A folder made for no hosts has a secret alone, which is enough on loopback.
             if loopback && !folder.join(CERTIFICATE_FILE).exists() {
@@ -138,6 +143,9 @@ pub fn set_up(folder: &Path, hosts: &[String]) -> Result<String, ApiError> {
     }
     let make = || -> Result<String, Box<dyn std::error::Error>> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let mut options = File::options();
+        let lock = options.append(true).create(true).mode(0o600).open(folder.join(LOCK_FILE))?;
+        lock.lock()?;
         if !folder.join(SECRET_FILE).exists() {
             write(folder, SECRET_FILE, &random_text())?;
         }

@@ -12,9 +12,9 @@ use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Uri};
 use futures::future::{FutureExt, OptionFuture};
-use ripplecast_api::ApiError;
+use ripplecast_api::{ApiError, hash_token};
+use ripplecast_control::Founding;
 pub use ripplecast_control::{Caller, Role};
-use ripplecast_control::{Founding, TokenHash};
 
 use crate::Server;
 use crate::http::{Failure, arrival};
@@ -69,7 +69,7 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
         .and_then(|value| value.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
     let is_own_user = parts.extensions.get::<OwnUser>().is_some();
-    let hash = bearer.map(|(_, token)| hash_token(token.trim()));
+    let hash = bearer.map(|(_, token)| hash_token(token));
     if hash.is_none() && !is_own_user {
         return Err(Caller::unknown(match is_open {
             true => "only the server's own user may call without a token",
@@ -123,8 +123,4 @@ fn is_local(headers: &HeaderMap) -> bool {
         host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
     };
     [HOST, ORIGIN].iter().filter_map(|name| headers.get(name)).all(names_loopback)
-}
-
-pub(crate) fn hash_token(token: &str) -> TokenHash {
-    blake3::derive_key("ripplecast token", token.as_bytes())
 }

@@ -15,7 +15,6 @@ mod folder;
 mod hot;
 pub mod http;
 mod memory;
-mod own_user;
 pub mod query;
 pub mod run;
 mod scheduler;

@@ -13,13 +13,13 @@ use ripplecast_api::ApiError;
 use ripplecast_control::{Control, Profile, Settings};
 use ripplecast_net::tcp::Tcp;
 use ripplecast_net::{Dialer, Net, NetOptions, Stream};
+use ripplecast_sockets::is_own_user;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::access::Access;
 use crate::auth::OwnUser;
 use crate::config::{host_name, kernel};
-use crate::own_user::is_own_user;
 use crate::{Config, Folder, Server};
 
 /// Bounds what a restart replays.

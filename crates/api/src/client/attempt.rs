@@ -21,7 +21,7 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use crate::{ApiError, ClientConfig, ErrorKind, VERSION_HEADER};
 
 const QUIET_BEFORE_PROBE: Duration = Duration::from_millis(1500);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A long poll has ended by then.
 const QUIET_BEFORE_BACKUP: Duration = Duration::from_millis(550);
 const FITNESS_TIMEOUT: Duration = Duration::from_millis(400);
@@ -115,7 +115,7 @@ impl Transport {
             .timeout_per_read(Some(SOCKET_TIMEOUT))
             .timeout_per_write(Some(SOCKET_TIMEOUT))
             .build();
-        let agent = (config.agent)(agent);
+        let agent = (config.agent)(agent, config.token.as_deref());
         let authorization = config.token.as_deref().map(bearer).transpose()?;
         let backups = Arc::new(Mutex::new(Budget::new(BACKUP_BURST)));
         Ok(Self { agent, authorization, version: Arc::default(), backups })

@@ -5,6 +5,7 @@
 
 mod attempt;
 mod calls;
+mod connector;
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -39,13 +40,13 @@ pub struct ClientConfig {
     pub ca_file: Option<PathBuf>,
     /// How long a call goes on retrying after its first failure.
     pub patience: Duration,
-    /// Makes what opens its connections. A simulation has its own network.
-    pub agent: fn(ureq::config::Config) -> ureq::Agent,
+    /// Makes what opens its connections, given the token. A simulation has its own network.
+    pub agent: fn(ureq::config::Config, Option<&str>) -> ureq::Agent,
 }
 
 impl ClientConfig {
     pub fn new(url: impl Into<String>, token: Option<String>) -> Self {
-        let (patience, agent) = (Duration::from_secs(60), ureq::Agent::new_with_config);
+        let (patience, agent) = (Duration::from_secs(60), connector::agent);
         Self { url: url.into(), token, ca_file: None, patience, agent }
     }
 

@@ -5,19 +5,50 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::HeaderMap;
-use ripplecast_api::{ApiError, Revoked, Token, TokenRequest, check_trace_name};
-use ripplecast_control::{Caller, Command, Role};
+use ripplecast_api::{
+    ApiError, OwnerProof, Revoked, Token, TokenRequest, check_trace_name, hash_token,
+};
+use ripplecast_control::{Caller, Catalogue, Command, Role};
 use utoipa_axum::routes;
 
 use super::{Answer, Routes, arrival};
 use crate::Server;
 use crate::access::random_text;
-use crate::auth::{Auth, hash_token};
+use crate::auth::Auth;
 
 const MAX_USER_BYTES: usize = 64;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(make)).routes(routes!(revoke))
+    Routes::new().routes(routes!(make)).routes(routes!(revoke)).routes(routes!(prove_owner))
+}
+
+/// Shows a token's holder which user of this machine the server runs as, before the token is sent.
+///
+/// The command line asks a loopback port that another user listens on. TLS needs no such proof.
+#[utoipa::path(
+    get, path = "/v1/owner/{subject}", tag = "cluster", security(()),
+    params(("subject" = String, Path, description = "A name that follows from the token")),
+    responses((status = OK, description = "The server's user", body = OwnerProof))
+)]
+async fn prove_owner(
+    State(server): State<Arc<Server>>,
+    Path(subject): Path<String>,
+) -> Answer<OwnerProof> {
+    if server.access.tls.is_some() {
+        return Err(ApiError::not_found("this server proves itself by its certificate").into());
+    }
+    let first = hash_token(&server.admin_token());
+    let find = |catalogue: &Catalogue| {
+        let mut hashes = [&first].into_iter().chain(catalogue.tokens.keys());
+        hashes.find(|hash| OwnerProof::subject(hash) == subject).copied()
+    };
+    let hash = match find(&server.control.catalogue()) {
+        // It may have been made a moment ago, through another server.
+        None => find(&*server.control.read().await?),
+        found => found,
+    };
+    let hash = hash.ok_or_else(|| Caller::unknown("the token is not known"))?;
+    Ok(Json(OwnerProof::new(&hash, ripplecast_sockets::own_user())))
 }
 
 /// Makes a token. An admin may make any, and a user only upload tokens for themselves.

@@ -10,6 +10,7 @@ use ripplecast_server::{Config, Server, access};
 use tokio::task::block_in_place;
 
 use crate::common::{member, start};
+use crate::strangers::{NOBODY, as_user, can_be_another_user};
 
 fn make(client: &Client, request: TokenRequest) -> Result<String, ApiError> {
     client.post("/v1/tokens", &request).map(|made: Token| made.token)
@@ -133,6 +134,21 @@ async fn a_change_is_refused_if_its_token_is_revoked_before_it_commits() {
 }
 
 #[test]
+fn setups_at_one_time_leave_files_that_belong_together() {
+    for _ in 0..20 {
+        let folder = tempfile::tempdir().unwrap();
+        let set_up = || access::set_up(folder.path(), &["hpc-a".into()]).unwrap();
+        let tokens =
+            std::thread::scope(|all| [(); 6].map(|()| all.spawn(set_up)).map(|it| it.join()));
+        let read = |name| std::fs::read(folder.path().join(name)).unwrap();
+        ripplecast_net::tcp::Tls::new(&read("ca.pem"), &read("server.pem"), &read("server.key"))
+            .unwrap();
+        let last = set_up();
+        assert!(tokens.into_iter().all(|token| token.unwrap() == last));
+    }
+}
+
+#[test]
 fn a_wildcard_that_would_match_nothing_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let set_up = |host: &str| access::set_up(folder.path(), &[host.into()]).is_ok();
@@ -145,20 +161,15 @@ fn a_wildcard_that_would_match_nothing_is_refused() {
 /// Needs root, to call as someone else.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn another_user_of_the_machine_needs_a_token_and_cannot_be_a_peer() {
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can act as another user");
+    if !can_be_another_user() {
+        return;
     }
     let folder = tempfile::tempdir().unwrap();
     let server = start(member(folder.path(), 0, None)).await;
     server.declare_new();
     let as_nobody = |request: &str| {
         let address = server.address.parse::<std::net::SocketAddr>().unwrap();
-        let connect = move || {
-            // On Linux this changes one thread alone.
-            rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534)).unwrap();
-            std::net::TcpStream::connect(address).unwrap()
-        };
-        let mut socket = std::thread::spawn(connect).join().unwrap();
+        let mut socket = as_user(NOBODY, || std::net::TcpStream::connect(address).unwrap());
         socket.write_all(&request.chars().map(|it| it as u8).collect::<Vec<_>>()).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(4))).unwrap();
         let mut reply = String::new();

@@ -6,4 +6,5 @@ mod collect;
 mod common;
 mod lifecycle;
 mod recovery;
+mod strangers;
 mod teams;

@@ -1,19 +1,28 @@
-//! Asks the kernel which user opened a loopback connection.
+//! Asks the kernel which user opened a loopback connection, or listens for one.
 //!
 //! It looks the one socket up if it can. Reading its tables instead takes 20 ms on a large machine,
 //! and longer the more sockets there are.
 
+mod listener;
+
 use std::net::{IpAddr, SocketAddr};
 
+pub use listener::Listener;
+
+pub fn own_user() -> u32 {
+    rustix::process::geteuid().as_raw()
+}
+
 /// Whether a loopback connection was opened by this process's user.
-pub(crate) fn is_own_user(from: SocketAddr, to: SocketAddr) -> bool {
-    let listed = || {
-        // A line can be skipped while other sockets come and go.
-        let tables = ["/proc/net/tcp", "/proc/net/tcp6"].into_iter().cycle().take(6);
-        let mut tables = tables.filter_map(|path| std::fs::read_to_string(path).ok());
-        tables.find_map(|table| socket_owner(&table, from, to))
-    };
-    look_up(from, to).unwrap_or_else(listed) == Some(rustix::process::geteuid().as_raw())
+pub fn is_own_user(from: SocketAddr, to: SocketAddr) -> bool {
+    let listed = || tables().find_map(|table| socket_owner(&table, from, to));
+    look_up(from, to).unwrap_or_else(listed) == Some(own_user())
+}
+
+/// The kernel's tables of sockets, several times: a line can be skipped while others come and go.
+fn tables() -> impl Iterator<Item = String> {
+    let paths = ["/proc/net/tcp", "/proc/net/tcp6"].into_iter().cycle().take(6);
+    paths.filter_map(|path| std::fs::read_to_string(path).ok())
 }
 
 /// The user who holds the calling end open, if the kernel finds that socket. See sock_diag(7).
