@@ -24,12 +24,12 @@ fn parent_of(process: u32) -> Option<u32> {
 
 /// The nearest ancestor that is no part of the rank. None if it is another user's, as Slurm's
 /// daemon is, or if the rank was started by hand.
-fn launcher() -> Option<u32> {
+fn launcher(rank: u32) -> Option<u32> {
     use std::os::unix::fs::MetadataExt;
     let owner = |process| Some(fs::metadata(format!("/proc/{process}")).ok()?.uid());
     let setting = |name| Some(format!("{name}={}", std::env::var(name).ok()?));
     let setting = RANK_VARIABLES.into_iter().find_map(setting)?;
-    let mut process = std::process::id();
+    let mut process = rank;
     loop {
         process = parent_of(process).filter(|&parent| owner(parent) == owner(process))?;
         let environment = fs::read(format!("/proc/{process}/environ")).ok()?;
@@ -40,12 +40,11 @@ fn launcher() -> Option<u32> {
     }
 }
 
-/// Lets this process use all of its job's cores on this host, as far as they can be told. It must
-/// still be its rank's child.
-pub fn widen_to_allocation() {
+/// Lets this process use all of its job's cores on this host, as far as they can be told.
+pub fn widen_to_allocation(rank: u32) {
     // Where Slurm confines a job, the kernel leaves out the cores that are not the job's.
     let is_confined = fs::read_to_string("/proc/self/cpuset").is_ok_and(|it| it.contains("/job_"));
-    match launcher() {
+    match launcher(rank) {
         Some(launcher) => set_affinity(0, &affinity(launcher)),
         None if is_confined => set_affinity(0, &idle_ticks().into_keys().collect::<Vec<_>>()),
         None => {}

@@ -1,4 +1,4 @@
-//! The agent as a process: it detaches from its rank, and reads the ring until the rank is gone.
+//! The agent as a process: it leaves its rank's session, and reads the ring until the rank is gone.
 //!
 //! Its standard input is a socket to the rank and its standard output the ring's memory. It
 //! outlives a rank that is killed, and saves every call that the rank had finished.
@@ -8,6 +8,8 @@ use std::io::{self, ErrorKind, Write};
 use std::os::fd::FromRawFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use ripplecast_trace::{Nanos, RankId};
@@ -18,7 +20,7 @@ use crate::rank::{Error, Hello, Rank, records};
 use crate::source::Source;
 use crate::spool::Arrival;
 use crate::upload::Upload;
-use crate::wire::Ring;
+use crate::wire::{Ring, VERSION, stage};
 use crate::{signals, variable};
 
 const UPLOAD_EVERY: Duration = Duration::from_millis(250);
@@ -27,8 +29,20 @@ const SAVE_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(3
 /// Events this young are not saved, since another call may yet change them.
 const UNSETTLED: Nanos = Nanos(1_000_000_000);
 
+/// Where warnings go once there is a rank to print them.
+static RANK: Mutex<Option<&Ring>> = Mutex::new(None);
+
 pub(crate) fn warn(message: &str) {
-    let _ = io::stderr().write_all(format!("ripplecast: {message}\n").as_bytes());
+    let rank = RANK.lock().unwrap_or_else(PoisonError::into_inner);
+    let Some(ring) = *rank else {
+        return drop(io::stderr().write_all(format!("ripplecast: {message}\n").as_bytes()));
+    };
+    let mut said = ring.said_bytes.load(Relaxed);
+    for (place, byte) in ring.said.iter().skip(said as usize).zip(message.bytes().chain(*b"\n")) {
+        place.store(byte, Relaxed);
+        said += 1;
+    }
+    ring.said_bytes.store(said, Release);
 }
 
 /// The clock that the library reads.
@@ -41,18 +55,29 @@ pub(crate) fn now() -> Nanos {
 
 /// Runs the agent, and never returns. The process must have no other thread yet.
 pub fn run() -> ! {
-    let Ok((ring, socket, arrival)) = detach() else {
+    let Ok((ring, socket)) = detach() else {
         warn("record-agent is started by the recorder's library; use `ripplecast record`");
         std::process::exit(2);
     };
+    if u64::from(ring.version.load(Relaxed)) != VERSION {
+        warn(&format!("a rank is not recorded: {}", Error::Version));
+        std::process::exit(2);
+    }
+    *RANK.lock().unwrap_or_else(PoisonError::into_inner) = Some(ring);
+    std::panic::set_hook(Box::new(|panic| warn(&format!("an agent {panic}"))));
+    cores::widen_to_allocation(ring.process.load(Relaxed));
+    let arrival =
+        Arrival::at(&PathBuf::from(std::env::var_os(variable::SPOOL).unwrap_or_default()));
+    ring.stage.store(stage::ARRIVED, Release);
+    let saved = || ring.stage.store(stage::SAVED, Release);
     let source = Source::new(ring, socket).map_err(Error::from);
-    if let Err(error) = source.and_then(|mut source| serve(&mut source, &arrival)) {
+    if let Err(error) = source.and_then(|mut source| serve(&mut source, &arrival, saved)) {
         warn(&format!("a rank is not recorded: {error}"));
     }
     std::process::exit(0)
 }
 
-fn detach() -> io::Result<(&'static Ring, UnixStream, Arrival)> {
+fn detach() -> io::Result<(&'static Ring, UnixStream)> {
     use libc::{MAP_FAILED, MAP_SHARED, PROT_READ, PROT_WRITE};
     // SAFETY: the process has one thread and owns its descriptors. The mapping's size is checked,
     // it is never unmapped, and a `Ring` is valid for any bytes.
@@ -73,24 +98,17 @@ fn detach() -> io::Result<(&'static Ring, UnixStream, Arrival)> {
         for descriptor in inherited.into_iter().filter(|&descriptor| descriptor > 2) {
             libc::close(descriptor);
         }
-        cores::widen_to_allocation();
         // The allocator asks for huge pages, and clearing one takes milliseconds.
         #[cfg(target_os = "linux")]
         let _ = rustix::thread::disable_transparent_huge_pages(true);
-        let spool = PathBuf::from(std::env::var_os(variable::SPOOL).unwrap_or_default());
-        let arrival = Arrival::at(&spool);
-        match libc::fork() {
-            -1 => return Err(io::Error::last_os_error()),
-            0 => libc::setsid(),
-            _ => libc::_exit(0),
-        };
+        libc::setsid();
         // Page faults are slow, and better had now than while the job runs.
         (0..size).step_by(4096).for_each(|at| _ = ring.cast::<u8>().add(at).read_volatile());
-        Ok((&*ring.cast::<Ring>(), UnixStream::from_raw_fd(0), arrival))
+        Ok((&*ring.cast::<Ring>(), UnixStream::from_raw_fd(0)))
     }
 }
 
-fn serve(source: &mut Source, arrival: &Arrival) -> Result<(), Error> {
+fn serve(source: &mut Source, arrival: &Arrival, on_saved: impl FnOnce()) -> Result<(), Error> {
     let host = std::fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned();
     // While MPI starts, so that even a short job has compared its clocks.
     let mut clock = Clock::start(&arrival.folder(), &host);
@@ -160,6 +178,7 @@ fn serve(source: &mut Source, arrival: &Arrival) -> Result<(), Error> {
         false => rank.timeline.abandon()?,
     }
     seat.file.sync()?;
+    on_saved();
     upload.into_iter().for_each(Upload::finish);
     Ok(())
 }

@@ -1,7 +1,7 @@
-//! The way from an exported symbol to MPI's own function, and the re-entry guard.
+//! The way from a stub to MPI's own function, and the re-entry guard.
 //!
 //! Fortran bindings end in `MPI_X` or in `PMPI_X`, depending on the MPI and the binding, so both
-//! are exported and whichever a thread reaches first records the call, with C's arguments. The
+//! have stubs and whichever a thread reaches first records the call, with C's arguments. The
 //! Fortran entry points only note their caller. All of MPI's arguments are integers or pointers,
 //! so one signature serves every function.
 
@@ -17,7 +17,7 @@ use crate::mpi::{Handle, Mpi};
 use crate::table::Family;
 use crate::usage::Meter;
 use crate::wire::{mode, record, verb};
-use crate::{collectives, communicators, linker, point, session, stubs, sys};
+use crate::{collectives, communicators, linker, point, session, sys};
 
 type Word = usize;
 /// As long as the longest argument list, Fortran's `MPI_Rget_accumulate`.
@@ -50,7 +50,6 @@ pub struct Entry {
 impl Entry {
     #[inline(always)]
     pub unsafe fn call(&self, arguments: &Arguments) -> c_int {
-        const MPI_ERR_OTHER: c_int = 15;
         let mut real = self.real.load(Relaxed);
         if real == 0 {
             real = self.resolve();
@@ -60,17 +59,15 @@ impl Entry {
         let [a, b, c, d, e, f, g, h, i, j, k, l, m, n] = std::array::from_fn(word);
         match unsafe { transmute::<usize, Option<Function>>(real) } {
             Some(real) => unsafe { real(a, b, c, d, e, f, g, h, i, j, k, l, m, n) },
-            None => MPI_ERR_OTHER,
+            None => 0,
         }
     }
 
+    /// Only the exported stub for marks can be reached before it has replaced a function.
     #[cold]
     fn resolve(&self) -> usize {
-        let real = CStr::from_bytes_with_nul(self.symbol.as_bytes()).map_or(0, linker::function);
-        let real = stubs::replaced_by(real).unwrap_or(real);
-        if real == 0 {
-            sys::warn(&format!("the program called {}, which its MPI does not have", self.name));
-        }
+        let name = CStr::from_bytes_with_nul(self.symbol.as_bytes());
+        let real = name.map_or(0, linker::next_function);
         self.real.store(real, Relaxed);
         real
     }

@@ -16,6 +16,7 @@ mod lock;
 mod mpi;
 mod point;
 mod session;
+mod spawn;
 mod stubs;
 mod sys;
 mod table;

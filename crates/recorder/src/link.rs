@@ -6,17 +6,15 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, Instant};
 
-use crate::wire::{HANDOVER_WORDS, RING_WORDS, Ring};
-use crate::{handover, sys};
+use crate::wire::{HANDOVER_WORDS, RING_WORDS, Ring, VERSION, stage};
+use crate::{handover, spawn, sys};
 
-/// How long a full ring may hold the rank up.
-const ROOM_PATIENCE: Duration = Duration::from_secs(5);
-/// How long a finished rank waits for its agent, whom the launcher might otherwise kill.
-const END_PATIENCE: Duration = Duration::from_secs(15);
+/// How long an agent that gets no further may hold the rank up.
+const PATIENCE: Duration = Duration::from_secs(5);
 /// How long an agent may keep its rank's core. One that is slower is waiting for a disk.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(20);
 /// The agent comes by itself every few milliseconds. Only a rank that outruns that wakes it.
@@ -33,6 +31,8 @@ pub struct Link {
     limit: u64,
     /// Whether a write has had to wait since this was last cleared.
     pub waited: bool,
+    /// How much of what the agent has said has been printed.
+    relayed: usize,
 }
 
 impl Link {
@@ -64,21 +64,43 @@ impl Link {
         };
         let (socket, theirs) = UnixStream::pair()?;
         let program = std::env::var_os("RIPPLECAST_AGENT").unwrap_or_else(|| "ripplecast".into());
-        let mut child = Command::new(&program)
-            .arg("record-agent")
-            .env_remove("LD_PRELOAD")
-            .stdin(OwnedFd::from(theirs))
-            .stdout(memory)
-            .spawn()
-            .map_err(|error| {
-                io::Error::other(format!("{} (RIPPLECAST_AGENT): {error}", program.display()))
-            })?;
-        // The agent detaches at once, so that the program is left with no child that it did not make.
+        ring.version.store(VERSION as u32, Relaxed);
+        ring.process.store(std::process::id(), Relaxed);
+        let failed = |cause: &dyn std::fmt::Display| {
+            io::Error::other(format!("{} (RIPPLECAST_AGENT): {cause}", program.display()))
+        };
+        let mut command = Command::new(&program);
+        command.arg("record-agent").env_remove("LD_PRELOAD");
+        command.stdin(OwnedFd::from(theirs)).stdout(memory).stderr(Stdio::null());
+        spawn::orphan(command).map_err(|error| failed(&error))?;
+        let link = Self { ring, socket, written: 0, limit: PIECE_WORDS, waited: false, relayed: 0 };
         let began = Instant::now();
-        while matches!(child.try_wait(), Ok(None)) && began.elapsed() < ROOM_PATIENCE {
-            std::thread::sleep(Duration::from_micros(200));
+        while ring.stage.load(Acquire) < stage::ARRIVED && began.elapsed() < PATIENCE {
+            if link.has_ended(1) {
+                return Err(failed(&"it ended at once, and may be of another release"));
+            }
         }
-        Ok(Self { ring, socket, written: 0, limit: PIECE_WORDS, waited: false })
+        Ok(link)
+    }
+
+    /// An agent that has not arrived has used up its time at the start.
+    fn patience(&self) -> Duration {
+        if self.ring.stage.load(Acquire) < stage::ARRIVED { Duration::ZERO } else { PATIENCE }
+    }
+
+    fn has_ended(&self, within_ms: i32) -> bool {
+        let mut socket = sys::PollFd { fd: self.socket.as_raw_fd(), events: 1, returned: 0 };
+        // SAFETY: there is one entry.
+        unsafe { sys::poll(&mut socket, 1, within_ms) > 0 }
+    }
+
+    /// Prints the agent's new warnings.
+    pub fn relay(&mut self) {
+        let said = self.ring.said_bytes.load(Acquire) as usize;
+        let Some(new @ [_, ..]) = self.ring.said.get(self.relayed..said) else { return };
+        let text = Vec::from_iter(new.iter().map(|byte| byte.load(Relaxed)));
+        String::from_utf8_lossy(&text).lines().for_each(sys::warn);
+        self.relayed = said;
     }
 
     /// Appends `words`, or returns false if the agent takes no more.
@@ -124,7 +146,7 @@ impl Link {
                 }
             }
             while self.unread() + PIECE_WORDS > RING_WORDS as u64 {
-                if !self.wake() || began.elapsed() > ROOM_PATIENCE {
+                if !self.wake() || began.elapsed() > self.patience() {
                     self.ring.abandoned.store(1, Release);
                     return false;
                 }
@@ -160,11 +182,16 @@ impl Link {
         sent == 1 || io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock
     }
 
-    /// Waits for the agent to close its end, which it does once the rank's events are safe.
-    pub fn wait_for_agent(self) {
-        let mut socket = sys::PollFd { fd: self.socket.as_raw_fd(), events: 1, returned: 0 };
-        let began = Instant::now();
-        // SAFETY: there is one entry.
-        while unsafe { sys::poll(&mut socket, 1, 100) } < 1 && began.elapsed() < END_PATIENCE {}
+    /// Waits for the agent to end, since the launcher might otherwise kill it. Returns whether it
+    /// has saved the rank.
+    pub fn wait_for_agent(mut self) -> bool {
+        let (mut unread, mut since) = (self.unread(), Instant::now());
+        while since.elapsed() < self.patience() && !self.has_ended(20) {
+            if std::mem::replace(&mut unread, self.unread()) != unread {
+                since = Instant::now();
+            }
+        }
+        self.relay();
+        self.ring.stage.load(Acquire) == stage::SAVED
     }
 }

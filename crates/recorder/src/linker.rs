@@ -1,10 +1,7 @@
 //! The loaded files: finding MPI's symbols in them, and putting ours in their place.
-//!
-//! Programs ask the linker whether MPI has a newer function, and call it if so. So the library
-//! exports only what every MPI has, and [`redirect`]s MPI's own symbols for the rest.
 
 use std::collections::HashMap;
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
 
 /// The first fields of `dl_phdr_info`.
@@ -14,6 +11,8 @@ struct Object {
     name: *const c_char,
     segments: *const Segment,
     segment_count: u16,
+    /// How many files the process has ever loaded.
+    loads: u64,
 }
 
 #[repr(C)]
@@ -50,9 +49,7 @@ type Visit = unsafe extern "C" fn(&Object, usize, *mut c_void) -> c_int;
 
 unsafe extern "C" {
     fn dlsym(handle: isize, name: *const c_char) -> usize;
-    fn dlopen(path: *const c_char, flags: c_int) -> isize;
     fn dlerror() -> usize;
-    fn dlclose(handle: isize) -> c_int;
     fn dl_iterate_phdr(visit: Visit, data: *mut c_void) -> c_int;
     fn mprotect(page: usize, bytes: usize, protection: c_int) -> c_int;
 }
@@ -74,41 +71,49 @@ const DT_RELASZ: usize = 8;
 const DT_JMPREL: usize = 23;
 const DT_GNU_HASH: usize = 0x6fff_fef5;
 
-/// MPI's definition of a function, or 0.
-pub fn function(name: &CStr) -> usize {
-    find(RTLD_NEXT, name)
+/// A number that changes whenever a library is loaded.
+pub fn loads() -> u64 {
+    let mut loads = 0;
+    each_object(|object| loads = object.loads);
+    loads
 }
 
-/// The same, but only among the libraries that the program was linked with, which is quick.
-pub fn linked_function(name: &CStr) -> usize {
-    // SAFETY: the name ends in NUL. A failure's message is not left for the program to find.
-    unsafe { (dlsym(RTLD_NEXT, name.as_ptr()), dlerror()).0 }
+/// The definition that the program's global scope has after this library's, or 0.
+pub fn next_function(name: &CStr) -> usize {
+    ask(RTLD_NEXT, name)
 }
 
 /// The address of one of MPI's variables, or 0. The program's own copy of it counts first.
 pub fn variable(name: &CStr) -> usize {
-    find(RTLD_DEFAULT, name)
+    match ask(RTLD_DEFAULT, name) {
+        0 => definitions(name).first().copied().unwrap_or(0),
+        address => address,
+    }
 }
 
-fn find(scope: isize, name: &CStr) -> usize {
-    const LAZY_IF_LOADED: c_int = 1 | 4;
-    // SAFETY: all strings end in NUL, and `dlopen` loads nothing new.
-    unsafe {
-        let found = dlsym(scope, name.as_ptr());
-        if found != 0 {
-            return found;
+fn ask(scope: isize, name: &CStr) -> usize {
+    // SAFETY: the name ends in NUL. A failure's message is not left for the program to find.
+    unsafe { (dlsym(scope, name.as_ptr()), dlerror()).0 }
+}
+
+/// Each library's own definition of `name`, in any scope, in the order of loading.
+pub fn definitions(name: &CStr) -> Vec<usize> {
+    let mut found = Vec::new();
+    each_object(|object| {
+        found.extend(object.definition(name).filter(|_| !object.path().is_empty()));
+    });
+    found
+}
+
+/// What the library that holds `library` gives for `name`, and whether that lies outside it.
+pub fn lookup(library: usize, name: &CStr) -> Option<(usize, bool)> {
+    let mut found = None;
+    each_object(|object| {
+        if object.segment(library).is_some() {
+            found = object.definition(name).map(|at| (at, object.segment(at).is_none()));
         }
-        // Python loads MPI into a scope of its own, which has to be asked directly.
-        let mut paths = Vec::<CString>::new();
-        each_object(|object| {
-            if !object.path().is_empty() && object.segment(find as *const () as usize).is_none() {
-                paths.push(object.path().to_owned());
-            }
-        });
-        let handles = paths.iter().map(|path| dlopen(path.as_ptr(), LAZY_IF_LOADED));
-        let ask = |handle| (dlsym(handle, name.as_ptr()), dlclose(handle)).0;
-        handles.filter(|&handle| handle != 0).map(ask).find(|&found| found != 0).unwrap_or(0)
-    }
+    });
+    found
 }
 
 /// Shows `look` the program and each library. None is unloaded meanwhile.
@@ -215,6 +220,30 @@ impl Object {
         [address, self.bias.wrapping_add(address)]
             .into_iter()
             .find(|&at| self.segment(at).is_some())
+    }
+
+    /// Unlike `dlsym`, this needs no handle, and getting one could run the file's constructors.
+    fn definition(&self, name: &CStr) -> Option<usize> {
+        let (names, table) = (self.table(DT_STRTAB)?, self.table(DT_SYMTAB)? as *mut Symbol);
+        // SAFETY: the linker reads the same tables in the same way.
+        unsafe {
+            let defines = |symbol: *mut Symbol| {
+                let Symbol { name: own, section, value, .. } = symbol.read();
+                (section != 0 && CStr::from_ptr((names + own as usize) as _) == name)
+                    .then_some(self.bias.wrapping_add(value))
+            };
+            let Some(hash) = self.table(DT_GNU_HASH) else {
+                return self.symbols().find_map(defines);
+            };
+            let word = |index| (hash as *const u32).add(index).read() as usize;
+            let mix = |key: u32, &byte| key.wrapping_mul(33).wrapping_add(u32::from(byte));
+            let key = name.to_bytes().iter().fold(5381, mix) as usize;
+            let buckets = 4 + 2 * word(2);
+            let first = word(buckets + key.checked_rem(word(0))?);
+            let ends_chain = |&symbol: &usize| word(buckets + word(0) + symbol - word(1)) & 1 == 1;
+            let last = (first != 0).then(|| (first..).find(ends_chain))??;
+            (first..=last).find_map(|symbol| defines(table.add(symbol)))
+        }
     }
 
     /// Only the hash tables tell how many there are.

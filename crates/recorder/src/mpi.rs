@@ -7,7 +7,7 @@
 use std::ffi::{CStr, c_int};
 use std::mem::transmute;
 
-use crate::linker;
+use crate::{linker, stubs};
 
 /// A communicator, datatype, group, request or message: a pointer or a 32-bit number.
 pub type Handle = u64;
@@ -28,7 +28,7 @@ pub struct Query(unsafe extern "C" fn(usize, usize, usize, usize, usize, usize, 
 impl Query {
     fn named(name: &CStr) -> Option<Self> {
         // SAFETY: a function ignores the arguments that it does not declare.
-        unsafe { transmute::<usize, Option<_>>(linker::function(name)) }.map(Self)
+        unsafe { transmute::<usize, Option<_>>(stubs::function(name)) }.map(Self)
     }
 
     /// The arguments must be those that the function declares.

@@ -73,6 +73,10 @@ pub fn recording() -> Option<&'static Mpi> {
 /// Runs `write`, and ends the recording if that fails.
 #[inline]
 fn with(write: impl FnOnce(&mut Session) -> bool) {
+    // In a forked child it is off, and the lock may be held by a thread that is not there.
+    if !RECORDING.load(Relaxed) {
+        return;
+    }
     SESSION.with(|session| {
         if session.as_mut().is_some_and(|session| !write(session)) {
             give_up(session);
@@ -83,7 +87,8 @@ fn with(write: impl FnOnce(&mut Session) -> bool) {
 #[cold]
 fn give_up(session: &mut Option<Session>) {
     RECORDING.store(false, Relaxed);
-    if let Some(Session { rank, .. }) = session.take() {
+    if let Some(Session { rank, mut link, .. }) = session.take() {
+        link.relay();
         sys::warn(&format!("rank {rank} goes on unrecorded: its agent has stopped or is stuck"));
     }
 }
@@ -161,6 +166,7 @@ fn first_call(entry: &Entry, key: (usize, usize), words: &mut [u64], idle: bool)
 /// wait, which a pause would cut in two.
 pub fn offer_core(thread: u32, now_ns: u64) -> Option<impl FnOnce() + use<>> {
     SESSION.with(|session| {
+        session.as_mut()?.link.relay();
         let session =
             session.as_ref().filter(|it| it.main_thread == thread && it.polls.is_none())?;
         handover::postpone(now_ns);
@@ -174,7 +180,14 @@ pub fn write(kind: u8, aux: u32, numbers: &[u64]) {
 
 pub unsafe fn init(entry: &Entry, arguments: &Arguments) -> c_int {
     static FIRST: Once = Once::new();
-    FIRST.call_once(|| SESSION.bias());
+    extern "C" fn in_forked_child() {
+        RECORDING.store(false, Relaxed);
+    }
+    FIRST.call_once(|| {
+        SESSION.bias();
+        // SAFETY: the handler only stores a flag.
+        unsafe { sys::pthread_atfork(0, 0, in_forked_child) };
+    });
     let began = Moment::exact();
     // Before MPI has pinned any memory, and so that it evens out the ranks' start as usual.
     let link = match std::env::var_os("RIPPLECAST_SPOOL") {
@@ -197,8 +210,8 @@ unsafe fn begin(link: Link) -> Result<(), String> {
     let mpi = MPI.get_or_init(|| mpi);
     let (rank, ranks) =
         unsafe { (mpi.comm_rank.number(mpi.world), mpi.comm_size.number(mpi.world)) };
-    if !stubs::intercept(linker::function(stubs::IN_EVERY_MPI)) {
-        return Err("the system does not let it intercept MPI's functions".to_owned());
+    if !stubs::are_complete() {
+        return Err("some of its calls would be missed".to_owned());
     }
     let main_thread = sys::thread_id();
     let session = Session { link, rank, main_thread, sites: HashMap::default(), polls: None };
@@ -214,10 +227,12 @@ unsafe fn begin(link: Link) -> Result<(), String> {
 pub unsafe fn finalize(entry: &Entry, arguments: &Arguments, now_ns: u64) -> c_int {
     write(record::END, 0, &[now_ns]);
     RECORDING.store(false, Relaxed);
-    let session = SESSION.with(Option::take).filter(|session| session.link.wake());
+    let session = SESSION.with(Option::take).inspect(|session| _ = session.link.wake());
     let code = unsafe { entry.call(arguments) };
-    if let Some(session) = session {
-        session.link.wait_for_agent();
+    if let Some(Session { link, rank, .. }) = session
+        && !link.wait_for_agent()
+    {
+        sys::warn(&format!("rank {rank} may be cut off: its agent has stopped or is stuck"));
     }
     code
 }

@@ -20,6 +20,7 @@ unsafe extern "C" {
     pub fn getrlimit(resource: c_int, limits: &mut [u64; 2]) -> c_int;
     pub fn getrusage(who: c_int, usage: &mut [u64; 18]) -> c_int;
     pub fn send(fd: c_int, bytes: *const c_void, len: usize, flags: c_int) -> isize;
+    pub fn pthread_atfork(before: usize, parent: usize, child: extern "C" fn()) -> c_int;
     pub fn sched_getcpu() -> c_int;
     pub fn poll(fds: &mut PollFd, count: u64, timeout_ms: c_int) -> c_int;
 }
@@ -48,6 +49,14 @@ pub fn thread_id() -> u32 {
     const GETTID: i64 = 186;
     // SAFETY: it takes no arguments and cannot fail.
     unsafe { syscall(GETTID) as u32 }
+}
+
+/// For all but the standard three. Before Linux 5.11 it does nothing, and the agent closes them.
+pub fn close_files_on_exec() {
+    const CLOSE_RANGE: i64 = 436;
+    const ON_EXEC: i64 = 4;
+    // SAFETY: it touches no memory, and closes nothing yet.
+    unsafe { syscall(CLOSE_RANGE, 3i64, i64::from(u32::MAX), ON_EXEC) };
 }
 
 /// A number that no other living thread has, and never 0.

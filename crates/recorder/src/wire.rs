@@ -2,9 +2,9 @@
 //!
 //! Both sides compile this file. Handles and ranks are as MPI gave them; the agent resolves them.
 
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-pub const VERSION: u64 = 3;
+pub const VERSION: u64 = 4;
 /// 4 MiB, or about 65,000 calls.
 pub const RING_WORDS: usize = 1 << 19;
 /// About 500 calls. An agent gets through fewer than this too quickly for a rank to notice.
@@ -20,15 +20,31 @@ pub struct Ring {
     /// How often the rank has handed its core to the agent, and which core that last was.
     pub handovers: AtomicU32,
     pub core: AtomicU32,
-    _rest_of_line: [u64; 13],
+    /// [`VERSION`] and the rank's process, from before the agent starts.
+    pub version: AtomicU32,
+    pub process: AtomicU32,
+    _rest_of_line: [u64; 12],
     /// Words ever read. The agent alone stores it.
     pub read: AtomicU64,
     /// The last handover that the agent has finished with. The rank sleeps on it as a futex.
     pub served: AtomicU32,
     /// Not 0 while the agent has an idle core, and so needs no handover.
     pub has_core: AtomicU32,
-    _rest_of_page: [u64; 494],
+    _rest_of_second_line: [u64; 14],
+    /// How far the agent has got, as a [`stage`].
+    pub stage: AtomicU32,
+    /// The agent's warnings, and their length. The library prints them, since a launcher would wait
+    /// for an agent that held the rank's standard error.
+    pub said_bytes: AtomicU32,
+    pub said: [AtomicU8; 3832],
     pub words: [AtomicU64; RING_WORDS],
+}
+
+pub mod stage {
+    /// It has seen what the spool held before `MPI_Init`.
+    pub const ARRIVED: u32 = 1;
+    /// All of the rank is on disk.
+    pub const SAVED: u32 = 2;
 }
 
 /// A record is a header word (kind in 8 bits, length of the rest in 24, `aux` in 32) and the rest.

@@ -5,10 +5,9 @@
 use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
 
+use super::open_mpi;
 use super::options::Syntax;
 
-/// Open MPI's list of variables to pass on. It refuses `-x` beside it.
-const OPEN_MPI_LIST: &str = "OMPI_MCA_mca_base_env_list";
 /// Defaults for `srun --export`. `sbatch --export` sets the first.
 const SLURM_LISTS: [&str; 2] = ["SLURM_EXPORT_ENV", "SRUN_EXPORT_ENV"];
 
@@ -25,19 +24,10 @@ pub fn program(word: &OsStr) -> Option<PathBuf> {
     in_path.map(|folder| folder.join(word)).chain([word.into()]).find(runs)?.canonicalize().ok()
 }
 
-fn is_open_mpi(launcher: &Path) -> bool {
-    // From version 5 it is a program of its own, installed beside ompi_info.
-    launcher.ends_with("orterun")
-        || launcher.ends_with("mpirun") && launcher.with_file_name("ompi_info").exists()
-}
-
 /// The variables that list what launchers pass on, as far as they are set, with `names` added.
 pub fn lists(names: &[&str]) -> Vec<(&'static str, OsString)> {
     let slurm = |name| Some((name, slurm_list(&std::env::var(name).ok()?, names).into()));
-    let open_mpi = std::env::var(OPEN_MPI_LIST).ok();
-    let open_mpi =
-        open_mpi.map(|list| (OPEN_MPI_LIST, format!("{list};{}", names.join(";")).into()));
-    SLURM_LISTS.into_iter().filter_map(slurm).chain(open_mpi).collect()
+    SLURM_LISTS.into_iter().filter_map(slurm).chain(open_mpi::variable(names)).collect()
 }
 
 fn slurm_list(list: &str, names: &[&str]) -> String {
@@ -55,12 +45,8 @@ pub fn command(words: &[OsString], names: &[&str]) -> Vec<OsString> {
     while let Some(word) = words.get(at) {
         let (name, arguments) = (Path::new(word).file_name().unwrap_or_default(), &words[at + 1..]);
         let (name, file) = (name.to_string_lossy(), program(word));
-        let arguments = if file.as_deref().is_some_and(is_open_mpi) {
-            let listed = arguments.iter().any(|word| word == "mca_base_env_list");
-            match listed || std::env::var_os(OPEN_MPI_LIST).is_some() {
-                true => arguments.to_vec(),
-                false => with_exports(arguments, names),
-            }
+        let arguments = if let Some(file) = file.as_deref().filter(|it| open_mpi::is_launcher(it)) {
+            open_mpi::arguments(file, &words[..at], arguments, names)
         } else if let Some(syntax) = Syntax::of_launcher(&name) {
             with_wider_lists(arguments, names, syntax)
         } else if let Some(syntax) = Syntax::of_prefix(&name) {
@@ -76,17 +62,6 @@ pub fn command(words: &[OsString], names: &[&str]) -> Vec<OsString> {
         return [&words[..=at], &arguments].concat();
     }
     words.to_vec()
-}
-
-/// Open MPI has to be asked, for each of the programs between colons.
-fn with_exports(arguments: &[OsString], names: &[&str]) -> Vec<OsString> {
-    let exports = || names.iter().flat_map(|&name| ["-x".into(), name.into()]);
-    let mut all: Vec<OsString> = exports().collect();
-    for argument in arguments {
-        all.push(argument.clone());
-        all.extend(exports().filter(|_| argument == ":"));
-    }
-    all
 }
 
 /// Slurm and MPICH pass everything on, unless an option before the program says otherwise.
@@ -131,12 +106,6 @@ mod tests {
 
     fn words(line: &str) -> Vec<OsString> {
         line.split(' ').map(OsString::from).collect()
-    }
-
-    #[test]
-    fn every_program_of_an_open_mpi_job_gets_the_variables() {
-        let exported = with_exports(&words("-n 2 ocean : -n 1 ice"), &["A"]);
-        assert_eq!(exported, words("-x A -n 2 ocean : -x A -n 1 ice"));
     }
 
     #[test]

@@ -34,16 +34,25 @@ pub fn prepare(spool: &Path, trace: Option<&str>) -> anyhow::Result<Variables> {
         let own = std::env::var_os(name).filter(|own| !own.is_empty());
         (name, own.map_or(first.into(), |own| [first, &own].join(OsStr::new(":"))))
     };
+    // A shell that has recorded before still names that spool's copy, which may be gone by now.
+    let preload = |first: &OsStr| {
+        let own = std::env::var_os("LD_PRELOAD").unwrap_or_default();
+        let own = own.as_bytes().split(|byte| b": ".contains(byte));
+        let others = own.filter(|it| !it.is_empty() && !it.ends_with(LIBRARY_FILE.as_bytes()));
+        let all = Vec::from_iter([first].into_iter().chain(others.map(OsStr::from_bytes)));
+        ("LD_PRELOAD", all.join(OsStr::new(":")))
+    };
     let path = library.as_os_str().as_bytes();
     ensure!(!path.contains(&b':'), "the linker cannot load from a path with a colon; set --spool");
     // LD_PRELOAD splits at spaces, and the search path does not.
     let mut variables = match path.contains(&b' ') {
-        false => vec![before_own("LD_PRELOAD", library.as_os_str())],
-        true => vec![
-            before_own("LD_PRELOAD", LIBRARY_FILE.as_ref()),
-            before_own("LD_LIBRARY_PATH", spool.as_os_str()),
-        ],
+        false => vec![preload(library.as_os_str())],
+        true => {
+            vec![preload(LIBRARY_FILE.as_ref()), before_own("LD_LIBRARY_PATH", spool.as_os_str())]
+        }
     };
+    // The library asks for this too, but a program may have defaults of its own.
+    variables.push(before_own("ASAN_OPTIONS", "verify_asan_link_order=0".as_ref()));
     variables.push((variable::AGENT, std::env::current_exe()?.into()));
     variables.push((variable::SPOOL, spool.into()));
     variables.push((variable::TRACE, trace.unwrap_or_default().into()));

@@ -5,6 +5,7 @@
 mod exports;
 mod kept;
 mod launch;
+mod open_mpi;
 mod options;
 mod reach;
 mod signals;
@@ -77,7 +78,16 @@ impl Record {
         }
         let spool = self.new_spool()?;
         let mut variables = launch::prepare(&spool, live.then_some(name))?;
-        variables.extend(self.chosen_steps().map(|(name, _, value)| (name, value.into())));
+        // A choice for an earlier recording may still be in the environment.
+        let chosen = self.chosen_steps();
+        let is_replaced = chosen.is_some() || std::env::var_os(variable::SPOOL).is_some();
+        for name in [variable::STEP_REGION, variable::STEP_COUNT] {
+            let value = chosen.iter().find(|it| it.0 == name).map(|it| it.2.clone().into());
+            let value = value.or_else(|| {
+                std::env::var_os(name).filter(|_| is_replaced).map(|_| OsString::new())
+            });
+            variables.extend(value.map(|value| (name, value)));
+        }
         if self.env {
             return output::print(launch::script(&variables).as_bytes());
         }
@@ -129,8 +139,8 @@ impl Record {
             ensure!(status.success(), "no rank had been recorded by then");
             bail!(
                 "no rank was recorded. The program must call MPI_Init from a shared Open MPI or \
-                 MPICH library, on hosts that share {}. If it loads MPI while it runs, with \
-                 RTLD_DEEPBIND or to look MPI_Init up there, add that library to LD_PRELOAD",
+                 MPICH library, on hosts that share {}. If it is built with -pg and loads MPI while it \
+                 runs, add that library to LD_PRELOAD",
                 spool.display()
             );
         }

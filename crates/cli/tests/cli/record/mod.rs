@@ -2,8 +2,10 @@
 
 mod calls;
 mod complete;
+mod harmless;
 mod jobs;
 mod kept;
+mod launching;
 mod recorded;
 mod safety;
 mod signals;

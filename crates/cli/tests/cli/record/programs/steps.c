@@ -23,7 +23,7 @@ int main(int argc, char **argv) {
         const char *fate = step == 8 && rank == 1 && argc > 2 ? argv[2] : "";
         usleep(strcmp(fate, "stall") ? 2000 : 302000);
         if (!strcmp(fate, "die")) raise(SIGKILL);
-        while (!strcmp(fate, "pause") && access("go-on", F_OK)) usleep(10000);
+        for (int i = 0; !strcmp(fate, "pause") && access("go-on", F_OK) && i < 30000; i++) usleep(10000);
         for (int i = 0; !strcmp(fate, "flood") && i < 300000; i++)
             MPI_Send(&i, 1, MPI_INT, MPI_PROC_NULL, 0, MPI_COMM_WORLD);
         if (pass_on(rank, ranks) != (rank + ranks - 1) % ranks) abort();

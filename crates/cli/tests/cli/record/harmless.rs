@@ -1,0 +1,117 @@
+//! A job does under the recorder what it does without: the same calls, signals and end.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use ripplecast_trace::{Collective, Op};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{MPIS, PROGRAMS, RECORDER, Recorded, build, compile, launcher, record, script};
+use crate::support::{Site, eventually, succeeded};
+
+#[test]
+fn each_plug_in_reaches_its_own_mpi_and_only_the_real_one_is_recorded() {
+    for mpi in MPIS {
+        let (site, source) = (Site::embedded(), format!("{PROGRAMS}/scopes.c"));
+        let plug_in = |compiler: &str, kind, name| {
+            compile(&site, compiler, &["-O2", "-shared", "-fPIC", kind, &source, "-o", name])
+        };
+        if !(plug_in(&format!("/usr/bin/mpicc.{mpi}"), "-DMODEL", "model.so")
+            && plug_in("/usr/bin/cc", "-DSERIAL", "serial.so")
+            && compile(&site, "/usr/bin/cc", &[&source, "-ldl"]))
+        {
+            continue;
+        }
+        for (name, order) in [("t", "./serial.so ./model.so"), ("u", "./model.so ./serial.so")] {
+            record(&site, name, &format!("{} ./a.out {order}", launcher(mpi, 2)));
+            let calls = Recorded::new(&site, name, 0).calls;
+            let sum = Op::Collective(Collective::Allreduce);
+            assert_eq!(Vec::from_iter(calls.iter().map(|call| call.1)), [sum, sum, Op::Other]);
+        }
+    }
+}
+
+/// The process that has `file` open.
+fn writer_of(file: &Path) -> Option<Pid> {
+    let file = file.canonicalize().ok()?;
+    std::fs::read_dir("/proc").ok()?.flatten().find_map(|process| {
+        let mut open = std::fs::read_dir(process.path().join("fd")).ok()?.flatten();
+        open.find(|it| std::fs::read_link(it.path()).is_ok_and(|target| target == file))?;
+        Pid::from_raw(process.file_name().to_str()?.parse().ok()?)
+    })
+}
+
+#[test]
+fn a_job_ends_though_an_agent_stands_still() {
+    struct Stopped(Pid);
+    impl Drop for Stopped {
+        fn drop(&mut self) {
+            let _ = kill_process(self.0, Signal::CONT);
+        }
+    }
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if !build(&site, mpi, "steps") {
+            continue;
+        }
+        script(&site, "job", &format!("{} ./steps 9 pause 2> said", launcher(mpi, 2)));
+        let mut record = site.command("record --name t --offline --spool s -- ./job");
+        let mut record = record.stdout(Stdio::null()).spawn().unwrap();
+        let file = site.path("s/rank-0.spool");
+        eventually("rank 0 is recorded", || writer_of(&file).is_some());
+        let agent = Stopped(writer_of(&file).unwrap());
+        kill_process(agent.0, Signal::STOP).unwrap();
+        std::fs::write(site.path("go-on"), []).unwrap();
+        eventually("the job ends", || record.try_wait().unwrap().is_some());
+        assert!(record.wait().unwrap().success());
+        let said = std::fs::read_to_string(site.path("said")).unwrap();
+        assert!(said.contains("rank 0 may be cut off"), "{said}");
+        drop(agent);
+        assert_eq!(site.json("import s --name t")["steps"], 9);
+    }
+}
+
+#[test]
+fn an_agents_warning_is_printed_by_its_rank() {
+    let site = Site::embedded();
+    if build(&site, "mpich", "steps") {
+        let job = "mpirun.mpich -n 1 env RIPPLECAST_SPOOL=steps/s ./steps 2";
+        assert!(
+            site.error(&format!("record --name t -- {job}")).contains("cannot write in steps/s")
+        );
+    }
+}
+
+#[test]
+fn starting_mpi_gives_the_program_no_child_and_no_signal() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "children") {
+            record(&site, "t", &format!("{} ./children watch", launcher(mpi, 2)));
+        }
+    }
+}
+
+#[test]
+fn marks_in_a_forked_child_do_nothing() {
+    let site = Site::embedded();
+    if build(&site, "mpich", "children") {
+        record(&site, "t", "mpirun.mpich -n 2 ./children");
+        assert_eq!(Recorded::new(&site, "t", 0).ops("main"), ["barrier"; 20].join(" "));
+    }
+}
+
+#[test]
+fn programs_that_are_built_for_other_tools_run_and_are_recorded() {
+    for (name, flag) in [("sanitized", "-fsanitize=address"), ("profiled", "-pg")] {
+        let site = Site::embedded();
+        let arguments = [&format!("{PROGRAMS}/steps.c"), &format!("-I{RECORDER}/include"), flag];
+        if !compile(&site, "/usr/bin/mpicc.mpich", &arguments) {
+            continue;
+        }
+        // Set by a script, so that what `record` adds to it is lost.
+        script(&site, "job", "ASAN_OPTIONS=detect_leaks=0 mpirun.mpich -n 2 ./a.out 3");
+        succeeded(name, site.command("record --name t -- ./job").output().unwrap());
+        assert_eq!(site.json("traces t")["health"]["messages"], 6);
+    }
+}
