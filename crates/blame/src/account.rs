@@ -1,6 +1,6 @@
 //! The account of a replay: who held its critical path, and where each wait began.
 //!
-//! It needs no threshold. The path adds up to the replay's length, and the delay costs to all its
+//! It has no threshold of its own. The path adds up to the replay's length, and the delay costs to all its
 //! waiting (Böhme and others, 2010 and 2016). An account is a pure function of some windows' waits,
 //! has one line for each rank and region, and adds to that of other windows in any order.
 
@@ -8,9 +8,11 @@ use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
 
 use ripplecast_sim::{Model, Wait, WaitBatch};
-use ripplecast_tile::{Phase, RegionId, WindowId};
+use ripplecast_tile::{GraphPlan, Phase, RegionId, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
+
+use crate::excess::Overrun;
 
 /// Two ranks' last meeting is looked for among so many of each one's waits.
 const RECENT_WAITS: usize = 32;
@@ -33,11 +35,6 @@ impl Account {
         [path_ns, caused_ns, region_caused_ns, direct_ns, region_direct_ns]
     }
 
-    pub fn times(mut self, factor: f64) -> Self {
-        self.columns().into_iter().flatten().for_each(|ns| *ns = (*ns as f64 * factor) as i64);
-        self
-    }
-
     pub fn merge(&mut self, mut other: Self) {
         for (own, other) in self.columns().into_iter().zip(other.columns()) {
             own.resize(own.len().max(other.len()), 0);
@@ -54,13 +51,22 @@ struct Charged {
     /// Where most of it began. What it passes on is charged there.
     root: Root,
     cause: RankId,
+    phase: Phase,
+    window: WindowId,
     /// Its rank's wait before it, as a place in the log.
     before: u32,
 }
 
 /// It stands first in the log, before every rank's first wait.
-const NO_WAIT: Charged =
-    Charged { until_ns: i64::MIN, length_ns: 0, root: Root(0), cause: RankId::NONE, before: 0 };
+const NO_WAIT: Charged = Charged {
+    until_ns: i64::MIN,
+    length_ns: 0,
+    root: Root(0),
+    cause: RankId::NONE,
+    phase: Phase(0),
+    window: WindowId(0),
+    before: 0,
+};
 
 /// A rank and a region, in that order.
 #[derive(Clone, Copy, Debug)]
@@ -80,15 +86,39 @@ impl Root {
     }
 }
 
-/// For a delay of so many nanoseconds on a rank in a phase, the region that it lies in, if that is known.
-pub(crate) type RegionOf<'a> = &'a (dyn Fn(RankId, Phase, i64) -> Option<RegionId> + Sync);
+/// The books' overruns, which say where a delay lies.
+#[derive(Default)]
+pub(crate) struct Delays {
+    /// Ascending by rank and window.
+    all: Vec<Overrun>,
+    /// Where each rank's begin, and the last one's end.
+    firsts: Vec<u32>,
+}
+
+impl Delays {
+    pub fn new(mut all: Vec<Overrun>) -> Self {
+        all.sort_by_key(|own| (own.rank, own.window));
+        let mut firsts = Vec::new();
+        (0..).zip(&all).for_each(|(at, own)| firsts.resize(own.rank.index() + 1, at));
+        firsts.push(all.len() as u32);
+        Self { all, firsts }
+    }
+
+    #[inline(always)]
+    fn of(&self, rank: RankId) -> &[Overrun] {
+        match self.firsts.get(rank.index()..rank.index() + 2) {
+            Some(&[first, end]) => &self.all[first as usize..end as usize],
+            _ => &[],
+        }
+    }
+}
 
 /// Keeps the account of consecutive batches of waits.
 pub(crate) struct Accountant<'a> {
     model: &'a Model,
     /// Only the waits in these are charged.
     phases: RangeInclusive<Phase>,
-    region_of: RegionOf<'a>,
+    delays: &'a Delays,
     /// The first window after the last cut. No delay is passed on across a cut.
     since: Option<WindowId>,
     /// The waits since then in the order in which they came, which keeps neighbours' recent ones together.
@@ -101,7 +131,7 @@ pub(crate) struct Accountant<'a> {
 }
 
 impl<'a> Accountant<'a> {
-    pub fn new(model: &'a Model, phases: RangeInclusive<Phase>, region_of: RegionOf<'a>) -> Self {
+    pub fn new(model: &'a Model, phases: RangeInclusive<Phase>, delays: &'a Delays) -> Self {
         let (ranks, regions) = (model.plan().ranks() as usize, model.plan().regions.len());
         let mut account = Account::default();
         for (column, length) in
@@ -112,7 +142,7 @@ impl<'a> Accountant<'a> {
         Self {
             model,
             phases,
-            region_of,
+            delays,
             since: None,
             log: vec![NO_WAIT],
             lasts: vec![0; ranks],
@@ -173,6 +203,9 @@ impl<'a> Accountant<'a> {
 
     /// Since the two ranks last met, the cause worked longer than the waiter, or waited itself. The
     /// wait is divided among those in proportion.
+    ///
+    /// Only a wait shows a meeting, so the cause's waits may reach back over many others, as a
+    /// server's idle time does. They never make up for an overrun that came after them.
     #[inline(always)]
     fn charge(&mut self, wait: &Wait, passed: &mut [u32; RECENT_WAITS]) {
         let Self { log, lasts, account, .. } = self;
@@ -207,6 +240,18 @@ impl<'a> Accountant<'a> {
         let delay_ns = (length_ns + own_ns - other_ns).max(0);
         let (share, counts) =
             (length_ns as f64 / (delay_ns + other_ns) as f64, self.phases.contains(&wait.phase));
+        let last = if count > 0 { &log[passed[0] as usize] } else { other };
+        let free_ns = wait.until_ns.saturating_sub(if count > 0 {
+            last.until_ns
+        } else {
+            last.until_ns.max(own.until_ns)
+        });
+        let overrun =
+            overrun_since(self.delays.of(wait.cause), self.model.plan(), (last, free_ns), wait);
+        let share = match overrun.map(|own| own.excess_ns as i64).filter(|&ns| ns > delay_ns) {
+            Some(ns) if count > 0 => share.min((length_ns - ns).max(0) as f64 / other_ns as f64),
+            _ => share,
+        };
         let mut book = |root: Root, ns: i64| {
             if let Some(sum_ns) = account.region_caused_ns.get_mut(root.region()).filter(|_| counts)
             {
@@ -223,7 +268,9 @@ impl<'a> Accountant<'a> {
             (left_ns, most) =
                 (left_ns - ns, most.max((ns as u128) << 64 | u128::from(passed.root.0)));
         }
-        let region = (self.region_of)(wait.cause, wait.phase, left_ns).unwrap_or(wait.cause_region);
+        let is_like =
+            |own: &&Overrun| (own.excess_ns / 2.0..2. * own.excess_ns).contains(&(left_ns as f32));
+        let region = overrun.filter(is_like).map_or(wait.cause_region, |own| own.region);
         let direct = Root::new(wait.cause, region);
         book(direct, left_ns);
         let root = if left_ns >= length_ns - left_ns { direct } else { Root(most as u64) };
@@ -234,7 +281,8 @@ impl<'a> Accountant<'a> {
             account.direct_ns[wait.cause.index()] += length_ns;
         }
         let before = std::mem::replace(&mut lasts[wait.rank.index()], log.len() as u32);
-        log.push(Charged { until_ns: wait.until_ns, length_ns, root, cause: wait.cause, before });
+        let &Wait { until_ns, cause, phase, window, .. } = wait;
+        log.push(Charged { until_ns, length_ns, root, cause, phase, window, before });
     }
 
     /// From the last of some waits back to their span's start, always on to the rank that was waited
@@ -252,4 +300,28 @@ impl<'a> Accountant<'a> {
             (now_ns, rank) = (from_ns, wait.map_or(rank, |own| own.cause));
         }
     }
+}
+
+/// The largest of a cause's overruns that can lie in the `free_ns` between its `last` wait and the
+/// end of one for it.
+#[inline(always)]
+fn overrun_since<'a>(
+    all: &'a [Overrun],
+    plan: &GraphPlan,
+    (last, free_ns): (&Charged, i64),
+    wait: &Wait,
+) -> Option<&'a Overrun> {
+    let is_later = |own: &Overrun| {
+        own.phase > wait.phase && plan.group_at(own.phase) == plan.group_at(wait.phase)
+    };
+    let before = all[..all.partition_point(|own| own.window <= wait.window)].iter().rev();
+    // Its length is rounded.
+    let fits = |own: &&Overrun| own.longest_ns.max(own.excess_ns) * 0.999 <= free_ns as f32;
+    let since =
+        before.take_while(|own| own.window >= last.window).filter(|own| own.phase >= last.phase);
+    since
+        .filter(|own| !is_later(own))
+        .take(RECENT_WAITS)
+        .filter(fits)
+        .max_by(|a, b| a.excess_ns.total_cmp(&b.excess_ns))
 }

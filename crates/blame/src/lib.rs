@@ -3,6 +3,7 @@
 //! A [`Summary`] answers from what a run stored, and a [`Run`] by re-simulating a few windows.
 //! Nothing here does I/O. An answer depends on the run alone, never on what has been cached.
 
+mod absence;
 mod account;
 pub mod answer;
 mod books;
@@ -30,9 +31,8 @@ mod waits;
 mod why;
 mod words;
 
+pub use absence::Chunks;
 pub use account::Account;
-pub use books::WHOLE_EVENTS;
-pub use excess::Excess;
 pub use memo::Memo;
 pub use removal::Removal;
 pub use retime::{Retimed, Retimer, Timed};

@@ -1,7 +1,7 @@
 //! Fetches programs in blocks for a reader that goes through some windows one shard at a time.
 //!
 //! Such a reader would otherwise wait out a round trip for every tile. A block has several shards
-//! only once the reader has gone from one shard to the next, so a sample reads nothing in vain.
+//! only once the reader has gone from one shard to the next, so a few shards read nothing in vain.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,8 +11,6 @@ use parking_lot::Mutex;
 use ripplecast_sim::{Checkpoint, Read, SimError, Source};
 use ripplecast_tile::{GraphPlan, Part, WindowId};
 use rustc_hash::FxHashMap;
-
-use crate::excess::Round;
 
 /// A block has at most so many windows, and so many events of one shard, which one thread reads.
 const MOST_WINDOWS: u64 = 64;
@@ -34,11 +32,6 @@ struct Fetched {
     tiles: FxHashMap<(u32, u32), Bytes>,
 }
 
-pub(crate) fn windows_of(round: &Round) -> Range<u32> {
-    let each = round.iter().map(|own| own.1.clone());
-    each.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or(0..0)
-}
-
 impl ReadAhead {
     pub fn new(source: Arc<dyn Source>, plan: &GraphPlan, windows: Range<u32>) -> Self {
         let events: u64 = windows.clone().map(|at| plan.windows[at as usize].events).sum();
@@ -53,28 +46,6 @@ impl ReadAhead {
             block_shards: block_shards.max(1) as usize,
             fetched: Mutex::new(Fetched { is_begun, tiles }),
         }
-    }
-
-    /// One that has the programs of just these parts.
-    pub fn having(
-        source: Arc<dyn Source>,
-        plan: &GraphPlan,
-        round: &Round,
-    ) -> Result<Self, SimError> {
-        let each =
-            round.iter().flat_map(|(shard, windows)| windows.clone().map(|own| (own, shard.0)));
-        let mut places = Vec::from_iter(each);
-        places.sort_unstable();
-        let read = |own: &[(u32, u32)]| Read {
-            window: WindowId(own[0].0),
-            shards: own[0].1..own[0].1 + own.len() as u32,
-            part: Part::Program,
-        };
-        let reads = Vec::from_iter(places.chunk_by(|a, b| (a.0, a.1 + 1) == *b).map(read));
-        let tiles = source.read_many(&reads)?;
-        let own = Self::new(source, plan, windows_of(round));
-        own.fetched.lock().tiles.extend(places.into_iter().zip(tiles.into_iter().flatten()));
-        Ok(own)
     }
 
     fn program(&self, window: u32, shard: u32) -> Result<Bytes, SimError> {

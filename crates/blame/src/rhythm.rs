@@ -1,7 +1,7 @@
 //! The usual length of a group's steps, from their lengths alone.
 //!
 //! It says how long a step is beside the others, and never whose fault that is. It is all that a run
-//! offers if it cannot be simulated again, or is too large to read for one question.
+//! offers if it cannot be simulated again.
 
 use crate::stats::{median_ns, usual};
 use crate::thresholds::{

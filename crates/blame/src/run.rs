@@ -3,7 +3,7 @@
 //! A cache only saves time. No answer depends on what is in it.
 
 use std::any::Any;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -11,13 +11,13 @@ use rayon::prelude::*;
 use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Walk, Walked,
 };
-use ripplecast_tile::{GraphPlan, ShardId, Tile, WindowId};
+use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
 
-use crate::books::{Books, Scope};
-use crate::excess::Round;
+use crate::books::Books;
+use crate::excess::{Epoch, Excess, Peers};
 use crate::read_ahead::ReadAhead;
 use crate::view::View;
-use crate::{BlameError, Cluster, Excess, Memo, Removal, Result, Summary};
+use crate::{BlameError, Chunks, Cluster, Memo, Removal, Result, Summary};
 
 const SHEET_BYTES_PER_ENTRY: usize = 36;
 /// A path may well pass through all of so few shards.
@@ -48,6 +48,8 @@ enum Part {
     /// With what was taken out of it.
     View(Vec<Removal>),
     Sheet(ShardId),
+    /// Of the epoch that begins in the window, by its phases and windows. The flag says whether it has rows.
+    Peers(RangeInclusive<Phase>, Range<u32>, bool),
 }
 
 type Kept = Arc<dyn Any + Send + Sync>;
@@ -56,7 +58,7 @@ type Kept = Arc<dyn Any + Send + Sync>;
 pub struct Cache {
     /// By run and window. Views and sheets share their room, since a question needs mostly one kind.
     parts: Memo<(u64, WindowId, Part), Kept>,
-    books: Memo<(u64, Scope), Books>,
+    books: Memo<u64, Books>,
 }
 
 impl Cache {
@@ -76,18 +78,36 @@ pub struct Run {
     places: Memo<WindowId, Walk>,
     abandoned: Arc<AtomicBool>,
     pub(crate) cluster: Option<Arc<dyn Cluster>>,
+    pub(crate) chunks: Option<Arc<dyn Chunks>>,
+    pub(crate) least_epochs: u64,
 }
 
 impl Run {
     pub fn new(summary: Arc<Summary>, replayer: Replayer, cache: Arc<Cache>, key: u64) -> Self {
         let (places, abandoned) = (Memo::new(PLACES_BYTES), Arc::default());
-        Self { summary, replayer, cache, key, places, abandoned, cluster: None }
+        Self {
+            summary,
+            replayer,
+            cache,
+            key,
+            places,
+            abandoned,
+            cluster: None,
+            chunks: None,
+            least_epochs: 1,
+        }
     }
 
     /// A run with a cache of its own.
     pub fn alone(replayer: Replayer) -> Self {
         let summary = Summary::new(replayer.plan().clone(), replayer.outline().clone());
         Self::new(Arc::new(summary), replayer, Arc::new(Cache::new(512 << 20)), 0)
+    }
+
+    /// The same, whose books are read in at least so many epochs where the steps allow, as those of a
+    /// far larger run are.
+    pub fn alone_in_epochs(replayer: Replayer, least_epochs: u64) -> Self {
+        Self { least_epochs, ..Self::alone(replayer) }
     }
 
     /// The same run, by the steps of the group at an index into the plan's.
@@ -102,15 +122,9 @@ impl Run {
         self.with(self.summary.clone(), self.replayer.through(ahead))
     }
 
-    /// The same run, with the programs of some parts at hand.
-    pub(crate) fn having_read(&self, round: &Round) -> Result<Self> {
-        let read =
-            Arc::new(ReadAhead::having(self.replayer.source().clone(), &self.summary.plan, round)?);
-        Ok(self.with(self.summary.clone(), self.replayer.through(|_| read)))
-    }
-
     fn with(&self, summary: Arc<Summary>, replayer: Replayer) -> Self {
         let run = Self::new(summary, replayer, self.cache.clone(), self.key);
+        let run = Self { least_epochs: self.least_epochs, chunks: self.chunks.clone(), ..run };
         run.until(self.abandoned.clone()).on(self.cluster.clone())
     }
 
@@ -118,6 +132,12 @@ impl Run {
     #[must_use]
     pub fn on(self, cluster: Option<Arc<dyn Cluster>>) -> Self {
         Self { cluster, ..self }
+    }
+
+    /// Lets answers say why a rank was not running while it computed.
+    #[must_use]
+    pub fn of_trace(self, chunks: Arc<dyn Chunks>) -> Self {
+        Self { chunks: Some(chunks), ..self }
     }
 
     /// Makes work stop at the next window once the flag is set.
@@ -203,12 +223,28 @@ impl Run {
         Ok(Sheet { priced: Priced::new(self.replayer.model(), shard, &tile), tile })
     }
 
-    pub(crate) fn kept_books(
+    /// An epoch's peers, from its survey until its entries are read.
+    pub(crate) fn kept_peers(
         &self,
-        scope: &Scope,
-        make: impl FnOnce() -> Result<Books>,
-    ) -> Result<Arc<Books>> {
-        self.cache.books.get(&(self.key, scope.clone()), || {
+        epoch: &Epoch,
+        make: impl FnOnce() -> Result<Peers>,
+    ) -> Result<Arc<Peers>> {
+        let (window, part) = (
+            WindowId(epoch.windows.start),
+            Part::Peers(epoch.phases.clone(), epoch.windows.clone(), epoch.has_rows()),
+        );
+        // No entry is locked meanwhile: its thread might take up work that waits for it.
+        let known = self.cache.parts.peek(&(self.key, window, part.clone()));
+        if let Some(peers) = known.and_then(|own| Kept::clone(&own).downcast().ok()) {
+            return Ok(peers);
+        }
+        let peers = make()?;
+        let bytes = peers.bytes();
+        self.kept(window, part, || Ok((peers, bytes)))
+    }
+
+    pub(crate) fn kept_books(&self, make: impl FnOnce() -> Result<Books>) -> Result<Arc<Books>> {
+        self.cache.books.get(&self.key, || {
             let books = make()?;
             let Excess { overruns, slowdowns, heavier, .. } = &books.excess;
             let bytes =

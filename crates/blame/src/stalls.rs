@@ -1,8 +1,8 @@
 //! `stalls`: the steps that lost time by the books, worst first, each with what `why` says of it.
 //!
 //! A step's loss is what a replay without the books' incidents takes off it. Long steps that no rank
-//! stalled in are listed as one, or only noted, so that they bury no stall. Where the books are too
-//! large to read, or lack a scenario's noise, steps go by their lengths.
+//! stalled in are listed as one, or only noted, so that they bury no stall. Where the books lack
+//! a scenario's noise, steps go by their lengths.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,8 @@ const MAX_STALLS: u32 = 100;
 /// So many sorts of long step are judged, and so many overruns that lie in no step of the group.
 const JUDGED_SORTS: usize = 5;
 const MOST_OVERRUNS: usize = 32;
+/// So many steps whose loss a slow rank may outweigh are explained to see whether it does.
+const MOST_DOUBTED: usize = 16;
 
 /// Something to list.
 #[derive(Clone, Default)]
@@ -67,7 +69,7 @@ fn page<'a>(
 
 impl Summary {
     fn long_step(&self, step: usize) -> Entry {
-        Entry { step, excess_ns: self.lengths.excess_ns(step), ..Entry::default() }
+        Entry { step, excess_ns: self.lengths.excess_ns(step).max(0), ..Entry::default() }
     }
 
     /// Gives the page that was asked for with what `explain` says of each entry.
@@ -123,23 +125,23 @@ impl Run {
     pub fn stalls(&self, query: &StallsQuery) -> Result<Stalls> {
         limit(query)?;
         let (summary, steps) = (&*self.summary, self.summary.step_indices(query.steps)?);
-        let books = self.books_at_large()?;
+        let books = self.books()?;
         let mut listing = self.listing(&books, steps.clone())?;
         self.add_overruns(&books, &mut listing, steps)?;
-        let mut entries = std::mem::take(&mut listing.entries);
-        listing.explain_ahead(self, page(&mut entries, query)?)?;
+        let entries = std::mem::take(&mut listing.entries);
         let found = summary.list(query, entries, |entry| listing.explain(self, entry))?;
         let slow_ranks = summary.always_slow(&books);
         let slow =
             words::always_slow(&slow_ranks).map(|text| format!("Throughout the run, {text}."));
         let shut_down = if query.steps.is_none() { self.long_in_shut_down()? } else { None };
-        let notes = slow.into_iter().chain(listing.notes).chain(shut_down).collect();
+        let notes =
+            slow.into_iter().chain(listing.notes).chain(shut_down).chain(books.note()).collect();
         Ok(Stalls { notes, slow_ranks, ..found })
     }
 
     /// Those of some steps that an entry of `stalls` is about, or stands for.
     pub(crate) fn stalled_steps(&self, steps: Range<usize>) -> Result<BTreeSet<usize>> {
-        let entries = self.listing(&*self.books_at_large()?, steps)?.entries.into_iter();
+        let entries = self.listing(&*self.books()?, steps)?.entries.into_iter();
         Ok(entries
             .filter(|own| own.rank.is_none())
             .flat_map(|own| own.alike.into_iter().chain([own.step]))
@@ -150,8 +152,7 @@ impl Run {
         let (summary, group, mut listing) =
             (&*self.summary, self.summary.group(), Listing::default());
         let (lengths, has_steps) = (&summary.lengths, group.steps.len() >= FEWEST);
-        let replay =
-            (books.is_whole && has_steps).then(|| self.without_incidents(books)).transpose()?;
+        let replay = has_steps.then(|| self.without_incidents(books)).transpose()?;
         let (notable_ns, mut network, mut long) =
             (books.notable_ns(lengths.usual_ns), Vec::new(), Vec::new());
         let longest = |step: usize| summary.outline.phases[group.phase_at(step).index()].longest;
@@ -203,13 +204,29 @@ impl Run {
                 });
             }
         }
+        listing.drop_outweighed(self, books)?;
+        // Slow calls are judged by a step that they made longer than usual, if there is one.
+        let (middle, is_longer) =
+            (network.len() / 2, |at: &usize| lengths.excess_ns(network[*at]) > 0);
+        match (0..network.len()).filter(is_longer).min_by_key(|at| at.abs_diff(middle)) {
+            Some(at) => network.swap(at, middle),
+            None => network.clear(),
+        }
         long.sort_by_key(|&step| Reverse(lengths.excess_ns(step)));
         let is_alike = |&a: &usize, &b: &usize| {
             (lengths.excess_ns(a) as f32) < OTHER_KIND.sqrt() * lengths.excess_ns(b) as f32
         };
         let is_known = replay.is_some() && self.replayer.scenario().jitter.is_empty();
         for (at, sort) in [&network[..]].into_iter().chain(long.chunk_by(is_alike)).enumerate() {
-            if !sort.is_empty()
+            // Some step of many is the longest, and by a little, with nothing wrong.
+            let is_slight = |&step: &usize| {
+                lengths.excess_ns(step)
+                    < crate::rhythm::notable_ns(lengths.usual_ns)
+                        .max(2 * least_ns(lengths.usual_ns))
+            };
+            if is_known && at > 0 && sort.len() < FEWEST && sort.iter().all(is_slight) {
+                continue;
+            } else if !sort.is_empty()
                 && at <= JUDGED_SORTS
                 && (is_known || sort.len() >= FEWEST || sort[0] == 0)
             {
@@ -259,7 +276,6 @@ impl Run {
         worst.sort_by_key(|own| Reverse(own.excess_ns));
         let mut known = Vec::new();
         let first = worst.iter().take(if long.is_empty() { 0 } else { DEFAULT_STALLS as usize });
-        listing.explain_ahead(self, first.clone())?;
         for entry in first {
             known.push(listing.explain(self, entry)?);
         }
@@ -296,25 +312,30 @@ impl Run {
 
 impl Listing {
     fn explain(&mut self, run: &Run, entry: &Entry) -> Result<Why> {
-        self.explain_ahead(run, [entry].into_iter())?;
-        Ok(entry
-            .work
-            .as_deref()
-            .unwrap_or_else(|| &self.answers[&(entry.step, entry.rank)])
-            .clone())
+        let (key, step) = ((entry.step, entry.rank), run.summary.group().steps[entry.step]);
+        if let Some(why) = entry.work.as_deref().or(self.answers.get(&key)) {
+            return Ok(why.clone());
+        }
+        let why = run.explain(step, entry.rank, false)?;
+        Ok(self.answers.entry(key).or_insert(why).clone())
     }
 
-    /// Finds the answers of some entries side by side.
-    fn explain_ahead<'a>(
-        &mut self,
-        run: &Run,
-        entries: impl Iterator<Item = &'a Entry>,
-    ) -> Result<()> {
-        let asked = entries.filter(|own| own.work.is_none()).map(|own| (own.step, own.rank));
-        let asked = BTreeSet::from_iter(asked.filter(|own| !self.answers.contains_key(own)));
-        let asked = Vec::from_iter(asked);
-        let answers = run.explain_all(&asked)?;
-        self.answers.extend(asked.into_iter().zip(answers));
+    /// Drops the steps that lost little beside what the ranks that are always slow cost each, and in
+    /// which `why` therefore sees no stall.
+    fn drop_outweighed(&mut self, run: &Run, books: &Books) -> Result<()> {
+        let slow_ns = run.summary.always_slow(books).first().map_or(0, |own| own.excess_ns.0);
+        let mut all = std::mem::take(&mut self.entries);
+        all.sort_by_key(|own| Reverse(own.excess_ns));
+        let clear = all.partition_point(|own| own.excess_ns >= 2 * slow_ns);
+        for (at, own) in all.into_iter().enumerate() {
+            let stays = match at.checked_sub(clear) {
+                None => true,
+                Some(..MOST_DOUBTED) => self.explain(run, &own)?.verdict != Verdict::AlwaysSlow,
+                // An origin must give back as much.
+                Some(_) => 2 * own.excess_ns >= slow_ns,
+            };
+            self.entries.extend(stays.then_some(own));
+        }
         Ok(())
     }
 

@@ -38,6 +38,15 @@ impl<T: Default> ByRegion<T> {
     }
 }
 
+impl<T> IntoIterator for ByRegion<T> {
+    type Item = (RegionId, T);
+    type IntoIter = std::vec::IntoIter<Self::Item>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.all.into_iter()
+    }
+}
+
 /// The natural logarithm of a positive number, to within 0.002.
 #[inline(always)]
 pub fn rough_ln(value: f32) -> f32 {

@@ -27,19 +27,16 @@ impl Summary {
 }
 
 impl Run {
-    /// A step is unusual if an entry of `stalls` is about it. In a run that is too large to read
-    /// for one question, that is left to its length.
+    /// A step is unusual if an entry of `stalls` is about it.
     pub fn steps(&self, steps: Option<Interval>) -> Result<Steps> {
         let mut all = self.summary.steps(steps)?;
-        if self.is_affordable() {
-            let stalled = self.stalled_steps(0..self.summary.group().steps.len())?;
-            let numbered = all.steps.iter_mut().zip(self.summary.step_indices(steps)?);
-            numbered.for_each(|(own, step)| own.unusual = stalled.contains(&step));
-            all.groups
-                .iter_mut()
-                .filter(|own| own.group == all.group)
-                .for_each(|own| own.unusual = stalled.len() as u32);
-        }
+        let stalled = self.stalled_steps(0..self.summary.group().steps.len())?;
+        let numbered = all.steps.iter_mut().zip(self.summary.step_indices(steps)?);
+        numbered.for_each(|(own, step)| own.unusual = stalled.contains(&step));
+        all.groups
+            .iter_mut()
+            .filter(|own| own.group == all.group)
+            .for_each(|own| own.unusual = stalled.len() as u32);
         Ok(all)
     }
 

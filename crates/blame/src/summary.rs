@@ -22,8 +22,6 @@ pub struct Summary {
     pub group_index: usize,
     /// The lengths of the group's steps, indexed like them.
     pub(crate) lengths: Rhythm,
-    /// Of the whole run.
-    pub(crate) events: u64,
     phase_windows: Arc<[Range<u32>]>,
     places: Arc<[(ShardId, u32)]>,
     /// The summaries of the other groups, made when first asked for.
@@ -56,16 +54,7 @@ impl Summary {
         let group = &plan.groups[group_index];
         let lengths = Rhythm::new(outline.step_durations(group).map(|ns| ns.0).collect());
         let others = vec![OnceLock::new(); plan.groups.len()];
-        Self {
-            events: plan.events(),
-            plan,
-            outline,
-            group_index,
-            lengths,
-            phase_windows,
-            places,
-            others,
-        }
+        Self { plan, outline, group_index, lengths, phase_windows, places, others }
     }
 
     /// The same run, by the steps of the group at an index into the plan's.

@@ -12,23 +12,20 @@ use ripplecast_sim::{
     Amendment, Amendments, DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SimError, Tally, Totals,
     WaitBatch,
 };
-use ripplecast_tile::{GraphPlan, Phase, ShardId};
-use ripplecast_trace::{RankId, Step};
+use ripplecast_tile::{GraphPlan, Phase};
 use serde::{Deserialize, Serialize};
 
-use crate::account::{Account, Accountant};
-use crate::answer::Why;
+use crate::account::{Account, Accountant, Delays};
 use crate::books::Books;
-use crate::excess::{Epoch, Excess, Overrun, Round, Track};
+use crate::excess::{Epoch, Excess, Norms, Overrun, Pages, Reading, Survey};
 use crate::heat::{HeatSums, Map};
-use crate::{BlameError, Removal, Result, Run, Stored};
+use crate::{BlameError, Result, Run, Stored};
 
 /// Fewer events do not pay for a part's start, and more would leave threads idle.
 pub const PART_EVENTS: Range<u64> = 250_000..4_000_000;
 const PLENTY_OF_PARTS: u64 = 64;
 /// What reading an epoch takes.
 const TABLE_BYTES_PER_EVENT: u64 = 16;
-const TRACK_BYTES_PER_EVENT: u64 = 2;
 const MOST_TABLE_BYTES: u64 = 256 << 20;
 
 /// The servers that hold a run's tiles.
@@ -51,11 +48,9 @@ pub struct Task {
 /// Where a job has a plain list, it has one item for each part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Job {
-    /// Epochs by their numbers, which go by the steps or not.
-    Table {
-        by_steps: bool,
-        epochs: Vec<usize>,
-    },
+    Survey(Epochs),
+    /// The norms are those of the groups that have several epochs.
+    Table(Epochs, Norms),
     /// With `phases`, it keeps the account of their waits, and `overruns` say where delays lie.
     Replay {
         amendments: Vec<Amendment>,
@@ -65,11 +60,27 @@ enum Job {
     /// Scenarios as JSON, which is their only encoding.
     Gain(String),
     Totals(Vec<Sum>),
-    /// What the ranks of a few shards did in an epoch.
-    Tracks(Epoch, Vec<Round>),
     Heat(Map),
-    /// By step group, step and rank.
-    Explain(Vec<(usize, Step, Option<RankId>)>),
+}
+
+/// Epochs by their numbers, which go by the steps or not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Epochs {
+    by_steps: bool,
+    numbers: Vec<usize>,
+}
+
+impl Epochs {
+    fn only(&self, wanted: Range<usize>) -> Self {
+        Self { by_steps: self.by_steps, numbers: self.numbers[wanted].to_vec() }
+    }
+}
+
+/// Whether the epoch at a place among all shares its group with others.
+fn is_one_of_several(all: &[Epoch], at: usize) -> bool {
+    [at.wrapping_sub(1), at + 1]
+        .iter()
+        .any(|&it| all.get(it).is_some_and(|it| it.group == all[at].group))
 }
 
 type Phases = RangeInclusive<Phase>;
@@ -87,28 +98,26 @@ pub(crate) struct Sum {
 /// A job fills only its own fields.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Outcome {
-    excess: Excess,
+    survey: Survey,
+    pages: Pages,
     tally: Tally,
     account: Account,
     gains_ns: Vec<i64>,
     totals: Totals,
     heat: HeatSums,
-    answers: Vec<(Why, Vec<Removal>)>,
-    tracks: Vec<Vec<Track>>,
 }
 
 impl Outcome {
     /// Takes in that of the parts that follow.
     pub fn merge(&mut self, later: Self) {
-        self.excess.merge(later.excess);
+        self.survey.merge(later.survey);
+        self.pages.merge(later.pages);
         self.tally.merge(&later.tally);
         self.account.merge(later.account);
         self.gains_ns.resize(self.gains_ns.len().max(later.gains_ns.len()), 0);
         self.gains_ns.iter_mut().zip(later.gains_ns).for_each(|(own, ns)| *own += ns);
         self.totals = Totals::sum([std::mem::take(&mut self.totals), later.totals]);
         self.heat.merge(later.heat);
-        self.answers.extend(later.answers);
-        self.tracks.extend(later.tracks);
     }
 }
 
@@ -119,7 +128,7 @@ impl Task {
 
     /// Whether an outcome has a line for every rank, so that each one more is dear to merge.
     pub fn has_large_outcomes(&self) -> bool {
-        !matches!(self.job, Job::Gain(_) | Job::Explain(_) | Job::Replay { phases: None, .. })
+        !matches!(self.job, Job::Gain(_) | Job::Replay { phases: None, .. })
     }
 
     /// The task of some of its parts, without what only the others need.
@@ -127,12 +136,9 @@ impl Task {
     pub fn only(&self, plan: &GraphPlan, wanted: Range<usize>) -> Self {
         let parts = self.parts[wanted.clone()].to_vec();
         let job = match &self.job {
-            &Job::Table { by_steps, ref epochs } => {
-                Job::Table { by_steps, epochs: epochs[wanted].to_vec() }
-            }
+            Job::Survey(epochs) => Job::Survey(epochs.only(wanted)),
+            Job::Table(epochs, norms) => Job::Table(epochs.only(wanted), norms.clone()),
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
-            Job::Tracks(epoch, rounds) => Job::Tracks(epoch.clone(), rounds[wanted].to_vec()),
-            Job::Explain(asked) => Job::Explain(asked[wanted].to_vec()),
             job @ (Job::Gain(_) | Job::Heat(_)) => job.clone(),
             Job::Replay { amendments, phases, overruns } => {
                 let held = plan.phases_in(parts.iter().cloned().flatten());
@@ -149,31 +155,9 @@ impl Task {
         Self { job, parts }
     }
 
-    /// Whether merging outcomes only puts them side by side, so that a tree would spare nobody.
-    pub fn has_lists(&self) -> bool {
-        matches!(self.job, Job::Tracks(..))
-    }
-
-    /// Whether doing it may hand out tasks of other kinds.
-    pub fn has_tasks(&self) -> bool {
-        matches!(self.job, Job::Explain(_))
-    }
-
     /// About how many events it reads.
     pub fn events(&self, plan: &GraphPlan) -> u64 {
-        let Job::Tracks(_, rounds) = &self.job else {
-            return self
-                .parts
-                .iter()
-                .cloned()
-                .flatten()
-                .map(|at| plan.windows[at as usize].events)
-                .sum();
-        };
-        let events = |(shard, windows): &(ShardId, Range<u32>)| {
-            plan.shards[shard.index()].events / plan.windows.len() as u64 * windows.len() as u64
-        };
-        rounds.iter().flatten().map(events).sum()
+        self.parts.iter().cloned().flatten().map(|at| plan.windows[at as usize].events).sum()
     }
 
     /// About the most memory that doing it takes.
@@ -182,11 +166,9 @@ impl Task {
             || self.parts.iter().cloned().flatten().map(|at| plan.windows[at as usize].events);
         let window_bytes = events().max().unwrap_or(0) * DETAIL_BYTES_PER_EVENT;
         match self.job {
-            Job::Table { .. } => {
+            Job::Survey(_) | Job::Table(..) => {
                 (events().sum::<u64>() * TABLE_BYTES_PER_EVENT).min(MOST_TABLE_BYTES)
             }
-            Job::Tracks(..) => self.events(plan) * TRACK_BYTES_PER_EVENT,
-            Job::Explain(_) => 2 * crate::path_bytes(plan, events().max().unwrap_or(0), threads),
             _ => window_bytes / 2 * threads.min(self.parts.len()).min(4) as u64,
         }
     }
@@ -209,8 +191,7 @@ impl Run {
         }
     }
 
-    /// Does a whole task here. It waits for no other task, unless it [has some](Task::has_tasks).
-    /// Only heat maps need `stored`.
+    /// Does a whole task here. It waits for no other task. Only heat maps need `stored`.
     pub fn perform(
         &self,
         Task { job, parts }: Task,
@@ -218,16 +199,18 @@ impl Run {
     ) -> Result<Outcome> {
         let mut outcome = Outcome::default();
         match job {
-            Job::Table { by_steps, epochs } => {
-                let all = self.epochs(by_steps);
-                let own = Vec::from_iter(epochs.into_iter().map(|at| all[at].clone()));
-                outcome.excess = self.table_of(&own, None)?;
+            Job::Survey(epochs) => {
+                let read = |own: Reading, _| own.survey();
+                self.read_each(&epochs, read, |own| outcome.survey.merge(own))?;
+            }
+            Job::Table(epochs, norms) => {
+                let read = |own: Reading, has_norms: bool| own.pages(has_norms.then_some(&norms));
+                self.read_each(&epochs, read, |own| outcome.pages.merge(own))?;
             }
             Job::Replay { amendments, phases, overruns } => {
                 let amendments = Arc::new(Amendments::new(&self.summary.plan, amendments));
-                let books = (!overruns.is_empty()).then(|| Books::of_overruns(self, overruns));
                 (outcome.tally, outcome.account) =
-                    self.account_here((parts, &amendments), phases, books.as_ref())?;
+                    self.account_here((parts, &amendments), phases, &Delays::new(overruns))?;
             }
             Job::Gain(mends) => {
                 let mends: Vec<_> = serde_json::from_str(&mends)
@@ -235,56 +218,53 @@ impl Run {
                 let gains = self.replayer.gains_in(&mends, parts, || self.go_on())?;
                 outcome.gains_ns = gains.into_iter().map(|own| own.0).collect();
             }
-            Job::Tracks(epoch, rounds) => {
-                for round in &rounds {
-                    outcome.tracks.extend(epoch.read_round(self, round)?);
-                }
-            }
             Job::Totals(sums) => outcome.totals = self.totals_here(sums)?,
-            Job::Heat(map) => {
-                let stored = stored.ok_or(SimError::Inconsistent("a heat map has no totals"))?;
-                outcome.heat = self.heat_part(map, &parts, stored)?;
-            }
-            Job::Explain(asked) => {
-                for (group, step, rank) in asked {
-                    let why = self.of_group(group).explain(step, rank, false)?;
-                    outcome.answers.push((why.clone(), why.removal));
-                }
-            }
+            Job::Heat(map) => outcome.heat = self.heat_part(map, &parts, stored)?,
         }
         Ok(outcome)
     }
 
     fn epochs(&self, by_steps: bool) -> Vec<Epoch> {
-        if by_steps { Epoch::all(&self.summary) } else { Epoch::without_steps(&self.summary) }
+        if by_steps { Epoch::all(self) } else { Epoch::without_steps(self) }
     }
 
     /// The unsorted table of the whole run.
     pub(crate) fn table(&self, by_steps: bool) -> Result<Excess> {
-        let parts = Vec::from_iter(self.epochs(by_steps).into_iter().map(|own| own.windows));
-        let epochs = (0..parts.len()).collect();
-        Ok(self.gather(Job::Table { by_steps, epochs }, parts)?.excess)
+        let all = self.epochs(by_steps);
+        let gather = |numbers: Vec<usize>, job: &dyn Fn(Epochs) -> Job| {
+            let parts = numbers.iter().map(|&at| all[at].windows.clone()).collect();
+            self.gather(job(Epochs { by_steps, numbers }), parts)
+        };
+        let divided = Vec::from_iter((0..all.len()).filter(|&at| is_one_of_several(&all, at)));
+        let norms = match divided.is_empty() {
+            true => Norms::default(),
+            false => gather(divided, &Job::Survey)?.survey.norms(&self.summary.plan),
+        };
+        let pages = gather((0..all.len()).collect(), &|own| Job::Table(own, norms.clone()))?.pages;
+        Ok(pages.bind(self, &all))
     }
 
-    /// The tracks of each part of each round, in their order.
-    pub(crate) fn tracks_of(&self, epoch: &Epoch, rounds: Vec<Round>) -> Result<Vec<Vec<Track>>> {
-        let parts = Vec::from_iter(rounds.iter().map(crate::read_ahead::windows_of));
-        Ok(self.gather(Job::Tracks(epoch.clone(), rounds), parts)?.tracks)
-    }
-
-    /// That of some epochs, read here.
-    pub(crate) fn table_of(&self, epochs: &[Epoch], focus: Option<&[ShardId]>) -> Result<Excess> {
-        let mut all = Excess::default();
+    /// Reads some epochs here, and hands over what each gives in their order. `read` is told whether
+    /// an epoch is one of several.
+    fn read_each<T: Send>(
+        &self,
+        epochs: &Epochs,
+        read: impl Fn(Reading, bool) -> Result<T> + Sync,
+        mut take: impl FnMut(T),
+    ) -> Result<()> {
+        let all = self.epochs(epochs.by_steps);
         // Many shards keep the threads busy by themselves, and each open epoch holds its peers.
         let together = (rayon::current_num_threads() / self.summary.plan.shards.len()).clamp(1, 4);
-        let read = |epoch: &Epoch| {
-            Excess::of_epoch(&self.reading_ahead(epoch.windows.clone()), epoch, focus)
-        };
-        for epochs in epochs.chunks(together) {
-            let parts = epochs.par_iter().map(read).collect::<Result<Vec<_>>>()?;
-            parts.into_iter().for_each(|part| all.merge(part));
+        let read = |&at: &usize| read(Reading::new(self, &all[at]), is_one_of_several(&all, at));
+        for numbers in epochs.numbers.chunks(together) {
+            numbers
+                .par_iter()
+                .map(read)
+                .collect::<Result<Vec<_>>>()?
+                .into_iter()
+                .for_each(&mut take);
         }
-        Ok(all)
+        Ok(())
     }
 
     /// Replays some ascending ranges of windows side by side. It keeps the account of the waits in
@@ -293,9 +273,8 @@ impl Run {
         &self,
         (ranges, amendments): (Vec<Range<u32>>, &Arc<Amendments>),
         phases: Option<Phases>,
-        books: Option<&Books>,
     ) -> Result<(Tally, Account)> {
-        self.start_account((ranges, amendments), phases, books)()
+        self.start_account((ranges, amendments), phases, None)()
     }
 
     pub(crate) fn start_account(
@@ -333,17 +312,12 @@ impl Run {
         &self,
         (parts, amendments): (Vec<Range<u32>>, &Arc<Amendments>),
         phases: Option<Phases>,
-        books: Option<&Books>,
+        delays: &Delays,
     ) -> Result<(Tally, Account)> {
         let threads = rayon::current_num_threads() / parts.len().max(1);
-        // Most delays are far shorter than any overrun.
-        let overruns = books.iter().flat_map(|own| &own.excess.overruns);
-        let least_ns = overruns.map(|own| own.excess_ns as i64 / 4).min().unwrap_or(i64::MAX);
-        let region_of =
-            |rank, phase, ns| books.filter(|_| ns >= least_ns)?.region_of(rank, phase, ns);
         let replay = |windows: Range<u32>| {
             let mut accountant =
-                phases.clone().map(|own| Accountant::new(self.replayer.model(), own, &region_of));
+                phases.clone().map(|own| Accountant::new(self.replayer.model(), own, delays));
             let mut take = accountant.as_mut().map(|own| |batch: WaitBatch<'_>| own.take(batch));
             let watch = take.as_mut().map(|own| own as &mut dyn FnMut(WaitBatch<'_>));
             let tally =
@@ -402,23 +376,8 @@ impl Run {
         &self,
         map: Map,
         parts: Vec<Range<u32>>,
-        stored: &dyn Stored,
+        stored: Option<&dyn Stored>,
     ) -> Result<HeatSums> {
-        Ok(self.gather_from(Task { job: Job::Heat(map), parts }, Some(stored))?.heat)
-    }
-
-    /// What `why` says, short of the chain and the reach, of some steps by their indices.
-    pub(crate) fn explain_all(&self, asked: &[(usize, Option<RankId>)]) -> Result<Vec<Why>> {
-        let (summary, group) = (&*self.summary, self.summary.group());
-        // Each would wait for the books of the whole run, which are here already.
-        if self.is_affordable() {
-            let explain = |&(step, rank): &(usize, _)| self.explain(group.steps[step], rank, false);
-            return asked.iter().map(explain).collect();
-        }
-        let windows = |step| summary.windows_of(&(group.phase_at(step)..=group.phase_at(step)));
-        let each = asked.iter().map(|&(step, rank)| (summary.group_index, group.steps[step], rank));
-        let parts = asked.iter().map(|own| windows(own.0)).collect();
-        let answers = self.gather(Job::Explain(each.collect()), parts)?.answers;
-        Ok(answers.into_iter().map(|(why, removal)| Why { removal, ..why }).collect())
+        Ok(self.gather_from(Task { job: Job::Heat(map), parts }, stored)?.heat)
     }
 }

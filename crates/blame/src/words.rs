@@ -127,14 +127,17 @@ pub(crate) fn always_slow(slow: &[Cause]) -> Option<String> {
 /// What became of some long steps of one kind, of which `why` explains one.
 pub(crate) fn alike_steps(steps: &[u32], period: Option<u32>, why: &Why, listed: bool) -> String {
     let number = counted(steps.len() as u64, "long step");
-    let when =
-        spread(steps.first().copied().unwrap_or(0), steps.last().copied().unwrap_or(0), period);
+    let (step, excess, causes) = (why.step, time(why.excess_ns), causes(why));
+    let &[first, .., last] = steps else {
+        let fate = if listed { "" } else { ", so it is not listed" };
+        return format!(
+            "No rank stalled in step {step}{fate}. It took {excess} more than usual{causes}."
+        );
+    };
+    let when = spread(first, last, period);
     let fate = if listed { "are listed as one" } else { "are not listed" };
     format!(
-        "{number} {when} {fate}, since no rank stalled in them. Step {} took {} more than usual{}.",
-        why.step,
-        time(why.excess_ns),
-        causes(why)
+        "{number} {when} {fate}, since no rank stalled in them. Step {step} took {excess} more than usual{causes}."
     )
 }
 
@@ -155,11 +158,10 @@ fn spread(first: u32, last: u32, period: Option<u32>) -> String {
 /// "in 6 steps from step 5 to 55, one in every 10, for 180 ms in all".
 impl fmt::Display for Recurrence {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let &Self { steps, first_step, last_step, period, excess_ns, estimated } = self;
-        let about = if estimated { "about " } else { "" };
-        let all = if steps == last_step.0 - first_step.0 + 1 { "all " } else { about };
+        let &Self { steps, first_step, last_step, period, excess_ns, .. } = self;
+        let all = if steps == last_step.0 - first_step.0 + 1 { "all " } else { "" };
         let (steps, when) = (counted(steps, "step"), spread(first_step.0, last_step.0, period));
-        write!(f, "in {all}{steps} {when} for {about}{} in all", time(excess_ns))
+        write!(f, "in {all}{steps} {when} for {} in all", time(excess_ns))
     }
 }
 
@@ -184,6 +186,9 @@ fn blame(origin: &Origin, asked: Step) -> String {
     let host = if *host == node.to_string() { String::new() } else { format!(" ({host})") };
     let (who, excess) = (format!("rank {rank} on node {node}{host}"), time(origin.excess_ns));
     let what = match origin.kind {
+        OriginKind::Compute if origin.cause.is_some() => {
+            format!("{who} was {} for {excess}", not_running(origin.cause))
+        }
         OriginKind::Compute => format!("{who} computed {excess} too long"),
         OriginKind::Transfer => {
             format!("{who} lost {excess} to a slow transfer inside {op}")

@@ -67,8 +67,7 @@ pub struct HeatMapQuery {
     /// With `by_rank`, these narrow the map to a part of its steps.
     pub from_ns: Option<Nanos>,
     pub to_ns: Option<Nanos>,
-    /// With `by_rank`, whether to simulate the steps again or to estimate the map from the run's
-    /// totals. Left out, a span of over 400 million events and 8 steps is estimated.
+    /// Changes nothing, since every map is exact.
     pub exact: Option<bool>,
     /// The most rows and columns to give: 256 each unless given, and at most 1,024.
     pub rows: Option<u32>,

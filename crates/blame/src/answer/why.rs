@@ -90,7 +90,7 @@ pub struct Recurrence {
     pub period: Option<u32>,
     /// The overruns, summed.
     pub excess_ns: Nanos,
-    /// Whether the steps were too many to look at each, so that this comes from a sample.
+    /// Always false, since every step is looked at.
     pub estimated: bool,
 }
 

@@ -36,14 +36,19 @@ pub(super) struct Loss<'a> {
 
 impl<'a> Loss<'a> {
     fn of(spells: Vec<Spell<'a>>) -> Self {
+        Self::by(spells, |own| own.owner)
+    }
+
+    /// Its phases and its size are those of the worst of the parts that `key` divides it into.
+    fn by<K: Copy + Ord>(spells: Vec<Spell<'a>>, key: impl Fn(&Spell) -> K) -> Self {
         let mut sums = BTreeMap::<_, [f32; 2]>::new();
         for own in &spells {
-            let sum = sums.entry(own.owner).or_default();
+            let sum = sums.entry(key(own)).or_default();
             *sum = [sum[0] + own.excess_ns, sum[1] + own.cost_ns];
         }
         let worst = sums.iter().max_by(|a, b| a.1[0].total_cmp(&b.1[0]));
         let (&worst, &[excess_ns, _]) = worst.expect("a loss has a spell");
-        let own = || spells.iter().filter(|own| own.owner == worst);
+        let own = || spells.iter().filter(|own| key(own) == worst);
         let mut phases = Vec::from_iter(own().map(|own| own.phases.clone()));
         phases.sort_by_key(|own| own.start);
         phases.dedup_by(|next, own| {
@@ -53,7 +58,7 @@ impl<'a> Loss<'a> {
         });
         let lasts = own().any(|own| !own.slowdowns.is_empty());
         Self {
-            owners: sums.keys().flatten().copied().collect(),
+            owners: spells.iter().filter_map(|own| own.owner).collect(),
             cost_ns: sums.values().map(|own| own[1]).fold(0., f32::max),
             times: if lasts { steps(&phases).max(FEWEST) } else { own().count() },
             excess_ns,
@@ -131,10 +136,12 @@ pub(super) fn gather<'a>(
     let (mut lasting, rest) = joint(stretches, &is_notable);
     lasting.extend(by_owner(rest, &is_notable));
     let (mut brief, rest) = joint(hits, &is_notable);
+    let (noisy, rest) = noisy_nodes(&run.summary, rest);
     brief.extend(by_owner(rest, &is_notable));
     let network = [&mut lasting, &mut brief].map(|all| all.extract_if(.., |own| own.is_network()));
     let network = slow_networks(network.into_iter().flatten().collect(), &mut brief);
     let mut all = with_hits(lasting, noisy_together(brief), &is_notable);
+    all.extend(noisy);
     let mut networks = Vec::new();
     for mut own in network {
         let rank = own.ranks().next().unwrap_or_default();
@@ -234,6 +241,36 @@ fn joint<'a>(
         match Loss::of(members) {
             loss if is_notable(&loss) => found.push(loss),
             loss => rest.extend(loss.spells),
+        }
+    }
+    (found, rest)
+}
+
+/// The losses of nodes on which hits of one size go from rank to rank in most steps of a span, and
+/// the other hits.
+fn noisy_nodes<'a>(summary: &Summary, hits: Vec<Spell<'a>>) -> (Vec<Loss<'a>>, Vec<Spell<'a>>) {
+    let place = |own: &Spell| {
+        let rank = own.owner.filter(|_| own.activity != Activity::Calls)?;
+        Some((summary.plan.rank_node[rank.index()], own.moment.0))
+    };
+    let (mut found, mut rest) = (Vec::new(), Vec::new());
+    for sort in
+        split_by(hits, place).flat_map(|own| chains(own, (|own| own.size, ALIKE), |_, _| true))
+    {
+        let mut counts = BTreeMap::<_, usize>::new();
+        sort.iter().for_each(|own| *counts.entry(own.owner).or_default() += 1);
+        let moves = place(&sort[0]).is_some()
+            && summary.plan.nodes.len() > 1
+            && counts.len() > FEW_RANKS
+            && counts.values().all(|&count| FEWEST * count <= sort.len())
+            && sort[0].size < OTHER_KIND * sort[sort.len() - 1].size;
+        let loss = Loss::by(sort, |_| ());
+        // Ranks that are hit in the same steps hide each other, and are noisy together.
+        let is_in_turn = 2 * loss.steps() > loss.span().len().max(loss.spells.len());
+        if moves && is_in_turn {
+            found.push(loss);
+        } else {
+            rest.extend(loss.spells);
         }
     }
     (found, rest)

@@ -23,7 +23,7 @@ use self::losses::Loss;
 use self::price::{Priced, Pricer};
 use self::suspect::Suspect;
 use crate::answer::{Diagnosis, Finding, FindingKind};
-use crate::books::{Books, Scope};
+use crate::books::Books;
 use crate::stats::median_ns;
 use crate::thresholds::{ALIKE, FEWEST, LEAST_PARTS, LONG_STALL_NS, SICK_NODE, SLIGHT_PARTS};
 use crate::{Result, Run};
@@ -36,8 +36,8 @@ const CLAUSES: RangeInclusive<usize> = 4..=64;
 
 impl Run {
     pub fn diagnose(&self) -> Result<Diagnosis> {
-        let (summary, books, mut notes) =
-            (&*self.summary, self.books(&Scope::default())?, Vec::new());
+        let (summary, books) = (&*self.summary, self.books()?);
+        let mut notes = Vec::from_iter(books.note());
         let (total, excess, mut amendments) =
             (summary.outline.total(), &books.excess, books.as_expected(self));
         let has_others = excess.specialities.iter().any(|own| own.busy_ns >= total.0 / LEAST_PARTS)
@@ -62,14 +62,22 @@ impl Run {
         }
         let least_ns = |own: &Suspect| match own.kind {
             FindingKind::Stall => stall_ns,
+            // It may be priced in some of the steps only.
+            FindingKind::Imbalance => own.steps.map_or(other_ns, |(.., priced)| {
+                other_ns * priced as i64 / summary.plan.groups[own.group].steps.len() as i64
+            }),
             kind => self.least_ns(kind),
         };
         let mut pricer = Pricer::new(self);
-        let suspects = losses.iter().map(|own| Suspect::of(summary, &books, own, *CLAUSES.end()));
+        let suspects = losses.iter().map(|own| {
+            Suspect::of(summary, &books, own, *CLAUSES.end()).with_absence(self, &books, own)
+        });
         let bottlenecks = overheads::bottlenecks(summary, excess, &ideal.account);
         let others = bottlenecks.iter().map(|own| own.suspect(summary));
-        let [suspects, others] =
-            [Vec::from_iter(suspects), others.chain(overheads::tracer(excess)).collect()];
+        let [suspects, others] = [
+            suspects.collect::<Result<Vec<_>>>()?,
+            others.chain(overheads::tracer(excess)).collect(),
+        ];
         let communication = overheads::communication(summary);
         pricer
             .learn(suspects.iter().chain(&others).chain([&communication]).map(|own| &own.mend))?;
@@ -111,8 +119,13 @@ impl Run {
         let [lost_ns, gain_ns, unexplained_ns] =
             [lost_ns, gain_ns, (lost_ns - gain_ns).max(0)].map(Nanos);
         let findings = Vec::from_iter(order.iter().map(|&at| self.finding(&found[at], &order)));
+        let uneven = findings.iter().find(|own| own.kind == FindingKind::Imbalance);
         Ok(Diagnosis {
-            answer: words::answer([total, lost_ns, gain_ns, unexplained_ns], mended),
+            answer: words::answer(
+                [total, lost_ns, gain_ns, unexplained_ns],
+                mended,
+                uneven.map(|own| own.gain_ns),
+            ),
             total_ns: total,
             lost_ns,
             unexplained_ns,

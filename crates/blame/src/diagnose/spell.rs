@@ -120,13 +120,13 @@ pub(super) fn felt_ns(
     excess_ns.min(felt.map(|phase| ideal.lost_ns(run, Phase(phase)).max(0) as f32).sum())
 }
 
-/// Makes one of a rank's slowdowns that only the end of an epoch divides. They come in order.
+/// Makes one of a rank's slowdowns that are alike and hardly apart. They come in order.
 fn joined(mut slowdowns: Vec<Slowdown>) -> Vec<Slowdown> {
     slowdowns.dedup_by(|next, own| {
         let apart = next.phases.start().0.wrapping_sub(own.phases.end().0 + 1);
-        let goes_on = (own.rank, own.activity, own.region)
-            == (next.rank, next.activity, next.region)
-            && (apart <= next.steps() / 16 || own.phases == next.phases)
+        let goes_on = (own.rank, own.activity, own.region, own.has_transfers())
+            == (next.rank, next.activity, next.region, next.has_transfers())
+            && apart <= next.steps() / 16
             && (own.pace - next.pace).abs() < (own.pace - 1.) / 4.;
         if goes_on {
             own.phases = *own.phases.start()..=*next.phases.end();

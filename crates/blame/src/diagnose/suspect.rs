@@ -10,12 +10,14 @@ use ripplecast_trace::{RankId, Step};
 
 use super::losses::Loss;
 use super::words;
-use crate::Summary;
 use crate::answer::{FindingKind, OffCpuCause};
 use crate::books::Books;
 use crate::mend::{self, Settings};
 use crate::stats::period;
 use crate::thresholds::{FEWEST, ONE_REGION};
+use crate::{Result, Run, Summary};
+
+const MADE_UP: &str = ", and the other workers made up for it";
 
 #[derive(Clone, Debug)]
 pub(super) struct Suspect {
@@ -100,7 +102,7 @@ impl Suspect {
                     farm.kept(loss.overruns(), loss.slowdowns()),
                     &mut mend,
                 );
-                suspect.text += ", and the other workers made up for it";
+                suspect.text += MADE_UP;
                 mend
             }
             _ => mend::scenario(
@@ -111,6 +113,29 @@ impl Suspect {
             ),
         };
         suspect
+    }
+
+    /// Says why its ranks were not running while they computed, if the trace does.
+    pub fn with_absence(mut self, run: &Run, books: &Books, loss: &Loss) -> Result<Self> {
+        let blocks =
+            Vec::from_iter(loss.overruns().filter(|own| own.activity == Activity::Compute));
+        let all_ns: f32 = loss.slowdowns().map(|own| own.excess_ns).sum::<f32>()
+            + loss
+                .overruns()
+                .filter(|own| Some(own.rank) == own.owner)
+                .map(|own| own.excess_ns)
+                .sum::<f32>();
+        if self.cause.is_none()
+            && 2. * blocks.iter().map(|own| own.excess_ns).sum::<f32>() > all_ns
+            && let Some(cause) = run.absence_among(blocks)?
+        {
+            self.cause = Some(cause);
+            self.text = words::loss(&run.summary, &self, loss, false);
+            if loss.owners.first().is_some_and(|&rank| books.excess.farm_of(rank).is_some()) {
+                self.text += MADE_UP;
+            }
+        }
+        Ok(self)
     }
 
     /// Takes in one that it hides, or that hides it.

@@ -123,25 +123,35 @@ pub(super) fn imbalance(summary: &Summary, suspect: &Suspect, a_step_ns: i64) ->
     )
 }
 
-/// `mended` counts the findings that make up `gain`.
-pub(super) fn answer([total, lost, gain, unexplained]: [Nanos; 4], mended: usize) -> String {
+/// `mended` counts the findings that make up `gain`, and `uneven` is what balancing the load gains.
+pub(super) fn answer(
+    [total, lost, gain, unexplained]: [Nanos; 4],
+    mended: usize,
+    uneven: Option<Nanos>,
+) -> String {
     let share = |part: Nanos| {
         format!("{} ({:.1}%)", time(part), 100. * part.0 as f64 / total.0.max(1) as f64)
     };
     let (took, is_left) = (time(total), unexplained.0 * LEAST_PARTS >= total.0.max(1));
-    let which = match mended {
-        0 if is_left => {
+    let balanced =
+        uneven.map(|own| format!(" Balancing its uneven load would give back {}.", share(own)));
+    let which = match (mended, &balanced) {
+        (0, _) if is_left => {
             return format!(
-                "The run took {took}, and lost {} to small delays that no one finding explains.",
-                share(lost)
+                "The run took {took}, and lost {} to small delays that no one finding explains.{}",
+                share(lost),
+                balanced.unwrap_or_default()
             );
         }
-        0 => {
+        (0, Some(balanced)) => {
+            return format!("The run took {took}. No rank stands out as a fault.{balanced}");
+        }
+        (0, None) => {
             return format!(
                 "The run took {took}. No fault was found, and under 1% of it was lost."
             );
         }
-        1 => "one finding".to_owned(),
+        (1, _) => "one finding".to_owned(),
         _ => format!("{mended} findings"),
     };
     let left = if is_left {

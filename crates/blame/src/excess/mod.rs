@@ -1,47 +1,45 @@
 //! The one table of work that took longer than expected, from which every answer names ranks.
 //!
 //! [`epoch`] reads the work, [`peers`] and [`series`] (or [`pieces`], without steps) say what it
-//! should take, and [`roles`] compares whole ranks. An epoch's table is a pure function of its tiles,
-//! is bounded whatever its size, and merges with the others' in any grouping. [`owners`] says whose
-//! each entry is. Nothing here simulates.
+//! should take, and [`roles`] compares whole ranks. A long run is [read](reading) in epochs, against
+//! [`norms`] that all of them give. Their [`pages`] merge, and only then do [`owners`] and [`network`]
+//! say whose each entry is. Nothing here simulates.
 
+mod crowded;
 mod epoch;
 mod farm;
 mod network;
 mod noise;
+mod norms;
 mod owners;
+mod pages;
 mod peers;
 mod pieces;
+mod reading;
 mod roles;
 mod screen;
 mod series;
 mod spells;
+mod uneven;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use rayon::prelude::*;
 use ripplecast_sim::{Activity, Amendment, Shortening};
-use ripplecast_tile::{Phase, RegionId, ShardId, WindowId};
+use ripplecast_tile::{Phase, RegionId, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
 use self::epoch::Cell;
-pub(crate) use self::epoch::{Epoch, Round, Track};
+pub(crate) use self::epoch::{Epoch, Track};
 use self::farm::{Farm, Totals};
-use self::network::Traffic;
-use self::peers::{Peers, Role};
-use self::series::Series;
+pub(crate) use self::norms::{Norms, Survey};
+pub(crate) use self::pages::Pages;
+pub(crate) use self::peers::Peers;
+pub(crate) use self::reading::Reading;
 use crate::answer::OffCpuCause;
-use crate::stats::spread;
 use crate::thresholds::FEWEST;
 use crate::{Result, Run};
-
-/// The peers are the ranks of so many shards, or of as many more as have so many ranks.
-const PEER_SHARDS: usize = 5;
-const PEER_RANKS: usize = 512;
-/// A table keeps only its largest entries of each sort.
-const MOST_ENTRIES: usize = 1 << 18;
 
 /// One rank's work of one activity ran long in one region and step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +50,8 @@ pub(crate) struct Overrun {
     pub activity: Activity,
     pub region: RegionId,
     /// Its step, or the few short ones that are taken together.
+    pub row: RangeInclusive<Phase>,
+    /// The same, unless its rank stalled in several of those. Each then has an overrun of its own.
     pub phases: RangeInclusive<Phase>,
     /// Its longest piece.
     pub phase: Phase,
@@ -113,7 +113,7 @@ pub(crate) struct Heavier {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Excess {
+pub(crate) struct Excess {
     pub(crate) overruns: Vec<Overrun>,
     pub(crate) slowdowns: Vec<Slowdown>,
     pub(crate) specialities: Vec<Speciality>,
@@ -123,6 +123,8 @@ pub struct Excess {
     /// By step group, for each region and for all compute: how much longer the busiest rank works
     /// than the mean, summed over the steps.
     pub(crate) uneven_ns: BTreeMap<(usize, Option<RegionId>), i64>,
+    /// The largest entry that it had no room for, or zero.
+    pub(crate) left_out_ns: f32,
 }
 
 /// What is known of one rank as a whole in an epoch.
@@ -133,6 +135,8 @@ struct Load {
     /// Its usual compute as a share of its peers', and the standard error of that. Zero if it has none.
     share: f32,
     error: f32,
+    /// The least share by which a rank of its role is slow.
+    least: f32,
     /// How many steps or tasks it has, and its compute in all.
     repeats: usize,
     pieces: u32,
@@ -182,6 +186,7 @@ impl Overrun {
             owner,
             activity,
             region,
+            row: phases.clone(),
             phases,
             phase,
             window,
@@ -226,14 +231,12 @@ impl Slowdown {
 }
 
 impl Excess {
-    /// Takes in the table of other shards, or of other epochs.
-    pub fn merge(&mut self, other: Self) {
+    /// Takes in the table of other ranks, or of other epochs.
+    fn append(&mut self, other: Self) {
         self.overruns.extend(other.overruns);
         self.slowdowns.extend(other.slowdowns);
         self.heavier.extend(other.heavier);
-        keep_largest(&mut self.overruns, |own| own.excess_ns);
-        keep_largest(&mut self.slowdowns, |own| own.excess_ns);
-        keep_largest(&mut self.heavier, |own| own.excess_ns);
+        self.left_out_ns = self.left_out_ns.max(other.left_out_ns);
         for own in other.specialities {
             match self
                 .specialities
@@ -267,9 +270,7 @@ impl Excess {
         let mut all = run.table(true)?.sorted();
         // The steps that were found in a farm are each worker's own tasks, and say nothing of the others'.
         if all.find_farm().is_some() {
-            if run.summary.plan.steps_are_found
-                && Epoch::all(&run.summary).iter().any(Epoch::has_rows)
-            {
+            if run.summary.plan.steps_are_found && Epoch::all(run).iter().any(Epoch::has_rows) {
                 all = run.table(false)?.sorted();
             }
             all.farm = all.find_farm();
@@ -304,126 +305,12 @@ impl Excess {
             .collect()
     }
 
-    /// The table of some epochs. With a `focus`, it has only those shards and the peers' sample.
-    pub(crate) fn read(run: &Run, epochs: &[Epoch], focus: Option<&[ShardId]>) -> Result<Self> {
-        Ok(Self { totals: BTreeMap::new(), ..run.table_of(epochs, focus)?.sorted() })
-    }
-
     fn sorted(mut self) -> Self {
-        self.overruns.sort_by_key(|own| {
-            (*own.phases.start(), own.rank, own.activity, own.region, own.window)
-        });
+        self.overruns
+            .sort_by_key(|own| (*own.row.start(), own.rank, own.activity, own.region, own.window));
         self.slowdowns.sort_by_key(|own| (own.rank, own.activity, *own.phases.start()));
         self.heavier.sort_by_key(|own| (*own.phases.start(), own.region));
         self
-    }
-
-    pub(crate) fn of_epoch(run: &Run, epoch: &Epoch, focus: Option<&[ShardId]>) -> Result<Self> {
-        let plan = &run.summary.plan;
-        let tracks = plan.shards[epoch.shards[0].index()].ranks.len();
-        let sample =
-            Vec::from_iter(spread(&epoch.shards, PEER_SHARDS.max(PEER_RANKS / tracks)).copied());
-        let is_wanted =
-            |shard: &ShardId| focus.is_none_or(|own| own.contains(shard) || sample.contains(shard));
-        let wanted = Vec::from_iter(epoch.shards.iter().copied().filter(is_wanted));
-        // A focus is read at once, and not with a round trip for each shard.
-        let rounds = focus.map(|_| epoch.rounds(run, &wanted)).unwrap_or_default();
-        let ahead = if let [only] = &rounds[..] { Some(run.having_read(only)?) } else { None };
-        let run = ahead.as_ref().unwrap_or(run);
-        let (ready, kept) = match rounds.len() > 1 && epoch.has_long_steps(run) {
-            true => (&wanted, epoch.gather(run, &wanted)?),
-            false => (
-                &sample,
-                sample.par_iter().map(|&shard| epoch.read(run, shard)).collect::<Result<_>>()?,
-            ),
-        };
-        let of_peers = ready.iter().zip(&kept).filter(|own| sample.contains(own.0));
-        let mut members = Vec::from_iter(of_peers.flat_map(|own| own.1));
-        members.sort_by_key(|own| own.rank);
-        let peers = Peers::of(epoch, &members);
-        // The ranks that `pace_of` leaves out are not examined.
-        let examine = |shard: ShardId, pace_of: &(dyn Fn(RankId) -> Option<f32> + Sync)| {
-            let place = ready.binary_search(&shard);
-            let read = place.is_err().then(|| epoch.read(run, shard)).transpose()?;
-            let tracks = read.as_ref().unwrap_or_else(|| &kept[place.unwrap_or(0)]);
-            let each = tracks.par_iter().with_min_len(tracks.len() / 16).filter_map(|track| {
-                Some(Self::of_rank(epoch, track, &peers, pace_of(track.rank)?))
-            });
-            let (mut found, mut loads) = (Self::default(), Vec::new());
-            for (own, load) in each.collect::<Vec<_>>() {
-                found.merge(own);
-                loads.push(load);
-            }
-            Ok((found, loads, Traffic::of(epoch, tracks)))
-        };
-        let examine_all =
-            |shards: Vec<ShardId>, pace_of: &(dyn Fn(RankId) -> Option<f32> + Sync)| {
-                let parts = shards.into_par_iter().map(|shard| examine(shard, pace_of));
-                let (mut found, mut loads, mut traffic) = <(Self, Vec<_>, Traffic)>::default();
-                for (own, more, calls) in parts.collect::<Result<Vec<_>>>()? {
-                    traffic.merge(calls);
-                    found.merge(own);
-                    loads.extend(more);
-                }
-                Ok::<_, crate::BlameError>((found, loads, traffic))
-            };
-        let (mut found, mut loads, traffic) = examine_all(wanted.clone(), &|_| Some(1.))?;
-        loads.sort_by_key(|own| own.rank);
-        let paces = roles::slow_ranks(plan, &peers, &loads);
-        let mut shards = Vec::from_iter(paces.keys().map(|&rank| run.summary.place_of(rank).0));
-        shards.sort_unstable();
-        shards.dedup();
-        found.overruns.retain(|own| !paces.contains_key(&own.rank));
-        found.slowdowns.retain(|own| !paces.contains_key(&own.rank));
-        found.merge(examine_all(shards, &|rank| paces.get(&rank).copied())?.0);
-        found.add_roles(plan, &loads, focus.is_none());
-        for role in &peers.roles {
-            role.uneven_ns.iter().for_each(|(&region, &ns)| {
-                *found.uneven_ns.entry((epoch.group, region)).or_default() += ns as i64
-            });
-            found.heavier.extend(role.heavier(epoch));
-        }
-        found.add_causes(run)?;
-        found.settle(epoch, plan.groups[epoch.group].phase_at(0));
-        if epoch.has_rows() && epoch.shards.iter().all(is_wanted) {
-            found.add_network(&run.summary, epoch, &traffic);
-        }
-        Ok(found)
-    }
-
-    fn of_rank(epoch: &Epoch, track: &Track, peers: &Peers, pace: f32) -> (Self, Load) {
-        let (number, alone, mut found) =
-            (peers.role_of(track, epoch), Role::default(), Self::default());
-        let role = number.map_or(&alone, |at| &peers.roles[at]);
-        let load = if epoch.has_rows() {
-            let [_, load] = [Activity::Calls, Activity::Compute].map(|activity| {
-                let calm =
-                    (pace == 1.).then(|| screen::calm(epoch, track, role, activity)).flatten();
-                calm.unwrap_or_else(|| {
-                    Series::new(epoch, track, role, activity).examine(pace, &mut found)
-                })
-            });
-            load
-        } else {
-            let load = pieces::examine(epoch, track, role, pace, &mut found);
-            found.add_slow_calls(epoch, track);
-            load
-        };
-        // No time away is expected.
-        for cell in track.of(Activity::Away).iter().filter(|cell| cell.ns > epoch.least_ns) {
-            let by = Shortening::Trim {
-                over_ns: if epoch.has_rows() { 0. } else { epoch.least_ns },
-                to_ns: 0.,
-            };
-            found.overruns.push(Overrun::new(
-                epoch,
-                (track.rank, Activity::Away),
-                cell,
-                by,
-                cell.ns,
-            ));
-        }
-        (found, Load { role: number, ..load })
     }
 
     /// The entries that are not the program's own uneven load.
@@ -438,63 +325,5 @@ impl Excess {
 
     pub(crate) fn farm_of(&self, rank: RankId) -> Option<&Farm> {
         self.farm.as_ref().filter(|farm| farm.workers.contains_key(&rank))
-    }
-}
-
-/// The order of those that stay does not change, and equals stay in their order.
-fn keep_largest<T>(all: &mut Vec<T>, size: impl Fn(&T) -> f32) {
-    if all.len() > MOST_ENTRIES {
-        let mut sizes = Vec::from_iter(all.iter().map(&size));
-        let bar = *sizes.select_nth_unstable_by(MOST_ENTRIES, |a, b| b.total_cmp(a)).1;
-        let mut ties = sizes[..MOST_ENTRIES].iter().filter(|&&own| own == bar).count();
-        all.retain(|own| {
-            size(own) > bar
-                || size(own) == bar && ties.checked_sub(1).map(|left| ties = left).is_some()
-        });
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A table with half as many entries as one keeps, many of them of one size.
-    fn table(part: u32) -> Excess {
-        let heavier = (0..MOST_ENTRIES as u32 / 2).map(|at| Heavier {
-            phases: Phase(part)..=Phase(at),
-            region: RegionId(0),
-            excess_ns: (at * (part + 3) % 7) as f32,
-            pieces: 1,
-            usual_pieces: 1,
-        });
-        let (rank, ns) = (RankId(part % 2), 1 << part);
-        Excess {
-            heavier: heavier.collect(),
-            specialities: vec![Speciality {
-                ranks: vec![rank],
-                region: None,
-                busy_ns: ns,
-                beyond_ns: 0,
-            }],
-            totals: [(rank, Totals { busy_ns: ns, ..Totals::default() })].into(),
-            uneven_ns: [((0, None), ns)].into(),
-            ..Excess::default()
-        }
-    }
-
-    #[test]
-    fn tables_merge_alike_in_any_grouping() {
-        let merged = |mut all: Excess, other| {
-            all.merge(other);
-            all
-        };
-        let in_turn = (1..5).map(table).fold(table(0), merged);
-        let from_the_end = (0..4).rev().map(table).fold(table(4), |all, own| merged(own, all));
-        let halves = [0..2, 2..5].map(|own| own.map(table).fold(Excess::default(), merged));
-        assert!(in_turn == from_the_end && halves.into_iter().reduce(merged).unwrap() == in_turn);
-        assert_eq!(in_turn.heavier.len(), MOST_ENTRIES);
-        assert!(in_turn.heavier.iter().all(|own| own.excess_ns >= 3.));
-        assert_eq!(in_turn.uneven_ns[&(0, None)], 31);
-        assert_eq!((in_turn.totals[&RankId(1)].busy_ns, in_turn.specialities[0].busy_ns), (10, 21));
     }
 }

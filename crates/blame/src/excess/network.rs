@@ -8,15 +8,16 @@ use std::ops::Range;
 
 use ripplecast_sim::{Activity, Shortening};
 use ripplecast_tile::{Phase, RegionId};
+use serde::{Deserialize, Serialize};
 
 use super::epoch::{Epoch, Track};
-use super::{Excess, Overrun, Slowdown, spells};
-use crate::Summary;
-use crate::stats::{ByRegion, median, rough_ln};
-use crate::thresholds::{ERRORS, LEAST_NS, SLOW_NETWORK_SHARE, SPIKE};
+use super::{Excess, Norms, Overrun, Slowdown, spells};
+use crate::stats::{ByRegion, median};
+use crate::thresholds::{ERRORS, FEWEST, LEAST_NS, SLOW_NETWORK_SHARE, SPIKE, USUAL_PARTS};
+use crate::{Run, Summary};
 
 /// One row, summed over the ranks.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Sums {
     /// Of their time outside calls.
     work_ns: f64,
@@ -28,19 +29,19 @@ struct Sums {
     cells: f64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Traffic(Vec<Sums>);
 
 impl Traffic {
-    pub fn of(epoch: &Epoch, tracks: &[Track]) -> Self {
+    /// With `norms`, the means are those of the whole run.
+    pub fn of(epoch: &Epoch, tracks: &[Track], norms: Option<&Norms>) -> Self {
         let mut rows = vec![Sums::default(); epoch.step_rows().end as usize + 1];
         for track in tracks.iter().filter(|_| epoch.has_rows()) {
             for cell in track.of(Activity::Compute).iter().chain(track.of(Activity::Away)) {
                 rows[cell.row as usize].work_ns += f64::from(cell.ns);
             }
             let (cells, mut means) = (track.of(Activity::Calls), ByRegion::<[f32; 2]>::default());
-            let logs =
-                Vec::from_iter(cells.iter().map(|it| rough_ln(it.ns / it.pieces as f32 + 1.)));
+            let logs = Vec::from_iter(cells.iter().map(|own| own.log()));
             for (cell, log) in cells.iter().zip(&logs) {
                 let own = means.entry(cell.region);
                 *own = [own[0] + log, own[1] + 1.];
@@ -48,14 +49,25 @@ impl Traffic {
             for (cell, log) in cells.iter().zip(logs) {
                 let (own, pieces) = (&mut rows[cell.row as usize], cell.pieces as f32);
                 let [sum, count] = *means.entry(cell.region);
-                own.logs += f64::from(log - sum / count);
+                let mean =
+                    norms.map_or(Some(sum / count), |it| it.of(track.rank).call_log(cell.region));
+                if let Some(mean) = mean {
+                    (own.logs, own.cells) = (own.logs + f64::from(log - mean), own.cells + 1.);
+                }
                 own.calls_ns += f64::from(cell.ns);
-                (own.calls, own.cells) = (own.calls + f64::from(pieces), own.cells + 1.);
+                own.calls += f64::from(pieces);
             }
         }
         Self(rows)
     }
 
+    /// Takes in the epochs that follow. Between them lies no shut-down, and no start-up.
+    pub fn append(&mut self, later: Self) {
+        let is_first = self.0.pop().is_none();
+        self.0.extend(later.0.into_iter().skip(usize::from(!is_first)));
+    }
+
+    /// Takes in other ranks of the same epoch.
     pub fn merge(&mut self, other: Self) {
         self.0.resize(other.0.len(), Sums::default());
         for (own, other) in self.0.iter_mut().zip(other.0) {
@@ -69,12 +81,23 @@ impl Traffic {
 /// The usual one of some times, and the stretches of longer ones.
 fn stretches(times: &[f32]) -> (f32, Vec<Range<usize>>) {
     let deviation = spells::flutter(times);
+    // A few steps are enough to show a network that is many times as fast.
+    let quick = spells::level_at(spells::spells(times, deviation).iter(), USUAL_PARTS);
+    let (middle, far) = (median(times.iter().copied()), SPIKE.max((1. + deviation).powf(ERRORS)));
     // Times that are all far out make one spell, though they differ by more than usual ones do.
-    let most = median(times.iter().copied()) * SPIKE.max((1. + deviation).powf(ERRORS));
-    let times = &Vec::from_iter(times.iter().map(|own| own.min(most)));
-    let all = spells::spells(times, deviation);
+    let capped = &Vec::from_iter(times.iter().map(|own| own.min(middle * far)));
+    let all = spells::spells(capped, deviation);
     let usual = spells::usual(&all, SLOW_NETWORK_SHARE, None);
-    (usual, spells::slow((times, &all), usual, [deviation, SLOW_NETWORK_SHARE]))
+    let usual = quick.filter(|own| own * far < usual).unwrap_or(usual);
+    let mut slow = spells::slow((capped, &all), usual, [deviation, SLOW_NETWORK_SHARE]);
+    // Beside such a spell, the cap makes ordinary times look like a part of it.
+    for own in &mut slow {
+        let least = (usual * median(times[own.clone()].iter().copied())).sqrt();
+        let mut raised = own.clone().filter(|&at| least < middle * far || times[at] > middle * far);
+        let first = raised.next().unwrap_or(own.start);
+        *own = first..raised.next_back().unwrap_or(first) + 1;
+    }
+    (usual, slow)
 }
 
 impl Excess {
@@ -110,7 +133,9 @@ impl Excess {
 
     /// Adds what the network took beyond the entries for single ranks' calls. `traffic` is that of
     /// all the group's ranks.
-    pub(super) fn add_network(&mut self, summary: &Summary, epoch: &Epoch, traffic: &Traffic) {
+    pub(super) fn add_network(&mut self, run: &Run, epoch: &Epoch, traffic: &Traffic) {
+        // A scenario's noise is neither work nor waiting either.
+        let (summary, has_noise) = (&*run.summary, !run.replayer.scenario().jitter.is_empty());
         let rows =
             Vec::from_iter(epoch.step_rows().filter(|&at| traffic.0[at as usize].cells > 0.));
         let sums = |at: usize| traffic.0[rows[at] as usize];
@@ -156,18 +181,29 @@ impl Excess {
         let left_ns = self.transfers_ns(summary, (epoch, ranks.len()), traffic);
         let a_call_ns = |at: usize| (left_ns[rows[at] as usize] / sums(at).calls) as f32;
         // Residuals that are mostly nothing scatter too much to show a stretch, but can bear one out.
-        for own in stretches(&Vec::from_iter((0..rows.len()).map(|at| a_call_ns(at).max(1.)))).1 {
+        // So can cuts, at which ranks that drift apart meet again.
+        let (usual_ns, longer) =
+            stretches(&Vec::from_iter((0..rows.len()).map(|at| a_call_ns(at).max(1.))));
+        let mut unbounded = Vec::new();
+        for own in longer {
+            let cuts = summary.windows_of(&phases(&own)).filter(|&at| summary.ends_at_cut(at));
+            let is_sure = !has_noise
+                && cuts.count() >= FEWEST
+                && median(own.clone().map(a_call_ns)) > SPIKE * usual_ns;
             let others = median(paces[..own.start].iter().chain(&paces[own.end..]).copied());
             let longer = paces[own.clone()].iter().filter(|&&it| it > SPIKE * others).count();
             let is_new = slow.iter().all(|it| it.end <= own.start || own.end <= it.start);
-            slow.extend((is_new && 2 * longer > own.len()).then_some(own));
+            let is_borne_out = 2 * longer > own.len();
+            unbounded.extend((is_new && is_sure && !is_borne_out).then(|| own.clone()));
+            slow.extend((is_new && (is_borne_out || is_sure)).then_some(own));
         }
         let others = (0..rows.len()).filter(|at| !slow.iter().any(|own| own.contains(at)));
         let usual_ns = median(others.map(a_call_ns));
         for own in slow.iter().filter(|_| usual_ns > 0.) {
             // A step's end is its last rank's, so ranks that drift apart would pass for transfers.
             let most = median(paces[own.clone()].iter().copied()) / usual;
-            let pace = (median(own.clone().map(a_call_ns)) / usual_ns).min(most * most);
+            let most = if unbounded.contains(own) { f32::MAX } else { most * most };
+            let pace = (median(own.clone().map(a_call_ns)) / usual_ns).min(most);
             let calls = own.clone().map(|at| sums(at).calls as f32).sum::<f32>();
             let excess_ns = (pace - 1.) * usual_ns * calls / ranks.len() as f32;
             let is_felt = excess_ns > epoch.least_ns * own.len() as f32 / 2.;
@@ -188,9 +224,13 @@ impl Excess {
         for own in self.overruns.iter().filter(|own| own.activity == Activity::Calls) {
             add(own.phase.0, -f64::from(own.excess_ns));
         }
+        let mut stretches_ns = BTreeMap::<_, f64>::new();
         for own in self.slowdowns.iter().filter(|own| own.activity == Activity::Calls) {
-            (own.phases.start().0..=own.phases.end().0)
-                .for_each(|phase| add(phase, -f64::from(own.a_step_ns())));
+            *stretches_ns.entry((own.phases.start().0, own.phases.end().0)).or_default() +=
+                f64::from(own.a_step_ns());
+        }
+        for ((first, last), ns) in stretches_ns {
+            (first..=last).for_each(|phase| add(phase, -ns));
         }
         left_ns
     }

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use super::epoch::{Epoch, Track};
 use super::peers::Role;
 use super::series::Series;
-use super::spells::{flutter, level_at, spells};
+use super::spells::{flutter, spells, wander};
 use crate::stats::{deviations, median, quantile, spread};
 use crate::thresholds::*;
 
@@ -58,13 +58,12 @@ impl Noise {
         let mut calls = FxHashMap::<RegionId, Vec<[f32; 2]>>::default();
         for (mut paces, series) in all {
             series.usual_calls().for_each(|(region, ns)| calls.entry(region).or_default().push(ns));
-            let (spells, count) = (spells(&paces, few * flutter), paces.len());
+            let spells = spells(&paces, few * flutter);
             for own in &spells {
                 let level = own.level.max(f32::MIN_POSITIVE);
                 paces[own.steps.clone()].iter_mut().for_each(|pace| *pace /= level);
             }
-            let [low, high] = [1, 5].map(|sixths| level_at(spells.iter(), count * sixths / 6));
-            wanders.extend(low.zip(high).map(|(low, high)| (high / low).sqrt() - 1.));
+            wanders.extend(wander(&spells));
             uppers.push(upper(&mut paces));
             pooled.extend(paces);
             for (region, mut paces) in series.region_paces(&spells) {

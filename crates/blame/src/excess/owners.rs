@@ -1,4 +1,4 @@
-//! Says whose each entry of an epoch's table is: a rank's, the program's, or nobody's.
+//! Says whose each entry of a step group's table is: a rank's, the program's, or nobody's.
 //!
 //! A rank that freezes in a collective makes others leave it late too, and no edge says who waited
 //! for whom. So a call's excess belongs to the rank that lost about as much outside its calls in the
@@ -8,12 +8,14 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use ripplecast_sim::Activity;
-use ripplecast_tile::{Phase, RegionId};
+use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::{Op, RankId};
 
-use super::{Epoch, Excess, Overrun};
+use super::{Epoch, Excess, Overrun, Slowdown};
 use crate::stats::deviations;
-use crate::thresholds::{ALIKE, DEVIATIONS, OTHER_KIND, UNEVEN_RANK, UNEVEN_STEPS};
+use crate::thresholds::{
+    ALIKE, DEVIATIONS, FEW_RANKS, OTHER_KIND, UNEVEN_RANK, UNEVEN_STEPS, USUAL_PARTS,
+};
 use crate::view::track_rows;
 use crate::{Result, Run};
 
@@ -74,9 +76,11 @@ impl Excess {
         rows
     }
 
-    /// `first` is the group's first step, in which connections are made.
-    pub(super) fn settle(&mut self, epoch: &Epoch, first: Phase) {
-        self.mark_ordinary(epoch);
+    /// `epoch` is all of the group's run.
+    pub(super) fn settle(&mut self, plan: &GraphPlan, epoch: &Epoch) {
+        self.mark_ordinary(plan, epoch);
+        // In the first step, connections are made.
+        let first = plan.groups[epoch.group].phase_at(0);
         let outside = self.rows(epoch, |activity| activity != Activity::Calls);
         let calls = self.rows(epoch, |activity| activity == Activity::Calls);
         let (outside_by_size, calls_by_size) = (by_size(&outside), by_size(&calls));
@@ -101,24 +105,27 @@ impl Excess {
             own.owner = owner(own.rank, row, ns).filter(|_| !is_first);
         }
         // Calls are slow for a stretch because their rank is, or else because the network is.
-        let computes = self.slowdowns.iter().filter(|own| own.activity == Activity::Compute);
-        let computes =
-            Vec::from_iter(computes.map(|own| (own.rank, own.phases.clone(), own.excess_ns)));
+        let mut computes = BTreeMap::<RankId, Vec<_>>::new();
+        for own in self.slowdowns.iter().filter(|own| own.activity == Activity::Compute) {
+            computes.entry(own.rank).or_default().push((own.phases.clone(), own.excess_ns));
+        }
+        let rows_of =
+            |own: &Slowdown| epoch.row_of(*own.phases.start())..=epoch.row_of(*own.phases.end());
         let mut slow_ranks = vec![0; epoch.step_rows().end as usize + 1];
         for own in self.slowdowns.iter().filter(|own| own.activity == Activity::Calls) {
-            let rows = epoch.row_of(*own.phases.start())..=epoch.row_of(*own.phases.end());
-            rows.for_each(|row| slow_ranks[row as usize] += 1);
+            rows_of(own).for_each(|row| slow_ranks[row as usize] += 1);
         }
+        let ranks = plan.group_ranks(epoch.group).count();
         for own in self.slowdowns.iter_mut().filter(|own| own.activity == Activity::Calls) {
-            let rows = epoch.row_of(*own.phases.start())..=epoch.row_of(*own.phases.end());
+            let rows = rows_of(own);
             let is_common = 2 * rows.clone().map(|row| slow_ranks[row as usize]).sum::<usize>()
-                > self.totals.len() * rows.clone().count();
+                > ranks * rows.clone().count();
             let in_steps = outside.range(rows).filter_map(|(_, ranks)| ranks.get(&own.rank));
-            let is_beside = computes.iter().any(|it| {
-                it.0 == own.rank && it.1.contains(own.phases.start()) && 2. * it.2 >= own.excess_ns
+            let is_beside = computes.get(&own.rank).into_iter().flatten().any(|(phases, ns)| {
+                phases.contains(own.phases.start()) && 2. * ns >= own.excess_ns
             });
-            let is_own = is_beside || 2. * in_steps.sum::<f32>() >= own.excess_ns;
-            own.owner = (is_own && !is_common).then_some(own.rank);
+            let is_own = !is_common && (is_beside || 2. * in_steps.sum::<f32>() >= own.excess_ns);
+            own.owner = is_own.then_some(own.rank);
         }
     }
 
@@ -143,8 +150,8 @@ impl Excess {
         }
     }
 
-    /// Heavy work that goes from rank to rank all through the epoch is no fault of those ranks.
-    fn mark_ordinary(&mut self, epoch: &Epoch) {
+    /// Heavy work that goes from rank to rank all through the run is no fault of those ranks.
+    fn mark_ordinary(&mut self, plan: &GraphPlan, epoch: &Epoch) {
         let mut regions = BTreeMap::<RegionId, Self>::new();
         for own in self.overruns.iter().filter(|own| own.activity == Activity::Compute) {
             regions.entry(own.region).or_default().overruns.push(own.clone());
@@ -157,7 +164,7 @@ impl Excess {
             regions.entry(own.main_region).or_default().slowdowns.push(own.clone());
         }
         let bars_ns = regions.into_iter().filter_map(|(region, own)| {
-            Some((region, moving_ns(epoch, &own.rows(epoch, |_| true))?))
+            Some((region, moving_ns(plan, epoch, &own.rows(epoch, |_| true))?))
         });
         let bars_ns = BTreeMap::from_iter(bars_ns);
         let is_ordinary = |activity, region, ns: f32| {
@@ -187,7 +194,7 @@ fn by_size(rows: &Rows) -> BTreeMap<u32, Vec<(RankId, f32)>> {
 }
 
 /// If nearly every step has an excess of one size, on changing ranks, the most that is of that size.
-fn moving_ns(epoch: &Epoch, rows: &Rows) -> Option<f32> {
+fn moving_ns(plan: &GraphPlan, epoch: &Epoch, rows: &Rows) -> Option<f32> {
     let steps = || rows.range(epoch.step_rows()).map(|(_, ranks)| ranks);
     let mut worst_ns =
         Vec::from_iter(steps().map(|ranks| ranks.values().copied().fold(0., f32::max)));
@@ -201,7 +208,25 @@ fn moving_ns(epoch: &Epoch, rows: &Rows) -> Option<f32> {
     let hit = worst_ns.iter().filter(|&&ns| ns >= like_ns.start).count() as f32;
     let moves = hit >= UNEVEN_STEPS * epoch.step_rows().len() as f32
         && counts.values().all(|&count| count as f32 <= UNEVEN_RANK * hit);
-    (epoch.has_rows() && moves).then_some(like_ns.end)
+    (epoch.has_rows() && moves && !stays_on_few_nodes(plan, epoch, &counts)).then_some(like_ns.end)
+}
+
+/// Whether nearly all of some ranks' hits lie on a few nodes, which have them in most steps,
+/// as noisy nodes do.
+fn stays_on_few_nodes(plan: &GraphPlan, epoch: &Epoch, counts: &BTreeMap<RankId, usize>) -> bool {
+    // By node: its hits, the ranks that have them, and all its ranks.
+    let mut nodes = BTreeMap::<u32, [usize; 3]>::new();
+    for rank in plan.group_ranks(epoch.group) {
+        let (own, count) =
+            (nodes.entry(plan.rank_node[rank.index()]).or_default(), counts.get(&rank));
+        *own = [own[0] + count.unwrap_or(&0), own[1] + usize::from(count.is_some()), own[2] + 1];
+    }
+    let steps = epoch.step_rows().len() as f32;
+    let is_noisy = |own: &&[usize; 3]| own[0] as f32 > UNEVEN_RANK * steps && own[1] > FEW_RANKS;
+    let [hits, ranks] =
+        [0, 2].map(|of| nodes.values().filter(is_noisy).map(|own| own[of]).sum::<usize>());
+    let [all_hits, all_ranks] = [0, 2].map(|of| nodes.values().map(|own| own[of]).sum::<usize>());
+    hits as f32 >= UNEVEN_STEPS * all_hits as f32 && USUAL_PARTS * ranks <= all_ranks
 }
 
 /// Without steps, only the window says which overruns may have come together.

@@ -1,13 +1,17 @@
 //! Sorts ranks into roles by the work that they do, and finds what the middle rank of each takes.
 //!
-//! Roles come from a sample of shards that depends on the plan alone. A rank that fits none of
-//! them, or is alone in its own, is compared only with its history.
+//! Every rank has a say in the roles. A large role is measured on members that are evenly spaced in
+//! the order of their work, so nothing depends on their numbers or shards. A rank that fits no role, or
+//! is alone in its own, is compared only with its history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use ripplecast_sim::Activity;
 use ripplecast_tile::RegionId;
+use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::Heavier;
 use super::epoch::{Epoch, Track};
@@ -19,18 +23,50 @@ use crate::thresholds::{
     USUAL_STEP_SHARE,
 };
 
-const MOST_ROLES: usize = 16;
-/// So many ranks of a role show its middle.
-const LEVEL_RANKS: usize = 255;
+const MOST_ROLES: usize = 64;
+/// So many ranks of a role show its middle. Where there are several, fewer do, so that all have about
+/// so many together.
+const LEVEL_RANKS: RangeInclusive<usize> = 15..=255;
+const ALL_LEVEL_RANKS: usize = 768;
 /// Loads and levels are fitted to each other so many times.
 const POLISHES: usize = 2;
 
 /// What the middle rank of a role computes in a region and row. Without rows, `ns` is its middle piece.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Level {
     pub ns: f32,
     pub longest_ns: f32,
     pub pieces: u32,
+}
+
+/// A role's levels in one row.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct RoleRow(BTreeMap<RegionId, Level>);
+
+impl RoleRow {
+    pub fn total_ns(&self) -> f32 {
+        self.0.values().map(|own| own.ns).sum()
+    }
+}
+
+/// A rank's signature in little room.
+pub(super) struct Profile {
+    rank: RankId,
+    regions: Vec<(RegionId, [f32; 2])>,
+    collectives: u32,
+}
+
+impl Profile {
+    pub fn of(track: &Track, epoch: &Epoch) -> Self {
+        let regions = Signature::of(track, epoch).regions.into_iter().collect();
+        Self { rank: track.rank, regions, collectives: track.collectives }
+    }
+
+    fn signature(&self) -> Signature {
+        let mut regions = ByRegion::default();
+        self.regions.iter().for_each(|&(region, sums)| *regions.entry(region) = sums);
+        Signature::new(regions, self.collectives)
+    }
 }
 
 /// What tells one role from another. No fault changes it much.
@@ -50,8 +86,12 @@ impl Signature {
             let sums = regions.entry(cell.region);
             *sums = [sums[0] + cell.pieces as f32, sums[1] + cell.ns];
         }
+        Self::new(regions, track.collectives)
+    }
+
+    fn new(regions: ByRegion<[f32; 2]>, collectives: u32) -> Self {
         let all = [0, 1].map(|of| regions.iter().map(|own| own.1[of]).sum());
-        Self { regions, all, collectives: track.collectives as f32 }
+        Self { regions, all, collectives: collectives as f32 }
     }
 
     /// Whether it has this share of its work where the other has any.
@@ -91,7 +131,9 @@ impl Signature {
 
 #[derive(Debug, Default)]
 pub(crate) struct Role {
-    /// By row and region. Empty if the sample has only one such rank.
+    /// Its lowest rank, by which it is known in other epochs.
+    pub first: RankId,
+    /// By row and region. Empty if it has only one rank.
     pub levels: FxHashMap<(u32, RegionId), Level>,
     /// Their sums over the steps, by region.
     pub sums_ns: BTreeMap<RegionId, f32>,
@@ -99,28 +141,34 @@ pub(crate) struct Role {
     pub rows: usize,
     /// Of compute, and of calls.
     pub noise: [Noise; 2],
-    /// By region, and for all compute: how much longer the busiest rank works than the mean,
-    /// summed over the steps.
-    pub uneven_ns: BTreeMap<Option<RegionId>, f64>,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Peers {
+pub(crate) struct Peers {
     /// Each with its place among the roles.
     signatures: Vec<(Signature, usize)>,
     pub roles: Vec<Role>,
 }
 
+/// The roles before they are measured.
+pub(super) struct Roster {
+    signatures: Vec<(Signature, usize)>,
+    /// For each role: its lowest rank, and those that it is measured on.
+    members: Vec<(RankId, Vec<RankId>)>,
+}
+
 impl Peers {
-    pub fn of(epoch: &Epoch, sample: &[&Track]) -> Self {
-        let (mut signatures, mut members) = (Vec::<Signature>::new(), Vec::<Vec<&Track>>::new());
-        for &track in sample {
-            let own = Signature::of(track, epoch);
+    pub(super) fn roster(mut all: Vec<Profile>) -> Roster {
+        all.sort_by_key(|own| own.rank);
+        let (mut signatures, mut members) = (Vec::<Signature>::new(), Vec::<Vec<_>>::new());
+        for profile in all {
+            let own = profile.signature();
+            let member = (own.all[1].to_bits(), profile.rank);
             match signatures.iter().position(|other| other.is_like(&own)) {
-                Some(role) => members[role].push(track),
+                Some(role) => members[role].push(member),
                 None if members.len() < MOST_ROLES => {
                     signatures.push(own);
-                    members.push(vec![track]);
+                    members.push(vec![member]);
                 }
                 None => {}
             }
@@ -140,9 +188,45 @@ impl Peers {
                 places.iter_mut().filter(|own| **own == at).for_each(|own| *own = other);
             }
         }
-        let role =
-            |all: &Vec<&Track>| Role::of(epoch, &Vec::from_iter(spread(all, LEVEL_RANKS).copied()));
-        let mut roles = Vec::from_iter(members.iter().map(role));
+        let fits = |most: &usize| {
+            members.iter().map(|own| own.len().min(*most)).sum::<usize>() <= ALL_LEVEL_RANKS
+        };
+        let most = LEVEL_RANKS.rev().find(fits).unwrap_or(*LEVEL_RANKS.start());
+        let chosen = |mut all: Vec<(u32, RankId)>| {
+            all.sort_unstable();
+            let first = all.iter().map(|own| own.1).min().unwrap_or(RankId::NONE);
+            (first, spread(&all, most).map(|own| own.1).collect())
+        };
+        let members = members.into_iter().map(chosen).collect();
+        Roster { signatures: signatures.into_iter().zip(places).collect(), members }
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.roles.iter().map(|own| 1_024 + 32 * own.levels.capacity()).sum()
+    }
+
+    pub(super) fn role_of(&self, track: &Track, epoch: &Epoch) -> Option<usize> {
+        let own = Signature::of(track, epoch);
+        let like = self.signatures.iter().find(|other| other.0.is_like(&own));
+        like.or_else(|| self.signatures.iter().find(|other| other.0.works_like(&own)))
+            .map(|it| it.1)
+    }
+}
+
+impl Roster {
+    pub fn ranks(&self) -> BTreeSet<RankId> {
+        self.members.iter().flat_map(|own| own.1.iter().copied()).collect()
+    }
+
+    /// `tracks` are those of its [ranks](Self::ranks).
+    pub fn measure(self, epoch: &Epoch, tracks: &BTreeMap<RankId, Track>) -> Peers {
+        let (firsts, members): (Vec<_>, Vec<_>) = self.members.into_iter().unzip();
+        let role = |(first, all): (RankId, &Vec<RankId>)| Role {
+            first,
+            ..Role::of(epoch, &Vec::from_iter(all.iter().map(|rank| &tracks[rank])))
+        };
+        let mut roles = Vec::from_iter(firsts.into_iter().zip(&members).map(role));
         // A lone rank has too few values to know its scatter, which is seldom less than the others'.
         let main = (0..roles.len()).max_by_key(|&at| members[at].len());
         let scatter = main.map_or(0., |at| roles[at].noise[0].scatter);
@@ -154,14 +238,7 @@ impl Peers {
                 _ => {}
             }
         }
-        Self { signatures: signatures.into_iter().zip(places).collect(), roles }
-    }
-
-    pub fn role_of(&self, track: &Track, epoch: &Epoch) -> Option<usize> {
-        let own = Signature::of(track, epoch);
-        let like = self.signatures.iter().find(|other| other.0.is_like(&own));
-        like.or_else(|| self.signatures.iter().find(|other| other.0.works_like(&own)))
-            .map(|it| it.1)
+        Peers { signatures: self.signatures, roles }
     }
 }
 
@@ -235,12 +312,6 @@ impl Role {
         // Half of them may be those of faults.
         let far = SLOW_SHARE.max(2. * DEVIATIONS * quantile(&mut Vec::from_iter(apart), 0.25));
         let (mut regions, mut values) = (FxHashMap::<RegionId, Vec<_>>::default(), Vec::new());
-        let uneven_ns = |all: &mut dyn Iterator<Item = f32>| {
-            let (most, sum, count) = all.fold((0f32, 0., 0.), |(most, sum, count), ns| {
-                (most.max(ns), sum + ns, count + 1.)
-            });
-            f64::from(most - sum / count)
-        };
         for (number, row) in (0..).zip(&rows).filter(|(_, row)| !row.is_empty()) {
             let (mut present, offsets) = (Vec::new(), &offsets[number as usize]);
             let far =
@@ -255,16 +326,8 @@ impl Role {
                 cells.push((cell, loads[member], offset <= far));
             }
             let is_step = epoch.step_rows().contains(&number);
-            if is_step {
-                *self.uneven_ns.entry(None).or_default() +=
-                    uneven_ns(&mut row.iter().map(|own| own.1));
-            }
             for region in present {
                 let cells = regions.get_mut(&region).expect("it is present");
-                if is_step {
-                    *self.uneven_ns.entry(Some(region)).or_default() +=
-                        uneven_ns(&mut cells.iter().map(|own| own.0.ns));
-                }
                 // Ranks that lack the region count as zeros.
                 cells.retain(|own| own.2);
                 if let Some(middle) = ((near - 1) / 2).checked_sub(near - cells.len()) {
@@ -286,25 +349,32 @@ impl Role {
         }
     }
 
-    /// The regions that make its rows heavier than its usual ones.
-    pub fn heavier(&self, epoch: &Epoch) -> Vec<Heavier> {
-        let mut rows = BTreeMap::<u32, BTreeMap<RegionId, Level>>::new();
+    fn step_rows(&self, epoch: &Epoch) -> BTreeMap<u32, RoleRow> {
+        let mut rows = BTreeMap::<u32, RoleRow>::new();
         for (&(row, region), &level) in
             self.levels.iter().filter(|own| epoch.step_rows().contains(&own.0.0))
         {
-            rows.entry(row).or_default().insert(region, level);
+            rows.entry(row).or_default().0.insert(region, level);
         }
-        let total_ns =
-            |row: &BTreeMap<RegionId, Level>| row.values().map(|own| own.ns).sum::<f32>();
-        let usual_ns = usual(rows.values().map(total_ns).collect(), USUAL_STEP_SHARE);
-        let Some(model) = rows.values().find(|row| total_ns(row) == usual_ns) else {
+        rows
+    }
+
+    pub(super) fn usual_row(&self, epoch: &Epoch) -> Option<RoleRow> {
+        let rows = self.step_rows(epoch);
+        let usual_ns = usual(rows.values().map(RoleRow::total_ns).collect(), USUAL_STEP_SHARE);
+        rows.into_values().find(|row| row.total_ns() == usual_ns)
+    }
+
+    /// The regions that make its rows heavier than the run's `usual` one, or else than the epoch's.
+    pub(super) fn heavier(&self, epoch: &Epoch, usual: Option<&RoleRow>) -> Vec<Heavier> {
+        let Some(model) = usual.cloned().or_else(|| self.usual_row(epoch)) else {
             return Vec::new();
         };
         let mut found = Vec::new();
-        for (&number, row) in &rows {
-            let least_ns = total_ns(row) - usual_ns;
-            for (&region, own) in row.iter().filter(|_| least_ns > epoch.least_ns) {
-                let usual = model.get(&region).copied().unwrap_or_default();
+        for (number, row) in self.step_rows(epoch) {
+            let least_ns = row.total_ns() - model.total_ns();
+            for (&region, own) in row.0.iter().filter(|_| least_ns > epoch.least_ns) {
+                let usual = model.0.get(&region).copied().unwrap_or_default();
                 let (phases, excess_ns) = (epoch.phases_of(number..=number), own.ns - usual.ns);
                 let own = Heavier {
                     phases,

@@ -2,11 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_sim::Activity;
 use ripplecast_tile::{GraphPlan, RegionId};
 use ripplecast_trace::RankId;
 
-use super::peers::Peers;
 use super::{Excess, Load, Speciality, Totals};
 use crate::stats::{deviations, median, outliers};
 use crate::thresholds::{FEWEST, SAME_ROLE, SLOW_DEVIATIONS, SLOW_SHARE};
@@ -17,12 +15,11 @@ fn by_role(loads: &[Load]) -> impl Iterator<Item = Vec<&Load>> {
     roles.into_values()
 }
 
-/// The ranks that are slow all through an epoch, with their paces.
-pub(super) fn slow_ranks(plan: &GraphPlan, peers: &Peers, loads: &[Load]) -> BTreeMap<RankId, f32> {
+/// The ranks that are slow throughout, with their paces.
+pub(super) fn slow_ranks(plan: &GraphPlan, loads: &[Load]) -> BTreeMap<RankId, f32> {
     let mut paces = BTreeMap::new();
     for mut role in by_role(loads) {
-        let noise = role[0].role.map(|at| &peers.roles[at].noise[Activity::Compute as usize]);
-        let least = noise.map_or(SLOW_SHARE, |own| own.least_share(Activity::Compute));
+        let least = median(role.iter().map(|own| own.least));
         role.retain(|own| own.share > 0. && own.repeats >= FEWEST);
         add_slow(plan, (role, least), &mut paces);
     }
@@ -75,9 +72,8 @@ fn add_slow(plan: &GraphPlan, (role, least): (Vec<&Load>, f32), paces: &mut BTre
 }
 
 impl Excess {
-    /// Adds the specialities and the totals. `loads` are ascending by rank, and `is_whole` if they
-    /// are all the group's.
-    pub(super) fn add_roles(&mut self, plan: &GraphPlan, loads: &[Load], is_whole: bool) {
+    /// Adds the specialities and the totals. `loads` are all the group's, ascending by rank.
+    pub(super) fn add_roles(&mut self, plan: &GraphPlan, loads: &[Load]) {
         self.totals.extend(loads.iter().map(|own| {
             (
                 own.rank,
@@ -92,7 +88,7 @@ impl Excess {
         let mut regions = BTreeMap::<RegionId, (Vec<RankId>, i64)>::new();
         for role in by_role(loads) {
             let ranks = Vec::from_iter(role.iter().map(|own| own.rank));
-            if 2 * ranks.len() < plan.ranks() as usize && is_whole {
+            if 2 * ranks.len() < plan.ranks() as usize {
                 let busy_ns = role.iter().map(|own| own.busy_ns as i64).sum();
                 let others = loads.iter().filter(|own| own.role != role[0].role);
                 let most_ns = others.map(|own| own.busy_ns as i64).max();

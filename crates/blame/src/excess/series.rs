@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::epoch::{Cell, Epoch, Track};
 use super::noise::Noise;
+use super::norms::Norm;
 use super::peers::Role;
 use super::spells::{self, Spell};
 use super::{Excess, Load, Overrun, Slowdown};
@@ -234,17 +235,35 @@ impl<'a> Series<'a> {
         regular.map(move |own| (own.0, spread(&own.1, 4 * USUAL_CELLS).filter_map(&pace).collect()))
     }
 
-    /// Fits again without the rows that were slow or quick. Gives the stretches of slow ones.
-    fn refit(&mut self) -> Vec<Range<usize>> {
+    /// The paces with their spells, how much one scatters, and the least share that is slow.
+    fn spells(&self) -> (Vec<f32>, Vec<Spell>, [f32; 2]) {
         let (paces, least) = (self.paces(), self.noise.least_share(self.activity));
         let flutter = self.noise.flutter;
         let deviation = flutter.max(spells::flutter(&paces).min(2. * flutter + least));
         let all = spells::spells(&paces, deviation);
+        (paces, all, [deviation, least])
+    }
+
+    /// The places of the rows that have paces.
+    fn counted(&self) -> Vec<usize> {
+        (0..self.rows.len()).filter(|&at| self.rows[at].counts).collect()
+    }
+
+    /// Fits again without the rows that were slow or quick. Gives the stretches of slow ones.
+    fn refit(&mut self, norm: Option<&Norm>) -> Vec<Range<usize>> {
+        let (paces, all, [deviation, least]) = self.spells();
         let [own_ns, peers_ns] = self.shared_sums();
         let usual = spells::usual(&all, least, (peers_ns > 0.).then(|| peers_ns / own_ns));
+        // What is quick for much of an epoch may be rare in the run.
+        let kept = norm.filter(|own| own.share > 0. && peers_ns > 0.).and_then(|own| {
+            let level = own.share * peers_ns / own_ns;
+            let like = all.iter().filter(|it| (it.level / level).ln().abs() < own.least);
+            spells::level_at(like, FEWEST).filter(|&it| it > usual * (1. + least))
+        });
+        let usual = kept.unwrap_or(usual);
         let slow = spells::slow((&paces, &all), usual, [deviation, least]);
         let quick = all.iter().filter(|own| own.level * (1. + least) < usual);
-        let counted = Vec::from_iter((0..self.rows.len()).filter(|&at| self.rows[at].counts));
+        let counted = self.counted();
         let rows_of = |own: &Range<usize>| counted[own.start]..counted[own.end - 1] + 1;
         let mut changed = 0;
         for at in slow.iter().chain(quick.map(|own| &own.steps)).flat_map(rows_of) {
@@ -273,8 +292,8 @@ impl<'a> Series<'a> {
     }
 
     /// Adds what lies above the expectation. A rank that is slow throughout has a `pace` over 1.
-    pub fn examine(mut self, pace: f32, found: &mut Excess) -> Load {
-        let stretches = self.refit();
+    pub fn examine(mut self, (pace, norm): (f32, Option<&Norm>), found: &mut Excess) -> Load {
+        let mut stretches = self.refit(norm);
         let load = self.load(&stretches);
         match (pace > 1., self.activity) {
             (true, Activity::Calls) => self.expect_peers_calls(),
@@ -282,15 +301,17 @@ impl<'a> Series<'a> {
             _ => {}
         }
         let pace = if self.activity == Activity::Calls { 1. } else { pace };
-        let all = (pace > 1.).then_some((0..self.rows.len(), &stretches[..], true));
-        for (rows, inner, is_throughout) in
-            all.into_iter().chain(stretches.iter().map(|own| (own.clone(), &[][..], false)))
-        {
-            let own = rows.clone().filter(|at| !inner.iter().any(|own| own.contains(at)));
-            if let Some(slow) = self.slowdown(own.map(|at| &self.rows[at]).collect(), &rows) {
-                self.scale(rows, slow.region, slow.pace);
-                found.slowdowns.push(Slowdown { is_throughout, ..slow });
-            }
+        let others =
+            (0..self.rows.len()).filter(|at| !stretches.iter().any(|own| own.contains(at)));
+        let others = (pace > 1.).then(|| others.collect());
+        let mut throughout = others.and_then(|own| self.take_in(own, 0..self.rows.len()));
+        if let Some((share, raised)) = norm.and_then(|own| self.expect_norm(own, &load)) {
+            throughout.iter_mut().for_each(|own| own.excess_ns *= share);
+            stretches = raised;
+        }
+        found.slowdowns.extend(throughout.map(|own| Slowdown { is_throughout: true, ..own }));
+        for rows in &stretches {
+            found.slowdowns.extend(self.take_in(rows.clone().collect(), rows.clone()));
         }
         let usual_ns = median(spread(&self.rows, USUAL_CELLS).map(|row| row.expected_ns));
         for (at, row) in self.rows.iter().enumerate() {
@@ -301,6 +322,53 @@ impl<'a> Series<'a> {
             );
         }
         load
+    }
+
+    /// The slowdown that some rows show, which is then expected in all of `span`.
+    fn take_in(&mut self, rows: Vec<usize>, span: Range<usize>) -> Option<Slowdown> {
+        let slow = self.slowdown(rows.into_iter().map(|at| &self.rows[at]).collect(), &span)?;
+        self.scale(span, slow.region, slow.pace);
+        Some(slow)
+    }
+
+    /// Where what is usual in the epoch is slow for the run, expects the run's norm instead. Gives the
+    /// share of the expectation that is left, and the stretches of rows above that.
+    fn expect_norm(&mut self, norm: &Norm, load: &Load) -> Option<(f32, Vec<Range<usize>>)> {
+        let sum_ns = |own: &Self| own.rows.iter().map(|row| row.expected_ns).sum::<f32>();
+        let (was_ns, was) = (sum_ns(self), (self.expected.clone(), self.rows.clone()));
+        let least = match self.activity {
+            Activity::Calls => SLOW_CALLS_SHARE,
+            _ if self.has_peers => norm.least,
+            _ => SLOW_GAP,
+        };
+        if self.has_peers && norm.is_passed_by(load) {
+            self.expect_peers_pace(load.share / norm.share);
+        }
+        for at in (0..self.regions.len()).filter(|_| load.share == 0.) {
+            let (region, cells) = &self.regions[at];
+            let own = &self.expected[cells[0].0 as usize];
+            let kept = norm.piece_ns(self.activity, *region).map(|ns| ns * own.base[0] / own.ns);
+            if let Some(kept) = kept.filter(|it| cells.len() >= FEWEST && it * (1. + least) < 1.) {
+                self.scale(0..self.rows.len(), Some(*region), kept);
+            }
+        }
+        let (share, counted) = (sum_ns(self) / was_ns, self.counted());
+        let is_felt = (1. - share) * was_ns > self.epoch.least_ns * counted.len() as f32 / 2.;
+        let raised = is_felt.then(|| {
+            let (paces, all, [deviation, _]) = self.spells();
+            // Another epoch at least was at the norm.
+            spells::slow_beside((&paces, &all), (1., paces.len()), [deviation, least])
+        });
+        let raised =
+            raised.filter(|all| 2 * all.iter().map(Range::len).sum::<usize>() > counted.len());
+        let Some(raised) = raised else {
+            (self.expected, self.rows) = was;
+            return None;
+        };
+        Some((
+            share,
+            raised.iter().map(|own| counted[own.start]..counted[own.end - 1] + 1).collect(),
+        ))
     }
 
     /// Multiplies what is expected in some rows, in one region or in all.

@@ -68,6 +68,13 @@ pub(super) fn level_at<'a>(all: impl Iterator<Item = &'a Spell>, count: usize) -
     reached.map(|own| own.level)
 }
 
+/// The standard deviation of some spells' levels, as a share.
+pub(super) fn wander(all: &[Spell]) -> Option<f32> {
+    let count: usize = all.iter().map(|own| own.steps.len()).sum();
+    let [low, high] = [1, 5].map(|sixths| level_at(all.iter(), count * sixths / 6));
+    low.zip(high).map(|(low, high)| (high / low).sqrt() - 1.)
+}
+
 /// The usual level: the middle of the lowest ones that last long enough, and differ by under `least`.
 ///
 /// A rank may run ahead of its `peers`' level for a while, as when its core's other thread is idle.
@@ -85,9 +92,14 @@ pub(super) fn usual(all: &[Spell], least: f32, peers: Option<f32>) -> f32 {
 
 /// The spells that lie above the `usual` level by `least`, a share, and by more than chance.
 /// Neighbours that lose about as much are one.
-pub(super) fn slow(
+pub(super) fn slow(series: (&[f32], &[Spell]), usual: f32, shares: [f32; 2]) -> Vec<Range<usize>> {
+    slow_beside(series, (usual, 0), shares)
+}
+
+/// The same where so many `others`, outside the series, show the usual level too.
+pub(super) fn slow_beside(
     (paces, all): (&[f32], &[Spell]),
-    usual: f32,
+    (usual, others): (f32, usize),
     [deviation, least]: [f32; 2],
 ) -> Vec<Range<usize>> {
     let mut raised =
@@ -107,8 +119,8 @@ pub(super) fn slow(
         let last = usize::from(steps.end == paces.len() && is_usual(steps.end - 1));
         *steps = steps.start + first..steps.end - last;
     }
-    let rest = paces.len() - raised.iter().map(|own| own.steps.len()).sum::<usize>();
-    let holds = |&&Spell { ref steps, level }: &&Spell| {
+    let rest = others + paces.len() - raised.iter().map(|own| own.steps.len()).sum::<usize>();
+    let holds = |&Spell { ref steps, level }: &Spell, is_taken: &[bool]| {
         let (count, rise) = (steps.len(), (level / usual).ln());
         // Light steps scatter by a larger share than the others.
         let near = steps.start.saturating_sub(NEAR)..paces.len().min(steps.end + NEAR);
@@ -119,15 +131,25 @@ pub(super) fn slow(
         let is_chance = rise > DEVIATIONS * deviation.ln_1p() && {
             let like = level.midpoint(usual)..2. * level - usual;
             let up = paces[steps.clone()].iter().filter(|&&own| own > like.start).count();
-            let others = paces[..steps.start].iter().chain(&paces[steps.end..]);
-            let often = others.filter(|own| like.contains(own)).count() as f32
-                / (paces.len() - count) as f32;
+            let others = (0..steps.start).chain(steps.end..paces.len()).filter(|&at| !is_taken[at]);
+            let often = others.clone().filter(|&at| like.contains(&paces[at])).count() as f32
+                / others.count() as f32;
             USUAL_PARTS * (count - up) > count
                 || paces.len() as f32 * often.powi((2 * up - count) as i32 / 2 + 1) > CHANCE
         };
         count >= FEWEST && rise >= ERRORS * error && !is_chance
     };
-    raised.iter().filter(holds).map(|own| own.steps.clone()).collect()
+    // The values of a longer stretch are no such stalls.
+    raised.sort_by_key(|own| std::cmp::Reverse(own.steps.len()));
+    let (mut found, mut is_taken) = (Vec::new(), vec![false; paces.len()]);
+    for own in &raised {
+        if holds(own, &is_taken) {
+            is_taken[own.steps.clone()].fill(true);
+            found.push(own.steps.clone());
+        }
+    }
+    found.sort_by_key(|own| own.start);
+    found
 }
 
 #[cfg(test)]
@@ -162,6 +184,13 @@ mod tests {
                 assert!(found.len() == 1 && off(&found[0]) < 8, "{found:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_long_stretch_does_not_make_shorter_ones_look_like_chance() {
+        let hit = [(10, 26), (40, 56), (66, 240)];
+        let pace = |at| if hit.iter().any(|own| (own.0..own.1).contains(&at)) { 2. } else { 1. };
+        assert_eq!(stretches(pace, 0.01, None), hit);
     }
 
     #[test]

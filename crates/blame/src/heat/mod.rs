@@ -7,12 +7,13 @@ mod sums;
 
 use std::ops::{Range, RangeInclusive};
 
+use ripplecast_sim::SimError;
 use ripplecast_tile::Phase;
 use ripplecast_trace::Nanos;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::sums::HeatSums;
-use self::sums::{WHOLE, stretches_around};
+use self::sums::stretches_around;
 use crate::answer::{HeatMap, HeatMapQuery, HeatRow, Interval};
 use crate::{BlameError, Result, Run, Stored, Summary};
 
@@ -68,16 +69,19 @@ pub(crate) struct Map {
 }
 
 impl Run {
-    /// What some stretches add to a map, or to an exact one some windows.
+    /// What some stretches add to a map of nodes, or some windows to one of ranks.
     pub(crate) fn heat_part(
         &self,
         map: Map,
         parts: &[Range<u32>],
-        stored: &dyn Stored,
+        stored: Option<&dyn Stored>,
     ) -> Result<HeatSums> {
-        match map.by_rank {
-            true => self.of_group(map.group).rank_sums(&map.query, parts, stored),
-            false => self.summary.of_group(map.group).node_sums(&map.query, parts, stored),
+        match (map.by_rank, stored) {
+            (true, _) => self.of_group(map.group).rank_sums(&map.query, parts),
+            (_, Some(stored)) => {
+                self.summary.of_group(map.group).node_sums(&map.query, parts, stored)
+            }
+            (_, None) => Err(SimError::Inconsistent("a heat map has no totals").into()),
         }
     }
 }
@@ -115,9 +119,8 @@ impl Summary {
         stored: &dyn Stored,
     ) -> Result<HeatSums> {
         let (phases, (first, steps, grid)) = (self.heat_phases(query)?, self.node_grid(query)?);
-        let column = |phase| ((self.step_index(phase) - first) * grid.columns / steps, WHOLE);
-        let shares = |phase| Vec::from_iter(phases.contains(&phase).then(|| column(phase)));
-        self.heat_sums((stored, stretches), false, shares)
+        let column = |phase| (self.step_index(phase) - first) * grid.columns / steps;
+        self.heat_sums((stored, stretches), |phase| phases.contains(&phase).then(|| column(phase)))
     }
 
     /// With a `run`, the totals are added up where they lie.
@@ -131,7 +134,7 @@ impl Summary {
         let stretches = stretches_around(stored, self.windows_of(&self.heat_phases(query)?));
         let map = Map { group: self.group_index, query: *query, by_rank: false };
         let sums = match run {
-            Some(run) => run.heat_of(map, stretches, stored)?,
+            Some(run) => run.heat_of(map, stretches, Some(stored))?,
             None => self.node_sums(query, &stretches, stored)?,
         };
         let columns = grid.columns;

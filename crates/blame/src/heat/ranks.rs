@@ -1,4 +1,4 @@
-//! The heat map of ranks by time: from every wait, or for a long span from the run's totals.
+//! The heat map of ranks by time, from every wait.
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -8,25 +8,17 @@ use ripplecast_sim::{Probe, Rerun};
 use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, RankId};
 
-use super::sums::{HeatSums, WHOLE, stretches_around};
+use super::sums::HeatSums;
 use super::{Grid, Map};
 use crate::answer::{HeatMap, HeatMapQuery};
 use crate::waits::DETAIL_COST;
-use crate::{BlameError, PART_EVENTS, Result, Run, Stored, Summary};
-
-/// A span of more events is estimated, unless it has too few steps to show anything that way.
-const EXACT_EVENTS: u64 = 400_000_000;
-const LEAST_STEPS: usize = 8;
-const ESTIMATED: &str = "The map is estimated from each node's waiting in each step. That is spread \
-    evenly over the step, and among the node's ranks as their waiting is over many steps. Ask for \
-    an exact map, or for a shorter span, to see single waits.";
+use crate::{BlameError, PART_EVENTS, Result, Run, Summary};
 
 /// What a query selects.
 struct Frame {
     phases: RangeInclusive<Phase>,
     span_ns: Range<i64>,
     windows: Range<u32>,
-    is_exact: bool,
 }
 
 /// The columns that a span of time meets, given their edges.
@@ -106,10 +98,7 @@ impl Summary {
             return Err(BlameError::Invalid(cause));
         }
         let windows = self.windows_during(&span_ns);
-        let steps = self.step_at(&phases, span_ns.end) - self.step_at(&phases, span_ns.start);
-        let is_short = steps < LEAST_STEPS || self.events_in(windows.clone()) <= EXACT_EVENTS;
-        let is_exact = query.exact.unwrap_or(is_short);
-        Ok(Frame { phases, span_ns, windows, is_exact })
+        Ok(Frame { phases, span_ns, windows })
     }
 
     /// The index of the step, among some phases, that a time lies in.
@@ -120,8 +109,7 @@ impl Summary {
 
     /// The work of a map of ranks, as events to simulate again in detail.
     pub fn rank_heat_events(&self, query: &HeatMapQuery) -> Result<u64> {
-        let Frame { windows, is_exact, .. } = self.frame(query)?;
-        Ok(if is_exact { self.events_in(windows) / DETAIL_COST } else { 0 })
+        Ok(self.events_in(self.frame(query)?.windows) / DETAIL_COST)
     }
 
     /// The selected ranks, their empty grid, and the edges of its columns.
@@ -141,56 +129,12 @@ impl Summary {
         let edges_ns = (0..=grid.columns).map(|at| span_ns.start + edge_ns(at)).collect();
         Ok((ranks, grid, edges_ns))
     }
-
-    /// The columns that a phase lies in, each with its share of the phase.
-    fn shares(&self, phase: Phase, edges_ns: &[i64]) -> Vec<(usize, i64)> {
-        let start_ns = self.phase_start(phase).0;
-        let step_ns = start_ns..self.outline.phases[phase.index()].end.0.max(start_ns + 1);
-        let share = |column| {
-            let own =
-                overlap_ns(edges_ns, column, &step_ns) as f64 / (step_ns.end - start_ns) as f64;
-            (column, (own * WHOLE as f64) as i64)
-        };
-        columns_of(edges_ns, &step_ns).map(share).collect()
-    }
-
-    /// Fills a grid of `ranks` from the sums of totals.
-    fn estimate(&self, grid: &mut Grid, ranks: &[RankId], sums: &HeatSums) {
-        let (plan, ranks_ns) = (&*self.plan, &sums.waits_ns);
-        let mut nodes_ns = vec![0; plan.nodes.len()];
-        plan.rank_node.iter().zip(ranks_ns).for_each(|(&node, ns)| nodes_ns[node as usize] += ns);
-        // Each row's start, with a node and the waiting of that node's ranks in the row.
-        let mut parts = Vec::<(usize, usize, i64)>::new();
-        for (item, rank) in ranks.iter().enumerate() {
-            let (row, node, ns) =
-                (grid.row(item), plan.rank_node[rank.index()] as usize, ranks_ns[rank.index()]);
-            match parts.last_mut() {
-                Some(last) if (last.0, last.1) == (row, node) => last.2 += ns,
-                _ => parts.push((row, node, ns)),
-            }
-        }
-        for (column, cells_ns) in sums.columns() {
-            for &(row, node, ns) in &parts {
-                let share = ns as f64 / nodes_ns[node].max(1) as f64;
-                grid.sums_ns[row + column] += (cells_ns[node].max(0) as f64 * share) as i64;
-            }
-        }
-    }
 }
 
 impl Run {
-    pub(super) fn rank_sums(
-        &self,
-        query: &HeatMapQuery,
-        parts: &[Range<u32>],
-        stored: &dyn Stored,
-    ) -> Result<HeatSums> {
+    pub(super) fn rank_sums(&self, query: &HeatMapQuery, parts: &[Range<u32>]) -> Result<HeatSums> {
         let (summary, frame) = (&*self.summary, self.summary.frame(query)?);
         let (ranks, grid, edges_ns) = summary.rank_grid(query, &frame.span_ns)?;
-        if !frame.is_exact {
-            return summary
-                .heat_sums((stored, parts), true, |phase| summary.shares(phase, &edges_ns));
-        }
         let mut rows = vec![None; summary.plan.rank_node.len()];
         (0..).zip(&ranks).for_each(|(item, rank)| rows[rank.index()] = Some(grid.row(item) as u32));
         let cells = grid.sums_ns.iter().map(|_| Default::default()).collect();
@@ -205,18 +149,13 @@ impl Run {
         Ok(HeatSums::of_cells(waited.sums_ns()))
     }
 
-    pub fn rank_heat(&self, query: &HeatMapQuery, stored: &dyn Stored) -> Result<HeatMap> {
+    pub fn rank_heat(&self, query: &HeatMapQuery) -> Result<HeatMap> {
         let summary = &*self.summary;
-        let Frame { phases, span_ns, windows, is_exact } = summary.frame(query)?;
+        let Frame { phases, span_ns, windows } = summary.frame(query)?;
         let (ranks, mut grid, edges_ns) = summary.rank_grid(query, &span_ns)?;
         let map = Map { group: summary.group_index, query: *query, by_rank: true };
-        if is_exact {
-            let pieces = self.replayer.pieces(windows, PART_EVENTS.start);
-            grid.sums_ns = self.heat_of(map, pieces, stored)?.waits_ns;
-        } else {
-            let sums = self.heat_of(map, stretches_around(stored, windows), stored)?;
-            summary.estimate(&mut grid, &ranks, &sums);
-        }
+        let pieces = self.replayer.pieces(windows, PART_EVENTS.start);
+        grid.sums_ns = self.heat_of(map, pieces, None)?.waits_ns;
         let step_at = |&ns: &i64| summary.group().steps[summary.step_at(&phases, ns)];
         Ok(HeatMap {
             by_rank: true,
@@ -224,7 +163,7 @@ impl Run {
             column_last_steps: edges_ns[1..].iter().map(|ns| step_at(&(ns - 1))).collect(),
             edges_ns: edges_ns.into_iter().map(Nanos).collect(),
             rows: grid.means(|item| (ranks[item].0, 1)),
-            notes: Vec::from_iter((!is_exact).then(|| ESTIMATED.to_owned())),
+            notes: Vec::new(),
         })
     }
 }

@@ -11,19 +11,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Result, Stored, Summary};
 
-/// A step's share of a column counts in parts of this.
-pub(super) const WHOLE: i64 = 1 << 30;
-
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct HeatSums {
-    /// By column and then by node: the waiting, times [`WHOLE`].
-    columns: BTreeMap<usize, Vec<i128>>,
-    /// From totals, the waiting by rank. In an exact map, by cell.
+    /// By column and then by node: the waiting.
+    columns: BTreeMap<usize, Vec<i64>>,
+    /// In a map of ranks, by cell.
     pub(super) waits_ns: Vec<i64>,
 }
 
-fn add<T: Copy + Default + std::ops::AddAssign>(sums: &mut Vec<T>, more: &[T]) {
-    sums.resize(sums.len().max(more.len()), T::default());
+fn add(sums: &mut Vec<i64>, more: &[i64]) {
+    sums.resize(sums.len().max(more.len()), 0);
     sums.iter_mut().zip(more).for_each(|(sum, &own)| *sum += own);
 }
 
@@ -40,9 +37,8 @@ impl HeatSums {
     }
 
     /// Each column that has any waiting, with that of every node.
-    pub(super) fn columns(&self) -> impl Iterator<Item = (usize, Vec<i64>)> {
-        let in_ns = |own: &i128| (own / i128::from(WHOLE)) as i64;
-        self.columns.iter().map(move |(&at, nodes)| (at, nodes.iter().map(in_ns).collect()))
+    pub(super) fn columns(&self) -> impl Iterator<Item = (usize, &[i64])> {
+        self.columns.iter().map(|(&at, nodes)| (at, &nodes[..]))
     }
 }
 
@@ -53,28 +49,21 @@ pub(super) fn stretches_around(stored: &dyn Stored, windows: Range<u32>) -> Vec<
 }
 
 impl Summary {
-    /// The sums of some stretches. `shares` gives the columns that a phase counts in, and by how much.
+    /// The sums of some stretches. `column_of` gives the column that a phase counts in.
     pub(super) fn heat_sums(
         &self,
         (stored, stretches): (&dyn Stored, &[Range<u32>]),
-        by_rank: bool,
-        shares: impl Fn(Phase) -> Vec<(usize, i64)> + Sync,
+        column_of: impl Fn(Phase) -> Option<usize> + Sync,
     ) -> Result<HeatSums> {
         let (plan, all) = (&*self.plan, stored.stretches());
         let index = |own: &Range<u32>| all.partition_point(|it| it.start < own.start);
-        let ranks = if by_rank { plan.rank_node.len() } else { 0 };
-        let sums = Mutex::new(HeatSums::of_cells(vec![0; ranks]));
+        let sums = Mutex::new(HeatSums::default());
         stored.totals(&Vec::from_iter(stretches.iter().map(index)), true, &|totals| {
-            let HeatSums { columns, waits_ns } = &mut *sums.lock();
-            for (rank, own) in totals.ranks.iter().filter(|_| by_rank) {
-                waits_ns[rank.index()] += own.waits.total().0;
-            }
+            let columns = &mut sums.lock().columns;
             for (&phase, nodes) in &totals.heat {
-                for (column, share) in shares(phase) {
+                if let Some(column) = column_of(phase) {
                     let sums = columns.entry(column).or_insert_with(|| vec![0; plan.nodes.len()]);
-                    for &(node, ns) in nodes {
-                        sums[node as usize] += i128::from(ns.0) * i128::from(share);
-                    }
+                    nodes.iter().for_each(|&(node, ns)| sums[node as usize] += ns.0);
                 }
             }
         })?;

@@ -97,7 +97,7 @@ impl Summary {
             return Ok(2 * self.events_in(self.windows_of(&phases)));
         }
         let reruns = self.split(&phases, stored).1.into_iter();
-        let traced = self.events_in(self.windows_of(&phases)).min(roots::TRACED_EVENTS);
+        let traced = self.events_in(roots::followed(self, &phases));
         Ok((traced + reruns.map(|rerun| self.events_in(rerun.windows)).sum::<u64>()) / DETAIL_COST)
     }
 
@@ -121,7 +121,7 @@ impl Summary {
         let edges = (!reruns.is_empty())
             .then(|| run.map(|run| run.start_totals(&reruns)).ok_or(BlameError::NeedsDetail))
             .transpose()?;
-        let moved_ns = roots::moved_ns(self, run, (&phases, is_whole), &mut notes)?;
+        let moved_ns = roots::moved_ns(self, run, &phases, &mut notes)?;
         loads.iter().try_for_each(|stretches| stored.totals(stretches, false, &add))?;
         let path = run
             .filter(|_| query.no_path != Some(true))

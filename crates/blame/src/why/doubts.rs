@@ -22,12 +22,10 @@ const OVERHEAD_NS: i64 = 50_000;
 impl Run {
     /// Notes a call of the rank asked about that took longer than its longest wait did.
     pub(super) fn note_own_calls(&self, why: &mut Why, phase: Phase, rank: RankId) -> Result<()> {
-        let window = self.summary.windows_of(&(phase..=phase)).start;
-        let books = self.books_near(&[(phase, window)], [rank].into_iter())?;
+        let books = self.books()?;
         let least_ns = why.duration_ns.0.max(books.notable_ns(self.summary.lengths.usual_ns));
         let calls = books
             .overruns_in(phase)
-            .iter()
             .filter(|own| own.rank == rank && own.activity != Activity::Compute);
         let longest = calls
             .filter(|own| own.excess_ns as i64 > least_ns)

@@ -101,7 +101,7 @@ impl Run {
             found = search.echo();
         }
         if let Some(finding) = &found {
-            self.name(why, finding, &search.books);
+            self.name(why, finding, &search.books)?;
             let is_long =
                 target.wait.is_none() && lengths.is_over(target.step, search.notable_ns());
             if is_beside {
@@ -242,7 +242,7 @@ impl Run {
             .partition_point(|phase| phase.end.0 < piece.end_ns);
         let target =
             Target::step(self, group.phase_at(group.step_index(piece.phase).unwrap_or(during)));
-        Ok(self.weigh_alone(books, own, (&target, false))?.map(|finding| {
+        let explain = |finding: Finding| {
             let (duration_ns, excess_ns) =
                 (Nanos(piece.length_ns().max(finding.excess_ns)), Nanos(finding.excess_ns));
             let mut why = Why {
@@ -252,19 +252,26 @@ impl Run {
                 excess_ns,
                 ..Why::default()
             };
-            self.name(&mut why, &finding, books);
-            Why { answer: words::overrun(&why), ..why }
-        }))
+            self.name(&mut why, &finding, books)?;
+            Ok(Why { answer: words::overrun(&why), ..why })
+        };
+        self.weigh_alone(books, own, (&target, false))?.map(explain).transpose()
     }
 
     /// Gives the finding as the answer's origin, or its ranks as the candidates.
-    fn name(&self, why: &mut Why, finding: &Finding, books: &Books) {
+    fn name(&self, why: &mut Why, finding: &Finding, books: &Books) -> Result<()> {
         why.removal.clone_from(&finding.removal);
         if !finding.is_undecided() {
-            let origin =
-                Origin { recurrence: finding.recurrence(self, books), ..self.origin(finding) };
+            let (piece, mut origin) = (&finding.piece, self.origin(finding));
+            origin.recurrence = finding.recurrence(self, books);
+            if finding.is_located
+                && (finding.kind, piece.op, piece.gap) == (OriginKind::Compute, Op::Compute, false)
+            {
+                let times_ns = [piece.length_ns(), finding.excess_ns];
+                origin.cause = self.absence_in((piece.rank(), piece.event), times_ns)?;
+            }
             (why.verdict, why.origin) = (Verdict::Origin, Some(origin));
-            return;
+            return Ok(());
         }
         let (call, ranks) = (&finding.piece, finding.candidates.len() as u32);
         why.verdict = Verdict::Undecided;
@@ -280,6 +287,7 @@ impl Run {
             start_ns: Nanos(call.start_ns),
             end_ns: Nanos(call.end_ns),
         });
+        Ok(())
     }
 
     fn origin(&self, finding: &Finding) -> Origin {

@@ -72,7 +72,7 @@ fn grown(
         let is_own = |it: &Overrun| it.rank == rank && it.activity != Activity::Calls;
         group.step_index(*other).is_some()
             && !slow.iter().any(|it| it.phases.contains(other))
-            && !books.overruns_in(*other).iter().any(is_own)
+            && !books.overruns_in(*other).any(is_own)
     };
     let near =
         (1..group.steps.len() as u32).flat_map(|by| [phase.0.wrapping_sub(by), phase.0 + by]);
@@ -96,6 +96,7 @@ fn grown(
         owner: Some(rank),
         activity: Activity::Compute,
         region,
+        row: phase..=phase,
         phases: phase..=phase,
         phase,
         window,

@@ -105,7 +105,7 @@ pub(super) fn follow(run: &Run, legs: &[Leg]) -> Result<(Vec<Piece>, bool)> {
 impl<'a> Search<'a> {
     pub fn new(run: &'a Run, target: &'a Target) -> Result<Self> {
         let (path, is_whole) = follow(run, &target.legs)?;
-        let books = run.books_for(target.phase, &path)?;
+        let books = run.books()?;
         let (shares, seen, tried, network, notes) = Default::default();
         let mut search =
             Self { run, target, books, path, is_whole, shares, seen, tried, network, notes };
@@ -126,10 +126,6 @@ impl<'a> Search<'a> {
             && 2 * best_ns.max(known_ns.sum()) < target.excess_ns()
         {
             let earlier = search.earlier()?;
-            if !search.books.is_whole {
-                search.books =
-                    run.books_for(target.phase, &[&search.path[..], &earlier].concat())?;
-            }
             let mut shares = search.look_up(&earlier)?;
             shares.retain(|heading, _| !search.seen.contains(heading));
             // Of a rank's stalls, the latest is the one that sets this step apart from the last.
@@ -200,8 +196,7 @@ impl<'a> Search<'a> {
                 || !summary.group().phases().contains(&piece.phase)
         };
         while let Some(piece) = path.back_to(0)?.filter(is_recent) {
-            let may_find =
-                !self.books.is_whole || oldest.is_some_and(|own| own <= piece.place.window);
+            let may_find = oldest.is_some_and(|own| own <= piece.place.window);
             if path.events
                 > if may_find {
                     most
@@ -221,15 +216,7 @@ impl<'a> Search<'a> {
             {
                 pieces.push(piece);
                 let is_all = |own: &Share| 4 * own.ns >= 3 * target.excess_ns();
-                let is_stall = 4 * piece.length_ns()
-                    >= 3 * target.excess_ns().max(2 * summary.lengths.usual_ns);
-                if target.wait.is_some()
-                    && if self.books.is_whole {
-                        self.look_up(&[piece])?.values().any(is_all)
-                    } else {
-                        is_stall
-                    }
-                {
+                if target.wait.is_some() && self.look_up(&[piece])?.values().any(is_all) {
                     break;
                 }
             }
@@ -325,7 +312,7 @@ impl<'a> Search<'a> {
                 ns -= noise_ns;
             }
             let (all, has_steps) =
-                (self.books.overruns_in(piece.phase), plan.group_of(rank).steps.len() >= FEWEST);
+                (self.books.overruns_near(piece.phase), plan.group_of(rank).steps.len() >= FEWEST);
             let own = all
                 .iter()
                 .enumerate()
@@ -337,7 +324,9 @@ impl<'a> Search<'a> {
                         && (own.longest_ns - ns as f32).abs() < own.excess_ns / 2.
             };
             if let Some((at, own)) = own.into_iter().find(|(_, own)| {
-                (own.activity, own.region) == (activity, piece.region) && is_here(own)
+                (own.activity, own.region) == (activity, piece.region)
+                    && own.phases.contains(&piece.phase)
+                    && is_here(own)
             }) {
                 // Neighbouring events may be one piece of the books.
                 let is_part = matches!(own.by, Shortening::Trim { .. })
@@ -412,7 +401,7 @@ impl<'a> Search<'a> {
             };
             let all = match place {
                 Some(at) => {
-                    Incident::around(self.run, &self.books, &self.books.overruns_in(phase)[at])
+                    Incident::around(self.run, &self.books, &self.books.overruns_near(phase)[at])
                 }
                 None => Incident::all_in(&self.books, phase),
             };

@@ -42,7 +42,7 @@ impl Incident {
     /// By owner. Ranks that are slow throughout are left out, since no step of theirs stands out.
     pub fn all_in(books: &Books, phase: Phase) -> BTreeMap<Option<RankId>, Self> {
         let mut all = BTreeMap::<_, Self>::new();
-        for own in books.overruns_in(phase).iter().filter(|own| !own.is_ordinary) {
+        for own in books.overruns_in(phase).filter(|own| !own.is_ordinary) {
             all.entry(own.owner).or_default().overruns.push(own.clone());
         }
         for own in
@@ -117,6 +117,8 @@ impl Incident {
 pub(super) struct Finding {
     /// The longest piece that its own rank lost time in.
     pub piece: Piece,
+    /// If not, it only stands for that piece, and its place and event are another rank's.
+    pub is_located: bool,
     pub kind: OriginKind,
     pub excess_ns: i64,
     /// How many pieces that is spread over.
@@ -163,6 +165,7 @@ impl Finding {
         let (kind, gain_ns) = (OriginKind::Noise, excess_ns);
         Self {
             piece,
+            is_located: true,
             kind,
             excess_ns,
             pieces,
@@ -242,6 +245,7 @@ impl Finding {
             .chain(incident.slowdowns.iter().map(|own| own.owner));
         let mut finding = Self {
             piece,
+            is_located: located.or(on_path).is_some_and(|own| own.rank() == rank),
             kind,
             excess_ns,
             pieces: own
@@ -271,6 +275,9 @@ impl Finding {
     fn decide(&mut self, run: &Run, is_alone: bool) -> Result<bool> {
         if is_alone {
             return Ok(!self.piece.unlinked || self.piece.op == Op::Unmodelled(Unmodelled::FileIo));
+        }
+        if !self.is_located {
+            return Ok(false);
         }
         let late = Vec::from_iter([self.piece].into_iter().chain(self.held.iter().copied()));
         let mut partners = Vec::new();
@@ -324,7 +331,7 @@ impl Finding {
             last_step: steps[steps.len() - 1],
             period: period(&Vec::from_iter(steps.iter().map(|step| step.0))),
             excess_ns: Nanos(excess.into_iter().sum()),
-            estimated: !books.is_whole,
+            estimated: false,
         })
     }
 }

@@ -21,7 +21,7 @@ fn job(ranks: u32, steps: u32, work_ns: impl Fn(u32, u32) -> i64) -> MemoryTrace
 }
 
 /// Evenly from `-most_ns` to `most_ns`.
-fn scatter_ns(key: [u32; 3], most_ns: i64) -> i64 {
+pub fn scatter_ns(key: [u32; 3], most_ns: i64) -> i64 {
     let mix = |all: u64, own: u32| {
         let all = (all ^ u64::from(own)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         (all ^ all >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).rotate_right(31)
@@ -253,4 +253,28 @@ fn a_lasting_fault_on_nearly_half_of_the_ranks_does_not_move_its_own_yardstick()
         assert_eq!(clean.1, 0);
         assert_near(slowed.1, slowed.0 - clean.0, (slowed.0 - clean.0) / 20);
     }
+}
+
+#[test]
+fn a_step_is_no_stall_for_being_the_longest_of_a_healthy_job() {
+    let built = Built::new(&job(8, 30, |rank, step| {
+        let own_ns = 230 * US * i64::from(step == 19);
+        20 * MS + scatter_ns([3, rank, step], 20 * US) + own_ns
+    }));
+    assert_eq!(stalled_steps(&built), [0; 0]);
+}
+
+#[test]
+fn a_step_in_which_why_sees_no_stall_is_not_listed() {
+    let built = Built::new(&job(8, 60, |rank, step| {
+        let extra_ns = match (rank, step) {
+            (5, 8) => 50 * MS,
+            (5, 20 | 33) => 4_900 * US,
+            (5, _) => 4 * MS,
+            _ => 0,
+        };
+        10 * MS + scatter_ns([4, rank, step], 20 * US) + extra_ns
+    }));
+    assert_eq!((built.why(20).verdict, stalled_steps(&built)), (Verdict::AlwaysSlow, vec![8]));
+    assert_eq!(built.run.steps(None).unwrap().steps.iter().filter(|own| own.unusual).count(), 1);
 }

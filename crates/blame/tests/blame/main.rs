@@ -11,6 +11,7 @@ mod layout;
 mod real;
 mod seeded;
 mod shapes;
+mod sizes;
 mod sums;
 mod support;
 mod unlinked;

@@ -132,23 +132,15 @@ fn heat_maps_and_timelines_show_the_same_waiting() {
     );
     assert_eq!(coarse.edges_ns.len(), 5);
 
-    let (ranks, waited_ns) = (
-        built.run.rank_heat(&query, &(summary, &built.local.totals)).unwrap(),
-        step.ranks[17].waiting.waiting_ns,
-    );
+    let (ranks, waited_ns) =
+        (built.run.rank_heat(&query).unwrap(), step.ranks[17].waiting.waiting_ns);
     assert_eq!(
         (ranks.rows[1].first, ranks.rows[1].waiting_ns.iter().copied().sum()),
         (17, waited_ns)
     );
     let (from_ns, to_ns) = (nodes.edges_ns[0], nodes.edges_ns[1]);
     let half = HeatMapQuery { from_ns: Some(ranks.edges_ns[128]), ..query };
-    let later = built
-        .run
-        .rank_heat(&half, &(summary, &built.local.totals))
-        .unwrap()
-        .rows
-        .swap_remove(1)
-        .waiting_ns;
+    let later = built.run.rank_heat(&half).unwrap().rows.swap_remove(1).waiting_ns;
     assert_eq!(
         later.into_iter().sum::<Nanos>(),
         ranks.rows[1].waiting_ns[128..].iter().copied().sum()
@@ -172,25 +164,28 @@ fn heat_maps_and_timelines_show_the_same_waiting() {
 }
 
 #[test]
-fn an_estimated_map_of_ranks_has_each_ranks_waiting_and_shows_the_stall() {
+fn a_map_of_ranks_has_each_ranks_waiting_in_its_own_steps_and_no_other() {
     let recorded = Built::windowed(&stalled(Pattern::Ocean).in_memory(), Some(2_000));
     for built in [recorded.under(&[("jitter", "share=2%"), ("costs", "model")]), recorded] {
-        let stored = (&*built.run.summary, &built.local.totals);
-        let [exact, estimated] = [true, false].map(|exact| {
-            let query = HeatMapQuery { exact: Some(exact), columns: Some(6), ..Default::default() };
-            built.run.rank_heat(&query, &stored).unwrap()
-        });
-        assert_eq!((exact.notes.len(), estimated.notes.len()), (0, 1));
-        assert_eq!(exact.edges_ns, estimated.edges_ns);
-        let all = waits(&built, Some("0.."));
-        for ((exact, estimated), own) in exact.rows.iter().zip(&estimated.rows).zip(&all.ranks) {
-            for row in [exact, estimated] {
+        for (steps, exact) in [("0..", None), ("0..", Some(false)), ("1..2", Some(false))] {
+            let query = HeatMapQuery {
+                exact,
+                steps: steps.parse().ok(),
+                columns: Some(6),
+                ..Default::default()
+            };
+            let map = built.run.rank_heat(&query).unwrap();
+            assert_eq!(
+                map,
+                built.run.rank_heat(&HeatMapQuery { exact: Some(true), ..query }).unwrap()
+            );
+            for (row, own) in map.rows.iter().zip(&waits(&built, Some(steps)).ranks) {
                 let sum: Nanos = row.waiting_ns.iter().copied().sum();
                 assert_near(sum.0, own.waiting.waiting_ns.0, own.waiting.waiting_ns.0 / 100);
             }
+            let column = |at: usize| map.rows.iter().map(|row| row.waiting_ns[at]).sum::<Nanos>();
+            assert!(steps != "0.." || (0..6).max_by_key(|&at| column(at)) == Some(3));
         }
-        let column = |at: usize| estimated.rows.iter().map(|row| row.waiting_ns[at]).sum::<Nanos>();
-        assert_eq!((0..6).max_by_key(|&at| column(at)), Some(3));
     }
 }
 
@@ -231,4 +226,31 @@ fn a_question_that_does_not_fit_the_trace_says_what_would() {
     assert!(
         ["", "..x", "3..2", "-1", "1...2"].iter().all(|text| text.parse::<Interval>().is_err())
     );
+}
+
+#[test]
+fn a_servers_stall_is_charged_to_it_however_long_it_was_idle_before() {
+    let spec = Spec::new(Pattern::Coupled, 128, 24, 1);
+    let clean_ns = waits(&Built::new(&spec.in_memory()), None).total.waiting_ns;
+    for step in [9, 11, 19] {
+        let found =
+            waits(&Built::new(&spec.clone().with_stall(125, step, 900 * MS).in_memory()), None);
+        let (caused, added) =
+            (found.ranks[125].waiting.caused_ns, found.total.waiting_ns - clean_ns);
+        assert!(10 * caused.0 > 9 * added.0, "in step {step}: {caused} of {added}");
+    }
+}
+
+#[test]
+fn a_delay_is_followed_to_its_root_from_any_later_steps_of_a_run_without_cuts() {
+    let trace = Job::run(96, 90, |job| {
+        job.work("physics", &[(2, 1, 50 * MS)]);
+        job.shift();
+    });
+    let built = Built::windowed(&trace, Some(500));
+    for steps in [None, Some("80..85")] {
+        let found = waits(&built, steps);
+        assert!(found.total.waiting_ns.0 > 250 * MS);
+        assert_near(found.ranks[2].waiting.caused_ns.0, found.total.waiting_ns.0, 2 * MS);
+    }
 }

@@ -263,6 +263,7 @@ fn place(origin: &Origin) -> String {
         format!(" ({host})")
     };
     let what = match origin.kind {
+        OriginKind::Compute if origin.cause.is_some() => "not running".into(),
         OriginKind::Compute => "compute".into(),
         OriginKind::Transfer => format!("a slow {op}"),
         OriginKind::Tracer => "the tracer's buffer flush".into(),

@@ -110,3 +110,39 @@ fn ranks_that_stalled_side_by_side_are_removed_together() {
     let saved_ns = -int(&without["against_recording"]["total"]["change_ns"]);
     assert!((295_000_000..305_000_000).contains(&saved_ns), "{without}");
 }
+
+#[test]
+fn a_rank_that_was_not_running_in_a_compute_block_is_not_said_to_have_computed() {
+    let site = Site::embedded();
+    // Each block has 400 ms. Rank 1 takes 300 ms more in step 12, with these absences there and elsewhere.
+    let cases = [
+        ("stopped:bytes=300000000", "", Some("stopped")),
+        ("sleeping:bytes=550000000", "sleeping:bytes=250000000", Some("sleeping")),
+        ("sleeping:bytes=250000000", "sleeping:bytes=250000000", None),
+    ];
+    for (at, (then, usually, cause)) in cases.into_iter().enumerate() {
+        let mut table =
+            "rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request\n".to_owned();
+        let mut now_ns = 0i64;
+        for step in 0..20 {
+            let end_ns = now_ns + if step == 12 { 700_020_000 } else { 400_020_000 };
+            for rank in 0..3 {
+                let (ns, absence) = match (rank, step) {
+                    (1, 12) => (now_ns + 700_000_000, then),
+                    _ => (now_ns + 400_000_000, usually),
+                };
+                table += &format!("{rank},0,{step},compute,physics,{now_ns},{ns},,,,,{absence}\n");
+                table += &format!("{rank},0,{step},allreduce,sum,{ns},{end_ns},,,0,8,\n");
+            }
+            now_ns = end_ns;
+        }
+        fs::write(site.path("t.csv"), table).unwrap();
+        site.json(&format!("import t.csv --name t{at}"));
+        let origin = &site.json(&format!("why t{at} --step 12"));
+        let finding = &site.json(&format!("diagnose t{at}"))["findings"][0];
+        assert_eq!([&origin["origin"]["cause"], &finding["cause"]].map(Value::as_str), [cause; 2]);
+        for text in [&origin["answer"], &finding["text"]] {
+            assert_eq!(text.as_str().unwrap().contains("computed"), cause.is_none(), "{text}");
+        }
+    }
+}

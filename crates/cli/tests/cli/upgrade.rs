@@ -55,7 +55,16 @@ fn assert_old_runs_are_kept(site: &Site, said: &Value) {
                 .iter_mut()
                 .for_each(|it| it["caused_ns"] = it["direct_ns"].take());
         }
-        assert!(keeps(&now, ranks), "{run}: {now}\n{ranks}");
+        // Where waiting began is not stored, but worked out for each question. Only its sum is kept.
+        let mut ranks = ranks.clone();
+        if ranks[0].get("direct_ns").is_some() {
+            let [then_ns, now_ns] = [&mut ranks, &mut now].map(|all| {
+                let each = all.as_array_mut().unwrap().iter_mut();
+                each.map(|it| it["caused_ns"].take().as_i64().unwrap()).sum::<i64>()
+            });
+            assert_eq!(now_ns, then_ns, "{run}");
+        }
+        assert!(keeps(&now, &ranks), "{run}: {now}\n{ranks}");
     }
     assert_eq!(site.json("stalls run-1")["stalls"][0]["step"], 8);
     assert_eq!(site.json("compare run-3")["base"], "run-1");

@@ -75,8 +75,8 @@ pub(super) enum Work {
     Detail { events: u64 },
     /// Reads the programs of so many events, and simulates them a few times without their detail.
     Sweep { events: u64 },
-    /// A share of a question. Once it has begun, it waits only for shares that have no tasks themselves.
-    Task { events: u64, bytes: u64, has_tasks: bool },
+    /// A share of a question. Once it has begun, it waits for no other.
+    Task { events: u64, bytes: u64 },
     /// Lasts as long as its client takes to read, and holds this much beside its windows.
     Stream { bytes: u64 },
 }
@@ -94,7 +94,6 @@ pub(super) struct Desk {
     quick: Queue,
     wide: Queue,
     tasks: Queue,
-    leading_tasks: Queue,
     pub exports: Queue,
 }
 
@@ -123,7 +122,6 @@ impl Desk {
                 quick: Queue::new("places for questions", share(8, 256)),
                 wide: Queue::new("places for questions over many steps", share(16, 256)),
                 tasks: Queue::new("places for shares of questions", share(4, 256)),
-                leading_tasks: Queue::new("places for explaining stalls", share(16, 256)),
                 exports: Queue::new("places for exports", share(16, 256)),
             })
         };
@@ -203,7 +201,7 @@ impl Opened {
             |most: usize| ((window_events / THREAD_EVENTS) as usize).max(sweeping).min(most).max(1);
         let (all, half) =
             (threads(self.server.config.threads), threads(self.server.config.threads / 2));
-        let Desk { quick, wide, tasks, leading_tasks, exports, .. } = &*self.desk;
+        let Desk { quick, wide, tasks, exports, .. } = &*self.desk;
         let (queue, bytes, threads) = match work {
             Work::Totals => (quick, 0, all),
             Work::Sample => (quick, window_bytes / 4, all),
@@ -214,7 +212,6 @@ impl Opened {
             Work::Detail { .. } => (wide, 2 * window_bytes, half),
             Work::Sweep { events: ..=QUICK_EVENTS } => (quick, 2 * window_bytes, all),
             Work::Sweep { .. } => (wide, 2 * window_bytes, all),
-            Work::Task { bytes, has_tasks: true, .. } => (leading_tasks, bytes, all),
             Work::Task { bytes, .. } => (tasks, bytes, all),
             Work::Stream { bytes } => (exports, window_bytes + window_bytes.max(bytes), half),
         };
@@ -223,8 +220,7 @@ impl Opened {
             return Err(memory::refusal("this question", bytes, room_bytes));
         }
         let mut ticket = queue.admit(bytes, threads).await?;
-        ticket.is_background =
-            matches!(work, Work::Task { events, has_tasks: false, .. } if events > QUICK_EVENTS);
+        ticket.is_background = matches!(work, Work::Task { events, .. } if events > QUICK_EVENTS);
         let (overdraft_bytes, held_bytes) =
             (self.server.config.memory_bytes / OVERDRAFT_PART, memory::held_bytes(&self.server));
         if std::ptr::eq(queue, quick)
@@ -273,6 +269,7 @@ impl Opened {
                     self.run.id.0,
                 )
                 .until(abandoned)
+                .of_trace(self.clone())
                 .on(is_spread.then(|| Arc::new(Holders(self.clone())) as _))
             });
             let result = stopping::on_own_threads(("query", ticket.threads), has_left, || {

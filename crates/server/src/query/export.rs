@@ -14,8 +14,9 @@ use ripplecast_blame::{BlameError, Retimed, Run, Timed};
 use ripplecast_formats::export::{Arrow, Context, Format, TimelineWriter, writer};
 use ripplecast_store::SealedTrace;
 use ripplecast_tile::Phase;
-use ripplecast_trace::{ChunkBody, Event, Nanos, RankId, RegionKey, Step};
+use ripplecast_trace::{ChunkBody, Event, Nanos, RegionKey, Step};
 
+use super::chunks::seek;
 use super::opened::Opened;
 use crate::Server;
 
@@ -125,7 +126,8 @@ impl Export<'_> {
                 if whole_ranks && ranks.len() > 1 { usize::MAX } else { BATCH_ENTRIES as usize };
             let mut retimer = self.run.retimer(self.phases.clone(), ranks);
             while let Some(batch) = retimer.next_batch(entries).map_err(self.opened.failure())? {
-                let seeks = stream::iter(&batch).map(|own| self.seek(own.rank, own.first_event));
+                let seeks =
+                    stream::iter(&batch).map(|own| seek(&self.trace, own.rank, own.first_event));
                 let mut found = seeks.buffered(CHUNKS_AHEAD as usize);
                 for own in &batch {
                     let first =
@@ -160,32 +162,6 @@ impl Export<'_> {
             }
         }
         groups
-    }
-
-    /// The chunk that holds an event, and its number. Chunks are about equally long. The count that
-    /// the rank declared is only a hint, since nothing checks it and a rank that was cut off has none.
-    async fn seek(&self, rank: RankId, event: u64) -> Result<(u32, ChunkBody), ApiError> {
-        let manifest = self.trace.rank(rank).await?;
-        let (mut numbers, mut events) = (0..manifest.chunks.len() as u32, 0..manifest.events);
-        while !numbers.is_empty() && events.start <= event {
-            let (into, span) = match events.contains(&event) {
-                true => (event - events.start, events.end - events.start),
-                false => (1, 2),
-            };
-            let ahead = u128::from(into) * numbers.len() as u128 / u128::from(span);
-            let number = numbers.start + ahead as u32;
-            let Some(chunk) = self.trace.read(rank, number..number + 1).await?.pop() else { break };
-            let body = ChunkBody::decode(&chunk.bytes).map_err(ApiError::internal)?;
-            let end = body.first_event + body.len() as u64;
-            if event < body.first_event {
-                (numbers.end, events.end) = (number, body.first_event);
-            } else if event >= end {
-                (numbers.start, events.start) = (number + 1, end);
-            } else {
-                return Ok((number, body));
-            }
-        }
-        Err(ApiError::internal(format!("rank {rank} has no event {event}")))
     }
 
     fn write_rank(

@@ -4,6 +4,7 @@
 //! if the run is deleted meanwhile. Answers never change, so they are kept and shared. A question goes
 //! to a server that holds its steps ([`route`]), and its wide work to those that hold the rest ([`spread`]).
 
+mod chunks;
 mod desk;
 mod export;
 mod opened;
@@ -21,7 +22,6 @@ use ripplecast_api::queries::{
     StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
 };
 use ripplecast_api::{ApiError, RunId};
-use ripplecast_blame::WHOLE_EVENTS;
 use ripplecast_sim::LatencySearch;
 
 pub(crate) use self::desk::drop_cache;
@@ -45,10 +45,9 @@ pub async fn steps(server: &Arc<Server>, run: RunId, query: StepsQuery) -> Answe
     let ranks = opened.summary.ranks(query.ranks).map_err(opened.failure())?;
     let opened = opened.of_group(query.group, ranks.clone())?;
     let summary = &opened.summary;
-    if summary.is_within(&ranks) && summary.plan.events() <= WHOLE_EVENTS && opened.replayer.is_ok()
-    {
+    if summary.is_within(&ranks) && opened.replayer.is_ok() {
         let answer = move |_: &Opened, run: desk::MaybeRun| run?.steps(query.steps);
-        return opened.ask(Question::Steps(query), Work::Detail { events: 0 }, answer).await;
+        return opened.ask(Question::Steps(query), Work::Path { events: 0 }, answer).await;
     } else if summary.is_within(&ranks) {
         return Ok(opened.reply(summary.steps(query.steps).map_err(opened.failure())?));
     }
@@ -123,9 +122,7 @@ pub async fn heat_map(server: &Arc<Server>, run: RunId, query: HeatMapQuery) -> 
         return opened.ask(question, Work::Totals, answer).await;
     }
     let events = opened.summary.rank_heat_events(&query).map_err(opened.failure())?;
-    opened
-        .ask(question, Work::Path { events }, move |opened, run| run?.rank_heat(&query, opened))
-        .await
+    opened.ask(question, Work::Path { events }, move |_, run| run?.rank_heat(&query)).await
 }
 
 pub async fn timelines(

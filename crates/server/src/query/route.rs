@@ -14,7 +14,6 @@ use ripplecast_api::queries::{
     WhyQuery,
 };
 use ripplecast_api::{ApiError, ErrorKind, RunId};
-use ripplecast_blame::WHOLE_EVENTS;
 use ripplecast_net::{Lane, Payload, Request, hedge};
 use ripplecast_schedule::Link;
 use ripplecast_trace::ServerId;
@@ -30,8 +29,9 @@ use crate::calls::NO_TIMEOUT;
 /// link it is asked sooner.
 const HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 
-/// A list of more ranks is put together by the server that was asked for it.
+/// In a run of so many events, a list of more ranks is put together by the server that was asked for it.
 const FORWARDED_RANKS: usize = 16_384;
+const LARGE_EVENTS: u64 = 250_000_000;
 
 /// A question as its client put it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,10 +98,6 @@ impl Query {
             // It needs none, so it stays clear of the server that `stalls` and `waits` go to.
             Self::Diagnose(_) => Some(0..1),
             Self::Stalls(_) => of_steps(None, 0..0, None),
-            // Those of a large run come from its outline, which is here.
-            Self::Steps(StepsQuery { ranks: None, .. }) if summary.plan.events() > WHOLE_EVENTS => {
-                None
-            }
             Self::Steps(StepsQuery { steps, ranks, group }) => {
                 of_steps(group, summary.ranks(ranks).ok()?, steps)
             }
@@ -111,7 +107,7 @@ impl Query {
             }
             // Such an answer is larger than the few tiles that it needs.
             Self::Waits(WaitsQuery { ranks, whole_path: None | Some(false), .. })
-                if summary.plan.events() > WHOLE_EVENTS
+                if summary.plan.events() > LARGE_EVENTS
                     && summary.ranks(ranks).ok()?.len() > FORWARDED_RANKS =>
             {
                 None

@@ -72,7 +72,7 @@ impl Cluster for Holders {
             (self.0.runtime.clone(), Gathering { opened: self.0.clone(), has_memory: true });
         let outcome = AbortOnDropHandle::new(runtime.spawn(async move {
             let shares = shares::of_holders(&gathering.opened.run.graph, &task);
-            let teams = shares::of_teams(&shares).filter(|_| !task.has_lists());
+            let teams = shares::of_teams(&shares);
             let has_teams = teams.is_some();
             gathering.hand_out(&task, teams.unwrap_or(shares), has_teams).await
         }));
@@ -105,12 +105,11 @@ impl Gathering {
         let events = task.events(plan);
         let bytes =
             if self.has_memory { 0 } else { task.bytes(plan, self.opened.server.config.threads) };
-        let has_tasks = task.has_tasks();
         let perform = move |opened: &Opened, run: super::desk::MaybeRun| {
             let outcome = encode(&run?.perform(task, Some(opened))?);
             Ok((outcome.clone(), outcome.len()))
         };
-        self.opened.once(question, Work::Task { events, bytes, has_tasks }, perform).await
+        self.opened.once(question, Work::Task { events, bytes }, perform).await
     }
 
     fn try_on(

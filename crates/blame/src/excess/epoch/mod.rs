@@ -11,12 +11,11 @@ use rayon::prelude::*;
 use ripplecast_sim::Activity;
 use ripplecast_tile::{Phase, RegionId, ShardId, WindowId};
 use ripplecast_trace::RankId;
-use serde::{Deserialize, Serialize};
 
 use self::cells::Cells;
-use crate::stats::median_ns;
+use crate::stats::{median_ns, rough_ln};
 use crate::thresholds::{FEWEST, LEAST_NS, LEAST_STEP_SHARE, SLIGHT_PARTS};
-use crate::{Result, Run, Summary};
+use crate::{Result, Run};
 
 /// The shards that are read together have about so many cells, in so many tiles.
 const EPOCH_CELLS: u64 = 6 << 20;
@@ -29,10 +28,8 @@ const ROW_NS: i64 = 2_000_000;
 const PLENTY_OF_ROWS: usize = 2_048;
 /// One thread reads about so many of a shard's events.
 const PART_EVENTS: u64 = 1_000_000;
-/// A step is long with so many events for each cell that it may have.
-const LONG_STEP_EVENTS: u64 = 16;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Epoch {
     pub group: usize,
     /// The first and the last epoch have start-up and shut-down too, each in a row of its own.
@@ -47,11 +44,8 @@ pub(crate) struct Epoch {
     pub least_ns: f32,
 }
 
-/// One part of each of some shards, as its windows.
-pub(crate) type Round = Vec<(ShardId, Range<u32>)>;
-
 /// One rank's work of one activity, in one region and row.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Cell {
     pub row: u32,
     pub region: RegionId,
@@ -63,7 +57,7 @@ pub(crate) struct Cell {
     pub window: WindowId,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Track {
     pub rank: RankId,
     /// Those of the epoch that are its group's.
@@ -81,6 +75,10 @@ impl Track {
 
     pub fn rows(&self, activity: Activity) -> impl Iterator<Item = &[Cell]> {
         self.of(activity).chunk_by(|a, b| a.row == b.row)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.cells.iter().map(|own| own.capacity() * size_of::<Cell>()).sum()
     }
 
     /// Takes in what the rank did next. A row may lie in both.
@@ -102,6 +100,12 @@ impl Track {
 }
 
 impl Cell {
+    /// The logarithm of its mean piece.
+    #[inline]
+    pub fn log(&self) -> f32 {
+        rough_ln(self.ns / self.pieces as f32 + 1.)
+    }
+
     #[inline]
     fn add(&mut self, other: &Self) {
         (self.ns, self.pieces) = (self.ns + other.ns, self.pieces + other.pieces);
@@ -113,18 +117,30 @@ impl Cell {
 }
 
 impl Epoch {
-    pub fn all(summary: &Summary) -> Vec<Self> {
-        (0..summary.plan.groups.len())
-            .flat_map(|group| Self::of_group(summary, Some(group)))
+    pub fn all(run: &Run) -> Vec<Self> {
+        (0..run.summary.plan.groups.len())
+            .flat_map(|group| Self::of_group(run, Some(group)))
             .collect()
     }
 
     /// Those of all ranks together, as if they had no steps.
-    pub fn without_steps(summary: &Summary) -> Vec<Self> {
-        Self::of_group(summary, None)
+    pub fn without_steps(run: &Run) -> Vec<Self> {
+        Self::of_group(run, None)
     }
 
-    fn of_group(summary: &Summary, only: Option<usize>) -> Vec<Self> {
+    /// All of one group's as one.
+    pub fn joined(all: &[Self]) -> Self {
+        let (first, last) = (&all[0], &all[all.len() - 1]);
+        Self {
+            phases: *first.phases.start()..=*last.phases.end(),
+            steps: first.steps.start..last.steps.end,
+            windows: first.windows.start..last.windows.end,
+            ..first.clone()
+        }
+    }
+
+    fn of_group(run: &Run, only: Option<usize>) -> Vec<Self> {
+        let summary = &*run.summary;
         let (plan, index) = (&summary.plan, only.unwrap_or(0));
         let shards = only.map_or_else(
             || (0..plan.shards.len() as u32).map(ShardId).collect(),
@@ -139,7 +155,7 @@ impl Epoch {
         let together = shards.len().min(8) as u64;
         let by_tiles = (windows.len() as u64 * together).div_ceil(EPOCH_TILES);
         let events: u64 = shards.iter().map(|shard| plan.shards[shard.index()].events).sum();
-        let by_tiles = by_tiles.max(events / EPOCH_EVENTS);
+        let by_tiles = by_tiles.max(events / EPOCH_EVENTS).max(run.least_epochs);
         let whole = Self {
             group: index,
             phases,
@@ -233,51 +249,6 @@ impl Epoch {
     pub(super) fn read(&self, run: &Run, shard: ShardId) -> Result<Vec<Track>> {
         let parts = Vec::from_iter(self.parts(run, shard)).into_par_iter();
         Ok(self.join(parts.map(|own| self.read_part(run, shard, own)).collect::<Result<Vec<_>>>()?))
-    }
-
-    /// The first part of each of some shards, then the second, and so on.
-    pub(super) fn rounds(&self, run: &Run, shards: &[ShardId]) -> Vec<Round> {
-        let mut rounds = Vec::<Round>::new();
-        for &shard in shards {
-            for (at, windows) in self.parts(run, shard).enumerate() {
-                rounds.resize_with(rounds.len().max(at + 1), Vec::new);
-                rounds[at].push((shard, windows));
-            }
-        }
-        rounds
-    }
-
-    /// Whether its tracks are far smaller than the programs that they are read from.
-    pub(super) fn has_long_steps(&self, run: &Run) -> bool {
-        let plan = &run.summary.plan;
-        let cells =
-            2 * self.step_rows().len() as u64 * u64::from(plan.ranks()) * plan.regions.len() as u64;
-        self.has_rows() && run.summary.events_in(self.windows.clone()) >= LONG_STEP_EVENTS * cells
-    }
-
-    /// The tracks of some shards, each of whose rounds is read where its tiles are.
-    pub(super) fn gather(&self, run: &Run, shards: &[ShardId]) -> Result<Vec<Vec<Track>>> {
-        let (rounds, mut parts) = (self.rounds(run, shards), vec![Vec::new(); shards.len()]);
-        let owners = Vec::from_iter(
-            rounds.iter().flatten().map(|own| shards.partition_point(|it| *it < own.0)),
-        );
-        owners
-            .into_iter()
-            .zip(run.tracks_of(self, rounds)?)
-            .for_each(|(at, own)| parts[at].push(own));
-        Ok(parts.into_iter().map(|own| self.join(own)).collect())
-    }
-
-    /// The tracks of each part, with all their programs fetched at once.
-    pub(crate) fn read_round(&self, run: &Run, round: &Round) -> Result<Vec<Vec<Track>>> {
-        let run = run.having_read(round)?;
-        let read = |(shard, windows): &(ShardId, Range<u32>)| {
-            let mut tracks = self.read_part(&run, *shard, windows.clone())?;
-            // A part has few rows, and is kept until all rounds are in.
-            tracks.iter_mut().flat_map(|own| &mut own.cells).for_each(|own| *own = own.to_vec());
-            Ok(tracks)
-        };
-        round.par_iter().map(read).collect()
     }
 
     fn read_part(&self, run: &Run, shard: ShardId, windows: Range<u32>) -> Result<Vec<Track>> {

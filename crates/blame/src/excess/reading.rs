@@ -1,0 +1,193 @@
+//! Reads one epoch: sorts all its ranks into roles, measures those, and examines every rank.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use rayon::prelude::*;
+use ripplecast_sim::{Activity, Shortening};
+use ripplecast_tile::ShardId;
+use ripplecast_trace::RankId;
+
+use super::epoch::{Epoch, Track};
+use super::network::Traffic;
+use super::norms::{Norm, Norms, Survey};
+use super::pages::Pages;
+use super::peers::{Peers, Profile, Role};
+use super::series::Series;
+use super::uneven::Uneven;
+use super::{Excess, Load, Overrun, pieces, roles, screen};
+use crate::{Result, Run};
+
+/// Tracks are kept from one pass over the shards to the next up to so many bytes, and else read again.
+const KEPT_BYTES: usize = 96 << 20;
+
+pub(crate) struct Reading<'a> {
+    run: &'a Run,
+    epoch: &'a Epoch,
+    /// Indexed like the epoch's shards.
+    kept: Vec<OnceLock<Vec<Track>>>,
+    read_bytes: AtomicUsize,
+}
+
+impl<'a> Reading<'a> {
+    pub fn new(run: &'a Run, epoch: &'a Epoch) -> Self {
+        let kept = epoch.shards.iter().map(|_| OnceLock::new()).collect();
+        Self { run, epoch, kept, read_bytes: AtomicUsize::new(0) }
+    }
+
+    /// What `take` makes of each shard's tracks, in their order. With `only`, of those ranks' shards.
+    fn pass<T: Send>(
+        &self,
+        only: Option<&BTreeSet<RankId>>,
+        take: impl Fn(&[Track]) -> T + Sync,
+    ) -> Result<Vec<T>> {
+        let shard_of = |&rank: &RankId| self.run.summary.place_of(rank).0;
+        let wanted = only.map(|own| BTreeSet::from_iter(own.iter().map(shard_of)));
+        let run = self.run.reading_ahead(self.epoch.windows.clone());
+        let read = |(&shard, kept): (&ShardId, &OnceLock<Vec<Track>>)| {
+            if let Some(tracks) = kept.get() {
+                return Ok(take(tracks));
+            }
+            let tracks = self.epoch.read(&run, shard)?;
+            let bytes = tracks.iter().map(Track::bytes).sum();
+            Ok(match self.read_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes <= KEPT_BYTES {
+                true => take(kept.get_or_init(|| tracks)),
+                false => take(&tracks),
+            })
+        };
+        let all = self.epoch.shards.iter().zip(&self.kept);
+        let all = all.filter(|own| wanted.as_ref().is_none_or(|it| it.contains(own.0)));
+        Vec::from_iter(all).into_par_iter().map(read).collect()
+    }
+
+    fn peers(&self) -> Result<Arc<Peers>> {
+        let epoch = self.epoch;
+        self.run.kept_peers(epoch, || {
+            let profiles =
+                |all: &[Track]| Vec::from_iter(all.iter().map(|it| Profile::of(it, epoch)));
+            let roster = Peers::roster(self.pass(None, profiles)?.into_iter().flatten().collect());
+            let wanted = roster.ranks();
+            let members = |all: &[Track]| {
+                Vec::from_iter(all.iter().filter(|own| wanted.contains(&own.rank)).cloned())
+            };
+            let members = self.pass(Some(&wanted), members)?.into_iter().flatten();
+            Ok(roster.measure(epoch, &members.map(|own| (own.rank, own)).collect()))
+        })
+    }
+
+    /// The levels that its ranks keep.
+    pub fn survey(&self) -> Result<Survey> {
+        let (epoch, peers) = (self.epoch, self.peers()?);
+        let (mut all, mut survey) = <(Survey, Survey)>::default();
+        let of_shard = |tracks: &[Track]| {
+            let (mut survey, each) = (Survey::default(), side_by_side(tracks));
+            let loads: Vec<_> =
+                each.map(|own| of_rank(epoch, own, &peers, (1., None), false).1).collect();
+            tracks.iter().zip(loads).for_each(|(track, load)| survey.add(epoch, track, &load));
+            survey
+        };
+        self.pass(None, of_shard)?.into_iter().for_each(|own| survey.append(own));
+        for role in &peers.roles {
+            role.usual_row(epoch).into_iter().for_each(|row| survey.add_row(role.first, row));
+        }
+        all.merge(survey);
+        Ok(all)
+    }
+
+    /// Its entries. Without `norms` it is all of its group's run, and so its own norm.
+    pub fn pages(&self, norms: Option<&Norms>) -> Result<Pages> {
+        let (plan, epoch, peers) = (&self.run.summary.plan, self.epoch, self.peers()?);
+        let examine = |tracks: &[Track], paces: Option<&BTreeMap<RankId, f32>>| {
+            let each = side_by_side(tracks).filter_map(|track| {
+                let norm = norms.map(|all| all.of(track.rank));
+                let pace = match paces {
+                    Some(all) => *all.get(&track.rank)?,
+                    None => norm.map_or(1., |own| own.pace),
+                };
+                Some(of_rank(epoch, track, &peers, (pace, norm), true))
+            });
+            let (mut found, mut loads) = (Excess::default(), Vec::new());
+            for (own, load) in each.collect::<Vec<_>>() {
+                found.append(own);
+                loads.push(load);
+            }
+            (found, loads)
+        };
+        let of_shard = |tracks: &[Track]| {
+            let (found, loads) = examine(tracks, None);
+            let uneven = Uneven::of(epoch, tracks.iter().zip(loads.iter().map(|own| own.role)));
+            (found, loads, Traffic::of(epoch, tracks, norms), uneven)
+        };
+        let (mut found, mut loads, mut traffic, mut uneven) =
+            <(Excess, Vec<Load>, Traffic, Uneven)>::default();
+        for own in self.pass(None, of_shard)? {
+            found.append(own.0);
+            loads.extend(own.1);
+            traffic.merge(own.2);
+            uneven.merge(own.3);
+        }
+        loads.sort_by_key(|own| own.rank);
+        if norms.is_none() {
+            let paces = roles::slow_ranks(plan, &loads);
+            found.overruns.retain(|own| !paces.contains_key(&own.rank));
+            found.slowdowns.retain(|own| !paces.contains_key(&own.rank));
+            let slow = BTreeSet::from_iter(paces.keys().copied());
+            let again = self.pass(Some(&slow), |tracks| examine(tracks, Some(&paces)).0)?;
+            again.into_iter().for_each(|own| found.append(own));
+        }
+        found.add_roles(plan, &loads);
+        found.uneven_ns.extend(uneven.sums_ns().map(|(region, ns)| ((epoch.group, region), ns)));
+        for role in &peers.roles {
+            found.heavier.extend(role.heavier(epoch, norms.and_then(|all| all.row_of(role.first))));
+        }
+        found.divide_rows(self.run, epoch)?;
+        found.add_causes(self.run)?;
+        Ok(Pages::new(epoch, found, traffic))
+    }
+}
+
+fn side_by_side(tracks: &[Track]) -> impl IndexedParallelIterator<Item = &Track> {
+    tracks.par_iter().with_min_len(tracks.len() / 16)
+}
+
+/// A rank's entries and its load. For the load alone, it need not be `with_calls`.
+fn of_rank(
+    epoch: &Epoch,
+    track: &Track,
+    peers: &Peers,
+    (pace, norm): (f32, Option<&Norm>),
+    with_calls: bool,
+) -> (Excess, Load) {
+    let (number, alone, mut found) =
+        (peers.role_of(track, epoch), Role::default(), Excess::default());
+    let role = number.map_or(&alone, |at| &peers.roles[at]);
+    let load = if epoch.has_rows() {
+        let mut examine = |activity| {
+            let is_usual = |load: &Load| match activity {
+                Activity::Calls => norm.is_none_or(|own| !own.has_longer_calls(epoch, track)),
+                _ => norm.is_none_or(|own| !own.is_passed_by(load)),
+            };
+            let calm = (pace == 1.).then(|| screen::calm(epoch, track, role, activity)).flatten();
+            calm.filter(is_usual).unwrap_or_else(|| {
+                Series::new(epoch, track, role, activity).examine((pace, norm), &mut found)
+            })
+        };
+        if with_calls {
+            examine(Activity::Calls);
+        }
+        examine(Activity::Compute)
+    } else {
+        let load = pieces::examine(epoch, track, role, pace, &mut found);
+        found.add_slow_calls(epoch, track);
+        load
+    };
+    // No time away is expected.
+    for cell in track.of(Activity::Away).iter().filter(|cell| cell.ns > epoch.least_ns) {
+        let over_ns = if epoch.has_rows() { 0. } else { epoch.least_ns };
+        let by = Shortening::Trim { over_ns, to_ns: 0. };
+        found.overruns.push(Overrun::new(epoch, (track.rank, Activity::Away), cell, by, cell.ns));
+    }
+    let least = role.noise[Activity::Compute as usize].least_share(Activity::Compute);
+    (found, Load { role: number, least, ..load })
+}

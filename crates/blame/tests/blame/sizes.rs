@@ -1,0 +1,240 @@
+//! What makes a job large changes no answer: its epochs, its many ranks, and how those are numbered.
+
+use ripplecast_blame::Run;
+use ripplecast_blame::answer::{Diagnosis, FindingKind, StallsQuery, Verdict};
+use ripplecast_synth::{Pattern, Spec};
+use ripplecast_trace::{MemoryTrace, Step, TraceBuilder};
+
+use crate::books::scatter_ns;
+use crate::support::{Built, MS, US, assert_near, place};
+
+/// Each rank does `work` in a region of its choice, and then all meet. A rank's call ends `call_ns`
+/// after the last has entered.
+fn job(
+    [ranks, ranks_per_node, steps]: [u32; 3],
+    work: impl Fn(u32, u32) -> (&'static str, i64),
+    call_ns: impl Fn(u32, u32) -> i64,
+) -> MemoryTrace {
+    let mut trace = TraceBuilder::new(ranks).ranks_per_node(ranks_per_node);
+    for step in 0..steps {
+        let enter = |rank| {
+            let (region, ns) = work(rank, step);
+            trace.rank(rank).step(step).region(region).compute(ns).region("sum").now_ns()
+        };
+        let last_ns = (0..ranks).map(enter).max().unwrap();
+        (0..ranks).for_each(|rank| _ = trace.rank(rank).allreduce(last_ns + call_ns(rank, step)));
+    }
+    trace.finish()
+}
+
+/// Each fault's kind, ranks, first and last step.
+fn faults(found: &Diagnosis) -> Vec<(FindingKind, Vec<u32>, [u32; 2])> {
+    let each = found.findings.iter().filter_map(|own| {
+        let ranks = own.ranks.iter().map(|rank| rank.0).collect();
+        Some((own.kind, ranks, [own.first_step?.0, own.last_step?.0]))
+    });
+    each.collect()
+}
+
+/// 64 ranks in 320 steps of 10 ms, with more time in their work and their calls. Every answer must be
+/// the same in up to ten epochs as in one. It gives the diagnosis.
+fn alike_in_any_epochs(more_ns: impl Fn(u32, u32) -> [i64; 2]) -> Diagnosis {
+    let work = |rank, step| {
+        ("physics", 10 * MS + scatter_ns([1, rank, step], 50 * US) + more_ns(rank, step)[0])
+    };
+    let call_ns = |rank, step| {
+        let ns = 20 * US + more_ns(rank, step)[1];
+        ns + scatter_ns([2, rank, step], ns / 20)
+    };
+    let built = Built::windowed(&job([64, 8, 320], work, call_ns), Some(1_000));
+    let answers = |run: &Run| {
+        let stalls = run.stalls(&StallsQuery::default()).unwrap();
+        let mut slow = Vec::from_iter(stalls.slow_ranks.iter().map(|own| own.rank));
+        slow.sort_unstable();
+        let steps = run.steps(None).unwrap().steps;
+        let unusual = Vec::from_iter(steps.iter().filter(|own| own.unusual).map(|own| own.step.0));
+        let whys = [20, 63, 100, 170, 257, 300].map(|step| {
+            let why = run.why(Step(step), None).unwrap();
+            let again = why.origin.as_ref().and_then(|own| Some(own.recurrence.as_ref()?.steps));
+            (why.verdict, place(&why), again, why.causes.first().map(|own| own.kind))
+        });
+        (stalls.found, slow, unusual, whys)
+    };
+    let (whole, expected) = (built.run.diagnose().unwrap(), answers(&built.run));
+    for epochs in [2, 3, 5, 10] {
+        let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
+        let found = run.diagnose().unwrap();
+        assert_eq!(faults(&found), faults(&whole), "in {epochs} epochs");
+        assert_near(found.lost_ns.0, whole.lost_ns.0, whole.lost_ns.0 / 20);
+        assert_near(found.gain_ns.0, whole.gain_ns.0, whole.gain_ns.0 / 20);
+        assert_eq!(answers(&run), expected, "in {epochs} epochs");
+    }
+    whole
+}
+
+fn when(holds: bool, ns: i64) -> i64 {
+    if holds { ns } else { 0 }
+}
+
+#[test]
+fn a_stretch_that_fills_epochs_is_not_slow_throughout() {
+    for [first, last] in [[64, 191], [63, 257], [66, 189], [160, 319], [0, 106]] {
+        let found = alike_in_any_epochs(|rank, step| {
+            [when(rank == 9 && (first..=last).contains(&step), 3 * MS), 0]
+        });
+        assert_eq!(faults(&found), [(FindingKind::Slow, vec![9], [first, last])]);
+    }
+}
+
+#[test]
+fn a_stretch_is_measured_from_its_own_ranks_load_in_other_epochs() {
+    // The loads are spread evenly, so that the rank stands out from no other.
+    let found = alike_in_any_epochs(|rank, step| {
+        let load_ns = -i64::from(rank) * 90 * US;
+        [load_ns + when(rank == 3 && (96..224).contains(&step), 2 * MS), 0]
+    });
+    assert_eq!(faults(&found), [(FindingKind::Slow, vec![3], [96, 223])]);
+}
+
+#[test]
+fn a_slow_node_is_one_finding_and_may_be_slower_still_for_some_epochs() {
+    let found = alike_in_any_epochs(|rank, _| [when(rank / 8 == 2, 2 * MS), 0]);
+    assert_eq!(faults(&found), [(FindingKind::Slow, (16..24).collect(), [0, 319])]);
+    let found = alike_in_any_epochs(|rank, step| {
+        [when(rank == 5, 2 * MS) + when(rank == 5 && (160..256).contains(&step), 9 * MS), 0]
+    });
+    assert_near(found.lost_ns.0, (320 * 2 + 96 * 9) * MS, 40 * MS);
+}
+
+#[test]
+fn stalls_on_changing_ranks_that_fill_epochs_are_not_ordinary() {
+    let found = alike_in_any_epochs(|rank, step| {
+        [
+            when(
+                (96..224).contains(&step) && rank == step * 7 % 64,
+                (200 + i64::from(step)) * 100 * US,
+            ),
+            0,
+        ]
+    });
+    assert_near(found.lost_ns.0, 128 * 35_950 * US, 40 * MS);
+}
+
+#[test]
+fn a_network_that_is_slow_for_whole_epochs_or_nearly_all_steps_is_lost_time() {
+    for [first, last] in [[64, 191], [160, 319], [15, 319]] {
+        let found =
+            alike_in_any_epochs(|_, step| [0, when((first..=last).contains(&step), 5 * MS)]);
+        assert_eq!(faults(&found), [(FindingKind::Communication, vec![], [first, last])]);
+        let lost_ns = i64::from(last - first + 1) * 5 * MS;
+        assert_near(found.lost_ns.0, lost_ns, lost_ns / 20);
+    }
+}
+
+#[test]
+fn more_work_on_all_ranks_and_stalls_that_recur_are_told_alike_in_any_epochs() {
+    let found = alike_in_any_epochs(|_, step| [when((160..256).contains(&step), 5 * MS), 0]);
+    assert_eq!(found.lost_ns.0, 0);
+    let found = alike_in_any_epochs(|rank, step| [when(rank == 7 && step % 10 == 0, 20 * MS), 0]);
+    assert_eq!(faults(&found), [(FindingKind::Recurring, vec![7], [0, 310])]);
+}
+
+const MANY: u32 = 2_048;
+
+/// The same job with its nodes numbered from several places on, each with what its ranks are there.
+fn renumbered(
+    work: impl Fn(u32, u32) -> (&'static str, i64),
+) -> impl Iterator<Item = (Built, impl Fn(u32) -> u32)> {
+    [0, 288, 1_024].into_iter().map(move |by| {
+        let own = |rank: u32, step| {
+            let (region, ns) = work((rank + MANY - by) % MANY, step);
+            (region, ns + scatter_ns([3, (rank + MANY - by) % MANY, step], 50 * US))
+        };
+        (Built::new(&job([MANY, 16, 30], own, |_, _| 20 * US)), move |rank| (rank + by) % MANY)
+    })
+}
+
+#[test]
+fn a_small_model_has_its_own_peers_whatever_its_rank_numbers() {
+    let work = |rank, step| match (rank, step % 5) {
+        (9, 0) => ("atmosphere", 27 * MS),
+        (9, _) => ("atmosphere", 13_500 * US),
+        (..16, 0) => ("atmosphere", 18 * MS),
+        (..16, _) => ("atmosphere", 9 * MS),
+        _ => ("ocean", 10 * MS),
+    };
+    for (built, number) in renumbered(work) {
+        let found = built.run.diagnose().unwrap();
+        assert_eq!(faults(&found), [(FindingKind::Slow, vec![number(9)], [0, 29])]);
+    }
+}
+
+#[test]
+fn a_noisy_node_is_named_whatever_its_number() {
+    for (built, number) in
+        renumbered(|rank, step| ("ocean", 10 * MS + when(rank == step * 7 % 16, 3 * MS)))
+    {
+        let found = built.run.diagnose().unwrap();
+        assert_eq!(faults(&found), [(FindingKind::Slow, (0..16).map(&number).collect(), [0, 29])]);
+        assert_near(found.findings[0].gain_ns.0, 90 * MS, 5 * MS);
+        assert_eq!(place(&built.why(3)), Some((number(5), 3)));
+    }
+}
+
+#[test]
+fn uneven_load_on_a_few_nodes_is_found_and_is_in_the_headline() {
+    let work = |rank, step| ("ocean", 10 * MS + when(rank == step * 7 % 64, 3 * MS));
+    for (built, _) in renumbered(work) {
+        let found = built.run.diagnose().unwrap();
+        assert_eq!(
+            (found.findings[0].kind, built.why(3).verdict),
+            (FindingKind::Imbalance, Verdict::Imbalance)
+        );
+        assert_near(found.findings[0].gain_ns.0, 90 * MS, 5 * MS);
+        assert!(found.answer.contains("uneven load would give back 9"), "{}", found.answer);
+    }
+}
+
+#[test]
+fn several_stretches_of_a_slow_network_are_all_priced() {
+    let clean = Built::new(&Spec::new(Pattern::Ocean, 64, 214, 0).in_memory());
+    let built = clean.under(&[("slow-comm", "by=100000%,step=10..25,40..55,66..178")]);
+    let cost_ns = built.total_ns() - clean.total_ns();
+    for epochs in [1, 6] {
+        let found = Run::alone_in_epochs(built.local.replayer.clone(), epochs).diagnose().unwrap();
+        assert_near(found.lost_ns.0, cost_ns, cost_ns / 20);
+        assert_near(found.gain_ns.0, cost_ns, cost_ns / 20);
+    }
+}
+
+#[test]
+fn a_ranks_stalls_in_short_steps_that_follow_each_other_are_told_apart() {
+    let stalls =
+        [(1, 5_005, 30 * MS), (1, 5_007, 3 * MS), (2, 9_001, 20 * MS), (2, 9_002, 12 * MS)];
+    let work = |rank, step| {
+        let lost = stalls.iter().find(|own| (own.0, own.1) == (rank, step));
+        ("forces", 100 * US + scatter_ns([4, rank, step], 3 * US) + lost.map_or(0, |own| own.2))
+    };
+    let built = Built::new(&job([4, 4, 10_000], work, |_, _| 5 * US));
+    let found = built.run.diagnose().unwrap();
+    for (rank, step, ns) in stalls {
+        let why = built.why(step);
+        assert_eq!(place(&why), Some((rank, step)));
+        assert_near(why.origin.as_ref().unwrap().excess_ns.0, ns, 20 * US);
+        assert_near(built.gain_of(&why), ns, 20 * US);
+        assert!(
+            faults(&found).contains(&(FindingKind::Stall, vec![rank], [step, step])),
+            "{found:?}"
+        );
+    }
+}
+
+#[test]
+fn ranks_of_many_shards_that_stall_together_in_a_large_prediction_are_all_named() {
+    let spec = Spec::new(Pattern::Ocean, 4_096, 52, 0);
+    let spec = (0..16).fold(spec, |spec, at| spec.with_stall(250 * at + 9, 40, 300 * MS));
+    let built = Built::new(&spec.in_memory()).under(&[("slow-comm", "region=halo,by=20%")]);
+    let origin = built.why(40).origin.unwrap();
+    assert_eq!(origin.companions, 15);
+    assert_near(origin.gain_ns.0, 300 * MS, 3 * MS);
+}
