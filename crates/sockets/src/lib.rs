@@ -13,6 +13,13 @@ pub fn own_user() -> u32 {
     rustix::process::geteuid().as_raw()
 }
 
+/// Equal for two processes only if a loopback address means the same to both.
+pub fn loopback_id() -> String {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let network = std::fs::read_link("/proc/self/ns/net").unwrap_or_default();
+    format!("{} {}", boot.trim(), network.display())
+}
+
 /// Whether a loopback connection was opened by this process's user.
 pub fn is_own_user(from: SocketAddr, to: SocketAddr) -> bool {
     let listed = || tables().find_map(|table| socket_owner(&table, from, to));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, RankDeclaration, RankId};
+use crate::{Chunk, MAX_RANKS, RankDeclaration, RankId};
 
 /// What every client that uploads a part of a trace says about the whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -17,6 +17,16 @@ pub struct TraceHeader {
     pub partial: bool,
     /// The number of the first step, when the trace marks none and they have to be found.
     pub first_step: Option<u32>,
+}
+
+impl TraceHeader {
+    /// What is wrong with it. Work on a trace grows with its ranks, even if none has a chunk.
+    pub fn check(&self) -> Result<(), String> {
+        if (1..=MAX_RANKS).contains(&self.ranks) {
+            return Ok(());
+        }
+        Err(format!("a trace has 1 to {MAX_RANKS} ranks, and this one says {}", self.ranks))
+    }
 }
 
 /// A sink's reason for taking no more, worded for the user.

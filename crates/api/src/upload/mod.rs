@@ -12,13 +12,25 @@ pub use self::uploader::{UploadLimits, Uploader};
 use crate::TraceId;
 
 /// Creates a trace, or joins the upload of the one that has this name and header.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct UploadRequest {
     pub name: String,
     pub header: TraceHeader,
     /// What the trace's steps are. Left out, an earlier request's choice stands, or else the
     /// events' marks or their pattern decide.
     pub steps: Option<StepChoice>,
+    /// Drops an earlier request's choice of steps, unless the trace is sealed.
+    #[serde(default)]
+    pub forget_steps: bool,
+    /// Any text that no other client uses. If this request makes the trace, the key can discard it.
+    pub key: Option<String>,
+}
+
+/// Deletes an unfinished or refused trace, if this key made it and no other client has joined it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DiscardRequest {
+    pub key: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -30,6 +42,8 @@ pub struct UploadInfo {
     pub copies: u32,
     /// The URL of the server that answered, as the cluster knows it.
     pub server: String,
+    /// Without TLS, names the machine and network namespace on whose loopback the servers listen.
+    pub loopback: Option<String>,
     /// A random few of the cluster's servers, to spread the upload over.
     pub collectors: Vec<String>,
     /// If above 0, ranks with the same `rank / group_ranks % copysets` have the same holders.

@@ -13,8 +13,11 @@ use ripplecast_trace::{
     Chunk, ChunkSink, RankDeclaration, RankId, SinkError, StepChoice, TraceHeader,
 };
 
-use super::{BatchWriter, MAX_BATCH_ITEMS, SealReply, SealRequest, UploadInfo, UploadRequest};
-use crate::{ApiError, Client, TraceId};
+use super::{
+    Acknowledgement, BatchWriter, DiscardRequest, MAX_BATCH_ITEMS, SealReply, SealRequest,
+    UploadInfo, UploadRequest,
+};
+use crate::{ApiError, Client, Deleted, TraceId, request_key};
 
 /// A cluster that is only busy is waited for this many times as long as one that is silent.
 const BUSY_ROUNDS: usize = 10;
@@ -67,6 +70,8 @@ pub struct Uploader {
     name: String,
     limits: UploadLimits,
     steps: Option<StepChoice>,
+    forget_steps: bool,
+    key: Option<String>,
     begun: OnceLock<Begun>,
     shared: Arc<(Mutex<State>, Condvar)>,
 }
@@ -82,7 +87,17 @@ impl Uploader {
         let (begun, shared) = Default::default();
         let limits = UploadLimits { batch_bytes, lanes };
         let contact = Arc::new(Mutex::new(client.clone()));
-        Self { client, contact, name: name.to_owned(), limits, steps: None, begun, shared }
+        Self {
+            client,
+            contact,
+            name: name.to_owned(),
+            limits,
+            steps: None,
+            forget_steps: false,
+            key: None,
+            begun,
+            shared,
+        }
     }
 
     /// Has `begin` say what the trace's steps are.
@@ -90,6 +105,28 @@ impl Uploader {
     pub fn with_steps(mut self, steps: Option<StepChoice>) -> Self {
         self.steps = steps;
         self
+    }
+
+    /// Has `begin` drop the choice of steps that an earlier, unfinished upload made.
+    #[must_use]
+    pub fn forgetting_steps(mut self) -> Self {
+        self.forget_steps = true;
+        self
+    }
+
+    /// Makes it possible to [discard](Self::discard) the trace.
+    #[must_use]
+    pub fn discardable(mut self) -> Self {
+        self.key = Some(request_key());
+        self
+    }
+
+    /// Deletes the trace, if this uploader made it, no other has joined it, and it is unfinished
+    /// or was refused.
+    pub fn discard(&self) -> Result<(), ApiError> {
+        let (Some(info), Some(key)) = (self.info(), self.key.clone()) else { return Ok(()) };
+        let path = format!("/v1/uploads/{}/discard", info.id);
+        self.client.post::<Deleted>(&path, &DiscardRequest { key }).map(drop)
     }
 
     /// What the server said to `begin`.
@@ -153,11 +190,14 @@ impl Uploader {
             name: self.name.clone(),
             header: header.clone(),
             steps: self.steps.clone(),
+            forget_steps: self.forget_steps,
+            key: self.key.clone(),
         };
         let info: UploadInfo = self.client.post("/v1/uploads", &request)?;
         // Through a tunnel or a proxy, the addresses that the cluster knows mean nothing here.
         let given = self.client.servers();
-        let direct = given.contains(&info.server);
+        let is_here = |there: &String| *there == ripplecast_sockets::loopback_id();
+        let direct = given.contains(&info.server) && info.loopback.as_ref().is_none_or(is_here);
         let lane = |lane: usize| {
             // An embedded server's client must stay itself, since it is moved when the server is.
             if info.copies == 1 {
@@ -274,6 +314,7 @@ fn holders_of(contact: &Client, id: TraceId, rank: RankId, lane: &Client) -> Opt
 }
 
 fn send(client: &Client, id: TraceId, batch: BatchWriter) -> Result<(), ApiError> {
+    let items = batch.items();
     let (path, body) = (format!("/v1/uploads/{id}/chunks"), batch.finish());
     let mut outcome = client.post_bytes(&path, body.clone());
     for _ in 1..BUSY_ROUNDS {
@@ -281,7 +322,15 @@ fn send(client: &Client, id: TraceId, batch: BatchWriter) -> Result<(), ApiError
             outcome = client.post_bytes(&path, body.clone());
         }
     }
-    outcome.map(drop)
+    match serde_json::from_slice(&outcome?) {
+        Ok(Acknowledgement { chunks, declarations })
+            if chunks as usize + declarations as usize == items =>
+        {
+            Ok(())
+        }
+        _ => Err(ApiError::internal("the reply to a batch is no acknowledgement of it")
+            .cure("check that RIPPLECAST_URL names a Ripplecast server")),
+    }
 }
 
 impl ChunkSink for Uploader {

@@ -1,8 +1,7 @@
 //! `export`: a run's timeline as a file. The file appears only once it is whole.
 
-use std::fs::{File, Permissions};
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -11,6 +10,8 @@ use ripplecast_api::queries::{ExportFormat, ExportQuery, Interval};
 use ripplecast_trace::Step;
 use serde_json::json;
 
+use crate::draft::Draft;
+use crate::interrupt::on_interrupt;
 use crate::output::progress::Meter;
 use crate::output::{Output, PipeClosed, note, units};
 use crate::session::Session;
@@ -23,7 +24,7 @@ use crate::session::Session;
 pub struct Export {
     /// A run's id, or a trace's name for its as-recorded run
     run: String,
-    /// [default: by the file's extension, or else csv]
+    /// [default: by the file's extension, or csv if it has none]
     #[arg(long, ignore_case = true)]
     format: Option<Format>,
     /// Only these steps, both ends included
@@ -81,14 +82,14 @@ impl Export {
             !(to_stdout && output.json),
             "--json and the export cannot share stdout; name a file"
         );
-        let session = Session::open()?;
+        let (query, session) = (self.query()?, Session::open()?);
         // By its id, so that a retry cannot reach another run.
         let run = session.client.run(&self.run)?;
         let unwritable = || format!("{} cannot be written", path.display());
         let download = |sink: &mut dyn Write| {
             let mut sink = Watched { sink, meter: Meter::new(), written: 0, error: None };
             let route = format!("/v1/runs/{}/export", run.run);
-            let bytes = session.client.download(&route, &self.query(), &mut sink);
+            let bytes = session.client.download(&route, &query, &mut sink);
             match sink.error.take().or_else(|| sink.flush().err()) {
                 Some(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(PipeClosed.into()),
                 Some(error) => Err(error).with_context(unwritable),
@@ -102,21 +103,18 @@ impl Export {
             }
             return Ok(());
         }
-        // A pipe, a device or a link has to be written through, and not replaced.
-        let bytes = if path.symlink_metadata().is_ok_and(|found| !found.is_file()) {
-            download(&mut File::create(path).with_context(unwritable)?)?
-        } else {
-            let folder = path.parent().unwrap_or(Path::new("."));
-            let is_there = folder.as_os_str().is_empty() || folder.is_dir();
-            ensure!(is_there, "{}: there is no folder {}", unwritable(), folder.display());
-            let draft = tempfile::Builder::new()
-                .permissions(Permissions::from_mode(0o666))
-                .tempfile_in(folder);
-            let mut draft =
-                draft.map_err(|error| io::Error::from(error.kind())).with_context(unwritable)?;
-            let bytes = download(&mut draft)?;
-            draft.persist(path).with_context(unwritable)?;
-            bytes
+        let bytes = match Draft::of(path).with_context(unwritable)? {
+            None => {
+                let file = File::options().append(true).open(path);
+                download(&mut file.with_context(unwritable)?)?
+            }
+            Some(mut draft) => {
+                let left = draft.file.path().to_owned();
+                on_interrupt(move || drop(std::fs::remove_file(left)))?;
+                let bytes = download(&mut draft.file)?;
+                draft.publish().with_context(unwritable)?;
+                bytes
+            }
         };
         let answer = json!({
             "run": run.run, "trace": run.trace, "partial": run.partial,
@@ -128,19 +126,27 @@ impl Export {
         })
     }
 
-    fn query(&self) -> ExportQuery {
-        let by_extension = || Format::from_str(self.output.extension()?.to_str()?, true).ok();
-        let format = match self.format.or_else(by_extension) {
+    fn query(&self) -> anyhow::Result<ExportQuery> {
+        let by_extension = |extension: &std::ffi::OsStr| {
+            let extension = extension.to_string_lossy();
+            Format::from_str(&extension, true).ok().with_context(|| {
+                format!(
+                    "no format has the extension {extension:?}; add --format, as in --format csv"
+                )
+            })
+        };
+        let named = self.format.map(Ok).or_else(|| self.output.extension().map(by_extension));
+        let format = match named.transpose()? {
             None | Some(Format::Csv) => ExportFormat::Csv,
             Some(Format::Parquet) => ExportFormat::Parquet,
             Some(Format::Perfetto) => ExportFormat::Perfetto,
             Some(Format::Goal) => ExportFormat::Goal,
         };
-        ExportQuery {
+        Ok(ExportQuery {
             format,
             steps: self.steps,
             ranks: self.ranks,
             chain_step: self.chain_step.map(Step),
-        }
+        })
     }
 }

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, value_parser};
-use ripplecast_api::{Client, Protocol, RunId, RunInfo, RunRequest};
+use ripplecast_api::{Client, Protocol, RunId, RunInfo, RunRequest, request_key};
 
 use super::scenario::ScenarioFlags;
 use super::upload;
@@ -47,12 +47,14 @@ impl Run {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         let Self { trace, partitions, protocol, fresh, detach, scenario: flags } = self;
         let (scenario, remove_stalls) = (flags.read()?, flags.remove_stall);
+        let own_key = request_key();
+        let key = Some(own_key.clone());
         let request =
-            RunRequest { trace, scenario, remove_stalls, partitions, protocol, fresh, key: None };
+            RunRequest { trace, scenario, remove_stalls, partitions, protocol, fresh, key };
         let session = Session::open()?;
         let run = while_busy("submitting", || session.client.submit(&request))?;
         if !detach || run.state.is_final() {
-            answer_interrupt(&session, run.run)?;
+            answer_interrupt(&session, run.run, own_key)?;
             return output.show(&follow(&session.client, run)?, report::run);
         }
         if session.is_embedded() {
@@ -65,16 +67,18 @@ impl Run {
     }
 }
 
-/// An abandoned run would slow every later command on the embedded server, so Ctrl-C cancels it.
-fn answer_interrupt(session: &Session, run: RunId) -> std::io::Result<()> {
+/// An abandoned run would slow every later command on the embedded server, so Ctrl-C cancels it,
+/// unless another command has asked for it too.
+fn answer_interrupt(session: &Session, run: RunId, key: String) -> std::io::Result<()> {
     let (client, embedded) = (session.client.clone(), session.is_embedded());
     on_interrupt(move || {
-        if !embedded {
+        let path = format!("/v1/runs/{run}/cancel?key={key}");
+        if embedded && client.post::<RunInfo>(&path, &()).is_ok() {
+            note(format!("Cancelled {run}."));
+        } else {
             note(format!(
                 "{run} goes on. Use `ripplecast wait {run}` or `ripplecast cancel {run}`."
             ));
-        } else if client.cancel(run).is_ok() {
-            note(format!("Cancelled {run}."));
         }
     })
 }

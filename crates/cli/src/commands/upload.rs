@@ -8,8 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ripplecast_agent::spool::{SendOptions, Spool};
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{
-    ApiError, Client, Deleted, ErrorKind, Progress, TraceInfo, TraceState, check_trace_name,
-    segment,
+    ApiError, Client, ErrorKind, Progress, TraceInfo, TraceState, check_trace_name,
 };
 use ripplecast_formats::ImportOptions;
 use ripplecast_sim::{Clause, duration_ns};
@@ -66,16 +65,18 @@ impl Import {
         let (step_region, count) = (steps.step_region, steps.step_count.map(StepChoice::Count));
         let options = ImportOptions { step_region, first_step, partial, part };
         let session = Session::open()?;
-        let trace = upload(&session.client, &name, part, count, |sink, meter| {
-            ripplecast_formats::import(&path, &options, sink, &|read| {
-                meter.set(
-                    &format!("reading {}", path.display()),
-                    read.done_bytes,
-                    read.total_bytes,
-                );
+        let uploader = Uploader::new(session.client.clone(), &name).with_steps(count);
+        let trace =
+            send(&session.client, &name, part, uploader.forgetting_steps(), |sink, meter| {
+                ripplecast_formats::import(&path, &options, sink, &|read| {
+                    meter.set(
+                        &format!("reading {}", path.display()),
+                        read.done_bytes,
+                        read.total_bytes,
+                    );
+                })?;
+                Ok(())
             })?;
-            Ok(())
-        })?;
         show_diagnosed(&session, &trace, output)
     }
 }
@@ -158,8 +159,8 @@ pub fn generate(client: &Client, name: &str, spec: &Spec) -> anyhow::Result<Trac
 
 /// Uploads what `produce` writes and, if that completes the trace, waits for its as-recorded run.
 ///
-/// A new trace that is refused is removed, to free its name. So `produce` must read from a source
-/// that stays.
+/// A new trace that is refused is discarded, to free its name, unless another client has joined it.
+/// So `produce` must read from a source that stays.
 pub fn upload(
     client: &Client,
     name: &str,
@@ -167,21 +168,22 @@ pub fn upload(
     steps: Option<StepChoice>,
     produce: impl FnOnce(&dyn ChunkSink, &Meter) -> anyhow::Result<()>,
 ) -> anyhow::Result<TraceInfo> {
+    send(client, name, part, Uploader::new(client.clone(), name).with_steps(steps), produce)
+}
+
+fn send(
+    client: &Client,
+    name: &str,
+    part: TracePart,
+    uploader: Uploader,
+    produce: impl FnOnce(&dyn ChunkSink, &Meter) -> anyhow::Result<()>,
+) -> anyhow::Result<TraceInfo> {
     check_trace_name(name)?;
     let whole = part.ranks(MAX_RANKS) == (0..MAX_RANKS);
-    let is_new = match client.trace(name) {
-        Err(error) if error.kind != ErrorKind::NotFound => return Err(error.into()),
-        found => found.is_err(),
-    };
-    let (uploader, meter) = (Uploader::new(client.clone(), name).with_steps(steps), Meter::new());
+    let (uploader, meter) = (if whole { uploader.discardable() } else { uploader }, Meter::new());
     let produced = produce(&uploader, &meter);
-    let remove_refused = || {
-        if let Some(info) = uploader.info().filter(|_| is_new && whole) {
-            // The reason for the refusal matters more than a failure to tidy up.
-            let _ =
-                client.delete::<Deleted>(&format!("/v1/traces/{}?id={}", segment(name), info.id));
-        }
-    };
+    // The reason for the refusal matters more than a failure to tidy up.
+    let remove_refused = || drop(uploader.discard());
     if let Some(error) = uploader.error() {
         return Err(error.into());
     }

@@ -69,6 +69,11 @@ impl Catalogue {
         self.apply_by_present_rules(change)
     }
 
+    /// What a command would be refused for now. Asking first keeps large input out of the log.
+    pub fn try_out(&self, command: Command) -> Result<(), ApiError> {
+        self.clone().apply(&Change { unix_ms: 0, command }).map(drop)
+    }
+
     pub(super) fn apply_by_present_rules(&mut self, change: &Change) -> Result<Outcome, ApiError> {
         self.version += 1;
         let slot = self.slot_of(&change.command);
@@ -97,9 +102,18 @@ impl Catalogue {
             Command::DeleteTrace { by, trace } => {
                 let entry = self.trace(trace)?;
                 by.may_remove(&entry.owner, &format!("the trace {:?}", entry.name))?;
-                self.traces.remove(&trace);
-                self.remove_runs(|run| run.trace == trace);
-                self.jobs.retain(|_, job| job.trace != trace);
+                self.remove_trace(trace);
+            }
+            Command::OpenTrace { by, opening } => {
+                return self.open_trace(by, opening, unix_ms).map(Outcome::Trace);
+            }
+            Command::DiscardTrace { by, trace, maker } => {
+                self.check_discardable(&by, trace, maker)?;
+                self.remove_trace(trace);
+            }
+            Command::WithdrawRun { by, run, key } => {
+                self.check_unshared(run, &key)?;
+                return self.execute(Command::CancelRun { by, run }, unix_ms);
             }
             Command::Submit { by, trace, submission } => {
                 return self.submit(by, trace, submission, unix_ms).map(Outcome::Run);
@@ -242,6 +256,7 @@ impl Catalogue {
             if trace.state == TraceState::Uploading {
                 self.trace_mut(id).header.partial |= header.partial;
             }
+            self.trace_mut(id).maker = None;
             return Ok(id);
         }
         check_size("the trace's description", header.source.len())?;
@@ -267,9 +282,16 @@ impl Catalogue {
             former: Vec::new(),
             steps: None,
             chunks_of: id,
+            maker: None,
         };
         self.traces.insert(trace.id, Arc::new(trace));
         Ok(id)
+    }
+
+    fn remove_trace(&mut self, trace: TraceId) {
+        self.traces.remove(&trace);
+        self.remove_runs(|run| run.trace == trace);
+        self.jobs.retain(|_, job| job.trace != trace);
     }
 
     /// Keeps their keys, since a paused server may pass on a submit long after it was retried.
@@ -320,7 +342,9 @@ impl Catalogue {
                 && (run.state == RunState::Published || own_and_going)
         };
         if let Some(run) = self.runs.values().find(reusable) {
-            if let Some(key) = key.filter(|_| self.upgraded()) {
+            // An unfinished run is noted as shared even with no key, so that its maker spares it.
+            let is_noted = self.rules >= super::Rules::V4 && !run.state.is_final();
+            if let Some(key) = key.filter(|_| self.upgraded()).or(is_noted.then_some([0; 16])) {
                 let keys = Arc::make_mut(&mut self.reusing_keys);
                 keys.push_back((key, run.id));
                 keys.drain(..keys.len().saturating_sub(MAX_SPENT_KEYS));

@@ -9,7 +9,9 @@ use ripplecast_common::{ApiError, RunId, TraceId};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, Derivation, Fence, JobId, Kernel, LastMemory, Needs, Profile, TokenHash};
+use super::{
+    Caller, Derivation, Fence, JobId, Kernel, LastMemory, Maker, Needs, Opening, Profile, TokenHash,
+};
 
 /// A run as it was asked for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,6 +181,24 @@ pub enum Command {
         profile: Profile,
         free_disk_bytes: u64,
     },
+
+    /// A `CreateTrace` that notes which client made the trace.
+    OpenTrace {
+        by: Caller,
+        opening: Opening,
+    },
+    /// Deletes a trace if only this client has used it, and nothing has come of it.
+    DiscardTrace {
+        by: Caller,
+        trace: TraceId,
+        maker: Maker,
+    },
+    /// Cancels a run if only the submit with this key was given it.
+    WithdrawRun {
+        by: Caller,
+        run: RunId,
+        key: String,
+    },
 }
 
 impl Command {
@@ -186,6 +206,9 @@ impl Command {
     pub(crate) fn tied_to_call(self) -> Self {
         let by = match &self {
             Self::CreateTrace { by, .. }
+            | Self::OpenTrace { by, .. }
+            | Self::DiscardTrace { by, .. }
+            | Self::WithdrawRun { by, .. }
             | Self::SealTrace { by, .. }
             | Self::DeleteTrace { by, .. }
             | Self::Submit { by, .. }

@@ -11,7 +11,7 @@ use ripplecast_common::{ApiError, RunId, TraceId};
 use ripplecast_trace::{ChunkHash, ServerId};
 use serde::Serialize;
 
-use super::{Catalogue, Command, Rules};
+use super::{Catalogue, Command, Opening, Rules};
 use crate::records;
 
 /// Events share this many slots, so that none is ever forgotten. Sharing one only costs a retry.
@@ -56,6 +56,11 @@ impl Catalogue {
         let deleted = |id| name(id).map(Event::TraceDeleted);
         match command {
             Command::CreateTrace { name, .. } => [Some(Event::TraceDeleted(name)), None],
+            Command::OpenTrace { opening: Opening { name, forgets_steps, .. }, .. } => {
+                let chosen =
+                    self.trace_named(name).filter(|it| *forgets_steps && it.steps.is_some());
+                [Some(Event::TraceDeleted(name)), chosen.map(|it| Event::StepsChosen(it.id))]
+            }
             Command::DeriveTrace { derivation, .. } => {
                 [Some(Event::TraceDeleted(&derivation.name)), deleted(&derivation.from)]
             }
@@ -81,6 +86,8 @@ impl Catalogue {
             // attempt, a start or a version, or are checked against the state that they meet.
             Command::SealTrace { .. }
             | Command::CloseTrace { .. }
+            | Command::DiscardTrace { .. }
+            | Command::WithdrawRun { .. }
             | Command::CancelRun { .. }
             | Command::DeleteRun { .. }
             | Command::Save { .. }
@@ -104,12 +111,15 @@ impl Catalogue {
         let made = |name| self.trace_named(name).is_none().then_some(Event::TraceMade(name));
         let event = match command {
             Command::CreateTrace { name, .. } => made(name)?,
+            Command::OpenTrace { opening, .. } => made(&opening.name)?,
             Command::DeriveTrace { derivation, .. } => made(&derivation.name)?,
-            Command::DeleteTrace { trace, .. } => {
+            Command::DeleteTrace { trace, .. } | Command::DiscardTrace { trace, .. } => {
                 Event::TraceDeleted(&self.traces.get(trace)?.name)
             }
             Command::ChooseSteps { trace, .. } => Event::StepsChosen(*trace),
-            Command::CancelRun { run, .. } | Command::DeleteRun { run, .. } => removed(run)?,
+            Command::CancelRun { run, .. }
+            | Command::DeleteRun { run, .. }
+            | Command::WithdrawRun { run, .. } => removed(run)?,
             Command::RevokeTokens { user, .. } => Event::TokensRevoked(user),
             Command::Join { profile, .. } | Command::JoinOn { profile, .. } => {
                 Event::ServerChanged(profile.id)

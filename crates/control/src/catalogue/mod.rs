@@ -13,6 +13,7 @@ mod ids;
 mod late;
 mod machines;
 mod members;
+mod own;
 mod queue;
 mod steps;
 mod stored;
@@ -34,6 +35,7 @@ pub use caller::{Caller, Role, TokenHash};
 pub use command::{Change, Command, Finished, Outcome, Submission};
 pub use crashes::{Crashes, LastMemory};
 pub use machines::Kernel;
+pub use own::{Maker, Opening};
 pub(crate) use queue::JOB_LEADERS;
 pub use queue::{MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting};
 pub use steps::Derivation;
@@ -114,6 +116,8 @@ pub struct Trace {
     pub steps: Option<StepChoice>,
     /// The trace under which its chunks were uploaded: itself, unless it is derived.
     pub chunks_of: TraceId,
+    /// The client that made it, until another joins its upload.
+    pub maker: Option<Maker>,
 }
 
 /// What is left of a graph that was replaced. The runs that were made on it still refer to it.

@@ -183,6 +183,7 @@ impl From<Trace> for super::Trace {
             former: old.former.into_iter().map(Into::into).collect(),
             steps: old.steps,
             chunks_of: old.chunks_of,
+            maker: None,
         }
     }
 }

@@ -116,8 +116,10 @@ impl User {
     }
 
     pub fn create(&mut self, name: &str, header: TraceHeader) -> Option<TraceId> {
-        let (request, id) =
-            (UploadRequest { name: name.into(), header, steps: None }, std::cell::Cell::new(None));
+        let (request, id) = (
+            UploadRequest { name: name.into(), header, ..Default::default() },
+            std::cell::Cell::new(None),
+        );
         self.call(Call::Create { name: name.into() }, |client| {
             id.set(Some(client.post::<UploadInfo>("/v1/uploads", &request)?.id));
             Ok(Reply::Done)

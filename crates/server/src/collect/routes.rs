@@ -12,15 +12,16 @@ use axum::extract::{Path, Query, State};
 use bytes::Bytes;
 use futures::StreamExt;
 use ripplecast_api::upload::{
-    Acknowledgement, Batch, MAX_BATCH_BYTES, MAX_BATCH_ITEMS, SealReply, SealRequest, UploadInfo,
-    UploadRequest,
+    Acknowledgement, Batch, DiscardRequest, MAX_BATCH_BYTES, MAX_BATCH_ITEMS, SealReply,
+    SealRequest, UploadInfo, UploadRequest,
 };
-use ripplecast_api::{ApiError, ErrorKind, TraceId, TraceState};
-use ripplecast_control::{Command, Trace};
+use ripplecast_api::{ApiError, Deleted, ErrorKind, TraceId, TraceState};
+use ripplecast_control::{Command, Maker, Opening, Trace};
 use ripplecast_net::Buffer;
 use ripplecast_store::{Admission, GROUP_RANKS, Owner, Upload};
 use ripplecast_trace::{ChunkHash, RankId};
 use serde::Deserialize;
+use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
 use utoipa_axum::routes;
@@ -30,10 +31,8 @@ use crate::auth::{Auth, Caller, LocalAuth};
 use crate::http::{Answer, Failure, Routes};
 
 const COLLECTORS: usize = 8;
-/// A client that stalls in mid-body gives its admission back after this long.
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-/// How old the leader's word on a token may be before a batch is stored. It is asked again after.
-const TOKEN_AGE: Duration = Duration::from_secs(1);
+/// A client that sends less than this in so long has stalled, and gives its admission back.
+const BODY_PACE: (usize, Duration) = (64 << 10, Duration::from_secs(30));
 /// What a server's bookkeeping for one item takes, and the least that an item takes in a body.
 const ITEM_MEMORY_BYTES: usize = 400;
 const ITEM_BODY_BYTES: usize = 13;
@@ -45,6 +44,7 @@ pub fn routes() -> Routes {
         .routes(routes!(upload_chunks))
         .routes(routes!(read_chunk))
         .routes(routes!(seal_trace))
+        .routes(routes!(discard_trace))
 }
 
 /// Creates a trace, or joins the upload of the one with this name and header.
@@ -53,17 +53,25 @@ pub fn routes() -> Routes {
 async fn create_upload(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
-    Json(UploadRequest { name, header, steps }): Json<UploadRequest>,
+    Json(UploadRequest { name, header, steps, forget_steps, key }): Json<UploadRequest>,
 ) -> Answer<UploadInfo> {
+    header.check().map_err(ApiError::invalid)?;
     steps.iter().try_for_each(|steps| steps.check().map_err(ApiError::invalid))?;
     let catalogue = server.control.read().await?;
     server.check_has_peer(&catalogue)?;
+    let (maker, forgets_steps) = (key.as_deref().map(Maker::of), forget_steps && steps.is_none());
     // All ranks of a job ask at once, and only the first needs an entry in the log.
-    let known = catalogue.trace_named(&name).cloned();
-    let trace = match known.filter(|trace| trace.header == header) {
+    let changes_nothing = |trace: &Arc<Trace>| {
+        trace.header == header
+            && trace.maker.is_none_or(|it| Some(it) == maker)
+            && !(forgets_steps && trace.steps.is_some())
+    };
+    let trace = match catalogue.trace_named(&name).cloned().filter(changes_nothing) {
         Some(trace) => by.may_upload(&trace).map(|()| trace)?,
         None => {
-            let command = Command::CreateTrace { by: by.clone(), name, header };
+            let opening = Opening { name, header, maker, forgets_steps };
+            let command = Command::OpenTrace { by: by.clone(), opening };
+            catalogue.try_out(command.clone())?;
             let id = server.control.propose(command).await?.trace();
             server.control.catalogue().trace(id)?.clone()
         }
@@ -79,6 +87,7 @@ async fn create_upload(
         sealed: trace.state != TraceState::Uploading,
         copies: if server.config.embedded { 1 } else { 3 },
         server: server.url(),
+        loopback: server.access.tls.is_none().then(ripplecast_sockets::loopback_id),
         collectors: chosen.iter().map(|member| server.url_of(&member.address)).collect(),
         copysets: server.store.copysets(Owner::Trace(trace.id.0)),
         group_ranks: GROUP_RANKS,
@@ -117,9 +126,6 @@ async fn upload_chunks(
     let size_bytes = body.size_hint().exact().map_or(MAX_BATCH_BYTES, |size| size as usize);
     let admitted = async {
         let LocalAuth(by) = by.map_err(|failure| failure.0)?;
-        if by.token.is_some() {
-            server.control.read_within(TOKEN_AGE).await?.check_token(&by)?;
-        }
         let trace = uploadable(&server, &by, id).await?;
         Ok::<_, ApiError>((by, trace, admit(&server, size_bytes).await?))
     };
@@ -133,6 +139,10 @@ async fn upload_chunks(
     };
     let mut bytes = Buffer::new(size_bytes);
     read_body(body, |piece| bytes.extend_from_slice(piece)).await?;
+    // A body may take any time, so only now does the leader's word on the token cover all of it.
+    if by.token.is_some() {
+        server.control.read_paced().await?.check_token(&by)?;
+    }
     let Batch { chunks, declarations } = Batch::decode(bytes.freeze())?;
     let reply =
         Acknowledgement { chunks: chunks.len() as u32, declarations: declarations.len() as u32 };
@@ -159,15 +169,21 @@ fn too_large() -> ApiError {
 
 async fn read_body(body: Body, mut take: impl FnMut(&[u8])) -> Result<(), ApiError> {
     let (mut pieces, mut size_bytes) = (body.into_data_stream(), 0);
-    let stalled = |_| ApiError::unavailable("the upload stalled");
-    while let Some(piece) =
-        tokio::time::timeout(BODY_TIMEOUT, pieces.next()).await.map_err(stalled)?
-    {
+    let (least_bytes, period) = BODY_PACE;
+    let stalled = |_| {
+        let cause = format!("the upload stalled: under {least_bytes} bytes came in {period:?}");
+        ApiError::unavailable(cause)
+    };
+    let (mut due_bytes, mut due) = (least_bytes, Instant::now() + period);
+    while let Some(piece) = timeout_at(due, pieces.next()).await.map_err(stalled)? {
         let piece =
             piece.map_err(|error| ApiError::unavailable(format!("the upload broke: {error}")))?;
         size_bytes += piece.len();
         if size_bytes > MAX_BATCH_BYTES {
             return Err(too_large());
+        }
+        if size_bytes >= due_bytes {
+            (due_bytes, due) = (size_bytes + least_bytes, Instant::now() + period);
         }
         take(&piece);
     }
@@ -251,6 +267,23 @@ async fn seal_trace(
         return Err(ApiError::conflict(cause).cure("import it with --partial").into());
     }
     Ok(Json(super::seal::seal(&server, by, &trace, request).await?))
+}
+
+/// Deletes an unfinished or refused trace, if this key made it and no other client has joined it.
+#[utoipa::path(post, path = "/v1/uploads/{id}/discard", tag = "uploads",
+    request_body = DiscardRequest, params(("id" = u64, Path, description = "The trace's id")),
+    responses((status = 200, body = Deleted)))]
+async fn discard_trace(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    Path(id): Path<u64>,
+    Json(DiscardRequest { key }): Json<DiscardRequest>,
+) -> Answer<Deleted> {
+    let (trace, maker) = (TraceId(id), Maker::of(&key));
+    match server.control.propose(Command::DiscardTrace { by, trace, maker }).await {
+        Err(error) if error.kind != ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(crate::http::deleted(&server, id.to_string()).await),
+    }
 }
 
 async fn uploadable(server: &Server, by: &Caller, id: u64) -> Result<Arc<Trace>, ApiError> {

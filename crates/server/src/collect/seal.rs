@@ -32,6 +32,10 @@ pub(super) async fn seal(
         let rebuild = Command::Rebuild { trace: trace.id, build_attempts, needs };
         server.control.propose(rebuild.asked_by(&by)).await?;
     } else if trace.state == TraceState::Uploading {
+        // Earlier releases opened a trace of any size.
+        trace.header.check().map_err(|cause| {
+            ApiError::invalid(cause).cure(format!("run `ripplecast delete {}`", trace.name))
+        })?;
         let owner = Owner::Trace(trace.id.0);
         if cut && !trace.closed {
             // A closed trace takes no uploads, so it stays open if the seal would have to wait.

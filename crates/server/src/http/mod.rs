@@ -96,7 +96,7 @@ fn description() -> String {
 }
 
 /// Confirms a deletion. An embedded server frees the space first, since it is about to end.
-async fn deleted(server: &Server, name: String) -> axum::Json<Deleted> {
+pub(crate) async fn deleted(server: &Server, name: String) -> axum::Json<Deleted> {
     if server.config.embedded {
         server.store.sweep().await;
     }

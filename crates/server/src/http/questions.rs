@@ -5,8 +5,10 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::{HeaderValue, Version};
 use axum::response::{IntoResponse, Response};
+use futures::TryStreamExt;
 use ripplecast_api::queries::{
     Diagnosis, DiagnosisQuery, ExportFormat, ExportQuery, HeatMap, HeatMapQuery, Reply, Stalls,
     StallsQuery, Steps, StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
@@ -204,6 +206,8 @@ async fn compare(
 }
 
 /// The timeline as a file. A failure after the first byte breaks the connection.
+///
+/// HTTP/1.0 shows a break only by the length, so for it the file is made twice, first to be counted.
 #[utoipa::path(
     get, path = "/v1/runs/{run}/export", tag = "questions",
     params(("run" = String, Path, description = "A run's id, or a trace's name"), ExportQuery),
@@ -214,6 +218,7 @@ async fn export(
     Auth(caller): Auth,
     Path(name): Path<String>,
     Query(query): Query<ExportQuery>,
+    version: Version,
 ) -> Result<Response, Failure> {
     let run = detailed_run(&server, &caller, &name).await?;
     let (content_type, extension) = match query.format {
@@ -222,7 +227,13 @@ async fn export(
         ExportFormat::Perfetto => ("application/octet-stream", "pftrace"),
         ExportFormat::Goal => ("text/plain; charset=utf-8", "goal"),
     };
+    let mut length = None;
+    if version <= Version::HTTP_10 {
+        let pieces = query::export(&server, run, query).await?;
+        let bytes = pieces.try_fold(0, async |sum, piece| Ok(sum + piece.len() as u64)).await?;
+        length = Some([(CONTENT_LENGTH, HeaderValue::from(bytes))]);
+    }
     let body = Body::from_stream(query::export(&server, run, query).await?);
     let file = format!("attachment; filename=\"{run}.{extension}\"");
-    Ok(([(CONTENT_TYPE, content_type), (CONTENT_DISPOSITION, &file)], body).into_response())
+    Ok(([(CONTENT_TYPE, content_type), (CONTENT_DISPOSITION, &file)], length, body).into_response())
 }

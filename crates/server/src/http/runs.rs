@@ -77,18 +77,31 @@ pub(super) async fn follow(server: &Server, run: RunId, wait: Wait) -> Answer<Ru
     Ok(Json(describe::run(server, &server.control.catalogue(), run).await?))
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct Own {
+    /// With it, the run stops only if the submit with this key made it, and no other was given it.
+    key: Option<String>,
+}
+
 /// Stops a run that is queued or going.
 #[utoipa::path(
     post, path = "/v1/runs/{run}/cancel", tag = "runs",
-    params(("run" = RunId, Path)),
+    params(("run" = RunId, Path), Own),
     responses((status = OK, description = "The cancelled run", body = RunInfo))
 )]
 async fn cancel_run(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
     Path(run): Path<RunId>,
+    Query(Own { key }): Query<Own>,
 ) -> Answer<RunInfo> {
-    server.control.propose(Command::CancelRun { by, run }).await?;
+    let command = match key {
+        Some(key) => Command::WithdrawRun { by, run, key },
+        None => Command::CancelRun { by, run },
+    };
+    server.control.propose(command).await?;
     follow(&server, run, Wait::default()).await
 }
 

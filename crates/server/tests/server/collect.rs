@@ -20,12 +20,12 @@ use crate::common::{cluster, member, start};
 const RANKS: u32 = 100;
 const CHUNKS: u32 = 3;
 
-fn chunk(rank: u32, number: u32) -> Chunk {
+pub fn chunk(rank: u32, number: u32) -> Chunk {
     let bytes = format!("{rank}/{number};").repeat(500).into();
     Chunk { rank: RankId(rank), number, bytes }
 }
 
-fn client(servers: &[Arc<Server>]) -> Client {
+pub fn client(servers: &[Arc<Server>]) -> Client {
     let urls: Vec<_> = servers.iter().map(|server| server.url()).collect();
     Client::new(&ClientConfig::new(urls.join(","), Some(servers[0].admin_token()))).unwrap()
 }

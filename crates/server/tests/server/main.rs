@@ -4,6 +4,7 @@ mod access;
 mod build;
 mod collect;
 mod common;
+mod door;
 mod lifecycle;
 mod recovery;
 mod strangers;

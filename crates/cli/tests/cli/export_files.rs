@@ -1,0 +1,64 @@
+//! An export is whole and right, or it fails and leaves what was there.
+
+use std::fs::{self, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::{PermissionsExt, symlink};
+
+use crate::support::Site;
+
+#[test]
+fn a_file_behind_a_link_is_replaced_only_when_whole_and_keeps_its_mode() {
+    let site = Site::embedded();
+    site.json("generate ring --name t --ranks 4 --steps 3");
+    fs::write(site.path("kept.csv"), "earlier").unwrap();
+    fs::set_permissions(site.path("kept.csv"), Permissions::from_mode(0o600)).unwrap();
+    symlink("kept.csv", site.path("link.csv")).unwrap();
+    site.error("export t --steps 70..80 --output link.csv");
+    assert_eq!(fs::read_to_string(site.path("kept.csv")).unwrap(), "earlier");
+
+    let whole = site.text("export t --output -");
+    for name in ["link.csv", "kept.csv"] {
+        site.json(&format!("export t --output {name}"));
+        assert_eq!(fs::read_to_string(site.path("kept.csv")).unwrap(), whole);
+        assert_eq!(site.path("kept.csv").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    assert!(site.path("link.csv").is_symlink());
+    assert!(site.text("export t --output /dev/stdout").starts_with(&whole));
+}
+
+#[test]
+fn an_extension_that_names_no_format_is_refused() {
+    let site = Site::embedded();
+    site.json("generate ring --name t --ranks 4 --steps 3");
+    for name in ["t.html", "t.csv.gz"] {
+        assert!(site.error(&format!("export t --output {name}")).contains("--format"));
+        assert!(!site.path(name).exists());
+    }
+    site.json("export t --output t.html --format csv");
+    site.json("export t --output plain");
+    assert_eq!(fs::read(site.path("t.html")).unwrap(), fs::read(site.path("plain")).unwrap());
+}
+
+#[test]
+fn over_http_1_0_an_export_states_its_length() {
+    let site = Site::cluster(2);
+    site.json("generate ocean --name t --ranks 64 --steps 10");
+    let cluster = site.cluster.as_ref().unwrap();
+    let [url, token] =
+        [&cluster["servers"][0]["url"], &cluster["token"]].map(|it| it.as_str().unwrap());
+    for format in ["csv", "parquet", "perfetto", "goal"] {
+        let mut socket = std::net::TcpStream::connect(&url["http://".len()..]).unwrap();
+        let call = format!("GET /v1/runs/t/export?format={format} HTTP/1.0");
+        write!(socket, "{call}\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+        let mut reply = Vec::new();
+        socket.read_to_end(&mut reply).unwrap();
+        let (head, body) =
+            reply.split_at(reply.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4);
+
+        site.json(&format!("export t --output t.{format}"));
+        let whole = fs::read(site.path(&format!("t.{format}"))).unwrap();
+        let head = String::from_utf8_lossy(head);
+        assert!(head.contains(&format!("content-length: {}\r\n", whole.len())), "{head}");
+        assert!(body == whole, "{format} differs");
+    }
+}

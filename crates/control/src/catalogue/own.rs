@@ -1,0 +1,81 @@
+//! Lets a client take back what it made, as long as nobody else has used it.
+//!
+//! A client names itself by a key of its own choice. The check and the removal are one commit, so
+//! it does not matter how long the client was held up in between.
+
+use ripplecast_common::{ApiError, RunId, RunState, TraceId, TraceState};
+use ripplecast_trace::{ChunkHash, TraceHeader};
+use serde::{Deserialize, Serialize};
+
+use super::{Caller, Catalogue};
+
+/// Stands for the client that made a trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Maker([u8; 16]);
+
+impl Maker {
+    pub fn of(key: &str) -> Self {
+        Self(ChunkHash::of(key.as_bytes()).0)
+    }
+}
+
+/// A request to make a trace, or to join its upload.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    pub name: String,
+    pub header: TraceHeader,
+    pub maker: Option<Maker>,
+    /// Drops an earlier choice of steps, unless the trace is sealed.
+    pub forgets_steps: bool,
+}
+
+impl Catalogue {
+    pub(super) fn open_trace(
+        &mut self,
+        by: Caller,
+        Opening { name, header, maker, forgets_steps }: Opening,
+        unix_ms: u64,
+    ) -> Result<TraceId, ApiError> {
+        let is_alone = self.trace_named(&name).is_none_or(|trace| trace.maker == maker);
+        let id = self.create_trace(by, name, header, unix_ms)?;
+        let trace = self.trace_mut(id);
+        trace.maker = maker.filter(|_| is_alone);
+        if forgets_steps && trace.state == TraceState::Uploading {
+            trace.steps = None;
+        }
+        Ok(id)
+    }
+
+    /// Whether `maker` alone has used the trace, and nothing has come of it.
+    pub(super) fn check_discardable(
+        &self,
+        by: &Caller,
+        id: TraceId,
+        maker: Maker,
+    ) -> Result<(), ApiError> {
+        let trace = self.trace(id)?;
+        by.may_upload(trace)?;
+        let is_unfinished = match trace.state {
+            TraceState::Uploading => !trace.closed,
+            state => state == TraceState::Failed || trace.recorded_run.is_some(),
+        };
+        let has_runs = self.runs.values().any(|it| it.trace == id && it.state != RunState::Failed);
+        let has_copies = self.traces.values().any(|it| it.chunks_of == id && it.id != id);
+        if trace.maker == Some(maker) && is_unfinished && !has_runs && !has_copies {
+            return Ok(());
+        }
+        let name = &trace.name;
+        Err(ApiError::conflict(format!("the trace {name:?} is finished, or another client's too"))
+            .cure(format!("run `ripplecast delete {name}` if nobody needs it")))
+    }
+
+    /// Whether the run has been given to no submit but the one with this key.
+    pub(super) fn check_unshared(&self, id: RunId, key: &str) -> Result<(), ApiError> {
+        let is_shared = self.reusing_keys.iter().any(|it| it.1 == id);
+        if self.run(id)?.submission.key.as_deref() == Some(key) && !is_shared {
+            return Ok(());
+        }
+        Err(ApiError::conflict(format!("{id} was asked for by another command too"))
+            .cure(format!("run `ripplecast cancel {id}` if nobody needs it")))
+    }
+}
