@@ -10,7 +10,7 @@ preparation, exited with 0 and removed the model's ranks.
 read only up to the first header's count of ranks, and a rank whose file was taken was dropped.
 
 **Fix.** A job's first agent claims a folder and draws an identity, which goes in the header's `source`. Servers and
-`import` already compare headers, so no stored format changes, and no digest holds it. A later job claims `job-2` inside
+`import` already compare headers, so no stored layout changes, and no digest holds it. A later job claims `job-2` inside
 the spool. An agent looks at the claims before its rank enters `MPI_Init`, so it does not fill a gap in a job that has ended.
 `record` prints an `import` for each recording that it keeps, with a free name and with `--partial` where that is needed.
 

@@ -93,8 +93,10 @@ impl Calls {
         site: &Site,
         call: &Call,
     ) -> Result<(), WriteError> {
-        let (op, posted) = self.translate(timeline, site, call, call.start);
-        timeline.call(op, site, posted, call.end)
+        timeline.during_call(call.start, |timeline| {
+            let (op, posted) = self.translate(timeline, site, call, call.start);
+            timeline.call(op, site, posted, call.end)
+        })
     }
 
     /// Puts a call's messages after the rank's last event. It takes no time and waits for nothing.
@@ -104,10 +106,22 @@ impl Calls {
         timeline: &mut Timeline,
         site: &Site,
         call: &Call,
-        latest: Nanos,
+        latest: Option<Nanos>,
+    ) -> Result<(), WriteError> {
+        // A matched probe takes its message when it returns.
+        let own = if call.mode == mode::MESSAGE { call.end } else { call.start };
+        let posted = timeline.outside_polls(latest.unwrap_or(own).min(own).min(timeline.now()));
+        timeline.during_call(call.start, |timeline| self.post_only(timeline, site, call, posted))
+    }
+
+    fn post_only(
+        &mut self,
+        timeline: &mut Timeline,
+        site: &Site,
+        call: &Call,
+        posted: Nanos,
     ) -> Result<(), WriteError> {
         let first = timeline.parts_end();
-        let posted = timeline.outside_polls(latest.min(call.start).min(timeline.now()));
         let (_, posted) = self.translate(timeline, site, call, posted);
         let ending = |kind, number| Part { kind, ..Part::complete(number) };
         let mut ends = Vec::new();
@@ -276,6 +290,7 @@ impl Calls {
                     }
                     if call.verb == verb::RECV || wildcard && self.has_sendrecv_status {
                         purpose.learns = Some(comm.clone());
+                        purpose.asks = (call.verb == verb::RECV).then_some((id, raw.peer, raw.tag));
                     } else if wildcard {
                         timeline.writer.count(UNKNOWN_SENDERS, 1);
                     }

@@ -1,7 +1,7 @@
 //! Gives communicators numbers that all their members agree on, without any message.
 //!
-//! Members make the communicators that have one parent and one membership in the same order. So
-//! the parent, the membership and a count of those made before name each one.
+//! Members make the communicators that have one parent, one membership and one tag in the same
+//! order. So those three and a count of the ones made before name each.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -55,7 +55,7 @@ pub struct Communicators {
     rank: RankId,
     ranks: u32,
     live: FxHashMap<u64, Rc<Comm>>,
-    /// By parent and membership. A parent's counts go when it is freed.
+    /// By parent, and by membership with tag. A parent's counts go when it is freed.
     made: FxHashMap<Option<CommId>, FxHashMap<u64, u64>>,
 }
 
@@ -64,7 +64,7 @@ impl Communicators {
         let (rank, ranks) = (hello.rank, hello.ranks);
         let world = Members { peers: None, size: ranks, place: rank.0, inter: false, hash: 0 };
         let mut all = Self { rank, ranks, live: Default::default(), made: Default::default() };
-        all.create(hello.own, hello.own, &[rank.0.into()], &[]);
+        all.create(hello.own, hello.own, 0, &[rank.0.into()], &[]);
         all.live.insert(hello.world, Comm::new(CommId::WORLD, Rc::new(world)));
         all
     }
@@ -76,7 +76,7 @@ impl Communicators {
     }
 
     /// With no `local` group, the new one is a copy of its parent.
-    pub fn create(&mut self, handle: u64, parent: u64, local: &[u64], remote: &[u64]) {
+    pub fn create(&mut self, handle: u64, parent: u64, tag: u64, local: &[u64], remote: &[u64]) {
         let parent = self.live.get(&parent).cloned();
         let members = match local {
             [] => parent.as_ref().map(|parent| parent.members.clone()),
@@ -84,9 +84,10 @@ impl Communicators {
         };
         let Some(members) = members else { return self.free(handle) };
         let parent = parent.map(|parent| parent.id);
-        let made = self.made.entry(parent).or_default().entry(members.hash).or_default();
+        let kind = if tag == 0 { members.hash } else { hash(&[members.hash, tag]) };
+        let made = self.made.entry(parent).or_default().entry(kind).or_default();
         *made += 1;
-        let id = CommId(hash(&[parent.map_or(1, |id| id.0), members.hash, *made]));
+        let id = CommId(hash(&[parent.map_or(1, |id| id.0), kind, *made]));
         self.live.insert(handle, Comm::new(id, members));
     }
 
@@ -105,6 +106,12 @@ impl Communicators {
             // The two sides of an inter-communicator see its groups the other way round.
             hash: hash(local).wrapping_add(hash(remote)),
         })
+    }
+
+    pub fn rename(&mut self, old: u64, new: u64) {
+        self.free(new);
+        let comm = self.live.remove(&old);
+        self.live.extend(comm.map(|comm| (new, comm)));
     }
 
     pub fn free(&mut self, handle: u64) {

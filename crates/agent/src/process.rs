@@ -130,6 +130,7 @@ fn serve(source: &mut Source, arrival: &Arrival, on_saved: impl FnOnce()) -> Res
     }
     let upload = seat.is_first.then(|| Upload::start(&seat.file, hello.rank)).flatten();
     let mut rank = Rank::new(&hello, &host, &seat.file);
+    let sync_soon = seat.file.sync_behind()?;
     let mut cores = Cores::new();
     let [began, mut saved, mut uploaded] = [Instant::now(); 3];
     let mut next_thread_count = UPLOAD_EVERY / 2;
@@ -156,6 +157,7 @@ fn serve(source: &mut Source, arrival: &Arrival, on_saved: impl FnOnce()) -> Res
         if source.is_drained() && saved.elapsed() > save_every {
             clock.report(&mut rank.timeline.writer, false);
             rank.timeline.save(now() - UNSETTLED)?;
+            sync_soon();
             saved = Instant::now();
         }
         if began.elapsed() > next_thread_count {

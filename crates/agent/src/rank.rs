@@ -2,15 +2,13 @@
 //!
 //! The ring lies in the job's memory, where a stray write can reach it, so no word is trusted.
 
-use ripplecast_trace::{
-    ChunkSink, MAX_RANKS, Nanos, OffCpu, Op, RankId, SinkError, Step, WriteError,
-};
+use ripplecast_trace::{MAX_RANKS, Nanos, OffCpu, Op, RankId, SinkError, WriteError};
 
 use crate::calls::Calls;
 use crate::lost::Lost;
 use crate::sites::Sites;
 use crate::threads::{Role, Threads};
-use crate::timeline::Timeline;
+use crate::timeline::{Store, Timeline};
 use crate::watch::Watch;
 use crate::wire::{Usage, VERSION, mark, record, verb};
 
@@ -144,7 +142,7 @@ pub struct Rank<'a> {
 }
 
 impl<'a> Rank<'a> {
-    pub fn new(hello: &Hello, host: &str, sink: &'a dyn ChunkSink) -> Self {
+    pub fn new(hello: &Hello, host: &str, sink: &'a dyn Store) -> Self {
         let timeline = Timeline::new(hello.rank, host, hello.start, sink);
         Self {
             timeline,
@@ -231,18 +229,13 @@ impl<'a> Rank<'a> {
         for (site, call, parts) in self.deferred.drain(..) {
             let site = self.sites.get(site).ok_or(Error::Damaged)?;
             let call = Call { parts: &parts, ..call };
-            self.calls.add_in_background(
-                &mut self.timeline,
-                site,
-                &call,
-                since.unwrap_or(call.start),
-            )?;
+            self.calls.add_in_background(&mut self.timeline, site, &call, since)?;
         }
         Ok(())
     }
 
     pub fn take(&mut self, record: &Record) -> Result<(), Error> {
-        if !matches!(record.kind, record::CALL | record::SITE | record::USAGE) {
+        if !matches!(record.kind, record::CALL | record::SITE | record::USAGE | record::BEGUN) {
             self.end_polling()?;
         }
         let Self { timeline, calls, sites, threads, watch, ended, .. } = self;
@@ -257,9 +250,9 @@ impl<'a> Rank<'a> {
                 let (call, file) = names.split_once('\n').ok_or(Error::Damaged)?;
                 sites.add(call, file, offset, &mut timeline.writer);
             }
-            (record::COMM, &[handle, parent, ref ranks @ ..]) => {
+            (record::COMM, &[handle, parent, tag, ref ranks @ ..]) => {
                 let groups = ranks.split_at_checked(record.aux as usize).ok_or(Error::Damaged)?;
-                calls.communicators.create(handle, parent, groups.0, groups.1);
+                calls.communicators.create(handle, parent, tag, groups.0, groups.1);
             }
             (record::USAGE, &[at, ref usage @ ..]) => {
                 let usage = Usage::from(<[u64; 9]>::try_from(usage).or(Err(Error::Damaged))?);
@@ -274,6 +267,8 @@ impl<'a> Rank<'a> {
                 watch.spells.retain(|spell| record.aux != threads.leader || spell.last > time(at));
             }
             (record::COMM_FREE, &[handle]) => calls.communicators.free(handle),
+            (record::COMM_RENAME, &[old, new]) => calls.communicators.rename(old, new),
+            (record::BEGUN, &[start]) => timeline.begin_call(time(start)),
             (record::MARK, &[at, number, ref name @ ..]) => {
                 timeline.compute_until(time(at))?;
                 if matches!(record.aux, mark::NEXT_STEP | mark::STEP) {
@@ -281,7 +276,7 @@ impl<'a> Rank<'a> {
                 }
                 match record.aux {
                     mark::NEXT_STEP => timeline.begin_step(None),
-                    mark::STEP => timeline.begin_step(Some(Step(number as u32))),
+                    mark::STEP => timeline.begin_step(Some(number as i32)),
                     mark::STEPS_END => timeline.end_steps(),
                     mark::ENTER => timeline.enter(&text(name)),
                     _ => timeline.leave(),
@@ -317,7 +312,7 @@ mod tests {
         #[test]
         fn any_records_give_an_error_or_chunks_that_decode(
             input in prop::collection::vec(
-                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..9], 0u32..2, prop::collection::vec(word(), 0..14)),
+                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..12], 0u32..2, prop::collection::vec(word(), 0..14)),
                 0..60,
             ),
         ) {

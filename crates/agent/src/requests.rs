@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use ripplecast_trace::{Nanos, Part, PartKind, RankId, RequestNumbers, Unmodelled};
+use ripplecast_trace::{CommId, Nanos, Part, PartKind, RankId, RequestNumbers, Unmodelled};
 use rustc_hash::FxHashMap;
 
 use crate::communicators::Comm;
@@ -17,12 +17,27 @@ use crate::wire::part;
 
 pub const UNKNOWN_SENDERS: &str = "not modelled: wildcard receives whose sender MPI did not report";
 
+/// A receive's communicator, source and tag, as the program gave them.
+type Pattern = (CommId, i32, i32);
+
 /// What a request's end needs to know besides its parts.
 #[derive(Clone, Default)]
 pub struct Purpose {
     /// For a receive whose status will say what it matched: its communicator.
     pub learns: Option<Rc<Comm>>,
     pub unmodelled: Option<Unmodelled>,
+    /// If the request is one receive and nothing else.
+    pub asks: Option<Pattern>,
+}
+
+/// The place of an open receive in the order of matching, and the request that has it for now.
+#[derive(Clone, Copy)]
+struct Place {
+    number: u64,
+    posted: Nanos,
+    handle: u64,
+    /// When that request's call began and returned.
+    call: [Nanos; 2],
 }
 
 /// One part of an open request.
@@ -49,6 +64,8 @@ pub struct Requests {
     /// Whether the timeline will move its parts, so that their places change.
     pub moves: bool,
     open: FxHashMap<u64, VecDeque<Open>>,
+    /// In order of time. They are kept only if threads may call MPI at once.
+    places: FxHashMap<Pattern, VecDeque<Place>>,
     pub numbers: RequestNumbers,
 }
 
@@ -91,8 +108,42 @@ impl Requests {
             queue.push_back(open(None, None, false));
         }
         if let Some(last) = queue.back_mut() {
+            if let Some((asks, number)) = purpose.asks.zip(last.number)
+                && timeline.is_concurrent()
+            {
+                let (places, posted) = (self.places.entry(asks).or_default(), self.start);
+                let at = places.partition_point(|place| place.posted <= posted);
+                places.insert(at, Place { number, posted, handle, call: [posted, made] });
+            }
             (last.more, last.purpose) = (false, purpose);
         }
+    }
+
+    /// Gives up the place of a receive that has ended, and returns its time.
+    ///
+    /// Nothing shows which of two calls that overlapped posted its receive first. The first to be
+    /// `matched` takes the earlier place, so that it cannot wait for a reply to itself.
+    fn leave_place(&mut self, open: &mut Open, matched: bool) -> Option<Nanos> {
+        let asks = open.purpose.asks?;
+        let places = self.places.get_mut(&asks)?;
+        let mut at = places.iter().position(|place| Some(place.number) == open.number)?;
+        let own = places[at];
+        let raced =
+            |place: &Place| matched && place.call[1] > own.call[0] && place.call != own.call;
+        if let Some(first) = places.range(..at).position(raced)
+            && let Place { number, handle, call, .. } = places[first]
+            && let Some(queue) = self.open.get_mut(&handle)
+            && let Some(other) = queue.iter_mut().find(|other| other.number == Some(number))
+        {
+            std::mem::swap(&mut open.number, &mut other.number);
+            std::mem::swap(&mut open.posted, &mut other.posted);
+            (places[at], at) = (Place { handle, call, ..own }, first);
+        }
+        let left = places.remove(at)?;
+        if places.is_empty() {
+            self.places.remove(&asks);
+        }
+        Some(left.posted)
     }
 
     /// Completes or frees the oldest request with this handle. An inactive one has none.
@@ -111,7 +162,9 @@ impl Requests {
             }
         }
         loop {
-            let open = queue.pop_front()?;
+            let mut open = self.open.get_mut(&raw.handle)?.pop_front()?;
+            let is_concurrent = timeline.is_concurrent();
+            let place = is_concurrent.then(|| self.leave_place(&mut open, raw.kind == part::DONE));
             let Some(number) = open.number else { return open.purpose.unmodelled };
             self.numbers.free(number);
             let end = Part::complete(number);
@@ -131,6 +184,9 @@ impl Requests {
             } else {
                 let learns = open.purpose.learns;
                 let matched = learns.and_then(|comm| Some((comm.world_rank(raw.peer)?, comm.id)));
+                if let Some(((peer, comm), posted)) = matched.zip(place.flatten()) {
+                    timeline.note_received((comm, peer, tag), posted);
+                }
                 match (matched, matched.and_then(|_| timeline.held_post(open.posted, number))) {
                     (Some((peer, _)), Some(part)) => {
                         (part.peer, part.tag, part.bytes) = (peer, tag, bytes);

@@ -6,7 +6,7 @@ use std::fs::File;
 use std::path::Path;
 
 use object::read::elf::ElfFile64;
-use object::{Endianness, Object, ObjectSymbol, ReadCache};
+use object::{Endianness, Object, ObjectSymbol, ReadCache, SymbolKind};
 use ripplecast_trace::{Function, MpiCall, RankWriter, RegionKey, Unmodelled};
 use rustc_hash::FxHashMap;
 
@@ -54,7 +54,9 @@ impl Sites {
 
 fn function(file: &ReadCache<File>, address: u64) -> Option<String> {
     let elf = ElfFile64::<Endianness, _>::parse(file).ok()?;
-    let mut symbols = elf.symbols().chain(elf.dynamic_symbols());
+    // The value of a thread-local variable is an offset, which looks like a low address.
+    let symbols = elf.symbols().chain(elf.dynamic_symbols());
+    let mut symbols = symbols.filter(|symbol| symbol.kind() == SymbolKind::Text);
     let symbol = symbols.find(|symbol| address.wrapping_sub(symbol.address()) < symbol.size())?;
     Some(plain(symbol.name().ok()?))
 }

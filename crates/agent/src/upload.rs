@@ -141,7 +141,7 @@ impl Follower {
                     // A trace whose ranks are all declared is published.
                     Frame::Declaration(_) if is_mixed(&self.folder)? => {}
                     Frame::Declaration(declaration) => uploader.declare(declaration)?,
-                    Frame::Header(_) | Frame::Uploaded => {}
+                    Frame::Header(_) | Frame::Uploaded | Frame::Fallback(_) => {}
                 }
             }
             uploader.flush()?;

@@ -4,10 +4,13 @@
 //! allreduce, since its members have to agree on it and so wait for each other. A window or a
 //! file counts as a copy of the communicator that it was opened on.
 
+use std::ffi::CStr;
+use std::hash::{DefaultHasher, Hasher};
+
 use crate::entry::Call;
 use crate::mpi::{Handle, Mpi, Query, out};
-use crate::session;
 use crate::wire::{ANY, mode, part, record, verb};
+use crate::{session, sys};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Origin {
@@ -17,6 +20,10 @@ pub enum Origin {
     Parent,
     /// Only the new one's members make the call.
     Members,
+    /// The same, with a parent and a tag that tell it from calls of other threads.
+    Group,
+    /// The same, with a text at this position that does.
+    Named(usize),
 }
 
 /// The world ranks of the group that `query` gives for `comm`; negative for another job's.
@@ -35,25 +42,38 @@ unsafe fn world_ranks(mpi: &Mpi, query: Query, comm: Handle) -> Vec<u64> {
     }
 }
 
+unsafe fn tag(call: &Call, origin: Origin) -> u64 {
+    match origin {
+        Origin::Group => 1 << 32 | u64::from(call.int(2) as u32),
+        Origin::Named(text) if call.arguments[text] != 0 => {
+            let mut hasher = DefaultHasher::new();
+            hasher.write(unsafe { CStr::from_ptr(call.arguments[text] as _) }.to_bytes());
+            hasher.finish()
+        }
+        _ => 0,
+    }
+}
+
 /// `position` is that of the new communicator.
 pub unsafe fn create(call: &mut Call, origin: Origin, position: usize) {
     let mpi = call.mpi;
-    let parent = if origin == Origin::Members { mpi.no_comm } else { call.handle(0) };
+    let has_parent = matches!(origin, Origin::Copy | Origin::Parent | Origin::Group);
+    let parent = if has_parent { call.handle(0) } else { mpi.no_comm };
     unsafe {
         if call.run() {
             let new = call.handle_at(position, 0);
             if new != mpi.no_comm {
-                let (mut words, mut local) = (vec![new, parent], 0);
+                let (mut words, mut local) = (vec![new, parent, tag(call, origin)], 0);
                 if origin != Origin::Copy {
                     words.extend(world_ranks(mpi, mpi.comm_group, new));
-                    local = words.len() as u32 - 2;
+                    local = words.len() as u32 - 3;
                     if mpi.comm_is_inter.number(new) != 0 {
                         words.extend(world_ranks(mpi, mpi.comm_remote_group, new));
                     }
                 }
                 session::write(record::COMM, local, &words);
             }
-            let among = if origin == Origin::Members { new } else { parent };
+            let among = if matches!(origin, Origin::Copy | Origin::Parent) { parent } else { new };
             if among != mpi.no_comm {
                 call.part(part::SYNC, among, ANY, 0, 0);
             }
@@ -99,7 +119,7 @@ pub unsafe fn open(call: &mut Call, object: Object, comm: usize, new: usize) {
     unsafe {
         if call.run() {
             let new = object.behind(call, new);
-            session::write(record::COMM, 0, &[new, call.handle(comm)]);
+            session::write(record::COMM, 0, &[new, call.handle(comm), 0]);
             call.part(part::SYNC, new, ANY, 0, 0);
         }
     }
@@ -132,12 +152,15 @@ pub unsafe fn split(call: &mut Call, begins: bool) {
     }
 }
 
-/// The agent forgets the handle when it is given out again.
+/// Another thread may be given the handle before this call is recorded, so the object goes by this
+/// thread's own number meanwhile.
 pub unsafe fn close(call: &mut Call, object: Object) {
     unsafe {
-        let handle = object.behind(call, 0);
-        if call.run() {
-            call.part(part::SYNC, handle, ANY, 0, 0);
+        let (handle, closing) = (object.behind(call, 0), sys::thread_pointer() as Handle);
+        session::write(record::COMM_RENAME, 0, &[handle, closing]);
+        match call.run() {
+            true => call.part(part::SYNC, closing, ANY, 0, 0),
+            false => session::write(record::COMM_RENAME, 0, &[closing, handle]),
         }
     }
     call.emit(verb::COLLECTIVE, mode::BLOCKING, 0);

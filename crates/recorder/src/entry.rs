@@ -143,17 +143,16 @@ impl Scratch {
     #[inline(always)]
     fn start_ns(&mut self) -> u64 {
         let now_ns = self.clock.now_ns();
-        if now_ns < self.meter.due_ns { now_ns } else { self.read_meter(now_ns) }
+        if now_ns < self.meter.due_ns { now_ns } else { self.read_meter(now_ns)[1] }
     }
 
-    /// Returns the time after the reading.
+    /// Returns when the reading began and ended.
     #[cold]
-    fn read_meter(&mut self, now_ns: u64) -> u64 {
+    fn read_meter(&mut self, now_ns: u64) -> [u64; 2] {
         if self.thread == 0 {
             self.thread = sys::thread_id();
         }
-        self.meter.read(self.thread, now_ns);
-        self.clock.now_ns()
+        self.meter.read(self.thread, &mut self.clock, now_ns)
     }
 }
 
@@ -219,7 +218,7 @@ unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, arguments: Arguments
         let scratch = &mut *thread.scratch.get();
         scratch.record.clear();
         scratch.record.extend([0; 5]);
-        let mut call = Call { entry, mpi, caller, arguments, scratch, code: 0 };
+        let mut call = Call { entry, mpi, caller, arguments, scratch, code: 0, failed: false };
         call.record();
         call.code
     }
@@ -234,6 +233,7 @@ pub struct Call<'a> {
     pub arguments: Arguments,
     pub scratch: &'a mut Scratch,
     code: c_int,
+    failed: bool,
 }
 
 impl Call<'_> {
@@ -289,13 +289,25 @@ impl Call<'_> {
             start_ns = self.hand_over(Side::Before, start_ns);
         }
         self.scratch.record[2] = start_ns;
-        self.code = unsafe { self.entry.call(&self.arguments) };
-        let end_ns = self.scratch.clock.now_ns();
-        self.scratch.record[3] = end_ns;
-        if end_ns >= self.scratch.meter.due_ns {
-            self.scratch.read_meter(end_ns);
+        if self.mpi.is_concurrent && self.entry.family.posts() {
+            session::begun(start_ns);
         }
-        self.code == 0
+        self.code = unsafe { self.entry.call(&self.arguments) };
+        let mut end_ns = self.scratch.clock.now_ns();
+        if end_ns >= self.scratch.meter.due_ns {
+            end_ns = self.scratch.read_meter(end_ns)[0];
+        }
+        self.scratch.record[3] = end_ns;
+        self.failed = self.code != 0 && !self.mpi.is_truncation(self.code);
+        !self.failed
+    }
+
+    /// Records a call that waits for nothing as an instant, and then makes it.
+    pub unsafe fn emit_then_run(&mut self, verb: u8) {
+        let now_ns = self.scratch.start_ns();
+        self.scratch.record[2..4].fill(now_ns);
+        self.emit(verb, mode::BLOCKING, 0);
+        self.code = unsafe { self.entry.call(&self.arguments) };
     }
 
     /// Lets the agent work on this core, if it needs to and the moment suits. Returns the time after.
@@ -308,8 +320,9 @@ impl Call<'_> {
         };
         wait();
         // This sleep is the tracer's, and not one of the program's.
-        meter.change(clock.now_ns());
-        let (how, end_ns) = (u64::from(*thread) << 32 | u64::from(verb::FLUSH), clock.now_ns());
+        let woken_ns = clock.now_ns();
+        let (_, [_, end_ns]) = meter.change(clock, woken_ns);
+        let how = u64::from(*thread) << 32 | u64::from(verb::FLUSH);
         let mut words = [session::header(record::CALL, 4, 0), how, now_ns, end_ns, 0];
         session::call(self.entry, self.caller, &mut words, false);
         end_ns
@@ -373,7 +386,7 @@ impl Call<'_> {
     pub unsafe fn emit_with_request(&mut self, verb: u8, position: usize) {
         let mode = self.entry.mode;
         let info = mode == mode::PERSISTENT && !matches!(verb, verb::SEND | verb::RECV);
-        let request = match mode == mode::BLOCKING || self.code != 0 {
+        let request = match mode == mode::BLOCKING || self.failed {
             true => 0,
             false => unsafe { self.handle_at(position + usize::from(info), 0) },
         };
@@ -382,7 +395,7 @@ impl Call<'_> {
 
     #[inline(always)]
     pub fn emit(&mut self, verb: u8, mode: u8, handle: Handle) {
-        let (verb, mode) = if self.code == 0 { (verb, mode) } else { (verb::FAILED, 0) };
+        let (verb, mode) = if self.failed { (verb::FAILED, 0) } else { (verb, mode) };
         let words = &mut self.scratch.record;
         words[0] = session::header(record::CALL, words.len() - 1, 0);
         words[1] = u64::from(self.scratch.thread) << 32 | u64::from(mode) << 8 | u64::from(verb);

@@ -97,6 +97,9 @@ pub struct Mpi {
     pub status_ignore: usize,
     pub cartesian: i32,
     pub graph: i32,
+    /// Whether several threads may be in MPI at once.
+    pub is_concurrent: bool,
+    error_class: Option<Query>,
     type_size: Query,
     elements: Query,
     cancelled: Query,
@@ -134,6 +137,10 @@ impl Mpi {
             Abi::Standard => standard,
         };
         let pick = |values: [i32; 3]| values[abi as usize];
+        let mut level = 0i32;
+        // SAFETY: it writes one number.
+        Query::named(c"PMPI_Query_thread")
+            .inspect(|query| unsafe { query.call([out(&mut level)]) });
         Some(Self {
             abi,
             name,
@@ -147,6 +154,8 @@ impl Mpi {
             status_ignore: pick([0, 1, 0]) as usize,
             cartesian: pick([1, 2, 211]),
             graph: pick([2, 1, 212]),
+            is_concurrent: level == pick([3, 3, 4096]),
+            error_class: Query::named(c"PMPI_Error_class"),
             type_size: Query::named(c"PMPI_Type_size_x")?,
             elements: Query::named(c"PMPI_Get_elements_x")?,
             cancelled: Query::named(c"PMPI_Test_cancelled")?,
@@ -210,6 +219,14 @@ impl Mpi {
                 Status { source, tag, bytes: bytes.max(0) as u64, cancelled: cancelled != 0 }
             },
         }
+    }
+
+    /// Whether an error only says that a message was longer than its buffer. It has been received.
+    #[cold]
+    pub fn is_truncation(&self, code: c_int) -> bool {
+        // SAFETY: it takes any number, and writes one.
+        let class = self.error_class.map(|query| unsafe { query.number(code as u32 as u64) });
+        class == Some(if self.abi == Abi::Mpich { 14 } else { 15 })
     }
 
     /// How a request has ended, if it has. It stays allocated.

@@ -169,11 +169,16 @@ pub unsafe fn complete(call: &mut Call, which: Which, test: bool) {
 pub unsafe fn request(call: &mut Call, kind: u8, many: bool) {
     unsafe {
         let array = save_requests(call, many);
+        // Before the call, after which another thread may be given the same handle.
+        if kind == part::FREE {
+            call.part(kind, call.scratch.requests[0], ANY, ANY, 0);
+            return call.emit_then_run(verb::LOCAL);
+        }
         if call.run() {
             for index in 0..call.scratch.requests.len() {
                 let mut request = call.scratch.requests[index];
                 // Open MPI makes a new request if the old one's message has not left yet.
-                if kind == part::START && call.handle_at(array, index) != request {
+                if call.handle_at(array, index) != request {
                     let old = std::mem::replace(&mut request, call.handle_at(array, index));
                     call.part(part::REPLACED, request, ANY, ANY, old);
                 }
@@ -181,7 +186,7 @@ pub unsafe fn request(call: &mut Call, kind: u8, many: bool) {
             }
         }
     }
-    call.emit(if kind == part::START { verb::START } else { verb::LOCAL }, mode::BLOCKING, 0);
+    call.emit(verb::START, mode::BLOCKING, 0);
 }
 
 /// A program may free the request and never learn whether the cancel came in time, so this asks.

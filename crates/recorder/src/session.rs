@@ -174,6 +174,10 @@ pub fn offer_core(thread: u32, now_ns: u64) -> Option<impl FnOnce() + use<>> {
     })
 }
 
+pub fn begun(start_ns: u64) {
+    with(|session| session.write(&[header(record::BEGUN, 1, 0), start_ns]));
+}
+
 pub fn write(kind: u8, aux: u32, numbers: &[u64]) {
     with(|session| session.write(&compose(kind, aux, numbers, &[])));
 }

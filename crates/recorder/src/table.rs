@@ -62,6 +62,19 @@ pub enum Family {
     Unmodelled(usize),
 }
 
+impl Family {
+    /// Whether such a call may take a place in the order of messages or of collectives.
+    pub fn posts(self) -> bool {
+        use Family::*;
+        match self {
+            Send(_) | Recv | Sendrecv { .. } | Collective(_) | Neighbours(_) => true,
+            NewComm(..) | Open { .. } | Sync { .. } | Close(_) | Begin => true,
+            Request { kind, .. } => kind == part::START,
+            _ => false,
+        }
+    }
+}
+
 const fn layout(kind: u8, comm: usize, block: Block) -> Layout {
     Layout { kind, comm, block, in_place: None, sent: None }
 }
@@ -206,7 +219,7 @@ pub static MPI_3: &[&[&Entry]] = functions! {
     Dist_graph_create dist_graph_create BLOCKING => NewComm(Origin::Parent, 8);
     Dist_graph_create_adjacent dist_graph_create_adjacent BLOCKING => NewComm(Origin::Parent, 9);
     Intercomm_merge intercomm_merge BLOCKING => NewComm(Origin::Parent, 2);
-    Comm_create_group comm_create_group BLOCKING => NewComm(Origin::Members, 3);
+    Comm_create_group comm_create_group BLOCKING => NewComm(Origin::Group, 3);
     Intercomm_create intercomm_create BLOCKING => NewComm(Origin::Members, 5);
     Comm_set_info comm_set_info BLOCKING => sync(Comm, 0);
     Comm_free comm_free BLOCKING => FreeComm { waits: false };
@@ -330,8 +343,8 @@ pub static MPI_4: &[&[&Entry]] = functions! {
     Neighbor_alltoallv_init neighbor_alltoallv_init PERSISTENT large => Neighbours(&N_ALLTOALLV);
     Neighbor_alltoallw_init neighbor_alltoallw_init PERSISTENT large => Neighbours(&N_ALLTOALLW);
     Comm_idup_with_info comm_idup_with_info IMMEDIATE => NewComm(Origin::Copy, 2);
-    Comm_create_from_group comm_create_from_group BLOCKING => NewComm(Origin::Members, 4);
-    Intercomm_create_from_groups intercomm_create_from_groups BLOCKING => NewComm(Origin::Members, 7);
+    Comm_create_from_group comm_create_from_group BLOCKING => NewComm(Origin::Named(1), 4);
+    Intercomm_create_from_groups intercomm_create_from_groups BLOCKING => NewComm(Origin::Named(4), 7);
 
     Request_get_status_all request_get_status_all BLOCKING => Complete(Which::All, true);
     Request_get_status_any request_get_status_any BLOCKING => Complete(Which::Any, true);

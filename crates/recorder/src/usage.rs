@@ -7,6 +7,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use crate::clock::Clock;
 use crate::wire::{LEAST_LOST_NS, READ_EVERY_NS, Usage, record};
 use crate::{session, sys};
 
@@ -22,22 +23,42 @@ impl Meter {
         Self { due_ns: 0, last: None, schedstat: None }
     }
 
-    /// Tells the agent what has changed, unless the thread has simply been running.
+    /// Tells the agent what has changed, unless the thread has simply been running. Returns when
+    /// the reading began and ended.
     #[cold]
-    pub fn read(&mut self, thread: u32, now_ns: u64) {
-        if let Some(change) = self.change(now_ns)
+    pub fn read(&mut self, thread: u32, clock: &mut Clock, now_ns: u64) -> [u64; 2] {
+        let (change, times) = self.change(clock, now_ns);
+        if let Some(change) = change
             && change.off_cpu_ns() + change.faulting_ns() >= LEAST_LOST_NS
         {
-            session::write(record::USAGE, thread, &[&[now_ns][..], &change.words()].concat());
+            session::write(record::USAGE, thread, &[&times[..1], &change.words()].concat());
         }
+        times
     }
 
-    /// Takes a reading, and returns what has changed since the last.
-    pub fn change(&mut self, now_ns: u64) -> Option<Usage> {
-        const RUSAGE_THREAD: i32 = 1;
+    /// Takes a reading. Returns what has changed since the last, and when it began and ended. One
+    /// that was interrupted is taken again, since its counts and its time are not of one moment.
+    pub fn change(&mut self, clock: &mut Clock, now_ns: u64) -> (Option<Usage>, [u64; 2]) {
+        const TRIES: usize = 4;
         if self.last.is_none() {
             self.schedstat = open_schedstat();
         }
+        let (mut now, mut after_ns) = (self.totals(now_ns), clock.now_ns());
+        for _ in 1..TRIES {
+            if after_ns - now.wall_ns >= LEAST_LOST_NS / 2 {
+                (now, after_ns) = (self.totals(after_ns), clock.now_ns());
+            }
+        }
+        self.due_ns = now.wall_ns + READ_EVERY_NS;
+        let since = |last: Usage| {
+            let (now, last) = (now.words(), last.words());
+            Usage::from(std::array::from_fn(|at| now[at].saturating_sub(last[at])))
+        };
+        (self.last.replace(now).map(since), [now.wall_ns, after_ns])
+    }
+
+    fn totals(&self, now_ns: u64) -> Usage {
+        const RUSAGE_THREAD: i32 = 1;
         let (cpu_ns, mut counts) = (sys::thread_cpu_ns(), [0; 18]);
         // SAFETY: the array has the layout of an rusage.
         unsafe { sys::getrusage(RUSAGE_THREAD, &mut counts) };
@@ -50,7 +71,7 @@ impl Meter {
             }
             _ => self.schedstat.as_ref().and_then(queued_ns).unwrap_or(0),
         };
-        let now = Usage {
+        Usage {
             wall_ns: now_ns,
             cpu_ns,
             kernel_ns: seconds * 1_000_000_000 + micros * 1_000,
@@ -60,10 +81,7 @@ impl Meter {
             minor_faults,
             major_faults,
             blocks: read + written,
-        };
-        self.due_ns = now_ns + READ_EVERY_NS;
-        let (now, last) = (now.words(), self.last.replace(now)?.words());
-        Some(Usage::from(std::array::from_fn(|at| now[at].saturating_sub(last[at]))))
+        }
     }
 }
 

@@ -57,8 +57,8 @@ pub mod record {
     /// `aux` is the site. Verb and mode under the thread, start, end, a request or message handle,
     /// then parts.
     pub const CALL: u8 = 3;
-    /// `aux` is the local group's size, or 0 for a copy of the parent. Handle, parent, then the
-    /// world ranks of the local group and of any remote one.
+    /// `aux` is the local group's size, or 0 for a copy of the parent. Handle, parent, the tag of
+    /// the call or 0, then the world ranks of the local group and of any remote one.
     pub const COMM: u8 = 4;
     /// A handle.
     pub const COMM_FREE: u8 = 5;
@@ -69,6 +69,10 @@ pub mod record {
     /// `aux` is the thread. The time, and a [`super::Usage`] that ends then. It comes before the
     /// record of the call or mark at which it was read.
     pub const USAGE: u8 = 8;
+    /// The start of a call that may post something, if other threads may call MPI while it lasts.
+    pub const BEGUN: u8 = 9;
+    /// The handle of a communicator, window or file, and the one that it has from now on.
+    pub const COMM_RENAME: u8 = 10;
 }
 
 /// The least time between two readings of a thread's usage.

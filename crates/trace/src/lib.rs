@@ -31,4 +31,4 @@ pub use mpi::{MpiCall, Quirk};
 pub use requests::RequestNumbers;
 pub use share::{BadPart, TracePart};
 pub use sink::{ChunkSink, MemoryTrace, SinkError, TraceHeader};
-pub use writer::{RankWriter, WriteError};
+pub use writer::{RankWriter, Reserved, WriteError};

@@ -2,12 +2,14 @@
 //!
 //! Where a chunk ends depends on the events alone, unless the caller ends it with `flush`.
 
+use std::collections::VecDeque;
+
 use rustc_hash::FxHashSet;
 
 use crate::open::OpenChunk;
 use crate::{
     Chunk, ChunkHash, ChunkSink, ClockSample, Event, MAX_TIME, Nanos, Notes, OffCpu, Op, Part,
-    PartKind, RankDeclaration, RankHasher, RankId, RegionKey, SinkError,
+    PartKind, RankDeclaration, RankHasher, RankId, RegionKey, SinkError, Step,
 };
 
 const CHUNK_EVENTS: usize = 8192;
@@ -38,6 +40,40 @@ pub struct RankWriter {
     closed_events: u64,
     chunks: u32,
     hasher: RankHasher,
+    /// The hashes of the last chunks, from the first that is reserved and not yet filled.
+    unhashed: VecDeque<Option<ChunkHash>>,
+}
+
+/// A chunk of one instant's posts, which are not known yet.
+#[derive(Debug)]
+pub struct Reserved {
+    rank: RankId,
+    number: u32,
+    event: u64,
+    step: Step,
+    at: Nanos,
+}
+
+impl Reserved {
+    /// The chunk, if those posts are `parts`.
+    pub fn chunk(&self, parts: &[Part]) -> Result<Chunk, SinkError> {
+        let Self { rank, number, event, step, at } = *self;
+        let (mut open, region) = (OpenChunk::default(), RegionKey::NONE);
+        open.push(&Event { op: Op::Start, region, parts, step, start: at, end: at });
+        encode(open, &Notes::default(), rank, number, event)
+    }
+}
+
+fn encode(
+    open: OpenChunk,
+    notes: &Notes,
+    rank: RankId,
+    number: u32,
+    first_event: u64,
+) -> Result<Chunk, SinkError> {
+    let bytes = open.encode(notes, first_event);
+    let bytes = bytes.map_err(|error| SinkError(format!("on rank {rank}, {error}")))?;
+    Ok(Chunk { rank, number, bytes })
 }
 
 impl RankWriter {
@@ -52,6 +88,7 @@ impl RankWriter {
             closed_events: 0,
             chunks: 0,
             hasher: RankHasher::default(),
+            unhashed: VecDeque::new(),
         }
     }
 
@@ -130,10 +167,43 @@ impl RankWriter {
         self.closed_events += open.events() as u64;
         self.chunks += 1;
         self.note_bytes = 0;
-        let bytes = open.encode(&notes, first_event);
-        let bytes = bytes.map_err(|error| SinkError(format!("on rank {rank}, {error}")))?;
-        self.hasher.push(ChunkHash::of(&bytes));
-        sink.chunk(Chunk { rank, number, bytes })
+        self.unhashed.push_back(None);
+        self.close(encode(open, &notes, rank, number, first_event)?, sink)
+    }
+
+    /// Keeps the place of one event at `at`. It has to be filled before the rank ends.
+    pub fn reserve(
+        &mut self,
+        step: Step,
+        at: Nanos,
+        sink: &dyn ChunkSink,
+    ) -> Result<Reserved, WriteError> {
+        if at < self.last_end || MAX_TIME < at {
+            return Err(self.refusal(at, at));
+        }
+        self.flush(sink)?;
+        let (rank, number, event) = (self.rank, self.chunks, self.closed_events);
+        (self.chunks, self.closed_events, self.last_end) = (number + 1, event + 1, at);
+        self.unhashed.push_back(None);
+        Ok(Reserved { rank, number, event, step, at })
+    }
+
+    pub fn fill(
+        &mut self,
+        place: Reserved,
+        parts: &[Part],
+        sink: &dyn ChunkSink,
+    ) -> Result<(), SinkError> {
+        self.close(place.chunk(parts)?, sink)
+    }
+
+    fn close(&mut self, chunk: Chunk, sink: &dyn ChunkSink) -> Result<(), SinkError> {
+        let place = self.unhashed.len() - (self.chunks - chunk.number) as usize;
+        self.unhashed[place] = Some(ChunkHash::of(&chunk.bytes));
+        while let Some(hash) = self.unhashed.pop_front_if(|hash| hash.is_some()).flatten() {
+            self.hasher.push(hash);
+        }
+        sink.chunk(chunk)
     }
 
     /// Ends the rank and declares it.

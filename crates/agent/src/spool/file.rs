@@ -7,13 +7,19 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::sync_channel;
 
 use ripplecast_trace::{
     Chunk, ChunkSink, MAX_CHUNK_BYTES, RankDeclaration, RankId, SinkError, TraceHeader,
 };
 use serde::{Deserialize, Serialize};
 
-const MAGIC: &[u8] = b"ripplecast spool 1\n";
+use crate::process::warn;
+use crate::timeline::Store;
+
+const MAGIC: &[u8] = b"ripplecast spool 2\n";
+/// Of releases before 0.4. It has the same frames, but for the last kind.
+const FIRST_MAGIC: &[u8] = b"ripplecast spool 1\n";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Frame {
@@ -23,6 +29,8 @@ pub(crate) enum Frame {
     /// Releases before 0.4 left this in place of the chunks and the declaration, once a cluster had
     /// acknowledged them.
     Uploaded,
+    /// Stands in for a chunk that is reserved, if the file ends without that one.
+    Fallback(Chunk),
 }
 
 impl Frame {
@@ -39,6 +47,11 @@ pub(crate) fn path_of(spool: &Path, rank: RankId) -> PathBuf {
 
 pub(crate) fn rank_of(file_name: &str) -> Option<RankId> {
     file_name.strip_prefix("rank-")?.strip_suffix(".spool")?.parse().ok().map(RankId)
+}
+
+/// Not every file system can, and those that cannot keep a new name safe themselves.
+fn sync_folder(file: &Path) {
+    let _ = file.parent().map(|folder| File::open(folder)?.sync_all());
 }
 
 /// The writing end.
@@ -65,7 +78,29 @@ impl RankFile {
     }
 
     pub(crate) fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file.sync_data()?;
+        sync_folder(&self.path);
+        Ok(())
+    }
+
+    /// Returns a way to have the file synced soon, on a thread that can wait for the disk.
+    pub(crate) fn sync_behind(&self) -> io::Result<impl Fn() + use<>> {
+        let (file, path, (wake, woken)) =
+            (self.file.try_clone()?, self.path.clone(), sync_channel(1));
+        std::thread::Builder::new().spawn(move || {
+            let synced =
+                woken.iter().try_for_each(|()| file.sync_data().map(|()| sync_folder(&path)));
+            if let Err(error) = synced {
+                warn(&format!("{} may not survive its host: {error}", path.display()));
+            }
+        })?;
+        Ok(move || _ = wake.try_send(()))
+    }
+}
+
+impl Store for RankFile {
+    fn fallback(&self, chunk: Chunk) -> Result<(), SinkError> {
+        self.append(&Frame::Fallback(chunk))
     }
 }
 
@@ -103,13 +138,14 @@ impl Frames {
         }
     }
 
-    /// Whether the file's last bytes are a frame after which a rank has no other.
-    pub fn ends_its_rank(mut self) -> bool {
+    /// The file's last bytes, if they are a frame after which a rank has no other.
+    pub fn ending(mut self) -> Option<Frame> {
         const LONGEST_ENDING: u64 = 64;
-        let length = self.file.metadata().map_or(0, |file| file.len());
-        (length.saturating_sub(LONGEST_ENDING).max(1)..length).any(|start| {
+        let length = self.file.metadata().ok()?.len();
+        (length.saturating_sub(LONGEST_ENDING).max(1)..length).find_map(|start| {
             self.position = start;
-            matches!(self.next_frame(), Ok(Some(Frame::Declaration(_) | Frame::Uploaded)))
+            let frame = self.next_frame().ok()?;
+            frame.filter(|frame| matches!(frame, Frame::Declaration(_) | Frame::Uploaded))
         })
     }
 
@@ -118,7 +154,9 @@ impl Frames {
         let bad = |cause: String| io::Error::new(ErrorKind::InvalidData, cause);
         if self.position == 0 {
             match self.read(0, MAGIC.len())? {
-                Some(magic) if magic == MAGIC => self.position = MAGIC.len() as u64,
+                Some(magic) if magic == MAGIC || magic == FIRST_MAGIC => {
+                    self.position = MAGIC.len() as u64
+                }
                 Some(_) => return Err(bad("it is not a spool file of this release".to_owned())),
                 None => return Ok(None),
             }

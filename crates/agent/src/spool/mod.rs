@@ -6,7 +6,7 @@
 mod file;
 mod job;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -103,10 +103,25 @@ impl Spool {
 
     /// Whether every rank is here and has reached its end.
     pub fn is_whole(&self) -> bool {
-        let ends = |&rank| {
-            Frames::open(&file::path_of(&self.folder, rank)).is_ok_and(Frames::ends_its_rank)
-        };
-        self.ranks.len() == self.header.ranks as usize && self.ranks.iter().all(ends)
+        self.ranks.len() == self.header.ranks as usize && self.endings().all(|it| it.is_some())
+    }
+
+    /// How many ranks a release before 0.4 has removed from the spool, once it had uploaded them.
+    pub fn stubs(&self) -> usize {
+        if self.identity().is_some() {
+            return 0;
+        }
+        self.endings().filter(|ending| matches!(ending, Some(Frame::Uploaded))).count()
+    }
+
+    /// None if a release before 0.4 has recorded it.
+    pub fn identity(&self) -> Option<&str> {
+        Some(self.header.source.rsplit_once(job::BEFORE_IDENTITY)?.1)
+    }
+
+    fn endings(&self) -> impl Iterator<Item = Option<Frame>> {
+        let ending = |&rank| Frames::open(&file::path_of(&self.folder, rank)).ok()?.ending();
+        self.ranks.iter().map(ending)
     }
 
     /// Gives `sink` all of `part`, and `progress` the number of ranks done and to do. With
@@ -146,22 +161,30 @@ impl Spool {
             }
             std::thread::sleep(Duration::from_millis(20));
         }
+        let mut fallbacks = BTreeMap::new();
         loop {
             match frames.next_frame() {
                 Ok(Some(Frame::Header(header))) if header == self.header => {}
-                Ok(Some(Frame::Chunk(chunk))) if chunk.rank == rank => sink.chunk(chunk)?,
-                Ok(Some(Frame::Declaration(end))) => break sink.declare(end)?,
-                Ok(Some(Frame::Uploaded)) => break,
-                Ok(Some(_)) => return Err(SpoolError::Foreign(path)),
-                Ok(None) => return Ok(false),
-                // A host that lost power may leave anything after what it had synced.
-                Err(error) if partial && error.kind() == ErrorKind::InvalidData => {
-                    return Ok(false);
+                Ok(Some(Frame::Chunk(chunk))) if chunk.rank == rank => {
+                    fallbacks.remove(&chunk.number);
+                    sink.chunk(chunk)?;
                 }
+                Ok(Some(Frame::Fallback(chunk))) if chunk.rank == rank => {
+                    fallbacks.insert(chunk.number, chunk);
+                }
+                Ok(Some(Frame::Declaration(end))) => {
+                    return Ok(sink.declare(end).map(|()| true)?);
+                }
+                Ok(Some(Frame::Uploaded)) => return Ok(true),
+                Ok(Some(_)) => return Err(SpoolError::Foreign(path)),
+                Ok(None) => break,
+                // A host that lost power may leave anything after what it had synced.
+                Err(error) if partial && error.kind() == ErrorKind::InvalidData => break,
                 Err(error) => return Err(unreadable(error)),
             }
         }
-        Ok(true)
+        fallbacks.into_values().filter(|_| partial).try_for_each(|chunk| sink.chunk(chunk))?;
+        Ok(false)
     }
 }
 
@@ -214,6 +237,24 @@ mod tests {
             }
         }
         assert_eq!(most_kept, 3);
+    }
+
+    #[test]
+    fn a_reserved_chunk_leaves_no_gap_if_its_agent_dies() {
+        use crate::timeline::Store;
+        let folder = tempfile::tempdir().unwrap();
+        let header = TraceHeader { ranks: 1, ..TraceHeader::default() };
+        let file = RankFile::create(folder.path(), RankId(0), &header).unwrap();
+        let mut writer = RankWriter::new(RankId(0), "host");
+        let [filled, open] = [0, 1].map(|at| writer.reserve(Step(1), Nanos(at), &file).unwrap());
+        let parts = [ripplecast_trace::Part::complete(1)];
+        let expected = [filled.chunk(&parts).unwrap(), open.chunk(&[]).unwrap()];
+        for place in [&filled, &open] {
+            file.fallback(place.chunk(&[]).unwrap()).unwrap();
+        }
+        writer.fill(filled, &parts, &file).unwrap();
+        drop(file);
+        assert_eq!(send(folder.path(), true).unwrap().chunks(RankId(0))[1..], expected);
     }
 
     #[test]

@@ -4,17 +4,19 @@
 //! what it matched instead of what it asked for, and so that a call which overlapped another
 //! thread's can post its messages at the time when it began.
 
+mod early;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 
 use ripplecast_trace::{
-    ChunkSink, Event, Nanos, OffCpu, Op, Part, PartKind, RankId, RankWriter, RegionKey, Step,
-    WriteError,
+    Chunk, ChunkSink, Event, Nanos, OffCpu, Op, Part, PartKind, RankId, RankWriter, RegionKey,
+    SinkError, Step, WriteError,
 };
 use rustc_hash::FxHashMap;
 
+use self::early::{Early, Overlaps};
 use crate::lost::Lost;
 use crate::sites::Site;
 
@@ -27,6 +29,19 @@ const TIGHT_POLLS: Nanos = Nanos(10_000);
 pub const FRESH_REQUESTS: u64 = 1 << 32;
 /// A program that never leaves its regions must not make paths without end.
 const MAX_DEPTH: usize = 32;
+
+/// Where a rank's chunks go.
+pub trait Store: ChunkSink {
+    /// Takes what is to count for a reserved chunk if the agent dies before it has filled that.
+    fn fallback(&self, chunk: Chunk) -> Result<(), SinkError>;
+}
+
+#[cfg(test)]
+impl Store for ripplecast_trace::MemoryTrace {
+    fn fallback(&self, _: Chunk) -> Result<(), SinkError> {
+        Ok(())
+    }
+}
 
 struct Held {
     op: Op,
@@ -41,18 +56,16 @@ struct Held {
 
 pub struct Timeline<'a> {
     pub writer: RankWriter,
-    sink: &'a dyn ChunkSink,
+    sink: &'a dyn Store,
     held: Vec<Held>,
     /// Parts are numbered through the rank's life. These are `first_part` and up.
     parts: Vec<Part>,
     first_part: u64,
-    /// Posts to put before the first event that ends after their time, in order of time.
-    early: VecDeque<(Nanos, RegionKey, Vec<Part>)>,
+    overlaps: Overlaps,
     /// Readings that no event has taken yet, in order of time.
     lost: VecDeque<Lost>,
     /// While the last call written is an empty poll: the longest freeze since their run began.
     run_of_polls: Option<Option<(OffCpu, Nanos)>>,
-    fresh_requests: u64,
     hold_events: usize,
     now: Nanos,
     step: Step,
@@ -65,17 +78,16 @@ pub struct Timeline<'a> {
 }
 
 impl<'a> Timeline<'a> {
-    pub fn new(rank: RankId, host: &str, start: Nanos, sink: &'a dyn ChunkSink) -> Self {
+    pub fn new(rank: RankId, host: &str, start: Nanos, sink: &'a dyn Store) -> Self {
         Self {
             writer: RankWriter::new(rank, host),
             sink,
             held: Vec::new(),
             parts: Vec::new(),
             first_part: 0,
-            early: VecDeque::new(),
+            overlaps: Overlaps::default(),
             lost: VecDeque::new(),
             run_of_polls: None,
-            fresh_requests: FRESH_REQUESTS,
             hold_events: HELD_EVENTS,
             now: start,
             step: Step::NONE,
@@ -111,7 +123,11 @@ impl<'a> Timeline<'a> {
     /// unless it was moved.
     pub fn held_post(&mut self, number: Option<u64>, request: u64) -> Option<&mut Part> {
         let Some(number) = number else {
-            let mut moved = self.early.iter_mut().rev().flat_map(|early| &mut early.2);
+            let mut moved =
+                self.overlaps.early.iter_mut().rev().flat_map(|early| match &mut early.1 {
+                    Early::Posts(_, parts) => &mut parts[..],
+                    Early::Unknown => &mut [],
+                });
             return moved.find(|part| part.request == Some(request));
         };
         self.held_part(number)
@@ -125,6 +141,9 @@ impl<'a> Timeline<'a> {
         start: Nanos,
         end: Nanos,
     ) -> Result<(), WriteError> {
+        if self.is_concurrent() {
+            self.note_own_receives(start, end);
+        }
         let op = if self.overlaps(start) { self.post_early(op, site, start) } else { op };
         self.compute(start, site.before);
         self.hold(op, site.region, end, self.parts_end());
@@ -168,7 +187,7 @@ impl<'a> Timeline<'a> {
             |held: Held| Held { start: held.start.min(time), end: time, lost: None, ..held };
         self.held.extend(later.into_iter().map(rewound));
         // A post stays before the event that ends its request.
-        self.early.iter_mut().for_each(|early| early.0 = early.0.min(time - Nanos(1)));
+        self.overlaps.rewind(time - Nanos(1));
         self.now = time;
         for number in from..self.parts_end() {
             let fresh = self.fresh_request();
@@ -205,41 +224,7 @@ impl<'a> Timeline<'a> {
 
     /// A number that is free at any time in the past as well.
     pub fn fresh_request(&mut self) -> u64 {
-        self.fresh_requests += 1;
-        self.fresh_requests
-    }
-
-    /// Moves what others wait for back to `start`. Left at the call's end, it could come after a
-    /// reply to it, and the graph would have a cycle. Returns the operation of what remains.
-    #[cold]
-    fn post_early(&mut self, op: Op, site: &Site, start: Nanos) -> Op {
-        self.writer.count("not modelled: calls that overlapped on several threads", 1);
-        use PartKind::*;
-        self.expect_threads();
-        let (first, mut posts) = (self.held_parts_end(), Vec::new());
-        for mut part in self.take_back(first) {
-            match part.kind {
-                Send | SyncSend | BufferedSend | Recv | Collective(_) | SparseAlltoall => {
-                    if part.request.is_none() {
-                        let number = *part.request.insert(self.fresh_request());
-                        self.part(Part::complete(number));
-                    }
-                }
-                MatchedRecv | From | To => {}
-                _ => {
-                    self.part(part);
-                    continue;
-                }
-            }
-            posts.push(part);
-        }
-        if posts.is_empty() {
-            return op;
-        }
-        let place = self.early.partition_point(|&(time, ..)| time <= start);
-        let region = self.open.last().copied().unwrap_or(site.region);
-        self.early.insert(place, (start, region, posts));
-        if self.parts_end() > first { Op::Wait } else { Op::Other }
+        self.overlaps.fresh_request()
     }
 
     fn held_parts_end(&self) -> u64 {
@@ -274,10 +259,16 @@ impl<'a> Timeline<'a> {
         last.filter(|lost| lost.at > start).map(|lost| Box::new(lost.within(end - start)))
     }
 
-    /// Without a number, steps count from 1.
-    pub fn begin_step(&mut self, number: Option<Step>) {
+    /// Without a number, steps count from 1. Those below 0 come before the trace's first step.
+    pub fn begin_step(&mut self, number: Option<i32>) {
         let last = Some(self.step).filter(|&step| step != Step::NONE);
-        let next = number.unwrap_or(Step(last.map_or(1, |step| step.0 + 1)));
+        let next = match number.map(u32::try_from) {
+            Some(Err(_)) if last.is_none() && !self.steps_ended => {
+                return self.writer.count("marks of steps below 0, which belong to no step", 1);
+            }
+            Some(number) => number.map_or(Step::NONE, Step),
+            None => Step(last.map_or(1, |step| step.0 + 1)),
+        };
         if self.steps_ended || next == Step::NONE || Some(next) < last {
             return self.writer.count("defect: step marks out of order, ignored", 1);
         }
@@ -328,12 +319,14 @@ impl<'a> Timeline<'a> {
     fn release(&mut self, count: usize) -> Result<(), WriteError> {
         let mut used = 0;
         for &Held { op, region, step, start, end, parts_end, ref lost } in &self.held[..count] {
-            while let Some((_, region, parts)) = self.early.pop_front_if(|early| early.0 < end) {
-                let event = Event { op: Op::Start, region, parts: &parts, step, start, end: start };
-                self.writer.push(event, self.sink)?;
-            }
             let parts = &self.parts[used..(parts_end - self.first_part) as usize];
             used += parts.len();
+            let mut remains = None;
+            if self.overlaps.early.front().is_some_and(|early| early.0 < end) {
+                let event = Event { op, region, parts, step, start, end };
+                remains = self.overlaps.write_before(&event, &mut self.writer, self.sink)?;
+            }
+            let (op, parts) = remains.as_ref().map_or((op, parts), |(op, rest)| (*op, rest));
             let polls = matches!(op, Op::Test | Op::Probe);
             if lost.is_none() && !polls && self.run_of_polls.is_none() {
                 self.writer.push(Event { op, region, parts, step, start, end }, self.sink)?;
@@ -378,10 +371,12 @@ impl<'a> Timeline<'a> {
     /// Saves all of a rank that was cut off. A last instant shows which step it had got to.
     pub fn abandon(mut self) -> Result<(), WriteError> {
         self.compute(self.now + Nanos(1), RegionKey::NONE);
+        self.forget_open_calls()?;
         self.save(self.now)
     }
 
     pub fn finish(mut self) -> Result<(), WriteError> {
+        self.forget_open_calls()?;
         self.release(self.held.len())?;
         Ok(self.writer.finish(self.sink)?)
     }

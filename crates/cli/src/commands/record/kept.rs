@@ -39,7 +39,7 @@ impl Kept<'_> {
             self.name.to_owned()
         } else {
             let stem = &self.name[..self.name.floor_char_boundary(STEM_BYTES)];
-            let identity = source.rsplit_once("recording ").map_or("kept", |(_, last)| last);
+            let identity = spool.as_ref().and_then(Spool::identity).unwrap_or("kept");
             format!("{stem}-{identity:.8}")
         };
         let partial = if spool.as_ref().is_some_and(Spool::is_whole) { "" } else { " --partial" };

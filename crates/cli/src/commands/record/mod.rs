@@ -20,7 +20,9 @@ use clap::Args;
 use ripplecast_agent::spool::{self, SendOptions, Spool, SpoolError};
 use ripplecast_agent::variable;
 use ripplecast_api::upload::Uploader;
-use ripplecast_api::{Client, ClientConfig, ErrorKind, TraceInfo, TraceList, check_trace_name};
+use ripplecast_api::{
+    ApiError, Client, ClientConfig, ErrorKind, TraceInfo, TraceList, check_trace_name,
+};
 use ripplecast_trace::{ChunkSink, StepChoice};
 
 use self::kept::Kept;
@@ -266,7 +268,26 @@ pub fn import_spool(
     for later in spool::recordings(path).unwrap_or_default().iter().skip(1) {
         note(format!("{} holds another job, to be imported by itself.", later.display()));
     }
-    upload(client, name, options.part, steps, |sink, meter| {
+    let stubs = spool.stubs();
+    let elsewhere = || {
+        format!(
+            "an earlier release uploaded {stubs} of this recording's ranks and removed them from \
+             the spool, so their only copy is the trace that the job was recorded to. Do not delete \
+             that: import into it with no other flags, and use `ripplecast restep` for other steps"
+        )
+    };
+    if stubs > 0 && (!options.partial || stubs == spool.header().ranks as usize) {
+        let is_new = client.trace(name).is_err_and(|error| error.kind == ErrorKind::NotFound);
+        ensure!(!is_new, elsewhere());
+    }
+    let imported = upload(client, name, options.part, steps, |sink, meter| {
         Ok(spool.send(options, sink, &|done, total| meter.set("sending ranks", done, total))?)
+    });
+    imported.map_err(|error| match error.downcast_ref::<ApiError>() {
+        // Its own cure is another name, or to delete the trace.
+        Some(refusal) if stubs > 0 && refusal.kind == ErrorKind::Conflict => {
+            anyhow!("{}, and {}", refusal.cause, elsewhere())
+        }
+        _ => error,
     })
 }

@@ -4,7 +4,7 @@ use std::process::{Child, Stdio};
 
 use serde_json::Value;
 
-use super::{MPIS, build, launcher, script};
+use super::{MPIS, PROGRAMS, build, compile, launcher, script};
 use crate::support::{Site, eventually, int};
 
 fn start(site: &Site, line: &str) -> Child {
@@ -109,4 +109,37 @@ fn the_kept_steps_of_a_killed_job_export_in_every_format() {
     }
     let table = std::fs::read_to_string(site.path("t.csv")).unwrap();
     assert_eq!(table.lines().filter(|row| row.contains(",barrier,")).count(), 2 * 7);
+}
+
+#[test]
+fn a_spool_of_stubs_says_where_its_ranks_are() {
+    let site = Site::embedded();
+    // Both are `steps 12 stall` on two ranks, and those of `stubs` were uploaded.
+    let spools = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/record/spools");
+    let import = |flags| format!("import {spools}/stubs {flags}");
+    assert!(site.error(&import("--name t")).contains("their only copy"));
+    assert_eq!(site.json("traces")["traces"], serde_json::json!([]));
+    site.text(&format!("import {spools}/0.3.0 --name t"));
+    let refusal = site.error(&import("--name t --first-step 5"));
+    assert!(
+        refusal.contains("Do not delete") && !refusal.contains("ripplecast delete"),
+        "{refusal}"
+    );
+    assert_eq!(sizes(&[site.json(&import("--name t"))]), [(2, 12)]);
+}
+
+#[test]
+fn what_an_agent_saves_is_synced_while_the_job_runs() {
+    let (site, source) = (Site::embedded(), format!("{PROGRAMS}/synced.c"));
+    let library = ["-shared", "-fPIC", &source, "-o", "synced.so"];
+    if !(build(&site, "mpich", "steps") && compile(&site, "/usr/bin/cc", &library)) {
+        return;
+    }
+    let tool = env!("CARGO_BIN_EXE_ripplecast");
+    script(&site, "agent", &format!("LD_PRELOAD=./synced.so exec {tool} \"$@\""));
+    let job = "mpirun.mpich -n 2 env RIPPLECAST_AGENT=./agent ./steps 9 pause";
+    let job = start(&site, &format!("record --name t --offline --spool s -- {job}"));
+    eventually("a rank's file is synced", || site.path("s/rank-0.spool.synced").exists());
+    std::fs::write(site.path("go-on"), []).unwrap();
+    assert!(job.wait_with_output().unwrap().status.success());
 }

@@ -6,9 +6,11 @@ mod harmless;
 mod jobs;
 mod kept;
 mod launching;
+mod marks;
 mod recorded;
 mod safety;
 mod signals;
+mod threads;
 mod time;
 
 use std::fs;

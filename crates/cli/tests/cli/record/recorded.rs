@@ -35,7 +35,7 @@ impl Recorded {
                 } else if event.op == Op::Flush {
                     recorded.flushes += 1;
                 } else {
-                    let region = paths[&event.region].clone();
+                    let region = paths.get(&event.region).cloned().unwrap_or_default();
                     recorded.calls.push((region, event.op, event.parts.to_vec()));
                 }
             }

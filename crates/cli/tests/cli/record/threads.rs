@@ -1,0 +1,46 @@
+//! Threads that are in MPI at once keep their own messages, requests and communicators.
+
+use super::{MPIS, Recorded, build, launcher, record};
+use crate::support::Site;
+
+fn assert_messages(way: &str, messages: i64) {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "racing") {
+            let job = format!("{} ./racing {way}", launcher(mpi, 2));
+            assert_eq!(record(&site, "t", &job), messages, "{mpi}");
+            (0..2)
+                .for_each(|rank| Recorded::new(&site, "t", rank).assert_every_request_ends_once());
+        }
+    }
+}
+
+#[test]
+fn a_pool_of_receives_on_one_tag_makes_no_cycle() {
+    assert_messages("receives", 1200);
+}
+
+#[test]
+fn a_pool_of_requests_on_one_tag_makes_no_cycle() {
+    assert_messages("requests", 1200);
+}
+
+#[test]
+fn a_pool_of_matched_probes_makes_no_cycle() {
+    assert_messages("probes", 1200);
+}
+
+#[test]
+fn a_call_that_lasts_for_seconds_posts_at_its_start() {
+    assert_messages("lasting", 2);
+}
+
+#[test]
+fn a_freed_requests_handle_may_be_used_again_at_once() {
+    assert_messages("persistent", 12_000);
+}
+
+#[test]
+fn communicators_of_one_group_are_told_apart_by_their_tags() {
+    assert_messages("groups", 0);
+}
