@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 use ripplecast_net::Lane;
 use ripplecast_schedule::Backoff;
-use ripplecast_store::{Health, Member, Standing, Store};
-use ripplecast_trace::ServerId;
+use ripplecast_store::{Health, Store, StoreError};
 use tokio::time::sleep;
 
 use crate::{Catalogue, Command, Control};
@@ -17,18 +16,29 @@ use crate::{Catalogue, Command, Control};
 impl Control {
     /// Keeps `store` told of the members, until this server stops.
     pub fn govern(&self, store: &Store) {
+        let control = self.clone();
+        store.strike_with(move |server, owner| {
+            let control = control.clone();
+            Box::pin(async move {
+                if !control.catalogue().struck(server).concerns(owner) {
+                    let struck = control.propose(Command::Strike { server }).await;
+                    struck.map_err(|error| StoreError::Unavailable(error.cause))?;
+                }
+                Ok(control.catalogue().struck(server))
+            })
+        });
         self.0.net.spawn(Lane::Fast, self.clone().follow_members(store.clone()));
         self.0.net.spawn(Lane::Fast, self.clone().count_after_changes(store.clone()));
     }
 
-    /// Counts the missing copies, and commits it if that shows servers to be covered.
+    /// Counts the missing copies, and commits it if that covers servers or ends a doubt.
     pub async fn count_copies(&self, store: &Store) -> Health {
         let health = store.health().await;
         let catalogue = self.catalogue();
         if health.complete
             && health.epoch == catalogue.members_version
-            && catalogue.needed().next().is_some()
-            && can_cover(&catalogue, &health.in_doubt)
+            && catalogue.awaits_count()
+            && catalogue.can_cover(&health.in_doubt)
         {
             // If this fails, the next count tries again.
             self.propose(Command::Cover { members_version: health.epoch }).await.ok();
@@ -44,7 +54,7 @@ impl Control {
             let changed = |c: &Arc<Catalogue>| (c.members_version > epoch).then(|| c.clone());
             let catalogue = self.until(changed).await;
             epoch = catalogue.members_version;
-            store.set_members(epoch, &members(&catalogue), catalogue.eras.clone());
+            store.set_members(&catalogue.membership());
         }
     }
 
@@ -60,15 +70,14 @@ impl Control {
             let catalogue = self.catalogue();
             let version = catalogue.members_version;
             let leads = self.leader().is_some_and(|(leader, _)| leader == self.id());
-            if !leads || version == settled || !can_cover(&catalogue, &[]) {
+            if !leads || version == settled || !catalogue.can_cover(&[]) {
                 fruitless = 0;
                 continue;
             }
             let health = self.count_copies(&store).await;
             let (missing, in_doubt) = (health.under_replicated, health.in_doubt.len());
             tracing::debug!(unix_ms = self.0.unix_ms(), missing, in_doubt, "counted the copies");
-            if health.complete && health.in_doubt.is_empty() && catalogue.needed().next().is_none()
-            {
+            if health.complete && health.in_doubt.is_empty() && !catalogue.awaits_count() {
                 settled = health.epoch;
             }
             let waits = catalogue.needed().any(|member| store.is_awaited(member.id));
@@ -76,28 +85,4 @@ impl Control {
             counted = version;
         }
     }
-}
-
-/// Whether the live servers must have a copy of all that the needed ones hold.
-fn can_cover(catalogue: &Catalogue, in_doubt: &[ServerId]) -> bool {
-    let Some(machine) = catalogue.needed().next().map(|first| &first.machine) else { return true };
-    let is_there = |id| catalogue.members.get(id).is_some_and(|it| &it.machine == machine);
-    // Disks are lost one at a time. If that machine's is, the others' are whole.
-    let others_are_whole =
-        in_doubt.iter().all(is_there) || catalogue.needed().all(|member| member.replaced);
-    catalogue.traces.is_empty()
-        || others_are_whole && catalogue.needed().all(|member| &member.machine == machine)
-}
-
-fn members(catalogue: &Catalogue) -> Vec<Member> {
-    let members = catalogue.members.values().map(|member| {
-        let standing = match (member.alive, member.draining) {
-            (false, _) if member.covered => Standing::Covered,
-            (false, _) => Standing::Down,
-            (true, true) => Standing::Draining,
-            (true, false) => Standing::Up,
-        };
-        Member { id: member.id, machine: member.machine.clone(), standing }
-    });
-    members.collect()
 }

@@ -205,9 +205,9 @@ impl<'a> Facts<'a> {
                 self.revocations.get(user).is_none_or(|it| it.end_us >= entry.begin_us),
                 "a revoked token works",
             ),
-            (Call::Upload { chunks, sealed }, _) => chunks
-                .iter()
-                .try_for_each(|(key, hash)| self.check_taken(key, hash, *sealed, entry)),
+            (Call::Upload { chunks, .. }, _) => {
+                chunks.iter().try_for_each(|(key, hash)| self.check_taken(key, hash, entry))
+            }
             (Call::ReadBack { key, hash }, Reply::Hash(read)) => {
                 let right = match hash {
                     Some(hash) => hash == read,
@@ -247,13 +247,11 @@ impl<'a> Facts<'a> {
         }
     }
 
-    /// An open trace may take two variants of a key only if faults changed the key's holders.
-    fn check_taken(&self, key: &Key, hash: &String, sealed: bool, entry: &Entry) -> Checked {
+    fn check_taken(&self, key: &Key, hash: &String, entry: &Entry) -> Checked {
         let rival = self.sent[key].iter().any(|(other, earlier)| {
             *other != hash && matches!(earlier.reply, Reply::Done) && earlier.end_us <= entry.end_us
         });
-        let excused = !sealed && self.faulty(0, entry);
-        unless(!rival || excused, "promise 1: other bytes were taken under the same key")
+        unless(!rival, "promise 1: other bytes were taken under the same key")
     }
 
     fn deletions(&self, run: RunId) -> impl Iterator<Item = &'a Entry> {
@@ -345,15 +343,6 @@ impl<'a> Facts<'a> {
                 self.revocations.get(user).is_some_and(|it| it.begin_us < entry.end_us)
             }
             (ErrorKind::NotFound, _) => deleted,
-            // After a race, a read must say which bytes it means.
-            (ErrorKind::Invalid, Call::ReadBack { key, hash: None }) => {
-                let sent = &self.sent[key];
-                sent.iter().any(|(other, rival)| {
-                    *other != sent[0].0
-                        && rival.begin_us < entry.end_us
-                        && (rival.begin_us < sent[0].1.end_us || self.faulty(0, rival))
-                })
-            }
             (ErrorKind::Conflict, Call::Upload { chunks, .. }) => {
                 chunks.iter().any(|(key, hash)| {
                     let sent = &self.sent[key];

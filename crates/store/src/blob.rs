@@ -9,8 +9,7 @@ use ripplecast_trace::{ChunkHash, ServerId};
 
 use crate::record::{BATCH_BYTES, Group, Id, Key, Record, batches};
 use crate::store::persist;
-use crate::vote::Ballot;
-use crate::write::SMALL_BYTES;
+use crate::write::{Fence, SMALL_BYTES};
 use crate::{BlobRef, Owner, Store, StoreError};
 
 const PIECE_BYTES: usize = 4 << 20;
@@ -76,11 +75,11 @@ impl Store {
             };
             silent = self.0.net.watch(&silent, look).await;
             let layout = layout.without(&silent);
-            self.replicate_under(&layout, owner, batch.to_vec(), Ballot::None, None).await
+            self.replicate_under(&layout, owner, batch.to_vec(), Fence::None, None).await
         };
         tokio::select! {
             biased;
-            saved = self.replicate(owner, batch.to_vec(), Ballot::None, None) => saved.map(drop),
+            saved = self.replicate(owner, batch.to_vec(), None) => saved.map(drop),
             Ok(_) = around, if layout.copysets(owner) > 0 => Ok(()),
         }
     }

@@ -26,7 +26,7 @@ pub enum StoreError {
     Full { used_bytes: u64, limit_bytes: u64, request_bytes: u64 },
     #[error(
         "the trace already holds other data for {} of rank {rank}; delete it or use another name",
-        number.map_or("the declaration".to_owned(), |number| format!("chunk {number}"))
+        part(*number)
     )]
     Conflict { rank: RankId, number: Option<u32> },
     #[error("{0} has been deleted")]
@@ -47,6 +47,12 @@ pub enum StoreError {
     /// A quota, or another program, took the space that the disk showed as free.
     #[error("a server's disk is full: {0}; delete traces or runs, or make room there")]
     NoSpace(String),
+    #[error("the trace was sealed without {} of rank {rank}; to add to it, import it under another name", part(*number))]
+    Sealed { rank: RankId, number: Option<u32> },
+}
+
+fn part(number: Option<u32>) -> String {
+    number.map_or("the declaration".to_owned(), |number| format!("chunk {number}"))
 }
 
 impl StoreError {
@@ -90,7 +96,7 @@ impl From<StoreError> for ApiError {
                 (ErrorKind::Unavailable, None)
             }
             StoreError::NoSpace(_) => (ErrorKind::Full, None),
-            StoreError::Conflict { .. } => (ErrorKind::Conflict, None),
+            StoreError::Conflict { .. } | StoreError::Sealed { .. } => (ErrorKind::Conflict, None),
             StoreError::Deleted(_) => (ErrorKind::NotFound, None),
             StoreError::Invalid(_) => (ErrorKind::Invalid, None),
             StoreError::Lost(_) => (ErrorKind::Internal, None),

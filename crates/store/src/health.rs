@@ -1,6 +1,6 @@
 //! How many copies are still to be made, counted afresh by every server when someone asks.
 //!
-//! The count also ends a server's *doubt*. A server that has started, or found damage, may lack
+//! The count also ends a server's *doubt*. A server that has restarted, or found damage, may lack
 //! records that it once acknowledged. It stays in doubt until the damaged records are back, or a
 //! count that every member took part in has found everything on its holders.
 
@@ -96,10 +96,15 @@ impl Request for Settle {
 impl Store {
     /// For how long this server has been in doubt.
     pub(crate) fn doubt(&self) -> Option<Duration> {
+        let has_restarted = self.layout().may_be_old(self.id());
         let (Doubt { since_start, damaged }, packs) = (&mut *self.0.doubt.lock(), &self.0.packs);
         damaged.extend(packs.take_damaged().into_iter().map(|it| (it.0, it.1, Instant::now())));
-        damaged.retain(|&(owner, id, _)| !packs.has(owner, id) && !self.is_deleted(owner));
-        damaged.last().map(|latest| latest.2).or(*since_start).map(|since| since.elapsed())
+        damaged.retain(|&(owner, id, _)| packs.is_unsound(owner, id) && !self.is_deleted(owner));
+        damaged
+            .last()
+            .map(|latest| latest.2)
+            .or(since_start.filter(|_| has_restarted))
+            .map(|since| since.elapsed())
     }
 
     /// Whether a pack of `owner` cannot be read, and no count has shown that others have it all.
@@ -107,6 +112,10 @@ impl Store {
         self.0.packs.log(owner).is_some_and(|log| log.is_blind())
             && self.0.doubt.lock().since_start.is_some()
             && !self.is_deleted(owner)
+    }
+
+    fn has_damage(&self) -> bool {
+        self.doubt().is_some() && !self.0.doubt.lock().damaged.is_empty()
     }
 
     fn is_blind(&self) -> bool {
@@ -206,7 +215,7 @@ impl Store {
         }
         silent.sort_unstable();
         let is_dark = !blind.is_empty()
-            && self.may_hide_data(layout.machines(blind.into_iter().chain(layout.down())), false);
+            && self.may_hide_data(&layout, None, &[blind, layout.down()].concat(), &[]);
         let unknown = !agreed || !silent.is_empty() || is_dark;
         let under_replicated = missing.values().sum::<u64>().max(unknown.into());
         let complete = !unknown
@@ -214,7 +223,7 @@ impl Store {
             && layout.machines(layout.with(|it| it == Standing::Up)) >= self.quorum();
         let mut in_doubt: Vec<_> = doubters.iter().map(|(server, _)| *server).collect();
         in_doubt.sort_unstable();
-        let hidden = self.may_hide_data(layout.machines(layout.down()), !in_doubt.is_empty());
+        let hidden = self.may_hide_data(&layout, None, &layout.down(), &in_doubt);
         let reachable_chunks = hidden.then(|| {
             let mut owners = BTreeMap::new();
             chunks
@@ -243,6 +252,7 @@ impl Store {
             && !layout.is_up(self.id())
             && !self.0.packs.is_writing()
             && !self.is_blind()
+            && !self.has_damage()
             && !self.held(&layout).iter().any(Held::has_any)
     }
 

@@ -5,7 +5,7 @@
 //! fsynced whatever was acknowledged, it then hears of all of it. A member that is down counts,
 //! for however long, until it is covered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use ripplecast_trace::{ChunkHash, RankId, ServerId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
+use crate::layout::Layout;
 use crate::read::Wanted;
 use crate::record::{Entry, GROUP_RANKS, Group, Id, Key};
 use crate::spread::Spread;
@@ -31,10 +32,50 @@ struct Holdings(Owner);
 #[derive(Serialize, Deserialize)]
 struct Held {
     epoch: u64,
-    in_doubt: bool,
-    /// It may have more than it can tell.
-    is_blind: bool,
+    trust: Trust,
     groups: Vec<u32>,
+}
+
+/// How far a server's word counts that it lacks something.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Trust {
+    Full,
+    /// It may have lost something.
+    InDoubt,
+    /// It may have more than it can tell.
+    Blind,
+}
+
+/// Who has told all that it has of an owner.
+pub(crate) struct Attendance {
+    owner: Owner,
+    silent: BTreeSet<ServerId>,
+    blind: Vec<ServerId>,
+    doubters: Vec<ServerId>,
+}
+
+impl Attendance {
+    /// Of `servers`, it leaves out those that are covered, or have been down since before the owner.
+    pub fn expecting(layout: &Layout, owner: Owner, mut servers: Vec<ServerId>) -> Self {
+        servers.retain(|&it| {
+            layout.is_live(it) || !layout.is_covered(it) && layout.has_changed(it, owner)
+        });
+        Self {
+            owner,
+            silent: servers.into_iter().collect(),
+            blind: Vec::new(),
+            doubters: Vec::new(),
+        }
+    }
+
+    pub fn hear(&mut self, server: ServerId, trust: Trust) {
+        self.silent.remove(&server);
+        match trust {
+            Trust::Full => {}
+            Trust::InDoubt => self.doubters.push(server),
+            Trust::Blind => self.blind.push(server),
+        }
+    }
 }
 
 impl Spread for Holdings {
@@ -88,6 +129,12 @@ impl Sightings {
         }
     }
 
+    /// The variants of all keys that should have one, and have several.
+    pub fn contested(&self) -> Vec<Id> {
+        let has_rival = |id: &Id| self.0.range(Id::variants(id.key)).nth(1).is_some();
+        self.0.keys().copied().filter(|id| id.key.conflict().is_some() && has_rival(id)).collect()
+    }
+
     /// The variants of a key, the likeliest to have been acknowledged first.
     pub fn variants(&self, key: Key) -> Vec<(Id, &Sighting)> {
         let mut variants: Vec<_> =
@@ -105,21 +152,52 @@ impl Store {
     pub(crate) fn serve_inventory(&self) {
         self.serve_proxy::<Holdings>();
         self.handle(|store, Holdings(owner)| async move {
-            let is_blind = store.is_blind_to(owner);
+            let (epoch, trust) = (store.layout().epoch, store.trust(owner));
             let groups = store.0.packs.log(owner).map(|log| log.index.read().groups());
-            let (epoch, in_doubt) = (store.layout().epoch, store.doubt().is_some());
-            Held { epoch, in_doubt, is_blind, groups: groups.unwrap_or_default() }
+            Held { epoch, trust, groups: groups.unwrap_or_default() }
         });
         self.handle(|store, List { group, only }| async move {
-            // A seal may count on what a listing of the whole group shows.
             let entries = store.0.packs.list(group, only);
             (store.layout().epoch, entries)
         });
     }
 
-    /// Whether so many silent machines may have the only copies of something acknowledged.
-    pub(crate) fn may_hide_data(&self, silent_machines: usize, others_in_doubt: bool) -> bool {
-        silent_machines > if others_in_doubt { 0 } else { self.quorum() - 1 }
+    pub(crate) fn trust(&self, owner: Owner) -> Trust {
+        if self.is_blind_to(owner) {
+            Trust::Blind
+        } else if self.doubt().is_some() && self.layout().has_changed(self.id(), owner) {
+            Trust::InDoubt
+        } else {
+            Trust::Full
+        }
+    }
+
+    /// Whether the silent servers may have the only copies of something acknowledged.
+    pub(crate) fn may_hide_data(
+        &self,
+        layout: &Layout,
+        owner: Option<Owner>,
+        silent: &[ServerId],
+        doubters: &[ServerId],
+    ) -> bool {
+        silent.first().is_some_and(|&first| {
+            layout.machines(silent.iter().chain(doubters).copied()) >= self.quorum()
+                || layout.has_lost_other_than(first, owner)
+        })
+    }
+
+    pub(crate) fn check_attendance(
+        &self,
+        layout: &Layout,
+        Attendance { owner, silent, blind, doubters }: &Attendance,
+    ) -> Result<(), StoreError> {
+        let unheard: Vec<_> = silent.iter().chain(blind).copied().collect();
+        if !self.may_hide_data(layout, Some(*owner), &unheard, doubters) {
+            return Ok(());
+        }
+        let away = silent.iter().min_by_key(|server| layout.is_live(**server));
+        let unreadable = || StoreError::Disk(format!("server {} cannot read a pack", blind[0]));
+        Err(away.map_or_else(unreadable, |&server| StoreError::Away(server)))
     }
 
     /// Succeeds if enough servers answer to tell all that was acknowledged of `owner`.
@@ -134,27 +212,23 @@ impl Store {
         numbers: Vec<u32>,
     ) -> Result<BTreeMap<u32, Sources>, StoreError> {
         let layout = self.layout();
-        let (mut silent, mut in_doubt) = (layout.down(), false);
-        let mut blind = Vec::new();
+        let mut attendance = Attendance::expecting(&layout, owner, layout.with(|_| true));
         let mut havers = BTreeMap::<u32, Vec<ServerId>>::new();
         for (server, reply) in self.ask_all(layout.live(), &Holdings(owner), ASK_TIMEOUT).await {
             match reply {
                 Ok(held) if held.epoch == layout.epoch => {
-                    in_doubt |= held.in_doubt;
-                    blind.extend(held.is_blind.then_some(server));
+                    attendance.hear(server, held.trust);
                     held.groups.into_iter().for_each(|n| havers.entry(n).or_default().push(server));
                 }
                 Ok(_) => return Err(changing()),
-                Err(_) => silent.push(server),
+                Err(_) => {}
             }
         }
         if layout.epoch == 0 {
             return Err(changing());
         }
-        if self.may_hide_data(layout.machines(silent.iter().chain(&blind).copied()), in_doubt) {
-            let unreadable = || StoreError::Disk(format!("server {} cannot read a pack", blind[0]));
-            return Err(silent.first().map_or_else(unreadable, |&it| StoreError::Away(it)));
-        }
+        self.check_attendance(&layout, &attendance)?;
+        let silent = attendance.silent;
         let sources = numbers.into_iter().map(|number| {
             let holders = layout.holders(Group { owner, number });
             let mut servers = havers.remove(&number).unwrap_or_default();
@@ -212,8 +286,7 @@ impl Store {
 
     /// Reads back an uploaded chunk. `None` means that it was never acknowledged.
     ///
-    /// Where uploads of different bytes have raced, `hash` says which is meant. Without it, the
-    /// holders must agree on the winner.
+    /// `hash` says which bytes are meant. It is needed only where an earlier release took several.
     pub async fn read_back(
         &self,
         owner: Owner,
@@ -223,11 +296,10 @@ impl Store {
     ) -> Result<Option<Bytes>, StoreError> {
         let (key, group) =
             (Key::Chunk { rank, number }, Group { owner, number: rank.0 / GROUP_RANKS });
-        let choose = |sightings: &Sightings, least_copies| {
+        let choose = |sightings: &Sightings| {
             let variants = sightings.variants(key);
             let found = match (hash, &variants[..]) {
                 (Some(hash), _) => variants.iter().find(|(id, _)| id.hash == hash),
-                (None, [only]) => Some(only).filter(|it| it.1.servers.len() >= least_copies),
                 (None, [first, second, ..])
                     if first.1.votes < self.quorum() || second.1.votes > 0 =>
                 {
@@ -238,11 +310,20 @@ impl Store {
             };
             Ok(found.map(|(id, sighting)| (*id, sighting.bytes as usize)))
         };
-        let nearby = self.list_holders(group, Some(key)).await.unwrap_or_default();
-        let mut found = choose(&nearby, self.quorum())?;
+        let mut found = match self.ask_witnesses(&self.layout(), owner, vec![key], &[]).await {
+            Ok(seen) => choose(&seen)?,
+            // The holders alone may have no more than what a failed upload left.
+            Err(_) if hash.is_none() => None,
+            Err(_) => choose(&self.list_holders(group, Some(key)).await.unwrap_or_default())?,
+        };
         if found.is_none() {
             let sources = &self.inventory(owner, vec![group.number]).await?[&group.number];
-            found = choose(&self.list_all(group, Some(key), sources).await?, 0)?;
+            let mut seen = self.list_all(group, Some(key), sources).await?;
+            if !seen.contested().is_empty() {
+                seen = self.list_all(group, None, sources).await?;
+                self.drop_losers(owner, &mut seen).await?;
+            }
+            found = choose(&seen)?;
         }
         let Some((id, size_bytes)) = found else {
             return if self.is_deleted(owner) { Err(StoreError::Deleted(owner)) } else { Ok(None) };

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::cache::reserve_bytes;
 use crate::record::{Entry, Key, Record};
-use crate::vote::{Ballot, Votes};
 use crate::{Owner, Store, StoreError};
 
 /// How many servers are assumed to be filling one file system at the same pace.
@@ -34,23 +33,22 @@ impl Drop for Room {
 
 impl Store {
     /// Returns once the records, whose bytes must have been checked, are durable here.
-    pub(crate) async fn keep(
-        &self,
-        owner: Owner,
-        records: Vec<Record>,
-        ballot: Ballot,
-    ) -> Result<Votes, StoreError> {
-        let store = self.clone();
-        let check = move || {
-            let new = store.0.packs.lacking(owner, records.iter().map(Record::entry).collect());
-            store.find_room(owner, &new, Purpose::Write).map(|room| (room, records))
+    pub(crate) async fn keep(&self, owner: Owner, records: Vec<Record>) -> Result<(), StoreError> {
+        let entries: Vec<_> = records.iter().map(Record::entry).collect();
+        let find_room = || {
+            let (store, entries) = (self.clone(), entries.clone());
+            let new = move |store: &Store| store.0.packs.lacking(owner, entries);
+            self.offload(move || store.find_room(owner, &new(&store), Purpose::Write))
         };
-        let (_room, records) = self.offload(check).await?;
+        let _room = find_room().await?;
         self.check_takes_data()?;
-        let votes = self.0.packs.write(owner, records, ballot).await?;
+        if let Err(error) = self.0.packs.write(owner, records).await {
+            // If the disk has filled meanwhile, this gives the figures.
+            find_room().await?;
+            return Err(error);
+        }
         // A server that began to drain meanwhile may have found that it holds nothing.
-        self.check_takes_data()?;
-        Ok(votes)
+        self.check_takes_data()
     }
 
     fn check_takes_data(&self) -> Result<(), StoreError> {

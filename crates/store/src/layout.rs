@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::record::{Group, mix};
@@ -42,6 +43,39 @@ pub struct Member {
     pub id: ServerId,
     pub machine: String,
     pub standing: Standing,
+    /// When it last started, or changed its standing or its machine.
+    pub changed: Moment,
+    /// It has restarted since the last complete count, so its disk may be an old copy.
+    pub may_be_old: bool,
+    /// When an upload last went on without its grant.
+    pub struck: Moment,
+}
+
+/// When something happened to the membership. The catalogue stores it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    pub epoch: u64,
+    /// The highest id that a trace had been given.
+    pub last_trace: u64,
+}
+
+impl Moment {
+    /// False only for an owner that was made afterwards.
+    pub fn concerns(self, owner: Owner) -> bool {
+        !matches!(owner, Owner::Trace(id) if id > self.last_trace)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Membership {
+    /// Above 0, and grows with every change to the rest.
+    pub epoch: u64,
+    pub members: Vec<Member>,
+    pub eras: Arc<[Era]>,
+    /// When a member last left the list.
+    pub last_removal: Moment,
+    /// Machines whose servers left, though they may have taken or lost copies that are not made good yet.
+    pub lost_machines: BTreeMap<String, Moment>,
 }
 
 type Candidate = (ServerId, u64, usize);
@@ -52,6 +86,11 @@ pub(crate) struct Layout {
     pub epoch: u64,
     /// Each member's machine, as a number, and its standing.
     members: BTreeMap<ServerId, (usize, Standing)>,
+    changes: BTreeMap<ServerId, Moment>,
+    strikes: BTreeMap<ServerId, Moment>,
+    last_removal: Moment,
+    trusted: Vec<ServerId>,
+    lost_machines: Vec<(usize, Moment)>,
     /// The members that are up, in order: id, hashed id and machine.
     candidates: Vec<Candidate>,
     eras: Arc<[Era]>,
@@ -62,10 +101,14 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    pub fn new(epoch: u64, list: &[Member], eras: Arc<[Era]>, earlier: &Self) -> Self {
+    pub fn new(membership: &Membership, earlier: &Self) -> Self {
+        let Membership { epoch, ref eras, last_removal, .. } = *membership;
         let mut machines = BTreeMap::new();
-        let mut layout = Self { epoch, eras, ..Self::default() };
-        for Member { id, machine, standing } in list {
+        let mut layout = Self { epoch, eras: eras.clone(), last_removal, ..Self::default() };
+        for Member { id, machine, standing, changed, may_be_old, struck } in &membership.members {
+            layout.changes.insert(*id, *changed);
+            layout.strikes.insert(*id, *struck);
+            layout.trusted.extend((!may_be_old).then_some(*id));
             let next = machines.len();
             let machine = *machines.entry(machine).or_insert(next);
             layout.members.insert(*id, (machine, *standing));
@@ -75,6 +118,11 @@ impl Layout {
                 let since = earlier.down_since.get(id).copied().unwrap_or_else(Instant::now);
                 layout.down_since.insert(*id, since);
             }
+        }
+        for (machine, moment) in &membership.lost_machines {
+            layout
+                .lost_machines
+                .push((machines.get(machine).copied().unwrap_or(usize::MAX), *moment));
         }
         layout.candidates.sort_unstable();
         let staying = layout.machines(layout.with(|standing| standing != Standing::Draining));
@@ -86,24 +134,89 @@ impl Layout {
 
     /// The servers that should hold `group`, best first. Fewer than three if machines are short.
     pub fn holders(&self, group: Group) -> Vec<ServerId> {
+        self.best(group, &self.candidates).into_iter().map(|(id, ..)| id).collect()
+    }
+
+    /// The holders if just these candidates, which are in order, were up.
+    fn best(&self, group: Group, candidates: &[Candidate]) -> Vec<Candidate> {
         let (seed, mut holders) = (seed(group), Vec::<Candidate>::with_capacity(COPIES));
+        let candidate = |server| {
+            let found = candidates.binary_search_by_key(&server, |candidate| candidate.0);
+            found.ok().map(|index| candidates[index])
+        };
         if let Some((set, stand_ins)) = self.era(group.owner).and_then(|era| era.place(group)) {
-            for member in set.into_iter().filter_map(|id| self.candidate(id)) {
+            for member in set.into_iter().filter_map(candidate) {
                 fill(&mut holders, seed, [member]);
             }
-            fill(&mut holders, seed, stand_ins.filter_map(|id| self.candidate(id)));
+            fill(&mut holders, seed, stand_ins.filter_map(candidate));
         }
-        fill(&mut holders, seed, self.candidates.iter().copied());
-        holders.into_iter().map(|(id, ..)| id).collect()
+        fill(&mut holders, seed, candidates.iter().copied());
+        holders
+    }
+
+    /// Whether a member may have started or changed since `owner` was made.
+    pub fn has_changed(&self, server: ServerId, owner: Owner) -> bool {
+        self.changes.get(&server).is_none_or(|moment| moment.concerns(owner))
+    }
+
+    /// The members that may have been holders of `group` at any time: the best of those that have
+    /// been up throughout, and each other that would go before one of them.
+    pub fn witnesses(&self, group: Group) -> Vec<ServerId> {
+        let changed = self.changes.iter().filter(|(_, moment)| moment.concerns(group.owner));
+        let changed: Vec<_> = changed.map(|(id, _)| *id).collect();
+        let mut steady = self.candidates.clone();
+        steady.retain(|candidate| changed.binary_search(&candidate.0).is_err());
+        let steady = self.best(group, &steady);
+        let goes_before = |id: &ServerId| {
+            let mut candidates = steady.clone();
+            candidates.push((*id, mix(id.0), self.members[id].0));
+            candidates.sort_unstable();
+            self.best(group, &candidates).iter().any(|holder| holder.0 == *id)
+        };
+        steady
+            .iter()
+            .map(|holder| holder.0)
+            .chain(changed.into_iter().filter(goes_before))
+            .collect()
+    }
+
+    /// The members that have held `group` throughout, and have missed none of its uploads.
+    pub fn authorities(&self, group: Group) -> Vec<ServerId> {
+        let candidate = |id: ServerId| (id, mix(id.0), self.members[&id].0);
+        let mut witnesses: Vec<_> = self.witnesses(group).into_iter().map(candidate).collect();
+        witnesses.sort_unstable();
+        let is_untouched = |id: &ServerId| {
+            ![self.changes[id], self.strikes[id], self.last_removal]
+                .iter()
+                .any(|it| it.concerns(group.owner))
+        };
+        self.best(group, &witnesses).into_iter().map(|(id, ..)| id).filter(is_untouched).collect()
+    }
+
+    /// The epoch at which a witness of `group` last changed or may have left. Zero if none has.
+    pub fn term(&self, group: Group) -> u64 {
+        let changes = self.witnesses(group).into_iter().map(|id| self.changes[&id]);
+        let changes = changes.chain([self.last_removal]).filter(|it| it.concerns(group.owner));
+        changes.map(|moment| moment.epoch).max().unwrap_or(0)
+    }
+
+    pub fn may_be_old(&self, server: ServerId) -> bool {
+        !self.trusted.contains(&server)
+    }
+
+    /// Whether a machine other than that of `server` has left with copies of `owner`, or of any.
+    pub fn has_lost_other_than(&self, server: ServerId, owner: Option<Owner>) -> bool {
+        self.lost_machines.iter().any(|(machine, moment)| {
+            *machine != self.members[&server].0 && owner.is_none_or(|it| moment.concerns(it))
+        })
+    }
+
+    pub fn is_covered(&self, server: ServerId) -> bool {
+        self.members.get(&server).is_some_and(|member| member.1 == Standing::Covered)
     }
 
     fn era(&self, owner: Owner) -> Option<&Era> {
         Era::of(owner, &self.eras).map(|index| &self.eras[index])
-    }
-
-    fn candidate(&self, server: ServerId) -> Option<Candidate> {
-        let found = self.candidates.binary_search_by_key(&server, |candidate| candidate.0);
-        found.ok().map(|index| self.candidates[index])
     }
 
     /// How many copysets an owner's groups go round. Zero if they are scattered.
@@ -214,9 +327,19 @@ mod tests {
     fn layout(servers: impl Iterator<Item = u64>) -> Layout {
         let sets = (0..20).map(|first| [first, first + 20, first + 40].map(ServerId)).collect();
         let eras = [Era { last_trace: 1, last_run: 0, sets }].into();
-        let member =
-            |id| Member { id: ServerId(id), machine: (id / 4).to_string(), standing: Standing::Up };
-        Layout::new(1, &servers.map(member).collect::<Vec<_>>(), eras, &Layout::default())
+        let member = |id| Member {
+            id: ServerId(id),
+            machine: (id / 4).to_string(),
+            standing: Standing::Up,
+            changed: Moment::default(),
+            may_be_old: false,
+            struck: Moment::default(),
+        };
+        let members = servers.map(member).collect();
+        Layout::new(
+            &Membership { epoch: 1, members, eras, ..Membership::default() },
+            &Layout::default(),
+        )
     }
 
     #[test]

@@ -4,8 +4,10 @@
 //! checked against a hash. The disk and the network are parameters, so the same code runs in a
 //! seeded simulation.
 
+mod authority;
 mod blob;
 mod cache;
+mod claims;
 mod copysets;
 pub mod disk;
 mod error;
@@ -27,13 +29,14 @@ mod spread;
 mod store;
 mod sweep;
 mod vote;
+mod witness;
 mod write;
 
 pub use cache::{Cache, CacheKey};
 pub use copysets::{Copyset, Era};
 pub use error::StoreError;
 pub use health::Health;
-pub use layout::{COPIES, Member, Standing};
+pub use layout::{COPIES, Member, Membership, Moment, Standing};
 pub use names::{BlobRef, ChunkInfo, Owner, RankManifest, Seal};
 pub use record::GROUP_RANKS;
 pub use seal::Sealing;

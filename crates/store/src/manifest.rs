@@ -1,7 +1,8 @@
 //! Manifests: which chunks make up each rank, chosen by the hash that the rank declared.
 //!
 //! A group's manifest lists its ranks; a trace's root lists the hashes of its groups' manifests.
-//! Both are a version byte and then postcard.
+//! Both are a version byte and then postcard. A manifest may go on to list *leftovers*: what had
+//! arrived and is no part of the trace, such as chunks beyond a gap.
 
 use bytes::Bytes;
 use ripplecast_trace::{ChunkHash, RankDeclaration, RankHasher, RankId};
@@ -10,10 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::inventory::Sightings;
 use crate::record::{Id, Key};
+use crate::write::declaration_record;
 use crate::{ChunkInfo, RankManifest, StoreError};
 
 const VERSION: u8 = 1;
-/// Bounds the search among variants, to about 20 ms.
+/// Bounds the search among the variants that earlier releases took, to about 20 ms.
 const SEARCH_HASHES: usize = 1 << 17;
 
 pub fn encode<T: Serialize>(items: &[T]) -> Bytes {
@@ -25,6 +27,18 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>, StoreError> {
     items.ok_or_else(|| {
         StoreError::Invalid("the trace was sealed by another release; import it again".into())
     })
+}
+
+pub fn encode_group(ranks: &[RankManifest], leftovers: &[Id]) -> Bytes {
+    match leftovers {
+        [] => encode(ranks),
+        _ => postcard::to_extend(leftovers, encode(ranks).to_vec()).expect("ids serialise").into(),
+    }
+}
+
+pub fn leftovers(manifest: &[u8]) -> Vec<Id> {
+    let both = manifest.get(1..).map(postcard::from_bytes::<(Vec<RankManifest>, Vec<Id>)>);
+    both.and_then(Result::ok).map(|(_, leftovers)| leftovers).unwrap_or_default()
 }
 
 /// One group's part of a seal.
@@ -56,6 +70,12 @@ pub fn chunk_ids(manifest: &RankManifest) -> impl Iterator<Item = Id> {
         hash: chunk.hash,
     };
     (0..).zip(&manifest.chunks).map(id)
+}
+
+/// A rank's chunks, and its declaration if it is whole.
+pub fn ids(manifest: &RankManifest) -> impl Iterator<Item = Id> {
+    let declared = manifest.declared.then(|| declaration_record(&declaration(manifest)).id);
+    chunk_ids(manifest).chain(declared)
 }
 
 /// What a whole rank must have declared.

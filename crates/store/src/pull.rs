@@ -13,7 +13,6 @@ use tokio::time::{Instant, sleep};
 use crate::keep::Purpose;
 use crate::read::Wanted;
 use crate::record::{BATCH_BYTES, Entry, Group, Record};
-use crate::vote::Ballot;
 use crate::{Store, StoreError};
 
 /// Two full batches, or sixteen small ones.
@@ -23,8 +22,6 @@ const LEAST_CHARGE_BYTES: usize = IN_FLIGHT_BYTES / 16;
 const LEAST_TURN: Duration = Duration::from_millis(125);
 /// A transfer rests this many times as long as it took, so a slow disk, link or core slows it more.
 const REST: u32 = 2;
-/// Time for an upload that has lost a race to withdraw its bytes, before they would spread.
-pub(crate) const RIVAL_DELAY: Duration = Duration::from_secs(2);
 
 /// Tells a holder to fetch these records, unless it has had them from another server meanwhile.
 #[derive(Serialize, Deserialize)]
@@ -46,9 +43,6 @@ impl Store {
     }
 
     async fn pull(&self, Pull { from, group, entries }: Pull) -> Result<(), StoreError> {
-        if self.0.packs.has_rival(group.owner, &entries) {
-            sleep(RIVAL_DELAY).await;
-        }
         let _alone =
             self.0.pull_locks[group.number as usize % self.0.pull_locks.len()].lock().await;
         let entries = self.0.packs.lacking(group.owner, entries);
@@ -79,13 +73,12 @@ impl Store {
         let size_bytes = all.iter().map(|entry| entry.bytes as usize).sum();
         let found =
             self.read_from(from, Wanted { owner: group.owner, ids: &ids, size_bytes }).await?;
-        // A vote that was copied would count twice.
         let records = ids.iter().zip(found).filter_map(|(&id, bytes)| {
             Some(Record { id, voteless: true, payload: Payload(bytes?) })
         });
         let records: Vec<_> = records.collect();
         let count = records.len();
-        self.keep(group.owner, records, Ballot::None).await?;
+        self.keep(group.owner, records).await?;
         if count < ids.len() {
             return Err(StoreError::Unavailable(format!("server {from} no longer has a copy")));
         }

@@ -18,13 +18,34 @@ pub(crate) const BATCH_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Key {
-    Chunk { rank: RankId, number: u32 },
-    Declaration { rank: RankId },
-    Manifest { group: u32 },
+    Chunk {
+        rank: RankId,
+        number: u32,
+    },
+    Declaration {
+        rank: RankId,
+    },
+    Manifest {
+        group: u32,
+    },
     Blob,
+    /// Lists the chunks and declarations that an upload or a seal chose in this term.
+    Vote {
+        group: u32,
+        term: u64,
+    },
 }
 
 impl Key {
+    /// None for a blob, whose hash decides.
+    pub fn group(self) -> Option<u32> {
+        match self {
+            Self::Chunk { rank, .. } | Self::Declaration { rank } => Some(rank.0 / GROUP_RANKS),
+            Self::Manifest { group } | Self::Vote { group, .. } => Some(group),
+            Self::Blob => None,
+        }
+    }
+
     /// The error for a second variant, if this key admits only one.
     pub fn conflict(self) -> Option<StoreError> {
         match self {
@@ -32,7 +53,7 @@ impl Key {
                 Some(StoreError::Conflict { rank, number: Some(number) })
             }
             Self::Declaration { rank } => Some(StoreError::Conflict { rank, number: None }),
-            Self::Manifest { .. } | Self::Blob => None,
+            Self::Manifest { .. } | Self::Blob | Self::Vote { .. } => None,
         }
     }
 }
@@ -46,11 +67,7 @@ pub(crate) struct Id {
 
 impl Id {
     pub fn group(self) -> u32 {
-        match self.key {
-            Key::Chunk { rank, .. } | Key::Declaration { rank } => rank.0 / GROUP_RANKS,
-            Key::Manifest { group } => group,
-            Key::Blob => (self.hash.0[0] % BLOB_GROUPS).into(),
-        }
+        self.key.group().unwrap_or((self.hash.0[0] % BLOB_GROUPS).into())
     }
 
     pub fn variants(key: Key) -> std::ops::RangeInclusive<Self> {
@@ -68,6 +85,7 @@ impl Id {
             Key::Declaration { rank } => (1, rank.0, 0),
             Key::Manifest { group } => (2, group, 0),
             Key::Blob => (3, 0, 0),
+            Key::Vote { group, term } => (4, group, term as u32),
         };
         let factor = mix(mix(u64::from(a) << 32 | u64::from(b)) ^ kind);
         u128::from_le_bytes(self.hash.0).wrapping_mul(u128::from(factor) << 1 | 1)
@@ -79,7 +97,7 @@ impl Id {
 pub(crate) struct Entry {
     pub id: Id,
     pub bytes: u32,
-    /// This server has not voted for it: another variant came first, or repair brought this one.
+    /// No client gave it to this server. That orders the variants which earlier releases took.
     pub voteless: bool,
 }
 

@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::layout::Layout;
-use crate::pull::{Pull, RIVAL_DELAY};
+use crate::pull::Pull;
 use crate::record::{Digest, Entry, Group, batches, mix};
 use crate::store::{ASK_TIMEOUT, BULK_TIMEOUT};
 use crate::{Owner, Store, StoreError};
@@ -198,10 +198,6 @@ impl Store {
         transfers: &Semaphore,
     ) -> Result<u64, StoreError> {
         let (epoch, lacking) = self.call(peer, &Lacks(group.owner, entries), BULK_TIMEOUT).await?;
-        if self.0.packs.any_unwanted(group.owner, &lacking) {
-            // Once it has spread, it no longer gives way to other bytes that are on their way.
-            sleep(RIVAL_DELAY).await;
-        }
         for batch in batches(&lacking, Entry::weight_bytes) {
             let _turn = transfers.acquire().await;
             let pull = Pull { from: self.id(), group, entries: batch.to_vec() };

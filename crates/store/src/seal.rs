@@ -4,7 +4,7 @@
 //! others if the cluster is large. Only lists of hashes travel.
 //! A seal exists only once all that it names is durable on two machines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ use crate::read::{Wanted, ask_in_turn};
 use crate::record::{GROUP_RANKS, Group, Id, Key, Record, batches};
 use crate::spread::MAX_DIRECT;
 use crate::store::BULK_TIMEOUT;
-use crate::vote::Ballot;
+use crate::write::Fence;
 use crate::{Owner, Seal, Store, StoreError};
 
 const GROUPS_AT_ONCE: usize = 128;
@@ -264,10 +264,11 @@ impl Store {
         {
             return Ok(Sealing::Waiting(reason));
         }
-        let sightings = match &cut {
+        let mut sightings = match &cut {
             Some(sources) => self.list_all(group, None, sources).await?,
             None => self.list_holders(group, None).await?,
         };
+        self.drop_losers(owner, &mut sightings).await?;
         let declared =
             members.clone().flat_map(|rank| sightings.variants(Key::Declaration { rank }));
         let ids: Vec<_> = declared.map(|(id, _)| id).collect();
@@ -284,11 +285,23 @@ impl Store {
             });
         }
 
-        // A chunk may have been seen on one machine only: in flight, or since a disk was lost.
+        // What was seen may never have been acknowledged, and other bytes still could be. A trace
+        // that is cut takes none any more.
         let layout = self.layout();
+        let ids: Vec<_> = manifests.iter().flat_map(manifest::ids).collect();
+        let is_settled = cut.is_some() || layout.term(group) == 0;
+        let mut records =
+            match self.choose(&layout, owner, if is_settled { &[] } else { &ids }).await {
+                Err(error @ StoreError::Conflict { .. }) => {
+                    return Ok(Sealing::Waiting(error.to_string()));
+                }
+                chosen => chosen?.0,
+            };
+        let fence = if cut.is_some() { Fence::None } else { Fence::Terms(layout.epoch) };
+
+        // A chunk may have been seen on one machine only: in flight, or since a disk was lost.
         let mut scarce: Vec<(Id, usize)> = Vec::new();
-        for id in manifests.iter().flat_map(manifest::chunk_ids) {
-            let sighting = &sightings.0[&id];
+        for (id, sighting) in ids.iter().filter_map(|id| Some((*id, sightings.0.get(id)?))) {
             if layout.machines(sighting.servers.iter().copied()) < self.quorum() {
                 scarce.push((id, sighting.bytes as usize));
             }
@@ -299,12 +312,17 @@ impl Store {
             let found = self.read_sighted(Wanted { owner, ids: &ids, size_bytes }).await?;
             let record = |(id, bytes)| Record { id, voteless: false, payload: Payload(bytes) };
             let records = ids.into_iter().zip(found).map(record).collect();
-            self.replicate(owner, records, Ballot::None, None).await?;
+            self.replicate(owner, records, None).await?;
         }
 
-        let record = Record::new(Key::Manifest { group: number }, manifest::encode(&manifests));
+        let kept: BTreeSet<_> = ids.iter().map(|id| id.key).collect();
+        let is_left = |id: &Id| id.key.conflict().is_some() && !kept.contains(&id.key);
+        let leftovers: Vec<_> = sightings.0.into_keys().filter(is_left).collect();
+        let bytes = manifest::encode_group(&manifests, &leftovers);
+        let record = Record::new(Key::Manifest { group: number }, bytes);
         let sealed = GroupSeal::of(record.id.hash, &manifests);
-        self.replicate(owner, vec![record], Ballot::None, None).await?;
+        records.push(record);
+        self.replicate_under(&layout, owner, records, fence, None).await?;
         Ok(Sealing::Sealed(sealed))
     }
 }

@@ -1,7 +1,7 @@
 //! Reading a sealed trace. Every chunk is reached from the seal through hashes, so all readers
 //! get the same bytes, whatever else has been uploaded and wherever the copies are.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,7 +12,6 @@ use tokio::sync::OnceCell;
 
 use crate::read::Wanted;
 use crate::record::{GROUP_RANKS, Group, Id, Key, batches};
-use crate::write::declaration_record;
 use crate::{RankManifest, Seal, Standing, Store, StoreError, manifest};
 
 const CACHED_MANIFESTS: usize = 256;
@@ -167,19 +166,33 @@ impl SealedTrace {
         Ok(found.map(|((rank, number), bytes)| Chunk { rank, number, bytes }).collect())
     }
 
-    /// Whether a chunk or declaration is the one that was sealed.
-    pub(crate) async fn includes(&self, id: Id) -> Result<bool, StoreError> {
-        Ok(match id.key {
-            Key::Chunk { rank, number } => {
-                let manifest = self.rank(rank).await?;
-                manifest.chunks.get(number as usize).is_some_and(|chunk| chunk.hash == id.hash)
+    /// Fails unless each of these chunks and declarations, of one group, had arrived before the seal.
+    pub(crate) async fn check_known(&self, ids: Vec<Id>) -> Result<(), StoreError> {
+        let mut leftovers = None::<BTreeMap<Key, ChunkHash>>;
+        for id in ids {
+            let Some(StoreError::Conflict { rank, number }) = id.key.conflict() else { continue };
+            let manifest = self.rank(rank).await?;
+            let mut known = match number {
+                Some(number) => manifest.chunks.get(number as usize).map(|chunk| chunk.hash),
+                None => {
+                    manifest::ids(&manifest).last().filter(|it| it.key == id.key).map(|it| it.hash)
+                }
+            };
+            if known.is_none() && leftovers.is_none() {
+                let (key, hash) =
+                    (Key::Manifest { group: id.group() }, self.groups[id.group() as usize]);
+                let bytes = self.store.read_one(self.seal.root.owner, Id { key, hash }, 0).await?;
+                leftovers =
+                    Some(manifest::leftovers(&bytes).iter().map(|it| (it.key, it.hash)).collect());
             }
-            Key::Declaration { rank } => {
-                let manifest = self.rank(rank).await?;
-                manifest.declared && declaration_record(&manifest::declaration(&manifest)).id == id
+            known = known.or_else(|| leftovers.as_ref()?.get(&id.key).copied());
+            match known {
+                Some(hash) if hash == id.hash => {}
+                Some(_) => return Err(StoreError::Conflict { rank, number }),
+                None => return Err(StoreError::Sealed { rank, number }),
             }
-            Key::Manifest { .. } | Key::Blob => false,
-        })
+        }
+        Ok(())
     }
 }
 

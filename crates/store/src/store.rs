@@ -12,15 +12,17 @@ use ripplecast_schedule::Backoff;
 use ripplecast_trace::{RankId, ServerId};
 use tokio::sync::{Notify, Semaphore, watch};
 
+use crate::authority::Strikes;
+use crate::claims::Claims;
 use crate::disk::{Disk, offload};
 use crate::health::{Doubt, Findings};
-use crate::layout::{Layout, Member};
+use crate::layout::{Layout, Membership};
 use crate::pack::Packs;
 use crate::record::{GROUP_RANKS, Group};
 use crate::seal::Progress;
 use crate::sweep::Leases;
 use crate::write::Gate;
-use crate::{Cache, Era, Health, Owner, StoreError};
+use crate::{Cache, Health, Owner, StoreError};
 
 /// How long a server may take over a question that needs no fsync.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -79,6 +81,8 @@ pub(crate) struct Shared {
     pub repairs: Arc<Semaphore>,
     /// One permit for each read that may be asking the whole cluster.
     pub wide_searches: Semaphore,
+    pub claims: Mutex<Claims>,
+    pub strikes: Strikes,
     pub doubt: Mutex<Doubt>,
     pub counts: Coalescer<Health>,
     pub surveys: Coalescer<Findings>,
@@ -109,6 +113,8 @@ impl Store {
             pull_locks: Default::default(),
             repairs: Arc::new(Semaphore::new(crate::pull::IN_FLIGHT_BYTES)),
             wide_searches: Semaphore::new(crate::read::WIDE_SEARCHES),
+            claims: Mutex::default(),
+            strikes: Strikes::default(),
             doubt: Mutex::new(Doubt::new()),
             counts: Coalescer::default(),
             surveys: Coalescer::default(),
@@ -119,6 +125,8 @@ impl Store {
             disk,
         }));
         store.serve_writes();
+        store.serve_claims();
+        store.serve_looks();
         store.serve_reads();
         store.serve_inventory();
         store.serve_seals();
@@ -135,12 +143,12 @@ impl Store {
         Ok(store)
     }
 
-    /// Takes the membership. `epoch` is above 0, and grows with every change to the other two.
-    pub fn set_members(&self, epoch: u64, members: &[Member], eras: Arc<[Era]>) {
+    /// Takes the membership, unless it has a later one.
+    pub fn set_members(&self, membership: &Membership) {
         self.0.layout.send_if_modified(|layout| {
-            let newer = epoch > layout.epoch;
+            let newer = membership.epoch > layout.epoch;
             if newer {
-                *layout = Arc::new(Layout::new(epoch, members, eras, layout));
+                *layout = Arc::new(Layout::new(membership, layout));
             }
             newer
         });

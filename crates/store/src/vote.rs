@@ -1,35 +1,152 @@
-//! Which of several uploads of different bytes to one key is acknowledged.
+//! Which bytes a key has. It is Paxos, with one value for each key and a ballot for each *term*.
 //!
-//! A holder votes for the first bytes that a client gives it and refuses others, and two votes win.
-//! Holders change, so votes cannot tell what was acknowledged earlier. Copies can: the loser of a
-//! race withdraws its copy, and bytes of which any copy remains are always taken again. Taking two
-//! variants costs nothing, since the seal chooses. Refusing acknowledged ones would block an import.
+//! A group's term changes with any server that may have held it. Within a term, most holders must
+//! grant a *claim* on a key before bytes are written under it, so only one variant is. Claims are
+//! kept in memory, since a restart begins a new term. In term 0 nothing more is needed.
+//!
+//! In a later term an upload first asks the group's witnesses what they have, and writes a *vote*
+//! beside its records: their ids, under the term's number. So once bytes are acknowledged, no others
+//! are written for their key, and any that a failed upload left earlier have a lower vote.
 
-use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-/// What a write asks of a holder, besides storing its records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Ballot {
-    /// To keep them whatever else it has.
-    None,
-    /// To refuse one that it lacks, if its key has other bytes.
-    Open,
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ripplecast_trace::ServerId;
+use tokio::time::{sleep, timeout};
+
+use crate::claims::Grants;
+use crate::inventory::{Sightings, changing};
+use crate::layout::Layout;
+use crate::read::Wanted;
+use crate::record::{Group, Id, Key, Record, mix};
+use crate::{Owner, Store, StoreError, manifest};
+
+/// How long a holder waits to hear of the membership that an upload was sent under.
+const EPOCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// Uploads that race may each be granted a part, and then all step back for a moment.
+const CLAIM_ATTEMPTS: u64 = 4;
+const VOTES_AT_ONCE: usize = 16;
+
+pub(crate) fn groups(ids: impl IntoIterator<Item = Id>) -> BTreeSet<u32> {
+    ids.into_iter().map(Id::group).collect()
 }
 
-/// How a holder voted on a write's records, by their positions in ascending order.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Votes {
-    pub refused: Vec<u32>,
-    /// It had these before this write.
-    pub upheld: Vec<u32>,
+impl Store {
+    /// Makes sure that no other bytes are, or can in this term be, acknowledged for these ids' keys.
+    /// Gives the votes, which must be saved under the same layout before the ids count as chosen.
+    pub(crate) async fn choose(
+        &self,
+        layout: &Layout,
+        owner: Owner,
+        ids: &[Id],
+    ) -> Result<(Vec<Record>, Grants), StoreError> {
+        let terms = groups(ids.iter().copied()).into_iter();
+        let terms = terms.map(|number| (number, layout.term(Group { owner, number })));
+        let terms: BTreeMap<_, _> = terms.filter(|(_, term)| *term > 0).collect();
+        let moved = ids.iter().filter(|id| terms.contains_key(&id.group()));
+        let seen = self
+            .ask_witnesses(layout, owner, moved.clone().map(|id| id.key).collect(), ids)
+            .await?;
+        let (mut votes, mut wanted) = (BTreeMap::<u32, Vec<Id>>::new(), ids.to_vec());
+        for &id in moved {
+            match seen.variants(id.key).len() {
+                1.. if !seen.0.contains_key(&id) => return Err(conflict(id)),
+                // Earlier releases may have acknowledged each of them.
+                2.. => wanted.retain(|other| *other != id),
+                _ => votes.entry(id.group()).or_default().push(id),
+            }
+        }
+        let mut attempt = 0;
+        let grants = loop {
+            attempt += 1;
+            match self.claim(layout, owner, &wanted).await {
+                Err(StoreError::Conflict { .. }) if attempt < CLAIM_ATTEMPTS => {}
+                outcome => break outcome?,
+            }
+            let random = mix(self.id().0 ^ wanted[0].fingerprint() as u64 ^ attempt);
+            sleep(Duration::from_millis(random % (20 << attempt))).await;
+        };
+        let vote = |(group, ids): (u32, Vec<Id>)| {
+            Record::new(Key::Vote { group, term: terms[&group] }, manifest::encode(&ids))
+        };
+        Ok((votes.into_iter().map(vote).collect(), grants))
+    }
+
+    /// Waits for the membership at `epoch`, and fails if a term of these groups has ended since.
+    pub(crate) async fn check_terms(
+        &self,
+        owner: Owner,
+        numbers: &BTreeSet<u32>,
+        epoch: u64,
+    ) -> Result<(), StoreError> {
+        timeout(EPOCH_TIMEOUT, self.reach(epoch)).await.map_err(|_| changing())?;
+        let layout = self.layout();
+        let lasts = |&number: &u32| layout.term(Group { owner, number }) <= epoch;
+        (layout.epoch == epoch || numbers.iter().all(lasts)).then_some(()).ok_or_else(changing)
+    }
+
+    /// Leaves of each key's variants the one with the latest vote. `seen` must have the votes.
+    pub(crate) async fn drop_losers(
+        &self,
+        owner: Owner,
+        seen: &mut Sightings,
+    ) -> Result<(), StoreError> {
+        let contested = seen.contested();
+        let numbers = groups(contested.iter().copied());
+        let votes = seen.0.iter().filter_map(|(&id, sighting)| match id.key {
+            Key::Vote { group, term } if numbers.contains(&group) => {
+                Some((id, term, sighting.bytes))
+            }
+            _ => None,
+        });
+        let read = |(id, term, bytes): (Id, u64, u32)| async move {
+            let wanted = Wanted { owner, ids: &[id], size_bytes: bytes as usize };
+            // One that is garbled wherever it is was never acknowledged.
+            let found = self.search(wanted).await?.unwrap_or_default();
+            let ids = found.first().map(|bytes| manifest::decode::<Id>(bytes)).transpose()?;
+            Ok::<_, StoreError>((term, ids.unwrap_or_default()))
+        };
+        let reads: Vec<_> = votes.map(read).collect();
+        let mut reads = stream::iter(reads).buffer_unordered(VOTES_AT_ONCE);
+        let mut terms: BTreeMap<Id, u64> = contested.into_iter().map(|id| (id, 0)).collect();
+        while let Some((term, ids)) = reads.try_next().await? {
+            for id in ids {
+                terms.entry(id).and_modify(|latest| *latest = term.max(*latest));
+            }
+        }
+        for (id, term) in &terms {
+            if terms.range(Id::variants(id.key)).any(|(_, other)| other > term) {
+                seen.0.remove(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Each holder's part of `ids`, by their positions.
+    pub(crate) fn shares(
+        &self,
+        layout: &Layout,
+        owner: Owner,
+        ids: impl Iterator<Item = Id>,
+    ) -> Result<BTreeMap<ServerId, Vec<usize>>, StoreError> {
+        let (quorum, mut holders) = (self.quorum(), BTreeMap::new());
+        let mut shares = BTreeMap::<ServerId, Vec<usize>>::new();
+        for (position, number) in ids.map(Id::group).enumerate() {
+            let holders =
+                holders.entry(number).or_insert_with(|| layout.holders(Group { owner, number }));
+            if holders.len() < quorum {
+                return Err(StoreError::Unavailable(format!(
+                    "saving data needs servers on {quorum} machines, and {} can be reached",
+                    holders.len()
+                )));
+            }
+            holders.iter().for_each(|holder| shares.entry(*holder).or_default().push(position));
+        }
+        Ok(shares)
+    }
 }
 
-/// Who may be counting on a copy. It is not stored, so after a restart anyone may.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Reliance {
-    /// Only the upload that brought it, which may still withdraw it.
-    Uploader,
-    /// Nobody, since that upload failed. It gives way to other bytes.
-    Nobody,
-    Anyone,
+pub(crate) fn conflict(id: Id) -> StoreError {
+    id.key.conflict().expect("only chunks and declarations are chosen")
 }

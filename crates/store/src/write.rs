@@ -3,12 +3,11 @@
 //! Memory is bounded three times: by the uploads that a server admits, by the copies that it
 //! accepts, and by what it has on its way to any one server, so a stuck one cannot take it all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use ripplecast_net::{Lane, Request};
@@ -18,10 +17,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::inventory::changing;
 use crate::layout::Layout;
-use crate::record::{Group, Id, Key, Record};
-use crate::store::{ASK_TIMEOUT, BULK_TIMEOUT};
-use crate::vote::{Ballot, Votes};
+use crate::record::{Key, Record};
+use crate::store::BULK_TIMEOUT;
+use crate::vote::groups;
 use crate::{Owner, SealedTrace, Store, StoreError};
 
 /// Messages up to this size go by the fast lane.
@@ -29,6 +29,16 @@ pub(crate) const SMALL_BYTES: usize = 256 << 10;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long, after the acknowledgement, a third copy waits its turn before it is left to repair.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The pauses before an upload that met a change of membership starts over.
+const RESTART_PAUSES_MS: [u64; 4] = [0, 20, 100, 400];
+
+/// What a holder checks besides its own standing.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Fence {
+    None,
+    /// That the terms in which the records were chosen, at this epoch, outlast the write.
+    Terms(u64),
+}
 
 /// Asks a holder to store records.
 #[derive(Serialize, Deserialize)]
@@ -36,37 +46,30 @@ struct Write<const SMALL: bool> {
     owner: Owner,
     /// Each with its checksum.
     records: Vec<(Record, u32)>,
-    ballot: Ballot,
+    fence: Fence,
 }
 
 impl<const SMALL: bool> Write<SMALL> {
-    async fn carry_out(self, store: &Store, from: ServerId) -> Result<Votes, StoreError> {
+    async fn carry_out(self, store: &Store, from: ServerId) -> Result<(), StoreError> {
         let is_whole = |(record, checksum): &(Record, u32)| record.checksum() == *checksum;
         if from != store.id() && !self.records.iter().all(is_whole) {
             return Err(StoreError::Unavailable("data was damaged between two servers".into()));
         }
-        let records = self.records.into_iter().map(|(record, _)| record).collect();
-        store.keep(self.owner, records, self.ballot).await
+        let records: Vec<_> = self.records.into_iter().map(|(record, _)| record).collect();
+        let Fence::Terms(epoch) = self.fence else { return store.keep(self.owner, records).await };
+        let ids: Vec<_> = records.iter().map(|record| record.id).collect();
+        let numbers = groups(ids.iter().copied());
+        store.check_terms(self.owner, &numbers, epoch).await?;
+        store.keep(self.owner, records).await?;
+        store.fulfil_claims(self.owner, &ids);
+        store.check_terms(self.owner, &numbers, epoch).await
     }
 }
 
 impl<const SMALL: bool> Request for Write<SMALL> {
     const NAME: &'static str = if SMALL { "store.write.small" } else { "store.write" };
     const LANE: Lane = if SMALL { Lane::Fast } else { Lane::Bulk };
-    type Reply = Result<Votes, StoreError>;
-}
-
-/// Takes back the copies that an upload brought, since it was refused or has failed.
-#[derive(Serialize, Deserialize)]
-struct Withdraw {
-    owner: Owner,
-    ids: Vec<Id>,
-    lost: bool,
-}
-
-impl Request for Withdraw {
-    const NAME: &'static str = "store.withdraw";
-    type Reply = ();
+    type Reply = Result<(), StoreError>;
 }
 
 /// Memory set aside for one upload, until all its copies have been sent.
@@ -90,11 +93,7 @@ pub(crate) struct Gate {
 #[derive(Clone, Copy, Default)]
 struct Tally {
     stored: usize,
-    refused: usize,
     awaited: usize,
-    upheld: bool,
-    /// A holder that did not have it before.
-    last_voter: Option<ServerId>,
 }
 
 pub(crate) fn declaration_record(declaration: &RankDeclaration) -> Record {
@@ -138,7 +137,7 @@ impl Store {
     }
 
     /// Saves part of an open trace of `ranks` ranks. Gives servers among which it is now
-    /// on two machines.
+    /// on two machines. This server must have heard of the membership that the trace was made under.
     pub async fn upload(
         &self,
         owner: Owner,
@@ -147,7 +146,28 @@ impl Store {
         admission: Admission,
     ) -> Result<BTreeSet<ServerId>, StoreError> {
         let records = self.offload(move || upload.into_records(ranks)).await?;
-        self.replicate(owner, records, Ballot::Open, Some(admission)).await
+        let (ids, mut pauses_ms) =
+            (Vec::from_iter(records.iter().map(|it| it.id)), RESTART_PAUSES_MS.iter());
+        loop {
+            let layout = self.layout();
+            let saved = async {
+                let (votes, grants) = self.choose(&layout, owner, &ids).await?;
+                let (all, fence) = ([&records[..], &votes].concat(), Fence::Terms(layout.epoch));
+                let keepers = self
+                    .replicate_under(&layout, owner, all, fence, Some(admission.clone()))
+                    .await?;
+                self.tell_authorities(&layout, owner, &groups(ids.iter().copied()), grants).await?;
+                Ok(keepers)
+            };
+            let saved = saved.await;
+            let has_changed = |error: &StoreError| {
+                *error == changing() || error.is_transient() && self.layout().epoch != layout.epoch
+            };
+            match pauses_ms.next().filter(|_| saved.as_ref().is_err_and(has_changed)) {
+                Some(&pause_ms) => tokio::time::sleep(Duration::from_millis(pause_ms)).await,
+                None => return saved,
+            }
+        }
     }
 
     /// Accepts only what a sealed trace already has, and replaces any copy of it that is damaged.
@@ -160,14 +180,10 @@ impl Store {
         let (owner, ranks) = (trace.seal().root.owner, trace.seal().ranks);
         let mut records = self.offload(move || upload.into_records(ranks)).await?;
         records.sort_by_key(|record| record.id.group());
-        for record in &records {
-            if let Some(conflict) = record.id.key.conflict()
-                && !trace.includes(record.id).await?
-            {
-                return Err(conflict);
-            }
+        for same_group in records.chunk_by(|one, other| one.id.group() == other.id.group()) {
+            trace.check_known(same_group.iter().map(|record| record.id).collect()).await?;
         }
-        self.replicate(owner, records, Ballot::None, Some(admission)).await.map(drop)
+        self.replicate(owner, records, Some(admission)).await.map(drop)
     }
 
     /// Makes one attempt to get every record onto a quorum of its holders, and gives those.
@@ -175,10 +191,9 @@ impl Store {
         &self,
         owner: Owner,
         records: Vec<Record>,
-        ballot: Ballot,
         admission: Option<Admission>,
     ) -> Result<BTreeSet<ServerId>, StoreError> {
-        self.replicate_under(&self.layout(), owner, records, ballot, admission).await
+        self.replicate_under(&self.layout(), owner, records, Fence::None, admission).await
     }
 
     pub(crate) async fn replicate_under(
@@ -186,26 +201,13 @@ impl Store {
         layout: &Layout,
         owner: Owner,
         records: Vec<Record>,
-        ballot: Ballot,
+        fence: Fence,
         admission: Option<Admission>,
     ) -> Result<BTreeSet<ServerId>, StoreError> {
         let quorum = self.quorum();
-        let mut holders = BTreeMap::new();
-        let mut shares = BTreeMap::<ServerId, Vec<usize>>::new();
+        let shares = self.shares(layout, owner, records.iter().map(|record| record.id))?;
         let mut tallies = vec![Tally::default(); records.len()];
-        for (position, record) in records.iter().enumerate() {
-            let number = record.id.group();
-            let holders =
-                holders.entry(number).or_insert_with(|| layout.holders(Group { owner, number }));
-            if holders.len() < quorum {
-                return Err(StoreError::Unavailable(format!(
-                    "saving data needs servers on {quorum} machines, and {} can be reached",
-                    holders.len()
-                )));
-            }
-            tallies[position].awaited = holders.len();
-            holders.iter().for_each(|holder| shares.entry(*holder).or_default().push(position));
-        }
+        shares.values().flatten().for_each(|&position| tallies[position].awaited += 1);
 
         // Any share keeps the whole request's buffer alive, so each is charged for all of it.
         let charge_bytes = records.iter().map(Record::weight_bytes).sum();
@@ -217,12 +219,12 @@ impl Store {
             let records =
                 positions.iter().map(|&at| (records[at].clone(), checksums[at])).collect();
             let (store, admission, decided) = (self.clone(), admission.clone(), decided.clone());
-            let write = Write { owner, records, ballot };
+            let write = Write { owner, records, fence };
             // A task of its own, since the third copy outlives this call.
             replies.push(tokio::spawn(async move {
                 let reply = store.send(holder, write, charge_bytes, decided).await;
                 drop(admission);
-                if !reply.as_ref().is_ok_and(|votes| votes.refused.is_empty()) {
+                if reply.is_err() {
                     store.0.repair_wanted.notify_one();
                 }
                 (holder, positions, reply)
@@ -244,72 +246,15 @@ impl Store {
                     failure = failure.filter(StoreError::is_transient).or(Some(error.clone()))
                 }
             }
-            for (sent, position) in (0..).zip(positions) {
+            for position in positions {
                 let tally = &mut tallies[position];
                 tally.awaited -= 1;
-                match &reply {
-                    Ok(votes) if votes.refused.binary_search(&sent).is_ok() => tally.refused += 1,
-                    Ok(votes) => {
-                        match votes.upheld.binary_search(&sent) {
-                            Ok(_) => tally.upheld = true,
-                            Err(_) => tally.last_voter = Some(holder),
-                        }
-                        tally.stored += 1;
-                        unsaved -= usize::from(tally.stored == quorum);
-                    }
-                    Err(_) => {}
-                }
-                is_doomed |= tally.refused == 0 && tally.stored + tally.awaited < quorum;
+                tally.stored += usize::from(reply.is_ok());
+                unsaved -= usize::from(reply.is_ok() && tally.stored == quorum);
+                is_doomed |= tally.stored + tally.awaited < quorum;
             }
         }
-        let short: Vec<_> =
-            records.into_iter().zip(tallies).filter(|(_, it)| it.stored < quorum).collect();
-        if ballot == Ballot::Open {
-            self.withdraw(owner, &short, !is_doomed).await;
-        }
-        if is_doomed {
-            return Err(failure.expect("a holder failed"));
-        }
-        if !short.is_empty() {
-            keepers.extend(self.settle_dispute(owner, short).await?);
-        }
-        Ok(keepers)
-    }
-
-    async fn withdraw(&self, owner: Owner, short: &[(Record, Tally)], lost: bool) {
-        let mut voters = BTreeMap::<ServerId, Vec<Id>>::new();
-        for (record, tally) in short.iter().filter(|(_, tally)| !tally.upheld) {
-            tally.last_voter.inspect(|&voter| voters.entry(voter).or_default().push(record.id));
-        }
-        // A copy that stays only lets these bytes be taken as well.
-        let ask = |(voter, ids)| async move {
-            self.call(voter, &Withdraw { owner, ids, lost }, ASK_TIMEOUT).await
-        };
-        join_all(voters.into_iter().map(ask)).await;
-    }
-
-    /// Saves records that holders have refused, if each may have been acknowledged before.
-    async fn settle_dispute(
-        &self,
-        owner: Owner,
-        disputed: Vec<(Record, Tally)>,
-    ) -> Result<BTreeSet<ServerId>, StoreError> {
-        let unseen = disputed.iter().filter(|(_, tally)| !tally.upheld).map(|(it, _)| it.id);
-        let mut groups = BTreeMap::<u32, Vec<Id>>::new();
-        unseen.for_each(|id| groups.entry(id.group()).or_default().push(id));
-        if !groups.is_empty() {
-            for (number, sources) in self.inventory(owner, groups.keys().copied().collect()).await?
-            {
-                for id in &groups[&number] {
-                    let seen = self.list_all(Group { owner, number }, Some(id.key), &sources);
-                    if !seen.await?.0.contains_key(id) {
-                        return Err(id.key.conflict().expect("only such keys are refused"));
-                    }
-                }
-            }
-        }
-        let records = disputed.into_iter().map(|(record, _)| record).collect();
-        Box::pin(self.replicate(owner, records, Ballot::None, None)).await
+        if is_doomed { Err(failure.expect("a holder failed")) } else { Ok(keepers) }
     }
 
     async fn send(
@@ -318,11 +263,12 @@ impl Store {
         write: Write<false>,
         charge_bytes: usize,
         decided: CancellationToken,
-    ) -> Result<Votes, StoreError> {
-        if charge_bytes <= SMALL_BYTES && write.ballot == Ballot::None {
-            let Write { owner, records, ballot } = write;
+    ) -> Result<(), StoreError> {
+        let has_upload = write.records.iter().any(|(record, _)| record.id.key.conflict().is_some());
+        if charge_bytes <= SMALL_BYTES && (write.fence == Fence::None || !has_upload) {
+            let Write { owner, records, fence } = write;
             return self
-                .call(holder, &Write::<true> { owner, records, ballot }, BULK_TIMEOUT)
+                .call(holder, &Write::<true> { owner, records, fence }, BULK_TIMEOUT)
                 .await?;
         }
         let limit_bytes = self.0.settings.admitted_bytes as usize / 3;
@@ -363,10 +309,6 @@ impl Store {
     }
 
     pub(crate) fn serve_writes(&self) {
-        self.handle(|store, Withdraw { owner, ids, lost }| async move {
-            let Some(log) = store.0.packs.log(owner) else { return };
-            store.offload(move || log.withdraw(&ids, lost)).await;
-        });
         let store = self.clone();
         self.0.net.handle(move |from, write: Write<true>| {
             let store = store.clone();

@@ -184,6 +184,7 @@ impl Catalogue {
                 by.may_upload(self.trace(trace)?)?;
                 self.trace_mut(trace).closed = true;
             }
+            Command::Strike { server } => self.strike(server),
             Command::Cover { members_version } => self.cover(members_version),
             Command::DeclareLost { by, server } => self.declare_lost(&by, server)?,
             Command::ChooseSteps { by, trace, steps } => self.choose_steps(&by, trace, steps)?,

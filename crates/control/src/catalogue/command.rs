@@ -199,6 +199,10 @@ pub enum Command {
         run: RunId,
         key: String,
     },
+    /// An upload goes on without this server's grant, so its word no longer decides alone.
+    Strike {
+        server: ServerId,
+    },
 }
 
 impl Command {
@@ -234,6 +238,7 @@ impl Command {
             | Self::Rebuild { .. }
             | Self::Crashed { .. }
             | Self::Cover { .. }
+            | Self::Strike { .. }
             | Self::WithToken { .. }
             | Self::AsOf { .. } => return self,
         };

@@ -99,6 +99,7 @@ impl Catalogue {
             | Command::Retire { .. }
             | Command::Forget { .. }
             | Command::Cover { .. }
+            | Command::Strike { .. }
             | Command::SetVoters(_)
             | Command::WithToken { .. }
             | Command::AsOf { .. } => [None, None],

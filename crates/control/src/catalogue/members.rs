@@ -37,6 +37,8 @@ impl Catalogue {
             return;
         }
         let draining = earlier.is_some_and(|member| member.draining);
+        // The first start under the present rules must find the members as they were.
+        self.note_members();
         self.retired.remove(&id);
         if self.upgraded() {
             self.displace(&profile, unix_ms);
@@ -109,7 +111,8 @@ impl Catalogue {
             let staying = self.members.values().filter(|it| !it.draining && Some(it.id) != without);
             staying.map(|member| &member.machine).collect::<BTreeSet<_>>().len()
         };
-        let is_leaving = draining && self.upgraded() && self.is_alive(server);
+        let is_counted = self.is_alive(server) || self.rules >= super::Rules::V4;
+        let is_leaving = draining && self.upgraded() && is_counted;
         if is_leaving && machines(None) == 2 && machines(Some(server)) == 1 {
             let cause = "that would leave one machine, which can save no uploads and no runs";
             return Err(ApiError::conflict(cause).cure("add a server on another machine first"));
@@ -134,6 +137,7 @@ impl Catalogue {
             )));
         }
         self.retired.insert(server, member.boot);
+        self.note_leaving(server, true);
         self.members.remove(&server);
         self.members_changed();
         Ok(())
@@ -148,7 +152,9 @@ impl Catalogue {
     }
 
     pub(super) fn cover(&mut self, members_version: u64) {
-        if members_version == self.members_version {
+        if members_version == self.members_version
+            && (self.end_doubt() | self.needed().next().is_some())
+        {
             let down = self.members.values_mut().filter(|member| !member.alive);
             down.for_each(|member| Arc::make_mut(member).covered = true);
             self.members_changed();
@@ -162,6 +168,7 @@ impl Catalogue {
                 "`ripplecast cluster drain {server}` removes it and loses nothing"
             )));
         }
+        self.note_leaving(server, false);
         if self.members.remove(&server).is_some() {
             self.members_changed();
         }
@@ -183,6 +190,7 @@ impl Catalogue {
                 self.members.values().filter(|m| m.alive).map(|m| place(m)).collect();
             self.members.retain(|_, member| member.alive || !taken.contains(&place(member)));
         }
+        self.note_members();
         let leaders = self.jobs.values().filter_map(|job| job.leader);
         let down: Vec<ServerId> = leaders.filter(|&leader| !self.is_alive(leader)).collect();
         self.unseat(|leader| down.contains(&leader), "went down");

@@ -9,6 +9,7 @@ mod caller;
 mod command;
 mod copysets;
 mod crashes;
+mod custody;
 mod ids;
 mod late;
 mod machines;
@@ -264,6 +265,7 @@ pub struct Catalogue {
     reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
     /// The version at which each kind of event last happened that a late change could undo.
     happened: Arc<BTreeMap<u16, u64>>,
+    custody: Arc<custody::Custody>,
     /// Those of the latest change. One that is replayed must keep the effect that it had.
     rules: Rules,
 }

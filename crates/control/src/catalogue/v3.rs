@@ -142,6 +142,7 @@ impl From<Catalogue> for super::Catalogue {
             spent_keys: old.spent_keys,
             reusing_keys: old.reusing_keys,
             happened: old.happened,
+            custody: Arc::default(),
             rules: old.rules,
         }
     }

@@ -2,6 +2,7 @@
 
 mod catalogue;
 mod copysets;
+mod custody;
 mod outages;
 mod scenarios;
 mod simulation;

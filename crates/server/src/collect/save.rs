@@ -21,6 +21,7 @@ pub(super) async fn save(
     if trace.state != TraceState::Uploading {
         return Ok(store.upload_again(&server.open_trace(trace).await?, upload, admission).await?);
     }
+    store.reach(server.control.catalogue().members_version).await;
     let stored = store.upload(
         Owner::Trace(trace.id.0),
         trace.header.ranks,
@@ -28,7 +29,9 @@ pub(super) async fn save(
         admission.clone(),
     );
     let keepers = match stored.await {
-        Err(error) if !matches!(error, StoreError::Conflict { .. }) => return Err(error.into()),
+        Err(error) if !matches!(error, StoreError::Conflict { .. } | StoreError::Away(_)) => {
+            return Err(error.into());
+        }
         keepers => keepers,
     };
     let catalogue = server.control.read_paced().await?;

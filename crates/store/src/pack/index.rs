@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use crate::record::{Digest, Entry, Id, Key};
-use crate::vote::Reliance;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
@@ -14,7 +13,6 @@ pub struct Place {
     pub offset: u32,
     pub bytes: u32,
     pub voteless: bool,
-    pub reliance: Reliance,
     pub is_synced: bool,
     pub state: State,
 }
@@ -112,26 +110,6 @@ impl Index {
         add(&mut group.digest.records, 1);
         let term = id.fingerprint().wrapping_mul(i128::from(sign) as u128);
         group.digest.sum = group.digest.sum.wrapping_add(term);
-    }
-
-    pub fn set_reliance(&mut self, id: Id, reliance: Reliance) {
-        let place = self.groups.get_mut(&id.group()).and_then(|group| group.places.get_mut(&id));
-        place.into_iter().for_each(|place| place.reliance = reliance);
-    }
-
-    /// The other variants of a record's key, if that admits only one.
-    pub fn rivals(&self, id: Id) -> impl Iterator<Item = (Id, Reliance)> {
-        let group = self.groups.get(&id.group()).filter(|_| id.key.conflict().is_some());
-        let variants = group.into_iter().flat_map(move |it| it.places.range(Id::variants(id.key)));
-        variants.filter(move |it| *it.0 != id).map(|(id, place)| (*id, place.reliance))
-    }
-
-    /// Drops the rivals of a record that nobody counts on, and says whether any is left.
-    pub fn keeps_rival(&mut self, id: Id) -> bool {
-        let (unwanted, kept): (Vec<_>, Vec<_>) =
-            self.rivals(id).partition(|rival| rival.1 == Reliance::Nobody);
-        unwanted.into_iter().for_each(|(rival, _)| self.remove(rival));
-        !kept.is_empty()
     }
 
     /// How many of a group's chunks can be read.

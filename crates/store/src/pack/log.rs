@@ -18,7 +18,6 @@ use super::{EXTENSION, Folder, Queue};
 use crate::Owner;
 use crate::disk::DiskFile;
 use crate::record::{Entry, Id, Record};
-use crate::vote::{Ballot, Reliance, Votes};
 
 const PACK_BYTES: u64 = 64 << 20;
 
@@ -104,75 +103,18 @@ impl Log {
         }
     }
 
-    /// Stores several callers' records under one fsync.
-    ///
-    /// Returns this server's votes for each caller.
-    pub(super) fn commit(&self, writes: &[(Vec<Record>, Ballot)]) -> io::Result<Vec<Votes>> {
+    /// Stores several callers' records under one fsync, but for those that are here already.
+    pub(super) fn commit(&self, mut records: Vec<Record>) -> io::Result<()> {
         let mut tail = self.tail.lock();
-        // The records of this frame, and those of earlier ones that it touches.
-        let (mut touched, mut records) = (BTreeMap::<Id, Reliance>::new(), Vec::new());
-        let (mut open, mut all_votes) = (None, Vec::new());
-        for (write, ballot) in writes {
-            let (mut votes, is_open) = (Votes::default(), *ballot == Ballot::Open);
-            let first = if is_open { Reliance::Uploader } else { Reliance::Anyone };
-            for (position, record) in (0..).zip(write) {
-                let id = record.id;
-                // Reading the old copy keeps a damaged one from standing in for this one.
-                let stored = touched.contains_key(&id)
-                    || self.read_one(id, &mut open).is_ok() && self.index.read().has(id);
-                let before = self.index.read().get(id).map(|place| place.reliance);
-                let before = touched.get(&id).copied().or(before).filter(|_| stored);
-                if before.is_some_and(|before| before != Reliance::Nobody) {
-                    touched.insert(id, Reliance::Anyone);
-                    votes.upheld.extend(is_open.then_some(position));
-                    continue;
-                }
-                let contested = id.key.conflict().is_some()
-                    && (touched.range(Id::variants(id.key)).next().is_some()
-                        || self.index.write().keeps_rival(id));
-                if is_open && contested {
-                    votes.refused.push(position);
-                    continue;
-                }
-                touched.insert(id, first);
-                if !stored {
-                    let voteless = record.voteless || contested;
-                    records.push(Record { voteless, ..record.clone() });
-                }
-            }
-            all_votes.push(votes);
-        }
-        self.append(&mut tail, &records, |id| touched[&id])?;
-        let written: BTreeSet<_> = records.iter().map(|record| record.id).collect();
-        let mut index = self.index.write();
-        for (id, reliance) in touched.into_iter().filter(|(id, _)| !written.contains(id)) {
-            let was_given_up = index.get(id).is_some_and(|it| it.reliance == Reliance::Nobody);
-            index.set_reliance(id, if was_given_up { reliance } else { Reliance::Anyone });
-        }
-        Ok(all_votes)
-    }
-
-    /// Takes back the copies that an upload brought, unless anyone else may count on them by now.
-    /// They go at once if it `lost`, and otherwise when other bytes come.
-    pub(crate) fn withdraw(&self, ids: &[Id], lost: bool) {
-        let _no_commit = self.tail.lock();
-        let mut index = self.index.write();
-        for &id in ids {
-            match index.get(id).map(|place| place.reliance) {
-                Some(Reliance::Uploader) if lost => index.remove(id),
-                Some(Reliance::Uploader) => index.set_reliance(id, Reliance::Nobody),
-                _ => {}
-            }
-        }
+        let (mut taken, mut open) = (BTreeSet::new(), None);
+        // Reading the old copy keeps a damaged one from standing in for this one.
+        let mut is_stored = |id| self.read_one(id, &mut open).is_ok() && self.index.read().has(id);
+        records.retain(|record| taken.insert(record.id) && !is_stored(record.id));
+        self.append(&mut tail, &records)
     }
 
     /// Writes one frame, makes it durable, and only then indexes it.
-    pub(super) fn append(
-        &self,
-        tail: &mut Tail,
-        records: &[Record],
-        reliance: impl Fn(Id) -> Reliance,
-    ) -> io::Result<()> {
+    pub(super) fn append(&self, tail: &mut Tail, records: &[Record]) -> io::Result<()> {
         if tail.freed {
             return Err(io::Error::other(format!("{} has been freed", self.owner)));
         }
@@ -210,10 +152,10 @@ impl Log {
         let mut offset = start + head.len() as u64;
         let mut index = self.index.write();
         for Entry { id, bytes, voteless } in entries {
-            let (reliance, is_synced, state) = (reliance(id), true, State::Readable);
+            let (is_synced, state) = (true, State::Readable);
             index.insert(
                 id,
-                Place { pack, offset: offset as u32, bytes, voteless, reliance, is_synced, state },
+                Place { pack, offset: offset as u32, bytes, voteless, is_synced, state },
             );
             offset += u64::from(bytes);
         }

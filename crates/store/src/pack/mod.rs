@@ -20,7 +20,6 @@ use tokio::sync::oneshot;
 pub use self::log::Log;
 use crate::disk::{Disk, offload};
 use crate::record::{Digest, Entry, Group, Id, Key, Record};
-use crate::vote::{Ballot, Reliance, Votes};
 use crate::{Owner, StoreError};
 
 const EXTENSION: &str = "pack";
@@ -36,8 +35,8 @@ struct Folder {
 
 #[derive(Default)]
 struct Queue {
-    writes: Vec<(Vec<Record>, Ballot)>,
-    waiters: Vec<oneshot::Sender<Result<Votes, StoreError>>>,
+    writes: Vec<Record>,
+    waiters: Vec<oneshot::Sender<Result<(), StoreError>>>,
     committing: bool,
 }
 
@@ -94,40 +93,21 @@ impl Packs {
         log.map(|log| log.index.read().entries(group.number, only, true)).unwrap_or_default()
     }
 
-    /// A group's records, each with whether its copy is sound. If all of them are asked for, none
-    /// can be withdrawn from now on.
+    /// A group's records, each with whether its copy is sound.
     pub fn list(&self, group: Group, only: Option<Key>) -> Vec<(Entry, bool)> {
         let Some(log) = self.log(group.owner) else { return Vec::new() };
-        let mut index = log.index.write();
-        let places = index.places(group.number, only);
-        let entries: Vec<_> = places.map(|(entry, place)| (entry, place.is_sound())).collect();
-        if only.is_none() {
-            entries.iter().for_each(|(entry, _)| index.set_reliance(entry.id, Reliance::Anyone));
-        }
-        entries
+        let index = log.index.read();
+        index.places(group.number, only).map(|(entry, place)| (entry, place.is_sound())).collect()
     }
 
-    pub fn has(&self, owner: Owner, id: Id) -> bool {
-        self.log(owner).is_some_and(|log| log.index.read().has(id))
+    /// Whether a record is listed here, and has no sound copy.
+    pub fn is_unsound(&self, owner: Owner, id: Id) -> bool {
+        self.log(owner).and_then(|log| log.index.read().get(id)).is_some_and(|it| !it.is_sound())
     }
 
     /// Whether any write has been let in and has not ended.
     pub fn is_writing(&self) -> bool {
         self.logs.read().values().any(|log| log.queue.lock().committing)
-    }
-
-    /// Whether the key of any of `entries` has other bytes here.
-    pub fn has_rival(&self, owner: Owner, entries: &[Entry]) -> bool {
-        let Some(log) = self.log(owner) else { return false };
-        let index = log.index.read();
-        entries.iter().any(|entry| index.rivals(entry.id).next().is_some())
-    }
-
-    /// Whether any of `entries` is only what a failed upload left.
-    pub fn any_unwanted(&self, owner: Owner, entries: &[Entry]) -> bool {
-        let Some(log) = self.log(owner) else { return false };
-        let index = log.index.read();
-        entries.iter().filter_map(|it| index.get(it.id)).any(|it| it.reliance == Reliance::Nobody)
     }
 
     pub fn chunks(&self, group: Group) -> u64 {
@@ -158,16 +138,11 @@ impl Packs {
     }
 
     /// Returns once the records are durable.
-    pub async fn write(
-        &self,
-        owner: Owner,
-        records: Vec<Record>,
-        ballot: Ballot,
-    ) -> Result<Votes, StoreError> {
+    pub async fn write(&self, owner: Owner, records: Vec<Record>) -> Result<(), StoreError> {
         let (log, (waiter, outcome)) = (self.log_or_new(owner), oneshot::channel());
         {
             let mut queue = log.queue.lock();
-            queue.writes.push((records, ballot));
+            queue.writes.extend(records);
             queue.waiters.push(waiter);
             if !std::mem::replace(&mut queue.committing, true) {
                 tokio::spawn(commit_queue(log.clone()));
@@ -187,19 +162,18 @@ async fn commit_queue(log: Arc<Log>) {
     loop {
         let Queue { writes, waiters, .. } = {
             let mut queue = log.queue.lock();
-            let committing = !queue.writes.is_empty();
+            let committing = !queue.waiters.is_empty();
             std::mem::replace(&mut *queue, Queue { committing, ..Queue::default() })
         };
-        if writes.is_empty() {
+        if waiters.is_empty() {
             return;
         }
         let target = log.clone();
-        let outcome = offload(&log.folder.disk, move || target.commit(&writes)).await;
+        let outcome = offload(&log.folder.disk, move || target.commit(writes)).await;
         let outcome = outcome.map_err(StoreError::from);
-        for (position, waiter) in waiters.into_iter().enumerate() {
-            let own = outcome.as_ref().map(|votes| votes[position].clone());
+        for waiter in waiters {
             // The caller may have stopped waiting.
-            waiter.send(own.map_err(Clone::clone)).ok();
+            waiter.send(outcome.clone()).ok();
         }
     }
 }

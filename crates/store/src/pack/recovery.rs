@@ -10,7 +10,6 @@ use super::format::scan;
 use super::index::{Place, State};
 use super::log::Log;
 use crate::record::Entry;
-use crate::vote::Reliance;
 
 /// How much of a pack from before this start has been indexed.
 pub(super) enum Reading {
@@ -66,8 +65,8 @@ impl Log {
                 continue;
             }
             seen.insert(offset);
-            let (offset, reliance, state) = (offset as u32, Reliance::Anyone, State::Readable);
-            let place = Place { pack, offset, bytes, voteless, reliance, is_synced, state };
+            let (offset, state) = (offset as u32, State::Readable);
+            let place = Place { pack, offset, bytes, voteless, is_synced, state };
             found.extend(is_new.then_some((id, place)));
         }
         let mut index = self.index.write();

@@ -10,7 +10,6 @@ use super::format::scan;
 use super::index::Place;
 use super::log::Log;
 use crate::record::{Id, Record, batches};
-use crate::vote::Reliance;
 
 impl Log {
     pub fn packs(&self) -> Vec<u32> {
@@ -87,7 +86,7 @@ impl Log {
                 Some(Record { id, voteless: place.voteless, payload: Payload(bytes) })
             });
             let found: Vec<_> = found.collect();
-            self.append(&mut self.tail.lock(), &found, |_| Reliance::Anyone)?;
+            self.append(&mut self.tail.lock(), &found)?;
         }
         Ok(())
     }

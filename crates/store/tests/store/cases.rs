@@ -5,11 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ripplecast_net::memory::MemoryNetwork;
 use ripplecast_store::disk::{Disk, SimDisk};
-use ripplecast_store::{Member, Owner, Sealing, Settings, Standing, Store, StoreError};
+use ripplecast_store::{Owner, Sealing, Settings, Standing, Store, StoreError};
 use ripplecast_trace::{ChunkHash, RankId, ServerId};
 
 use crate::history::{RANKS, chunk, single, whole};
-use crate::world::{World, pause_ms, simulate};
+use crate::world::{World, membership, pause_ms, simulate};
 
 pub const TRACE: Owner = Owner::Trace(1);
 
@@ -81,55 +81,6 @@ fn the_winner_of_a_race_can_be_sent_again_after_a_holder_is_replaced() {
                 Err(StoreError::Conflict { .. })
             ));
         }
-    });
-}
-
-#[test]
-fn other_bytes_on_an_empty_holder_do_not_shut_out_the_acknowledged_ones() {
-    simulate(async {
-        let world = World::start(1, &[1, 2, 3]).await;
-        upload_at(&world.store(1), 0).await.unwrap();
-        pause_ms(1000).await;
-        world.crash(1, SimDisk::clone);
-        world.set_standing(1, Standing::Down);
-        world.remove(2);
-        world.remove(3);
-        let newcomers = [world.join(4), world.join(5)];
-        pause_ms(5000).await;
-        upload_at(&world.store(newcomers[0]), 1).await.unwrap();
-        world.boot(1);
-        world.set_standing(1, Standing::Up);
-        world.repaired().await;
-        assert_eq!(upload_at(&world.store(1), 0).await, Ok(()));
-        assert!(matches!(upload_at(&world.store(1), 2).await, Err(StoreError::Conflict { .. })));
-    });
-}
-
-#[test]
-fn acknowledged_bytes_are_taken_again_and_sealed_when_other_bytes_were_taken_too() {
-    simulate(async {
-        let world = World::start(1, &[1, 2, 3]).await;
-        isolate(&world, 3, [1, 2]);
-        upload_at(&world.store(1), 0).await.unwrap();
-        world.remove(2);
-        world.join(2);
-        isolate(&world, 1, [3, 4]);
-        pause_ms(500).await;
-        upload_at(&world.store(3), 1).await.unwrap();
-        world.network.heal();
-        world.repaired().await;
-        upload_at(&world.store(3), 1).await.unwrap();
-        pause_ms(1000).await;
-
-        let (store, first) = (world.store(1), chunk(TRACE, 1, 0, 0));
-        assert_eq!(upload_at(&store, 0).await, Ok(()));
-        assert!(matches!(upload_at(&store, 2).await, Err(StoreError::Conflict { .. })));
-        let mut rest = whole(TRACE, 0..RANKS);
-        rest.chunks.retain(|chunk| *chunk != first);
-        world.upload(TRACE, RANKS, rest).await.unwrap();
-        let Ok(Sealing::Sealed(seal)) = store.seal(TRACE, RANKS, false).await else { panic!() };
-        let trace = store.open_trace(&seal).await.unwrap();
-        assert_eq!(trace.read(RankId(1), 0..9).await, Ok(vec![first]));
     });
 }
 
@@ -294,13 +245,9 @@ fn servers_that_disagree_on_the_holders_do_not_all_let_go() {
         }
         // Each half believes that it is draining into the other.
         for (epoch, half) in [(1000, 1..=3), (1001, 4..=6)] {
-            let member = |id: u64| Member {
-                id: ServerId(id),
-                machine: id.to_string(),
-                standing: if half.contains(&id) { Standing::Draining } else { Standing::Up },
-            };
-            let members: Vec<_> = (1..=6).map(member).collect();
-            half.clone().for_each(|id| world.store(id).set_members(epoch, &members, [].into()));
+            let standing = |id| if half.contains(&id) { Standing::Draining } else { Standing::Up };
+            let members = membership(epoch, (1..=6).map(|id| (id, standing(id))));
+            half.clone().for_each(|id| world.store(id).set_members(&members));
         }
         world.network.set_max_delay_ms(50);
         pause_ms(30_000).await;
@@ -326,8 +273,7 @@ pub fn lone_store(disk: &SimDisk) -> Store {
     let net = MemoryNetwork::new(0).attach(ServerId(1), "1");
     let settings = Settings { single_copy: true, ..Settings::default() };
     let store = Store::open(Arc::new(disk.clone()), Arc::new(SimDisk::new(0)), net, settings);
-    let member = Member { id: ServerId(1), machine: "here".into(), standing: Standing::Up };
-    store.inspect(|store| store.set_members(1, &[member], [].into())).unwrap()
+    store.inspect(|store| store.set_members(&membership(1, [(1, Standing::Up)]))).unwrap()
 }
 
 #[test]

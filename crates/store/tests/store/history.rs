@@ -1,6 +1,6 @@
 //! Clients, what they were told, and the checks of that against the promises.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -52,8 +52,6 @@ pub struct Told {
 pub struct Clients {
     pub world: Arc<World>,
     pub told: Arc<Mutex<Told>>,
-    /// Owners that have had different bytes sent under one key.
-    pub raced: Arc<Mutex<BTreeSet<Owner>>>,
 }
 
 fn passes(error: &StoreError) -> bool {
@@ -76,7 +74,15 @@ impl Clients {
 
     async fn send(&self, owner: Owner, upload: Upload) -> Result<(), StoreError> {
         self.retry(|| self.world.upload(owner, RANKS, upload.clone())).await?;
-        self.told.lock().chunks.extend(upload.chunks.into_iter().map(|chunk| (owner, chunk)));
+        let chunks = &mut self.told.lock().chunks;
+        for chunk in upload.chunks {
+            let is_rival = |(of, other): &(Owner, Chunk)| {
+                (*of, other.rank, other.number) == (owner, chunk.rank, chunk.number)
+                    && *other != chunk
+            };
+            assert!(!chunks.iter().any(is_rival), "a key has one acknowledged value");
+            chunks.push((owner, chunk));
+        }
         Ok(())
     }
 
@@ -137,7 +143,6 @@ impl Clients {
     /// Sends two variants of the same keys at once. Whichever is acknowledged must be kept, and
     /// taken again whatever else is sent.
     pub async fn race(self, owner: Owner) {
-        self.raced.lock().insert(owner);
         for rank in [0, 17, 33] {
             let send = |variant| self.send(owner, single(chunk(owner, rank, 0, variant)));
             for outcome in futures::future::join_all([send(0), send(1)]).await {
@@ -172,9 +177,8 @@ impl Clients {
     /// Reads back a chunk. It may fail for now, but may never be absent or different.
     pub async fn check_chunk(&self, (owner, chunk): (Owner, Chunk)) -> bool {
         let Chunk { rank, number, bytes } = chunk;
-        let hash = self.raced.lock().contains(&owner).then(|| ChunkHash::of(&bytes));
         let read = |store: ripplecast_store::Store| async move {
-            store.read_back(owner, rank, number, hash).await
+            store.read_back(owner, rank, number, None).await
         };
         self.judge(self.world.call(read).await, Some(bytes))
     }

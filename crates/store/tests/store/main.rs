@@ -5,4 +5,5 @@ mod cases;
 mod history;
 mod outages;
 mod simulation;
+mod variants;
 mod world;

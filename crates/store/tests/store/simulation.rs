@@ -175,7 +175,7 @@ fn run(seed: u64, copysets: &[[u64; 3]]) -> Told {
         }
         world.network.set_max_delay_ms([0, 5, 60][world.dice.below(3) as usize]);
         *world.max_lag_ms.lock() = [0, 100, MAX_LAG_MS][world.dice.below(3) as usize];
-        let clients = Clients { world, told: Default::default(), raced: Default::default() };
+        let clients = Clients { world, told: Default::default() };
         for number in 0..2 {
             era(&clients, number).await;
         }

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use ripplecast_net::memory::{Dice, MemoryNetwork};
 use ripplecast_net::{Lane, Net};
 use ripplecast_store::disk::{Disk, SimDisk};
-use ripplecast_store::{Era, Member, Owner, Settings, Standing, Store, StoreError, Upload};
+use ripplecast_store::{
+    Era, Member, Membership, Moment, Owner, Settings, Standing, Store, StoreError, Upload,
+};
 use ripplecast_trace::ServerId;
 use tokio::time::sleep;
 
@@ -19,6 +21,8 @@ pub struct Slot {
     pub disk: SimDisk,
     pub running: Option<(Net, Store)>,
     pub standing: Standing,
+    /// None until its latest change has been announced.
+    changed: Option<Moment>,
 }
 
 pub struct World {
@@ -29,6 +33,12 @@ pub struct World {
     pub max_lag_ms: Mutex<u64>,
     eras: Mutex<Arc<[Era]>>,
     counters: Mutex<(u64, u64)>,
+    /// Traces with higher ids have met no change of membership.
+    last_trace: Mutex<u64>,
+    last_removal: Mutex<Option<Moment>>,
+    /// The latest epoch, and the servers that have missed an upload.
+    strikes: Arc<Mutex<(u64, BTreeSet<ServerId>)>>,
+    lost_machines: Mutex<BTreeMap<String, Moment>>,
 }
 
 pub fn simulate<T>(work: impl Future<Output = T>) -> T {
@@ -51,9 +61,14 @@ impl World {
             max_lag_ms: Mutex::new(0),
             eras: Mutex::default(),
             counters: Mutex::default(),
+            last_trace: Mutex::default(),
+            strikes: Arc::default(),
+            lost_machines: Mutex::default(),
+            last_removal: Mutex::new(Some(Moment::default())),
         });
         machines.iter().for_each(|&machine| _ = world.join(machine));
         pause_ms(10).await;
+        *world.last_trace.lock() = u64::MAX;
         world
     }
 
@@ -65,7 +80,10 @@ impl World {
             *last_id
         };
         let disk = SimDisk::new(self.dice.roll());
-        self.slots.lock().insert(id, Slot { machine, disk, running: None, standing: Standing::Up });
+        self.slots.lock().insert(
+            id,
+            Slot { machine, disk, running: None, standing: Standing::Up, changed: None },
+        );
         self.boot(id);
         id
     }
@@ -82,8 +100,14 @@ impl World {
         let store = Store::open(disk, cache, net.clone(), settings).unwrap();
         let deleted = self.deleted.clone();
         store.free_when(move |owner| deleted.lock().contains(&owner));
+        let strikes = self.strikes.clone();
+        store.strike_with(move |server, _| {
+            let (epoch, struck) = &mut *strikes.lock();
+            struck.insert(server);
+            Box::pin(std::future::ready(Ok(Moment { epoch: *epoch, last_trace: u64::MAX })))
+        });
         net.open();
-        slot.running = Some((net, store));
+        (slot.running, slot.changed) = (Some((net, store)), None);
         if slot.standing == Standing::Down {
             slot.standing = Standing::Up;
         }
@@ -103,12 +127,21 @@ impl World {
 
     pub fn remove(&self, id: u64) {
         self.crash(id, SimDisk::clone);
-        self.slots.lock().remove(&id);
+        if let Some(slot) =
+            self.slots.lock().remove(&id).filter(|it| it.standing != Standing::Draining)
+        {
+            let now = Moment { epoch: 0, last_trace: u64::MAX };
+            self.lost_machines.lock().insert(slot.machine.to_string(), now);
+        }
+        *self.last_removal.lock() = None;
         self.announce();
     }
 
     pub fn set_standing(&self, id: u64, standing: Standing) {
-        self.slots.lock().entry(id).and_modify(|slot| slot.standing = standing);
+        self.slots
+            .lock()
+            .entry(id)
+            .and_modify(|slot| (slot.standing, slot.changed) = (standing, None));
         self.announce();
     }
 
@@ -125,19 +158,34 @@ impl World {
             *epoch += 1;
             *epoch
         };
-        let slots = self.slots.lock();
-        let member = |(&id, slot): (&u64, &Slot)| Member {
+        let (mut slots, now) =
+            (self.slots.lock(), Moment { epoch, last_trace: *self.last_trace.lock() });
+        self.strikes.lock().0 = epoch;
+        let member = |(&id, slot): (&u64, &mut Slot)| Member {
             id: ServerId(id),
             machine: slot.machine.to_string(),
             standing: slot.standing,
+            changed: *slot.changed.get_or_insert(now),
+            struck: if self.strikes.lock().1.contains(&ServerId(id)) {
+                now
+            } else {
+                Moment::default()
+            },
+            may_be_old: true,
         };
-        let members: Arc<[_]> = slots.iter().map(member).collect();
+        let membership = Arc::new(Membership {
+            epoch,
+            members: slots.iter_mut().map(member).collect(),
+            eras: self.eras.lock().clone(),
+            last_removal: *self.last_removal.lock().get_or_insert(now),
+            lost_machines: self.lost_machines.lock().clone(),
+        });
         for (net, store) in slots.values().filter_map(|slot| slot.running.clone()) {
-            let (members, lag_ms) = (members.clone(), self.dice.below(*self.max_lag_ms.lock() + 1));
-            let eras = self.eras.lock().clone();
+            let (membership, lag_ms) =
+                (membership.clone(), self.dice.below(*self.max_lag_ms.lock() + 1));
             net.spawn(Lane::Fast, async move {
                 pause_ms(lag_ms).await;
-                store.set_members(epoch, &members, eras);
+                store.set_members(&membership);
             });
         }
     }
@@ -200,6 +248,7 @@ impl World {
             }
         };
         tokio::time::timeout(Duration::from_secs(120), wait).await.expect("repair finishes");
+        self.lost_machines.lock().clear();
     }
 
     /// What each machine's disks would hold if its power failed now. It asks no store.
@@ -214,6 +263,24 @@ impl World {
             }
         }
         Survivors(machines.into_values().collect())
+    }
+}
+
+/// Each server is on a machine of its own, and has just restarted.
+pub fn membership(epoch: u64, standings: impl IntoIterator<Item = (u64, Standing)>) -> Membership {
+    let changed = Moment { epoch, last_trace: u64::MAX };
+    let member = |(id, standing)| Member {
+        id: ServerId(id),
+        machine: format!("{id}"),
+        standing,
+        changed,
+        struck: changed,
+        may_be_old: true,
+    };
+    Membership {
+        epoch,
+        members: standings.into_iter().map(member).collect(),
+        ..Membership::default()
     }
 }
 

@@ -1,0 +1,192 @@
+//! The evidence on which a server that is down may be released, and a key's holders be found.
+//!
+//! Doubt is kept here so that it outlives the server that had it: one that restarted may have come
+//! back on an old disk, and one that was forgotten took its copies along.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ripplecast_store::{Membership, Moment, Standing};
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::{Catalogue, Member, Rules};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Custody {
+    tenures: BTreeMap<ServerId, Tenure>,
+    last_removal: Moment,
+    /// Those of servers that left while needed or in doubt, until the next complete count.
+    lost_machines: BTreeMap<String, Moment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Tenure {
+    /// The version at which it joined, or 0 if that was under an earlier release.
+    joined: u64,
+    /// When `state` last changed.
+    changed: Moment,
+    state: State,
+    /// It has restarted since the last complete count.
+    may_be_old: bool,
+    /// When an upload last went on without its grant.
+    struck: Moment,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct State {
+    starts: u64,
+    machine: String,
+    alive: bool,
+    draining: bool,
+}
+
+impl Catalogue {
+    fn now(&self) -> Moment {
+        Moment { epoch: self.version, last_trace: self.last_trace.0 }
+    }
+
+    /// The part that changes only under the present rules, so that every replay gives the same.
+    fn custody_mut(&mut self) -> Option<&mut Custody> {
+        (self.rules >= Rules::V4).then(|| Arc::make_mut(&mut self.custody))
+    }
+
+    /// Takes note of whatever has just happened to the members.
+    pub(super) fn note_members(&mut self) {
+        let (now, members) = (self.now(), self.members.clone());
+        let Some(Custody { tenures, last_removal, .. }) = self.custody_mut() else { return };
+        if tenures.extract_if(.., |id, _| !members.contains_key(id)).count() > 0
+            || last_removal.epoch == 0
+        {
+            // Earlier releases noted nothing, so their traces may have met anything.
+            *last_removal = now;
+        }
+        for (id, member) in members {
+            let Member { starts, alive, draining, .. } = *member;
+            let state = State { starts, machine: member.machine.clone(), alive, draining };
+            match tenures.get_mut(&id) {
+                Some(tenure) if tenure.state == state => {}
+                Some(tenure) => {
+                    tenure.may_be_old |= tenure.state.starts != starts;
+                    (tenure.changed, tenure.state) = (now, state);
+                }
+                None => {
+                    let is_new = starts == now.epoch;
+                    let joined = if is_new { starts } else { 0 };
+                    tenures.insert(
+                        id,
+                        Tenure {
+                            joined,
+                            changed: now,
+                            state,
+                            may_be_old: !is_new,
+                            struck: Moment::default(),
+                        },
+                    );
+                }
+            }
+        }
+    }
+
+    /// To be called before a member is taken off the list.
+    pub(super) fn note_leaving(&mut self, server: ServerId, has_handed_over: bool) {
+        let Some(member) = self.members.get(&server).cloned() else { return };
+        let now = self.now();
+        let Some(custody) = self.custody_mut() else { return };
+        let may_be_old = custody.tenures.get(&server).is_none_or(|it| it.may_be_old);
+        if !member.covered && (may_be_old || !has_handed_over) {
+            custody.lost_machines.insert(member.machine.clone(), now);
+        }
+    }
+
+    /// It begins no epoch: only later terms need to know.
+    pub(super) fn strike(&mut self, server: ServerId) {
+        let now = Moment { epoch: self.members_version, ..self.now() };
+        let tenure = self.custody_mut().and_then(|custody| custody.tenures.get_mut(&server));
+        tenure.into_iter().for_each(|tenure| tenure.struck = now);
+    }
+
+    /// The last time that a server missed an upload. For one that is not known, it is any time.
+    pub fn struck(&self, server: ServerId) -> Moment {
+        let unknown = Moment { epoch: self.members_version, ..self.now() };
+        self.custody.tenures.get(&server).map_or(unknown, |tenure| tenure.struck)
+    }
+
+    /// Ends all doubt, after a complete count. Says whether any had been left behind.
+    pub(super) fn end_doubt(&mut self) -> bool {
+        let members = self.members.clone();
+        let Some(custody) = self.custody_mut() else { return true };
+        for (id, tenure) in &mut custody.tenures {
+            tenure.may_be_old &= !members[id].alive;
+        }
+        !std::mem::take(&mut custody.lost_machines).is_empty()
+    }
+
+    /// Whether a complete count would be worth committing.
+    pub fn awaits_count(&self) -> bool {
+        let may_be_old =
+            |(id, tenure): (&ServerId, &Tenure)| tenure.may_be_old && self.is_alive(*id);
+        self.needed().next().is_some()
+            || !self.custody.lost_machines.is_empty()
+            || !self.is_on_one_machine() && self.custody.tenures.iter().any(may_be_old)
+    }
+
+    /// Whether the live servers must have a copy of all that the needed ones hold.
+    pub fn can_cover(&self, in_doubt: &[ServerId]) -> bool {
+        let Some(machine) = self.needed().next().map(|first| &first.machine) else { return true };
+        let Custody { tenures, lost_machines, .. } = &*self.custody;
+        // One that came after they went has no copy that only they could match.
+        let came_later = |id: &ServerId| {
+            let joined = tenures.get(id).map_or(0, |it| it.joined);
+            self.needed().all(|it| tenures.get(&it.id).is_some_and(|it| it.changed.epoch <= joined))
+        };
+        let is_there = |id| self.members.get(id).is_some_and(|it| &it.machine == machine);
+        // Disks are lost one at a time. If that machine's is, the others' are whole.
+        let others_are_whole = in_doubt.iter().all(|id| is_there(id) || came_later(id))
+            || self.needed().all(|member| self.has_lost_its_folder(member));
+        self.traces.is_empty()
+            || others_are_whole
+                && lost_machines.keys().all(|lost| lost == machine)
+                && self.needed().all(|member| &member.machine == machine)
+    }
+
+    /// An address may pass to any machine, and so says nothing of a disk.
+    fn has_lost_its_folder(&self, member: &Member) -> bool {
+        let is_heir = |other: &Arc<Member>| {
+            other.starts > member.starts
+                && (&other.profile.machine, &other.home) == (&member.profile.machine, &member.home)
+        };
+        member.replaced && self.members.values().any(is_heir)
+    }
+
+    /// What a store needs to know.
+    pub fn membership(&self) -> Membership {
+        let members = self.members.values().map(|member| {
+            let standing = match (member.alive, member.draining) {
+                (false, _) if member.covered => Standing::Covered,
+                (false, _) => Standing::Down,
+                (true, true) => Standing::Draining,
+                (true, false) => Standing::Up,
+            };
+            let unknown = Moment { epoch: self.members_version, last_trace: u64::MAX };
+            let tenure = self.custody.tenures.get(&member.id);
+            let (changed, may_be_old) =
+                tenure.map_or((unknown, true), |it| (it.changed, it.may_be_old));
+            ripplecast_store::Member {
+                id: member.id,
+                machine: member.machine.clone(),
+                standing,
+                changed,
+                may_be_old,
+                struck: self.struck(member.id),
+            }
+        });
+        Membership {
+            epoch: self.members_version,
+            members: members.collect(),
+            eras: self.eras.clone(),
+            last_removal: self.custody.last_removal,
+            lost_machines: self.custody.lost_machines.clone(),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! When a server that is down may be released.
+
+use ripplecast_common::ApiError;
+use ripplecast_control::*;
+use ripplecast_trace::ServerId;
+
+use crate::world::create;
+
+const A: ServerId = ServerId(1);
+const B: ServerId = ServerId(2);
+
+fn apply(catalogue: &mut Catalogue, command: Command) -> Result<Outcome, ApiError> {
+    catalogue.apply(&Change { unix_ms: 0, command })
+}
+
+fn start(catalogue: &mut Catalogue, id: u64, machine: u64, address: u64) {
+    let (machine, address) = (machine.to_string(), address.to_string());
+    let (id, boot) = (ServerId(id), catalogue.version + 1);
+    let profile = Profile { id, boot, machine, address, ..Profile::default() };
+    apply(catalogue, Command::Join { profile, free_disk_bytes: 0 }).unwrap();
+}
+
+fn set_alive(catalogue: &mut Catalogue, server: ServerId, alive: bool) {
+    let boot = catalogue.members[&server].boot;
+    apply(catalogue, Command::SetAlive { server, boot, alive }).unwrap();
+}
+
+fn drain(catalogue: &mut Catalogue, server: ServerId) -> Result<Outcome, ApiError> {
+    apply(catalogue, Command::Drain { by: Caller::admin(), server, draining: true })
+}
+
+/// With a trace, and with B down.
+fn cluster(servers: u64) -> Catalogue {
+    let mut catalogue = Catalogue::default();
+    (1..=servers).for_each(|id| start(&mut catalogue, id, id, id));
+    apply(&mut catalogue, create("t")).unwrap();
+    set_alive(&mut catalogue, B, false);
+    catalogue
+}
+
+#[test]
+fn doubt_outlives_a_server_that_is_drained() {
+    for has_restarted in [false, true] {
+        let mut catalogue = cluster(5);
+        if has_restarted {
+            start(&mut catalogue, 1, 1, 1);
+        }
+        drain(&mut catalogue, A).unwrap();
+        apply(&mut catalogue, Command::Retire { server: A }).unwrap();
+        assert_eq!(catalogue.can_cover(&[]), !has_restarted);
+    }
+}
+
+#[test]
+fn forgetting_one_server_releases_no_other_until_a_count_has_included_it() {
+    let mut catalogue = cluster(5);
+    set_alive(&mut catalogue, A, false);
+    apply(&mut catalogue, Command::DeclareLost { by: Caller::admin(), server: A }).unwrap();
+    assert!(!catalogue.can_cover(&[]));
+    set_alive(&mut catalogue, B, true);
+    set_alive(&mut catalogue, B, false);
+    assert!(!catalogue.can_cover(&[]));
+
+    set_alive(&mut catalogue, B, true);
+    assert!(catalogue.awaits_count());
+    let members_version = catalogue.members_version;
+    apply(&mut catalogue, Command::Cover { members_version }).unwrap();
+    assert!(!catalogue.awaits_count());
+    set_alive(&mut catalogue, B, false);
+    assert!(catalogue.can_cover(&[]));
+}
+
+#[test]
+fn a_new_server_in_its_folder_shows_that_a_disk_is_gone_and_one_at_its_address_does_not() {
+    for (machine, is_gone) in [(2, true), (9, false)] {
+        let mut catalogue = cluster(5);
+        start(&mut catalogue, 1, 1, 1);
+        start(&mut catalogue, 9, machine, 2);
+        assert_eq!(catalogue.can_cover(&[A]), is_gone);
+    }
+}
+
+#[test]
+fn a_newcomer_casts_no_doubt_even_after_a_restart() {
+    let mut catalogue = cluster(5);
+    start(&mut catalogue, 6, 6, 6);
+    assert!(catalogue.membership().members.iter().all(|member| !member.may_be_old));
+    start(&mut catalogue, 6, 6, 6);
+    assert!(catalogue.can_cover(&[ServerId(6)]));
+    assert!(!catalogue.can_cover(&[A]));
+}
+
+#[test]
+fn a_drain_that_leaves_one_machine_is_refused_also_for_a_server_that_is_down() {
+    let mut catalogue = cluster(3);
+    drain(&mut catalogue, A).unwrap();
+    assert!(drain(&mut catalogue, B).unwrap_err().cause.contains("one machine"));
+}

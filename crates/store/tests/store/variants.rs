@@ -1,0 +1,145 @@
+//! Different bytes under one key.
+
+use ripplecast_store::disk::SimDisk;
+use ripplecast_store::{Sealing, Standing, Store, StoreError, Upload};
+use ripplecast_trace::RankId;
+
+use crate::cases::{TRACE, isolate, upload_at};
+use crate::history::{RANKS, chunk, single, whole};
+use crate::world::{World, pause_ms, simulate};
+
+/// Variant 0 is taken again, read and sealed, and variant 1 is refused.
+async fn assert_first_stands(world: &World, id: u64) {
+    let (store, first) = (world.store(id), chunk(TRACE, 1, 0, 0));
+    assert!(matches!(upload_at(&store, 1).await, Err(StoreError::Conflict { .. })));
+    assert_eq!(store.read_back(TRACE, RankId(1), 0, None).await, Ok(Some(first.bytes.clone())));
+    let Ok(Sealing::Sealed(seal)) = store.seal(TRACE, RANKS, true).await else { panic!() };
+    let trace = store.open_trace(&seal).await.unwrap();
+    assert_eq!(trace.read(RankId(1), 0..9).await, Ok(vec![first]));
+    assert_eq!(upload_at(&store, 0).await, Ok(()));
+}
+
+#[test]
+fn empty_holders_take_no_other_bytes_while_the_only_copy_is_away() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        upload_at(&world.store(1), 0).await.unwrap();
+        pause_ms(1000).await;
+        world.crash(1, SimDisk::clone);
+        world.set_standing(1, Standing::Down);
+        world.remove(2);
+        world.remove(3);
+        let newcomers = [world.join(4), world.join(5)];
+        pause_ms(5000).await;
+        assert!(upload_at(&world.store(newcomers[0]), 1).await.unwrap_err().is_transient());
+        world.boot(1);
+        world.repaired().await;
+        assert_first_stands(&world, 1).await;
+    });
+}
+
+#[test]
+fn an_old_disk_takes_no_other_bytes() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        let backup = world.disk(2).snapshot();
+        isolate(&world, 3, [1, 2]);
+        upload_at(&world.store(1), 0).await.unwrap();
+        (1..=3).for_each(|id| world.network.reset(&id.to_string()));
+        world.network.heal();
+        isolate(&world, 1, [2, 3]);
+        world.crash(2, |_| backup);
+        world.boot(2);
+        pause_ms(500).await;
+        assert!(upload_at(&world.store(3), 1).await.unwrap_err().is_transient());
+        world.network.heal();
+        world.repaired().await;
+        assert_first_stands(&world, 3).await;
+    });
+}
+
+#[test]
+fn refused_bytes_reach_no_disk() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3, 4, 5]).await;
+        let store = world.store(1);
+        upload_at(&store, 0).await.unwrap();
+        world.set_standing(store.holders(TRACE, RankId(1))[0].0, Standing::Down);
+        pause_ms(10).await;
+        assert!(matches!(upload_at(&store, 1).await, Err(StoreError::Conflict { .. })));
+        pause_ms(1000).await;
+        assert_eq!(world.survivors().machines_with(&chunk(TRACE, 1, 0, 1).bytes), 0);
+    });
+}
+
+#[test]
+fn what_a_failed_upload_left_loses_to_bytes_that_were_acknowledged_later() {
+    for lost in [1, 2] {
+        simulate(async {
+            let world = World::start(1, &[1, 2, 3]).await;
+            pause_ms(5000).await;
+            (1..=2).for_each(|id| world.disk(id).set_capacity(0));
+            upload_at(&world.store(3), 1).await.unwrap_err();
+            pause_ms(100).await;
+            assert_eq!(world.survivors().machines_with(&chunk(TRACE, 1, 0, 1).bytes), 1);
+            world.crash(3, SimDisk::clone);
+            world.set_standing(3, Standing::Down);
+            (1..=2).for_each(|id| world.disk(id).set_capacity(1 << 30));
+            pause_ms(10).await;
+            upload_at(&world.store(1), 0).await.unwrap();
+            // One copy of each is left.
+            world.remove(lost);
+            world.join(4);
+            world.boot(3);
+            pause_ms(10).await;
+            world.repaired().await;
+            assert_first_stands(&world, 4).await;
+        });
+    }
+}
+
+#[test]
+fn a_trace_that_was_cut_takes_again_what_it_had_beyond_a_gap_and_nothing_else() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        let (store, mut sent) = (world.store(1), whole(TRACE, 3..4));
+        let gap = single(sent.chunks.remove(1));
+        world.upload(TRACE, RANKS, sent.clone()).await.unwrap();
+        let Ok(Sealing::Sealed(seal)) = store.seal(TRACE, RANKS, true).await else { panic!() };
+        // As from a server that has not heard of the seal.
+        world.upload(TRACE, RANKS, gap.clone()).await.unwrap();
+        let again = async |store: &Store, upload: Upload| {
+            let trace = store.open_trace(&seal).await?;
+            store.upload_again(&trace, upload, store.admit(100).await?).await
+        };
+        assert_eq!(again(&store, sent).await, Ok(()));
+        let other = single(chunk(TRACE, 3, 2, 1));
+        assert!(matches!(again(&store, other).await, Err(StoreError::Conflict { .. })));
+        assert!(matches!(again(&store, gap).await, Err(StoreError::Sealed { .. })));
+    });
+}
+
+#[test]
+fn with_two_holders_away_the_third_decides_unless_it_has_missed_an_upload() {
+    for has_missed in [false, true] {
+        simulate(async {
+            let world = World::start(1, &[1, 2, 3, 4, 5]).await;
+            let holders = world.store(1).holders(TRACE, RankId(1));
+            let [a, b, third] = [0, 1, 2].map(|at| holders[at].0);
+            if has_missed {
+                isolate(&world, third, [a, b]);
+            }
+            upload_at(&world.store(a), 0).await.unwrap();
+            pause_ms(100).await;
+            for id in [a, b] {
+                world.crash(id, SimDisk::clone);
+                world.set_standing(id, Standing::Down);
+            }
+            pause_ms(10).await;
+            let refusal = upload_at(&world.store(third), 1).await.unwrap_err();
+            assert_eq!(refusal.is_transient(), has_missed, "{refusal}");
+            let next = world.upload(TRACE, RANKS, single(chunk(TRACE, 1, 1, 0))).await;
+            assert_eq!(next.is_err(), has_missed, "{next:?}");
+        });
+    }
+}

@@ -1,0 +1,15 @@
+# A replacement that joined early left a dead server needed for good
+
+**Found by** a tester of the store (a model) that had not written the code.
+
+**How it showed.** `under_replicated` never reached 0 and partial seals got 503, though every chunk had three copies.
+
+**Cause.** Every server began in doubt, no doubt ends while a server is needed, and none is covered while there is doubt.
+
+**Fix.** The catalogue tells a first start from a restart. A first start casts no doubt, and nor does a restart of a server that joined after the needed one went down.
+A server that has been down since before a trace was made does not count for that trace at all.
+
+**Test.** `custody::a_newcomer_casts_no_doubt_even_after_a_restart` in `crates/control`.
+
+**Left.** If an older server restarts before the dead one is covered, that stays needed until it returns or is forgotten. The restarted disk could be an old copy that lacks
+what only the two had, and nothing on it can show otherwise: a mark that it has seen the other go down would survive the loss of a pack beside it.

@@ -1,0 +1,23 @@
+# One key took two values
+
+**Found by** the project's own records (the fault audit), and by testers of the store and of faults (models) that had not written the code.
+
+**How it showed.** With two of a key's holders down, other bytes got 200. Bytes that had got 409 came back when their stand-in restarted, and a
+partial seal kept them. With 14 contested chunks a trace never sealed.
+
+**Cause.** A holder voted by storing bytes, knew nothing of earlier holders, and withdrew a loser only from memory. With one copy of each variant left, nothing said which had won.
+
+**Fix.** Paxos for each key (`store/src/vote.rs`). Holders grant claims in memory before anything is written, so refused bytes reach no disk. Once a server that may have held the
+group has changed, an upload first asks all such servers, and saves a vote with its term. If too few answer, it is 503. The catalogue keeps when each server last changed, so
+newer traces and untouched groups wait for nobody. A seal follows the same rule.
+
+**What did not work.** Without votes, the bytes of a failed upload tie with acknowledged ones after one loss. Giving claims back only after a reply left them standing
+when a cut-off server's messages came late; they now have tickets. Always asking all former holders stopped an upload when two of five servers were cut off,
+which an existing fault test forbids. So one holder that has seen every claim may decide alone, and the catalogue notes when one has missed any (`authority.rs`).
+
+**Tests.** `variants::*` in `crates/store`. Two cases that expected both variants to be taken are replaced by the first two. The store's simulation and the harness's checker
+now excuse neither a second value nor a read that needs a hash.
+
+**Cost.** One more round trip for each batch, with no disk access, and two after a change. A slow third holder costs 0.25 s and a commit, once for a trace. If two machines that may have held a group are away, or one while
+another has just restarted, and no untouched holder is left, its uploads and its seal get 503 until one returns or both are forgotten. Packs have a new kind of record. A key whose upload failed may refuse other bytes.
+Traces in which an earlier release took two values keep both, and their declared hash chooses as before, among up to 13 chunks.
