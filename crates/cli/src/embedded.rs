@@ -20,6 +20,8 @@ use crate::files;
 use crate::host::Host;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// A command that is paused for a moment holds the others up, and one that stays so fails them.
+const SUSPENSION_PATIENCE: Duration = Duration::from_secs(10);
 const START_PATIENCE: Duration = Duration::from_secs(60);
 
 /// How the command that runs the server can be reached.
@@ -29,6 +31,8 @@ struct Address {
     token: String,
     /// A home on a shared file system may be in use on another login node.
     machine: String,
+    /// Earlier releases give none.
+    pid: Option<u32>,
 }
 
 /// This command's part in the embedded server. Dropping it stops the server, if it runs here.
@@ -55,6 +59,7 @@ impl Embedded {
         let followed = client.clone();
         let keeper = std::thread::spawn(move || {
             let mut keep = || -> anyhow::Result<()> {
+                let mut last_running = Instant::now();
                 while keeper.hosting.is_none() {
                     std::thread::sleep(LOOK_EVERY);
                     if stopped.try_recv() == Err(TryRecvError::Closed) {
@@ -63,6 +68,15 @@ impl Embedded {
                     if let Some(next) = keeper.look()?.filter(|next| *next != address) {
                         address = next;
                         followed.move_to([&address.url])?;
+                    }
+                    match address.pid.filter(|&pid| is_suspended(pid)) {
+                        Some(pid) if last_running.elapsed() > SUSPENSION_PATIENCE => bail!(
+                            "the command that serves {}, process {pid}, is suspended; resume it \
+                             with `fg` or `kill -CONT {pid}`, or end it",
+                            keeper.home.display()
+                        ),
+                        Some(_) => {}
+                        None => last_running = Instant::now(),
                     }
                 }
                 let Some((host, _)) = &keeper.hosting else { return Ok(()) };
@@ -140,7 +154,7 @@ impl Keeper {
         let folder = &host.server.folder;
         folder.check_catalogue(&host.server.control.catalogue())?;
         let (url, token) = (host.server.url(), host.server.admin_token());
-        let address = Address { url, token, machine: machine() };
+        let address = Address { url, token, machine: machine(), pid: Some(std::process::id()) };
         let found_no_room =
             |error: &anyhow::Error| error.chain().any(|it| it.downcast_ref().is_some_and(is_full));
         folder.reserve.lend(found_no_room, || files::write_json(&self.address_file(), &address))?;
@@ -176,6 +190,12 @@ pub fn home() -> anyhow::Result<PathBuf> {
             .context("this user has no data folder; set RIPPLECAST_HOME to one")?
             .join("ripplecast")),
     }
+}
+
+/// False where the system does not say.
+fn is_suspended(pid: u32) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+    status.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['T', 't']))
 }
 
 fn machine() -> String {

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,21 +13,27 @@ use ripplecast_common::ApiError;
 use ripplecast_net::memory::Dice;
 use ripplecast_net::{Coalescer, Lane, Net, NetError, Request};
 use ripplecast_schedule::Backoff;
-use ripplecast_store::disk::Disk;
+use ripplecast_store::disk::{Disk, offload};
 use ripplecast_trace::ServerId;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::discovery::{self, Known, Lead};
 use crate::identity::{Contact, Identity};
-use crate::leader::{self, Ask, Suspect};
-use crate::raft::{self, Log, LogId, Raft};
+use crate::leader::{self, Answer, Ask, Suspect, Unanswered};
+use crate::raft::{self, Log, LogId, Raft, Vote};
 use crate::replica::Replica;
+use crate::transfer::{self, Offered};
+use crate::twins::{Card, Starts};
 use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, follow, life};
 
 /// How long a read or a proposal looks for a leader. It outlasts an election or two.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(8);
 const PROMPT: Duration = Duration::from_millis(250);
+/// A call to the leader that takes longer may not be getting there.
+const OVERDUE: Duration = Duration::from_secs(1);
+/// Another cluster's claim counts for this long. It is repeated several times a second.
+const CLAIM_LASTS: Duration = Duration::from_secs(10);
 const NEWCOMERS_AT_ONCE: usize = 8;
 const UNPACED_MEMBERS: usize = 16;
 const PACE_PER_MEMBER: Duration = Duration::from_micros(250);
@@ -49,6 +56,8 @@ pub struct Settings {
     pub profile: Profile,
     /// None if the operator has named the machine.
     pub kernel: Option<Kernel>,
+    /// Tells the data folder from copies of it, and stays when it is renamed or mounted elsewhere.
+    pub folder_mark: u64,
     /// Addresses of servers of the cluster. With any, this server never founds one.
     pub join: Vec<String>,
     pub founding: Founding,
@@ -79,12 +88,27 @@ pub(crate) struct Node {
     pub log: Log,
     pub replica: Arc<Replica>,
     pub known: Mutex<Known>,
-    /// Held over each write of the identity.
+    pub starts: Starts,
+    /// Whether the folder belonged to a cluster before this start.
+    pub was_member: bool,
+    /// Held over each write of a file other than the log.
     pub saving: Arc<tokio::sync::Mutex<()>>,
     pub leader: watch::Sender<Option<Lead>>,
     /// The leader before that one.
     pub ousted: Mutex<Option<ServerId>>,
     pub raft: watch::Sender<Option<Raft>>,
+    /// Held while Raft starts, and by whoever would otherwise change its vote behind its back.
+    pub raft_starting: tokio::sync::Mutex<()>,
+    /// Whether it waits for other voters, to find out if its disk is an old copy.
+    pub is_checking_disk: AtomicBool,
+    /// Its log is of a history that the cluster has left.
+    pub outdated: Notify,
+    /// The vote of a leader that this voter's last call did not reach.
+    pub unreached_leader: Mutex<Option<Vote>>,
+    pub unanswered: Mutex<Unanswered>,
+    pub offered_copy: Mutex<Option<Offered>>,
+    /// Held over a fetch of the catalogue. When the last one ended.
+    pub fetching: Arc<tokio::sync::Mutex<Instant>>,
     /// The shortest log that this server may vote for.
     pub floor: Mutex<Option<LogId>>,
     /// When a leader last called, or a candidate that this server may vote for.
@@ -128,9 +152,30 @@ impl Node {
         self.settings.unix_ms + self.started.elapsed().as_millis() as u64
     }
 
+    /// Writes to the disk. It goes on if this is dropped, and never meets or overtakes the next.
+    pub async fn write<T: Send + 'static>(
+        &self,
+        write: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+    ) -> T {
+        let (disk, turn) = (self.disk.clone(), self.saving.clone().lock_owned().await);
+        offload(&self.disk, move || (write(&*disk), turn).0).await
+    }
+
     /// Has the leader commit a command, or with none confirm that it still leads, and catches up.
-    pub async fn ask_leader(&self, command: Option<Command>) -> Result<Outcome, ApiError> {
-        let mut ask = Ask { id: self.dice.roll(), command, cluster: self.cluster(), have: 0 };
+    pub async fn ask_leader(
+        self: &Arc<Self>,
+        command: Option<Command>,
+    ) -> Result<Outcome, ApiError> {
+        self.ask_leader_as(command, None).await
+    }
+
+    /// With a card, the leader first checks that this start displaces no other.
+    pub async fn ask_leader_as(
+        self: &Arc<Self>,
+        command: Option<Command>,
+        card: Option<Card>,
+    ) -> Result<Outcome, ApiError> {
+        let mut ask = Ask { id: self.dice.roll(), command, card, cluster: self.cluster(), have: 0 };
         let (mut leader, asked) = (self.leader.subscribe(), Instant::now());
         let tries = async {
             let mut backoff = Backoff::from_millis(2, 250);
@@ -139,11 +184,10 @@ impl Node {
                 ask.have = self.replica.version();
                 let pause = backoff.next_pause();
                 let attempt = async {
-                    if let Some(target) = target {
-                        let reply = self.net.call(target, &ask, LEADER_TIMEOUT).await;
-                        if let Ok(Some(answer)) = reply {
-                            return Some(answer);
-                        }
+                    if let Some(target) = target
+                        && let Some(answer) = self.call_leader(target, &ask).await
+                    {
+                        return Some((target, answer));
                     }
                     self.lost_touch.notify_one();
                     sleep(pause).await;
@@ -162,8 +206,10 @@ impl Node {
                         None
                     }
                 };
-                if let Some((outcome, delta)) = answer.filter(|_| self.cluster() == ask.cluster) {
-                    self.replica.absorb(delta);
+                if let Some((leader, (outcome, delta))) = answer
+                    && self.cluster() == ask.cluster
+                    && self.catch_up(leader, delta).await
+                {
                     let mut confirmed = self.confirmed.lock();
                     *confirmed = confirmed.max(Some(asked));
                     return outcome;
@@ -171,6 +217,19 @@ impl Node {
             }
         };
         timeout(LEADER_TIMEOUT, tries).await.unwrap_or_else(|_| Err(no_majority()))
+    }
+
+    async fn call_leader(&self, leader: ServerId, ask: &Ask) -> Option<Answer> {
+        let mut call = std::pin::pin!(self.net.call(leader, ask, LEADER_TIMEOUT));
+        let reply = match timeout(OVERDUE, &mut call).await {
+            Ok(reply) => reply,
+            Err(_) => {
+                self.unanswered.lock().leader = Some(leader);
+                call.await
+            }
+        };
+        self.unanswered.lock().leader = reply.is_err().then_some(leader);
+        reply.ok()??.inspect_err(|refusal| self.note_refusal(refusal)).ok()
     }
 }
 
@@ -197,16 +256,28 @@ impl Control {
             started: Instant::now(),
             log: Log::open(&*disk)?,
             replica: Arc::new(Replica::new(net.clone())),
+            starts: Starts::load(&*disk, identity.id)?,
+            was_member: identity.has_cluster(),
             known: Mutex::new(Known {
                 identity,
                 callers: BTreeMap::new(),
                 hints: BTreeMap::new(),
                 offer: None,
+                admitted: BTreeMap::new(),
+                compared: BTreeMap::new(),
+                last_claimed: None,
             }),
             saving: Arc::default(),
             leader: watch::Sender::default(),
             ousted: Mutex::default(),
             raft: watch::Sender::default(),
+            raft_starting: Default::default(),
+            is_checking_disk: false.into(),
+            outdated: Notify::new(),
+            unreached_leader: Mutex::default(),
+            unanswered: Mutex::default(),
+            offered_copy: Mutex::default(),
+            fetching: Arc::new(Instant::now().into()),
             floor: Mutex::default(),
             last_courted: Mutex::new(Instant::now()),
             last_trouble: Mutex::default(),
@@ -227,13 +298,20 @@ impl Control {
             net,
             disk,
         });
+        // The log has each voter's address as it was when that got its vote.
+        node.contacts()
+            .iter()
+            .filter(|it| it.id != ServerId::default())
+            .for_each(|it| node.hear_of(it));
+        node.net.set_gate(node.clone());
+        transfer::register(&node);
         raft::register(&node);
         discovery::register(&node);
         leader::register(&node);
         follow::register(&node);
         life::start(&node);
         let control = Self(node);
-        control.0.net.spawn(Lane::Control, control.clone().report_silences());
+        control.0.net.spawn_vital(Lane::Control, control.clone().report_silences());
         Ok(control)
     }
 
@@ -256,6 +334,41 @@ impl Control {
         *self.0.ready.borrow()
     }
 
+    /// Refuses calls while this server has not caught up, or two clusters want it.
+    pub fn check_ready(&self) -> Result<(), ApiError> {
+        const BEHIND: &str = "this server has not caught up with its cluster yet";
+        if self.0.known.lock().last_claimed.is_some_and(|at| at.elapsed() < CLAIM_LASTS) {
+            Err(ApiError::unavailable(
+                "this server lost its disk and founded a second cluster, which holds data, and now \
+                 its first cluster calls",
+            )
+            .cure("export that data through another server and empty this one's folder, or have the first cluster forget it"))
+        } else if self.is_ready() {
+            Ok(())
+        } else if self.0.is_checking_disk.load(Relaxed) {
+            Err(ApiError::unavailable(format!(
+                "{BEHIND}: it has restarted, and cannot tell its disk from an old copy until more \
+                 voters answer"
+            ))
+            .cure("start the other servers; if they are gone for good, see `serve --take-over`"))
+        } else {
+            Err(ApiError::unavailable(BEHIND))
+        }
+    }
+
+    /// The local copy, or until that is current all that this server's log holds, confirmed or not.
+    pub async fn last_known(&self) -> Arc<Catalogue> {
+        match self.0.replica.is_current() {
+            true => self.catalogue(),
+            false => Arc::new(raft::logged_catalogue(&self.0.log).await),
+        }
+    }
+
+    /// The term and the index of the last entry in this server's log. The newest has the highest.
+    pub fn log_end(&self) -> (u64, u64) {
+        raft::log_end(&self.0.log)
+    }
+
     pub async fn ready(&self) {
         self.0.ready.subscribe().wait_for(|&ready| ready).await.ok();
     }
@@ -266,7 +379,14 @@ impl Control {
     }
 
     pub async fn ended(&self) -> Ended {
-        until(self.0.ended.subscribe(), Clone::clone).await
+        tokio::select! {
+            biased;
+            ended = until(self.0.ended.subscribe(), Clone::clone) => ended,
+            () = self.0.net.crippled() => Ended::Failed(
+                ApiError::internal("a task that this server cannot do without has panicked")
+                    .cure("see its log, and start it again"),
+            ),
+        }
     }
 
     /// The last leader that this server has heard of, and its term.

@@ -1,24 +1,26 @@
 //! How a server finds its cluster and the leader, and how a cluster reclaims a wiped server.
 //!
 //! A server with an empty disk never founds a cluster while another claims it. If it was cut off
-//! and has founded one, it gives that up when claimed, and so does any server of its machine that
-//! has joined it. Such a cluster [answers no calls](crate::Catalogue::may_be_a_double), so nothing is lost.
+//! and has founded one, it gives that up when claimed, and so does any server that has joined it,
+//! unless that cluster holds data by then. In that case its founder answers no calls.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use ripplecast_common::TraceState;
 use ripplecast_net::{Lane, NetError, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::control::Node;
 use crate::identity::{Contact, Identity};
-use crate::raft::Standing;
+use crate::raft::{Standing, Vote};
+use crate::twins::Card;
 
 /// How long a server that seems to be alone listens for a cluster that knows better.
 pub(crate) const CLAIM_WAIT: Duration = Duration::from_secs(2);
@@ -45,15 +47,23 @@ pub(crate) struct Known {
     pub hints: BTreeMap<ServerId, Contact>,
     /// A cluster that this server should belong to, and does not yet.
     pub offer: Option<ServerId>,
+    /// The start of each server that was last let in.
+    pub admitted: BTreeMap<ServerId, u64>,
+    /// The starts whose logs an only voter has compared with its own, and whether that has ended.
+    pub compared: BTreeMap<ServerId, (u64, bool)>,
+    /// When a cluster last claimed this server, which cannot give its own up.
+    pub last_claimed: Option<Instant>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Greeting {
     cluster: Option<ServerId>,
-    from: Contact,
+    from: Card,
     /// The place of the member that the caller expects at this address.
     place: u32,
     wants_standing: bool,
+    /// To be adopted before the standing is read.
+    fence: Option<Vote>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,17 +104,23 @@ pub(crate) fn register(node: &Arc<Node>) {
     node.handle(|node, greeting: Greeting| async move {
         let (cluster, catalogue) = (node.cluster(), node.replica.get());
         let same = cluster.is_some() && cluster == greeting.cluster;
+        let from = greeting.from.contact.clone();
         if same {
-            node.net.set_address(greeting.from.id, &greeting.from.address);
-            node.note_successor(&greeting.from);
+            // It may have been on its way since before its sender moved.
+            if node.check_start(&greeting.from, node.replica.is_current()).await.is_ok() {
+                node.net.set_address(from.id, &from.address);
+                node.note_successor(&from);
+            }
+            if let Some(fence) = greeting.fence {
+                node.adopt(fence).await;
+            }
         } else if let Some(claimant) =
             greeting.cluster.filter(|_| greeting.place == node.contact.place)
         {
-            let unused = catalogue.members.contains_key(&node.contact.id)
-                && catalogue.is_on_one_machine()
-                && catalogue.traces.values().all(|trace| trace.state == TraceState::Uploading);
-            if cluster.is_none() || unused {
-                node.offer(claimant, greeting.from);
+            if cluster.is_none() || node.is_cluster_unused() {
+                node.offer(claimant, from);
+            } else if cluster == Some(node.contact.id) && node.replica.is_current() {
+                node.known.lock().last_claimed = Some(Instant::now());
             }
         }
         let standing =
@@ -144,6 +160,22 @@ impl Node {
         self.known.lock().identity.cluster
     }
 
+    /// Whether nothing would be lost if this server's cluster were given up.
+    fn is_cluster_unused(&self) -> bool {
+        let catalogue = self.replica.get();
+        let is_open = |trace: &Arc<crate::Trace>| trace.state == TraceState::Uploading;
+        let holds_nothing = match catalogue.is_on_one_machine() {
+            true => catalogue.traces.values().all(is_open),
+            false => catalogue.traces.is_empty() && catalogue.tokens.is_empty(),
+        };
+        let is_whole = self.replica.is_current() || catalogue.is_on_one_machine();
+        catalogue.members.contains_key(&self.contact.id) && is_whole && holds_nothing
+    }
+
+    fn may_follow_founder(&self) -> bool {
+        self.is_cluster_unused() || self.replica.version() == 0 && !self.was_member
+    }
+
     fn offer(&self, cluster: ServerId, from: Contact) {
         let mut known = self.known.lock();
         if *known.offer.get_or_insert(cluster) == cluster {
@@ -170,6 +202,7 @@ impl Node {
 
     pub fn hear_of_leader(&self, lead: Lead) {
         self.hear_of(&lead.contact);
+        self.note_term(lead.term, &lead.contact);
         self.leader.send_if_modified(|known| {
             let rank = |lead: &Lead| (lead.term, lead.contact.id);
             let newer = known.as_ref().map(rank) < Some(rank(&lead));
@@ -187,12 +220,12 @@ impl Node {
 
     /// Everyone who may know where the leader is.
     pub fn contacts(&self) -> Vec<Contact> {
-        let joins = self
-            .settings
-            .join
-            .iter()
-            .map(|to| Contact { address: to.clone(), ..Contact::default() });
         let known = self.known.lock();
+        // A voter's own last address may have gone to another.
+        let own = known.identity.voters.iter().filter(|it| it.id == self.contact.id);
+        let left = own.map(|it| &it.address).filter(|&it| *it != self.contact.address);
+        let joins = self.settings.join.iter().chain(left);
+        let joins = joins.map(|to| Contact { address: to.clone(), ..Contact::default() });
         let named = known.identity.voters.iter().chain(known.callers.values()).cloned();
         let mut contacts: Vec<_> = named.map(|contact| self.latest(contact)).collect();
         contacts.extend(known.hints.values().cloned());
@@ -207,11 +240,21 @@ impl Node {
 
     /// Asks whoever is at a contact's address what it knows, and takes note.
     pub async fn greet(&self, to: &Contact, wants_standing: bool) -> Option<View> {
+        self.greet_with(to, wants_standing, None).await
+    }
+
+    pub async fn greet_with(
+        &self,
+        to: &Contact,
+        wants_standing: bool,
+        fence: Option<Vote>,
+    ) -> Option<View> {
         let greeting = Greeting {
             cluster: self.cluster(),
-            from: self.contact.clone(),
+            from: self.own_card(),
             place: to.place,
             wants_standing,
+            fence,
         };
         self.known.lock().hints.retain(|_, hint| hint != to);
         let view = match self.net.call_address(&to.address, &greeting, TIMEOUT).await {
@@ -219,6 +262,9 @@ impl Node {
             Err(error) => {
                 if matches!(error, NetError::Denied(_)) {
                     tracing::error!(%error, "cannot join");
+                }
+                if !self.replica.is_current() {
+                    self.note_refusal(&error);
                 }
                 *self.last_trouble.lock() = Some(error);
                 return None;
@@ -228,7 +274,9 @@ impl Node {
         match (greeting.cluster, view.cluster) {
             (None, Some(theirs)) => self.offer(theirs, view.contact.clone()),
             // The founder of this server's cluster has given it up.
-            (Some(ours), Some(theirs)) if ours != theirs && view.contact.id == ours => {
+            (Some(ours), Some(theirs))
+                if ours != theirs && view.contact.id == ours && self.may_follow_founder() =>
+            {
                 self.offer(theirs, view.contact.clone())
             }
             (Some(ours), Some(theirs)) if ours == theirs && self.cluster() == Some(ours) => {
@@ -246,6 +294,27 @@ impl Node {
             _ => {}
         }
         Some(view)
+    }
+
+    /// The views, with standings, of these servers and of all the voters that they know of in turn.
+    pub fn survey(&self, first: Vec<Contact>) -> impl Stream<Item = View> {
+        let state = (first, BTreeSet::new(), FuturesUnordered::new());
+        futures::stream::unfold(state, move |(mut named, mut asked, mut calls)| async move {
+            for contact in named.drain(..).flat_map(|it| [self.latest(it.clone()), it]) {
+                if contact.id != self.contact.id && asked.insert(contact.address.clone()) {
+                    calls.push(async move { self.greet(&contact, true).await });
+                }
+            }
+            loop {
+                let Some(view) = calls.next().await? else { continue };
+                let Some(standing) = &view.standing else { continue };
+                named.extend(standing.membership.nodes().map(|(_, voter)| voter.clone()));
+                named.extend(
+                    view.voters.iter().chain(view.leader.iter().map(|it| &it.contact)).cloned(),
+                );
+                return Some((view, (named, asked, calls)));
+            }
+        })
     }
 
     /// Whether more than half of `count` voters answer, of which these can be asked.
@@ -268,7 +337,7 @@ impl Node {
     pub async fn ask_around(self: Arc<Self>) {
         let mut backoff = 1;
         loop {
-            let idle = tokio::time::Instant::now();
+            let idle = Instant::now();
             self.lost_touch.notified().await;
             backoff = if idle.elapsed() > TIMEOUT { 1 } else { (2 * backoff).min(MAX_BACKOFF) };
             let mut contacts = self.contacts();

@@ -58,7 +58,7 @@ pub(crate) fn register(node: &Arc<Node>) {
     });
 }
 
-pub(crate) async fn run(node: &Node) {
+pub(crate) async fn run(node: &Arc<Node>) {
     let me = node.contact.id;
     let (mut turn, mut failures) = (node.dice.roll() as usize / 2, 0);
     loop {
@@ -71,10 +71,12 @@ pub(crate) async fn run(node: &Node) {
         let (source, is_relayed) = until(node.replica.catalogue.subscribe(), pick).await;
         let term = node.leader.borrow().as_ref().map(|lead| lead.term);
         let request = Follow { cluster: node.cluster(), have: node.replica.version(), term };
-        if let Ok(Some((delta, lead))) = node.net.call(source, &request, TIMEOUT).await {
+        let news = node.net.call(source, &request, TIMEOUT).await;
+        node.unanswered.lock().follow = news.is_err();
+        if let Ok(Some((delta, lead))) = news {
             failures = 0;
-            node.replica.absorb(delta);
             lead.into_iter().for_each(|lead| node.hear_of_leader(lead));
+            node.catch_up(source, delta).await;
             // A source with no news may be cut off from the leader.
             if node.replica.version() == request.have {
                 turn += 1;

@@ -72,7 +72,7 @@ impl Control {
         F: Future<Output = Result<Finished, ApiError>> + Send + 'static,
     {
         let control = self.clone();
-        self.0.net.spawn(Lane::Fast, async move {
+        self.0.net.spawn_vital(Lane::Fast, async move {
             control.ready().await;
             let (me, boot) = (control.id(), control.0.settings.profile.boot);
             let mut started: BTreeSet<Fence> = BTreeSet::new();

@@ -16,6 +16,8 @@ mod raft;
 mod records;
 mod replica;
 mod storage;
+mod transfer;
+mod twins;
 
 pub use catalogue::*;
 pub use control::{Control, Ended, Founding, Settings};

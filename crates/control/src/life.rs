@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use ripplecast_common::ApiError;
 use ripplecast_net::Lane;
 use ripplecast_schedule::Backoff;
@@ -16,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::control::{Node, until};
 use crate::discovery::{CLAIM_WAIT, TWIN};
 use crate::identity::{Contact, Identity};
+use crate::twins::Stage;
 use crate::{Catalogue, Command, Ended, Founding, follow, leader, raft};
 
 const DISK_REPORT_PERIOD: Duration = Duration::from_secs(10);
@@ -23,10 +25,10 @@ const DISK_REPORT_PERIOD: Duration = Duration::from_secs(10);
 const VOTER_WAIT: Duration = Duration::from_secs(3);
 
 pub(crate) fn start(node: &Arc<Node>) {
-    node.net.spawn(Lane::Control, node.log.clone().write_to(node.disk.clone()));
-    node.net.spawn(Lane::Control, node.clone().ask_around());
+    node.net.spawn_vital(Lane::Control, node.log.clone().write_to(node.disk.clone()));
+    node.net.spawn_vital(Lane::Control, node.clone().ask_around());
     let living = node.clone();
-    node.net.spawn(Lane::Control, async move {
+    node.net.spawn_vital(Lane::Control, async move {
         let ended = tokio::select! {
             biased;
             ended = live(&living) => ended.unwrap_or_else(Ended::Failed),
@@ -43,23 +45,31 @@ async fn live(node: &Arc<Node>) -> Result<Ended, ApiError> {
         let cluster = find_cluster(node).await?;
         enter(node, cluster).await?;
     }
+    let mut may_take_over = node.settings.take_over && !new_disk;
     loop {
-        let cluster = tokio::select! {
+        let offered = tokio::select! {
             biased;
-            error = raft::run(node, new_disk) => return Err(error),
-            cluster = offer(node) => cluster,
+            error = raft::run(node, new_disk, std::mem::take(&mut may_take_over)) => return Err(error),
+            cluster = offer(node) => Some(cluster),
+            () = node.outdated.notified() => None,
             () = leader::lead_when_elected(node) => unreachable!("it runs for ever"),
             () = take_part(node) => return Ok(Ended::Retired),
         };
-        tracing::warn!(
-            "giving up the cluster that this server founded, for the one it was wiped from"
-        );
+        match offered {
+            Some(_) => tracing::warn!(
+                "giving up the cluster that this server founded, for the one it was wiped from"
+            ),
+            None => {
+                tracing::warn!("giving up this server's log, which its cluster has left behind")
+            }
+        }
         node.ready.send_replace(false);
         if let Some(raft) = node.raft.send_replace(None) {
             raft.shutdown().await.ok();
         }
-        enter(node, cluster).await?;
-        new_disk = true;
+        enter(node, offered.or(node.cluster()).expect("it has entered one")).await?;
+        node.outdated.notified().now_or_never();
+        new_disk = offered.is_some();
     }
 }
 
@@ -118,10 +128,7 @@ async fn enter(node: &Node, cluster: ServerId) -> Result<(), ApiError> {
 }
 
 async fn save(node: &Node, identity: Identity) -> std::io::Result<()> {
-    // A write goes on if this is dropped, and must not meet or overtake the next.
-    let (disk, turn) = (node.disk.clone(), node.saving.clone().lock_owned().await);
-    let write = move || (identity.save(&*disk), turn).0.map(|()| identity);
-    let saved = offload(&node.disk, write).await?;
+    let saved = node.write(move |disk| identity.save(disk).map(|()| identity)).await?;
     node.known.lock().identity = saved;
     Ok(())
 }
@@ -132,7 +139,7 @@ async fn free_disk_bytes(node: &Node) -> u64 {
 }
 
 /// Returns once this server has been retired.
-async fn take_part(node: &Node) {
+async fn take_part(node: &Arc<Node>) {
     let (me, boot) = (node.contact.id, node.settings.profile.boot);
     let join = || async {
         let (profile, free_disk_bytes) =
@@ -142,14 +149,16 @@ async fn take_part(node: &Node) {
             None => Command::Join { profile, free_disk_bytes },
         });
         let now = || Command::AsOf { version: node.replica.version(), command: command.clone() };
-        while let Err(error) = node.ask_leader(Some(now())).await {
+        while let Err(error) = node.ask_leader_as(Some(now()), Some(node.own_card())).await {
             let trouble = node.last_trouble.lock().as_ref().map(ToString::to_string);
             tracing::warn!(%error, trouble, "cannot join yet");
         }
     };
+    node.note_start(Stage::Trying).await;
     join().await;
     node.replica.mark_current();
     let stay = async {
+        node.note_start(Stage::Joined).await;
         let watch = || node.replica.catalogue.subscribe();
         timeout(VOTER_WAIT, until(watch(), |c| (c.missing_voters() == 0).then_some(()))).await.ok();
         node.ready.send_replace(true);
@@ -201,7 +210,7 @@ async fn remember_voters(node: &Node) {
     }
 }
 
-async fn report_disk(node: &Node) {
+async fn report_disk(node: &Arc<Node>) {
     let server = node.contact.id;
     loop {
         sleep(DISK_REPORT_PERIOD).await;

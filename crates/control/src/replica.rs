@@ -13,6 +13,7 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::transfer::PIECE_BYTES;
 use crate::{Catalogue, Member};
 
 const RECENT_CHANGES: usize = 2048;
@@ -27,6 +28,8 @@ pub(crate) enum Delta {
         changes: Vec<Bytes>,
     },
     Whole(Arc<Catalogue>),
+    /// The whole, at this version, has to be [fetched](crate::transfer).
+    Large(u64),
 }
 
 #[derive(Default)]
@@ -76,20 +79,29 @@ impl Replica {
     }
 
     pub fn since(&self, after: u64) -> Delta {
+        if let Some(changes) = self.changes_since(after) {
+            return Delta::Changes { after, changes };
+        }
+        let whole = self.get();
+        match postcard::serialize_with_flavor(&whole, postcard::ser_flavors::Size::default()) {
+            Ok(..=PIECE_BYTES) => Delta::Whole(whole),
+            _ => Delta::Large(whole.version),
+        }
+    }
+
+    /// None if they are no longer all kept.
+    pub fn changes_since(&self, after: u64) -> Option<Vec<Bytes>> {
         let recent = self.recent.lock();
         let missing = self.version().saturating_sub(after) as usize;
-        match recent.changes.len().checked_sub(missing).filter(|_| after > 0) {
-            Some(skip) => {
-                Delta::Changes { after, changes: recent.changes.range(skip..).cloned().collect() }
-            }
-            None => Delta::Whole(self.get()),
-        }
+        let skip = recent.changes.len().checked_sub(missing).filter(|_| after > 0)?;
+        Some(recent.changes.range(skip..).cloned().collect())
     }
 
     pub fn absorb(&self, delta: Delta) {
         let mut recent = self.recent.lock();
         let (after, changes) = match delta {
             Delta::Changes { after, changes } => (after, changes),
+            Delta::Large(_) => return,
             Delta::Whole(whole) => {
                 if whole.version > self.version() {
                     *recent = Recent::default();

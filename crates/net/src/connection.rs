@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use ripplecast_trace::ServerId;
 use serde::de::DeserializeOwned;
@@ -24,7 +25,7 @@ pub(crate) const PROTOCOL_VERSION: u32 = 4;
 pub(crate) const BUFFER_BYTES: usize = 16 << 10;
 const MAX_QUEUED_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// All that a stranger can make a server read.
-const MAX_GREETING_BYTES: usize = 256;
+const MAX_GREETING_BYTES: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -32,13 +33,16 @@ pub(crate) struct Hello {
     pub secret: [u8; 32],
     pub from: ServerId,
     pub to: Option<ServerId>,
+    /// None from a caller that only asks who is there.
+    pub card: Option<Bytes>,
 }
 
 #[derive(Serialize, Deserialize, PartialEq)]
 pub(crate) enum Welcome {
-    Accepted,
+    Accepted(Bytes),
     Replaced,
     Denied,
+    KeptOut(NetError),
 }
 
 pub(crate) async fn greet(stream: &mut Stream, greeting: &impl Serialize) -> io::Result<()> {

@@ -26,7 +26,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub use buffer::Buffer;
 pub use coalesce::Coalescer;
 pub use hedge::hedge;
-pub use net::{Net, NetOptions, Outlet, Traffic};
+pub use net::{Gate, Net, NetOptions, Outlet, Traffic};
 pub use wire::{MAX_FRAME_BYTES, Payload};
 
 /// Each lane has its own connection to a peer, so that one never waits behind another.
@@ -87,6 +87,17 @@ pub enum NetError {
     Silent(ServerId),
     #[error("server {0} went down")]
     Down(ServerId),
+    #[error("the cluster knows this server at {0}, and does not let a copy of it in")]
+    Twin(String),
+}
+
+impl NetError {
+    fn of_io(address: &str, error: &io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::ConnectionRefused => Self::Refused(address.to_owned()),
+            _ => Self::Broken { address: address.to_owned(), cause: error.to_string() },
+        }
+    }
 }
 
 impl From<NetError> for ApiError {

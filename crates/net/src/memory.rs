@@ -47,6 +47,8 @@ impl Dice {
 struct State {
     hosts: BTreeMap<String, Net>,
     cuts: BTreeSet<(String, String)>,
+    /// Connections that the first opens to the second get nowhere.
+    firewalls: BTreeSet<(String, String)>,
     /// Cancelled to reset every connection of an address.
     resets: BTreeMap<String, CancellationToken>,
     max_delay_ms: u64,
@@ -91,7 +93,13 @@ impl MemoryNetwork {
         self.state.lock().cuts.insert((from.to_owned(), to.to_owned()));
     }
 
+    /// Lets `from` open no connection to `to` until `heal`. Those that are open stay.
+    pub fn firewall(&self, from: &str, to: &str) {
+        self.state.lock().firewalls.insert((from.to_owned(), to.to_owned()));
+    }
+
     pub fn heal(&self) {
+        self.state.lock().firewalls.clear();
         self.state.lock().cuts.clear();
         self.healed.notify_waiters();
     }
@@ -154,6 +162,9 @@ impl Dialer for Port {
             if start < end {
                 let delay_ms = start + network.dice.below(end - start);
                 tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            }
+            if network.state.lock().firewalls.contains(&out) {
+                std::future::pending::<()>().await;
             }
             network.cross(&out).await;
             network.cross(&back).await;

@@ -23,6 +23,8 @@ pub struct Machine {
     pub disks: Disks,
     /// Whether it starts with `--new-cluster`, and no `--join`.
     pub is_first: bool,
+    /// Whether its next start is with `--take-over`.
+    pub takes_over: bool,
     is_slow: Arc<AtomicBool>,
     process: Option<Running>,
 }
@@ -74,13 +76,17 @@ impl Cluster {
     }
 
     pub fn grow(&mut self, count: usize) {
-        for _ in 0..count {
-            let is_first = self.machines.is_empty();
-            let machine =
-                Machine { disks: Disks::empty(), is_first, is_slow: Arc::default(), process: None };
-            self.machines.push(machine);
-            self.revive(self.machines.len() - 1);
-        }
+        (0..count).for_each(|_| _ = self.add(Disks::empty()));
+    }
+
+    /// Starts a server on a new machine that has these disks.
+    pub fn add(&mut self, disks: Disks) -> usize {
+        let (index, is_slow) = (self.machines.len(), Arc::default());
+        let machine =
+            Machine { disks, is_first: index == 0, takes_over: false, is_slow, process: None };
+        self.machines.push(machine);
+        self.revive(index);
+        index
     }
 
     /// Starts the server unless it runs.
@@ -91,12 +97,14 @@ impl Cluster {
         if machine.process.is_some() {
             return;
         }
-        let contacts =
-            (0..servers.min(CONTACTS)).filter(|&other| !machine.is_first && other != index);
-        let defaults = Config::new("/nonexistent/ripplecast", network::address(index));
+        let is_first = machine.is_first;
+        let contacts = (0..servers.min(CONTACTS)).filter(|&other| !is_first && other != index);
+        let defaults =
+            Config::new(format!("/nonexistent/ripplecast-{index}"), network::address(index));
         let config = Config {
             join: contacts.map(network::address).collect(),
             founding: Founding::Now,
+            take_over: std::mem::take(&mut machine.takes_over),
             machine: Some(format!("m{index}")),
             threads,
             memory_bytes: 4 << 30,

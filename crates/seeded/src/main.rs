@@ -12,6 +12,7 @@ mod cluster;
 mod delays;
 mod disk;
 mod fault;
+mod histories;
 mod kernel;
 mod log;
 mod network;
@@ -71,6 +72,8 @@ enum Check {
     Outage,
     /// A lost machine's tiles are copied again, also by servers that have restarted since
     Losses,
+    /// A restore, a take-over and a cloned folder give no trace or run the data of another
+    Histories,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -183,6 +186,9 @@ impl Cli {
             Check::Delays => delays::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
             Check::Growth => scale::growth(scale::settings(servers), &history, rng)?,
             Check::Losses => scale::losses(scale::settings(servers.or(Some(5))), &history, rng)?,
+            Check::Histories => {
+                histories::run(histories::settings(&mut rng, servers), &history, rng)?
+            }
             Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,
         };
         history.close();

@@ -48,6 +48,11 @@ fn lost_tiles_are_copied_again_by_servers_that_have_restarted() {
 }
 
 #[test]
+fn restores_take_overs_and_cloned_folders_change_no_answer() {
+    run(&["histories", "0..12"]);
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
     let hash = |seed| {
         let (said, complaints) = run(&["promises", seed]);

@@ -1,6 +1,6 @@
 //! Finds out who sent an HTTP request. What they may do is for [`Caller`] to say.
 //!
-//! No request gets a caller from a server that has not caught up, or that cannot tell whether it
+//! Only the admin's look at the server itself gets a caller from a server that has not caught up, or that cannot tell whether it
 //! belongs to another cluster. A change is checked against its token once more where it commits.
 
 use std::net::IpAddr;
@@ -61,8 +61,9 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
         return Err(ApiError::forbidden("a server with no secret answers only as localhost")
             .cure("use its own address, or start it with --access"));
     }
-    if !server.control.is_ready() {
-        return Err(ApiError::unavailable("this server has not caught up with its cluster yet"));
+    let readiness = server.control.check_ready();
+    if !is_look(&parts.uri) {
+        readiness.clone()?;
     }
     let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let bearer = header
@@ -80,10 +81,14 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
     // can work out the first token.
     let is_first = |hash| hash == hash_token(&server.admin_token()) && (is_own_user || !is_open);
     let hash = hash.filter(|&hash| !is_first(hash));
-    if server.may_be_wiped() && (hash.is_some() || !server.is_subject_of(&parts.uri)) {
+    if readiness.is_ok()
+        && server.may_be_wiped()
+        && (hash.is_some() || !server.is_subject_of(&parts.uri))
+    {
         return Err(ApiError::alone());
     }
     let Some(hash) = hash else { return Ok(Caller::admin()) };
+    readiness?;
     match server.control.catalogue().caller(hash) {
         Ok(caller) => Ok(caller),
         // It may have been made a moment ago, through another server.
@@ -110,9 +115,13 @@ impl Server {
 
     /// Whether a call is only about this server, and says nothing for the cluster.
     fn is_subject_of(&self, uri: &Uri) -> bool {
-        matches!((uri.path(), uri.query()), ("/metrics", _) | ("/v1/cluster", Some("stale=true")))
-            || uri.path() == format!("/v1/servers/{}/init", self.id)
+        is_look(uri) || uri.path() == format!("/v1/servers/{}/init", self.id)
     }
+}
+
+/// Whether a call only asks what this server knows, however old that is.
+fn is_look(uri: &Uri) -> bool {
+    matches!((uri.path(), uri.query()), ("/metrics", _) | ("/v1/cluster", Some("stale=true")))
 }
 
 /// False if a page from elsewhere has made a browser send this.

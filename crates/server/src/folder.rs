@@ -4,16 +4,18 @@
 
 use std::fmt::Display;
 use std::fs::{self, File, Permissions, TryLockError};
+use std::hash::BuildHasher;
 use std::io;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use ripplecast_api::{ApiError, ErrorKind};
 use ripplecast_control::{Catalogue, Founding, Identity, Settings};
 use ripplecast_store::Owner;
 use ripplecast_store::disk::{Claim, Disk, RealDisk, Reserve, is_full};
+use rustc_hash::FxBuildHasher;
 
 use crate::config::host_name;
 
@@ -118,8 +120,19 @@ impl Folder {
                 )));
             }
         }
-        settings.profile.id = identity.id;
+        (settings.profile.id, settings.folder_mark) = (identity.id, self.mark()?);
         Ok(identity)
+    }
+
+    /// A copy gets another inode and another time of birth, unless it is of the whole device.
+    fn mark(&self) -> io::Result<u64> {
+        if self.claim.is_none() {
+            // Disks that were given to it have only the path to tell them apart.
+            return Ok(FxBuildHasher.hash_one(&self.path));
+        }
+        let found = fs::metadata(self.path.join(CONTROL))?;
+        let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(found.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64)
     }
 
     /// Refuses a catalogue that is older than the packs. Only one without peers can stay so.

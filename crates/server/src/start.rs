@@ -1,4 +1,4 @@
-//! Starting and stopping a server. Stopping saves nothing, so a crash is just as safe.
+//! Starting and stopping a server. Stopping saves no data, so a crash is just as safe.
 
 use std::fmt::Display;
 use std::fs::File;
@@ -45,6 +45,8 @@ struct ControlThread {
 impl ControlThread {
     fn start(has_sockets: bool) -> std::io::Result<Self> {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
+        // With no thread left in its pool, tokio panics if the system refuses it a new one.
+        runtime.thread_keep_alive(Duration::from_secs(u32::MAX.into()));
         let runtime =
             if has_sockets { runtime.enable_all() } else { runtime.enable_time() }.build()?;
         let handle = runtime.handle().clone();
@@ -152,6 +154,7 @@ impl Server {
         let Some(held) = self.held.lock().take() else { return };
         crate::memory::crashes::stop(self);
         self.control.stop().await;
+        self.control.note_stop().await;
         drop(held.control_thread.stop);
         held.control_thread.stopped.await.ok();
         self.folder.release();
@@ -200,6 +203,7 @@ fn settings(config: &Config, address: &str) -> Settings {
     Settings {
         profile,
         kernel: kernel().filter(|_| config.machine.is_none()),
+        folder_mark: 0,
         join: config.join.iter().map(plain).collect(),
         founding: config.founding,
         take_over: config.take_over,

@@ -81,9 +81,14 @@ impl Process {
         if let Some(probe) = self.probe.take_if(|probe| probe.is_finished()) {
             self.ready = probe.join().unwrap_or(false);
         }
-        if !self.ready && self.probe.is_none() && self.pid()?.is_some() {
+        if !self.ready
+            && self.probe.is_none()
+            && let Some(pid) = self.pid()?
+        {
             let client = client.at([url])?;
-            let ask = move || client.get::<bool>("/readyz", &[("wait_ms", 1000)]).is_ok();
+            // The port may be another cluster's, of which this folder is a copy.
+            let query = [("wait_ms", 1000), ("pid", pid)];
+            let ask = move || client.get::<bool>("/readyz", &query).is_ok();
             self.probe = Some(std::thread::Builder::new().spawn(ask)?);
         }
         Ok(())

@@ -118,3 +118,16 @@ fn the_binary_names_the_release_that_the_changelog_begins_with() {
     let release = changelog.lines().find_map(|line| line.strip_prefix("## ")?.split(' ').next());
     assert_eq!(Site::embedded().text("--version"), format!("ripplecast {}\n", release.unwrap()));
 }
+
+#[test]
+fn a_command_names_the_suspended_one_that_it_would_wait_for() {
+    let site = Site::embedded();
+    let mut host = site.command("ui").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    eventually("it serves the home", || site.path("home/server.json").exists());
+    let pid = rustix::process::Pid::from_child(&host);
+    rustix::process::kill_process(pid, rustix::process::Signal::STOP).unwrap();
+    let output = site.command("traces").output().unwrap();
+    host.kill().and_then(|()| host.wait()).unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains(&format!("process {}, is suspended", host.id())), "{said}");
+}

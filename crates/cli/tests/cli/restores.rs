@@ -1,11 +1,13 @@
 //! Backups, restores and folders that come from elsewhere.
 
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
 use crate::accidents::{copy, files};
-use crate::support::Site;
+use crate::support::{Site, eventually};
 
 /// Four ranks and ten steps. One rank computes 300 ms longer in step 5.
 fn import(site: &Site, name: &str, stalled: i64) -> Value {
@@ -67,7 +69,7 @@ fn a_restored_cluster_neither_uses_nor_deletes_what_came_after_its_backup() {
 
     site.json("delete new");
     site.json("delete kept");
-    crate::support::eventually("only the lost packs are left", || {
+    eventually("only the lost packs are left", || {
         packs(&site.path("cluster")).iter().all(|pack| later.contains(pack))
     });
     assert!(!later.is_empty() && later.iter().all(|pack| pack.exists()));
@@ -102,4 +104,82 @@ fn packs_that_cannot_say_whose_they_are_join_no_cluster() {
     let serve =
         format!("serve --data other --listen 127.0.0.1:0 --access cluster/access --join {url}");
     assert!(site.error(&serve).contains("which cluster"));
+}
+
+/// The commands of "Backups" in docs/operations.md.
+#[test]
+fn a_backup_is_refused_beside_its_original_and_restores_where_that_is_gone() {
+    let mut site = Site::cluster(3);
+    import(&site, "kept", 2);
+    site.json("cluster down --dir cluster");
+    let tar = |words: &str| {
+        let mut tar = Command::new("tar");
+        assert!(tar.args(words.split(' ')).current_dir(site.path("")).status().unwrap().success());
+    };
+    std::fs::create_dir(site.path("copy")).unwrap();
+    tar("-cf backup.tar -C cluster .");
+    tar("-xf backup.tar -C copy");
+    site.up(3);
+    import(&site, "later", 1);
+
+    let started = site.command("cluster up --dir copy").output().unwrap();
+    site.json("cluster down --dir copy");
+    let said = String::from_utf8_lossy(&started.stderr);
+    assert!(!started.status.success() && said.contains("a copy of server"), "{said}");
+    let status = site.json("cluster status");
+    let urls = site.cluster.as_ref().unwrap()["url"].to_string();
+    let servers = status["servers"].as_array().unwrap();
+    assert!(servers.iter().all(|it| urls.contains(it["address"].as_str().unwrap())), "{status}");
+
+    site.json("cluster down --dir cluster");
+    std::fs::remove_dir_all(site.path("cluster")).unwrap();
+    std::fs::rename(site.path("copy"), site.path("cluster")).unwrap();
+    site.up(3);
+    assert_eq!(origin(&site, "kept"), 2);
+    assert!(site.error("traces later").contains("no trace"));
+}
+
+#[test]
+fn a_survivor_shows_its_log_and_takes_over_without_using_a_lost_runs_name() {
+    let mut site = Site::cluster(3);
+    import(&site, "kept", 2);
+    let address = site.cluster.as_ref().unwrap()["servers"][0]["url"].as_str().unwrap().to_owned();
+    site.json("cluster down --dir cluster");
+    let serve = |more: &str| {
+        let listen = address.trim_start_matches("http://");
+        let line = format!(
+            "serve --data cluster/server-0 --access cluster/access --machine local-0 --listen {listen} \
+             --end-with-parent {} {more}",
+            std::process::id()
+        );
+        site.command(&line).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let client = site.client().at([&address]).unwrap().with_patience(Duration::ZERO);
+    let mut survivor = serve("");
+    eventually("it says what it last knew", || {
+        let status = client.get::<Value>("/v1/cluster", &[("stale", true)]).unwrap_or_default();
+        status["problems"].to_string().contains("old copy") && status["servers"][2].is_object()
+    });
+    let mut metrics = Vec::new();
+    client.download("/metrics", &(), &mut metrics).unwrap();
+    assert!(String::from_utf8(metrics).unwrap().contains("ripplecast_traces 1\n"));
+    assert!(client.traces().unwrap_err().cause.contains("old copy"));
+    survivor.kill().and_then(|()| survivor.wait()).unwrap();
+
+    let mut survivor = serve("--take-over");
+    eventually("it takes over", || client.traces().is_ok());
+    survivor.kill().and_then(|()| survivor.wait()).unwrap();
+    site.up(3);
+    assert_eq!(site.json("run kept --jitter share=1%")["run"], "run-1000001");
+}
+
+#[test]
+fn a_home_whose_folder_has_joined_a_cluster_says_so() {
+    let mut site = Site::cluster(2);
+    import(&site, "kept", 2);
+    site.json("cluster down --dir cluster");
+    site.cluster = None;
+    std::fs::create_dir(site.path("home")).unwrap();
+    std::fs::rename(site.path("cluster/server-0"), site.path("home/data")).unwrap();
+    assert!(site.error("traces").contains("belongs to a cluster"));
 }

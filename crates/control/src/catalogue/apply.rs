@@ -186,6 +186,7 @@ impl Catalogue {
             }
             Command::Strike { server } => self.strike(server),
             Command::Cover { members_version } => self.cover(members_version),
+            Command::TakeOver { reign } => self.skip_lost_history(reign),
             Command::DeclareLost { by, server } => self.declare_lost(&by, server)?,
             Command::ChooseSteps { by, trace, steps } => self.choose_steps(&by, trace, steps)?,
             Command::DeriveTrace { by, derivation } => {

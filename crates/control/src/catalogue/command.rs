@@ -203,6 +203,11 @@ pub enum Command {
     Strike {
         server: ServerId,
     },
+    /// The first change after a take-over. It skips the versions and the runs' numbers that the lost
+    /// voters may have used.
+    TakeOver {
+        reign: u64,
+    },
 }
 
 impl Command {
@@ -239,6 +244,7 @@ impl Command {
             | Self::Crashed { .. }
             | Self::Cover { .. }
             | Self::Strike { .. }
+            | Self::TakeOver { .. }
             | Self::WithToken { .. }
             | Self::AsOf { .. } => return self,
         };

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Catalogue;
 
+/// More than lost voters can have used, of versions in each second between two reigns and of runs.
+const SKIPPED: u64 = 1_000_000;
+
 /// The first number that got each tag, in order. Earlier releases gave no tags.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Tags(Arc<Vec<(u64, u32)>>);
@@ -42,6 +45,13 @@ impl Catalogue {
         self.last_run.0 += 1;
         self.run_tags.begin(self.last_run.0, self.tag);
         self.last_run
+    }
+
+    /// Servers and clients that outlive a take-over then take nothing new for what they knew.
+    pub(super) fn skip_lost_history(&mut self, reign: u64) {
+        self.version = (self.version + SKIPPED).max(reign * SKIPPED);
+        self.members_version = self.version;
+        self.last_run.0 = (self.next_run_id().0 + SKIPPED / 2).next_multiple_of(SKIPPED);
     }
 
     /// What a run's own data is stored under.

@@ -100,6 +100,7 @@ impl Catalogue {
             | Command::Forget { .. }
             | Command::Cover { .. }
             | Command::Strike { .. }
+            | Command::TakeOver { .. }
             | Command::SetVoters(_)
             | Command::WithToken { .. }
             | Command::AsOf { .. } => [None, None],

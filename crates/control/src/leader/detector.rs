@@ -21,7 +21,7 @@ use super::suspicion::Suspicion;
 use super::{commit, confirm};
 use crate::control::Node;
 use crate::discovery::Lead;
-use crate::raft::Raft;
+use crate::raft::{Echo, Raft};
 use crate::{Command, Control, Member};
 
 /// Voters and leaders of jobs are probed this often, and in a small cluster everyone.
@@ -35,6 +35,9 @@ const SECOND_TIMEOUT: Duration = Duration::from_millis(600);
 const URGENT_TIMEOUTS: [Duration; 2] = [Duration::from_millis(350), Duration::from_millis(300)];
 /// A server that answers again within this time was only slow, or the network was.
 const FALSE_ALARM: Duration = Duration::from_secs(3);
+/// An ousted leader that still answers slowly stays down this long, so that the jobs which it held up
+/// end without it.
+const OUSTED_REST: Duration = Duration::from_secs(2);
 const MAX_SLACK_S: u64 = 8;
 const SLACK_LASTS: Duration = Duration::from_secs(30);
 /// Longer probes would keep a connection that has gone stale.
@@ -44,6 +47,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Serialize, Deserialize)]
 struct Probe {
+    cluster: Option<ServerId>,
     lead: Lead,
     version: u64,
 }
@@ -52,7 +56,20 @@ impl Request for Probe {
     const NAME: &'static str = "control.probe";
     const LANE: Lane = Lane::Control;
     /// Which start of the server answers.
-    type Reply = u64;
+    type Reply = Result<u64, Unfit>;
+}
+
+#[derive(Serialize, Deserialize)]
+enum Unfit {
+    InAnotherCluster,
+    CannotCall,
+}
+
+/// Which of a server's own calls have last failed. Until one works, it calls its prober back.
+#[derive(Default)]
+pub(crate) struct Unanswered {
+    pub follow: bool,
+    pub leader: Option<ServerId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,14 +82,26 @@ impl Request for Suspect {
 }
 
 pub(super) fn register(node: &Arc<Node>) {
-    node.handle(|node, Probe { lead, version }| async move {
+    node.handle(|node, Probe { cluster, lead, version }| async move {
+        if cluster != node.cluster() {
+            return Err(Unfit::InAnotherCluster);
+        }
+        let leader = lead.contact.id;
         node.hear_of_leader(lead);
         let control = Control(node.clone());
+        let is_in_doubt = {
+            let unanswered = node.unanswered.lock();
+            unanswered.follow || unanswered.leader == Some(leader)
+        };
+        if is_in_doubt && control.is_ready() {
+            node.net.call(leader, &Echo, LONGEST_PROBE).await.map_err(|_| Unfit::CannotCall)?;
+            *node.unanswered.lock() = Unanswered::default();
+        }
         if control.is_ready() && node.replica.version() < version {
             // The voter that it follows may be paused. If this fails, the next probe tries again.
             node.net.spawn(Lane::Control, async move { drop(control.reach(version).await) });
         }
-        node.settings.profile.boot
+        Ok(node.settings.profile.boot)
     });
     node.handle(|node, Suspect(server)| async move {
         let mut suspects = node.suspects.lock();
@@ -87,6 +116,7 @@ pub(super) fn register(node: &Arc<Node>) {
 #[derive(Default)]
 struct History {
     down_since: Option<Instant>,
+    was_ousted: bool,
     has_answered: bool,
     slack_s: u64,
     last_false_alarm: Option<Instant>,
@@ -156,15 +186,16 @@ struct Prober<'a> {
 
 impl Prober<'_> {
     async fn probe(&self, member: &Member, timeout: Duration) -> Reply {
-        let probe = Probe { lead: self.lead.clone(), version: self.node.replica.version() };
+        let (cluster, version) = (self.node.cluster(), self.node.replica.version());
+        let probe = Probe { cluster, lead: self.lead.clone(), version };
         match self.node.net.call(member.id, &probe, timeout).await {
-            Ok(boot) if boot == member.boot => Reply::Answered,
-            Err(NetError::Replaced(_)) => {
+            Ok(Ok(boot)) if boot == member.boot => Reply::Answered,
+            Ok(Err(Unfit::InAnotherCluster)) | Err(NetError::Replaced(_)) => {
                 self.node.greet(&member.contact(), false).await;
                 Reply::Gone
             }
-            Ok(_) | Err(NetError::Refused(_)) => Reply::Gone,
-            Err(_) => {
+            Ok(Ok(_)) | Err(NetError::Refused(_)) => Reply::Gone,
+            Ok(Err(Unfit::CannotCall)) | Err(_) => {
                 if member.alive {
                     self.suspicion.lock().note_miss(&member.machine, Instant::now());
                 }
@@ -241,6 +272,9 @@ impl Prober<'_> {
             (history.slack_s, history.last_false_alarm) = (0, None);
         }
         let slack = Duration::from_secs(history.slack_s);
+        let rests =
+            history.was_ousted && history.down_since.is_some_and(|it| it.elapsed() < OUSTED_REST);
+        let patience = if rests { TICK / 2 } else { LONGEST_PROBE };
         let command = if member.alive {
             history.down_since = None;
             // The last leader's silence has already lasted through an election.
@@ -256,9 +290,9 @@ impl Prober<'_> {
                 return;
             }
             tracing::warn!(%server, address = member.address, "a server is down");
-            history.down_since = Some(Instant::now());
+            (history.down_since, history.was_ousted) = (Some(Instant::now()), is_ousted);
             Command::SetAlive { server, boot, alive: false }
-        } else if self.probe(member, LONGEST_PROBE).await == Reply::Answered {
+        } else if self.probe(member, patience).await == Reply::Answered {
             if history.down_since.take().is_some_and(|since| since.elapsed() < FALSE_ALARM) {
                 history.slack_s = (history.slack_s + 1).min(MAX_SLACK_S);
                 history.last_false_alarm = Some(Instant::now());

@@ -12,16 +12,17 @@ use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use ripplecast_common::ApiError;
 use ripplecast_net::memory::Dice;
-use ripplecast_net::{Lane, Request};
+use ripplecast_net::{Lane, NetError, Request};
 use ripplecast_store::Owner;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::detector::Suspect;
+pub(crate) use self::detector::{Suspect, Unanswered};
 use crate::control::{Node, until};
 use crate::discovery::Lead;
 use crate::raft::{Proposal, Raft};
 use crate::replica::Delta;
+use crate::twins::Card;
 use crate::{Change, Command, Outcome};
 
 /// A proposal, or with no command a read.
@@ -29,21 +30,34 @@ use crate::{Change, Command, Outcome};
 pub(crate) struct Ask {
     pub id: u64,
     pub command: Option<Command>,
+    /// Of a server that joins.
+    pub card: Option<Card>,
     pub cluster: Option<ServerId>,
     /// The version of the asker's catalogue.
     pub have: u64,
 }
 
+pub(crate) type Answer = (Result<Outcome, ApiError>, Delta);
+
 impl Request for Ask {
     const NAME: &'static str = "control.ask";
     const LANE: Lane = Lane::Control;
-    /// None from a server that does not lead.
-    type Reply = Option<(Result<Outcome, ApiError>, Delta)>;
+    /// None from a server that does not lead, and an error for a card that it refuses.
+    type Reply = Option<Result<Answer, NetError>>;
 }
 
 pub(crate) fn register(node: &Arc<Node>) {
     node.handle(|node, ask: Ask| async move {
         let raft = node.raft().filter(|_| ask.cluster == node.cluster())?;
+        if let Some(card) = &ask.card {
+            // Its connection may date from before this server knew enough to refuse it.
+            if !node.replica.is_current() && !confirm(&node, &raft).await {
+                return None;
+            }
+            if let Err(refusal) = node.check_start(card, true).await {
+                return Some(Err(refusal));
+            }
+        }
         // Each of these gets the whole catalogue, and a rush of them would delay heartbeats.
         let _turn = match ask.have {
             0 => Some(node.newcomers.acquire().await),
@@ -53,9 +67,16 @@ pub(crate) fn register(node: &Arc<Node>) {
             Some(command) => commit(&node, &raft, ask.id, command).await?,
             None => confirm(&node, &raft).await.then_some(Ok(Outcome::Done))?,
         };
-        Some((outcome, node.replica.since(ask.have)))
+        Some(Ok((outcome, node.replica.since(ask.have))))
     });
     detector::register(node);
+}
+
+impl Node {
+    /// For the ids that this start of the server gives out in a term.
+    pub fn tag(&self, term: u64) -> u32 {
+        1 + Dice::new(self.settings.profile.boot ^ term).below((1 << Owner::TAG_BITS) - 1) as u32
+    }
 }
 
 async fn commit(
@@ -67,9 +88,8 @@ async fn commit(
     if let Command::Join { profile, .. } | Command::JoinOn { profile, .. } = &command {
         node.net.set_address(profile.id, &profile.address);
     }
-    let term = raft.server_metrics().borrow_watched().vote.leader_id.term;
-    let tag = 1 + Dice::new(node.settings.profile.boot ^ term).below((1 << Owner::TAG_BITS) - 1);
-    let change = Change { unix_ms: node.unix_ms(), command }.encode(tag as u32).into();
+    let tag = node.tag(raft.server_metrics().borrow_watched().vote.leader_id.term);
+    let change = Change { unix_ms: node.unix_ms(), command }.encode(tag).into();
     Some(raft.client_write(Proposal { id, change }).await.ok()?.data)
 }
 

@@ -37,7 +37,7 @@ pub(super) async fn run(node: &Node, raft: &Raft) {
         let overdue = |id| down_since.get(&id).is_some_and(|since| since.elapsed() > GRACE);
         // A change that an earlier leader left half done is finished first.
         let wanted = match configs.len() {
-            1 => choose(&catalogue, &current, node.contact.id, overdue, &failures),
+            1 => choose(&catalogue, &current, node.contact.id, overdue, &failures, |_| true),
             _ => current.clone(),
         };
         let idle: BTreeSet<_> = membership
@@ -50,8 +50,15 @@ pub(super) async fn run(node: &Node, raft: &Raft) {
             let late = teach(raft, &catalogue, &newcomers).await;
             late.iter().for_each(|&id| *failures.entry(id).or_default() += 1);
             tracing::info!(?wanted, ?late, "changing the voters");
-            late.is_empty()
-                && (configs.len() > 1 || majority_answers(node, &catalogue, &wanted).await)
+            // One that cannot take the log must not keep the others from their seats.
+            let has_log =
+                |id| current.contains(&id) || newcomers.contains(&id) && !late.contains(&id);
+            let wanted = match late.is_empty() {
+                true => wanted,
+                false => choose(&catalogue, &current, node.contact.id, overdue, &failures, has_log),
+            };
+            (configs.len() > 1
+                || wanted != current && majority_answers(node, &catalogue, &wanted).await)
                 && raft.change_membership(wanted, false).await.is_ok()
         } else if !idle.is_empty() {
             raft.change_membership(ChangeMembers::RemoveNodes(idle), false).await.is_ok()
@@ -99,6 +106,7 @@ fn choose(
     leader: ServerId,
     overdue: impl Fn(ServerId) -> bool,
     failures: &BTreeMap<ServerId, u32>,
+    may_vote: impl Fn(ServerId) -> bool,
 ) -> BTreeSet<ServerId> {
     // Until the leader has joined, the catalogue says too little.
     if !catalogue.members.contains_key(&leader) || catalogue.workers().next().is_none() {
@@ -107,6 +115,7 @@ fn choose(
     let eligible = catalogue
         .members
         .values()
+        .filter(|m| may_vote(m.id))
         .filter(|m| !m.draining && (m.alive || current.contains(&m.id) && !m.replaced));
     let mut ranked: Vec<_> = eligible.collect();
     ranked.sort_by_key(|m| {

@@ -22,6 +22,7 @@ pub(super) async fn stand_when_leaderless(node: &Node, raft: &Raft) -> Fatal<Typ
         biased;
         fatal = stand_after_silence(node, raft) => fatal,
         () = super::ousting::oust_when_slow(node, raft) => unreachable!("it runs for ever"),
+        () = super::ousting::oust_when_unreached(node, raft) => unreachable!("it runs for ever"),
     }
 }
 

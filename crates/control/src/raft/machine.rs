@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::EntryPayload;
-use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
+use openraft::storage::{EntryResponder, RaftLogReader, RaftSnapshotBuilder, RaftStateMachine};
 use ripplecast_common::ApiError;
 
 use super::log::Edit;
@@ -52,7 +52,11 @@ impl Machine {
     fn change(&mut self, encoded: Bytes) -> io::Result<Result<Outcome, ApiError>> {
         let after = self.state.catalogue.version;
         let outcome = Arc::make_mut(&mut self.state.catalogue).replay(&encoded)?;
-        self.replica.absorb(Delta::Changes { after, changes: vec![encoded] });
+        // A take-over skips versions, and the replica may have followed the history that it ends.
+        self.replica.absorb(match self.state.catalogue.version == after + 1 {
+            true => Delta::Changes { after, changes: vec![encoded] },
+            false => Delta::Whole(self.state.catalogue.clone()),
+        });
         Ok(outcome)
     }
 
@@ -84,6 +88,23 @@ impl Machine {
             }
         }
     }
+}
+
+/// Roughly what the catalogue would be if all of the log were committed. It is only for looking at.
+pub(crate) async fn logged_catalogue(log: &Log) -> Catalogue {
+    let (meta, snapshot) = log.snapshot().unwrap_or_default();
+    let (mut catalogue, ()) = Catalogue::from_snapshot(&snapshot).unwrap_or_default();
+    let first = meta.last_log_id.map_or(0, |id| id.index + 1);
+    for entry in log.clone().try_get_log_entries(first..).await.unwrap_or_default() {
+        match entry.payload {
+            EntryPayload::Normal(proposal) => drop(catalogue.replay(&proposal.change)),
+            EntryPayload::Membership(membership) => {
+                catalogue.voters = membership.voter_ids().collect()
+            }
+            EntryPayload::Blank => {}
+        }
+    }
+    catalogue
 }
 
 impl RaftSnapshotBuilder<Types> for Machine {

@@ -3,6 +3,8 @@
 //! Raft runs only on servers that have been asked to vote, and only after [`recovery`].
 
 mod elections;
+mod fence;
+mod histories;
 mod log;
 mod machine;
 mod network;
@@ -17,7 +19,9 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::log::{FILE as LOG_FILE, Log, Standing};
+pub(crate) use self::machine::logged_catalogue;
 pub(crate) use self::network::register;
+pub(crate) use self::ousting::Echo;
 pub(crate) use self::recovery::run;
 use crate::Outcome;
 use crate::identity::Contact;
@@ -36,7 +40,7 @@ openraft::declare_raft_types!(
 
 pub(crate) type Raft = openraft::Raft<Types, machine::Machine>;
 pub(crate) type LogId = openraft::alias::LogIdOf<Types>;
-type Vote = openraft::alias::VoteOf<Types>;
+pub(crate) type Vote = openraft::alias::VoteOf<Types>;
 type Entry = openraft::alias::EntryOf<Types>;
 type Membership = openraft::alias::StoredMembershipOf<Types>;
 type SnapshotMeta = openraft::alias::SnapshotMetaOf<Types>;
@@ -55,6 +59,10 @@ impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "proposal {:x}", self.id)
     }
+}
+
+pub(crate) fn log_end(log: &Log) -> (u64, u64) {
+    log.last_log_id().map_or((0, 0), |last| (last.leader_id.term, last.index))
 }
 
 fn config(snapshot_every: u64) -> openraft::Config {

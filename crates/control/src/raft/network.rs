@@ -29,9 +29,16 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(2 * super::LEASE_MS);
 const HEARTBEAT_SHORTCUT: Duration = Duration::from_millis(50);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A message with its sender, whom a server with an old disk may never have heard of.
 #[derive(Serialize, Deserialize)]
-struct Signed<T>(Contact, T);
+struct Signed<T>(Sender, T);
+
+/// A server with an old disk may never have heard of it.
+#[derive(Serialize, Deserialize)]
+struct Sender {
+    contact: Contact,
+    cluster: Option<ServerId>,
+    term: u64,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Ballot {
@@ -137,16 +144,22 @@ impl Node {
     }
 
     /// Starts Raft if it is not running, and gives it unless recovery takes long.
-    async fn wake_raft(&self, from: Contact) -> Option<Raft> {
-        if let Some(raft) = self.raft() {
-            return Some(raft);
+    async fn wake_raft(&self, Sender { contact, cluster, term }: Sender) -> Option<Raft> {
+        if cluster != self.cluster() {
+            return None;
         }
-        self.net.set_address(from.id, &from.address);
-        self.known.lock().callers.insert(from.id, from);
-        self.raft_wanted.notify_one();
-        let mut running = self.raft.subscribe();
-        let started = timeout(Duration::from_millis(200), running.wait_for(Option::is_some));
-        started.await.ok()?.ok()?.clone()
+        if self.raft().is_none() {
+            self.net.set_address(contact.id, &contact.address);
+            self.known.lock().callers.insert(contact.id, contact.clone());
+            self.raft_wanted.notify_one();
+            let mut running = self.raft.subscribe();
+            timeout(Duration::from_millis(200), running.wait_for(Option::is_some))
+                .await
+                .ok()?
+                .ok()?;
+        }
+        let is_ours = self.note_term(term, &contact) && self.expects(&contact).await;
+        self.raft().filter(|_| is_ours)
     }
 }
 
@@ -173,7 +186,9 @@ impl Link {
         Signed<T>: Request<Reply = Option<R>>,
     {
         let node = self.node()?;
-        match node.net.call(self.target, &Signed(node.contact.clone(), message), time_limit).await {
+        let term = node.log.vote().map_or(0, |vote| vote.leader_id.term);
+        let sender = Sender { contact: node.contact.clone(), cluster: node.cluster(), term };
+        match node.net.call(self.target, &Signed(sender, message), time_limit).await {
             Ok(reply) => reply.ok_or_else(|| unreachable("the server is still recovering")),
             Err(error) => {
                 if matches!(error, NetError::Replaced(_)) {

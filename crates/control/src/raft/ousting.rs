@@ -1,4 +1,4 @@
-//! Replaces a leader that most voters find slow, since every call waits for it.
+//! Replaces a leader that most voters find slow or cannot call, since every call waits for it.
 //!
 //! Its followers decide, because whatever it did itself would cross its slow link. They must reach each
 //! other promptly, so a cluster that is slow all over keeps its leader. The election is an ordinary
@@ -25,6 +25,9 @@ const SLOW_WRITE: Duration = Duration::from_millis(300);
 const CHECK_EVERY: Duration = Duration::from_millis(40);
 /// What a voter gets beyond that, to say so.
 const PROMPT_TRIP: Duration = Duration::from_millis(50);
+/// A leader that takes no calls can still make its own, so its heartbeats say nothing of that.
+const CALL_EVERY: Duration = Duration::from_millis(500);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const POLLS: usize = 2;
 const REST: Duration = Duration::from_secs(10);
 /// In a larger cluster the voters carry no bulk data that could clog a slow link, and a leader is
@@ -32,7 +35,7 @@ const REST: Duration = Duration::from_secs(10);
 const MAX_MEMBERS: usize = 63;
 
 #[derive(Serialize, Deserialize)]
-struct Echo;
+pub(crate) struct Echo;
 
 impl Request for Echo {
     const NAME: &'static str = "raft.echo";
@@ -47,6 +50,17 @@ struct Poll(Vote);
 
 impl Request for Poll {
     const NAME: &'static str = "raft.poll";
+    const LANE: Lane = Lane::Control;
+    /// If so, where its log ends.
+    type Reply = Option<Option<LogId>>;
+}
+
+/// Asks a voter whether its last call to this leader failed.
+#[derive(Serialize, Deserialize)]
+struct Unreached(Vote);
+
+impl Request for Unreached {
+    const NAME: &'static str = "raft.unreached";
     const LANE: Lane = Lane::Control;
     /// If so, where its log ends.
     type Reply = Option<Option<LogId>>;
@@ -77,6 +91,9 @@ pub(super) fn register(node: &Arc<Node>) {
         (is_slow && written.is_ok() && metrics.borrow_watched().vote == vote)
             .then(|| node.log.last_log_id())
     });
+    node.handle(|node, Unreached(vote)| async move {
+        (*node.unreached_leader.lock() == Some(vote)).then(|| node.log.last_log_id())
+    });
     node.handle(|node, Stand(vote)| async move {
         let Some(raft) = node.raft() else { return };
         let request = TransferLeaderRequest::new(vote, node.contact.id, None);
@@ -98,10 +115,9 @@ pub(super) async fn oust_when_slow(node: &Node, raft: &Raft) {
         if !is_late || !may_oust || catalogue.members.len() > MAX_MEMBERS {
             continue;
         }
-        let followers = Vec::from_iter(catalogue.voters.iter().copied().filter(|&it| it != leader));
         let mut heir = None;
         for _ in 0..POLLS {
-            heir = poll(node, vote, &followers, catalogue.voters.len() / 2 + 1).await;
+            heir = poll(node, leader, &Poll(vote), SLOW_TRIP + PROMPT_TRIP).await;
             if heir.is_none() {
                 break;
             }
@@ -114,16 +130,39 @@ pub(super) async fn oust_when_slow(node: &Node, raft: &Raft) {
     }
 }
 
-/// If a `majority` find the leader slow, the one whose log is longest. All who poll choose the same.
+/// Calls the leader all the time, and polls the followers when that has failed twice.
+pub(super) async fn oust_when_unreached(node: &Node, raft: &Raft) {
+    let mut failed = None;
+    loop {
+        sleep(CALL_EVERY).await;
+        let vote = raft.server_metrics().borrow_watched().vote;
+        let leader = vote.leader_id.node_id;
+        let follows = vote.committed && node.replica.get().voters.contains(&node.contact.id);
+        let has_failed = follows && node.net.call(leader, &Echo, CALL_TIMEOUT).await.is_err();
+        let before = std::mem::replace(&mut failed, has_failed.then_some(vote));
+        *node.unreached_leader.lock() = failed;
+        if has_failed
+            && before == failed
+            && let Some(heir) = poll(node, leader, &Unreached(vote), CALL_TIMEOUT).await
+        {
+            tracing::warn!(%leader, %heir, "most voters cannot call the leader, so another stands");
+            node.net.call(heir, &Stand(vote), CALL_TIMEOUT).await.ok();
+        }
+    }
+}
+
+/// If a majority agrees, the one of them whose log is longest. All who poll choose the same.
 async fn poll(
     node: &Node,
-    vote: Vote,
-    followers: &[ServerId],
-    majority: usize,
+    leader: ServerId,
+    question: &impl Request<Reply = Option<Option<LogId>>>,
+    time_limit: Duration,
 ) -> Option<ServerId> {
+    let voters = node.replica.get().voters.clone();
     let ask = |&voter: &ServerId| async move {
-        Some((node.net.call(voter, &Poll(vote), SLOW_TRIP + PROMPT_TRIP).await.ok()??, voter))
+        Some((node.net.call(voter, question, time_limit).await.ok()??, voter))
     };
-    let agreed = Vec::from_iter(join_all(followers.iter().map(ask)).await.into_iter().flatten());
-    agreed.iter().max().filter(|_| agreed.len() >= majority).map(|&(_, voter)| voter)
+    let answers = join_all(voters.iter().filter(|&&voter| voter != leader).map(ask)).await;
+    let agreed = Vec::from_iter(answers.into_iter().flatten());
+    agreed.iter().max().filter(|_| 2 * agreed.len() > voters.len()).map(|&(_, voter)| voter)
 }

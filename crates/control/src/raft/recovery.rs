@@ -3,25 +3,25 @@
 //! A server cannot tell an old disk from its latest, so after every restart it first asks enough
 //! other voters that one of them must hold whatever it had confirmed. It takes over their highest
 //! vote, and their longest log becomes its *floor*: it votes for no candidate below that, itself
-//! included.
+//! included. If a voter stays silent, the others must also have left it behind: see [`fence`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
-use openraft::entry::RaftEntry;
-use openraft::vote::RaftLeaderId;
 use ripplecast_common::ApiError;
 use ripplecast_trace::ServerId;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::histories::{reign, take_over};
 use super::log::Edit;
 use super::machine::Machine;
 use super::network::Link;
-use super::{Entry, LogId, Raft, Standing, Vote};
+use super::{LogId, Raft, Standing, Vote, fence};
 use crate::Founding;
 use crate::control::Node;
 use crate::discovery::{CLAIM_WAIT, Lead, View};
@@ -30,9 +30,11 @@ use crate::identity::Contact;
 const RETRY: Duration = Duration::from_millis(100);
 /// How long further answers are waited for once there are enough.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(200);
+/// How long a leader gets to commit this server's join, which makes a fence needless.
+const JOIN_WAIT: Duration = Duration::from_millis(400);
 
 /// Runs this server's part in Raft, if and when it has one. Returns only if that fails for good.
-pub(crate) async fn run(node: &Arc<Node>, new_disk: bool) -> ApiError {
+pub(crate) async fn run(node: &Arc<Node>, new_disk: bool, may_take_over: bool) -> ApiError {
     let own = node.log.standing().await;
     let me = node.contact.id;
     // A founder that stopped before its first entry was safe starts again.
@@ -44,12 +46,23 @@ pub(crate) async fn run(node: &Arc<Node>, new_disk: bool) -> ApiError {
             && !node.log.damaged
     };
     let listed = node.known.lock().identity.voters.iter().any(|voter| voter.id == me);
+    let has_peers = node.known.lock().identity.voters.iter().any(|voter| voter.id != me)
+        || own.membership.voter_ids().any(|id| id != me);
+    if has_peers && node.settings.founding == Founding::Alone {
+        return ApiError::conflict("its data folder belongs to a cluster of several servers").cure(
+            "start them with `ripplecast serve` and set RIPPLECAST_URL, or set RIPPLECAST_HOME to another folder",
+        );
+    }
     if !founds && !listed && !node.log.damaged && !own.membership.voter_ids().any(|id| id == me) {
         node.raft_wanted.notified().await;
     }
-    if node.settings.take_over && !new_disk && !majority_answers(node, &own).await {
-        take_over(node, &own);
-    } else if !new_disk && let Err(error) = recover(node, &own, founds).await {
+    let prepare = async {
+        if new_disk || may_take_over && take_over(node, &own).await? {
+            return Ok(());
+        }
+        recover(node, &own, founds).await
+    };
+    if let Err(error) = prepare.await {
         return error;
     }
     let founds = founds && node.floor.lock().is_none();
@@ -64,9 +77,23 @@ async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<(), A
         // The disk may date from before the others came. If so, they are calling.
         tokio::time::timeout(CLAIM_WAIT, node.raft_wanted.notified()).await.ok();
     }
-    let mut rounds = 0_u32;
+    let (mut rounds, mut fence, mut join_due) = (0_u32, None, None);
+    node.is_checking_disk.store(true, Relaxed);
     let best = loop {
-        if let Some(best) = ask_peers(node, own).await {
+        // Then a majority has committed an entry without this server, which is a fence too.
+        let has_joined = node.replica.is_current();
+        if let Some((best, all_answered)) = ask_peers(node, own, fence).await {
+            if !all_answered && !has_joined && fence.is_none() {
+                let due = *join_due.get_or_insert_with(|| Instant::now() + JOIN_WAIT);
+                while !node.replica.is_current() && Instant::now() < due {
+                    sleep(RETRY / 10).await;
+                }
+                if !node.replica.is_current() {
+                    node.adopt(*fence.insert(fence::above(best.vote))).await;
+                    node.log.flushed().await;
+                }
+                continue;
+            }
             let others = node.known.lock().identity.voters.iter().any(|voter| voter.id != me);
             let lost = node.log.damaged || (best.last.is_none() && !founds);
             if !lost || !alone(&best) {
@@ -85,11 +112,14 @@ async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<(), A
         }
         sleep(RETRY).await;
     };
-    if alone(own) && !alone(&best) {
-        // With that log it would elect itself without asking anyone.
+    node.is_checking_disk.store(false, Relaxed);
+    // With an only voter's log, it would elect itself without asking anyone.
+    if alone(own) && !alone(&best) || reign(best.vote) > reign(own.vote) {
+        let adopted = node.log.vote();
         node.log.edit(Edit::Clear);
+        adopted.into_iter().for_each(|vote| node.log.edit(Edit::Vote(vote)));
     }
-    if let Some(vote) = best.vote {
+    if let Some(vote) = best.vote.filter(|&vote| Some(vote) >= node.log.vote()) {
         node.log.edit(Edit::Vote(vote));
     }
     node.log.flushed().await;
@@ -97,8 +127,13 @@ async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<(), A
     Ok(())
 }
 
-/// The highest vote, log and membership among this server and enough of its peers.
-async fn ask_peers(node: &Arc<Node>, own: &Standing) -> Option<Standing> {
+/// The highest vote, log and membership among this server and enough of its peers, and whether
+/// those were all of the voters. With a fence, only peers that have adopted it count.
+async fn ask_peers(
+    node: &Arc<Node>,
+    own: &Standing,
+    fence: Option<Vote>,
+) -> Option<(Standing, bool)> {
     let me = node.contact.id;
     let mut best = own.clone();
     let (mut asked, mut views) = (BTreeSet::new(), Vec::new());
@@ -110,10 +145,16 @@ async fn ask_peers(node: &Arc<Node>, own: &Standing) -> Option<Standing> {
         let successors = views.iter().flat_map(|view: &View| view.successors.clone());
         for contact in voters.chain(node.contacts()).map(|it| node.latest(it)).chain(successors) {
             if contact.id != me && asked.insert((contact.id, contact.address.clone())) {
-                calls.push(async move { node.greet(&contact, true).await });
+                calls.push(async move { node.greet_with(&contact, true, fence).await });
             }
         }
-        if is_enough(&best, me, &views) {
+        // Whoever an only voter is told to join may be its peers of a later time.
+        let awaits_joins = !node.settings.join.is_empty()
+            && !node.settings.take_over
+            && best.membership.voter_ids().eq([me])
+            && views.len() < asked.len()
+            && views.iter().all(|view| view.contact.id == me);
+        if is_enough(&best, me, &views) && !awaits_joins {
             deadline.get_or_insert_with(|| Instant::now() + STRAGGLER_WAIT);
         } else {
             deadline = None;
@@ -123,7 +164,8 @@ async fn ask_peers(node: &Arc<Node>, own: &Standing) -> Option<Standing> {
             None => Some(calls.next().await?),
         };
         let Some(view) = next else { break };
-        views.extend(view);
+        let is_behind = |view: &View| view.standing.as_ref().is_some_and(|it| it.vote < fence);
+        views.extend(view.filter(|view| !is_behind(view)));
         let Some(View { contact, standing: Some(standing), .. }) = views.last() else { continue };
         logs.insert(contact.id, standing.last);
         if standing.vote > best.vote {
@@ -135,7 +177,10 @@ async fn ask_peers(node: &Arc<Node>, own: &Standing) -> Option<Standing> {
     }
     // Only a voter can be elected, so only a voter's log can be a floor.
     best.last = best.membership.voter_ids().filter_map(|id| *logs.get(&id)?).chain(own.last).max();
-    Some(best)
+    let has_answered = |(id, voter)| id == &me || views.iter().any(|view| view.answers_for(voter));
+    let voters = BTreeSet::from_iter(best.membership.voter_ids());
+    let all_answered = best.membership.nodes().filter(|it| voters.contains(it.0)).all(has_answered);
+    Some((best, all_answered))
 }
 
 /// Whether every majority of the voters has, beside `me`, a member that answered.
@@ -152,25 +197,6 @@ fn is_enough(standing: &Standing, me: ServerId, views: &[View]) -> bool {
     })
 }
 
-async fn majority_answers(node: &Node, own: &Standing) -> bool {
-    let voters: Vec<_> = own.membership.nodes().map(|(_, voter)| voter.clone()).collect();
-    let count = voters.len();
-    node.majority_answers(voters.into_iter(), count).await
-}
-
-/// Makes this server the only voter, on an operator's word that the others are gone for good.
-fn take_over(node: &Node, own: &Standing) {
-    let Some(last) = own.last else { return };
-    // Far above any term that the lost voters can have reached.
-    let term = own.vote.map_or(0, |vote| vote.leader_id.term) + 1_000_000;
-    let vote = Vote::new(term, node.contact.id);
-    let nodes = BTreeMap::from([(node.contact.id, node.contact.clone())]);
-    let id = LogId::new(vote.leader_id.to_committed(), last.index + 1);
-    node.log.edit(Edit::Vote(vote));
-    node.log.edit(Edit::Append(Entry::new_membership(id, nodes.into())));
-    tracing::warn!("taking over as the only voter");
-}
-
 async fn operate(
     node: &Arc<Node>,
     founds: bool,
@@ -179,8 +205,10 @@ async fn operate(
     let machine = Machine::new(node.log.clone(), node.replica.clone())?;
     let link = Link { node: Arc::downgrade(node), target: me, heartbeats: false };
     let config = Arc::new(super::config(node.settings.snapshot_every).validate()?);
+    let starting = node.raft_starting.lock().await;
     let raft = Raft::new(me, config, link, node.log.clone(), machine).await?;
     node.raft.send_replace(Some(raft.clone()));
+    drop(starting);
     if founds {
         raft.initialize(BTreeMap::<_, Contact>::from([(me, node.contact.clone())])).await?;
     }
@@ -188,7 +216,7 @@ async fn operate(
         let mut own = node.log.standing().await;
         while own.last < *node.floor.lock() {
             // The floor may be an unconfirmed entry whose only holder has since been wiped.
-            if let Some(best) = ask_peers(node, &own).await {
+            if let Some((best, _)) = ask_peers(node, &own, None).await {
                 let mut floor = node.floor.lock();
                 *floor = best.last.min(*floor);
             }

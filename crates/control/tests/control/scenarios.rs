@@ -1,5 +1,8 @@
 //! Faults that random ones would rarely line up, each on several seeds.
 
+mod histories;
+mod reach;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 

@@ -83,6 +83,8 @@ struct Slot {
     disk: SimDisk,
     running: Option<(Control, Net)>,
     folder: usize,
+    /// What tells its folder from copies of it.
+    mark: u64,
     /// The disk of its store, if servers have one.
     packs: Option<SimDisk>,
     store: Option<Store>,
@@ -95,6 +97,8 @@ pub struct World {
     pub disk_delay_ms: Arc<AtomicU64>,
     /// Whether the server at the first address is given others to join, too.
     pub all_join: AtomicBool,
+    /// Addresses that some servers are given to join instead.
+    joins: Mutex<BTreeMap<usize, usize>>,
     slots: Mutex<Vec<Slot>>,
     /// The first copy seen of each version.
     versions: Mutex<BTreeMap<u64, Arc<Catalogue>>>,
@@ -124,6 +128,7 @@ impl World {
             disk: SimDisk::new(dice.roll()),
             running: None,
             folder,
+            mark: 0,
             packs: stores.then(|| SimDisk::new(dice.roll())),
             store: None,
         };
@@ -132,6 +137,7 @@ impl World {
             slots: Mutex::new(machines.iter().enumerate().map(slot).collect()),
             disk_delay_ms: Arc::default(),
             all_join: false.into(),
+            joins: Mutex::default(),
             versions: Mutex::default(),
             violations: Mutex::default(),
             snapshot_every: [8, 40, 500][dice.below(3) as usize],
@@ -206,12 +212,15 @@ impl World {
         };
         let settings = Settings {
             profile,
-            join: if index == 0 && !self.all_join.load(Relaxed) {
+            join: if let Some(&other) = self.joins.lock().get(&index) {
+                vec![address(other)]
+            } else if index == 0 && !self.all_join.load(Relaxed) {
                 Vec::new()
             } else {
                 vec![address(0), address((index + 1) % size)]
             },
             kernel: None,
+            folder_mark: slot.mark,
             founding: Founding::UnlessClaimed,
             take_over,
             snapshot_every: self.snapshot_every,
@@ -239,7 +248,7 @@ impl World {
         });
         let world = self.clone();
         control.lead_jobs(move |attempt| work(attempt, world.dice.roll()));
-        net.spawn(Lane::Fast, self.clone().observe(index, control.clone()));
+        net.spawn(Lane::Fast, self.clone().observe(index, control.clone(), slot.mark != 0));
         slot.running = Some((control, net));
     }
 
@@ -269,8 +278,34 @@ impl World {
         let mut slots = self.slots.lock();
         let Slot { machine, folder, .. } = slots[index];
         let disk = SimDisk::new(self.dice.roll());
-        slots.push(Slot { machine, folder, disk, running: None, packs: None, store: None });
+        slots.push(Slot {
+            machine,
+            folder,
+            mark: 0,
+            disk,
+            running: None,
+            packs: None,
+            store: None,
+        });
         slots.len() - 1
+    }
+
+    /// Adds a stopped server on a machine of its own, whose folder is a copy with this disk.
+    pub fn add_copy(&self, disk: SimDisk) -> usize {
+        let mut slots = self.slots.lock();
+        let (machine, folder, mark) = (slots.len(), slots.len(), self.dice.roll());
+        slots.push(Slot { machine, folder, mark, disk, running: None, packs: None, store: None });
+        slots.len() - 1
+    }
+
+    pub fn join_at(&self, index: usize, other: usize) {
+        self.joins.lock().insert(index, other);
+    }
+
+    /// Lets catalogues differ from those seen so far, as they may after a take-over.
+    pub fn forget_history(&self) {
+        self.versions.lock().clear();
+        self.violations.lock().clear();
     }
 
     /// Starts more servers with stores, each on a machine of its own.
@@ -281,6 +316,7 @@ impl World {
             self.slots.lock().push(Slot {
                 machine,
                 folder,
+                mark: 0,
                 disk,
                 running: None,
                 packs,
@@ -310,7 +346,7 @@ impl World {
         index == 0 && control.catalogue().members.keys().all(|&id| id == control.id())
     }
 
-    async fn observe(self: Arc<Self>, index: usize, control: Control) {
+    async fn observe(self: Arc<Self>, index: usize, control: Control, may_end: bool) {
         let copies = control.until(|copy| {
             if self.is_astray(index, &control) {
                 return None::<()>;
@@ -331,7 +367,7 @@ impl World {
             () = copies => {}
             ended = control.ended() => match ended {
                 // The simulated disk may fail under a server that is saving its first identity.
-                Ended::Failed(error) if !error.cause.contains("simulated disk") => {
+                Ended::Failed(error) if !error.cause.contains("simulated disk") && !may_end => {
                     self.violation(format!("server {index} failed: {error}"));
                 }
                 _ => {}

@@ -3,6 +3,7 @@
 //! Until [`Net::open`], only the control lane is served, so a server that has not caught up
 //! answers nothing else.
 
+mod gate;
 mod health;
 mod idle;
 mod serve;
@@ -25,9 +26,8 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::connection::{
-    BUFFER_BYTES, Connection, Hello, PROTOCOL_VERSION, Queue, Welcome, greet, greeting,
-};
+pub use self::gate::Gate;
+use crate::connection::{BUFFER_BYTES, Connection, Queue};
 use crate::wire::{Kind, Message, Packet, method_of};
 use crate::{Dialer, Frame, Lane, MAX_FRAME_BYTES, NetError, Request, Stream};
 
@@ -90,12 +90,14 @@ struct Shared {
     connections: Mutex<BTreeMap<(Target, Lane), Arc<Connection>>>,
     calls: RwLock<FxHashMap<u64, CallHandler>>,
     frames: RwLock<FxHashMap<u64, FrameHandler>>,
+    gate: RwLock<Option<Arc<dyn Gate>>>,
     traffic: Traffic,
     health: Mutex<Health>,
     /// The peer that fell silent last.
     silent: tokio::sync::watch::Sender<ServerId>,
     opened: CancellationToken,
     closed: CancellationToken,
+    crippled: CancellationToken,
 }
 
 impl Net {
@@ -110,14 +112,16 @@ impl Net {
             connections: Mutex::default(),
             calls: RwLock::default(),
             frames: RwLock::default(),
+            gate: RwLock::default(),
             traffic: Traffic::default(),
             health: Mutex::new(Health::new(id)),
             silent: Default::default(),
             opened: CancellationToken::new(),
             closed: CancellationToken::new(),
+            crippled: CancellationToken::new(),
         }));
         net.handle(|_, health::Echo| async {});
-        net.spawn(Lane::Control, net.clone().close_idle_connections());
+        net.spawn_vital(Lane::Control, net.clone().close_idle_connections());
         net
     }
 
@@ -139,12 +143,25 @@ impl Net {
         self.0.closed.cancel();
         self.0.calls.write().clear();
         self.0.frames.write().clear();
+        self.0.gate.write().take();
     }
 
     /// Runs a task on a lane's runtime until it ends or the network is closed.
     pub fn spawn(&self, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {
         let closed = self.0.closed.clone();
         self.runtime(lane).spawn(closed.run_until_cancelled_owned(task));
+    }
+
+    /// The same for a task that the server cannot do without. See [`Self::crippled`].
+    pub fn spawn_vital(&self, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {
+        let crippled = self.0.crippled.clone();
+        let task = AssertUnwindSafe(task).catch_unwind();
+        self.spawn(lane, task.map(move |end| end.unwrap_or_else(|_| crippled.cancel())));
+    }
+
+    /// Resolves once a vital task has panicked.
+    pub async fn crippled(&self) {
+        self.0.crippled.cancelled().await;
     }
 
     fn runtime(&self, lane: Lane) -> &Handle {
@@ -294,30 +311,16 @@ impl Net {
         address: String,
         lane: Lane,
     ) -> NetError {
-        let hello = Hello { version: PROTOCOL_VERSION, secret: self.secret(), from: self.0.id, to };
-        let open = async {
-            let mut stream = self.0.dialer.dial(&address, lane).await?;
-            greet(&mut stream, &hello).await?;
-            io::Result::Ok((greeting(&mut stream).await?, stream))
+        let stream = match self.dial(to, &address, lane, Some(self.card())).await {
+            Ok((_, stream)) => stream,
+            Err(error) => return error,
         };
-        let error = match timeout(GREETING_TIMEOUT, open).await {
-            Err(_) => return NetError::TimedOut,
-            Ok(Ok((Welcome::Replaced, _))) => return NetError::Replaced(address),
-            Ok(Ok((Welcome::Denied, _))) => return NetError::Denied(address),
-            Ok(Err(error)) => error,
-            Ok(Ok((Welcome::Accepted, stream))) => {
-                connection.note_heard();
-                let answer = |packet| {
-                    connection.answer(packet);
-                    std::future::ready(Ok(()))
-                };
-                self.pump(connection, queue, stream, answer).await
-            }
+        connection.note_heard();
+        let answer = |packet| {
+            connection.answer(packet);
+            std::future::ready(Ok(()))
         };
-        match error.kind() {
-            io::ErrorKind::ConnectionRefused => NetError::Refused(address),
-            _ => NetError::Broken { address, cause: error.to_string() },
-        }
+        NetError::of_io(&address, &self.pump(connection, queue, stream, answer).await)
     }
 
     /// Moves packets both ways until the stream fails.

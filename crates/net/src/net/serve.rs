@@ -42,10 +42,18 @@ impl Net {
         if hello.to.is_some_and(|to| to != self.0.id) {
             return greet(&mut stream, &Welcome::Replaced).await;
         }
+        let Some(card) = hello.card else {
+            return greet(&mut stream, &Welcome::Accepted(self.card())).await;
+        };
+        if let Some(gate) = self.gate()
+            && let Err(error) = gate.admit(card).await
+        {
+            return greet(&mut stream, &Welcome::KeptOut(error)).await;
+        }
         if lane != Lane::Control {
             timeout(GREETING_TIMEOUT, self.0.opened.cancelled()).await?;
         }
-        greet(&mut stream, &Welcome::Accepted).await?;
+        greet(&mut stream, &Welcome::Accepted(self.card())).await?;
 
         let (connection, queue) = Connection::new(self.0.closed.child_token());
         let caller = Arc::new(Caller {

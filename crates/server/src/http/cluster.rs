@@ -55,18 +55,32 @@ async fn fit(State(server): State<Arc<Server>>) -> Json<bool> {
     Json(!is_impaired && !server.may_be_wiped() && server.control.is_in_touch().await)
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct Readiness {
+    /// The longest to wait, up to 60,000.
+    wait_ms: Option<u64>,
+    /// The process that is meant. Any other that has its port answers 409.
+    pid: Option<u32>,
+}
+
 /// Succeeds once this server has joined its cluster and caught up.
 #[utoipa::path(
     get, path = "/readyz", tag = "cluster", security(()),
-    params(Wait),
+    params(Readiness),
     responses((status = OK, description = "Always true", body = bool))
 )]
-async fn ready(State(server): State<Arc<Server>>, Query(wait): Query<Wait>) -> Answer<bool> {
-    hold(wait, server.ready().map(Ok)).await?;
-    if server.control.is_ready() {
-        return Ok(Json(true));
+async fn ready(
+    State(server): State<Arc<Server>>,
+    Query(Readiness { wait_ms, pid }): Query<Readiness>,
+) -> Answer<bool> {
+    if pid.is_some_and(|pid| pid != std::process::id()) {
+        return Err(ApiError::conflict("another process listens at this address").into());
     }
-    Err(ApiError::unavailable("this server has not caught up with its cluster yet").into())
+    hold(Wait { wait_ms }, server.ready().map(Ok)).await?;
+    server.control.check_ready()?;
+    Ok(Json(true))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -91,7 +105,9 @@ async fn status(
     Query(Freshness { stale }): Query<Freshness>,
 ) -> Answer<ClusterStatus> {
     caller.may_read()?;
-    let confirmed = matches!(timeout(MAJORITY_TIMEOUT, server.control.read()).await, Ok(Ok(_)));
+    let unready = server.control.check_ready().err();
+    let confirmed = unready.is_none()
+        && matches!(timeout(MAJORITY_TIMEOUT, server.control.read()).await, Ok(Ok(_)));
     if !confirmed && !stale {
         return Err(ApiError::unavailable(NO_MAJORITY).into());
     }
@@ -102,9 +118,10 @@ async fn status(
     }
     let stored = match confirmed {
         true => server.control.count_copies(&server.store).await,
+        false if unready.is_some() => Default::default(),
         false => server.store.health().await,
     };
-    let catalogue = server.control.catalogue();
+    let catalogue = server.control.last_known().await;
     catalogue.check_token(&caller)?;
     let Unreachable { chunks, open_traces } = unreachable(&catalogue, &stored);
     let missing_copies = stored.under_replicated;
@@ -112,6 +129,7 @@ async fn status(
     let machines = catalogue.machines_up();
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let problems = [
+        unready.map(|error| error.to_string()),
         server.may_be_wiped().then(|| ApiError::alone().cause),
         (!confirmed)
             .then(|| format!("{NO_MAJORITY}, so nothing can change, and this report may be old")),

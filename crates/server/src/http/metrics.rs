@@ -35,15 +35,16 @@ async fn metrics(
 ) -> Result<impl IntoResponse, Failure> {
     caller.may_read()?;
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &gather(&server))
+    prometheus_client::encoding::text::encode(&mut text, &gather(&server).await)
         .map_err(ApiError::internal)?;
     Ok(([(CONTENT_TYPE, FORMAT)], text))
 }
 
-fn gather(server: &Server) -> Registry {
+async fn gather(server: &Server) -> Registry {
     let (catalogue, traffic, usage) =
-        (server.control.catalogue(), server.net.traffic(), server.store.usage());
+        (server.control.last_known().await, server.net.traffic(), server.store.usage());
     let (leader, term) = server.control.leader().unwrap_or_default();
+    let (log_term, log_index) = server.control.log_end();
     let runs = |state| catalogue.runs.values().filter(|run| run.state == state).count() as u64;
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let queued = catalogue.jobs.values().filter(|job| !job.admitted).count();
@@ -59,6 +60,8 @@ fn gather(server: &Server) -> Registry {
         ),
         ("raft_leader", "1 if this server was the last elected", u64::from(leader == server.id)),
         ("raft_term", "The term of the last leader heard of", term),
+        ("raft_log_term", "The term of the last entry in this server's log", log_term),
+        ("raft_log_index", "The index of that entry", log_index),
         ("catalogue_version", "Commands applied to this server's catalogue", catalogue.version),
         ("traces", "Traces in the catalogue", catalogue.traces.len() as u64),
         ("runs_published", "Published runs in the catalogue", runs(RunState::Published)),

@@ -1,0 +1,38 @@
+//! Voids what a voter said before its restart to a peer that does not answer now.
+//!
+//! That peer may yet count an acknowledgement or a vote which the restarted disk has forgotten. But
+//! any majority that it gathers includes one of the voters that did answer. So these first adopt the
+//! vote of a leader that does not exist, in a term that the silent peer cannot have reached.
+
+use openraft::raft::AppendEntriesRequest;
+use ripplecast_trace::ServerId;
+
+use super::Vote;
+use super::histories::reign;
+use super::log::Edit;
+use crate::control::Node;
+
+/// A candidate needs a majority's consent for each term that it tries, and then tells them of it.
+const TERMS_AHEAD: u64 = 1000;
+
+pub(super) fn above(vote: Option<Vote>) -> Vote {
+    let term = vote.map_or(0, |vote| vote.leader_id.term);
+    Vote::new_committed(term + TERMS_AHEAD, ServerId::default())
+}
+
+impl Node {
+    /// From here on, this server follows no leader and elects no candidate below `fence`.
+    pub async fn adopt(&self, fence: Vote) {
+        let _starting = self.raft_starting.lock().await;
+        let own = self.log.vote();
+        let is_ours = self.log.last_log_id().is_none() || reign(own) == reign(Some(fence));
+        if !is_ours || own >= Some(fence) {
+            return;
+        }
+        let Some(raft) = self.raft() else { return self.log.edit(Edit::Vote(fence)) };
+        let (prev_log_id, entries, leader_commit) = Default::default();
+        let heartbeat = AppendEntriesRequest { vote: fence, prev_log_id, entries, leader_commit };
+        // The caller sees in the standing whether it worked.
+        raft.append_entries(heartbeat).await.ok();
+    }
+}

@@ -1,0 +1,120 @@
+//! Sends a large catalogue in pieces, all cut from one encoded copy.
+//!
+//! However many servers fetch it, their source holds that one copy, and a heartbeat waits behind
+//! one piece for each. A fetch goes on when the call that needed it has given up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::control::Node;
+use crate::records;
+use crate::replica::Delta;
+
+pub(crate) const PIECE_BYTES: usize = 256 << 10;
+const PAUSE: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The copy that is being fetched from this server.
+pub(crate) struct Offered {
+    version: u64,
+    bytes: Bytes,
+    last_use: Instant,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Fetch {
+    cluster: Option<ServerId>,
+    /// None for the first piece, of any recent version.
+    version: Option<u64>,
+    offset: usize,
+}
+
+impl Request for Fetch {
+    const NAME: &'static str = "control.fetch";
+    const LANE: Lane = Lane::Control;
+    /// The version, its size in bytes, and the piece.
+    type Reply = Option<(u64, usize, Payload)>;
+}
+
+pub(crate) fn register(node: &Arc<Node>) {
+    node.handle(|node, Fetch { cluster, version, offset }| async move {
+        if cluster != node.cluster() {
+            return None;
+        }
+        let mut offered = node.offered_copy.lock();
+        let is_recent = |it: &Offered| node.replica.changes_since(it.version).is_some();
+        if version.is_none() && !offered.as_ref().is_some_and(is_recent) {
+            if offered.take().is_none() {
+                node.net.spawn(Lane::Control, withdraw_when_unused(node.clone()));
+            }
+            let catalogue = node.replica.get();
+            let (version, bytes) = (catalogue.version, records::encode(&catalogue).into());
+            *offered = Some(Offered { version, bytes, last_use: Instant::now() });
+        }
+        let copy =
+            offered.as_mut().filter(|it| version.is_none_or(|wanted| wanted == it.version))?;
+        copy.last_use = Instant::now();
+        let end = copy.bytes.len().min(offset.saturating_add(PIECE_BYTES));
+        Some((copy.version, copy.bytes.len(), Payload(copy.bytes.slice(offset.min(end)..end))))
+    });
+}
+
+async fn withdraw_when_unused(node: Arc<Node>) {
+    loop {
+        sleep(TIMEOUT).await;
+        if node.offered_copy.lock().take_if(|it| it.last_use.elapsed() >= TIMEOUT).is_some() {
+            return;
+        }
+    }
+}
+
+impl Node {
+    /// Takes what `source` has sent. Says false if that was not all, and it must be asked again.
+    pub async fn catch_up(self: &Arc<Self>, source: ServerId, delta: Delta) -> bool {
+        let Delta::Large(version) = delta else {
+            self.replica.absorb(delta);
+            return true;
+        };
+        if self.replica.version() < version {
+            let turn = self.fetching.clone().lock_owned().await;
+            let (node, have) = (self.clone(), self.replica.version());
+            // After an earlier fetch, the source may only have a few changes to add.
+            if have < version && *turn + PAUSE < Instant::now() {
+                self.net.spawn(Lane::Control, async move {
+                    let mut turn = turn;
+                    node.fetch(source, version).await;
+                    *turn = Instant::now();
+                });
+            } else {
+                drop(turn);
+                sleep(PAUSE).await;
+            }
+            drop(self.fetching.lock().await);
+        }
+        self.replica.version() >= version
+    }
+
+    async fn fetch(&self, source: ServerId, wanted: u64) -> Option<()> {
+        let mut request = Fetch { cluster: self.cluster(), version: None, offset: 0 };
+        let mut whole = Vec::new();
+        // A voter may get there from its own log.
+        while self.replica.version() < wanted {
+            let (version, size, piece) = self.net.call(source, &request, TIMEOUT).await.ok()??;
+            whole.reserve_exact(size.saturating_sub(whole.len()));
+            whole.extend_from_slice(&piece.0);
+            (request.version, request.offset) = (Some(version), whole.len());
+            if whole.len() >= size {
+                let catalogue = records::decode(&whole).ok()?;
+                let is_ours = self.cluster() == request.cluster;
+                return is_ours.then(|| self.replica.absorb(Delta::Whole(catalogue)));
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,207 @@
+//! Keeps a copy of a data folder from taking the place of the server that it was copied from.
+//!
+//! Both have one id, so every server checks each start of a peer before it lets that in. A start is
+//! let in once the last is known to be over. Silence does not show that: the server may be paused.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use ripplecast_common::ApiError;
+use ripplecast_net::{Gate, NetError};
+use ripplecast_store::disk::Disk;
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::control::Node;
+use crate::identity::Contact;
+use crate::records::{self, RecordFile};
+use crate::{Control, Ended, Founding};
+
+const FILE: &str = "starts";
+/// How many of a server's starts a peer's catalogue may lag behind.
+const REMEMBERED: usize = 8;
+const KNOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a folder remembers of the processes that have run on it, each by its `boot`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Starts {
+    server: ServerId,
+    /// Those that joined the cluster, latest first. Earlier releases noted none.
+    joined: Vec<u64>,
+    /// Those since, which may have.
+    tried: Vec<u64>,
+    /// The last that joined, if it was then stopped in order.
+    stopped: Option<u64>,
+    /// The folder's mark and the server's place, when it last joined.
+    was: Option<(u64, u32)>,
+}
+
+impl Starts {
+    pub fn load(disk: &dyn Disk, server: ServerId) -> io::Result<Self> {
+        let record = records::read(disk, FILE)?.and_then(|it| it.records.into_iter().next());
+        let starts = record.map(|record| records::decode::<Self>(&record)).transpose()?;
+        Ok(starts.filter(|it| it.server == server).unwrap_or(Self { server, ..Self::default() }))
+    }
+
+    fn lacks(&self, boot: u64) -> bool {
+        !self.joined.is_empty() && !self.joined.contains(&boot) && !self.tried.contains(&boot)
+    }
+}
+
+/// What a process says of itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Card {
+    pub contact: Contact,
+    pub boot: u64,
+    /// The cluster that it has been a member of.
+    pub member_of: Option<ServerId>,
+    folder_mark: u64,
+    /// As the process found them.
+    starts: Starts,
+}
+
+impl Card {
+    /// Whether its folder is another than the one that last joined. None if that was not noted.
+    fn is_copy(&self) -> Option<bool> {
+        self.starts.was.map(|(mark, _)| mark != self.folder_mark)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Stage {
+    Trying,
+    Joined,
+    Stopped,
+}
+
+impl Gate for Node {
+    fn card(&self) -> Bytes {
+        records::encode(&self.own_card()).into()
+    }
+
+    fn admit(self: Arc<Self>, card: Bytes) -> BoxFuture<'static, Result<(), NetError>> {
+        Box::pin(async move {
+            let card = records::decode(&card).map_err(|it| NetError::Malformed(it.to_string()))?;
+            self.check_start(&card, self.replica.is_current()).await?;
+            self.check_own_log(&card).await
+        })
+    }
+}
+
+impl Node {
+    pub fn own_card(&self) -> Card {
+        let is_member = self.was_member || self.replica.is_current();
+        Card {
+            contact: self.contact.clone(),
+            boot: self.settings.profile.boot,
+            member_of: self.cluster().filter(|_| is_member),
+            folder_mark: self.settings.folder_mark,
+            starts: self.starts.clone(),
+        }
+    }
+
+    /// Refuses a process that would displace another. With `is_current`, the catalogue is believed.
+    pub async fn check_start(&self, card: &Card, is_current: bool) -> Result<(), NetError> {
+        let (id, boot) = (card.contact.id, card.boot);
+        if id == self.contact.id && boot != self.settings.profile.boot {
+            return Err(NetError::Twin(self.contact.address.clone()));
+        }
+        let member = self.replica.get().members.get(&id).cloned();
+        let last_boot = member.as_ref().filter(|_| is_current).map(|member| member.boot);
+        let voter = {
+            let known = self.known.lock();
+            if id == self.contact.id
+                || [last_boot, known.admitted.get(&id).copied()].contains(&Some(boot))
+            {
+                return Ok(());
+            }
+            known.identity.voters.iter().find(|voter| voter.id == id && !is_current).cloned()
+        };
+        let Some(last) = voter.or(member.map(|member| member.contact())) else { return Ok(()) };
+        if last != card.contact && !self.follows(card, &last, last_boot).await {
+            return Err(NetError::Twin(last.address));
+        }
+        self.known.lock().admitted.insert(id, boot);
+        Ok(())
+    }
+
+    /// Whether a start in another place, or at another address, is a move.
+    async fn follows(&self, card: &Card, last: &Contact, last_boot: Option<u64>) -> bool {
+        let is_elsewhere = last.place != card.contact.place;
+        if is_elsewhere && last_boot.is_some_and(|boot| card.starts.lacks(boot)) {
+            return false;
+        }
+        match timeout(KNOCK_TIMEOUT, self.net.knock(last.id, &last.address)).await {
+            Ok(Ok(there)) => records::decode::<Card>(&there).is_ok_and(|it| it.boot == card.boot),
+            Ok(Err(NetError::Refused(_) | NetError::Replaced(_) | NetError::Denied(_))) => true,
+            _ => {
+                let stopped = card.starts.stopped;
+                let was_stopped =
+                    stopped.is_some() && last_boot.is_none_or(|it| stopped == Some(it));
+                // A folder has one server at a time. And a whole cluster may be restored elsewhere.
+                was_stopped || !card.is_copy().unwrap_or(is_elsewhere) || self.is_moving()
+            }
+        }
+    }
+
+    /// Whether this server has itself been moved or copied, and has not joined since.
+    fn is_moving(&self) -> bool {
+        let Contact { id, place, .. } = self.contact;
+        let has_moved = match self.starts.was {
+            Some(was) => was != (self.settings.folder_mark, place),
+            None => {
+                self.known.lock().identity.voters.iter().any(|it| it.id == id && it.place != place)
+            }
+        };
+        has_moved && !self.replica.is_current()
+    }
+
+    /// Ends this server, if that is what a peer's refusal comes to.
+    pub fn note_refusal(&self, error: &NetError) {
+        let NetError::Twin(address) = error else { return };
+        let id = self.contact.id;
+        let error = ApiError::conflict(format!(
+            "this folder is a copy of server {id}, which its cluster knows at {address}, and which \
+             may still run or has run since"
+        ));
+        self.ended.send_replace(Some(Ended::Failed(error.cure(format!(
+            "try a copy where it cannot reach that cluster; or, to let it take that server's place, \
+             stop that one and run `ripplecast cluster forget {id}`"
+        )))));
+    }
+
+    /// Notes how far this start has come. If that fails, a later move may need an operator's word.
+    pub async fn note_start(&self, stage: Stage) {
+        if self.settings.founding == Founding::Alone {
+            return;
+        }
+        let (mut starts, boot) = (self.starts.clone(), self.settings.profile.boot);
+        let list = if stage == Stage::Trying { &mut starts.tried } else { &mut starts.joined };
+        list.insert(0, boot);
+        list.truncate(REMEMBERED);
+        if stage != Stage::Trying {
+            starts.tried.clear();
+            starts.stopped = Some(boot).filter(|_| stage == Stage::Stopped);
+            starts.was = Some((self.settings.folder_mark, self.contact.place));
+        }
+        let write =
+            move |disk: &dyn Disk| RecordFile::replace(disk, FILE, &records::encode(&starts));
+        if let Ok(Err(error)) = timeout(WRITE_TIMEOUT, self.write(write)).await {
+            tracing::warn!(%error, "cannot note this start in the data folder");
+        }
+    }
+}
+
+impl Control {
+    /// Notes, after [`Self::stop`], that a copy of the folder may take this server's place.
+    pub async fn note_stop(&self) {
+        if self.0.replica.is_current() {
+            self.0.note_start(Stage::Stopped).await;
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! Take-overs, old disks and copied folders, each of which could make two histories of one.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ripplecast_control::*;
+use ripplecast_store::disk::SimDisk;
+use tokio::time::{sleep, timeout};
+
+use super::{has, on_each_seed};
+use crate::world::{World, address, create, ms, on_virtual_clock};
+
+async fn commit(world: &World, index: usize, name: &str) {
+    let commit = async { while world.get(index).unwrap().propose(create(name)).await.is_err() {} };
+    timeout(ms(60_000), commit).await.expect("it is committed");
+}
+
+async fn ready(world: &World, index: usize) {
+    timeout(ms(60_000), world.get(index).unwrap().ready()).await.expect("it becomes ready");
+}
+
+async fn assert_refused(world: &Arc<World>, copy: usize) {
+    world.start(copy, false);
+    let ended = timeout(ms(30_000), world.get(copy).unwrap().ended()).await;
+    assert!(matches!(&ended, Ok(Ended::Failed(it)) if it.cause.contains("a copy")), "{ended:?}");
+    world.kill(copy, SimDisk::restart);
+    assert!(world.newest().members.values().all(|member| member.address != address(copy)));
+}
+
+fn cut_both_ways(world: &World, one: usize, other: usize) {
+    world.network.cut(&address(one), &address(other));
+    world.network.cut(&address(other), &address(one));
+}
+
+#[test]
+fn a_copy_does_not_displace_a_twin_that_runs_is_silent_or_has_run_since() {
+    on_each_seed(&[0, 1, 2, 3, 4, 5, 6], async |world| {
+        let voters = world.newest().voters.clone();
+        let spare = (1..7).find(|&it| !voters.contains(&world.get(it).unwrap().id())).unwrap();
+        for twin in [spare, world.leader().unwrap()] {
+            let copy = world.add_copy(world.disk(twin).snapshot());
+            assert_refused(world, copy).await;
+            world.isolate(twin);
+            assert_refused(world, copy).await;
+            world.network.heal();
+            world.kill(twin, SimDisk::restart);
+            world.start(twin, false);
+            world.settle().await;
+            world.kill(twin, SimDisk::restart);
+            sleep(ms(5000)).await;
+            assert_refused(world, copy).await;
+            world.start(twin, false);
+            world.settle().await;
+        }
+    });
+}
+
+#[test]
+fn a_server_moves_once_it_has_ended_or_stopped_or_been_forgotten() {
+    on_each_seed(&[0, 1, 2, 3], async |world| {
+        let move_away = async |index: usize, is_silent: bool| {
+            world.kill(index, SimDisk::restart);
+            let moved = world.add_copy(world.disk(index).snapshot());
+            if is_silent {
+                world.isolate(index);
+            }
+            moved
+        };
+        let settle = async |moved: usize| {
+            world.start(moved, false);
+            world.settle().await;
+            assert_eq!(world.newest().members.len(), 4);
+        };
+        settle(move_away(1, false).await).await;
+
+        let stopping = world.get(2).unwrap();
+        stopping.stop().await;
+        stopping.note_stop().await;
+        settle(move_away(2, true).await).await;
+
+        let server = world.get(3).unwrap().id();
+        let moved = move_away(3, true).await;
+        assert_refused(world, moved).await;
+        let forget = Command::DeclareLost { by: Caller::admin(), server };
+        while world.get(0).unwrap().propose(forget.clone()).await.is_err() {
+            sleep(ms(500)).await;
+        }
+        sleep(ms(1000)).await;
+        settle(moved).await;
+    });
+}
+
+#[test]
+fn taking_over_is_ignored_beside_a_majority_of_voters_that_came_later() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        world.kill(0, SimDisk::restart);
+        for _ in 0..4 {
+            let index = world.add_copy(SimDisk::new(0));
+            world.join_at(index, 1);
+            world.start(index, false);
+        }
+        world.settle().await;
+        for index in [1, 2] {
+            let (server, witness) = (world.get(index).unwrap().id(), world.get(3).unwrap());
+            let drain = Command::Drain { by: Caller::admin(), server, draining: true };
+            witness.propose(drain).await.unwrap();
+            while witness.propose(Command::Retire { server }).await.is_err() {
+                sleep(ms(500)).await;
+            }
+            world.kill(index, SimDisk::restart);
+        }
+        commit(world, 3, "kept").await;
+        world.join_at(0, 4);
+        world.start(0, true);
+        world.settle().await;
+        assert!(has(world, 0, "kept").await && has(world, 4, "kept").await);
+    });
+}
+
+#[test]
+fn servers_that_outlive_a_take_over_drop_what_it_gave_up() {
+    on_each_seed(&[0, 1, 2, 3, 4, 5, 6, 7], async |world| {
+        let voters = world.newest().voters.clone();
+        let voters = Vec::from_iter(voters.iter().filter_map(|&id| world.index_of(id)));
+        let (heir, outliving) = (voters[0], voters[1]);
+        world.kill(heir, SimDisk::restart);
+        for number in 0..50 {
+            commit(world, outliving, &format!("lost-{number}")).await;
+        }
+        voters[2..].iter().for_each(|&index| world.kill(index, SimDisk::restart));
+        (0..8).for_each(|other| cut_both_ways(world, heir, other));
+        world.start(heir, true);
+        ready(world, heir).await;
+        commit(world, heir, "new").await;
+        world.network.heal();
+        sleep(ms(20_000)).await;
+        world.forget_history();
+        world.start_all();
+        sleep(ms(20_000)).await;
+        world.forget_history();
+        world.settle().await;
+        for index in 0..8 {
+            assert!(has(world, index, "new").await && !has(world, index, "lost-0").await);
+        }
+    });
+}
+
+#[test]
+fn an_acknowledgement_does_not_count_once_its_sender_has_forgotten_it() {
+    for held_ms in [300, 600, 900] {
+        on_each_seed(&[0, 1, 2, 3, 4], async |world| {
+            let leader = world.leader().unwrap();
+            let [old, second, third, fourth] = [1, 2, 3, 4].map(|after| (leader + after) % 5);
+            let backup = world.disk(old).snapshot();
+            let link_only = |center: usize, peers: &[usize]| {
+                world.network.heal();
+                for (one, other) in (0..5).flat_map(|one| (0..5).map(move |other| (one, other))) {
+                    let is_kept = |a, b| a == center && peers.contains(&b);
+                    if !is_kept(one, other) && !is_kept(other, one) {
+                        cut_both_ways(world, one, other);
+                    }
+                }
+            };
+            link_only(leader, &[old]);
+            let client = world.get(leader).unwrap();
+            let proposal = tokio::spawn(async move { client.propose(create("told")).await });
+            sleep(ms(40)).await;
+            link_only(old, &[second, third, fourth]);
+            world.kill(old, |_| backup);
+            world.start(old, false);
+            sleep(ms(held_ms)).await;
+            link_only(leader, &[second]);
+            sleep(ms(50)).await;
+            let is_confirmed = proposal.is_finished() && proposal.await.unwrap().is_ok();
+            [leader, second].into_iter().for_each(|index| world.kill(index, SimDisk::restart));
+            world.network.heal();
+            sleep(ms(10_000)).await;
+            world.start_all();
+            world.settle().await;
+            assert!(!is_confirmed || has(world, third, "told").await);
+        });
+    }
+}
+
+#[test]
+fn a_copy_from_before_the_peers_came_waits_for_them_or_gives_way() {
+    for (seed, has_join) in [(0, false), (1, false), (2, true), (3, true)] {
+        on_virtual_clock(seed, async {
+            let world = World::new(seed, &[0]).await;
+            commit(&world, 0, "early").await;
+            let backup = world.disk(0).snapshot();
+            (0..2).for_each(|_| world.start(world.add_copy(SimDisk::new(0)), false));
+            world.settle().await;
+            commit(&world, 0, "kept").await;
+            world.kill(0, |_| backup);
+            world.isolate(0);
+            world.all_join.store(has_join, Relaxed);
+            world.start(0, false);
+            sleep(ms(15_000)).await;
+            assert_eq!(world.get(0).unwrap().is_ready(), !has_join);
+            world.network.heal();
+            world.settle().await;
+            assert!(has(&world, 0, "kept").await && has(&world, 1, "kept").await);
+        });
+    }
+}
+
+#[test]
+fn a_second_cluster_gives_way_to_the_first_or_its_founder_says_nothing() {
+    for is_used in [false, true] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            commit(world, 1, "kept").await;
+            world.kill(0, |_| SimDisk::new(0));
+            let newcomers = [(); 2].map(|()| world.add_copy(SimDisk::new(0)));
+            for index in [0, newcomers[0], newcomers[1]] {
+                [1, 2].into_iter().for_each(|other| cut_both_ways(world, index, other));
+                world.start(index, false);
+                ready(world, index).await;
+            }
+            if is_used {
+                commit(world, 0, "other").await;
+            }
+            world.network.heal();
+            sleep(ms(30_000)).await;
+            world.forget_history();
+            if is_used {
+                assert!(world.get(0).unwrap().check_ready().is_err());
+                assert!(has(world, 1, "kept").await && has(world, newcomers[0], "other").await);
+            } else {
+                world.settle().await;
+                assert!(has(world, 0, "kept").await && has(world, newcomers[1], "kept").await);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_late_greeting_does_not_bring_an_old_address_back() {
+    on_each_seed(&[0, 1, 2, 3, 4], async |world| {
+        let leader = world.leader().unwrap();
+        let mover = (leader + 1) % 5;
+        world.kill(mover, SimDisk::restart);
+        world.start(mover, false);
+        world.settle().await;
+        // It has lost touch, and greets on the connections that it has just opened.
+        world.isolate(mover);
+        world.get(mover).unwrap().read().await.unwrap_err();
+        let late = world.get(mover).unwrap();
+        late.stop().await;
+        late.note_stop().await;
+        let moved = world.add_copy(world.disk(mover).snapshot());
+        world.join_at(moved, leader);
+        world.start(moved, false);
+        ready(world, moved).await;
+        world.network.heal();
+        sleep(ms(10_000)).await;
+        assert_eq!(world.net(leader).address(late.id()), Some(address(moved)));
+    });
+}
+
+#[test]
+fn a_voter_asks_at_its_own_old_address() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        (0..3).for_each(|index| world.kill(index, SimDisk::restart));
+        let moved = [0, 1].map(|index| world.add_copy(world.disk(index).snapshot()));
+        let third = world.disk(2).snapshot();
+        world.kill(0, |_| third);
+        for index in [0, moved[0], moved[1]] {
+            world.join_at(index, index);
+            world.start(index, false);
+        }
+        world.settle().await;
+    });
+}

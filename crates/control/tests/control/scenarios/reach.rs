@@ -1,0 +1,121 @@
+//! Servers that answer, and yet cannot do their part.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use ripplecast_common::RunState;
+use ripplecast_control::*;
+use ripplecast_net::Lane;
+use ripplecast_store::disk::SimDisk;
+use ripplecast_trace::TraceHeader;
+use tokio::time::{sleep, timeout};
+
+use super::on_each_seed;
+use crate::world::{World, address, create, ms, on_virtual_clock, seal};
+
+fn spares(world: &World) -> Vec<usize> {
+    let voters = world.newest().voters.clone();
+    (0..world.size()).filter(|&it| !voters.contains(&world.get(it).unwrap().id())).collect()
+}
+
+#[test]
+fn a_leader_that_takes_no_calls_is_replaced() {
+    for (seed, size) in [(0, 3), (1, 5), (2, 5), (3, 70)] {
+        on_virtual_clock(seed, async {
+            let world = World::new(seed, &Vec::from_iter(0..size)).await;
+            let leader = world.leader().unwrap();
+            (0..size).for_each(|other| world.network.firewall(&address(other), &address(leader)));
+            world.network.reset(&address(leader));
+            sleep(ms(15_000)).await;
+            for index in (0..size).filter(|&index| index != leader) {
+                world.get(index).unwrap().propose(create("t")).await.unwrap();
+            }
+            world.network.heal();
+            world.settle().await;
+        });
+    }
+}
+
+#[test]
+fn a_server_that_cannot_call_is_marked_down_and_leads_no_job() {
+    on_each_seed(&[0, 1, 2, 3, 4], async |world| {
+        let (leader, mute) = (world.leader().unwrap(), (world.leader().unwrap() + 1) % 5);
+        (0..5).for_each(|other| world.network.firewall(&address(mute), &address(other)));
+        world.network.reset(&address(mute));
+        let leader = world.get(leader).unwrap();
+        for name in ["a", "b", "c", "d", "e"] {
+            leader
+                .propose(seal(leader.propose(create(name)).await.unwrap().trace()))
+                .await
+                .unwrap();
+        }
+        sleep(ms(30_000)).await;
+        let catalogue = leader.catalogue();
+        assert!(!catalogue.is_alive(world.get(mute).unwrap().id()));
+        assert_eq!(catalogue.runs.values().filter(|it| it.state == RunState::Published).count(), 5);
+        world.network.heal();
+        world.settle().await;
+    });
+}
+
+#[test]
+fn a_spare_that_cannot_write_keeps_no_other_from_voting() {
+    on_each_seed(&[0, 1, 2, 3, 4, 5, 6], async |world| {
+        let (spares, leader) = (spares(world), world.leader().unwrap());
+        world.disk(spares[0]).set_capacity(0);
+        let voters = (0..7).filter(|it| !spares.contains(it) && *it != leader);
+        voters.take(2).for_each(|index| world.kill(index, SimDisk::restart));
+        sleep(ms(30_000)).await;
+        assert!(world.newest().voters.contains(&world.get(spares[1]).unwrap().id()));
+    });
+}
+
+#[test]
+fn a_server_ends_if_a_task_that_it_needs_panics() {
+    on_each_seed(&[0], async |world| {
+        world.net(0).spawn_vital(Lane::Control, async { std::panic::resume_unwind(Box::new(())) });
+        let ended = timeout(ms(1000), world.get(0).unwrap().ended()).await;
+        assert!(matches!(ended, Ok(Ended::Failed(_))));
+        world.kill(0, SimDisk::restart);
+        world.forget_history();
+    });
+}
+
+#[test]
+fn a_restarted_voter_that_waits_for_a_dead_one_says_why_and_shows_its_log() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        world.get(1).unwrap().propose(create("kept")).await.unwrap();
+        sleep(ms(500)).await;
+        [1, 2].into_iter().for_each(|index| world.kill(index, SimDisk::restart));
+        world.start(1, false);
+        sleep(ms(10_000)).await;
+        let waiting = world.get(1).unwrap();
+        assert!(waiting.check_ready().unwrap_err().cause.contains("old copy"));
+        assert!(waiting.last_known().await.trace_named("kept").is_some());
+        world.start(2, false);
+        world.settle().await;
+        waiting.check_ready().unwrap();
+    });
+}
+
+#[test]
+fn a_large_catalogue_is_sent_once_to_each_server_and_in_small_pieces() {
+    on_virtual_clock(0, async {
+        let world = World::new(0, &Vec::from_iter(0..8)).await;
+        for number in 0..8 {
+            let header = TraceHeader { source: "x".repeat(1_000_000), ..TraceHeader::default() };
+            let create =
+                Command::CreateTrace { by: Caller::admin(), name: format!("t{number}"), header };
+            world.get(0).unwrap().propose(create).await.unwrap();
+        }
+        world.settle().await;
+        let (traffic, spares) = (world.net(world.leader().unwrap()), spares(&world));
+        let sent = || traffic.traffic().sent_bytes.load(Relaxed);
+        spares.iter().for_each(|&index| world.kill(index, SimDisk::restart));
+        // So slow that the whole takes longer than any call waits.
+        world.network.set_max_delay_ms(16);
+        let before = sent();
+        world.start_all();
+        world.settle().await;
+        assert!(sent() - before < 9_000_000 * spares.len() as u64, "{:?}", sent());
+    });
+}

@@ -1,0 +1,24 @@
+# A copy of a folder took its twin's place
+
+**Found by** a tester of the operator's tools (a model) that had not written the code.
+
+**How it showed.** A backup that was started elsewhere replaced the running servers, and took acknowledged chunks away with
+it. `cluster up` on a copy gave the original's URL, so `delete` there hit the original.
+
+**Cause.** Whoever had a server's id was that server. `cluster up` took any 200 on the port for its own child's.
+
+**Fix.** Each connection begins with a card: the process, its place, and what its folder remembers of earlier starts, in
+`control/starts`. A peer lets a start in another place in only on evidence that the last one is over: its address refuses, it
+was stopped in order, or the folder is the same inode. A folder that has missed a start is refused in any other place. The
+leader checks again before it commits a join. A refused server ends, and names the cure. `cluster up` asks `/readyz` for its
+child's pid.
+
+**Left.** A clone of a whole device has the same inodes, so beside a paused twin it looks like a disk that was moved after a
+crash, and is let in. A copy whose twin has ended and not run since is a move.
+
+**Test.** `histories::a_copy_does_not_displace_a_twin_...` and `a_server_moves_once_...` in `crates/control`, which fail with
+the check turned off; `restores::a_backup_is_refused_...` in `crates/cli`; and `ripplecast-seeded histories`.
+
+**Cost.** Two small synced writes at a server's start and one at its stop, and none for the embedded server. A folder that is
+copied off a crashed machine which stays silent, or an old backup on another machine, needs `cluster forget` first. The
+greeting between peers has changed.
