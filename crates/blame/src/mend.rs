@@ -45,7 +45,7 @@ impl Settings {
     }
 
     pub fn region(self, summary: &Summary, region: Option<RegionId>) -> Self {
-        let Some(path) = region.map(|region| summary.region_path(region).trim()) else {
+        let Some(path) = region.map(|region| summary.region_path(region)) else {
             return self;
         };
         let within = format!("/{path}/");

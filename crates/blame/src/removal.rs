@@ -3,7 +3,9 @@
 //! A gain is measured with exactly the changes that `--remove-stall` then makes. They go by
 //! recorded times; [`Scenario::then`] puts them on top of a prediction.
 
-use ripplecast_sim::{Scenario, Shorten};
+use std::collections::BTreeMap;
+
+use ripplecast_sim::{Clause, Scenario, Shorten};
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
@@ -12,16 +14,16 @@ pub enum Removal {
     /// Takes time out of one event, or out of the gap before it.
     Event { rank: RankId, event: u64, gap: bool, by: Nanos },
     /// A flag and its settings, for a loss that many events share.
-    Clause { flag: String, settings: String },
+    Clause { flag: String, settings: BTreeMap<String, String> },
 }
 
 impl Removal {
     pub(crate) fn of_clauses(mend: &Scenario) -> Vec<Self> {
-        let clause = |pair: &[String]| Self::Clause {
-            flag: pair[0].trim_start_matches('-').to_owned(),
-            settings: pair[1].clone(),
+        let clause = |(flag, own): (&str, &Clause)| Self::Clause {
+            flag: flag.to_owned(),
+            settings: own.0.clone(),
         };
-        mend.words().chunks(2).map(clause).collect()
+        mend.clauses().map(clause).collect()
     }
 
     pub(crate) fn scenario(all: &[Self]) -> Scenario {
@@ -36,7 +38,9 @@ impl Removal {
                 scenario.add_shorten(Shorten { rank, event, gap, by });
             }
             Self::Clause { flag, settings } => {
-                scenario.add_flag(flag, settings).expect("a scenario reads its own words");
+                scenario
+                    .add_clause(flag, Clause(settings.clone()))
+                    .expect("a scenario had that flag");
             }
         }
     }

@@ -62,17 +62,20 @@ export const quoted = (text) => (/^[\w%+=:,./@-]+$/.test(text) ? text : `'${text
 export const clausesOf = (scenario) =>
   Object.entries(scenario).flatMap(([kind, list]) => (Array.isArray(list) ? list.map((clause) => /** @type {[string, Clause]} */ ([kind, clause])) : []));
 
+/** In double quotes if a flag would not read it back as it is. @param {string} value @param {RegExp} divider */
+const plain = (value, divider) => (divider.test(value) || /^["\s]|\s$|\p{Cc}/u.test(value) ? JSON.stringify(value) : value);
+
 /** The flags that would make a scenario. Empty for the recording. @param {Scenario} scenario */
 export function flags(scenario) {
   const { costs, noise_clock: clock, seed, seeds, sweep } = scenario;
-  const setting = (/** @type {[string, string]} */ [key, value]) => (key === 'detours' ? 'file=DETOURS' : `${key}=${value}`);
+  const setting = (/** @type {[string, string]} */ [key, value]) => (key === 'detours' ? 'file=DETOURS' : `${key}=${plain(value, /,\s*\p{Alphabetic}*\s*=/u)}`);
   const pairs = [
     ...clausesOf(scenario).map(([kind, clause]) => [kind, Object.entries(clause).map(setting).join(',')]),
     ['costs', costs === 'model' ? costs : undefined],
     ['noise-clock', clock === 'exact' ? clock : undefined],
     ['seed', JSON.stringify(seed)],
     ['seeds', seeds?.toString()],
-    ['sweep', sweep && `${sweep.setting}=${sweep.values.join(',')}`],
+    ['sweep', sweep && `${sweep.setting}=${sweep.values.map((value) => plain(value, /,/)).join(',')}`],
   ];
   return pairs.flatMap(([flag = '', text]) => (text === undefined ? [] : `--${flag.replaceAll('_', '-')} ${quoted(text)}`)).join(' ');
 }

@@ -59,11 +59,22 @@ fn spans(plan: &GraphPlan, selection: &Selection) -> Vec<std::ops::Range<usize>>
 }
 
 impl Balance {
-    pub fn check(plan: &GraphPlan, selection: &Selection) -> Result<(), ScenarioError> {
+    /// The ranks times the steps that it is about.
+    fn cells(plan: &GraphPlan, selection: &Selection) -> usize {
         let spans = spans(plan, selection);
         let ranks =
             (0..).map(RankId).zip(&plan.rank_group).filter(|(rank, _)| selection.has_rank(*rank));
-        match ranks.map(|(_, &group)| spans[usize::from(group)].len()).sum() {
+        ranks.map(|(_, &group)| spans[usize::from(group)].len()).sum()
+    }
+
+    /// While it is measured, when each load is an exact sum.
+    pub fn size_bytes(plan: &GraphPlan, selection: &Selection) -> usize {
+        (Self::cells(plan, selection) + plan.phases()) * size_of::<i128>()
+            + plan.ranks() as usize * size_of::<(usize, Vec<f64>)>()
+    }
+
+    pub fn check(plan: &GraphPlan, selection: &Selection) -> Result<(), ScenarioError> {
+        match Self::cells(plan, selection) {
             0 => refuse("--balance works step by step, and those ranks have no such steps"),
             1..=MAX_BALANCED => Ok(()),
             cells => refuse(format!(

@@ -58,9 +58,9 @@ impl Calibration {
             let [a, b] = [plan.network, other].map(|base| it.network(base));
             [a.on_node, a.off_node].map(costs) != [b.on_node, b.off_node].map(costs)
         };
-        let mut variants = scenario.variants().into_iter().flatten();
+        let mut values = scenario.each_value().into_iter().flatten().flatten();
         scenario.costs == Some(Costs::Model)
-            && variants.any(|variant| Changes::read(&variant.scenario).is_ok_and(differs))
+            && values.any(|own| Changes::read(&own).is_ok_and(differs))
     }
 
     /// Replays on rayon's current pool.

@@ -148,9 +148,8 @@ impl MemoryGraph {
             false => self.plan.clone(),
         };
         let has_range = Model::has_range(&plan, scenario);
-        let passes = if has_range { Model::ranged_passes } else { Model::passes };
-        for model in passes(&plan, scenario, protocol.variants())? {
-            let model = Arc::new(model);
+        for model in Model::each_pass(&plan, scenario, protocol.variants(), has_range)? {
+            let model = Arc::new(model?);
             let windows = 0..self.plan.windows.len() as u32;
             let task = Task { protocol, ..Task::new(&model, windows, partitions) };
             let (output, kept) = run_task(&model, task, None, self)?;
@@ -163,7 +162,7 @@ impl MemoryGraph {
         let source = Arc::new(Self { checkpoints: Arc::new(kept), ..self.clone() });
         let outline = Arc::new(outlines[0].clone());
         let replayer = Replayer::new(plan, scenario, outline, source)?;
-        let count = scenario.variants()?.len();
+        let count = scenario.variant_count();
         let range = has_range.then(|| [1, 2].map(|end| outlines[end * count].clone()));
         outlines.truncate(count);
         Ok(LocalRun { outlines, range, totals, traffic, replayer })

@@ -22,7 +22,7 @@ use crate::rerun::Probe;
 use crate::scenario::changes::{Change, Changes, Times};
 use crate::scenario::limits;
 use crate::scenario::select::Selection;
-use crate::scenario::{Costs, NoiseClock, Scenario, ScenarioError, Variant};
+use crate::scenario::{Costs, NoiseClock, Scenario, ScenarioError};
 use crate::vector::{InstructionSet, Lanes, Narrow, Single};
 
 /// The most variants that share one pass over the graph.
@@ -40,7 +40,7 @@ fn cuts_and_window_ns(plan: &GraphPlan) -> (usize, i64) {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Rule {
-    pub selection: Selection,
+    pub selection: Arc<Selection>,
     pub change: Change,
     pub times: Times,
     /// Whether the selected regions have compute blocks. If not, a delay goes into a gap.
@@ -112,7 +112,7 @@ pub(crate) struct Rules {
     pub end: Option<(End, Vec<Rival>)>,
     /// What shortens its work after all the rules.
     pub amendments: Option<Arc<Amendments>>,
-    seed: u64,
+    pub seed: u64,
 }
 
 impl Rules {
@@ -218,13 +218,15 @@ pub struct Model {
     costs: Costs,
     pub(crate) variants: Vec<Rules>,
     /// The first window of each segment.
-    starts: Vec<u32>,
+    pub(crate) starts: Arc<[u32]>,
     /// The same for the windows that need only a time from the past: under anchored costs, all
     /// that follow a cut.
-    fresh_starts: Vec<u32>,
+    pub(crate) fresh_starts: Arc<[u32]>,
     /// Shards that have ranks of a node on both sides of their end, if nodes share NICs.
     straddled: Vec<bool>,
-    notes: Vec<String>,
+    /// By variant.
+    pub(crate) notes: Vec<Arc<[String]>>,
+    pub(crate) size_bytes: usize,
     /// It never changes a result.
     pub instructions: InstructionSet,
     pub(crate) probe: Option<Probe>,
@@ -233,60 +235,10 @@ pub struct Model {
 impl Model {
     /// The model of a scenario's first variant, whose timeline is the run's.
     pub fn new(plan: Arc<GraphPlan>, scenario: &Scenario) -> Result<Self, ScenarioError> {
-        Self::of_variant(plan, &scenario.variants()?[0].scenario, None)
+        Self::of_variant(plan, &scenario.first_variant()?, None)
     }
 
-    /// Models for all of a scenario's variants, in order, with at most `variants` in each.
-    pub fn passes(
-        plan: &Arc<GraphPlan>,
-        scenario: &Scenario,
-        variants: usize,
-    ) -> Result<Vec<Self>, ScenarioError> {
-        Self::passes_at(plan, scenario, variants, &[None])
-    }
-
-    /// Whether a scenario's prediction rests on the costs that were fitted between nodes.
-    pub fn has_range(plan: &GraphPlan, scenario: &Scenario) -> bool {
-        let changes_network = |all: Vec<Variant>| !all[0].scenario.network.is_empty();
-        plan.nodes.len() > 1
-            && scenario.costs != Some(Costs::Model)
-            && scenario.variants().is_ok_and(changes_network)
-    }
-
-    /// The same passes, and then all the variants again at the low end of their range, and at the high.
-    pub fn ranged_passes(
-        plan: &Arc<GraphPlan>,
-        scenario: &Scenario,
-        variants: usize,
-    ) -> Result<Vec<Self>, ScenarioError> {
-        Self::passes_at(plan, scenario, variants, &[None, Some(End::Low), Some(End::High)])
-    }
-
-    fn passes_at(
-        plan: &Arc<GraphPlan>,
-        scenario: &Scenario,
-        variants: usize,
-        ends: &[Option<End>],
-    ) -> Result<Vec<Self>, ScenarioError> {
-        let (mut passes, all) = (Vec::<Self>::new(), scenario.variants()?);
-        for (&end, variant) in ends.iter().flat_map(|end| all.iter().map(move |own| (end, own))) {
-            let model = Self::of_variant(plan.clone(), &variant.scenario, end)?;
-            match passes.last_mut() {
-                // Under model costs a window takes too much memory to have many variants open.
-                Some(last)
-                    if last.variants.len() < variants.min(MAX_VARIANTS)
-                        && last.starts == model.starts
-                        && model.costs == Costs::Anchored =>
-                {
-                    last.variants.extend(model.variants);
-                }
-                _ => passes.push(model),
-            }
-        }
-        Ok(passes)
-    }
-
-    fn of_variant(
+    pub(crate) fn of_variant(
         plan: Arc<GraphPlan>,
         scenario: &Scenario,
         end: Option<End>,
@@ -309,7 +261,7 @@ impl Model {
                 Balance::check(&plan, &selection)?;
             }
             rules.push(Rule {
-                selection,
+                selection: Arc::new(selection),
                 change: change.clone(),
                 times: *times,
                 has_compute,
@@ -318,7 +270,7 @@ impl Model {
         }
         let mut notes: Vec<String> = patterns.iter().map(noise_note).collect();
         notes.dedup();
-        noise::stack(&mut patterns, &Vec::from_iter(rules.iter().map(|rule| &rule.selection)));
+        noise::stack(&mut patterns, &Vec::from_iter(rules.iter().map(|rule| &*rule.selection)));
         if changes.changes_off_node_path() && plan.nodes.len() == 1 {
             notes.push("The trace ran on one node, so --network changes nothing.".to_owned());
         }
@@ -351,10 +303,11 @@ impl Model {
             plan,
             costs,
             variants,
-            starts,
-            fresh_starts,
+            starts: starts.into(),
+            fresh_starts: fresh_starts.into(),
             straddled,
-            notes,
+            notes: vec![notes.into()],
+            size_bytes: 0,
             probe: None,
             instructions,
         })
@@ -386,8 +339,13 @@ impl Model {
         self.variants.len()
     }
 
-    /// What a reader of the result needs to know about the assumptions made.
+    /// What a reader of the result needs to know about the assumptions made in its first variant.
     pub fn notes(&self) -> &[String] {
+        &self.notes[0]
+    }
+
+    /// The same for each variant.
+    pub fn all_notes(&self) -> &[Arc<[String]>] {
         &self.notes
     }
 

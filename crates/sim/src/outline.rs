@@ -114,9 +114,9 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// What a reader must know of the limits that a run met, given all its tallies.
-    pub fn note<'a>(tallies: impl Iterator<Item = &'a Self>) -> Option<String> {
-        let sends = tallies.map(|own| own.unqueued_sends).max().filter(|&sends| sends > 0)?;
+    /// What a reader must know of the limits that a run met, given its most unqueued sends.
+    pub fn note(unqueued_sends: u64) -> Option<String> {
+        let sends = Some(unqueued_sends).filter(|&sends| sends > 0)?;
         Some(format!(
             "A NIC remembers its last {MAX_BOOKINGS} busy stretches. Ranks of one node drew so far \
              apart that sends began before those ({sends} in all), and did not queue. Those sends may \

@@ -46,7 +46,7 @@ impl Replayer {
         outline: Arc<Outline>,
         source: Arc<dyn Source>,
     ) -> Result<Self, SimError> {
-        let scenario = scenario.variants()?.swap_remove(0).scenario;
+        let scenario = scenario.first_variant()?;
         Ok(Self { model: Arc::new(Model::new(plan, &scenario)?), scenario, outline, source })
     }
 

@@ -90,10 +90,11 @@ fn a_build_during_which_servers_keep_dying_over_their_memory_fails_with_that_cau
     let mut upload = site.command(generate);
     let upload = upload.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     for deaths in 0..3 {
-        // A note starts with its number of jobs, and has the job's count of crashes in byte 3.
+        // A note starts with its number of jobs, and has the job's count of crashes after its id.
         eventually("a server has noted the build", || {
             let note = std::fs::read(site.path("s0/working")).unwrap_or_default();
-            matches!(note[..], [1, _, _, count, ..] if count == deaths)
+            let mut after_id = note.iter().skip(2).skip_while(|&&byte| byte >= 128).skip(1);
+            note.first() == Some(&1) && after_id.next() == Some(&deaths)
         });
         servers = serve(&mut site, "8MiB", &addresses(servers));
     }
@@ -146,4 +147,33 @@ fn clients_that_stop_reading_their_exports_do_not_block_others() {
         false
     };
     assert!(stalled.iter_mut().any(is_cut_short));
+}
+
+/// The most that any of them has held, in MiB.
+fn peak_mib(servers: &[Served]) -> u64 {
+    let peak = |server: &Served| {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", server.0.id())).unwrap();
+        let mut words = status.split_whitespace().skip_while(|word| *word != "VmHWM:");
+        words.nth(1).unwrap().parse::<u64>().unwrap() >> 10
+    };
+    servers.iter().map(peak).max().unwrap()
+}
+
+#[test]
+fn variants_stay_within_memory_or_are_refused_with_figures() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "400MiB", &[]);
+    site.json("generate ring --name t --ranks 8 --steps 3");
+    let detours = String::from_iter((0..20_000).map(|at| format!("{},10000\n", at * 100_000)));
+    std::fs::write(site.path("detours"), detours).unwrap();
+    assert_eq!(site.json("run t --jitter file=detours --seeds 256")["spread"][0]["seeds"], 256);
+    let periods = Vec::from_iter((2..258).map(|seconds| format!("{seconds}s"))).join(",");
+    let sweep = format!("run t --jitter file=detours --sweep jitter.period={periods}");
+    assert_eq!(failure(&site, &sweep)["refusal"]["limit"], 272 << 20);
+
+    site.json("generate ring --name long --ranks 2 --steps 50000");
+    assert_eq!(site.json("run long --jitter share=2% --seeds 48")["spread"][0]["seeds"], 48);
+    let refusal = failure(&site, "run long --jitter share=2% --seeds 256")["refusal"].take();
+    assert_eq!(refusal["limit"], 272 << 20);
+    assert!(peak_mib(&servers) <= 400, "{} MiB", peak_mib(&servers));
 }

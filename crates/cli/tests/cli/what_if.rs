@@ -1,6 +1,6 @@
 //! Seeds, sweeps, comparisons and tolerance.
 
-use crate::support::{Site, int};
+use crate::support::{Site, int, succeeded};
 
 fn sea() -> Site {
     let site = Site::embedded();
@@ -120,4 +120,92 @@ fn mistakes_name_their_cause_and_cure() {
         assert!(error.contains(expected), "`{line}` said: {error}");
     }
     assert_eq!(site.json("runs")["runs"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_sweep_has_the_notes_of_all_its_values_and_says_whose_they_are() {
+    let site = sea();
+    let notes = |flags: &str| -> Vec<String> {
+        serde_json::from_value(site.json(&format!("run sea {flags}"))["notes"].take()).unwrap()
+    };
+    let swept = notes("--jitter share=1% --sweep network.latency=+1us,-1ms");
+    let alone = notes("--jitter share=1% --network latency=-1ms");
+    assert!(alone.iter().all(|note| swept.iter().any(|own| own.ends_with(note))), "{swept:?}");
+    assert!(swept.iter().any(|own| own.starts_with("With network.latency at -1ms: The latency")));
+    assert!(swept.iter().any(|own| own.starts_with("Jitter comes as")), "{swept:?}");
+}
+
+#[test]
+fn a_sweep_of_long_values_is_published_and_takes_little_of_the_catalogue() {
+    let site = sea();
+    let values = [vec!["1,2"; 2000].join(","), vec!["3,4"; 2000].join(",")];
+    let flags = format!(
+        "--jitter share=1% --seeds 128 --sweep jitter.rank={:?},{:?}",
+        values[0], values[1]
+    );
+    let run = site.json(&format!("run sea {flags}"));
+    assert!([0, 1].iter().all(|&at| run["spread"][at]["value"] == values[at]));
+    assert!(
+        run["variants"][127]["value"] == values[0] && run["variants"][128]["value"] == values[1]
+    );
+}
+
+#[test]
+fn a_run_with_the_most_changes_answers_questions() {
+    let site = Site::embedded();
+    site.json("generate ocean --name t --ranks 64 --steps 8 --stall rank=7,step=3,for=300ms");
+    let flags = "--slow-compute rank=1,by=0.01% ".repeat(256);
+    let run = site.json(&format!("run t {flags}"))["run"].as_str().unwrap().to_owned();
+    assert_eq!(site.json(&format!("why {run} --step 3"))["origin"]["rank"], 7);
+    for question in ["stalls", "waits", "diagnose"] {
+        site.json(&format!("{question} {run}"));
+    }
+    assert!(site.error(&format!("run t {flags} --delay for=1ms")).contains("the limit is 256"));
+}
+
+#[test]
+fn a_region_whose_name_looks_like_settings_is_blamed_and_mended() {
+    let (site, mut now_ns) = (Site::embedded(), 0);
+    let mut table = "rank,node,step,op,region,start_ns,end_ns,comm,bytes\n".to_owned();
+    for step in 0..20 {
+        let block_ns = |rank| if (rank, step) == (3, 10) { 6_000_000 } else { 1_000_000 };
+        let end_ns = now_ns + 6 * (block_ns(3) + 1000) + 3000;
+        for rank in 0..8 {
+            let mut at_ns = now_ns;
+            for (region, ns) in
+                [("\"advance(dt=1, step=2)\"", block_ns(rank)), ("other", 1000)].repeat(6)
+            {
+                table += &format!("{rank},0,{step},compute,{region},{at_ns},{},,\n", at_ns + ns);
+                at_ns += ns;
+            }
+            table += &format!("{rank},0,{step},allreduce,sum,{at_ns},{end_ns},0,8\n");
+        }
+        now_ns = end_ns;
+    }
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json("import t.csv --name t");
+    assert_eq!(site.json("why t --step 10")["origin"]["rank"], 3);
+    let is_mended = |run: &serde_json::Value| int(&run["total_ns"]) < now_ns - 25_000_000;
+    assert!(is_mended(&site.json("run t --remove-stall step=10")));
+    let flags = site.json("diagnose t")["findings"][0]["scenario"].take();
+    let flags: Vec<String> = serde_json::from_value(flags).unwrap();
+    let output = site.command("--json run t").args(&flags).output().unwrap();
+    assert!(is_mended(&serde_json::from_str(&succeeded("run", output)).unwrap()), "{flags:?}");
+}
+
+#[test]
+fn a_run_of_fine_noise_stands_in_for_its_repeat() {
+    let site = Site::cluster(3);
+    site.json("generate ocean --name sea --ranks 64 --steps 6");
+    let run = |flags: &str| site.json(&format!("run sea {flags}"));
+    // Its work is long enough for the servers to fill their tables of fine noise.
+    let fine = "--jitter share=2%,detour=3us --slow-compute by=10000% --partitions 3";
+    assert_eq!(run(fine)["run"], run(fine)["run"]);
+}
+
+#[test]
+fn a_plain_run_does_not_stand_in_for_a_sweep() {
+    let site = sea();
+    site.json("run sea --slow-compute by=10%");
+    assert_eq!(site.json("run sea --sweep slow-compute.by=10%")["spread"][0]["value"], "10%");
 }

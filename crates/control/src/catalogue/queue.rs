@@ -215,11 +215,26 @@ impl Catalogue {
         self.bulk_workers().filter(|it| it.starts <= latest).take(count).map(|it| it.id).collect()
     }
 
+    /// A run's leader holds its results, so it is one that has twice the memory that the run needs,
+    /// or else one of those that have the most.
+    fn leaders_with_room(&self, job: &Job) -> Vec<ServerId> {
+        let most_bytes = self.workers().map(|it| it.memory_bytes).max().unwrap_or(0);
+        let wanted_bytes = job.needs.memory_bytes.saturating_mul(2).min(most_bytes);
+        let fits = |id: &ServerId| {
+            matches!(job.id, JobId::Build(_)) || self.members[id].memory_bytes >= wanted_bytes
+        };
+        match Vec::from_iter(self.job_leaders().filter(fits)) {
+            none if none.is_empty() => self.workers().map(|it| it.id).filter(fits).collect(),
+            some => some,
+        }
+    }
+
     /// One of the least loaded. A retry tends to land elsewhere.
     fn choose_leader(&self, job: &Job) -> Option<ServerId> {
         let (candidates, turn): (Vec<_>, _) = match self.rules {
             Rules::V1 | Rules::V2 => (self.workers().map(|it| it.id).collect(), self.version),
-            Rules::V3 | Rules::V4 => (self.job_leaders().collect(), job.attempt.into()),
+            Rules::V3 => (self.job_leaders().collect(), job.attempt.into()),
+            Rules::V4 => (self.leaders_with_room(job), job.attempt.into()),
         };
         let leaders: Vec<ServerId> = self.jobs.values().filter_map(|job| job.leader).collect();
         let load = |id: ServerId| leaders.iter().filter(|&&leader| leader == id).count();

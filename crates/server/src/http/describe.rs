@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use ripplecast_api::{
-    ApiError, Comparison, Progress, RunId, RunInfo, RunState, Scenario, Spread, TraceInfo,
-    TraceState,
+    ApiError, Comparison, Progress, RunId, RunInfo, RunState, Spread, TraceInfo, TraceState,
 };
 use ripplecast_control::{Catalogue, JobId, Run, Trace};
 
@@ -108,7 +107,7 @@ pub(super) async fn runs<'a>(
         if let (Some((_, before)), Some(after)) = (&recorded, &mut summary)
             && after.digest == before.digest
             && after.variants.iter().all(|variant| variant.digest == before.digest)
-            && scenario.identity() != Scenario::default().identity()
+            && !scenario.is_as_recorded()
         {
             after.notes.push(NOTHING_CHANGED.to_owned());
         }

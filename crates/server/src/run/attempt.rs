@@ -13,9 +13,10 @@ use ripplecast_store::Owner;
 use super::leader::{Leader, Role, Shared};
 use super::messages::Terms;
 use super::pass::Work;
-use super::planner::Shape;
+use super::planner::{Shape, check_room};
 use super::results::Results;
 use super::{Spec, resume, teams};
+use crate::memory::{self, Reservation, User, room_bytes};
 use crate::{Server, build};
 
 /// A spec up to this size goes with every task.
@@ -31,6 +32,15 @@ fn check_published(recorded: &Run) -> Result<(), ApiError> {
     Err(ApiError::conflict(cause).cure("import the trace again"))
 }
 
+/// A leader without the room leaves the run to the next.
+async fn reserve(server: &Arc<Server>, bytes: u64) -> Result<Reservation, ApiError> {
+    if bytes > room_bytes(server.config.memory_bytes) {
+        check_room(&server.control.catalogue(), bytes)?;
+        return Err(ApiError::unavailable("waiting for a server that has enough memory"));
+    }
+    Ok(memory::reserve(server, User::Leader, bytes).await)
+}
+
 pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finished, ApiError> {
     if server.control.catalogue().machines_up() < 2 {
         resume::until_saving_works(&server, &attempt).await;
@@ -40,7 +50,10 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let JobId::Run(run) = attempt.job.id else { unreachable!("only runs are led here") };
     let run = catalogue.run(run)?;
     let (spec, graph) = (Spec::of(run)?, build::graph(&server, run.trace).await?);
-    let passes = spec.passes(&graph.plan)?;
+    let _held = reserve(&server, spec.leader_bytes(&graph.plan)).await?;
+    let (plan, own) = (graph.plan.clone(), spec.clone());
+    let passes = tokio::task::spawn_blocking(move || own.passes(&plan));
+    let passes = passes.await.map_err(ApiError::internal)??;
     // Later runs build on the as-recorded one, so its results last as long as the trace.
     let recorded = catalogue.trace(run.trace)?.recorded_run;
     if let Some(base) = recorded.filter(|&base| base != run.id) {

@@ -30,10 +30,11 @@ use super::planner::share_bytes;
 use super::record::{self, Stretch, Sums, TaskId};
 use super::relay::Batons;
 use super::stopping::given_up;
+use super::tallies::Packed;
 use crate::Server;
 use crate::build::{self, Graph};
 use crate::calls::{NO_TIMEOUT, Until};
-use crate::memory::{self, User};
+use crate::memory::{self, Reservation, User};
 
 /// A partition with this many unread frames has its task ended. Peers run only a few segments ahead.
 const MAX_UNREAD_FRAMES: usize = 1 << 20;
@@ -75,6 +76,7 @@ pub(super) struct Prepared {
     pub spec: Spec,
     pub graph: Arc<Graph>,
     pub passes: Vec<Arc<Model>>,
+    _held: Reservation,
 }
 
 #[derive(Default)]
@@ -108,7 +110,7 @@ pub(super) fn register(server: &Arc<Server>) {
     server
         .handle(|server, _, assignment: Assignment| async move { head(&server, assignment).await });
     server.handle(|server, _, Share(assignment)| async move {
-        let (output, effort) = tokio::select! {
+        let ((output, effort), _held) = tokio::select! {
             biased;
             failure = trouble(&server, &assignment) => return Err(failure),
             outcome = simulate(&server, assignment.clone()) => outcome?,
@@ -160,11 +162,12 @@ async fn trouble(server: &Server, assignment: &Assignment) -> Failure {
 }
 
 async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Failure> {
+    let held = OnceLock::new();
     let share = async |member: ServerId| {
         if member == server.id {
-            return simulate(server, assignment.clone())
-                .await
-                .map(|(own, effort)| (own, (member, effort)));
+            let ((own, effort), reservation) = simulate(server, assignment.clone()).await?;
+            held.get_or_init(|| reservation);
+            return Ok::<_, Failure>((own, (member, effort)));
         }
         let reply = server.net.call(member, &Share(assignment.clone()), NO_TIMEOUT).await;
         let (Payload(bytes), effort) = reply.map_err(Failure::of_link(server.id, member))??;
@@ -216,6 +219,10 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
         owner,
     };
     let Output { tallies, traffic, spared_events, .. } = output;
+    let tallies = match (pass, tallies.len()) {
+        (0, 1) => Packed::all(pass, tallies),
+        _ => server.compute(move || Packed::all(pass, tallies)).await,
+    };
     Ok(Report { stretch, tallies, traffic, efforts, spared_events })
 }
 
@@ -273,10 +280,22 @@ impl Drop for Closing {
     }
 }
 
+/// A task that has other members waits only for a while, since they hold memory meanwhile, which the
+/// tasks that it waits for may need. It then fails, and in the end goes to one server.
+async fn reserve(
+    server: &Arc<Server>,
+    assignment: &Assignment,
+    bytes: u64,
+) -> Result<Reservation, ApiError> {
+    let patience = if assignment.members().len() > 1 { assignment.timeout / 4 } else { NO_TIMEOUT };
+    let held = tokio::time::timeout(patience, memory::reserve(server, User::Task, bytes)).await;
+    held.map_err(|_| ApiError::unavailable(format!("server {} has no memory free", server.id)))
+}
+
 async fn simulate(
     server: &Arc<Server>,
     assignment: Assignment,
-) -> Result<(Output, Effort), Failure> {
+) -> Result<((Output, Effort), Reservation), Failure> {
     let (attempt, mailboxes) = mailboxes(server, assignment.address());
     let _closing = Closing(mailboxes.clone());
     let work = async {
@@ -293,7 +312,7 @@ async fn simulate(
         };
         let own = (0..).zip(&shared.assignment.servers).filter(|(_, to)| **to == server.id);
         let bytes = share_bytes(&shared.model, &shared.task, own.map(|(index, _)| index));
-        let _held = memory::reserve(server, User::Run, bytes).await;
+        let held = reserve(server, &shared.assignment, bytes).await?;
         let mut outlets = BTreeMap::new();
         for peer in shared.assignment.members().into_iter().filter(|&peer| peer != server.id) {
             outlets.insert(
@@ -307,7 +326,7 @@ async fn simulate(
         let broken = select_all(broken.chain([std::future::pending().boxed()]));
         tokio::select! {
             biased;
-            outputs = run_partitions(shared, &mailboxes, &outlets) => outputs,
+            outputs = run_partitions(shared, &mailboxes, &outlets) => outputs.map(|it| (it, held)),
             (failure, ..) = broken => Err(failure),
         }
     };
@@ -337,9 +356,10 @@ impl AttemptState {
             };
             let graph = build::graph(server, trace).await?;
             let (plan, own) = (graph.plan.clone(), spec.clone());
+            let _held = memory::reserve(server, User::Models, spec.passes_bytes).await;
             let passes = server.compute(move || own.passes(&plan)).await?;
             super::measure(server, &graph, &passes).await?;
-            Ok::<_, ApiError>(Prepared { spec, graph, passes })
+            Ok::<_, ApiError>(Prepared { spec, graph, passes, _held })
         });
         Ok(prepared.await?)
     }

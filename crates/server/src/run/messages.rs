@@ -7,12 +7,13 @@ use std::time::Duration;
 use ripplecast_api::{ApiError, Effort, RunId, TraceId};
 use ripplecast_net::{Lane, NetError, Payload, Request};
 use ripplecast_schedule::Limits;
-use ripplecast_sim::{Keeps, SimError, Tally, Task, Traffic};
+use ripplecast_sim::{Keeps, SimError, Task, Traffic};
 use ripplecast_store::{BlobRef, Owner};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Stretch, TaskId};
+use super::tallies::Packed;
 use crate::Server;
 
 /// Names a task, in a catalogue at least as new as `version`.
@@ -84,7 +85,7 @@ impl Assignment {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Report {
     pub stretch: Stretch,
-    pub tallies: Vec<Tally>,
+    pub tallies: Vec<Packed>,
     pub traffic: Traffic,
     pub efforts: Vec<(ServerId, Effort)>,
     pub spared_events: u64,

@@ -14,6 +14,7 @@ mod leader;
 mod manners;
 mod member;
 mod messages;
+mod notes;
 mod partition;
 mod pass;
 mod planner;
@@ -26,6 +27,7 @@ mod spec;
 mod speeds;
 pub(crate) mod stopping;
 mod sums;
+mod tallies;
 mod teams;
 mod totals;
 

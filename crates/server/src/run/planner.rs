@@ -15,6 +15,7 @@ use ripplecast_trace::ServerId;
 
 use super::Spec;
 use super::speeds::Speeds;
+use super::tallies::tally_bytes;
 use crate::build::{CREW_SERVERS, Row, SERVER_RANKS};
 use crate::memory::{self, room_bytes};
 
@@ -33,6 +34,8 @@ const RELAY_SERVERS: usize = 8;
 /// What one run may hold in open windows on one server, or for each core if that is more.
 const SERVER_BYTES: u64 = 560 << 20;
 const CORE_BYTES: u64 = 32 << 20;
+/// What the tallies of a pass may take, if it has several variants.
+const TALLIES_BYTES: u64 = 32 << 20;
 /// Segments that a partition may have open. Without a network between partitions, a few will do.
 const LOCAL_IN_FLIGHT: u64 = 4;
 const MAX_IN_FLIGHT: u64 = 64;
@@ -54,11 +57,15 @@ pub(super) fn window_bytes(plan: &GraphPlan, by_timestamp: bool) -> u64 {
 
 /// What these partitions of a task hold at most.
 pub(super) fn share_bytes(model: &Model, task: &Task, own: impl Iterator<Item = usize>) -> u64 {
-    let shards: u32 = own.map(|index| task.bounds[index + 1] - task.bounds[index]).sum();
+    let own = Vec::from_iter(own.map(|index| task.bounds[index + 1] - task.bounds[index]));
+    let (shards, partitions): (u32, _) = (own.iter().sum(), own.len());
     let open = (task.in_flight as usize).min(task.windows.len() * model.variants());
     let window_bytes = window_bytes(model.plan(), goes_by_timestamp(model, task.protocol));
     let all_bytes = open.max(model.variants()) as u64 * window_bytes;
+    // Each partition has tallies of its own, which are then merged.
+    let tallies = (model.variants() * (partitions + 1)) as u64;
     all_bytes * u64::from(shards) / model.plan().shards.len().max(1) as u64
+        + tallies * tally_bytes(model.plan(), task.windows.clone())
 }
 
 fn goes_by_timestamp(model: &Model, protocol: Protocol) -> bool {
@@ -78,7 +85,8 @@ pub(super) fn check_room(catalogue: &Catalogue, least_bytes: u64) -> Result<(), 
 
 /// How many variants share a pass. Each may have a window open, and they must fit in any server.
 pub(super) fn pass_variants(plan: &GraphPlan) -> usize {
-    (SERVER_BYTES / 2 / window_bytes(plan, false).max(1)).max(1) as usize
+    let by_tallies = TALLIES_BYTES / tally_bytes(plan, 0..plan.windows.len() as u32).max(1);
+    (SERVER_BYTES / 2 / window_bytes(plan, false).max(1)).min(by_tallies).max(1) as usize
 }
 
 /// What planning needs to know of a pass, worked out once.
@@ -124,7 +132,7 @@ impl Shape {
             events,
             parallel_segments: (in_scope / largest) as usize,
             window_bytes,
-            least_bytes: model.variants() as u64 * window_bytes,
+            least_bytes: spec.worker_bytes(plan, model.variants()),
             by_timestamp,
             variants: model.variants() as u64,
             is_difference,

@@ -6,14 +6,14 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use ripplecast_api::{ApiError, Effort, PredictionRange, RunSummary, StepTimes, VariantSummary};
-use ripplecast_sim::{Costs, MODEL_VERSION, Model, Outline, Tally, Traffic, Variant};
+use ripplecast_sim::{Costs, Digest, MODEL_VERSION, Model, Outline, Tally, Traffic};
 use ripplecast_store::Owner;
 use ripplecast_trace::{Nanos, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::messages::Report;
-use super::record::{self, Finished, Manifest, Publication, Stretch};
-use super::{Spec, failure};
+use super::record::{self, AS_SUBMITTED, Finished, Manifest, Publication, Stretch};
+use super::{Spec, failure, notes};
 use crate::Server;
 
 /// Of some tasks. Results merge in any order.
@@ -73,41 +73,29 @@ impl Results {
     ) -> Result<Bytes, ApiError> {
         self.finished.sort_unstable_by_key(|(stretch, _)| (stretch.pass, stretch.windows.start));
         super::relay::check_batons(self.stretches())?;
-        let mut tallies = BTreeMap::<(u32, usize), Tally>::new();
-        for (stretch, own) in &self.finished {
-            for (variant, tally) in own.iter().enumerate() {
-                tallies.entry((stretch.pass, variant)).or_default().merge(tally);
-            }
-        }
-        let join = |(&(pass, _), tally): (&(u32, usize), &Tally)| {
-            Outline::join(&passes[pass as usize], tally).map_err(super::failure)
-        };
-        let mut outlines = tallies.iter().map(join).collect::<Result<Vec<_>, _>>()?;
-        let mut summary = self.summary(spec, &passes[0], &outlines)?;
-        summary.notes.extend(model_note(&passes[0], &summary, base));
+        let (own, models) = (std::mem::take(&mut self.finished), passes.to_vec());
+        let count = spec.scenario.variant_count();
+        let joined = tokio::task::spawn_blocking(move || (Joined::of(&own, &models, count), own));
+        let joined = joined.await.map_err(ApiError::internal)?;
+        self.finished =
+            Vec::from_iter(joined.1.into_iter().map(|(stretch, _)| (stretch, Vec::new())));
+        let Joined { first: (tally, outline), figures, steps, unqueued_sends } = joined.0?;
+        let mut summary = self.summary(spec, &passes[0], &figures);
+        let own = notes_of_values(spec, passes, &summary, base);
+        summary.notes.splice(..0, notes::of_values(spec.scenario.sweep.as_ref(), &own));
         let calibration = spec.calibration.iter().flat_map(|(_, own)| [own.in_words(), own.note()]);
         summary.notes.extend(calibration.flatten());
-        summary.notes.extend(Tally::note(tallies.values()));
-        outlines.truncate(summary.variants.len());
-        let variant_steps = match outlines.len() {
+        summary.notes.extend(Tally::note(unqueued_sends));
+        let variant_steps = match count {
             1 => None,
-            _ => {
-                let steps = |outline: &Outline| {
-                    outline.step_durations(passes[0].plan().main_group()).collect()
-                };
-                let steps: Vec<Vec<Nanos>> = outlines.iter().map(steps).collect();
-                Some(server.store.put(owner, record::encode(&steps)).await?)
-            }
+            _ => Some(server.store.put(owner, steps.into()).await?),
         };
-        let tally = match (owner, tallies.values().next()) {
-            (Owner::Trace(_), Some(tally)) => {
-                Some(server.store.put(owner, record::encode(tally)).await?)
-            }
+        let tally = match owner {
+            Owner::Trace(_) => Some(server.store.put(owner, record::encode(&tally)).await?),
             _ => None,
         };
         let stretches = self.stretches().filter(|own| own.pass == 0).cloned().collect();
-        let (outline, recorded) = (outlines.swap_remove(0), Vec::new());
-        let manifest = Manifest { outline, stretches, variant_steps, tally, recorded };
+        let manifest = Manifest { outline, stretches, variant_steps, tally, recorded: Vec::new() };
         let manifest = server.store.put(owner, record::encode(&manifest)).await?;
         summary.elapsed_ns = Nanos(since.elapsed().as_nanos() as i64);
         Ok(record::encode(&Publication { model_version: MODEL_VERSION, summary, manifest }))
@@ -117,29 +105,25 @@ impl Results {
         &self,
         spec: &Spec,
         model: &Model,
-        outlines: &[Outline],
-    ) -> Result<RunSummary, ApiError> {
-        let variants = spec.scenario.variants().map_err(failure)?;
-        let figures = |at: usize| {
-            let steps = outlines[at].step_durations(model.plan().main_group());
-            (StepTimes::of(steps), outlines[at].total())
-        };
-        let count = variants.len();
-        let summary = |(at, variant): (usize, Variant)| {
-            let (step_times, total_ns) = figures(at);
-            let range = || PredictionRange::of([at, at + count, at + 2 * count].map(figures));
+        figures: &[(Digest, (StepTimes, Nanos))],
+    ) -> RunSummary {
+        let count = spec.scenario.variant_count();
+        let summary = |(at, seed): (usize, u64)| {
+            let (digest, (step_times, total_ns)) = figures[at];
+            let range =
+                || PredictionRange::of([at, at + count, at + 2 * count].map(|it| figures[it].1));
             VariantSummary {
-                seed: variant.scenario.seed.unwrap_or(0),
-                value: variant.value,
-                digest: outlines[at].digest().to_string(),
+                seed,
+                value: spec.scenario.sweep.as_ref().map(|_| AS_SUBMITTED.to_owned()),
+                digest: digest.to_string(),
                 total_ns,
                 step_times,
                 range: spec.has_range.then(range),
             }
         };
-        let variants: Vec<_> = variants.into_iter().enumerate().map(summary).collect();
+        let variants = Vec::from_iter((0..count).zip(spec.scenario.draws().cycle()).map(summary));
         let VariantSummary { digest, total_ns, step_times, range, .. } = variants[0].clone();
-        let mut notes = model.notes().to_vec();
+        let mut notes = Vec::new();
         if model.plan().stepping_groups().len() > 1 {
             let main = model.plan().group_in_words(0);
             notes.push(format!(
@@ -150,7 +134,7 @@ impl Results {
         let widest = self.stretches().map(|stretch| stretch.servers.len() as u32).max();
         let slowest =
             self.efforts.iter().max_by_key(|(_, effort)| effort.work_ns + effort.reading_ns);
-        Ok(RunSummary {
+        RunSummary {
             digest,
             total_ns,
             step_times,
@@ -166,26 +150,81 @@ impl Results {
             simulated_events: self.simulated_events,
             effort: self.efforts.values().copied().sum(),
             busiest_server: slowest.map(|(&server, &effort)| (server, effort)),
-        })
+        }
     }
+}
+
+/// What a run keeps of its variants, which are joined one at a time.
+#[derive(Default)]
+struct Joined {
+    first: (Tally, Outline),
+    /// Of every variant, and then of the ends of their ranges.
+    figures: Vec<(Digest, (StepTimes, Nanos))>,
+    /// An encoded `Vec<Vec<Nanos>>` with the variants' step durations.
+    steps: Vec<u8>,
+    /// The most in any variant.
+    unqueued_sends: u64,
+}
+
+impl Joined {
+    fn of(finished: &[Finished], passes: &[Arc<Model>], count: usize) -> Result<Self, ApiError> {
+        let mut all = Self { steps: record::encode(&count).into(), ..Self::default() };
+        for (pass, model) in (0..).zip(passes) {
+            for variant in 0..model.variants() {
+                let own = finished.iter().filter(|(stretch, _)| stretch.pass == pass);
+                let mut tally = Tally::default();
+                own.filter_map(|own| own.1.get(variant))
+                    .try_for_each(|it| it.add_to(&mut tally))?;
+                let outline = Outline::join(model, &tally).map_err(failure)?;
+                let steps = Vec::from_iter(outline.step_durations(model.plan().main_group()));
+                if all.figures.len() < count {
+                    all.steps =
+                        postcard::to_extend(&steps, all.steps).map_err(ApiError::internal)?;
+                }
+                all.figures.push((outline.digest(), (StepTimes::of(steps), outline.total())));
+                all.unqueued_sends = all.unqueued_sends.max(tally.unqueued_sends);
+                if all.figures.len() == 1 {
+                    all.first = (tally, outline);
+                }
+            }
+        }
+        Ok(all)
+    }
+}
+
+/// Those of each sweep value's first seed.
+fn notes_of_values(
+    spec: &Spec,
+    passes: &[Arc<Model>],
+    run: &RunSummary,
+    recorded: Option<&RunSummary>,
+) -> Vec<Vec<String>> {
+    let each =
+        passes.iter().flat_map(|model| model.all_notes().iter().map(move |own| (model, own)));
+    let firsts = each.zip(&run.variants).step_by(spec.scenario.draws().count());
+    let notes = firsts
+        .map(|((model, own), run)| own.iter().cloned().chain(model_note(model, run, recorded)));
+    notes.map(Vec::from_iter).collect()
 }
 
 /// The parameters that model costs used, and how far they take the steps from the `recorded` ones.
 /// The total would mislead, since start-up is often most of it.
-fn model_note(model: &Model, run: &RunSummary, recorded: Option<&RunSummary>) -> Option<String> {
+fn model_note(
+    model: &Model,
+    run: &VariantSummary,
+    recorded: Option<&RunSummary>,
+) -> Option<String> {
     let recorded = recorded.filter(|_| model.costs() == Costs::Model)?;
-    let percent = |of: fn(&RunSummary) -> Nanos| {
-        (of(run) - of(recorded)).0 as f64 * 100. / of(recorded).0.max(1) as f64
-    };
+    let percent = |own: Nanos, base: Nanos| (own - base).0 as f64 * 100. / base.0.max(1) as f64;
     let difference = match model.plan().main_group().steps.is_empty() {
         true => format!(
             "The job has no steps, and its total differs from the recording by {:+.2}%",
-            percent(|it| it.total_ns)
+            percent(run.total_ns, recorded.total_ns)
         ),
         false => format!(
             "The mean step differs from the recording by {:+.2}%, and the median by {:+.2}%",
-            percent(|it| it.step_times.mean_ns),
-            percent(|it| it.step_times.median_ns)
+            percent(run.step_times.mean_ns, recorded.step_times.mean_ns),
+            percent(run.step_times.median_ns, recorded.step_times.median_ns)
         ),
     };
     let path = *model.network().path(model.plan().nodes.len() > 1);

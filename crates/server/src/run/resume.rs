@@ -12,6 +12,7 @@ use ripplecast_tile::{Phase, WindowId};
 
 use super::leader::Leader;
 use super::record::{self, Finished, Saved, Stretch};
+use super::tallies::Packed;
 use super::{PublishedRun, Spec};
 use crate::Server;
 
@@ -115,7 +116,7 @@ pub(super) async fn untouched(
         let windows = whole.windows.range(start..end).map(|(&key, &own)| (key, own)).collect();
         let phases = whole.phases.range((start, Phase(0))..(end, Phase(0)));
         let phases = phases.map(|(&key, &own)| (key, own)).collect();
-        (part, vec![Tally { windows, phases, ..Tally::default() }])
+        (part, vec![Packed::Whole(Tally { windows, phases, ..Tally::default() })])
     };
     Ok(parts.into_iter().map(with_tally).collect())
 }

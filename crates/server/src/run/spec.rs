@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use ripplecast_api::{ApiError, RunId, RunRequest, RunState};
-use ripplecast_control::{Caller, Command, Needs, Run, Submission, Trace};
+use ripplecast_api::{ApiError, ErrorKind, RunId, RunRequest, RunState};
+use ripplecast_control::{Caller, Command, MAX_VALUE_BYTES, Needs, Run, Submission, Trace};
 use ripplecast_sim::{Calibration, Costs, MODEL_VERSION, Model, Protocol, Scenario};
 use ripplecast_tile::GraphPlan;
 use serde::{Deserialize, Serialize};
 
 use super::calibration::calibrate;
-use super::failure;
 use super::planner::{PACE_STEP, check_room, pass_variants, window_bytes};
+use super::{failure, tallies};
+use crate::memory::{self, User};
 use crate::{Server, build};
 
 pub(super) const MAX_PARTITIONS: u32 = 1024;
@@ -26,6 +27,9 @@ pub struct Spec {
     /// Whether the ends of each variant's range are simulated too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) has_range: bool,
+    /// What the models of all its passes hold.
+    #[serde(default)]
+    pub(super) passes_bytes: u64,
 }
 
 impl Spec {
@@ -54,40 +58,103 @@ impl Spec {
         self.calibration.map_or_else(|| plan.clone(), |(_, own)| own.applied_to(plan))
     }
 
-    /// One model for each pass over the graph.
-    pub(super) fn passes(&self, plan: &Arc<GraphPlan>) -> Result<Vec<Arc<Model>>, ApiError> {
+    /// One model for each pass over the graph, as it is asked for.
+    fn each_pass(
+        &self,
+        plan: &Arc<GraphPlan>,
+    ) -> Result<impl Iterator<Item = Result<Model, ApiError>>, ApiError> {
         let variants = self.protocol().variants().min(pass_variants(plan));
-        let passes = if self.has_range { Model::ranged_passes } else { Model::passes };
-        let passes = passes(&self.plan(plan), &self.scenario, variants).map_err(failure)?;
-        passes.iter().try_for_each(Model::check_noise).map_err(failure)?;
-        Ok(passes.into_iter().map(Arc::new).collect())
+        let passes = Model::each_pass(plan, &self.scenario, variants, self.has_range);
+        let checked = |pass: Model| pass.check_noise().map(|()| pass);
+        Ok(passes.map_err(failure)?.map(move |pass| pass.and_then(checked).map_err(failure)))
     }
 
-    /// `variants` has those of each pass.
-    fn submission(&self, plan: &GraphPlan, variants: &[usize]) -> Result<Submission, ApiError> {
-        let scenario = self.scenario.identity().map_err(failure)?;
-        let how = (self.partitions, self.protocol(), self.has_range);
-        let identity = format!("{MODEL_VERSION} {how:?} {scenario}");
+    /// All of them, which take [`Self::passes_bytes`].
+    pub(super) fn passes(&self, plan: &Arc<GraphPlan>) -> Result<Vec<Arc<Model>>, ApiError> {
+        self.each_pass(&self.plan(plan))?.map(|pass| pass.map(Arc::new)).collect()
+    }
+
+    /// What the run's leader holds beside its tasks.
+    pub(super) fn leader_bytes(&self, plan: &GraphPlan) -> u64 {
+        let variants = self.scenario.variant_count() * if self.has_range { 3 } else { 1 };
+        self.passes_bytes + tallies::leader_bytes(plan, variants)
+    }
+
+    /// What a server needs to simulate a pass of so many variants by itself.
+    pub(super) fn worker_bytes(&self, plan: &GraphPlan, variants: usize) -> u64 {
+        self.passes_bytes + variants as u64 * window_bytes(plan, self.goes_by_timestamp())
+    }
+
+    /// Refuses one that the catalogue would not take, before it is read.
+    fn text_bytes(&self) -> Result<usize, ApiError> {
+        let bytes = serde_json::to_vec(self).map_err(ApiError::internal)?.len();
+        let cause =
+            || format!("the scenario has {bytes} bytes, and the limit is {MAX_VALUE_BYTES}");
+        let refusal =
+            || ApiError::new(ErrorKind::TooLarge, cause()).cure("use ranges, or fewer detours");
+        (bytes <= MAX_VALUE_BYTES).then_some(bytes).ok_or_else(refusal)
+    }
+
+    /// Whether it asks for the same timelines and rows, in the same way.
+    fn says_the_same(&self, other: &Self) -> bool {
+        let is_alike =
+            || self.scenario.identity().is_ok_and(|it| other.scenario.identity() == Ok(it));
+        (self.partitions, self.protocol()) == (other.partitions, other.protocol())
+            && (self.scenario == other.scenario || is_alike())
+    }
+
+    /// `identity` is the scenario's, and `variants` has those of each pass.
+    fn submission(
+        &self,
+        plan: &GraphPlan,
+        identity: &str,
+        variants: &[usize],
+    ) -> Result<Submission, ApiError> {
+        let is_ordered = self.protocol() == Protocol::Ordered;
+        let all = (MODEL_VERSION, self.partitions, is_ordered, self.has_range, identity);
+        let identity = postcard::to_stdvec(&all).map_err(ApiError::internal)?;
         let events = plan.events().saturating_mul(variants.iter().sum::<usize>() as u64);
-        let open_windows = variants.iter().max().map_or(1, |&most| most as u64);
+        let widest = variants.iter().copied().fold(1, usize::max);
         Ok(Submission {
             spec: serde_json::to_string(self).map_err(ApiError::internal)?,
-            identity: blake3::hash(identity.as_bytes()).to_string(),
+            identity: blake3::hash(&identity).to_string(),
             key: None,
             fresh: false,
             // Summaries and checkpoints take far less than a byte for each eight events.
             needs: Needs {
                 events,
-                memory_bytes: open_windows * window_bytes(plan, self.goes_by_timestamp()),
+                memory_bytes: self.leader_bytes(plan) + self.worker_bytes(plan, widest),
                 disk_bytes: plan.events() / 8,
             },
         })
+    }
+
+    /// Applies it to a graph, one pass at a time, and says what it needs.
+    fn measured(mut self, plan: &Arc<GraphPlan>, identity: &str) -> Result<Submission, ApiError> {
+        // One that may follow a difference must not queue behind those that simulate every rank.
+        let mut is_difference = self.partitions.is_none() && self.protocol.is_none();
+        let (mut variants, mut bytes, mut selected) = (Vec::new(), 0, 1);
+        for pass in self.each_pass(&self.plan(plan))? {
+            let pass = pass?;
+            variants.push(pass.variants());
+            bytes += pass.size_bytes();
+            is_difference = is_difference && pass.is_local() && pass.is_worth_a_baseline();
+            selected = pass.selected_shards().count().max(selected);
+        }
+        self.passes_bytes = bytes;
+        let mut submission = self.submission(plan, identity, &variants)?;
+        if is_difference {
+            let each = submission.needs.events / plan.shards.len() as u64 / PACE_STEP;
+            submission.needs.events = each * selected as u64;
+        }
+        Ok(submission)
     }
 }
 
 /// The run that gives a trace back as it was recorded.
 pub fn as_recorded(plan: &GraphPlan) -> Submission {
-    Spec::default().submission(plan, &[1]).expect("the empty scenario is valid")
+    let identity = Scenario::default().identity().expect("the empty scenario is valid");
+    Spec::default().submission(plan, &identity, &[1]).expect("it has a text")
 }
 
 /// What a run gives of a prediction that rests on fitted costs.
@@ -121,41 +188,20 @@ pub async fn submit_for(
         return Err(ApiError::invalid(format!("a run has 1 to {MAX_PARTITIONS} partitions"))
             .cure("leave the number out to let the planner choose"));
     }
-    scenario.check().map_err(failure)?;
-    let graph = build::graph(server, trace.id).await?;
-    let plan = graph.plan.clone();
-    let has_range = gives == Gives::Range && Model::has_range(&plan, &scenario);
-    let mut spec = Spec { scenario, partitions, protocol, calibration: None, has_range };
-    let asked = spec.clone();
-    if Calibration::matters(&plan, &spec.scenario) {
-        spec.calibration = Some((MODEL_VERSION, calibrate(server, trace, &graph).await?));
-    }
-    let check = move || {
-        let passes = spec.passes(&plan)?;
-        let variants = Vec::from_iter(passes.iter().map(|pass| pass.variants()));
-        let mut submission = spec.submission(&plan, &variants)?;
-        // One that may follow a difference must not queue behind those that simulate every rank.
-        let is_planned = spec.partitions.is_none() && spec.protocol.is_none();
-        if is_planned && passes.iter().all(|pass| pass.is_local() && pass.is_worth_a_baseline()) {
-            let selected = passes.iter().map(|pass| pass.selected_shards().count()).max();
-            let each = submission.needs.events / plan.shards.len() as u64 / PACE_STEP;
-            submission.needs.events = each * selected.unwrap_or(1) as u64;
-        }
-        Ok::<_, ApiError>(submission)
-    };
-    let submission = tokio::task::spawn_blocking(check).await.map_err(ApiError::internal)??;
-    let submission = Submission { key, fresh, ..submission };
-    let catalogue = server.control.catalogue();
+    let spec = Spec { scenario, partitions, protocol, ..Spec::default() };
     // The catalogue knows a repeat by its identity, which changes with the model's version.
-    let is_repeated = |run: &&Arc<Run>| {
-        let words = |spec: &Spec| (spec.scenario.clone(), spec.partitions, spec.protocol);
-        submission.key.is_some()
-            && (&run.submission.key, &run.owner, run.trace) == (&submission.key, &by.user, trace.id)
-            && Spec::of(run).is_ok_and(|spec| words(&spec) == words(&asked))
-    };
-    if let Some(run) = catalogue.runs.values().find(is_repeated) {
-        return Ok(run.id);
+    let is_keyed =
+        |run: &&Arc<Run>| key.is_some() && (&run.submission.key, &run.owner) == (&key, &by.user);
+    let keyed = server.control.catalogue().runs.values().find(is_keyed).cloned();
+    if let Some(run) = keyed.filter(|run| run.trace == trace.id) {
+        let (asked, earlier) = (spec.clone(), Spec::of(&run)?);
+        let bytes = Scenario::reading_bytes(spec.text_bytes()?.max(run.submission.spec.len()));
+        if within(server, bytes, move || asked.says_the_same(&earlier)).await? {
+            return Ok(run.id);
+        }
     }
+    let submission = Submission { key, fresh, ..submission_for(server, trace, spec, gives).await? };
+    let catalogue = server.control.catalogue();
     let stands_in = |run: &Arc<Run>| {
         let same = run.trace == trace.id && run.submission.identity == submission.identity;
         same && run.state == RunState::Published
@@ -165,4 +211,39 @@ pub async fn submit_for(
         check_room(&catalogue, submission.needs.memory_bytes)?;
     }
     Ok(server.control.propose(Command::Submit { by, trace: trace.id, submission }).await?.run())
+}
+
+/// Checks a spec against its trace, and completes it as this release would run it.
+pub(super) async fn submission_for(
+    server: &Arc<Server>,
+    trace: &Trace,
+    mut spec: Spec,
+    gives: Gives,
+) -> Result<Submission, ApiError> {
+    let (reading_bytes, scenario) =
+        (Scenario::reading_bytes(spec.text_bytes()?), spec.scenario.clone());
+    let identity =
+        within(server, reading_bytes, move || scenario.identity()).await?.map_err(failure)?;
+    let graph = build::graph(server, trace.id).await?;
+    let (scenario, plan) = (spec.scenario.clone(), graph.plan.clone());
+    spec.has_range = gives == Gives::Range && Model::has_range(&plan, &scenario);
+    spec.calibration = None;
+    if scenario.costs == Some(Costs::Model)
+        && within(server, reading_bytes, move || Calibration::matters(&plan, &scenario)).await?
+    {
+        spec.calibration = Some((MODEL_VERSION, calibrate(server, trace, &graph).await?));
+    }
+    let bytes = reading_bytes + Model::selecting_bytes(&graph.plan, &spec.scenario);
+    within(server, bytes, move || spec.measured(&graph.plan, &identity)).await?
+}
+
+/// Does work on a scenario once it has the memory for that, off the threads that move bytes.
+async fn within<T: Send + 'static>(
+    server: &Arc<Server>,
+    bytes: u64,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, ApiError> {
+    let held = memory::reserve(server, User::Other, bytes).await;
+    let done = tokio::task::spawn_blocking(move || (work(), held).0);
+    done.await.map_err(ApiError::internal)
 }

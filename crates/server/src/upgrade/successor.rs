@@ -15,7 +15,7 @@ use crate::run::{self, Gives, Spec};
 
 /// Of the first variant, which is the one that has detail.
 fn timeline(scenario: &Scenario) -> Option<Scenario> {
-    Some(scenario.variants().ok()?.swap_remove(0).scenario)
+    scenario.first_variant().ok()
 }
 
 /// What a successor has to simulate. None if the run needs none.

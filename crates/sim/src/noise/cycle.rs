@@ -1,10 +1,12 @@
 //! Detours that repeat, and the closed form that takes any number of them out of some work.
 
+use serde::Serialize;
+
 use super::leap::Lane;
 use crate::scenario::{ScenarioError, refuse};
 use crate::span::{EDGE_NS, WORK_NS};
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, Serialize)]
 pub(crate) struct Cycle {
     /// For each detour: when in the period it ends, its length, and from its start to the next one's.
     pub(super) ends_ns: Vec<i64>,
@@ -27,7 +29,7 @@ impl Cycle {
         if end_ns > period_ns || !(1_000..1 << 56).contains(&period_ns) {
             return refuse("the period must hold the detours, and be at least 1us");
         }
-        let (mut frees_ns, mut busy_ns) = (Vec::new(), 0);
+        let (mut frees_ns, mut busy_ns) = (Vec::with_capacity(detours.len()), 0);
         for (at, ns) in detours {
             frees_ns.push(at - busy_ns);
             busy_ns += ns;
@@ -52,6 +54,12 @@ impl Cycle {
             busy_ns,
             stacks: false,
         })
+    }
+
+    pub(super) fn size_bytes(&self) -> usize {
+        let Self { ends_ns, lengths_ns, strides_ns, starts_ns, frees_ns, .. } = self;
+        let lists = [ends_ns, lengths_ns, strides_ns, starts_ns, frees_ns];
+        size_of::<Self>() + lists.map(Vec::capacity).iter().sum::<usize>() * size_of::<i64>()
     }
 
     /// With this part of each detour, for a [stack](super::stack).

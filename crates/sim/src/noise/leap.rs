@@ -65,6 +65,8 @@ struct Totals {
 }
 
 impl Reel {
+    pub(super) const SIZE_BYTES: usize = (REEL_CELLS + 1) * (size_of::<i64>() + size_of::<i32>());
+
     /// Every question makes a model of its own, so they share the latest reels.
     pub(super) fn shared(shape: (i64, i64, u32)) -> Arc<Self> {
         static KEPT: Mutex<VecDeque<Arc<Reel>>> = Mutex::new(VecDeque::new());
@@ -81,6 +83,8 @@ impl Reel {
         let (detour_ns, mean_gap_ns, bits) = self.shape;
         let cells = Cells::new(mean_gap_ns, bits, 0);
         let mut totals = Totals { busy_ns: vec![0], overhang_ns: vec![0] };
+        totals.busy_ns.reserve_exact(REEL_CELLS);
+        totals.overhang_ns.reserve_exact(REEL_CELLS);
         let (mut busy_ns, mut over_ns) = (0, 0);
         for place in 0..REEL_CELLS {
             let mut counter = counter(Single(place as i32));

@@ -17,6 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ripplecast_tile::program::{Mask, lanes_of};
+use serde::Serialize;
 
 use self::cycle::Cycle;
 use self::leap::{Lane, OWN_BITS, Reel};
@@ -58,14 +59,14 @@ fn exponential(counter: u32) -> f32 {
 }
 
 /// Who has the same detours at the same times.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub(crate) enum Sharing {
     Rank,
     Node,
     All,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub(crate) enum Pattern {
     /// Starts are a Poisson process, and detours that overlap merge. It has no memory, so each
     /// cell of `1 << cell_bits` nanoseconds is drawn by itself. Only fine noise has a reel.
@@ -75,6 +76,8 @@ pub(crate) enum Pattern {
         mean_gap_ns: i64,
         cell_bits: u32,
         lead_ns: i64,
+        /// A cache, which follows from the rest.
+        #[serde(skip)]
         reel: Option<Arc<Reel>>,
         stacks: bool,
     },
@@ -93,6 +96,14 @@ impl Pattern {
 
     pub fn cycle(detours: Vec<(i64, i64)>, period_ns: i64) -> Result<Self, ScenarioError> {
         Ok(Self::Cycle(Arc::new(Cycle::new(&detours, period_ns)?)))
+    }
+
+    /// With its reel filled.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::Random { reel, .. } => reel.as_ref().map_or(0, |_| Reel::SIZE_BYTES),
+            Self::Cycle(cycle) => cycle.size_bytes(),
+        }
     }
 
     /// Whether lanes of 32 bits can follow it.

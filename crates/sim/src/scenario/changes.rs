@@ -3,6 +3,7 @@
 use ripplecast_tile::{LogGps, Network};
 
 use ripplecast_tile::WorkKind;
+use serde::Serialize;
 
 use super::clause::{Reader, missing};
 use super::select::Selector;
@@ -22,7 +23,7 @@ pub(super) const MAX_BALANCES: usize = 8;
 const MAX_PER_BYTE_FS: i64 = 1_000_000_000_000;
 const MAX_LATENCY_NS: i64 = 86_400_000_000_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub(crate) enum CommKind {
     PointToPoint,
     Collective,
@@ -31,7 +32,7 @@ pub(crate) enum CommKind {
 }
 
 /// Which events `--trim` cuts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub(crate) enum Trimmed {
     /// Blocks and gaps.
     Compute,
@@ -57,7 +58,7 @@ impl Trimmed {
 }
 
 /// The lengths that a `--shorten`, `--trim` or `--balance` goes by.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub(crate) enum Times {
     /// It mends the trace, and the other changes apply to what is left.
     Recorded,
@@ -65,7 +66,7 @@ pub(crate) enum Times {
     Predicted,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub(crate) enum Change {
     Jitter { pattern: Pattern, sharing: Sharing },
     SlowComm { factor: f64, kind: Option<CommKind> },
@@ -77,7 +78,7 @@ pub(crate) enum Change {
     Balance,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub(super) enum PathChange {
     AddLatency(i64),
     ScaleLatency(f64),
@@ -107,7 +108,7 @@ impl PathChange {
     }
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub(crate) struct Changes {
     pub rules: Vec<(Selector, Change, Times)>,
     pub costs: Costs,

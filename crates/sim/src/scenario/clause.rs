@@ -18,22 +18,14 @@ impl FromStr for Clause {
     type Err = ScenarioError;
 
     fn from_str(text: &str) -> Result<Self, ScenarioError> {
-        let mut settings: Vec<(&str, String)> = Vec::new();
-        for piece in text.split(',').filter(|_| !text.is_empty()) {
-            let named = piece.split_once('=').map(|(key, value)| (key.trim(), value));
-            match (
-                named.filter(|(key, _)| key.chars().all(char::is_alphabetic)),
-                settings.last_mut(),
-            ) {
-                (Some((key, value)), _) => settings.push((key, value.to_owned())),
-                // A list of ranks, or the name of a C++ function, has commas of its own.
-                (None, Some((_, value))) => value.extend([",", piece]),
-                (None, None) => return refuse("write it as name=value,name=value"),
-            }
-        }
-        let mut clause = Self::default();
-        for (key, value) in settings {
-            if clause.0.insert(key.to_owned(), value.trim().to_owned()).is_some() {
+        let (mut clause, mut rest) = (Self::default(), Some(text).filter(|text| !text.is_empty()));
+        while let Some(text) = rest {
+            let Some((key, text)) = named(text) else {
+                return refuse("write it as name=value,name=value");
+            };
+            let value;
+            (value, rest) = read_value(text, begins_a_setting);
+            if clause.0.insert(key.to_owned(), value).is_some() {
                 return refuse(format!("it gives {key} twice"));
             }
         }
@@ -45,10 +37,56 @@ impl fmt::Display for Clause {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let setting = |(key, value): (&String, &String)| match key.as_str() {
             "detours" => format!("detours=({} lines)", value.lines().count()),
-            _ => format!("{key}={value}"),
+            _ => format!("{key}={}", write_value(value, begins_a_setting)),
         };
         f.write_str(&self.0.iter().map(setting).collect::<Vec<_>>().join(","))
     }
+}
+
+/// The name of the setting with which a text begins, and what follows its `=`.
+fn named(text: &str) -> Option<(&str, &str)> {
+    let (key, rest) = text.split_at(text.find(['=', ','])?);
+    Some((key.trim(), rest.strip_prefix('=')?)).filter(|it| it.0.chars().all(char::is_alphabetic))
+}
+
+/// A list of ranks, or the name of a C++ function, has commas of its own.
+fn begins_a_setting(text: &str) -> bool {
+    named(text).is_some()
+}
+
+/// The value with which a text begins, and what follows the comma that ends it. That is the first one
+/// after a JSON string, or else the first before a text that `is_next`.
+fn read_value(text: &str, is_next: fn(&str) -> bool) -> (String, Option<&str>) {
+    let mut strings = serde_json::Deserializer::from_str(text).into_iter::<String>();
+    if let Some(Ok(value)) = strings.next() {
+        let rest = text[strings.byte_offset()..].trim_start();
+        if rest.is_empty() || rest.starts_with(',') {
+            return (value, rest.strip_prefix(','));
+        }
+    }
+    match text.match_indices(',').map(|(at, _)| at).find(|at| is_next(&text[at + 1..])) {
+        Some(at) => (text[..at].trim().to_owned(), Some(&text[at + 1..])),
+        None => (text.trim().to_owned(), None),
+    }
+}
+
+/// In quotes, unless it is read back as it is, and a command line can hold it.
+fn write_value(value: &str, is_next: fn(&str) -> bool) -> String {
+    let is_plain = !value.starts_with('"')
+        && !value.contains(char::is_control)
+        && read_value(value, is_next) == (value.to_owned(), None);
+    if is_plain { value.to_owned() } else { serde_json::Value::from(value).to_string() }
+}
+
+/// A sweep's values, which every comma outside quotes divides.
+pub(super) fn read_values(text: &str) -> Vec<String> {
+    let read = |text| read_value(text, |_| true);
+    let all = std::iter::successors(Some(read(text)), |(_, rest)| rest.map(read));
+    all.map(|(value, _)| value).collect()
+}
+
+pub(super) fn write_values(values: &[String]) -> String {
+    Vec::from_iter(values.iter().map(|value| write_value(value, |_| true))).join(",")
 }
 
 #[derive(Deserialize)]
@@ -130,7 +168,10 @@ impl<'a> Reader<'a> {
         let value = read(&mut reader).and_then(|value| {
             let known = Vec::from_iter(reader.known.iter().map(|setting| setting.name));
             match clause.0.keys().find(|key| !known.contains(&key.as_str())) {
-                Some(key) => refuse(format!("it has no {key:?}; use {}", known.join(", "))),
+                Some(key) => refuse(format!(
+                    "it has no {key:?}; use {}, and put a name that holds \",{key}=\" in double quotes",
+                    known.join(", ")
+                )),
                 None => Ok(value),
             }
         });

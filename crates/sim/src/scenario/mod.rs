@@ -11,6 +11,7 @@ mod kinds;
 pub(crate) mod limits;
 pub(crate) mod select;
 mod units;
+mod variants;
 
 use std::fmt;
 
@@ -22,10 +23,6 @@ use changes::KINDS;
 pub use clause::Clause;
 pub use kinds::ClauseKind;
 pub use units::{duration_ns, percent};
-
-/// The most seeds times sweep values in one run.
-const MAX_VARIANTS: usize = 256;
-const MAX_CLAUSES: usize = 256;
 
 /// What is wrong with a scenario, and how to put it right.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -113,15 +110,6 @@ pub struct Scenario {
     pub sweep: Option<Sweep>,
 }
 
-/// One seed and one sweep value of a scenario.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Variant {
-    /// The sweep's value, if there is a sweep.
-    pub value: Option<String>,
-    /// Has neither `seeds` nor `sweep`.
-    pub scenario: Scenario,
-}
-
 impl Scenario {
     /// The flags that take clauses.
     pub const CLAUSE_FLAGS: [&str; KINDS.len()] = {
@@ -202,18 +190,32 @@ impl Scenario {
                 let Some((setting, values)) = text.split_once('=') else {
                     return refuse("write it as jitter.share=1%,2%,4%").map_err(named);
                 };
-                let values = values.split(',').map(|value| value.trim().to_owned()).collect();
+                let values = clause::read_values(values);
                 self.sweep = Some(Sweep { setting: setting.trim().to_owned(), values });
             }
-            _ => self.clauses_mut(flag)?.push(text.parse().map_err(named)?),
+            _ => self.add_clause(flag, text.parse().map_err(named)?)?,
         }
         Ok(())
     }
 
     pub fn add_shorten(&mut self, Shorten { rank, event, gap, by }: Shorten) {
         let part = if gap { "gap" } else { "event" };
-        let text = format!("rank={rank},event={event},part={part},by={by}ns");
-        self.shorten.push(text.parse().expect("the clause is well formed"));
+        let settings = [
+            ("rank", rank.to_string()),
+            ("event", event.to_string()),
+            ("part", part.to_owned()),
+            ("by", format!("{by}ns")),
+        ];
+        self.shorten.push(Clause(settings.map(|(key, value)| (key.to_owned(), value)).into()));
+    }
+
+    /// Each clause with its flag.
+    pub fn clauses(&self) -> impl Iterator<Item = (&'static str, &Clause)> {
+        self.clause_lists().flat_map(|(flag, list)| list.iter().map(move |clause| (flag, clause)))
+    }
+
+    pub fn add_clause(&mut self, flag: &str, clause: Clause) -> Result<(), ScenarioError> {
+        self.clauses_mut(flag).map(|list| list.push(clause))
     }
 
     /// With another's clauses after its own.
@@ -242,16 +244,16 @@ impl Scenario {
 
     /// The command-line arguments that make it, but for the text of measured detours.
     pub fn words(&self) -> Vec<String> {
-        let clauses = self
-            .clause_lists()
-            .flat_map(|(flag, list)| list.iter().map(move |clause| (flag, clause.to_string())));
+        let clauses = self.clauses().map(|(flag, clause)| (flag, clause.to_string()));
         let others = [
             (self.costs == Some(Costs::Model)).then(|| ("costs", "model".to_owned())),
             (self.noise_clock == Some(NoiseClock::Exact))
                 .then(|| ("noise-clock", "exact".to_owned())),
             self.seed.map(|seed| ("seed", seed.to_string())),
             self.seeds.map(|seeds| ("seeds", seeds.to_string())),
-            self.sweep.as_ref().map(|s| ("sweep", format!("{}={}", s.setting, s.values.join(",")))),
+            self.sweep
+                .as_ref()
+                .map(|s| ("sweep", format!("{}={}", s.setting, clause::write_values(&s.values)))),
         ];
         let flags = clauses.chain(others.into_iter().flatten());
         flags.flat_map(|(flag, text)| [format!("--{flag}"), text]).collect()
@@ -272,76 +274,6 @@ impl Scenario {
             }
         }
         Ok(())
-    }
-
-    /// Finds all that is wrong with it, short of selectors that match nothing in a trace.
-    pub fn check(&self) -> Result<(), ScenarioError> {
-        self.identity().map(drop)
-    }
-
-    /// A text that is equal for scenarios that say the same, whatever units they say it in.
-    pub fn identity(&self) -> Result<String, ScenarioError> {
-        let variants = self.variants()?;
-        let changes = variants.iter().map(|variant| changes::Changes::read(&variant.scenario));
-        Ok(format!("{:?}", changes.collect::<Result<Vec<_>, _>>()?))
-    }
-
-    /// Every seed of the first sweep value, then of the second, and so on. There is at least one.
-    pub fn variants(&self) -> Result<Vec<Variant>, ScenarioError> {
-        let seeds = self.seeds.unwrap_or(1);
-        let count = seeds as usize * self.sweep.as_ref().map_or(1, |sweep| sweep.values.len());
-        if !(1..=MAX_VARIANTS).contains(&count) {
-            return refuse(format!(
-                "seeds times sweep values make {count}; a run takes 1 to {MAX_VARIANTS}"
-            ));
-        }
-        let clauses: usize = self.clause_lists().map(|(_, list)| list.len()).sum();
-        if clauses > MAX_CLAUSES {
-            return refuse(format!("it has {clauses} clauses; the limit is {MAX_CLAUSES}"));
-        }
-        let single = Self { seeds: None, sweep: None, ..self.clone() };
-        let values = match &self.sweep {
-            None => vec![Variant { value: None, scenario: single }],
-            Some(Sweep { setting, values }) => {
-                let variant = |value: &String| {
-                    Ok(Variant {
-                        value: Some(value.clone()),
-                        scenario: single.with(setting, value)?,
-                    })
-                };
-                values.iter().map(variant).collect::<Result<_, _>>()?
-            }
-        };
-        if count * self.balance.len() > changes::MAX_BALANCES {
-            return refuse(format!(
-                "a run takes {} --balance clauses, counting each seed and sweep value",
-                changes::MAX_BALANCES
-            ));
-        }
-        if seeds > 1 && values[0].scenario.jitter.is_empty() {
-            return refuse("without noise every seed gives the same run; add --jitter");
-        }
-        let first = self.seed.unwrap_or(0);
-        let draws = values.iter().flat_map(|variant| {
-            (0..u64::from(seeds)).map(move |draw| {
-                let mut variant = variant.clone();
-                variant.scenario.seed = Some(first.wrapping_add(draw));
-                variant
-            })
-        });
-        Ok(draws.collect())
-    }
-
-    fn with(&self, setting: &str, value: &str) -> Result<Self, ScenarioError> {
-        let Some((flag, key)) = setting.split_once('.') else {
-            return refuse(format!("cannot sweep {setting:?}; name a setting, as in jitter.share"));
-        };
-        let mut scenario = self.clone();
-        let clauses = scenario.clauses_mut(flag)?;
-        let mut clause = clauses.pop().unwrap_or_default();
-        clause.0.insert(key.to_owned(), value.to_owned());
-        clauses.push(clause);
-        Ok(scenario)
     }
 }
 

@@ -5,11 +5,12 @@ use std::ops::RangeInclusive;
 use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId};
 use ripplecast_trace::words::near_names;
 use ripplecast_trace::{RankId, Step};
+use serde::Serialize;
 
 use super::clause::Reader;
 use super::{ScenarioError, refuse, units};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub(crate) struct Selector {
     ranks: Option<Vec<RangeInclusive<u32>>>,
     nodes: Option<String>,
@@ -20,7 +21,7 @@ pub(crate) struct Selector {
 }
 
 /// A selector applied to a trace. `None` selects all.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Selection {
     ranks: Option<Vec<bool>>,
     /// Those that hold any of the ranks.
@@ -76,6 +77,13 @@ impl Selector {
 }
 
 impl Selection {
+    pub fn size_bytes(&self) -> usize {
+        let flags = [&self.ranks, &self.shards, &self.regions].into_iter().flatten();
+        let phases =
+            self.phases.as_ref().map_or(0, Vec::capacity) * size_of::<RangeInclusive<Phase>>();
+        size_of::<Self>() + flags.map(Vec::len).sum::<usize>() + phases
+    }
+
     pub fn has_rank(&self, rank: RankId) -> bool {
         self.ranks.as_ref().is_none_or(|ranks| ranks[rank.index()])
     }
@@ -208,7 +216,8 @@ fn select_phases(
 }
 
 fn select_path(path: &str, plan: &GraphPlan) -> Result<Vec<bool>, ScenarioError> {
-    let paths = || plan.regions.iter().map(|region| region.path.trim());
+    let is_exact = plan.regions.iter().any(|region| region.path == path);
+    let paths = || plan.regions.iter().map(|it| if is_exact { &it.path } else { it.path.trim() });
     match Vec::from_iter(paths().map(|own| own == path)) {
         regions if regions.contains(&true) => Ok(regions),
         _ => refuse(format!(

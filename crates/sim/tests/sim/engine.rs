@@ -265,12 +265,17 @@ fn variants_give_what_separate_runs_give() {
     for sweep in sweeps {
         let study = scenario(&format!("--jitter share=2% --seed 5 --seeds 3 --sweep {sweep}"));
         let together = graph.run(&study, 3, Protocol::Ahead).unwrap().outlines;
-        let variants = study.variants().unwrap();
+        let (setting, values) = sweep.split_once('=').unwrap();
+        let one = |value, seed| {
+            scenario(&format!("--jitter share=2% --seed {seed} --sweep {setting}={value}"))
+        };
+        let variants = Vec::from_iter(
+            values.split(',').flat_map(|value| (5..8).map(move |seed| one(value, seed))),
+        );
         assert_eq!(together.len(), variants.len());
         for (outline, variant) in together.iter().zip(variants) {
-            let alone =
-                graph.run(&variant.scenario, 2, Protocol::Ahead).unwrap().outlines.remove(0);
-            assert_eq!(outline.windows, alone.windows, "{}", variant.scenario);
+            let alone = graph.run(&variant, 2, Protocol::Ahead).unwrap().outlines.remove(0);
+            assert_eq!(outline.windows, alone.windows, "{variant}");
             assert!(
                 outline.phases.iter().map(|own| own.end).eq(alone.phases.iter().map(|own| own.end))
             );

@@ -266,9 +266,9 @@ fn sends_that_a_nic_has_forgotten_the_bookings_for_are_counted() {
             let task = Task::new(&model, 0..graph.plan.windows.len() as u32, 2);
             run_task(&model, task, None, &graph).unwrap().0.tallies.swap_remove(0)
         };
-        assert_eq!(Tally::note([tally("")].iter()), None);
+        assert_eq!(Tally::note(tally("").unqueued_sends), None);
         // The NIC is full of rank 0's later bookings once that has sent 1,025.
-        let note = Tally::note([tally("--delay rank=0,step=0,for=2s")].iter()).unwrap();
+        let note = Tally::note(tally("--delay rank=0,step=0,for=2s").unqueued_sends).unwrap();
         assert!(note.contains("(476 in all)"), "{note}");
     }
 }

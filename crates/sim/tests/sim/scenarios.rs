@@ -1,6 +1,6 @@
 //! Scenarios as users write them, and what they are told when they get one wrong.
 
-use ripplecast_sim::{Model, Protocol, Scenario};
+use ripplecast_sim::{Clause, Model, Protocol, Scenario, Sweep};
 use ripplecast_synth::Pattern;
 
 use crate::support::{generated, graph, scenario};
@@ -172,4 +172,60 @@ fn the_residuals_of_calls_go_alike_by_trimming_and_by_scaling_and_transfers_stay
     let without = total("--trim of=calls,to=0");
     assert_eq!(total("--slow-comm kind=residual,by=-100%"), without);
     assert!(total("--slow-comm by=-100%") < without && without < total(""));
+}
+
+#[test]
+fn simulating_a_scenario_does_not_change_its_identity() {
+    let fine = scenario("--jitter share=2%,detour=3us --slow-compute by=10000%");
+    let before = fine.identity().unwrap();
+    graph(&generated(Pattern::Ocean)).run(&fine, 1, Protocol::Ahead).unwrap();
+    assert!(fine.identity().unwrap() == before);
+}
+
+#[test]
+fn a_sweep_is_identical_only_to_one_with_the_same_rows() {
+    let identity = |flags| scenario(flags).identity().unwrap();
+    assert_ne!(identity("--sweep slow-compute.by=10%"), identity("--slow-compute by=10%"));
+    let by_share = identity("--jitter detour=1ms,pattern=periodic --sweep jitter.share=1%,2%");
+    assert_ne!(by_share, identity("--jitter detour=1ms --sweep jitter.period=100ms,50ms"));
+    assert_eq!(
+        by_share,
+        identity("--jitter detour=1000us,pattern=periodic --sweep jitter.share=1%,2%")
+    );
+    assert_ne!(identity("--jitter share=1% --seeds 2"), identity("--jitter share=1% --seeds 3"));
+}
+
+#[test]
+fn any_name_is_read_back_from_the_words_that_give_it() {
+    let pieces = ["a", ",", "=", " ", "\"", "\\", "step=2", "\n", "é", "'"];
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..5000 {
+        let mut name = || {
+            String::from_iter((0..random.usize(..6)).map(|_| pieces[random.usize(..pieces.len())]))
+        };
+        let settings = ["only", "region"].map(|key| (key.to_owned(), name()));
+        let sweep = Some(Sweep { setting: "trim.only".into(), values: vec![name(), name()] });
+        let written =
+            Scenario { trim: vec![Clause(settings.into())], sweep, ..Scenario::default() };
+        let mut read = Scenario::default();
+        written.words().chunks(2).for_each(|pair| read.add_flag(&pair[0][2..], &pair[1]).unwrap());
+        assert_eq!(read, written);
+    }
+    let plain = "--slow-comm by=5%,rank=1,4,8..11,region=f<a,b>(\"c\")";
+    assert_eq!(scenario(plain).to_string(), plain);
+}
+
+#[test]
+fn variants_share_what_is_equal_and_count_the_rest() {
+    let plan = graph(&generated(Pattern::Ocean)).plan;
+    let detours = String::from_iter((0..5000).map(|at| format!("{},1000\n", at * 100_000)));
+    let copies = |flags: &str| {
+        let mut own = scenario(flags);
+        own.jitter[0].0.insert("detours".into(), detours.clone());
+        let passes = Model::passes(&plan, &own, 8).unwrap();
+        passes.iter().map(Model::size_bytes).sum::<u64>() / (5000 * 40)
+    };
+    assert_eq!(copies("--jitter rank=0 --seeds 64"), 1);
+    assert_eq!(copies("--jitter rank=0 --seeds 8 --sweep jitter.rank=0,1,2,3"), 1);
+    assert_eq!(copies("--jitter rank=0 --seeds 8 --sweep jitter.period=1s,2s,3s"), 3);
 }

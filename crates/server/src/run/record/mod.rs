@@ -7,14 +7,16 @@ use std::ops::Range;
 use bytes::Bytes;
 use ripplecast_api::{ApiError, RunSummary};
 use ripplecast_control::Run;
-use ripplecast_sim::{MODEL_VERSION, Outline, Tally};
+use ripplecast_sim::{MODEL_VERSION, Outline, Scenario};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_tile::WindowId;
 use ripplecast_trace::ServerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::Spec;
 use super::spec::MAX_PARTITIONS;
+use super::tallies::Packed;
 use crate::Server;
 use crate::upgrade::layouts::Released;
 
@@ -86,7 +88,7 @@ impl Stretch {
 }
 
 /// A stretch with its tallies, by variant.
-pub(super) type Finished = (Stretch, Vec<Tally>);
+pub(super) type Finished = (Stretch, Vec<Packed>);
 
 /// What an attempt leaves for the next.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -109,6 +111,9 @@ pub(super) struct Manifest {
     /// From an earlier release: the totals of the run as recorded, if any of this run's are relative to them.
     pub recorded: Vec<(Range<u32>, BlobRef)>,
 }
+
+/// Stands for each sweep value in a [`Publication`], since one may be long and the run's spec has it.
+pub(super) const AS_SUBMITTED: &str = "";
 
 /// What the catalogue holds for a published run.
 #[derive(Debug, Serialize, Deserialize)]
@@ -144,7 +149,16 @@ pub(super) async fn load<T: DeserializeOwned + Send + 'static>(
 
 /// What the catalogue holds for a run that this release or an earlier one published.
 pub(super) fn publication(run: &Run) -> Result<Publication, ApiError> {
-    decode_any(&run.result)
+    let mut publication: Publication = decode_any(&run.result)?;
+    let variants = &mut publication.summary.variants;
+    if variants.first().is_some_and(|own| own.value.as_deref() == Some(AS_SUBMITTED)) {
+        let Scenario { sweep, seeds, .. } = Spec::of(run)?.scenario;
+        let values = sweep.into_iter().flat_map(|sweep| sweep.values);
+        for (draws, value) in variants.chunks_mut(seeds.unwrap_or(1) as usize).zip(values) {
+            draws.iter_mut().for_each(|own| own.value = Some(value.clone()));
+        }
+    }
+    Ok(publication)
 }
 
 fn decode_any<T: Released + DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {

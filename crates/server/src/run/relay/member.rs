@@ -166,7 +166,7 @@ impl Sweeper<'_> {
     }
 
     async fn reserve(&self) -> Reservation {
-        memory::reserve(self.server, User::Run, self.unpacking_bytes()).await
+        memory::reserve(self.server, User::Sweep, self.unpacking_bytes()).await
     }
 
     async fn sweep_all(

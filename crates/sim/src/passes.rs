@@ -1,0 +1,132 @@
+//! Makes the models for all of a scenario's variants, one pass at a time, and says what they hold.
+//!
+//! Seeds differ in one number and sweep values in one clause, so each variant shares with the one
+//! before it whatever is equal.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use ripplecast_tile::{End, GraphPlan};
+
+use crate::balance::Balance;
+use crate::model::{MAX_VARIANTS, Model, Rule, Rules};
+use crate::noise::Pattern;
+use crate::scenario::changes::Change;
+use crate::scenario::{Costs, Scenario, ScenarioError};
+
+type Made<T> = Result<T, ScenarioError>;
+
+impl Model {
+    /// Models for all of a scenario's variants, in order, with at most `variants` in each.
+    pub fn passes(plan: &Arc<GraphPlan>, scenario: &Scenario, variants: usize) -> Made<Vec<Self>> {
+        Self::each_pass(plan, scenario, variants, false)?.collect()
+    }
+
+    /// Whether a scenario's prediction rests on the costs that were fitted between nodes.
+    pub fn has_range(plan: &GraphPlan, scenario: &Scenario) -> bool {
+        plan.nodes.len() > 1
+            && scenario.costs != Some(Costs::Model)
+            && scenario.first_variant().is_ok_and(|own| !own.network.is_empty())
+    }
+
+    /// The same passes, as they are asked for. With a range, all the variants then come again at its
+    /// low end, and at the high.
+    #[expect(clippy::result_large_err, reason = "`coalesce` gives back two that stay apart so")]
+    pub fn each_pass(
+        plan: &Arc<GraphPlan>,
+        scenario: &Scenario,
+        variants: usize,
+        has_range: bool,
+    ) -> Made<impl Iterator<Item = Made<Self>>> {
+        let ends = [None, Some(End::Low), Some(End::High)].into_iter();
+        let values = ends.take(if has_range { 3 } else { 1 }).map(|end| {
+            let model = move |own: Made<Scenario>| Self::of_variant(plan.clone(), &own?, end);
+            Ok(scenario.each_value()?.map(model))
+        });
+        let mut last = None::<Self>;
+        let values = values.collect::<Made<Vec<_>>>()?.into_iter().flatten();
+        let shared = values.map_ok(move |mut own| {
+            own.size_bytes = own.share_with(last.as_ref());
+            last.insert(own).clone()
+        });
+        let draws = |value: Self| {
+            scenario.draws().enumerate().map(move |(at, seed)| match at {
+                0 => value.clone(),
+                _ => value.with_seed(seed),
+            })
+        };
+        Ok(shared.map_ok(draws).flatten_ok().coalesce(move |last, next| match (last, next) {
+            // Under model costs a window takes too much memory to have many variants open.
+            (Ok(mut last), Ok(next))
+                if last.variants.len() < variants.min(MAX_VARIANTS)
+                    && last.starts == next.starts
+                    && next.costs() == Costs::Anchored =>
+            {
+                last.size_bytes += next.size_bytes;
+                last.variants.extend(next.variants);
+                last.notes.extend(next.notes);
+                Ok(Ok(last))
+            }
+            apart => Err(apart),
+        }))
+    }
+
+    /// What it adds to the memory that the passes before it hold, with all that running it fills in.
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes as u64
+    }
+
+    /// The most that the selections of one pass take, and of the variant before it.
+    pub fn selecting_bytes(plan: &GraphPlan, scenario: &Scenario) -> u64 {
+        let selections = 2 * scenario.clauses().count() + MAX_VARIANTS;
+        (selections * (plan.ranks() as usize + plan.regions.len())) as u64
+    }
+
+    fn with_seed(&self, seed: u64) -> Self {
+        let mut own = self.clone();
+        own.variants[0].seed = seed;
+        own.variants[0].rules.iter_mut().for_each(|rule| rule.balance = Arc::default());
+        own.size_bytes = own.share_with(Some(self));
+        own
+    }
+
+    /// Takes the other's copy of whatever is equal, and gives the size of the rest. Each has one variant.
+    fn share_with(&mut self, other: Option<&Self>) -> usize {
+        fn share<T: Clone + PartialEq>(own: &mut T, other: Option<&T>, bytes: usize) -> usize {
+            other
+                .filter(|other| *other == own)
+                .map(|other| own.clone_from(other))
+                .map_or(bytes, |()| 0)
+        }
+        let pattern =
+            |own: &mut Pattern, other: Option<&Pattern>| share(own, other, own.size_bytes());
+        let mut bytes = size_of::<Self>() + size_of::<Rules>() + self.plan().shards.len();
+        let others = other.map(|it| [&it.starts, &it.fresh_starts]);
+        for (at, own) in [&mut self.starts, &mut self.fresh_starts].into_iter().enumerate() {
+            bytes += share(own, others.map(|it| it[at]), size_of_val(&**own));
+        }
+        let (plan, others) = (self.plan().clone(), other.map(|it| &it.variants[0]));
+        let Rules { rules, patterns, .. } = &mut self.variants[0];
+        for (at, own) in rules.iter_mut().enumerate() {
+            let (other, selection_bytes) =
+                (others.map(|it| &it.rules[at]), own.selection.size_bytes());
+            bytes += size_of::<Rule>() + size_of::<Balance>();
+            bytes += share(&mut own.selection, other.map(|it| &it.selection), selection_bytes);
+            match &mut own.change {
+                Change::Jitter { pattern: asked, .. } => {
+                    bytes += pattern(asked, other.and_then(Rule::pattern));
+                    let applied = &mut patterns[at];
+                    let earlier = if applied == asked {
+                        Some(&*asked)
+                    } else {
+                        others.map(|it| &it.patterns[at])
+                    };
+                    bytes += pattern(applied, earlier);
+                }
+                Change::Balance => bytes += Balance::size_bytes(&plan, &own.selection),
+                _ => {}
+            }
+        }
+        bytes
+    }
+}

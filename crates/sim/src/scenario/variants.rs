@@ -1,0 +1,109 @@
+//! A scenario's seeds and sweep values, the limits on its size, and its canonical form.
+//!
+//! A scenario may be a megabyte of text, so no more than one value's copy of it is made at a time.
+
+use super::changes::{Changes, MAX_BALANCES};
+use super::{Scenario, ScenarioError, Sweep, refuse};
+
+/// The most seeds times sweep values in one run.
+const MAX_VARIANTS: usize = 256;
+const MAX_CLAUSES: usize = 256;
+
+type Read<T> = Result<T, ScenarioError>;
+
+impl Scenario {
+    /// Finds all that is wrong with it, short of selectors that match nothing in a trace.
+    pub fn check(&self) -> Read<()> {
+        self.identity().map(drop)
+    }
+
+    /// A hash that is equal for scenarios that say the same, whatever units they say it in. A sweep's
+    /// setting and values count as they are written, since they name the rows of its result.
+    pub fn identity(&self) -> Read<String> {
+        self.check_size()?;
+        let mut hash = blake3::Hasher::new();
+        hash.update(&encode(&(self.draws().count(), &self.sweep)));
+        for value in self.each_value()? {
+            hash.update(&encode(&Changes::read(&value?)?));
+        }
+        Ok(hash.finalize().to_string())
+    }
+
+    /// The most that reading one with so much text takes: a short line of detours becomes five numbers,
+    /// in several copies.
+    pub fn reading_bytes(text_bytes: usize) -> u64 {
+        text_bytes as u64 * 32
+    }
+
+    /// Whether it asks for no change at all.
+    pub fn is_as_recorded(&self) -> bool {
+        self.first_variant().and_then(|own| Changes::read(&own)) == Changes::read(&Self::default())
+    }
+
+    /// These limits hold for what users submit. A question adds clauses of its own to a run's.
+    fn check_size(&self) -> Read<()> {
+        let clauses = self.clauses().count();
+        if clauses > MAX_CLAUSES {
+            return refuse(format!("it has {clauses} clauses; the limit is {MAX_CLAUSES}"));
+        }
+        if self.variant_count() * self.balance.len() > MAX_BALANCES {
+            return refuse(format!(
+                "a run takes {MAX_BALANCES} --balance clauses, counting each seed and sweep value"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Seeds times sweep values.
+    pub fn variant_count(&self) -> usize {
+        let values = self.sweep.as_ref().map_or(1, |sweep| sweep.values.len());
+        self.seeds.unwrap_or(1) as usize * values
+    }
+
+    /// The seeds with which each sweep value is run.
+    pub fn draws(&self) -> impl Iterator<Item = u64> + Clone + use<> {
+        let first = self.seed.unwrap_or(0);
+        (0..u64::from(self.seeds.unwrap_or(1))).map(move |draw| first.wrapping_add(draw))
+    }
+
+    /// The first seed of the first sweep value, whose timeline is the run's.
+    pub fn first_variant(&self) -> Read<Self> {
+        self.each_value()?.next().expect("a scenario has a variant")
+    }
+
+    /// Each sweep value's scenario with the first seed, and neither `seeds` nor `sweep`.
+    pub(crate) fn each_value(&self) -> Read<impl Iterator<Item = Read<Self>>> {
+        let (count, seeds) = (self.variant_count(), self.seeds.unwrap_or(1) as usize);
+        if !(1..=MAX_VARIANTS).contains(&count) {
+            return refuse(format!(
+                "seeds times sweep values make {count}; a run takes 1 to {MAX_VARIANTS}"
+            ));
+        }
+        Ok((0..count / seeds).map(move |at| {
+            let seed = Some(self.seed.unwrap_or(0));
+            let mut own = Self { seed, seeds: None, sweep: None, ..self.clone() };
+            if let Some(Sweep { setting, values }) = &self.sweep {
+                own.set(setting, &values[at])?;
+            }
+            if seeds > 1 && own.jitter.is_empty() {
+                return refuse("without noise every seed gives the same run; add --jitter");
+            }
+            Ok(own)
+        }))
+    }
+
+    fn set(&mut self, setting: &str, value: &str) -> Read<()> {
+        let Some((flag, key)) = setting.split_once('.') else {
+            return refuse(format!("cannot sweep {setting:?}; name a setting, as in jitter.share"));
+        };
+        let clauses = self.clauses_mut(flag)?;
+        let mut clause = clauses.pop().unwrap_or_default();
+        clause.0.insert(key.to_owned(), value.to_owned());
+        clauses.push(clause);
+        Ok(())
+    }
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("changes serialise")
+}
