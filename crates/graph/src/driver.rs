@@ -9,6 +9,7 @@ use ripplecast_trace::{ChunkHash, RankId, StepChoice, TraceHeader};
 use crate::census::Census;
 use crate::clock::{self, Clock, Evidence};
 use crate::fit::{self, Sampling};
+use crate::habits::Library;
 use crate::health::{Findings, Tally};
 use crate::read::{Fates, Reading};
 use crate::survey::{RankSurvey, sample_below};
@@ -151,8 +152,9 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
     let priced = move || {
         survey.partners = partners;
         crate::survey::sort(&mut survey.partners);
-        let Recipe { plan, communicators, .. } = &*sliced_by;
-        let (network, evidence, rivals) = fit::network(&survey, &plan.rank_node, communicators);
+        let Recipe { plan, communicators, reading, .. } = &*sliced_by;
+        let (network, evidence, rivals) =
+            fit::network(&survey, &plan.rank_node, communicators, reading.library);
         GraphPlan { network, evidence, rivals, ..plan.clone() }
     };
     let mut plan = workers.compute(priced).await;
@@ -196,7 +198,7 @@ async fn settle_reading(
     let (ranks, partial) = (input.header.ranks, input.header.partial);
     let rule = input.steps.as_ref().map(|_| steps::Rule::default());
     let (reading, choice) = (
-        Reading { ranks, partial, rule, ..Reading::default() },
+        Reading { ranks, partial, rule, library: Library::of(&input.header), ..Reading::default() },
         input.steps.as_ref().unwrap_or(&StepChoice::Pattern),
     );
     let mut spec =

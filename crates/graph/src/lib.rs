@@ -16,6 +16,7 @@ mod defects;
 mod driver;
 mod error;
 mod fit;
+mod habits;
 mod health;
 mod memory;
 mod plan;

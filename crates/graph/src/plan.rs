@@ -6,11 +6,12 @@ use ripplecast_tile::{GraphPlan, Network, NodeInfo, RegionInfo};
 use ripplecast_trace::{Nanos, NodeId};
 
 use crate::fit::Sampling;
+use crate::habits::Habits;
 use crate::recipe::Communicator;
 use crate::survey::RankSurvey;
 use crate::{Recipe, Survey, SurveySpec, shards, steps, windows};
 
-pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Recipe {
+pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -> Recipe {
     let present = survey.ranks.iter().filter(|rank| rank.events > 0);
     let origin_ns = present.map(|rank| rank.start_ns).min().unwrap_or(0);
     let start =
@@ -34,7 +35,9 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
     // A tight loop is interrupted now and then too.
     let pauses = (survey.long_pauses > survey.polling_loops / 16)
         .then_some("long pauses between polls, which make a wait end only at the next poll");
-    let holding = survey.holding.caveats(&survey.ranks);
+    let (holding, caveat) = survey.holding.verdict(&survey.ranks, spec.reading.library);
+    spec.reading.holding = holding;
+    let habits = Habits::of(spec.reading.library, &survey.samples, &rank_node);
     let plan = GraphPlan {
         origin: Nanos(origin_ns),
         rank_start: survey.ranks.iter().map(start).collect(),
@@ -47,7 +50,7 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
         evidence: Vec::new(),
         rivals: Vec::new(),
         keeps_node_stalls: false,
-        unmodelled: unmodelled.chain(pauses).map(str::to_owned).chain(holding).collect(),
+        unmodelled: unmodelled.chain(pauses).map(str::to_owned).chain(caveat).collect(),
         steps_are_found: spec.reading.rule.is_some(),
         clocks_are_estimated: spec.reading.clocks.iter().any(|clock| !clock.estimated.is_zero()),
         rank_node,
@@ -59,6 +62,7 @@ pub(crate) fn recipe(spec: SurveySpec, survey: &Survey, window_calls: u64) -> Re
         plan,
         region_keys,
         communicators,
+        habits,
         meeting_comm,
         partners: SurveySpec { sampling, ..SurveySpec::default() },
         boundaries,

@@ -7,6 +7,7 @@ use ripplecast_trace::{RankId, RegionKey};
 use serde::{Deserialize, Serialize};
 
 use crate::SurveySpec;
+use crate::habits::Habits;
 use crate::read::Reading;
 use crate::windows::Boundary;
 
@@ -71,6 +72,7 @@ pub struct Recipe {
     pub(crate) region_keys: Vec<RegionKey>,
     /// Ascending by id.
     pub(crate) communicators: Vec<Communicator>,
+    pub(crate) habits: Habits,
     pub(crate) meeting_comm: u64,
     /// Says which halves slicing is to look out for.
     pub(crate) partners: SurveySpec,

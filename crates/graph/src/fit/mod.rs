@@ -22,6 +22,7 @@ use self::line::{Line, Point};
 use self::sample::Message;
 pub(crate) use self::sample::Sampling;
 use crate::Survey;
+use crate::habits::Library;
 use crate::recipe::Communicator;
 
 const ON_NODE: LogGps = LogGps {
@@ -47,10 +48,12 @@ pub(crate) fn network(
     survey: &Survey,
     rank_node: &[u32],
     comms: &[Communicator],
+    library: Library,
 ) -> (Network, Vec<Evidence>, Vec<Network>) {
     let mut calls = sample::calls(&survey.fit_samples, &survey.partners, rank_node);
     calls.extend(sample::exchanges(&survey.samples, rank_node));
-    let mut paths = [ON_NODE, OFF_NODE];
+    let eager_bytes = library.on_node_eager_bytes().unwrap_or(ON_NODE.eager_bytes);
+    let mut paths = [LogGps { eager_bytes, ..ON_NODE }, OFF_NODE];
     let mut lowest_limits = [0; 2];
     let of_sends = [false, true].map(|off_node| {
         let path = &mut paths[usize::from(off_node)];

@@ -6,10 +6,9 @@ use ripplecast_tile::{Evidence, Parameter};
 
 use super::sample::Message;
 use super::{ENOUGH, checked, quantile, relative_error};
+use crate::habits::SURELY_EAGER_BYTES;
 use crate::read::Role;
 
-/// No library makes a message this small wait for its receive.
-const SURELY_EAGER_BYTES: u64 = 256;
 /// A send that takes longer to post was waiting for something.
 const MAX_OVERHEAD_NS: f64 = 1e6;
 /// An eager send may be held, and a rendezvous cannot be early, so early sends weigh more.

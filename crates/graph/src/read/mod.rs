@@ -27,6 +27,7 @@ pub use self::source::Chunks;
 pub(crate) use self::source::{Reading, Source};
 use crate::BuildError;
 use crate::health::Waits;
+use crate::survey::Series;
 use crate::table::{mix, mix_first, mix_second};
 
 /// A batch is a whole chunk, unless it reaches this many halves.
@@ -544,7 +545,9 @@ impl<'a> Reader<'a> {
         let (rank, comm) = (self.source.rank.0, comm.0);
         let channel = role.line(tag, comm).channel(role.ends(rank, peer));
         let has_request = part.request.is_some();
-        let peer = if part.kind == PartKind::SparseAlltoall { SPARSE } else { peer };
+        let holds_all = matches!(role, Role::Collective(kind) if reading.holds_all(Series { comm, kind, has_request }));
+        let is_sparse = part.kind == PartKind::SparseAlltoall && !holds_all;
+        let (peer, tag) = (if is_sparse { SPARSE } else { peer }, if holds_all { 0 } else { tag });
         let is_matched = matches!(part.kind, PartKind::MatchedProbe | PartKind::MatchedRecv);
         let message = part.request.filter(|_| is_matched);
         let takes_turn = message.is_none() && !matches!(role, Role::Probe | Role::From | Role::To);

@@ -3,14 +3,16 @@
 //! Times and steps that come out of here never go back.
 
 use bytes::Bytes;
-use ripplecast_trace::{ChunkBody, Nanos, RankId, Step, with_newer_instructions};
+use ripplecast_trace::{ChunkBody, Collective, Nanos, RankId, Step, with_newer_instructions};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Fates;
 use crate::BuildError;
 use crate::clock::Clock;
+use crate::habits::Library;
 use crate::steps::{Labeller, Rule};
+use crate::survey::Series;
 
 /// Further from zero than this, differences between times could overflow.
 const MAX_TIME_NS: i64 = 1 << 61;
@@ -35,6 +37,22 @@ pub(crate) struct Reading {
     /// For channels whose sides differ in length, how many of their halves have partners.
     pub limits: FxHashMap<u64, u32>,
     pub fates: Fates,
+    pub library: Library,
+    /// Ascending. In these, every member counts as having data for every other.
+    pub holding: Vec<Series>,
+}
+
+impl Reading {
+    /// Whether the members of such collectives take part whatever their shares.
+    pub fn holds_all(&self, series: Series) -> bool {
+        match series.kind {
+            // An empty member that leaves before the root came gets no edge in any case.
+            Collective::Scatter => {
+                self.library.ignores_empty_shares(series.kind, series.has_request)
+            }
+            _ => self.holding.binary_search(&series).is_ok(),
+        }
+    }
 }
 
 #[derive(Clone)]

@@ -11,7 +11,7 @@ use super::times::{Lingering, Times};
 use crate::BuildError;
 
 pub const BLOCK_WINDOWS: u32 = 8;
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 const ENTRY_BYTES: usize = 24;
 
 /// One window of a block.
@@ -167,7 +167,7 @@ mod tests {
         let (op, region, off_cpu_us) = (Op::Send, RegionId(0), 0);
         let kind =
             |has_gap| Kind { op, region, events: 1, opens: 1, closes: 1, off_cpu_us, has_gap };
-        let label = Label { role: Role::Send, tag: 3, comm: 0, detached: false };
+        let label = Label { role: Role::Send, tag: 3, comm: 0, detached: false, is_started: false };
         let (calls, halves, closes) = (CALLS, CALLS, CALLS);
         Pattern {
             parts: vec![Part { calls, halves, closes, phase_changes: 1, worked_in: None, seen: 0 }],

@@ -99,8 +99,9 @@ impl<'a> Cursor<'a> {
             self.kinds.push(Listed { halves, events, kind: 2 * tables.kinds.number(kind) });
             self.has_marks |= matches!(op, Op::OffCpu(_));
         }
-        let side = |&Route { role, tag, comm, peer, bytes, .. }: &Route| {
-            let label = Label { role, tag, comm, detached: false };
+        let side = |&Route { role, tag, comm, peer, bytes, has_request, .. }: &Route| {
+            let is_started = has_request && matches!(role, Role::Collective(_));
+            let label = Label { role, tag, comm, detached: false, is_started };
             2 * tables.sides.number(Side::new(label, self.rank, peer, bytes))
         };
         self.sides.extend(batch.routes[self.sides.len()..].iter().map(side));

@@ -32,6 +32,8 @@ pub(crate) struct Label {
     pub tag: i32,
     pub comm: u64,
     pub detached: bool,
+    /// Whether it is a non-blocking collective.
+    pub is_started: bool,
 }
 
 /// One rank's side of a message or collective. The neighbours of a grid share theirs.

@@ -1,6 +1,6 @@
 //! Tells whether the library holds the members of a gather, allgather or all-to-all for one that has
 //! no data for them. MPI allows either, and only an instance to which that one came last can show which.
-//! The graph has no such edges, so runs are told unless the trace shows that the library has none either.
+//! Where none does, it goes by what the library was measured to do.
 //!
 //! The instances with the lowest keys are kept, so all ranks keep the same and surveys merge in any order.
 
@@ -11,17 +11,22 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{RankSurvey, is_far_over};
+use crate::habits::{Library, TELLING_NS};
 use crate::read::{Batch, Role, Route, SPARSE};
 
 /// So many instances are kept, or fewer where ranks times instances would pass the second.
 const INSTANCES: (usize, usize) = (1 << 16, 1 << 25);
+/// Members may stay by chance, and leave early only if the library lets them or a clock is wrong.
+const HELD_FOR_EACH_FREE: u32 = 4;
+/// So many instances in which members stayed overrule what a library was measured to do.
+const HELD_AGAINST_DEFAULT: u32 = 3;
 
 /// Collectives that one algorithm of the library serves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Series {
-    comm: u64,
-    kind: Collective,
-    has_request: bool,
+pub(crate) struct Series {
+    pub comm: u64,
+    pub kind: Collective,
+    pub has_request: bool,
 }
 
 /// What some members saw of one instance.
@@ -65,7 +70,7 @@ impl Instance {
             return is_far_over(last_ns - exit_ns, 0).then_some(false);
         }
         let waited_ns = last_ns - needed_ns;
-        (is_far_over(waited_ns, 0) && exit_ns - last_ns <= waited_ns / 3).then_some(true)
+        (waited_ns >= TELLING_NS && exit_ns - last_ns <= waited_ns / 3).then_some(true)
     }
 }
 
@@ -95,8 +100,8 @@ impl Holding {
         }
     }
 
-    /// What a prediction leaves out: the holding that the trace shows, and that which it leaves open.
-    pub fn caveats(&self, ranks: &[RankSurvey]) -> Vec<String> {
+    /// The series that hold all members, ascending, and in words what nothing tells.
+    pub fn verdict(&self, ranks: &[RankSurvey], library: Library) -> (Vec<Series>, Option<String>) {
         let mut counts: BTreeMap<_, _> = self.uneven.iter().map(|&it| (it, [0u32; 2])).collect();
         for instance in self.instances.values() {
             if let (Some(counts), Some(holds)) =
@@ -110,20 +115,26 @@ impl Holding {
             members.entry(*comm).and_modify(|count| *count += 1);
         }
         counts.retain(|series, _| members[&series.comm] > 1);
-        let caveat = |is_wanted: fn([u32; 2]) -> bool, state: &str| {
-            let wanted = counts.iter().filter(|&(_, &counts)| is_wanted(counts));
-            let kinds = BTreeSet::from_iter(wanted.map(|(series, _)| series.kind));
-            let kinds = Vec::from_iter(kinds.iter().map(|it| format!("{it:?}").to_lowercase()));
-            (!kinds.is_empty()).then(|| {
-                format!(
-                    "the library making the members of {} calls wait for one with no data for \
-                     them, which the trace {state}",
-                    kinds.join(" and ")
-                )
-            })
-        };
-        let shown = caveat(|[_, held]| held > 0, "shows");
-        shown.into_iter().chain(caveat(|counts| counts == [0; 2], "leaves open")).collect()
+        let (mut holding, mut open) = (Vec::new(), BTreeSet::new());
+        for (series, [free, held]) in counts {
+            let by_default = library.ignores_empty_shares(series.kind, series.has_request);
+            let least_held = match library.is_known() {
+                _ if by_default => 0,
+                true => HELD_AGAINST_DEFAULT,
+                false => 1,
+            };
+            holding.extend((held >= least_held.max(HELD_FOR_EACH_FREE * free)).then_some(series));
+            open.extend((!library.is_known() && free + held == 0).then_some(series.kind));
+        }
+        let kinds = Vec::from_iter(open.iter().map(|kind| format!("{kind:?}").to_lowercase()));
+        let caveat = (!kinds.is_empty()).then(|| {
+            format!(
+                "the library making the members of {} calls wait for one with no data for them, \
+                 which the trace leaves open",
+                kinds.join(" and ")
+            )
+        });
+        (holding, caveat)
     }
 }
 

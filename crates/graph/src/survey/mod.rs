@@ -16,6 +16,7 @@ use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepCho
 use serde::{Deserialize, Serialize};
 
 use self::holding::Holding;
+pub(crate) use self::holding::Series;
 pub(crate) use self::lulls::Lull;
 use self::lulls::Turns;
 pub use self::partners::Partners;
@@ -85,6 +86,9 @@ pub(crate) struct Sample {
     pub posted_ns: i64,
     /// How long the posting call took, if it posted nothing else.
     pub post_took_ns: Option<i64>,
+    pub has_request: bool,
+    /// For a request, the start of the next call that makes progress. Otherwise its post.
+    pub moved_ns: i64,
     /// The call that closes it, by its number in the rank.
     pub call: u64,
     pub start_ns: i64,

@@ -4,9 +4,11 @@ use ripplecast_trace::Collective;
 use rustc_hash::FxHashMap;
 
 use super::{Sample, Survey, SurveySpec};
+use crate::habits::makes_progress;
 use crate::read::{Batch, Call, Kind, Role, key};
 
 const UNCLOSED: u32 = u32::MAX;
+const UNMOVED: i64 = i64::MAX;
 
 /// For each call of a batch, how many halves and closes there are by its end.
 #[derive(Default)]
@@ -73,10 +75,22 @@ impl Samples {
             let (Call { start_ns, end_ns, kind, .. }, call) =
                 (batch.call(index), first_call + index as u64);
             let (closes, receives) = (kind.closes, kind.receives);
-            let sample = Sample { call, start_ns, end_ns, closes, receives, ..sample };
+            let moved_ns = sample.moved_ns.min(start_ns);
+            let sample = Sample { call, start_ns, end_ns, closes, receives, moved_ns, ..sample };
             found.samples.extend((sample.key <= spec.sample_below).then_some(sample));
             found.fit_samples.extend(spec.sampling.wants(&sample).then_some(sample));
         };
+        let next_progress = |first: usize| {
+            let kind = |call: usize| &batch.kinds.items[batch.kind[call] as usize];
+            let found =
+                (first..ends.len()).find(|&call| makes_progress(kind(call).op, kind(call).closes));
+            found.unwrap_or(ends.len())
+        };
+        let start_ns = |call: usize| batch.start.get(call).map_or(UNMOVED, |start| start.0);
+        let mut progress = next_progress(0);
+        for sample in self.open.values_mut() {
+            sample.moved_ns = sample.moved_ns.min(start_ns(progress));
+        }
         self.closed_at.clear();
         self.closed_at.resize(batch.halves.len(), UNCLOSED);
         let closed_at = self.closed_at.as_mut_slice();
@@ -105,9 +119,11 @@ impl Samples {
         let mut call = 0;
         for index in self.wanted.drain(..) {
             call = posting_call(ends, call, index);
-            let Some(sample) = posted(batch, index as usize, &batch.call(call), rank) else {
+            let Some(mut sample) = posted(batch, index as usize, &batch.call(call), rank) else {
                 continue;
             };
+            progress = if progress > call { progress } else { next_progress(call + 1) };
+            sample.moved_ns = sample.moved_ns.min(start_ns(progress));
             match closed_at[index as usize] {
                 UNCLOSED => _ = self.open.insert(batch.first_ordinal + index, sample),
                 at => close(sample, at),
@@ -141,6 +157,8 @@ fn posted(batch: &Batch, index: usize, call: &Call, rank: u32) -> Option<Sample>
         bytes: route.bytes,
         posted_ns: call.start_ns,
         post_took_ns: (call.kind.opens == 1).then_some(call.end_ns - call.start_ns),
+        has_request: route.has_request,
+        moved_ns: if route.has_request { UNMOVED } else { call.start_ns },
         start_ns: 0,
         end_ns: 0,
         closes: 0,

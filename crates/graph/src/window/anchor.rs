@@ -108,10 +108,11 @@ impl<'a> Drafter<'a> {
     }
 
     /// Notes what the rank that was added last carries out.
-    pub fn carry(&mut self, rank: u32, (halves, suspect): &Live) {
+    pub fn carry(&mut self, rank: u32, Live { halves, suspect, moves }: &Live) {
         let (track, carry) = (&self.window.tracks[rank as usize], &mut self.draft.carry);
         carry.extend(halves.iter().map(|&half| self.layout.half(rank, track, half as usize)));
         carry.extend(suspect.map(|(_, source)| self.layout.slot(self.window, source)));
+        carry.extend(moves.iter().map(|&(_, source)| self.layout.slot(self.window, source)));
     }
 
     #[inline(never)]
@@ -279,6 +280,8 @@ fn record(rank: u32, track: &Track, all: &mut Recorded) {
     let halves = &track.halves[..track.carried as usize];
     all.slots.extend(halves.iter().map(|half| arrival(half.start_ns, rank, half.origin)));
     all.slots.extend(track.suspect.map(|it| arrival(it.entry.start_ns, it.rank, it.origin)));
+    all.slots
+        .extend(track.earlier_moves.iter().map(|it| arrival(it.entry.start_ns, rank, it.origin)));
 }
 
 /// Anchors the calls of one rank.
@@ -377,15 +380,18 @@ impl Anchor<'_, '_> {
             drafter.add_edge(slot, link, cost_ns);
             ready_ns = ready_ns.max(start_ns + cost_ns);
         };
+        let is_plain = |half: &Half| {
+            half.standing == Standing::Plain
+                || half.standing == Standing::Started && !window.recipe.habits.has_moves
+        };
         for close in first_close..first_close + kind.closes as usize {
             let Some(index) = track.closed_half(close) else { continue };
             let half = &track.halves[index];
             match half.role {
                 Role::Send if window.is_eager(half) => continue,
+                Role::Send | Role::Recv if window.awaits_move(half) => return None,
                 Role::Send | Role::Recv => {}
-                Role::Collective(kind)
-                    if synchronises(kind) && half.standing == Standing::Plain =>
-                {
+                Role::Collective(kind) if synchronises(kind) && is_plain(half) => {
                     let number = half.partner().filter(|_| half.peer != SPARSE)?;
                     let instance = &window.collectives.all[number];
                     let last_ns = instance.last.start_ns;
@@ -421,6 +427,7 @@ impl Anchor<'_, '_> {
         let off_cpu_ns = self.track.off_cpu_ns(index);
         if let Some((suspect, source)) = wait.suspect()
             && suspect.explains_ns >= off_cpu_ns / 2
+            && suspect.is_beyond_chance(&wait)
         {
             let is_empty = |half: &Half| {
                 half.standing == Standing::Empty

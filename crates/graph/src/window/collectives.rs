@@ -8,7 +8,7 @@ use ripplecast_tile::{Group, Shard};
 use ripplecast_trace::{Collective, prefetch};
 use rustc_hash::FxHashMap;
 
-use super::track::{Half, Track};
+use super::track::{Half, Standing, Track};
 use super::wait::Source;
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
@@ -59,10 +59,14 @@ pub(super) struct Instance {
     pub last: Entry,
     /// The same of the members that others wait for.
     pub last_giver: Option<Entry>,
+    /// Whether any member has a share.
+    pub has_share: bool,
     /// For each shard with members, their range in [`Collectives::members`].
     pub parts: Vec<(u32, Range<usize>)>,
     /// When members entered MPI for it, in order. Only needed for calls that took too long.
     pub entries: OnceLock<Vec<(Entry, u32, Source)>>,
+    /// By [`Moment`](crate::habits::Moment), those that its library makes members wait for.
+    pub awaited: [OnceLock<Vec<(Entry, Source)>>; 2],
     /// For a scan, by rank: the last entry of the members before.
     prefixes: OnceLock<FxHashMap<u32, Entry>>,
     /// The members that others wait for, in order of entry. Only needed if one leaves early.
@@ -210,6 +214,7 @@ impl Instance {
         self.first_exit_ns = self.first_exit_ns.min(part.first_exit_ns);
         self.last = self.last.max(part.last);
         self.last_giver = self.last_giver.max(part.last_giver);
+        self.has_share |= part.has_share;
         self.parts.extend(part.parts);
     }
 }
@@ -251,7 +256,9 @@ pub(super) fn in_shard(recipe: &Recipe, tracks: &[Track], id: u32, shard: &Shard
                     first_exit_ns: i64::MAX,
                     last: entry,
                     last_giver: None,
+                    has_share: false,
                     givers: OnceLock::new(),
+                    awaited: Default::default(),
                     parts: shares,
                     entries,
                     prefixes,
@@ -260,6 +267,7 @@ pub(super) fn in_shard(recipe: &Recipe, tracks: &[Track], id: u32, shard: &Shard
             let part = &mut parts[number];
             part.root = part.root.or((half.peer == rank.0).then_some(member));
             part.entered += 1;
+            part.has_share |= half.standing != Standing::Empty;
             part.closed += u32::from(track.has_closed(half));
             part.closing |= half.closed_by > 0 && track.has_closed(half) && half.peer != SPARSE;
             part.first_start_ns = part.first_start_ns.min(half.start_ns);

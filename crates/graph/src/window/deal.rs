@@ -64,7 +64,7 @@ pub(super) struct Stencil {
 impl Stencil {
     #[inline]
     pub fn of(recipe: &Recipe, side: &Side) -> Result<Self, BuildError> {
-        let (Label { role, tag, comm, detached }, peer) = (side.label, side.peer(0));
+        let (Label { role, tag, comm, detached, is_started }, peer) = (side.label, side.peer(0));
         let found = match role {
             Role::Collective(_) => recipe.communicators.binary_search_by_key(&comm, |comm| comm.id),
             _ => Ok(0),
@@ -82,6 +82,8 @@ impl Stencil {
             role,
             standing: if role.is_empty(tag, side.bytes) {
                 Standing::Empty
+            } else if is_started {
+                Standing::Started
             } else {
                 Standing::Plain
             },

@@ -18,6 +18,7 @@ use super::deal::Line;
 use super::track::Track;
 use super::wait::Source;
 use super::{Carry, Matched};
+use crate::habits::Moment;
 use crate::health::Tally;
 use crate::read::Role;
 use crate::survey::synchronises;
@@ -61,6 +62,8 @@ pub(super) struct Layout {
     entered: FxHashMap<(usize, u32), Slot>,
     /// By collective that [ends empty](Instance::ends_empty): the last entry of all.
     everyone: FxHashMap<usize, Slot>,
+    /// By collective, moment and count: the last of the first so many that are [awaited](Matched::awaited).
+    awaited: FxHashMap<(usize, Moment, u32), Slot>,
 }
 
 impl Layout {
@@ -78,14 +81,16 @@ impl Layout {
             let first_carried = if track.follows_cut { 0 } else { *carried };
             let place = Place { shard, first_carried, first_entry: *entries };
             *carried = first_carried + track.carried + u32::from(track.suspect.is_some());
+            *carried += track.earlier_moves.len() as u32;
             *entries += if track.is_idle() { 0 } else { track.calls.len() as u32 };
             place
         };
         let mut places: Vec<_> = window.tracks.iter().zip(places).map(place).collect();
         places.iter_mut().for_each(|place| place.first_entry += carried[place.shard as usize]);
         let joins = (0..shards).map(|_| Vec::new()).collect();
-        let (last_entries, prefixes, entered, everyone) = Default::default();
-        let mut layout = Self { places, carried, joins, last_entries, prefixes, entered, everyone };
+        let (last_entries, prefixes, entered, everyone, awaited) = Default::default();
+        let mut layout =
+            Self { places, carried, joins, last_entries, prefixes, entered, everyone, awaited };
         for (number, instance) in window.collectives.all.iter().enumerate() {
             let (kind, wanted) = (instance.group.kind, instance.closing || cut == Some(number));
             let gathers =
@@ -104,6 +109,10 @@ impl Layout {
             }
             if wanted && kind == Collective::Scan {
                 layout.chain(window, number, instance);
+            }
+            if instance.closing && (!synchronises(kind) || window.recipe.habits.has_moves) {
+                layout.awaited_joins(window, number, Moment::Post);
+                layout.awaited_joins(window, number, Moment::Move);
             }
         }
         layout
@@ -133,7 +142,11 @@ impl Layout {
 
     /// For each shard with any of these members, their last entry.
     fn by_shard(&mut self, window: &Matched, members: impl Iterator<Item = Member>) -> Vec<Slot> {
-        let mut slots: Vec<_> = members.map(|member| self.member(window, member)).collect();
+        self.shards_latest(members.map(|member| self.member(window, member)).collect())
+    }
+
+    /// The latest of the slots of each shard.
+    fn shards_latest(&mut self, mut slots: Vec<Slot>) -> Vec<Slot> {
         slots.sort_unstable();
         slots.chunk_by(|a, b| a.shard == b.shard).map(|same| self.latest(same.to_vec())).collect()
     }
@@ -154,15 +167,45 @@ impl Layout {
             Some(collectives.givers(instance, end_ns, tracks).len()).filter(|&count| count > 0)
         };
         let counts: BTreeSet<_> = collectives.members(instance).filter_map(early).collect();
-        let (mut first, mut before) = (0, None);
-        for count in counts {
-            let next = &collectives.givers(instance, i64::MAX, tracks)[first..count];
-            let mut joins = self.by_shard(window, next.iter().copied());
-            joins.extend(before);
-            let slot = self.latest(joins);
-            self.entered.insert((number, count as u32), slot);
-            (first, before) = (count, Some(slot));
+        let givers = collectives.givers(instance, i64::MAX, tracks);
+        for (count, slot) in self.prefix_joins(counts, |this, at| this.member(window, givers[at])) {
+            self.entered.insert((number, count), slot);
         }
+    }
+
+    /// Adds what the members wait for by their library's habits.
+    fn awaited_joins(&mut self, window: &Matched, number: usize, moment: Moment) {
+        let instance = &window.collectives.all[number];
+        let count = |member: Member| {
+            let (track, half) = (&window.tracks[member.rank as usize], member.half(window.tracks));
+            let closer =
+                (half.closed_by as usize).checked_sub(1).filter(|_| track.has_closed(half));
+            let end_ns = track.calls[closer?].end_ns;
+            window.awaited_count((member.rank, half), moment, end_ns).filter(|&count| count > 0)
+        };
+        let counts = window.collectives.members(instance).filter_map(count).collect();
+        let slot =
+            |this: &Self, at: usize| this.slot(window, window.awaited(instance, moment)[at].1);
+        for (count, slot) in self.prefix_joins(counts, slot) {
+            self.awaited.insert((number, moment, count), slot);
+        }
+    }
+
+    /// For each count, the latest of the first so many slots. Each of those is in one join.
+    fn prefix_joins(
+        &mut self,
+        counts: BTreeSet<usize>,
+        slot: impl Fn(&Self, usize) -> Slot,
+    ) -> Vec<(u32, Slot)> {
+        let (mut first, mut before) = (0, None);
+        let join = |count| {
+            let mut joins = self.shards_latest((first..count).map(|at| slot(self, at)).collect());
+            joins.extend(before);
+            let latest = self.latest(joins);
+            (first, before) = (count, Some(latest));
+            (count as u32, latest)
+        };
+        counts.into_iter().map(join).collect()
     }
 
     fn chain(&mut self, window: &Matched, number: usize, instance: &Instance) {
@@ -215,6 +258,15 @@ impl Layout {
             Source::Entered(collective, count) => self.entered[&(collective, count)],
             Source::Everyone(collective) => self.everyone[&collective],
             Source::Prefix(scan, rank) => self.prefixes[&(scan, rank)],
+            Source::Awaited(collective, moment, count) => {
+                self.awaited[&(collective, moment, count)]
+            }
+            Source::Moved(rank, index) => {
+                let (place, track) = (self.places[rank as usize], &window.tracks[rank as usize]);
+                let first =
+                    place.first_carried + track.carried + u32::from(track.suspect.is_some());
+                Slot { shard: place.shard, id: first + index as u32 }
+            }
             Source::Suspect(rank) => {
                 let Place { shard, first_carried, .. } = self.places[rank as usize];
                 Slot { shard, id: first_carried + window.tracks[rank as usize].carried }

@@ -8,14 +8,15 @@
 use std::ops::Range;
 
 use ripplecast_tile::{Link, LinkKind, RegionId};
-use ripplecast_trace::Op;
+use ripplecast_trace::{Collective, Op};
 
 use super::collectives::{Entry, Instance};
 use super::ties::Firmness;
-use super::track::{Half, Track};
+use super::track::{Half, Standing, Track};
 use super::wait::{Edges, Source, Wait};
 use super::{Matched, Need};
-use crate::read::Role;
+use crate::habits::{Moment, SURELY_EAGER_BYTES};
+use crate::read::{Role, SPARSE};
 
 /// A partner's entry into MPI that may be what a call waited for.
 #[derive(Clone, Copy, Debug, Hash)]
@@ -26,6 +27,18 @@ pub(super) struct Suspect {
     pub rank: u32,
     pub origin: RegionId,
     pub link: Link,
+    /// Whether the call is known to do without such an entry, unless something is amiss.
+    pub is_unlikely: bool,
+}
+
+impl Suspect {
+    /// Ranks that run in step often enter MPI just before another's slow call ends. An edge carries
+    /// any delay, so it must not come of that.
+    pub fn is_beyond_chance(&self, wait: &Wait) -> bool {
+        let habits = &wait.window.recipe.habits;
+        self.entry.start_ns - wait.latest_ns
+            >= habits.least_hold_ns(self.link.bytes, self.is_unlikely)
+    }
 }
 
 /// A rank's entry into MPI.
@@ -38,6 +51,8 @@ pub(super) struct Return {
     longer: Option<u32>,
 }
 
+/// A rank that is fewer collectives ahead of a member has not filled its buffers.
+const FILLING_COLLECTIVES: usize = 8;
 /// Up to so many calls are looked through, and more are indexed.
 const SCANNED_CALLS: usize = 48;
 
@@ -193,7 +208,15 @@ impl<'a> Wait<'a> {
         let best = &best?;
         let call = &peer.calls[best.call as usize];
         let (explains_ns, entry, origin) = (explains_ns(best), call.entry(), call.origin);
-        let suspect = Suspect { explains_ns, entry, rank, origin, link };
+        // Full buffers wait for the receives of earlier messages, and not for the send's own.
+        let is_own = |partner: &Half| {
+            let is_posted_here = half.partner() >= Some(peer.carried as usize);
+            is_posted_here && partner.call == best.call || partner.closed_by == best.call + 1
+        };
+        let is_unlikely = buffered
+            && self.window.recipe.habits.is_surely_eager(half.off_node, half.bytes)
+            && partner.is_some_and(is_own);
+        let suspect = Suspect { explains_ns, entry, rank, origin, link, is_unlikely };
         Some((suspect, Source::Call(rank, best.call as usize)))
     }
 
@@ -210,8 +233,31 @@ impl<'a> Wait<'a> {
         own.filter(|own| matches!(own.role, Role::Collective(_)) && own.comm == half.comm)
             .filter_map(instance)
             .take_while(|instance| !instance.is_whole() || instance.last.start_ns >= earliest_ns)
-            .filter_map(|instance| self.last_entry(instance, earliest_ns, link))
+            .enumerate()
+            .filter_map(|(ahead, instance)| {
+                let (suspect, source) = self.last_entry(instance, earliest_ns, link)?;
+                let is_unlikely =
+                    ahead < FILLING_COLLECTIVES && self.does_without(half, instance, suspect.rank);
+                Some((Suspect { is_unlikely, ..suspect }, source))
+            })
             .max_by_key(|(suspect, _)| (suspect.entry.start_ns, suspect.rank))
+    }
+
+    /// Whether its part in a collective is known not to need a member.
+    fn does_without(&self, half: &Half, instance: &Instance, member: u32) -> bool {
+        let theirs = self.window.collectives.member(instance, member);
+        let is_empty =
+            theirs.is_some_and(|it| it.half(self.window.tracks).standing == Standing::Empty);
+        let only_sends = match half.role {
+            Role::Collective(Collective::Bcast | Collective::Scatter) => half.peer == self.rank,
+            Role::Collective(Collective::Gather | Collective::Reduce) => half.peer == member,
+            _ => false,
+        };
+        let pair = half.pair(Moment::Post, Some(self.rank), member);
+        // Had the library such a habit, nobody would count as sparse or empty.
+        (half.peer == SPARSE || is_empty) && self.window.recipe.habits.knows_library()
+            || only_sends && half.bytes <= SURELY_EAGER_BYTES
+            || pair.is_some_and(|pair| self.window.recipe.habits.are_apart(pair, half.bytes))
     }
 
     fn last_entry(
@@ -235,7 +281,7 @@ impl<'a> Wait<'a> {
             _ => unreachable!("a member enters with a call of its own"),
         };
         let explains_ns = entry.start_ns - self.latest_ns;
-        Some((Suspect { explains_ns, entry, rank, origin, link }, source))
+        Some((Suspect { explains_ns, entry, rank, origin, link, is_unlikely: false }, source))
     }
 
     /// Members' entries, and for a non-blocking collective the starts of their waits too.

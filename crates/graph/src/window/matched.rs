@@ -8,6 +8,7 @@ use ripplecast_trace::Collective;
 use super::Trust;
 use super::collectives::{Collectives, Entry};
 use super::held::Suspect;
+use super::moves::Move;
 use super::track::{Half, Standing, Track};
 use super::wait::Source;
 use super::warm_up::Expected;
@@ -36,8 +37,16 @@ pub(super) enum Need {
     Missing,
 }
 
-/// The indices of a rank's halves that are still needed, and what may be holding its open call.
-pub(super) type Live = (Vec<u32>, Option<(Suspect, Source)>);
+/// What later windows need of a rank.
+#[derive(Clone, Default)]
+pub(super) struct Live {
+    /// Indices, ascending.
+    pub halves: Vec<u32>,
+    /// What may be holding its open call.
+    pub suspect: Option<(Suspect, Source)>,
+    /// Those of the halves.
+    pub moves: Vec<(Move, Source)>,
+}
 
 /// What is carried out of a window.
 pub(super) struct Carry {
@@ -158,7 +167,9 @@ impl Matched<'_> {
                 live.push(index);
             }
         }
-        (live, self.suspect_so_far(rank))
+        let moves =
+            self.moves(rank).iter().filter(|(own, _)| live.binary_search(&own.half).is_ok());
+        Live { moves: moves.copied().collect(), halves: live, suspect: self.suspect_so_far(rank) }
     }
 
     pub fn carry(&self, by_shard: Vec<Vec<Live>>, boundary: Option<&Boundary>) -> Carry {
@@ -173,7 +184,8 @@ impl Matched<'_> {
     /// The world collective that every rank has just entered, if nothing else is open.
     fn cut(&self, live: &[Live]) -> Option<usize> {
         let only = |rank: usize| {
-            let (track, (halves, None)) = (&self.tracks[rank], &live[rank]) else { return None };
+            let track = &self.tracks[rank];
+            let Live { halves, suspect: None, .. } = &live[rank] else { return None };
             let &[index] = halves.as_slice() else {
                 return None;
             };

@@ -13,6 +13,8 @@ mod emit;
 mod held;
 mod link;
 mod matched;
+mod moves;
+mod reach;
 mod repair;
 mod template;
 mod ties;
@@ -262,7 +264,7 @@ impl Frontier {
             seekers = tracks.map(|(at, own)| link_again(own, groups.ranks(at as u32))).collect();
         };
         let rests = |(track, live): (&Track, &Live)| {
-            live.0.is_empty() && track.done as usize == track.calls.len()
+            live.halves.is_empty() && track.done as usize == track.calls.len()
         };
         let is_closed = || carry.cut.is_some() || self.tracks.iter().zip(&carry.ranks).all(rests);
         let key = key.filter(|_| is_usual && is_closed());
@@ -315,13 +317,13 @@ impl Frontier {
         let plan = &self.recipe.plan;
         let runs = self.tracks.par_chunks_mut(64).zip(carry.ranks.par_chunks(64));
         runs.for_each(|(tracks, lives)| {
-            for (place, (live, suspect)) in lives.iter().enumerate() {
-                if let Some((live, _)) = lives.get(place + AHEAD) {
-                    tracks[place + AHEAD].prefetch_ends(live);
+            for (place, live) in lives.iter().enumerate() {
+                if let Some(ahead) = lives.get(place + AHEAD) {
+                    tracks[place + AHEAD].prefetch_ends(&ahead.halves);
                 }
                 tracks[place].count_open_sends();
                 if carry.cut.is_none() {
-                    tracks[place].carry_over(live, suspect.map(|(suspect, _)| suspect));
+                    tracks[place].carry_over(live);
                 }
             }
         });

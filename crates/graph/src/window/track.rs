@@ -14,6 +14,8 @@ use super::call::{Call, Carried, Kind};
 use super::collectives::Entry;
 use super::held::{Return, Suspect};
 use super::link::Index;
+use super::matched::Live;
+use super::moves::Move;
 use super::wait::Source;
 use crate::read::Role;
 use crate::table::{mix, mix_second};
@@ -29,6 +31,8 @@ const PREFETCHED: usize = 96;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standing {
     Plain,
+    /// In a non-blocking one, with a share.
+    Started,
     /// Carried over a cut, so that its start is the collective's last entry.
     Joined,
     /// Its share is known to be nothing.
@@ -182,6 +186,9 @@ pub(super) struct Track {
     pub left_mpi_ns: i64,
     /// The partner's entry, from an earlier window, that best explains the resumed call.
     pub suspect: Option<Suspect>,
+    /// Those of its carried halves, from earlier windows. Ascending by half.
+    pub earlier_moves: Vec<Move>,
+    pub moves: OnceLock<Vec<(Move, Source)>>,
     /// Only needed if another rank's call took too long.
     pub returns: OnceLock<Vec<Return>>,
     /// In a warm-up, a send to it that starts later and has no partner is still undelivered.
@@ -256,6 +263,7 @@ impl Track {
     /// Gives the end of its last call that may wait.
     pub fn join_halves(&mut self) -> i64 {
         self.returns.take();
+        self.moves.take();
         let (mut half, mut closes, mut wait_end_ns) = (self.carried as usize, 0, i64::MIN);
         let mut end_ns = self.previous_end_ns;
         (self.is_in_order, self.events, self.has_off_cpu) = (true, 0, false);
@@ -395,11 +403,16 @@ impl Track {
         }
     }
 
-    /// Drops what is finished. `live` are the indices of the halves that later windows need.
-    pub fn carry_over(&mut self, live: &[u32], suspect: Option<Suspect>) {
+    /// Drops what is finished.
+    pub fn carry_over(&mut self, Live { halves: live, suspect, moves }: &Live) {
+        let carry = |&(mut own, _): &(Move, Source)| {
+            (own.half, own.entry.tight) = (live.partition_point(|&it| it < own.half) as u32, false);
+            own
+        };
+        (self.earlier_moves, self.moves) = (moves.iter().map(carry).collect(), OnceLock::new());
         let last_call = self.each_call().rfind(|(_, kind)| kind.is_mpi);
         self.left_mpi_ns = last_call.map_or(self.left_mpi_ns, |(call, _)| call.end_ns);
-        (self.suspect, self.returns) = (suspect, OnceLock::new());
+        (self.suspect, self.returns) = (suspect.map(|(suspect, _)| suspect), OnceLock::new());
         let (carried, done) = (self.carried, self.done);
         let posted = self.halves.len() as u32 - carried;
         for (to, &from) in live.iter().enumerate() {
@@ -454,6 +467,7 @@ impl Track {
             mix(mix_second(half.key, half.start_ns as u64), rest)
         };
         self.halves.iter().map(of_half).fold(0, u64::wrapping_add).hash(&mut hash);
+        self.earlier_moves.hash(&mut hash);
         if let Some(backlog) = &self.backlog {
             (&backlog.calls, &self.seen).hash(&mut hash);
         }

@@ -14,6 +14,7 @@ use super::ties::Firmness;
 use super::track::{Half, Track};
 use super::{Matched, Need};
 use crate::fit::crowd_bytes;
+use crate::habits::Moment;
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
 pub(super) use crate::survey::{FAR_OVER_NS, is_far_over};
@@ -37,6 +38,10 @@ pub(super) enum Source {
     Prefix(usize, u32),
     /// The suspect that a rank carried into this window.
     Suspect(u32),
+    /// A move that a rank carried into this window, by its index among those.
+    Moved(u32, usize),
+    /// The last of the first so many moments that members of a collective wait for by habit.
+    Awaited(usize, Moment, u32),
 }
 
 /// Takes a call's edges.
@@ -65,7 +70,7 @@ pub(super) struct Wait<'a> {
     pub hop_ns: i64,
     /// Causes that did not come before its end.
     pub dropped: u64,
-    /// Whether its times decided what it waits for in a collective.
+    /// Whether its times decided what it waits for, in a collective or by its library's habits.
     pub refused: bool,
     /// How long it waited there for members that had no data for it.
     pub for_nothing_ns: i64,
@@ -203,7 +208,11 @@ impl<'a> Wait<'a> {
             match track.closed_half(close).map(|index| (index, track.halves[index].role)) {
                 None => {}
                 Some((_, Role::Void)) => self.lacks_partner = true,
-                Some((index, Role::Collective(kind))) => self.close_collective(edges, index, kind),
+                Some((index, Role::Collective(kind))) => {
+                    let link = self.window.collective_link(&track.halves[index], kind);
+                    self.close_collective(edges, index, kind, link);
+                    self.reach_out(edges, index, link);
+                }
                 Some((index, _)) => self.close_message(edges, index),
             }
         }
@@ -245,6 +254,16 @@ impl<'a> Wait<'a> {
                 (Source::Half(self.rank, index), Link { kind: LinkKind::Pull, ..link });
             self.edge(edges, own, half.entry(), link, Firmness::Certain);
         }
+        if self.window.awaits_move(half) {
+            self.refused = true;
+            let moved = half.partner().and_then(|other| self.window.move_of(half.peer, other));
+            let is_in_time = |(_, entry): &(_, Entry)| entry.start_ns < self.call.end_ns;
+            if let Some((source, entry)) =
+                moved.filter(is_in_time).filter(|_| half.peer != self.rank)
+            {
+                self.edge(edges, source, entry, half.link(LinkKind::Progress), Firmness::Likely);
+            }
+        }
     }
 
     /// The last entry of the members that bring the call data. It may leave before those that bring
@@ -272,10 +291,15 @@ impl<'a> Wait<'a> {
         (is_far_over(last_ns - needed_ns, 0) && last_ns < self.call.end_ns).then_some(needed_ns)
     }
 
-    fn close_collective(&mut self, edges: &mut impl Edges, index: usize, kind: Collective) {
+    fn close_collective(
+        &mut self,
+        edges: &mut impl Edges,
+        index: usize,
+        kind: Collective,
+        link: Link,
+    ) {
         let Matched { tracks, collectives, .. } = *self.window;
         let half = &self.track.halves[index];
-        let link = self.window.collective_link(half, kind);
         let Some(number) = half.partner() else {
             self.edge(edges, Source::Half(self.rank, index), half.entry(), link, Firmness::Certain);
             return;
@@ -288,8 +312,11 @@ impl<'a> Wait<'a> {
             self.edge(edges, source, instance.last, link, Firmness::Usual);
             return;
         }
+        let is_held_anyway = kind == Collective::Allreduce
+            && instance.has_share
+            && self.window.recipe.habits.holds_empty_in_allreduce();
         let cause = match kind {
-            _ if half.gets_nothing() => return,
+            _ if half.gets_nothing() && !is_held_anyway => return,
             Collective::Scan => match collectives.prefix(instance, self.rank, tracks) {
                 Some(entry) => Some((Source::Prefix(number, self.rank), entry)),
                 None => return,

@@ -68,6 +68,10 @@ impl Expected {
                 let is_open = own.halves.iter().any(|open| open.ordinal == sent.ordinal);
                 track.halves.insert(at, Half { closed_by: if is_open { NONE } else { 0 }, ..half });
                 track.carried += 1;
+                track
+                    .earlier_moves
+                    .iter_mut()
+                    .for_each(|it| it.half += u32::from(it.half as usize >= at));
             }
         }
         Ok(())

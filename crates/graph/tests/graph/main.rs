@@ -3,6 +3,7 @@
 mod clocks;
 mod costs;
 mod generated;
+mod habits;
 mod layout;
 mod matching;
 mod meaning;

@@ -6,6 +6,7 @@ use ripplecast_trace::{
     TraceHeader,
 };
 
+use crate::habits::{MPICH, OPEN_MPI, under};
 use crate::layout::assert_same_in_any_windows;
 use crate::replay::{as_recorded, assert_gives_back, build};
 
@@ -131,11 +132,13 @@ fn program(seed: u64, chaos: u64, places: bool) -> MemoryTrace {
 
 /// Whether the trace was built.
 fn check(seed: u64, chaos: u64) -> bool {
-    check_one(seed, chaos, true) & check_one(seed, chaos, false)
+    let library = [OPEN_MPI, MPICH][seed as usize / 2 % 2];
+    check_one(seed, program(seed, chaos, true))
+        & check_one(seed, program(seed, chaos, false))
+        & check_one(seed, under(library, program(seed, chaos, true)))
 }
 
-fn check_one(seed: u64, chaos: u64, places: bool) -> bool {
-    let trace = program(seed, chaos, places);
+fn check_one(seed: u64, trace: MemoryTrace) -> bool {
     let whole = match build_in_memory(&trace) {
         Ok(graph) => graph,
         Err(BuildError::Refused { .. }) => return false,

@@ -110,8 +110,10 @@ fn one_instance_tells_whether_the_library_waits_for_an_empty_member() {
     for kind in kinds.into_iter().chain([PartKind::SparseAlltoall]) {
         for form in [(kind, None), (kind, Some(1))] {
             let seen = [[2000, 2003], [2000, 1003], [500, 1003], [1100, 2000]];
+            let all = if kind == PartKind::Collective(Gather) { vec![0] } else { vec![0, 1] };
             let expected =
-                ["shows", "", "leaves open", "leaves open"].map(|it| (vec![], it.into()));
+                [(all, ""), (vec![], ""), (vec![], "leaves open"), (vec![], "leaves open")];
+            let expected = expected.map(|(held, told)| (held, told.into()));
             assert_eq!(seen.map(|us| held_by_an_empty_member(form, us)), expected, "{form:?}");
         }
     }
@@ -119,8 +121,10 @@ fn one_instance_tells_whether_the_library_waits_for_an_empty_member() {
 
 /// Ranks 0 and 1 exchange, and so do 2 and 3. Rank 1 comes first and rank 3 last.
 #[test]
-fn a_delay_stays_in_its_pair_and_runs_are_told_where_the_library_holds_all() {
-    for (exits_us, expected) in [([3103; 4], "shows"), ([3003, 3003, 3103, 3103], "")] {
+fn a_delay_stays_in_its_pair_unless_the_library_holds_all() {
+    for (exits_us, expected) in
+        [([3103; 4], vec![0, 1, 2, 3]), ([3003, 3003, 3103, 3103], vec![0, 1])]
+    {
         let mut trace = TraceBuilder::new(4);
         for (rank, (entry_us, exit_us)) in
             (0..).zip([3000, 1000, 3050, 3100].into_iter().zip(exits_us))
@@ -133,7 +137,7 @@ fn a_delay_stays_in_its_pair_and_runs_are_told_where_the_library_holds_all() {
         }
         let graph = build(&trace.finish(), None);
         let after = replay(&graph, &|rank, event| i64::from((rank, event) == (1, 0)) * 9000 * US);
-        assert_eq!(Vec::from_iter((0..4).filter(|&rank| after[rank][1].end > 9000 * US)), [0, 1]);
-        assert_eq!(told(&graph.plan.unmodelled), expected);
+        assert_eq!(Vec::from_iter((0..4).filter(|&rank| after[rank][1].end > 9000 * US)), expected);
+        assert_eq!(told(&graph.plan.unmodelled), "");
     }
 }

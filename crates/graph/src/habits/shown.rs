@@ -1,0 +1,198 @@
+//! Reads a library's habits from the sampled messages and collectives.
+//!
+//! One call that ended before a moment proves that it did not need it. A call that ended soon after
+//! a moment that it had long waited for only suggests that it did.
+
+use std::collections::BTreeMap;
+
+use ripplecast_trace::{Collective, RankId};
+
+use super::{Call, Habits, Library, Moment, Pair, Reach, Shown, Side};
+use super::{HABIT_WAITS, SURELY_EAGER_BYTES, TELLING_NS, slow_transfer_ns};
+use crate::read::{Role, SPARSE};
+use crate::survey::Sample;
+
+/// In larger collectives, only the pairs with the root are noted.
+const PAIRED_MEMBERS: usize = 16;
+
+/// The sizes of calls that did without a dependency, and of those that waited for it.
+#[derive(Default)]
+struct Sizes {
+    free: Option<u64>,
+    waits: Vec<u64>,
+}
+
+impl Sizes {
+    fn shown(self) -> Shown {
+        let waits = self.waits.iter().filter(|&&bytes| Some(bytes) > self.free).count() as u32;
+        Shown { free_bytes: self.free, waits }
+    }
+}
+
+#[derive(Default)]
+struct Reader {
+    habits: Habits,
+    messages: [[Sizes; 3]; 2],
+    collectives: BTreeMap<(Collective, bool, Moment), Sizes>,
+}
+
+impl Sample {
+    fn time_ns(&self, moment: Moment) -> i64 {
+        if moment == Moment::Post { self.posted_ns } else { self.moved_ns }
+    }
+
+    fn left_before(&self, time_ns: i64) -> bool {
+        self.end_ns + TELLING_NS < time_ns
+    }
+
+    /// Whether it stayed from `ready_ns` until `time_ns`, longer than any transfer, and then soon left.
+    fn waited_for(&self, time_ns: i64, ready_ns: i64) -> bool {
+        let waited_ns = time_ns - self.start_ns.max(ready_ns);
+        waited_ns > TELLING_NS + slow_transfer_ns(self.bytes)
+            && (0..=waited_ns / 3).contains(&(self.end_ns - time_ns))
+    }
+}
+
+impl Habits {
+    /// `samples` are sorted.
+    pub fn of(library: Library, samples: &[Sample], rank_node: &[u32]) -> Self {
+        let mut reader =
+            Reader { habits: Self { library, ..Self::default() }, ..Reader::default() };
+        for halves in samples.chunk_by(|a, b| a.key == b.key) {
+            match halves {
+                [send, receive] if send.role.sends() && receive.role == Role::Recv => {
+                    let [from, to] = [send, receive].map(|it| rank_node[it.rank as usize]);
+                    reader.message(send, receive, from != to);
+                }
+                [first, ..] if let Role::Collective(kind) = first.role => {
+                    let is_member = |it: &&Sample| it.role == first.role && it.peer != SPARSE;
+                    reader.collective(kind, &Vec::from_iter(halves.iter().filter(is_member)));
+                }
+                _ => {}
+            }
+        }
+        let Reader { habits, messages, collectives } = reader;
+        let messages = messages.map(|sides| sides.map(Sizes::shown));
+        let collectives: BTreeMap<_, _> =
+            collectives.into_iter().map(|(series, sizes)| (series, sizes.shown())).collect();
+        let mut all = messages.iter().flatten().chain(collectives.values());
+        let has_moves = library.is_known() || all.any(|shown| shown.waits >= HABIT_WAITS);
+        Self { messages, collectives, has_moves, ..habits }
+    }
+}
+
+impl Reader {
+    fn message(&mut self, send: &Sample, receive: &Sample, off_node: bool) {
+        let (path, bytes) = (usize::from(off_node), send.bytes);
+        let side = match send.role {
+            Role::Send => Side::Receiver,
+            Role::SyncSend => Side::SyncReceiver,
+            _ => return,
+        };
+        if side == Side::Receiver && send.end_ns < receive.posted_ns {
+            let early = &mut self.habits.early_send_bytes[path];
+            *early = bytes.max(*early);
+        }
+        let ready_ns = send.posted_ns.max(receive.posted_ns);
+        if receive.has_request {
+            let sizes = &mut self.messages[path][side as usize];
+            // A post that finds its message may fetch it.
+            let posted_ns = receive.posted_ns + receive.post_took_ns.unwrap_or(0);
+            if send.left_before(receive.moved_ns) && posted_ns + TELLING_NS < send.posted_ns {
+                sizes.free = sizes.free.max(Some(bytes));
+            }
+            sizes.waits.extend(send.waited_for(receive.moved_ns, ready_ns).then_some(bytes));
+        }
+        if send.has_request {
+            let sizes = &mut self.messages[path][Side::Sender as usize];
+            sizes.free = sizes.free.max(receive.left_before(send.moved_ns).then_some(bytes));
+            let has_waited = receive.closes == 1 && receive.waited_for(send.moved_ns, ready_ns);
+            sizes.waits.extend(has_waited.then_some(bytes));
+        }
+    }
+
+    fn collective(&mut self, kind: Collective, members: &[&Sample]) {
+        let [first, _, ..] = members else { return };
+        let (has_request, count) = (first.has_request, members.len() as u32);
+        let is_rooted = matches!(
+            kind,
+            Collective::Bcast | Collective::Scatter | Collective::Gather | Collective::Reduce
+        );
+        let root = members.iter().copied().find(|it| is_rooted && it.rank == it.peer);
+        let is_other = |it: &&Sample| root.is_none_or(|root| it.rank != root.rank);
+        let takes_part = |it: &&Sample| !is_rooted || it.peer != RankId::NONE.0;
+        let others = Vec::from_iter(members.iter().copied().filter(is_other).filter(takes_part));
+        let Some(bytes) = others.iter().map(|it| it.bytes).max() else { return };
+        let last_post_ns = members.iter().map(|it| it.posted_ns).max().unwrap_or(0);
+        for moment in [Moment::Post, Moment::Move].into_iter().take(1 + usize::from(has_request)) {
+            let series = (kind, has_request, moment);
+            let call = Call { kind, has_request, members: count, bytes };
+            let time_ns = |it: &Sample| it.time_ns(moment);
+            let mut note_apart = |waiter: Option<&Sample>, member: &Sample, bytes| {
+                let (root, waiter) =
+                    (root.map_or(RankId::NONE.0, |it| it.rank), waiter.map(|it| it.rank));
+                let pair = Pair { series, root, waiter, member: member.rank };
+                let free = self.habits.apart.entry(pair).or_default();
+                *free = u64::max(*free, bytes);
+            };
+            if let Some(root) = root {
+                for &other in others.iter().filter(|it| it.bytes > SURELY_EAGER_BYTES) {
+                    for (waiter, member) in [(root, other), (other, root)] {
+                        if waiter.end_ns < time_ns(member) {
+                            note_apart(Some(waiter), member, other.bytes);
+                        }
+                    }
+                }
+            }
+            let is_paired =
+                moment == Moment::Post && members.len() <= PAIRED_MEMBERS && root.is_some();
+            for waiter in others.iter().filter(|_| is_paired) {
+                for member in others.iter().filter(|it| waiter.end_ns < it.posted_ns) {
+                    note_apart(Some(waiter), member, member.bytes);
+                }
+            }
+            // Those that matter are the one that comes last, and the first two.
+            let mut by_time = members.to_vec();
+            by_time.sort_unstable_by_key(|it| (time_ns(it), it.rank));
+            let last = by_time[by_time.len() - 1];
+            let but_last = || by_time[..by_time.len() - 1].iter();
+            let (is_free, has_waited) = match (self.habits.library.reach(call, moment, true), root)
+            {
+                (Some(Reach::Receivers), Some(root)) => {
+                    let large = || others.iter().filter(|it| it.bytes == bytes);
+                    let has_waited = large().any(|it| root.waited_for(time_ns(it), last_post_ns));
+                    (large().all(|it| root.left_before(time_ns(it))), has_waited)
+                }
+                (Some(Reach::Root), Some(root)) => {
+                    let large = || others.iter().filter(|it| it.bytes == bytes);
+                    let has_waited = large().any(|it| it.waited_for(time_ns(root), last_post_ns));
+                    (large().all(|it| it.left_before(time_ns(root))), has_waited)
+                }
+                (Some(Reach::All), _) if moment == Moment::Post => {
+                    // Unless their number is a power of two, some members may leave early.
+                    let mut early = but_last().map(|it| it.left_before(last.posted_ns));
+                    (
+                        if count.is_power_of_two() {
+                            early.any(|it| it)
+                        } else {
+                            early.all(|it| it)
+                        },
+                        false,
+                    )
+                }
+                (Some(Reach::All), _) => {
+                    if but_last().all(|it| it.left_before(last.moved_ns)) {
+                        note_apart(None, last, bytes);
+                    }
+                    // With more than one round, each member needs some other's move.
+                    let is_free = by_time[0].left_before(by_time[1].moved_ns) && count > 2;
+                    (is_free, but_last().any(|it| it.waited_for(last.moved_ns, last_post_ns)))
+                }
+                _ => continue,
+            };
+            let sizes = self.collectives.entry(series).or_default();
+            sizes.free = sizes.free.max(is_free.then_some(bytes));
+            sizes.waits.extend(has_waited.then_some(bytes));
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! What members of a collective wait for by their library's [habits](crate::habits), against the flow
+//! of its data or after their posts.
+//!
+//! A member waits for those of the awaited moments that came before its own end.
+
+use ripplecast_tile::{Link, LinkKind};
+use ripplecast_trace::{Collective, RankId};
+
+use super::Matched;
+use super::collectives::{Entry, Instance};
+use super::ties::Firmness;
+use super::track::{Half, Standing};
+use super::wait::{Edges, Source, Wait};
+use crate::habits::{Call, Moment, Pair, Reach};
+use crate::read::{Role, SPARSE};
+
+impl Half {
+    /// Of a collective's half, whose own rank is the waiter unless it stands for all.
+    pub fn pair(&self, moment: Moment, waiter: Option<u32>, member: u32) -> Option<Pair> {
+        let Role::Collective(kind) = self.role else { return None };
+        let series = (kind, self.standing == Standing::Started, moment);
+        let root = if kind == Collective::Scan { RankId::NONE.0 } else { self.peer };
+        Some(Pair { series, root, waiter, member })
+    }
+}
+
+impl Matched<'_> {
+    /// Who waits for whom, if a rank's half takes part in that.
+    #[inline]
+    pub(super) fn reach(&self, rank: u32, half: &Half, moment: Moment) -> Option<Reach> {
+        let Role::Collective(kind) = half.role else { return None };
+        let is_root = half.peer == rank && kind != Collective::Scan;
+        // A root's own share says nothing about the others'.
+        let has_shares = is_root && matches!(kind, Collective::Gather | Collective::Scatter);
+        if half.peer == SPARSE
+            || half.is_joined()
+            || half.standing == Standing::Empty && !has_shares
+        {
+            return None;
+        }
+        let comm = &self.recipe.communicators[half.comm as usize];
+        let bytes = if has_shares { u64::MAX } else { half.bytes };
+        let has_request = half.standing == Standing::Started;
+        let is_large = bytes > self.network.path(comm.nodes > 1).eager_bytes;
+        let call = Call { kind, has_request, members: comm.members, bytes };
+        let reach =
+            self.recipe.habits.reach(call, moment, is_large).filter(|_| comm.members > 1)?;
+        // Across two groups, the root's companions name no root.
+        (reach == Reach::All || half.peer != RankId::NONE.0).then_some(reach)
+    }
+
+    /// The moments that some members of an instance wait for, in their order.
+    pub(super) fn awaited<'a>(
+        &self,
+        instance: &'a Instance,
+        moment: Moment,
+    ) -> &'a [(Entry, Source)] {
+        instance.awaited[moment as usize].get_or_init(|| {
+            let own = self.collectives.members(instance).filter_map(|member| {
+                let (rank, index, half) =
+                    (member.rank, member.half as usize, member.half(self.tracks));
+                let is_apart = |waiter| {
+                    let pair = half.pair(moment, waiter, rank);
+                    pair.is_some_and(|pair| self.recipe.habits.are_apart(pair, half.bytes))
+                };
+                let is_awaited = match self.reach(rank, half, moment)? {
+                    Reach::Receivers => half.peer != rank && !is_apart(Some(half.peer)),
+                    Reach::Root => half.peer == rank,
+                    Reach::All => !is_apart(None),
+                };
+                let (source, entry) = match moment {
+                    _ if !is_awaited => return None,
+                    Moment::Post => (Source::Half(rank, index), half.entry()),
+                    Moment::Move => self.move_of(rank, index)?,
+                };
+                Some((entry, rank, source))
+            });
+            let mut own = Vec::from_iter(own);
+            own.sort_unstable_by_key(|&(entry, rank, _)| (entry.start_ns, rank));
+            own.into_iter().map(|(entry, _, source)| (entry, source)).collect()
+        })
+    }
+
+    /// How many of those a rank's half waits for, if its call ends at `end_ns`. `None` if it would
+    /// wait for none whatever the times.
+    pub(super) fn awaited_count(
+        &self,
+        (rank, half): (u32, &Half),
+        moment: Moment,
+        end_ns: i64,
+    ) -> Option<usize> {
+        let reach = self.reach(rank, half, moment)?;
+        let (instance, is_root) = (&self.collectives.all[half.partner()?], half.peer == rank);
+        let waits = match reach {
+            Reach::Receivers => is_root,
+            Reach::Root => {
+                let pair = half.pair(moment, Some(rank), half.peer)?;
+                !is_root && !self.recipe.habits.are_apart(pair, half.bytes)
+            }
+            // A reduce's root has that edge already.
+            Reach::All => {
+                moment == Moment::Move || !is_root || instance.group.kind == Collective::Scan
+            }
+        };
+        waits.then_some(())?;
+        let is_under_way = instance.is_whole() && instance.last.start_ns < end_ns;
+        if (reach, moment) == (Reach::All, Moment::Move) && !is_under_way {
+            return Some(0);
+        }
+        Some(self.awaited(instance, moment).partition_point(|(entry, _)| entry.start_ns < end_ns))
+    }
+}
+
+impl Wait<'_> {
+    /// Adds the edges of a collective's half at `index` that come of the library's habits.
+    pub(super) fn reach_out(&mut self, edges: &mut impl Edges, index: usize, link: Link) {
+        let (window, half) = (self.window, &self.track.halves[index]);
+        let (Some(number), LinkKind::Collective(group)) = (half.partner(), link.kind) else {
+            return;
+        };
+        for moment in [Moment::Post, Moment::Move] {
+            let Some(count) = window.awaited_count((self.rank, half), moment, self.call.end_ns)
+            else {
+                continue;
+            };
+            self.refused = true;
+            let Some(last) = count.checked_sub(1) else { continue };
+            let (entry, _) = window.awaited(&window.collectives.all[number], moment)[last];
+            let source = Source::Awaited(number, moment, count as u32);
+            if moment == Moment::Move {
+                let link = Link { kind: LinkKind::Relay(group), ..link };
+                self.edge(edges, source, entry, link, Firmness::Likely);
+                continue;
+            }
+            self.edge(edges, source, entry, link, Firmness::Likely);
+            // The transfer takes as long if it is this member that comes late.
+            if half.start_ns < self.call.end_ns {
+                let own = Source::Half(self.rank, index);
+                self.edge(edges, own, half.entry(), link, Firmness::Likely);
+            }
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! What a library makes calls wait for: by what the trace shows, or by what it was measured to do.
+
+use ripplecast_judge::{Machine, Scale, execute, generate};
+use ripplecast_trace::{
+    ChunkSink, Collective, MemoryTrace, Op, Part, PartKind, RankBuilder, RankId, TraceBuilder,
+    TraceHeader,
+};
+
+use crate::layout::{assert_same_in_any_windows, seeds};
+use crate::replay::{as_recorded, assert_gives_back, build, replay, rewritten};
+
+pub const OPEN_MPI: &str = "recorded under Open MPI v4.1.4";
+pub const MPICH: &str = "recorded under MPICH Version: 4.0.2";
+const UNKNOWN: &str = "a table";
+const US: i64 = 1000;
+const LARGE: u64 = 100_000;
+const DELAY_NS: i64 = 1_000_000_000;
+
+pub fn under(library: &str, trace: MemoryTrace) -> MemoryTrace {
+    trace.begin(&TraceHeader { source: library.into(), ..trace.header() }).unwrap();
+    trace
+}
+
+/// The other ranks whose `last` event a delay in one rank's `event` holds up.
+fn held(library: &str, trace: &TraceBuilder, late: (usize, u64), last: usize) -> Vec<usize> {
+    let trace = under(library, trace.finish());
+    assert_same_in_any_windows(&trace, &[2, 3, 7], library);
+    let graph = build(&trace, None);
+    assert_gives_back(&as_recorded(&graph), &trace);
+    let after = replay(&graph, &|rank, event| i64::from((rank, event) == late) * DELAY_NS);
+    (0..after.len()).filter(|&rank| rank != late.0 && after[rank][last].end > DELAY_NS).collect()
+}
+
+fn part(kind: Collective, root: Option<u32>, bytes: u64) -> Part {
+    let peer = root.map_or(RankId::NONE, RankId);
+    Part { peer, ..Part::new(PartKind::Collective(kind)) }.with_size(bytes)
+}
+
+fn enter(rank: &mut RankBuilder, part: Part, [entry_us, exit_us]: [i64; 2]) {
+    let PartKind::Collective(kind) = part.kind else { unreachable!("it is a collective") };
+    rank.compute_until(entry_us * US).call(Op::Collective(kind), &[part], exit_us * US);
+}
+
+/// In the first turn the receivers come first. In a second, if any, the senders leave before they come.
+fn rooted(kind: Collective, bytes: u64, leaves_early: bool) -> TraceBuilder {
+    let mut trace = TraceBuilder::new(3).ranks_per_node(3);
+    for rank in 0..3 {
+        let sends = (rank == 0) == matches!(kind, Collective::Bcast | Collective::Scatter);
+        let own = part(kind, Some(0), bytes);
+        enter(trace.rank(rank), own, if sends { [100, 120] } else { [10, 125] });
+        if leaves_early {
+            enter(trace.rank(rank), own, if sends { [200, 220] } else { [900, 920] });
+        }
+    }
+    trace
+}
+
+#[test]
+fn a_large_rooted_collective_waits_for_its_receivers_unless_the_trace_shows_otherwise() {
+    use Collective::{Bcast, Gather, Reduce, Scatter};
+    for (kind, late, senders) in
+        [(Bcast, 2, &[0][..]), (Scatter, 1, &[0]), (Gather, 0, &[1, 2]), (Reduce, 0, &[1, 2])]
+    {
+        for library in [OPEN_MPI, MPICH, UNKNOWN] {
+            let held = |bytes, early| held(library, &rooted(kind, bytes, early), (late, 0), 1);
+            assert_eq!(held(LARGE, false), senders, "{kind:?}, {library}");
+            assert_eq!([held(8, false), held(LARGE, true)], [[0; 0]; 2], "{kind:?}, {library}");
+        }
+    }
+}
+
+#[test]
+fn a_librarys_own_eager_limit_stands_in_where_the_trace_shows_none() {
+    let trace = rooted(Collective::Bcast, 5000, false);
+    let held = [OPEN_MPI, MPICH, UNKNOWN].map(|library| held(library, &trace, (1, 0), 1));
+    assert_eq!(held, [vec![0], vec![], vec![]]);
+}
+
+#[test]
+fn a_scan_holds_lower_ranks_under_mpich_alone() {
+    let mut trace = TraceBuilder::new(4);
+    for rank in 0..4 {
+        let own = Part { tag: rank as i32, ..part(Collective::Scan, None, 8) };
+        enter(trace.rank(rank), own, [100 - 10 * i64::from(rank), 103]);
+    }
+    let held = [OPEN_MPI, MPICH, UNKNOWN].map(|library| held(library, &trace, (2, 0), 1));
+    assert_eq!(held, [vec![3], vec![0, 1, 3], vec![3]]);
+}
+
+/// In each turn rank 1 posts a receive and works, and rank 0 sends and works. Their waits begin at
+/// the given times, and rank 0's ends at the third. In the first turn, rank 1 is there long before.
+fn overlapped(bytes: u64, later_turns: &[[i64; 3]]) -> TraceBuilder {
+    let mut trace = TraceBuilder::new(2);
+    for (turn, times_us) in (0..).zip([&[[3000, 2000, 3001]], later_turns].concat()) {
+        let at = |us: i64| (10_000 * turn + us) * US;
+        let [sender_us, receiver_us, end_us] = times_us;
+        let sender = trace.rank(0).bytes(bytes).compute_until(at(500)).isend(1, 0, at(501));
+        sender.compute_until(at(sender_us)).wait(&[0], at(end_us));
+        let receiver = trace.rank(1).bytes(bytes).compute_until(at(100)).irecv(0, 0, at(101));
+        receiver.compute_until(at(receiver_us)).wait(&[0], at(receiver_us + 12));
+    }
+    trace
+}
+
+#[test]
+fn a_large_send_waits_until_its_receiver_is_back_in_a_library_that_needs_that() {
+    let (waits, leaves) = ([1000, 4000, 4015], [1000, 4000, 1001]);
+    for (library, bytes, later_turns, is_held) in [
+        (OPEN_MPI, LARGE, &[][..], true),
+        (MPICH, LARGE, &[], true),
+        (MPICH, 8, &[], false),
+        (OPEN_MPI, LARGE, &[leaves], false),
+        (UNKNOWN, LARGE, &[], false),
+        (UNKNOWN, LARGE, &[waits], false),
+        (UNKNOWN, LARGE, &[waits; 3], true),
+    ] {
+        let trace = overlapped(bytes, later_turns);
+        let expected = Vec::from_iter(is_held.then_some(0));
+        assert_eq!(held(library, &trace, (1, 2), 3), expected, "{library}, {later_turns:?}");
+        assert_eq!(held(library, &trace, (0, 2), 3), [0; 0], "{library}, {later_turns:?}");
+    }
+}
+
+/// Rank 1 enters MPI for something else before its wait, once before the send and once after it.
+#[test]
+fn a_transfer_moves_in_the_first_call_that_its_receiver_makes_once_it_can() {
+    let mut trace = TraceBuilder::new(2);
+    let sender = trace.rank(0).bytes(LARGE).compute_until(500 * US).isend(1, 0, 501 * US);
+    sender.compute_until(3000 * US).wait(&[0], 3001 * US);
+    let receiver = trace.rank(1).bytes(LARGE).irecv(0, 0, US);
+    for us in [200, 1000] {
+        receiver
+            .compute_until(us * US)
+            .call(Op::Probe, &[], (us + 20) * US)
+            .region(&us.to_string());
+    }
+    receiver.compute_until(2500 * US).call(Op::Other, &[], 2501 * US).wait(&[0], 2502 * US);
+    let held = [3, 5].map(|event| held(OPEN_MPI, &trace, (1, event), 3));
+    assert_eq!(held, [vec![0], vec![]]);
+}
+
+#[test]
+fn a_non_blocking_collective_of_several_rounds_waits_for_its_members_waits() {
+    use Collective::{Allreduce, Alltoall, Bcast};
+    for (library, kind, bytes, expected) in [
+        (OPEN_MPI, Allreduce, 8, &[0, 2, 3][..]),
+        (MPICH, Allreduce, 8, &[0, 2, 3]),
+        (UNKNOWN, Allreduce, 8, &[]),
+        (OPEN_MPI, Alltoall, 8, &[]),
+        (OPEN_MPI, Alltoall, LARGE, &[0, 2, 3]),
+        (OPEN_MPI, Bcast, LARGE, &[0]),
+    ] {
+        let mut trace = TraceBuilder::new(4);
+        let own = Part { request: Some(0), ..part(kind, (kind == Bcast).then_some(0), bytes) };
+        for rank in 0..4 {
+            let rank_us = i64::from(rank);
+            let posted = trace.rank(rank).compute_until((100 + rank_us) * US);
+            posted.call(Op::Icollective(kind), &[own], (101 + rank_us) * US);
+            posted.compute_until(if rank == 1 { 500 } else { 900 } * US).wait(&[0], 903 * US);
+        }
+        assert_eq!(held(library, &trace, (1, 2), 3), expected, "{library}, {kind:?}");
+    }
+}
+
+#[test]
+fn a_known_library_holds_for_an_empty_member_as_it_was_measured_to() {
+    let mut trace = TraceBuilder::new(4);
+    for rank in 0..4 {
+        let peer = |kind| Part { peer: RankId(rank ^ 1), bytes: 4, ..Part::new(kind) };
+        let own = Part::new(PartKind::SparseAlltoall).with_size(4);
+        let parts = [own, peer(PartKind::From), peer(PartKind::To)];
+        let entered = trace.rank(rank).compute_until(if rank == 1 { 10 } else { 100 } * US);
+        entered.call(Op::Collective(Collective::Alltoall), &parts, 103 * US);
+    }
+    let held = [OPEN_MPI, MPICH, UNKNOWN].map(|library| held(library, &trace, (1, 0), 1));
+    assert_eq!(held, [vec![0, 2, 3], vec![0], vec![0]]);
+}
+
+/// The root of a small scatter is slow for once, and a leaf enters just before it is done.
+#[test]
+fn one_coincidence_makes_no_edge_and_a_long_wait_does() {
+    for (library, slow_us, is_held) in [
+        (UNKNOWN, 8, false),
+        (UNKNOWN, 200, false),
+        (OPEN_MPI, 3000, false),
+        (UNKNOWN, 3000, true),
+        (OPEN_MPI, 50_000, true),
+    ] {
+        let mut trace = TraceBuilder::new(3);
+        let (own, end_us) = (part(Collective::Scatter, Some(0), 8), 100 + slow_us);
+        for (rank, times_us) in (0..).zip([[100, end_us], [90, 102], [end_us - 1, end_us + 1]]) {
+            enter(trace.rank(rank), own, times_us);
+        }
+        let expected = Vec::from_iter(is_held.then_some(0));
+        assert_eq!(held(library, &trace, (2, 0), 1), expected, "{library}, {slow_us} us");
+    }
+}
+
+#[test]
+fn random_programs_have_one_graph_under_a_known_library_whatever_the_windows() {
+    let scale = Scale { ranks: 4..=12, steps: 3..=5, work_ns: 5_000..=300_000 };
+    for seed in 0..seeds() {
+        let run = execute(&generate(seed, scale.clone()), &Machine::draw(seed), None);
+        let Ok(exact) = run.table.import() else { continue };
+        let tick_ns = [1, US, 10 * US][seed as usize % 3];
+        let library = [OPEN_MPI, MPICH][seed as usize % 2];
+        let trace = under(library, rewritten(&exact, |ns| ns / tick_ns * tick_ns));
+        assert_same_in_any_windows(&trace, &[7, 40, 300], &format!("seed {seed}"));
+        assert_gives_back(&as_recorded(&build(&trace, Some(40))), &trace);
+    }
+}
+
+/// Ranks post large messages and collectives, and wait for them in any order some turns later.
+#[test]
+fn moves_are_the_same_whatever_the_windows() {
+    use Collective::{Allgather, Allreduce, Bcast, Gather, Reduce, Scan, Scatter};
+    for seed in 0..2 * seeds() {
+        let (mut random, mut trace) = (fastrand::Rng::with_seed(seed), TraceBuilder::new(5));
+        let mut open = vec![Vec::new(); 5];
+        for turn in 0..40 {
+            let kind =
+                [Allgather, Allreduce, Bcast, Gather, Reduce, Scan, Scatter][random.usize(..7)];
+            let (from, to) = (random.u32(..5), random.u32(..5));
+            let (is_collective, bytes) = (random.u8(..3) == 0, [8, LARGE][random.usize(..2)]);
+            for rank in 0..5 {
+                let (own, open) = (trace.rank(rank).bytes(bytes), &mut open[rank as usize]);
+                own.compute_until((100 * turn as i64 + random.i64(0..20)) * US);
+                let end_ns = own.now_ns() + random.i64(1..3) * US;
+                if is_collective {
+                    let root = matches!(kind, Bcast | Gather | Reduce | Scatter).then_some(from);
+                    let tag = if kind == Scan { rank as i32 } else { 0 };
+                    let part = Part { request: Some(turn), tag, ..part(kind, root, bytes) };
+                    own.call(Op::Icollective(kind), &[part], end_ns);
+                } else if from != to && rank == from {
+                    own.isend(to, turn, end_ns);
+                } else if from != to && rank == to {
+                    own.irecv(from, turn, end_ns);
+                }
+                open.extend(
+                    (is_collective || from != to && [from, to].contains(&rank)).then_some(turn),
+                );
+                let ends =
+                    open.extract_if(.., |_| turn == 39 || random.u8(..3) == 0).collect::<Vec<_>>();
+                if !ends.is_empty() {
+                    own.compute(random.i64(0..40) * US);
+                    own.wait(&ends, (100 * turn as i64 + random.i64(65..100)) * US);
+                }
+            }
+        }
+        let trace = under([OPEN_MPI, MPICH][seed as usize % 2], trace.finish());
+        assert_same_in_any_windows(&trace, &[3, 11, 40], &format!("seed {seed}"));
+        assert_gives_back(&as_recorded(&build(&trace, Some(11))), &trace);
+    }
+}
