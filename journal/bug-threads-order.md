@@ -9,15 +9,19 @@ an earlier receive's own post, too late if those events were saved, and too earl
 
 **Fix.** Under `MPI_THREAD_MULTIPLE` the library also writes when a call begins. If the agent has to save events from after that, it
 reserves a chunk of one event there, and fills it at the call's end. The spool has an empty stand-in for it, in case the agent dies. An event that began
-first keeps its posts first. A background thread's matched probe counts at its end. Start times cannot order two receives that race, so of those with one
-source and tag the first to end has the first message, which cannot depend on that receive's own reply.
+first keeps its posts first. A background thread's matched probe counts at its end. Start times cannot order posts that race, since a thread can be held up
+anywhere. So receives, or synchronous sends, with one source and tag keep their times and take them in the order of their ends. None then waits for its own reply.
+
+**Failed attempt.** Delaying a receive behind those that had ended passed the testers' scripts. But 15 of 42 harder jobs were still refused:
+three threads with wildcards, synchronous sends, or a mix of blocking and non-blocking receives.
 
 **Not taken.** Holding events until the call ends has no bound for a thread that listens all through the job. Reading a call's sizes before
 MPI has checked them could change how a faulty call fails.
 
-**Left.** Sends are in the order of their starts. Two threads that race with synchronous sends on one tag, or a blocking receive that races with
-another thread's `MPI_Irecv` on one tag, can still be put in the wrong order.
+**Left.** Synchronous sends of several threads on one tag can still be paired wrongly with matched probes of several threads. So can a race
+in which a thread is held up for longer than the agent holds events: a second, or 32,768 events.
 
-**Test.** The pools and the lasting call of `record::threads`, and `a_reserved_chunk_leaves_no_gap_if_its_agent_dies` in `crates/agent`.
+**Test.** The pools and the lasting call of `record::threads`; `races`, which holds threads up at random, and
+ `a_reserved_chunk_leaves_no_gap_if_its_agent_dies` in `crates/agent`.
 
 **Cost.** Two more words in the ring for each call that posts, in such jobs. The spool's version is 2, which earlier releases do not read.

@@ -11,7 +11,7 @@ use crate::communicators::{Comm, Communicators};
 use crate::rank::{Call, Hello, RawPart};
 use crate::requests::{Purpose, Requests, UNKNOWN_SENDERS};
 use crate::sites::Site;
-use crate::timeline::Timeline;
+use crate::timeline::{Pattern, Timeline};
 use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, mode, part, verb};
 
 pub struct Calls {
@@ -147,6 +147,11 @@ impl Calls {
             }
             if part.request.is_none() && !matches!(part.kind, PartKind::From | PartKind::To) {
                 ends.push(ending(PartKind::Freed, *part.request.insert(timeline.fresh_request())));
+                if part.kind == PartKind::Recv && timeline.overlaps(posted) {
+                    let (first, _) = timeline.queue_up(part, Pattern::of(&part), posted);
+                    first.into_iter().for_each(|post| timeline.part(post));
+                    continue;
+                }
             }
             timeline.part(part);
         }
@@ -171,7 +176,7 @@ impl Calls {
         let (first, mut purpose) = (timeline.parts_end(), Purpose::default());
         let (mut modelled, mut awaited) = (call.verb != verb::UNMODELLED, None);
         let mut parts = call.parts;
-        self.requests.moves = timeline.overlaps(posted);
+        (self.requests.posted, self.requests.moves) = (posted, timeline.overlaps(posted));
         let too_wide =
             parts.len() > 1 + MAX_SPARSE_PEERS && parts[0][0] as u8 == part::SPARSE_ALLTOALL;
         if too_wide {
@@ -211,6 +216,19 @@ impl Calls {
             }
         }
         let moved = timeline.parts_end() > first;
+        let mut is_probe = call.mode == mode::MESSAGE;
+        // A receive that has ended goes ahead of the open ones that raced with it.
+        if moved
+            && timeline.is_concurrent()
+            && let Some(part) = timeline.held_part(timeline.parts_end() - 1)
+            && (is_probe || part.kind == PartKind::Recv && call.mode == mode::BLOCKING)
+            && part.request.is_none()
+            && let Some(rival) = self.requests.first_rival(part)
+        {
+            // A probe has its place at its end, so a plain receive stands in for it.
+            (part.kind, is_probe) = (PartKind::Recv, false);
+            posted = posted.min(rival - Nanos(1));
+        }
         purpose.unmodelled = (!modelled).then_some(site.family);
         let unmodelled = if call.verb == verb::FAILED {
             timeline.writer.count(&format!("not modelled: {} calls that failed", site.call), 1);
@@ -234,9 +252,11 @@ impl Calls {
             mode::MESSAGE => {
                 let (made, placed) = (call.end, call.end.max(timeline.now()));
                 if let Some(part) = timeline.held_part(first) {
-                    part.kind = PartKind::MatchedProbe;
-                    part.request = Some(self.requests.numbers.take());
-                    let receive = Some(Part { kind: PartKind::MatchedRecv, ..*part });
+                    let receive = is_probe.then(|| {
+                        part.kind = PartKind::MatchedProbe;
+                        part.request = Some(self.requests.numbers.take());
+                        Part { kind: PartKind::MatchedRecv, ..*part }
+                    });
                     self.probed.entry(call.handle).or_default().push(Probed {
                         receive,
                         made,
@@ -290,7 +310,10 @@ impl Calls {
                     }
                     if call.verb == verb::RECV || wildcard && self.has_sendrecv_status {
                         purpose.learns = Some(comm.clone());
-                        purpose.asks = (call.verb == verb::RECV).then_some((id, raw.peer, raw.tag));
+                        let (peer, tag) =
+                            (comm.world_rank(raw.peer), (raw.tag >= 0).then_some(raw.tag));
+                        let is_alone = call.verb == verb::RECV;
+                        purpose.asks = is_alone.then_some(Pattern { comm: id, peer, tag });
                     } else if wildcard {
                         timeline.writer.count(UNKNOWN_SENDERS, 1);
                     }

@@ -14,6 +14,8 @@ mod cores;
 mod linkage;
 mod lost;
 mod process;
+#[cfg(test)]
+mod races;
 mod rank;
 mod requests;
 pub mod signals;

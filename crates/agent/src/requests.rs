@@ -7,18 +7,15 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use ripplecast_trace::{CommId, Nanos, Part, PartKind, RankId, RequestNumbers, Unmodelled};
+use ripplecast_trace::{Nanos, Part, PartKind, RankId, RequestNumbers, Unmodelled};
 use rustc_hash::FxHashMap;
 
 use crate::communicators::Comm;
 use crate::rank::RawPart;
-use crate::timeline::Timeline;
+use crate::timeline::{Pattern, Timeline};
 use crate::wire::part;
 
 pub const UNKNOWN_SENDERS: &str = "not modelled: wildcard receives whose sender MPI did not report";
-
-/// A receive's communicator, source and tag, as the program gave them.
-type Pattern = (CommId, i32, i32);
 
 /// What a request's end needs to know besides its parts.
 #[derive(Clone, Default)]
@@ -61,7 +58,8 @@ pub struct Requests {
     /// When the call at hand began and ended.
     pub start: Nanos,
     pub end: Nanos,
-    /// Whether the timeline will move its parts, so that their places change.
+    /// When it posts, and whether the timeline will move its parts there, so that their places change.
+    pub posted: Nanos,
     pub moves: bool,
     open: FxHashMap<u64, VecDeque<Open>>,
     /// In order of time. They are kept only if threads may call MPI at once.
@@ -111,26 +109,43 @@ impl Requests {
             if let Some((asks, number)) = purpose.asks.zip(last.number)
                 && timeline.is_concurrent()
             {
-                let (places, posted) = (self.places.entry(asks).or_default(), self.start);
-                let at = places.partition_point(|place| place.posted <= posted);
-                places.insert(at, Place { number, posted, handle, call: [posted, made] });
+                let (places, mut posted) = (self.places.entry(asks).or_default(), self.posted);
+                if let Some(post) = overlapped.then(|| timeline.take_last()).flatten() {
+                    let first;
+                    (first, posted) = timeline.queue_up(post, asks, posted);
+                    first.into_iter().for_each(|post| timeline.part(post));
+                }
+                let at = places.partition_point(|place| place.posted < posted);
+                places.insert(at, Place { number, posted, handle, call: [self.start, made] });
             }
             (last.more, last.purpose) = (false, purpose);
         }
     }
 
-    /// Gives up the place of a receive that has ended, and returns its time.
+    /// The time of the first open receive that could have matched the message of `part`, and may
+    /// have been posted after the call at hand began.
+    pub fn first_rival(&self, part: &Part) -> Option<Nanos> {
+        let places =
+            Pattern::all_of(part).filter_map(|pattern| self.places.get(&pattern)).flatten();
+        places.filter(|place| place.call[1] > self.start).map(|place| place.posted).min()
+    }
+
+    /// Gives up the place of a receive that has ended.
     ///
-    /// Nothing shows which of two calls that overlapped posted its receive first. The first to be
-    /// `matched` takes the earlier place, so that it cannot wait for a reply to itself.
-    fn leave_place(&mut self, open: &mut Open, matched: bool) -> Option<Nanos> {
+    /// Nothing shows which of two calls that overlapped posted its receive first. The first to end
+    /// takes the earlier place, so that it cannot wait for a reply to itself. It stays behind those
+    /// that have ended with the same source and tag.
+    fn leave_place(&mut self, timeline: &Timeline, open: &mut Open, end: RawPart) -> Option<()> {
         let asks = open.purpose.asks?;
         let places = self.places.get_mut(&asks)?;
         let mut at = places.iter().position(|place| Some(place.number) == open.number)?;
         let own = places[at];
-        let raced =
-            |place: &Place| matched && place.call[1] > own.call[0] && place.call != own.call;
-        if let Some(first) = places.range(..at).position(raced)
+        let peer = open.purpose.learns.as_ref().and_then(|comm| comm.world_rank(end.peer));
+        let raced = |place: &Place| place.call[1] > own.call[0] && place.call != own.call;
+        if let Some(earliest) = places.range(..at).find(|it| end.kind == part::DONE && raced(it))
+            && let message = (Pattern { peer, tag: Some(end.tag), ..asks })
+            && let floor = timeline.last_received(message, earliest.posted)
+            && let Some(first) = places.range(..at).position(|it| raced(it) && it.posted >= floor)
             && let Place { number, handle, call, .. } = places[first]
             && let Some(queue) = self.open.get_mut(&handle)
             && let Some(other) = queue.iter_mut().find(|other| other.number == Some(number))
@@ -139,11 +154,11 @@ impl Requests {
             std::mem::swap(&mut open.posted, &mut other.posted);
             (places[at], at) = (Place { handle, call, ..own }, first);
         }
-        let left = places.remove(at)?;
+        places.remove(at);
         if places.is_empty() {
             self.places.remove(&asks);
         }
-        Some(left.posted)
+        Some(())
     }
 
     /// Completes or frees the oldest request with this handle. An inactive one has none.
@@ -163,8 +178,9 @@ impl Requests {
         }
         loop {
             let mut open = self.open.get_mut(&raw.handle)?.pop_front()?;
-            let is_concurrent = timeline.is_concurrent();
-            let place = is_concurrent.then(|| self.leave_place(&mut open, raw.kind == part::DONE));
+            if timeline.is_concurrent() {
+                self.leave_place(timeline, &mut open, raw);
+            }
             let Some(number) = open.number else { return open.purpose.unmodelled };
             self.numbers.free(number);
             let end = Part::complete(number);
@@ -184,9 +200,6 @@ impl Requests {
             } else {
                 let learns = open.purpose.learns;
                 let matched = learns.and_then(|comm| Some((comm.world_rank(raw.peer)?, comm.id)));
-                if let Some(((peer, comm), posted)) = matched.zip(place.flatten()) {
-                    timeline.note_received((comm, peer, tag), posted);
-                }
                 match (matched, matched.and_then(|_| timeline.held_post(open.posted, number))) {
                     (Some((peer, _)), Some(part)) => {
                         (part.peer, part.tag, part.bytes) = (peer, tag, bytes);

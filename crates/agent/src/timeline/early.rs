@@ -7,17 +7,11 @@
 use std::collections::VecDeque;
 
 use ripplecast_trace::{
-    CommId, Event, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey, Reserved, WriteError,
+    Event, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey, Reserved, WriteError,
 };
-use rustc_hash::FxHashMap;
 
-use super::{FRESH_REQUESTS, Store, Timeline};
+use super::{FRESH_REQUESTS, Pattern, Store, Timeline};
 use crate::sites::Site;
-
-/// Messages with the same communicator, peer and tag are matched in order.
-pub type Envelope = (CommId, RankId, i32);
-
-const MIN_ENVELOPES: usize = 1 << 12;
 
 /// What goes before the first event that ends after its time.
 pub(super) enum Early {
@@ -35,8 +29,6 @@ pub(super) struct Overlaps {
     /// By the start of their calls, and that of the call at hand.
     reserved: Vec<(Nanos, Reserved)>,
     own: Option<(Reserved, Vec<Part>)>,
-    /// The latest post of a receive that has been waited for.
-    received: FxHashMap<Envelope, Nanos>,
     fresh_requests: u64,
 }
 
@@ -83,18 +75,14 @@ fn remaining_op(rest: &[Part]) -> Op {
     if rest.is_empty() { Op::Other } else { Op::Wait }
 }
 
-fn envelope(part: &Part) -> Envelope {
-    (part.comm, part.peer, part.tag)
-}
-
 /// Whether the order of two posts can decide which message each has.
 fn compete(one: &Part, other: &Part) -> bool {
     use PartKind::*;
     let is_open = one.comm == other.comm && [one.peer, other.peer].contains(&RankId::NONE);
     match (one.kind, other.kind) {
-        (Recv, Recv) => is_open || envelope(one) == envelope(other),
+        (Recv, Recv) => is_open || Pattern::of(one) == Pattern::of(other),
         (Send | SyncSend | BufferedSend, Send | SyncSend | BufferedSend) => {
-            envelope(one) == envelope(other)
+            Pattern::of(one) == Pattern::of(other)
         }
         _ => false,
     }
@@ -144,65 +132,29 @@ impl Timeline<'_> {
         Ok(())
     }
 
-    /// Notes that a receive which was posted at `time` has been waited for.
-    pub fn note_received(&mut self, envelope: Envelope, time: Nanos) {
-        let received = &mut self.overlaps.received;
-        if received.len() >= MIN_ENVELOPES && received.len() == received.capacity() {
-            let oldest = self.held.first().map_or(self.now, |held| held.start);
-            received.retain(|_, time| *time >= oldest);
-            received.reserve(received.len());
-        }
-        let latest = received.entry(envelope).or_insert(time);
-        *latest = time.max(*latest);
-    }
-
-    /// The same for the blocking receives and matched probes of the call at hand.
-    pub(super) fn note_own_receives(&mut self, start: Nanos, end: Nanos) {
-        for at in (self.held_parts_end() - self.first_part) as usize..self.parts.len() {
-            match self.parts[at] {
-                part @ Part { kind: PartKind::Recv, request: None, .. } => {
-                    self.note_received(envelope(&part), start);
-                }
-                part @ Part { kind: PartKind::MatchedProbe, .. } => {
-                    self.note_received(envelope(&part), end.max(self.now));
-                }
-                _ => {}
-            }
-        }
-    }
-
     /// Moves what others wait for back to `start`. Returns the operation of what remains.
-    ///
-    /// A receive stays behind any like it that has ended already. Its thread may have been held up
-    /// before it posted, and that other receive would then wait for a reply to itself.
     #[cold]
     pub(super) fn post_early(&mut self, op: Op, site: &Site, start: Nanos) -> Op {
         self.writer.count("not modelled: calls that overlapped on several threads", 1);
         self.expect_threads();
         let parts = self.take_back(self.held_parts_end());
-        let (mut posts, rest) = self.overlaps.split(&parts);
-        let op = if posts.is_empty() { op } else { remaining_op(&rest) };
+        let (all, rest) = self.overlaps.split(&parts);
+        let op = if all.is_empty() { op } else { remaining_op(&rest) };
         let region = self.open.last().copied().unwrap_or(site.region);
-        let behind = |received: &FxHashMap<_, _>, part: &Part| {
-            let time: Nanos = *received.get(&envelope(part))?;
-            (part.kind == PartKind::Recv && time > start).then_some(time)
-        };
-        let received = &self.overlaps.received;
-        let later =
-            Vec::from_iter(posts.iter().filter_map(|it| Some((behind(received, it)?, *it))));
-        posts.retain(|part| behind(received, part).is_none());
+        let mut posts = Vec::new();
+        for post in all {
+            // Receives with a request have taken their place already.
+            let blocks = !parts.contains(&post);
+            posts.extend(match post.kind {
+                PartKind::Recv if blocks => self.queue_up(post, Pattern::of(&post), start).0,
+                PartKind::SyncSend => self.queue_up(post, Pattern::of(&post), start).0,
+                _ => Some(post),
+            });
+        }
         match &mut self.overlaps.own {
             Some((_, own)) => *own = posts,
             None if posts.is_empty() => {}
             None => self.overlaps.insert(start, Early::Posts(region, posts)),
-        }
-        for (time, part) in later {
-            if time < self.now {
-                self.overlaps.insert(time, Early::Posts(region, vec![part]));
-            } else {
-                self.part(part);
-                self.hold(Op::Start, site.region, self.now, self.parts_end());
-            }
         }
         self.parts.extend(rest);
         op

@@ -5,6 +5,7 @@
 //! thread's can post its messages at the time when it began.
 
 mod early;
+mod rivals;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use ripplecast_trace::{
 use rustc_hash::FxHashMap;
 
 use self::early::{Early, Overlaps};
+pub use self::rivals::Pattern;
 use crate::lost::Lost;
 use crate::sites::Site;
 
@@ -110,6 +112,11 @@ impl<'a> Timeline<'a> {
         self.parts.split_off((first - self.first_part) as usize)
     }
 
+    /// Removes the next call's last part.
+    pub fn take_last(&mut self) -> Option<Part> {
+        self.parts.pop()
+    }
+
     pub fn parts_end(&self) -> u64 {
         self.first_part + self.parts.len() as u64
     }
@@ -128,7 +135,9 @@ impl<'a> Timeline<'a> {
                     Early::Posts(_, parts) => &mut parts[..],
                     Early::Unknown => &mut [],
                 });
-            return moved.find(|part| part.request == Some(request));
+            let opens = |part: &&mut Part| part.request == Some(request);
+            // It may have changed places with a post that was not moved.
+            return moved.find(opens).or_else(|| self.parts.iter_mut().rev().find(opens));
         };
         self.held_part(number)
     }
@@ -141,9 +150,6 @@ impl<'a> Timeline<'a> {
         start: Nanos,
         end: Nanos,
     ) -> Result<(), WriteError> {
-        if self.is_concurrent() {
-            self.note_own_receives(start, end);
-        }
         let op = if self.overlaps(start) { self.post_early(op, site, start) } else { op };
         self.compute(start, site.before);
         self.hold(op, site.region, end, self.parts_end());

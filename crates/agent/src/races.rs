@@ -1,0 +1,132 @@
+//! Threads that race for one tag, held up at random at every point of their calls.
+//!
+//! Each source sends its next message only once the last has been received. So a rank's receives
+//! have to end in the order of their posts, or one would wait for a reply to itself.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ripplecast_trace::{ChunkBody, MemoryTrace, Nanos, PartKind, RankId};
+
+use crate::rank::{Hello, Rank, Record};
+use crate::wire::{ANY, mode, part, record, verb};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    Blocking,
+    Request,
+    Probe,
+}
+
+#[derive(Default)]
+struct Thread {
+    /// How far it is in its turn.
+    stage: u32,
+    times: [u64; 2],
+    source: Option<i32>,
+    asleep_until: u64,
+}
+
+fn race(seed: u64, ways: [Way; 3], sources: i32) -> MemoryTrace {
+    let trace = MemoryTrace::default();
+    let mut bytes = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
+    let mut below = |limit: usize| {
+        let mut word = [0; 4];
+        bytes.fill(&mut word);
+        u32::from_le_bytes(word) as usize % limit
+    };
+    let (rank, start, mpi) = (RankId(0), Nanos(0), String::new());
+    let hello = Hello { rank, ranks: 3, start, world: 0, own: 1, process: 0, main_thread: 0, mpi };
+    let mut rank = Rank::new(&hello, "host", &trace);
+    let mut take = |kind, words: &[u64]| rank.take(&Record { kind, aux: 0, words }).unwrap();
+    take(record::SITE, &[0, u64::from_le_bytes(*b"MPI_X\n\0\0")]);
+    let (mut threads, mut posted) = (<[Thread; 3]>::default(), VecDeque::<usize>::new());
+    let mut unsent = Vec::from_iter(1..=sources);
+    let asked = if sources == 1 { 1 } else { ANY };
+    for now in (10..30_000).step_by(10) {
+        let id = below(3);
+        let mut message = || (!unsent.is_empty()).then(|| unsent.swap_remove(below(unsent.len())));
+        if let Some(&first) = posted.front()
+            && let Some(source) = message()
+        {
+            (threads[first].source, _) = (Some(source), posted.pop_front());
+        }
+        let thread = &mut threads[id];
+        if thread.asleep_until > now {
+            continue;
+        }
+        let handle = 7 + id as u64;
+        let mut call = |verb: u8, mode: u8, [start, end]: [u64; 2], kind: u8, peer: i32, of| {
+            let how = (id as u64) << 32 | u64::from(mode) << 8 | u64::from(verb);
+            take(record::CALL, &[how, start, end, handle, kind.into(), (peer as u32).into(), of]);
+        };
+        let (times, source) = (thread.times, thread.source.unwrap_or(0));
+        match (ways[id], thread.stage) {
+            (_, 0) | (Way::Request, 5) | (Way::Probe, 7) => thread.times[0] = now,
+            (Way::Probe, 1 | 2) => {}
+            (_, 1) => take(record::BEGUN, &times[..1]),
+            (_, 2) => posted.push_back(id),
+            (Way::Probe, 3) => thread.source = message(),
+            (Way::Request, 3 | 8) | (Way::Blocking | Way::Probe, 5) => thread.times[1] = now,
+            (Way::Request, 4) => call(verb::RECV, mode::IMMEDIATE, times, part::RECV, asked, 0),
+            (Way::Request, 9) => {
+                call(verb::WAIT, mode::BLOCKING, times, part::DONE, source, handle)
+            }
+            (Way::Blocking, 6) => call(verb::RECV, mode::BLOCKING, times, part::RECV, source, 0),
+            (Way::Probe, 6) => call(verb::PROBE, mode::MESSAGE, times, part::PROBE, source, 0),
+            (Way::Probe, 8) => {
+                call(verb::RECV, mode::BLOCKING, [times[0], now], part::PROBED_RECV, ANY, handle);
+            }
+            _ => {}
+        }
+        let waits = thread.stage == if ways[id] == Way::Request { 6 } else { 3 };
+        thread.stage += u32::from(!waits || thread.source.is_some());
+        if thread.stage == 10 {
+            unsent.extend(std::mem::take(thread).source);
+        }
+        if below(12) == 0 {
+            thread.asleep_until = now + below(1500) as u64;
+        }
+    }
+    rank.timeline.finish().unwrap();
+    trace
+}
+
+/// For each source, the places in the order of posts of its receives, as those end.
+fn endings(trace: &MemoryTrace) -> BTreeMap<RankId, Vec<usize>> {
+    let (mut open, mut ended, mut places) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), 0..);
+    for chunk in trace.chunks(RankId(0)) {
+        let body = ChunkBody::decode(&chunk.bytes).unwrap();
+        for part in body.events().flat_map(|event| event.parts) {
+            let (peer, place) = match (part.kind, part.request) {
+                (PartKind::Recv, None) | (PartKind::MatchedProbe, _) => (part.peer, places.next()),
+                (PartKind::Recv, Some(number)) => {
+                    assert!(open.insert(number, (part.peer, places.next())).is_none());
+                    continue;
+                }
+                (PartKind::MatchedRecv, Some(number)) => {
+                    assert!(open.insert(number, (part.peer, None)).is_none());
+                    continue;
+                }
+                (PartKind::Complete, Some(number)) => open.remove(&number).unwrap(),
+                _ => panic!("{part:?}"),
+            };
+            ended.entry(peer).or_default().extend(place);
+        }
+    }
+    ended
+}
+
+#[test]
+fn receives_that_race_end_in_the_order_of_their_posts() {
+    use Way::*;
+    let mixed =
+        [[Blocking, Request, Blocking], [Request, Blocking, Request], [Blocking, Probe, Request]];
+    for ways in [[Blocking; 3], [Request; 3], [Probe; 3]].into_iter().chain(mixed) {
+        for (seed, sources) in (0..300).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+            let endings = endings(&race(seed, ways, sources));
+            assert!(endings.values().map(Vec::len).sum::<usize>() > 10);
+            let in_order = endings.values().all(|places| places.is_sorted());
+            assert!(in_order, "{ways:?} from {sources} sources, with seed {seed}");
+        }
+    }
+}
