@@ -104,7 +104,7 @@ fn the_kept_steps_of_a_killed_job_export_in_every_format() {
     let record = "record --name t -- mpirun.mpich -n 2 ./steps 12 die";
     let said = site.command(record).output().unwrap().stderr;
     import_kept(&site, &String::from_utf8_lossy(&said));
-    for format in ["csv", "parquet", "json", "goal"] {
+    for format in ["csv", "parquet", "perfetto", "goal"] {
         site.text(&format!("export t --output t.{format}"));
     }
     let table = std::fs::read_to_string(site.path("t.csv")).unwrap();
