@@ -7,6 +7,7 @@ mod calls;
 pub mod export;
 mod import;
 mod otf2;
+mod side;
 mod table;
 
 pub use import::{ImportError, ImportOptions, Imported, Progress, import};

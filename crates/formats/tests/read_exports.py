@@ -24,7 +24,9 @@ def perfetto(path: str) -> None:
         event = packet.track_event
         words = [tracks[event.track_uuid], str(packet.timestamp)]
         words += [protos.TrackEvent.Type.Name(event.type), names[event.name_iid]]
-        words += [f"{note.name}={note.int_value}" for note in event.debug_annotations]
+        words += [
+            f"{note.name}={note.int_value or note.uint_value}" for note in event.debug_annotations
+        ]
         words += [f"from {flow}" for flow in event.flow_ids]
         words += [f"to {flow}" for flow in event.terminating_flow_ids]
         print(" ".join(words).strip())

@@ -7,6 +7,7 @@ mod difference;
 mod embedded;
 mod end_to_end;
 mod export_files;
+mod exports;
 mod faults;
 mod http;
 mod installed;

@@ -2,6 +2,7 @@
 
 mod csv;
 mod goal;
+mod pairing;
 mod parquet;
 mod perfetto;
 
@@ -12,7 +13,9 @@ use ripplecast_trace::{
 };
 use rustc_hash::FxHashMap;
 
+pub use self::pairing::{Pairing, Unpaired};
 use crate::calls::has_root;
+use crate::table::cells::CONTINUED;
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -31,6 +34,10 @@ pub enum Format {
 }
 
 impl Format {
+    pub fn is_table(self) -> bool {
+        matches!(self, Self::Csv | Self::Parquet)
+    }
+
     /// Whether each rank must come once, with all its events.
     pub fn needs_whole_ranks(self) -> bool {
         self == Self::Goal
@@ -53,9 +60,15 @@ pub struct Arrow {
 pub struct Context {
     /// Ranks of the whole trace.
     pub ranks: u32,
+    /// No event starts before this.
+    pub origin: Nanos,
     pub regions: FxHashMap<RegionKey, String>,
     /// For GOAL, from [`Context::learn_communicators`].
     pub communicators: FxHashMap<CommId, Communicator>,
+    /// For GOAL, the messages and collectives to leave out.
+    pub unpaired: Unpaired,
+    /// For tables, whether to say that some of the first calls have their other side before the first row.
+    pub is_continued: bool,
     /// Drawn as flow arrows by Perfetto.
     pub chain: Vec<Arrow>,
 }
@@ -114,6 +127,13 @@ impl Context {
                 None => comm.file_calls.push((number, length)),
             }
             comm.file_turn += 1;
+        }
+    }
+
+    /// Takes each row's `request` cell.
+    fn mark_first_row(&mut self, request: &mut String) {
+        if std::mem::take(&mut self.is_continued) {
+            request.extend([if request.is_empty() { "" } else { " " }, CONTINUED]);
         }
     }
 

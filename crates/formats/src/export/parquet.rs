@@ -44,6 +44,9 @@ impl Writer {
     pub fn new(context: Context, out: BufWriter<Output>) -> io::Result<Self> {
         let field = |(column, name): (usize, &&str)| match is_text(column) {
             true => format!("optional binary {name} (STRING);"),
+            false if column == Column::Comm as usize => {
+                format!("optional int64 {name} (INTEGER(64,false));")
+            }
             false => format!("optional int64 {name};"),
         };
         let fields: String = COLUMNS.iter().enumerate().map(field).collect();
@@ -97,6 +100,7 @@ impl TimelineWriter for Writer {
     fn event(&mut self, event: Event<'_>) -> io::Result<()> {
         let Envelope { peer, tag, comm, bytes } =
             cells::spell(event.op, event.parts, &mut self.request);
+        self.context.mark_first_row(&mut self.request);
         let mut text = |text: &str| {
             if !text.is_empty() && !self.text_index.contains_key(text) {
                 self.text_index.insert(text.to_owned(), self.texts.len() as i64);

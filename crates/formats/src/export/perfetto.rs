@@ -55,6 +55,8 @@ struct TrackEvent {
 struct Annotation {
     #[prost(int64, optional, tag = "4")]
     value: Option<i64>,
+    #[prost(uint64, optional, tag = "3")]
+    unsigned: Option<u64>,
     #[prost(string, tag = "10")]
     name: String,
 }
@@ -107,6 +109,8 @@ struct Packets {
     out: BufWriter<Output>,
     names: FxHashMap<String, u64>,
     bytes: Vec<u8>,
+    /// The time that is written as zero. Perfetto drops whatever comes before that.
+    zero: Nanos,
 }
 
 fn track_of(rank: RankId) -> u64 {
@@ -134,8 +138,8 @@ impl Packets {
             interned = Some(Interned { event_name: Some(Name { id: name_id, name: name.into() }) });
         }
         let event = Some(TrackEvent { name_id, track: track_of(rank), ..event });
-        // Perfetto drops whatever is before time zero.
-        let timestamp = Some(at.0.max(0) as u64);
+        let timestamp = u64::try_from((at - self.zero).0).map_err(io::Error::other)?;
+        let timestamp = Some(timestamp);
         self.write(Packet { timestamp, event, interned, ..Packet::default() })
     }
 
@@ -147,7 +151,8 @@ impl Packets {
 impl Writer {
     pub fn new(context: Context, out: BufWriter<Output>) -> Self {
         let (names, bytes, nodes, ranks, rank, request) = Default::default();
-        Self { context, out: Packets { out, names, bytes }, nodes, ranks, rank, request }
+        let zero = context.origin.min(Nanos::ZERO);
+        Self { context, out: Packets { out, names, bytes, zero }, nodes, ranks, rank, request }
     }
 
     /// Closes and opens slices on the current rank, so that those of `step` and `region` are open.
@@ -195,13 +200,16 @@ impl TimelineWriter for Writer {
         let Envelope { peer, tag, comm, bytes } =
             cells::spell(event.op, event.parts, &mut self.request);
         let values = [
-            ("peer", peer.map(i64::from)),
-            ("tag", tag.map(i64::from)),
-            ("comm", comm.filter(|&comm| comm != 0).map(u64::cast_signed)),
-            ("bytes", bytes.map(u64::cast_signed)),
+            ("peer", peer.map(i128::from)),
+            ("tag", tag.map(i128::from)),
+            ("comm", comm.filter(|&comm| comm != 0).map(i128::from)),
+            ("bytes", bytes.map(i128::from)),
         ];
-        let known = values.into_iter().filter(|(_, value)| value.is_some());
-        let annotations = known.map(|(name, value)| Annotation { value, name: name.into() });
+        let annotations = values.into_iter().filter_map(|(name, number)| {
+            let value = i64::try_from(number?).ok();
+            let unsigned = u64::try_from(number?).ok().filter(|_| value.is_none());
+            Some(Annotation { value, unsigned, name: name.into() })
+        });
         let begin =
             TrackEvent { kind: BEGIN, annotations: annotations.collect(), ..Default::default() };
         self.out.event(self.rank, event.start, event.op.word(), begin)?;

@@ -34,6 +34,9 @@ pub(crate) enum Column {
 /// The `request` item of a call that lacks the part its op implies, as a send to `MPI_PROC_NULL`.
 pub(crate) const NO_MESSAGE: &str = "no-message";
 
+/// The `request` item of a first row, if calls in the table have their other side before it.
+pub(crate) const CONTINUED: &str = "continued";
+
 const KINDS: &[(&str, PartKind)] = &[
     ("send", PartKind::Send),
     ("ssend", PartKind::SyncSend),

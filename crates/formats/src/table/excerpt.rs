@@ -9,19 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use ripplecast_trace::{Collective, CommId, Part, PartKind, RankId, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::side::Side;
+
 pub(super) const LEFT_OUT: &str =
     "defect: messages and collectives whose other side is not in the table";
 /// How many parts of all ranks together have their times kept, and of one rank at least.
 const TIMED_PARTS: (usize, usize) = (1 << 22, 64);
-
-/// One rank's side of a channel.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Side {
-    /// With the peer and the tag.
-    Sends(RankId, i32, CommId),
-    Receives(RankId, i32, CommId),
-    Collectives(CommId),
-}
 
 #[derive(Clone, Copy)]
 struct Timed {
@@ -42,16 +35,8 @@ struct Posts {
 
 /// The side on which a part takes a place. A receive whose peer comes later takes it then.
 fn side(part: &Part, has_request: impl Fn(u64) -> bool) -> Option<Side> {
-    let Part { kind, peer, tag, comm, request, .. } = *part;
-    match kind {
-        PartKind::Collective(_) | PartKind::SparseAlltoall => Some(Side::Collectives(comm)),
-        _ if peer == RankId::NONE => None,
-        PartKind::MatchedRecv if request.is_some_and(has_request) => None,
-        PartKind::Recv | PartKind::Matched | PartKind::MatchedProbe | PartKind::MatchedRecv => {
-            Some(Side::Receives(peer, tag, comm))
-        }
-        _ => kind.sends().then_some(Side::Sends(peer, tag, comm)),
-    }
+    let is_probed = part.kind == PartKind::MatchedRecv && part.request.is_some_and(has_request);
+    Side::of(part).filter(|_| !is_probed)
 }
 
 /// Whether it is not complete before its other side, or all its members, have started.
@@ -221,6 +206,8 @@ fn has_circle(mut pairs: BTreeSet<(RankId, RankId)>) -> bool {
 pub(super) struct Ends {
     /// Unless any row comes before it.
     pub first_step: Option<Step>,
+    /// Whether a row says that calls before the table have their other side in it.
+    pub is_continued: bool,
     pub last_step_is_whole: bool,
 }
 
@@ -275,7 +262,8 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
         );
     }
     // In a table that may start with its run, a call that ends too early may have a wrong clock.
-    let starts_late = scans.values().any(|scan| scan.unopened > 0)
+    let starts_late = ends.is_continued
+        || scans.values().any(|scan| scan.unopened > 0)
         || ends
             .first_step
             .is_some_and(|first| first > Step(1) || has_one_clock || has_circle(early));

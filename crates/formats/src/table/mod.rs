@@ -32,8 +32,9 @@ use self::unit::Lengths;
 use crate::import::{Job, refuse};
 use crate::{ImportError, Imported};
 
-/// Also the limit on the length of a row.
 const BLOCK_BYTES: usize = 4 << 20;
+/// Holds the largest event of a chunk, as an export spells it.
+const MAX_ROW_BYTES: usize = 64 << 20;
 const MAX_BLOCKS_AT_ONCE: usize = 32;
 
 /// What is wrong with a line.
@@ -57,6 +58,8 @@ struct Table<'a> {
     spill: Spill,
     /// Whether a last row that was cut off has been left out.
     cut_off: bool,
+    /// Whether a row says that calls before the table have their other side in it.
+    is_continued: bool,
     /// Reading the text counts as the first half of the progress, and sending it as the second.
     bytes: u64,
     rows: u64,
@@ -81,8 +84,9 @@ fn read<'a>(path: &'a Path, job: &Job<'_>) -> Result<Table<'a>, ImportError> {
         refuse!("{} is empty; an event table starts with a header", path.display());
     };
     let header = Header::take_from(&mut first).map_err(|fault| fault.of(path))?;
-    let (names, spill, lengths) = Default::default();
-    let mut table = Table { path, header, names, spill, cut_off: false, bytes, rows: 0, lengths };
+    let (names, spill, cut_off, is_continued, lengths) = Default::default();
+    let mut table =
+        Table { path, header, names, spill, cut_off, is_continued, bytes, rows: 0, lengths };
 
     let at_once = rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE);
     let mut batch = vec![first];
@@ -91,13 +95,14 @@ fn read<'a>(path: &'a Path, job: &Job<'_>) -> Result<Table<'a>, ImportError> {
         let (mut parsed, mut next) = (Vec::new(), Ok(Vec::new()));
         rayon::in_place_scope(|scope| {
             scope.spawn(|_| parsed = batch.par_iter().map(parse).collect());
-            next = std::iter::from_fn(|| blocks.next().transpose()).take(at_once).collect();
+            next = blocks.batch(at_once * BLOCK_BYTES);
         });
         for (rows, block) in parsed.into_iter().zip(&batch) {
             let rows = rows.map_err(|fault| fault.of(path))?;
             table.rows += rows.count;
             table.lengths.append(rows.lengths);
             table.cut_off |= rows.cut_off;
+            table.is_continued |= rows.is_continued;
             table.spill.append(rows.bins)?;
             job.advance(block.text.len() as u64 / 2, bytes);
         }
@@ -115,18 +120,35 @@ struct Blocks<'a, R> {
 }
 
 impl<R: Read> Blocks<'_, R> {
+    /// The next blocks, until they have about so many bytes.
+    fn batch(&mut self, mut bytes: usize) -> Result<Vec<Block>, ImportError> {
+        let mut batch = Vec::new();
+        while bytes > 0
+            && let Some(block) = self.next()?
+        {
+            bytes = bytes.saturating_sub(block.text.len().max(BLOCK_BYTES));
+            batch.push(block);
+        }
+        Ok(batch)
+    }
+
     fn next(&mut self) -> Result<Option<Block>, ImportError> {
         let mut text = std::mem::take(&mut self.rest);
-        let room = BLOCK_BYTES - text.len();
-        text.reserve_exact(room);
-        let read = self.text.by_ref().take(room as u64).read_to_end(&mut text);
-        read.map_err(ImportError::io(self.path))?;
-        if text.len() == BLOCK_BYTES {
-            let Some(end) = last_row_end(&text) else {
-                let cause = "the line is longer than the limit of 4 MiB; is this a table?".into();
+        loop {
+            let room = BLOCK_BYTES - text.len() % BLOCK_BYTES;
+            text.reserve_exact(room);
+            let read = self.text.by_ref().take(room as u64).read_to_end(&mut text);
+            if read.map_err(ImportError::io(self.path))? < room {
+                break;
+            }
+            if let Some(end) = last_row_end(&text) {
+                self.rest = text.split_off(end + 1);
+                break;
+            }
+            if text.len() >= MAX_ROW_BYTES {
+                let cause = "the line is longer than the limit of 64 MiB; is this a table?".into();
                 return Err(Fault { line: self.line, cause }.of(self.path));
-            };
-            self.rest = text.split_off(end + 1);
+            }
         }
         let first_line = self.line;
         self.line += lines(&text).count() as u64;

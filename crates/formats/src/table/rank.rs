@@ -24,6 +24,8 @@ use crate::{ImportError, Imported};
 const MAX_OPEN_REQUESTS: usize = 1 << 20;
 /// A missing rank costs as much as a short one, so only this many may outnumber those with rows.
 const MAX_MISSING_RANKS: usize = 1 << 16;
+const JOINED_STEPS: &str =
+    "steps of the table that share a visit to the step region with the one before";
 const WRONG_UNIT: &str = "defect: rows under 10 ns long, as if times were not in nanoseconds";
 
 /// What one rank's rows have shown so far.
@@ -50,6 +52,9 @@ struct Checker {
     /// Visits to the step region, and whether the previous row was in it.
     visits: u32,
     in_visit: bool,
+    /// The `step` of the previous row, and how often a visit may have hidden the start of another.
+    own_step: Option<Step>,
+    hidden_visits: u64,
     /// Of all that its rows mean.
     content: FxHasher,
 }
@@ -72,7 +77,7 @@ impl Checker {
                  ends at {end_ns} ns. A rank's rows must be in order and must not overlap"
             ));
         }
-        self.last = Some((line, start_ns + row.length_ns as i64));
+        let before = self.last.replace((line, start_ns + row.length_ns as i64));
         if row.node != self.node && row.node != 0 {
             if self.node != 0 {
                 let [now, before] = [row.node, self.node].map(|n| &context.names[n as usize]);
@@ -84,6 +89,11 @@ impl Checker {
             Some(inside) => {
                 let inside = inside[row.region as usize];
                 self.visits += u32::from(inside && !self.in_visit);
+                let is_apart = match self.own_step.replace(row.step) {
+                    Some(step) if step != Step::NONE => step != row.step,
+                    _ => before.is_some_and(|(_, end_ns)| end_ns < start_ns),
+                };
+                self.hidden_visits += u64::from(inside && self.in_visit && is_apart);
                 self.in_visit = inside;
             }
             None => self.check_step(row)?,
@@ -210,6 +220,7 @@ impl Context<'_> {
         let cannot_trim = first > Some(Step(1)) && steps().map(|own| own.1).min() == first;
         let ends = Ends {
             first_step: first.filter(|_| !has_set_up),
+            is_continued: self.table.is_continued,
             last_step_is_whole: last.is_some()
                 && !self.table.cut_off
                 && (wholes.values().all(is_whole) || cannot_trim && !has_set_up),
@@ -239,6 +250,10 @@ impl Context<'_> {
             (MISSING_RANKS, u64::from(whole.is_none())),
             ("ranks with no node, put on node 0", u64::from(whole.is_some() && host.is_empty())),
             ("defect: waits for requests that no row starts", whole.map_or(0, |w| w.unopened)),
+            (
+                JOINED_STEPS,
+                whole.filter(|w| w.own_step != Some(Step::NONE)).map_or(0, |w| w.hidden_visits),
+            ),
             (WRONG_UNIT, if rank.0 == 0 { self.table.lengths.doubtful() } else { 0 }),
             (RANKS_CUT_OFF, u64::from(rank.0 == 0 && self.table.cut_off)),
         ];
@@ -291,6 +306,16 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
         let regions = paths.filter(|_| has_regions).flat_map(|(_, path)| path.split('/'));
         let near = near_names(wanted, regions);
         refuse!("the table has no region {wanted:?}; the nearest names are {near}");
+    }
+    if let Some(wanted) = &options.step_region
+        && wholes.values().all(|whole| whole.visits <= 1)
+        && wholes.values().any(|whole| whole.hidden_visits > 0)
+    {
+        refuse!(
+            "no row outside the region {wanted:?} lies between two inside it, so its visits cannot \
+             be told apart. Leave --step-region out, to take the `step` column or have the steps \
+             found, or give --step-count"
+        );
     }
     let lowest = wholes.values().filter_map(|whole| Some(whole.steps?.0.0)).min().unwrap_or(0);
     let step = |row: &Row, so_far: &Checker, whole: &Checker| match context.in_step_region {

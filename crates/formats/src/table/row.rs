@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Fault;
-use super::cells::{self, COLUMNS, Column, NO_MESSAGE};
+use super::cells::{self, COLUMNS, CONTINUED, Column, NO_MESSAGE};
 use super::header::Header;
 use super::lines::{Block, Place, Records};
 use super::mentions::Mention;
@@ -20,9 +20,9 @@ use super::unit::{BRIEF_NS, Lengths};
 use crate::calls;
 use crate::import::{MAX_TIME_NS, TRY_PARTIAL};
 
-const MAX_NAME_BYTES: usize = 4096;
+const MAX_NAME_BYTES: usize = 1 << 20;
 const MAX_NAMES: usize = 1 << 22;
-const MAX_PARTS: usize = 1 << 16;
+const MAX_PARTS: usize = 1 << 20;
 const MAX_BYTES: i128 = 1 << 48;
 
 /// A row but for its parts, which follow it in a bin.
@@ -42,10 +42,12 @@ pub(super) struct Row {
     pub parts: u32,
 }
 
+#[derive(Default)]
 pub(super) struct Rows {
     pub bins: Bins,
     pub count: u64,
     pub cut_off: bool,
+    pub is_continued: bool,
     pub lengths: Lengths,
 }
 
@@ -85,8 +87,7 @@ pub(super) fn parse(
     let mut records = Records::new(block, header);
     let (nodes, regions, ops, parts, cells) = Default::default();
     let mut parser = Parser { header, names, cells, nodes, regions, ops, parts };
-    let mut rows =
-        Rows { bins: Bins::default(), count: 0, cut_off: false, lengths: Lengths::default() };
+    let mut rows = Rows::default();
     let mut has_short_rows = false;
     while let Some(Place { line, is_unended }) = records.next(&mut parser.cells)? {
         let is_short = parser.cells.len() < header.width;
@@ -100,6 +101,7 @@ pub(super) fn parse(
         let row = row.ok_or_else(|| Fault { line, cause: "`rank` is empty".to_owned() })?;
         rows.bins.push(&row, &parser.parts);
         rows.count += 1;
+        rows.is_continued |= parser.request_cell().1;
         let times = [Column::Start, Column::End].map(|column| parser.cell(column));
         if row.length_ns > 0 || times[0] != times[1] {
             let is_brief = row.length_ns < BRIEF_NS;
@@ -217,7 +219,7 @@ impl Parser<'_> {
         let text =
             text.map_err(|_| wrong(column, cell, "is not UTF-8; save the table as UTF-8"))?;
         if text.len() > MAX_NAME_BYTES {
-            return Err(wrong(column, cell, "is longer than the limit of 4,096 bytes"));
+            return Err(wrong(column, cell, "is longer than the limit of 1 MiB"));
         }
         // A data frame writes node 3 as 3.0, but a host may well be called 1e5 or 007.
         let is_float = is_node && text.contains(['.', ',']);
@@ -319,9 +321,15 @@ impl Parser<'_> {
         Ok(())
     }
 
+    /// The `request` cell without a last item [`CONTINUED`], and whether it has one.
+    fn request_cell(&self) -> (&[u8], bool) {
+        let cell = self.cell(Column::Request);
+        cell.strip_suffix(CONTINUED.as_bytes()).map_or((cell, false), |rest| (rest, true))
+    }
+
     /// The items of the `request` cell, also as a data frame writes a list.
     fn items(&self) -> impl Iterator<Item = &[u8]> + Clone {
-        let cell = self.cell(Column::Request);
+        let (cell, _) = self.request_cell();
         // "3,0" is one number where commas are decimal marks, and a comma lists only in brackets.
         let lists =
             cell.starts_with(b"[") || cell.starts_with(b"(") || self.header.separator == b',';

@@ -147,3 +147,17 @@ fn goal_keeps_the_time_of_collective_io_without_the_wait_for_it() {
     let calcs: Vec<_> = goal.lines().filter_map(|line| Some(line.split_once("calc ")?.1)).collect();
     assert_eq!(calcs, ["500", "70", "0", "400", "600", "70", "0"]);
 }
+
+#[test]
+fn the_largest_communicator_ids_keep_their_sign() {
+    let comm = u64::MAX - 5;
+    let trace = table(format!("rank,op,start_ns,end_ns,comm\n0,barrier,0,100,{comm}\n")).unwrap();
+    for (format, package, verb) in [
+        (Format::Parquet, "pandas, pyarrow", "parquet"),
+        (Format::Perfetto, "perfetto", "perfetto"),
+    ] {
+        let file = trace.export(format, Vec::new());
+        let Some(read) = python(package, "read_exports.py", verb, file.path()) else { continue };
+        assert!(read.contains(&comm.to_string()), "{read}");
+    }
+}

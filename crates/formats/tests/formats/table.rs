@@ -96,7 +96,7 @@ fn wrong_tables_name_the_line_and_the_cause() {
     assert_refused(table(""), &["empty"]);
     assert_refused(table(CLEAN.lines().next().unwrap()), &["no rows"]);
     assert_refused(table("some\nprose"), &["no header"]);
-    assert_refused(table(vec![b'x'; 5 << 20]), &["limit of 4 MiB"]);
+    assert_refused(table(vec![b'x'; 65 << 20]), &["limit of 64 MiB"]);
     assert_refused(table([0x1f, 0x8b, 8]), &["compressed"]);
 }
 
@@ -369,4 +369,31 @@ fn a_request_cell_that_means_nothing_is_refused_on_any_row() {
     let row = |item| table(format!("rank,op,start_ns,end_ns,request\n0,alltoall,0,90,{item}\n"));
     assert_refused(row("sparse_alltoall"), &["line 2", "`request`", "sparse_alltoall"]);
     assert!(row("MPI_REQUEST_NULL").is_ok() && row("NaN").is_ok() && row("3").is_ok());
+}
+
+#[test]
+fn visits_that_only_gaps_divide_are_not_taken_for_one_step() {
+    for is_marked in [true, false] {
+        let row = |step: i64| {
+            let own = if is_marked { step.to_string() } else { String::new() };
+            format!("0,{own},compute,step/work,{},{}\n", step * 1000, step * 1000 + 900)
+        };
+        let text =
+            format!("rank,step,op,region,start_ns,end_ns\n{}", String::from_iter((1..=4).map(row)));
+        assert_refused(
+            table_with(text, &steps_at("step")),
+            &["cannot be told apart", "--step-count"],
+        );
+    }
+}
+
+#[test]
+fn the_deepest_regions_and_longest_waits_of_a_recording_come_back() {
+    let (region, count) = (vec!["x".repeat(200); 32].join("/"), 100_000);
+    let posts = (0..count).map(|n| format!("0,0,,irecv,,0,0,,,,,recv:comm=0:request={n}\n"));
+    let matched = (0..count).map(|n| format!("matched:peer=0:tag=7:comm=0:bytes=8:request={n}"));
+    let wait = format!("0,0,,wait,{region},0,100,,,,,{}\n", Vec::from_iter(matched).join(" "));
+    let header = CLEAN.lines().next().unwrap();
+    let csv = table(format!("{header}\n{}{wait}", String::from_iter(posts))).unwrap().csv();
+    assert!(wait.len() > 4 << 20 && csv.ends_with(&wait));
 }

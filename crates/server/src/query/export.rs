@@ -2,23 +2,24 @@
 //!
 //! It holds one batch of times and a few chunks, and goes no faster than its client reads.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ripplecast_api::queries::{ExportFormat, ExportQuery, StallsQuery};
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_blame::{BlameError, Retimed, Run, Timed};
-use ripplecast_formats::export::{Arrow, Context, Format, TimelineWriter, writer};
+use ripplecast_formats::export::{Arrow, Context, Format, Pairing, TimelineWriter, writer};
 use ripplecast_store::SealedTrace;
 use ripplecast_tile::Phase;
-use ripplecast_trace::{ChunkBody, Event, Nanos, RegionKey, Step};
+use ripplecast_trace::{Chunk, ChunkBody, Event, Nanos, Op, Part, RankId, RegionKey, Step};
 
 use super::chunks::seek;
 use super::opened::Opened;
-use crate::Server;
+use crate::{Server, build};
 
 const BATCH_ENTRIES: u64 = 6_000_000;
 /// How many ranks' first chunks, and how many of one rank's further chunks, are read ahead.
@@ -57,7 +58,7 @@ pub async fn export(
     let write = move |opened: &Opened, run: &Run, out| {
         let export = Export { opened, run, trace, phases, ranks };
         let writer = writer(format, export.context(format, &query)?, out).map_err(unwritten)?;
-        export.write(writer, format.needs_whole_ranks())
+        export.write(writer, format)
     };
     opened.stream(request, bytes, write).await
 }
@@ -79,12 +80,16 @@ impl Export<'_> {
         let plan = &self.run.summary.plan;
         let regions =
             plan.regions.iter().map(|region| (RegionKey::of(&region.path), region.path.clone()));
-        let mut context =
-            Context { ranks: plan.ranks(), regions: regions.collect(), ..Context::default() };
+        let mut context = Context {
+            ranks: plan.ranks(),
+            origin: plan.origin,
+            regions: regions.collect(),
+            ..Context::default()
+        };
         match format {
-            Format::Goal => self.learn_communicators(&mut context)?,
+            Format::Goal => self.learn_messages(&mut context, query)?,
             Format::Perfetto => context.chain = self.chain(query).map_err(self.opened.failure())?,
-            Format::Csv | Format::Parquet => {}
+            Format::Csv | Format::Parquet => context.is_continued = self.is_continued()?,
         }
         Ok(context)
     }
@@ -105,21 +110,77 @@ impl Export<'_> {
         Ok(arrows.rev().collect())
     }
 
-    fn learn_communicators(&self, context: &mut Context) -> Result<(), ApiError> {
-        let (mut chunks, mut body) = (self.trace.stream(self.ranks.clone()), ChunkBody::default());
-        while let Some(chunk) = self.opened.runtime.block_on(chunks.next()).transpose()? {
+    /// A schedule cannot end while it has a message or collective with only one side.
+    fn learn_messages(&self, context: &mut Context, query: &ExportQuery) -> Result<(), ApiError> {
+        let is_whole = query.steps.is_none()
+            && build::summary(&self.opened.trace)
+                .is_some_and(|own| own.partial.is_none() && own.health.unmatched == 0);
+        let events = (!is_whole).then(|| self.events_in(self.phases.clone())).transpose()?;
+        let mut pairing = events.map(Pairing::new);
+        self.decode_each(self.trace.stream(self.ranks.clone()).err_into(), |rank, body| {
+            context.learn_communicators(rank, body);
+            pairing.iter_mut().for_each(|pairing| pairing.add(rank, body));
+        })?;
+        context.unpaired = pairing.map(Pairing::finish).unwrap_or_default();
+        Ok(())
+    }
+
+    /// Whether the table starts at a step at which a run may start, and calls cross that start.
+    /// By their times alone, import could not tell those from the work of wrong clocks.
+    fn is_continued(&self) -> Result<bool, ApiError> {
+        let (plan, firsts) = (&self.run.summary.plan, self.phases.iter().map(|own| *own.start()));
+        if firsts.clone().filter_map(|phase| plan.step_of(phase)).all(|step| step > Step(1)) {
+            return Ok(false);
+        }
+        let events = self.events_in(firsts.map(|phase| phase..=phase).collect())?;
+        let chunks_up_to = async |(rank, last): (RankId, u64)| {
+            let (number, _) = seek(&self.trace, rank, last).await?;
+            Ok::<_, ApiError>(stream::iter((0..=number).map(move |number| Ok((rank, number)))))
+        };
+        let read = async |(rank, number): (RankId, u32)| {
+            let chunks = self.trace.read(rank, number..number + 1).await?;
+            Ok::<_, ApiError>(stream::iter(chunks.into_iter().map(Ok)))
+        };
+        let lasts = stream::iter(events.iter().map(|(&rank, own)| (rank, own.end - 1)));
+        let numbers = lasts.map(chunks_up_to).buffered(CHUNKS_AHEAD as usize).try_flatten();
+        let chunks = numbers.map_ok(read).try_buffered(CHUNKS_AHEAD as usize).try_flatten();
+        let mut before =
+            Pairing::new(events.iter().map(|(&rank, own)| (rank, 0..own.start)).collect());
+        self.decode_each(chunks, |rank, body| before.add(rank, body))?;
+        Ok(before.finish().has_any_among(&self.ranks))
+    }
+
+    /// The numbers of the events that each rank has in some phases.
+    fn events_in(
+        &self,
+        phases: Vec<RangeInclusive<Phase>>,
+    ) -> Result<BTreeMap<RankId, Range<u64>>, ApiError> {
+        let (mut retimer, mut events) =
+            (self.run.retimer(phases, self.ranks.clone()), BTreeMap::new());
+        while let Some(batch) = retimer.next_batch(1).map_err(self.opened.failure())? {
+            for own in batch {
+                events.entry(own.rank).or_insert(own.first_event..0).end =
+                    own.first_event + count(&own);
+            }
+        }
+        Ok(events)
+    }
+
+    fn decode_each(
+        &self,
+        chunks: impl Stream<Item = Result<Chunk, ApiError>>,
+        mut take: impl FnMut(RankId, &ChunkBody),
+    ) -> Result<(), ApiError> {
+        let (mut chunks, mut body) = (std::pin::pin!(chunks), ChunkBody::default());
+        while let Some(chunk) = self.opened.runtime.block_on(chunks.try_next())? {
             body.decode_from(&chunk.bytes).map_err(ApiError::internal)?;
-            context.learn_communicators(chunk.rank, &body);
+            take(chunk.rank, &body);
         }
         Ok(())
     }
 
-    fn write(
-        &self,
-        mut writer: Box<dyn TimelineWriter>,
-        whole_ranks: bool,
-    ) -> Result<(), ApiError> {
-        let mut current = None;
+    fn write(&self, mut writer: Box<dyn TimelineWriter>, format: Format) -> Result<(), ApiError> {
+        let (mut current, whole_ranks) = (None, format.needs_whole_ranks());
         for ranks in if whole_ranks { self.groups() } else { vec![self.ranks.clone()] } {
             // A group that must come rank by rank is one batch, unless it is a single rank.
             let entries =
@@ -136,7 +197,7 @@ impl Export<'_> {
                         let host = &self.run.summary.plan.node_of(own.rank).host;
                         writer.rank(own.rank, host).map_err(unwritten)?;
                     }
-                    self.write_rank(&mut *writer, own, first)?;
+                    self.write_rank(&mut *writer, own, first, format)?;
                 }
             }
         }
@@ -169,10 +230,11 @@ impl Export<'_> {
         writer: &mut dyn TimelineWriter,
         own: &Retimed,
         (mut number, mut body): (u32, ChunkBody),
+        format: Format,
     ) -> Result<(), ApiError> {
         let plan = &self.run.summary.plan;
         writer.skip_to(own.first_event);
-        let mut left: u64 = own.entries.iter().map(|timed| u64::from(timed.events)).sum();
+        let (mut left, mut held) = (count(own), Held::default());
         let (mut index, mut ahead) =
             ((own.first_event - body.first_event) as usize, Vec::new().into_iter());
         for timed in &own.entries {
@@ -198,10 +260,47 @@ impl Export<'_> {
                 }
                 let times = timed.event(within, event.start..event.end, first_start);
                 let (start, end) = (times.start + plan.origin, times.end + plan.origin);
-                writer.event(Event { step, start, end, ..event }).map_err(unwritten)?;
+                // The graph moves time off the CPU from a call to its mark. A table gives it back.
+                let is_mark = matches!(event.op, Op::OffCpu(_)) && event.start == event.end;
+                let start =
+                    if is_mark && format.is_table() { held.extend(start, end) } else { start };
+                held.write(writer)?;
+                held.hold(Event { step, start, end, ..event });
                 (index, left) = (index + 1, left - 1);
             }
         }
-        Ok(())
+        held.write(writer)
+    }
+}
+
+fn count(own: &Retimed) -> u64 {
+    own.entries.iter().map(|timed| u64::from(timed.events)).sum()
+}
+
+/// An event that is written once the next is known.
+#[derive(Default)]
+struct Held {
+    event: Option<Event<'static>>,
+    parts: Vec<Part>,
+}
+
+impl Held {
+    fn hold(&mut self, Event { op, region, parts, step, start, end }: Event<'_>) {
+        parts.clone_into(&mut self.parts);
+        self.event = Some(Event { op, region, parts: &[], step, start, end });
+    }
+
+    /// Moves its end from `start` to `end` if it ends there, and gives where the next one starts.
+    fn extend(&mut self, start: Nanos, end: Nanos) -> Nanos {
+        let Some(event) = self.event.as_mut().filter(|event| event.end == start) else {
+            return start;
+        };
+        event.end = end;
+        end
+    }
+
+    fn write(&mut self, writer: &mut dyn TimelineWriter) -> Result<(), ApiError> {
+        let Some(event) = self.event.take() else { return Ok(()) };
+        writer.event(Event { parts: &self.parts, ..event }).map_err(unwritten)
     }
 }

@@ -279,6 +279,10 @@ impl TimelineWriter for Writer {
     }
 
     fn event(&mut self, event: Event<'_>) -> io::Result<()> {
+        let is_local = event.parts.iter().all(|part| matches!(part.kind, PartKind::OffCpu(_)));
+        let rank = self.rank.expect("`rank` comes before its events");
+        let parts = self.context.unpaired.keep(rank, self.schedule.event, event.parts);
+        let event = Event { parts: &parts, ..event };
         let file_ns = self.file_ns(&event, self.schedule.event);
         let schedule = &mut self.schedule;
         schedule.event += 1;
@@ -290,7 +294,7 @@ impl TimelineWriter for Writer {
             self.schedule.front.extend(sent.into_values().map(After::End));
             return Ok(());
         }
-        if event.parts.iter().all(|part| matches!(part.kind, PartKind::OffCpu(_))) {
+        if is_local {
             // A test or probe that found nothing was waiting, which the simulator works out anew.
             let waits = matches!(event.op, Op::Test | Op::Probe);
             schedule.compute_ns += if waits { 0 } else { (event.end - event.start).0 };

@@ -1,0 +1,154 @@
+//! What `export` writes is the timeline, and some steps of it stand on their own.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use crate::support::{Site, int};
+
+const HEADER: &str = "rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request\n";
+
+fn import(site: &Site, name: &str, rows: &str) {
+    std::fs::write(site.path("in.csv"), format!("{HEADER}{rows}")).unwrap();
+    site.text(&format!("import in.csv --name {name}"));
+}
+
+fn export(site: &Site, what: &str, file: &str) -> Vec<u8> {
+    site.text(&format!("export {what} --output {file}"));
+    std::fs::read(site.path(file)).unwrap()
+}
+
+fn text(site: &Site, what: &str, file: &str) -> String {
+    String::from_utf8(export(site, what, file)).unwrap()
+}
+
+/// Steps 0..7 of 1 ms each. A row is its op and its cells from `peer` on, and lasts 10 us.
+fn steps_of(origin_ns: i64, calls: impl Fn(u32, i64) -> Vec<(&'static str, String)>) -> String {
+    let mut rows = String::new();
+    for (rank, step) in [0, 1].into_iter().flat_map(|rank| (0..8).map(move |step| (rank, step))) {
+        let mut start = origin_ns + step * 1_000_000;
+        let next = start + 1_000_000;
+        for (op, cells) in calls(rank, step) {
+            writeln!(rows, "{rank},{rank},{step},{op},,{start},{},{cells}", start + 10_000)
+                .unwrap();
+            start += 10_000;
+        }
+        writeln!(rows, "{rank},{rank},{step},compute,,{start},{next},,,,,").unwrap();
+    }
+    rows
+}
+
+/// Rank 1 receives in each step what rank 0 sent in the step before, with that step as its size.
+fn late_receives(rank: u32, step: i64) -> Vec<(&'static str, String)> {
+    match rank {
+        0 if step < 7 => {
+            vec![
+                ("other", ",,,,".into()),
+                ("other", ",,,,".into()),
+                ("send", format!("1,7,0,{},", 100 + step)),
+            ]
+        }
+        1 if step > 0 => vec![("recv", format!("0,7,0,{},", 99 + step))],
+        _ => Vec::new(),
+    }
+}
+
+#[test]
+fn perfetto_keeps_what_happened_before_time_zero() {
+    let site = Site::embedded();
+    import(&site, "early", &steps_of(-5_000_000, late_receives));
+    import(&site, "zero", &steps_of(0, late_receives));
+    assert!(export(&site, "early", "a.pftrace") == export(&site, "zero", "b.pftrace"));
+}
+
+/// For each sender, receiver and tag of a schedule, the sizes of its sends and of its receives.
+fn channels(goal: &str) -> BTreeMap<[&str; 3], [Vec<&str>; 2]> {
+    let (mut channels, mut rank) = (BTreeMap::<_, [Vec<_>; 2]>::new(), "");
+    for line in goal.lines() {
+        match Vec::from_iter(line.split(' '))[..] {
+            ["rank", own, _] => rank = own,
+            [_, "send", size, _, to, _, tag] => {
+                channels.entry([rank, to, tag]).or_default()[0].push(size)
+            }
+            [_, "recv", size, _, from, _, tag] => {
+                channels.entry([from, rank, tag]).or_default()[1].push(size)
+            }
+            _ => {}
+        }
+    }
+    channels
+}
+
+#[test]
+fn goal_has_both_sides_of_every_message_in_any_steps() {
+    let calls = |rank: u32, step: i64| {
+        let mut calls = late_receives(rank, step);
+        let mut add =
+            |is_made: bool, op, cells: String| calls.extend(is_made.then_some((op, cells)));
+        // Rank 0 posts a step ahead, with and without a peer, and cancels a receive a step later.
+        let (was_posted, posts) = (rank == 0 && step > 0, rank == 0 && step < 7);
+        let matched = format!("matched:peer=1:tag=9:comm=0:bytes={}:request=2", 300 + step);
+        add(was_posted, "wait", format!(",,,,1 {matched} cancelled:request=3"));
+        add(posts, "irecv", format!("1,8,0,{},1", 201 + step));
+        add(posts, "irecv", ",,,,recv:request=2".into());
+        add(posts, "irecv", "1,8,0,999,3".into());
+        add(rank == 1 && step > 0, "send", format!("0,8,0,{},", 200 + step));
+        add(rank == 1 && step > 0, "send", format!("0,9,0,{},", 300 + step));
+        // Rank 1 joins each broadcast a step after its root.
+        add(posts, "bcast", format!("0,,0,{},", 400 + step));
+        add(rank == 1 && step > 0, "bcast", format!("0,,0,{},", 399 + step));
+        calls
+    };
+    let site = Site::embedded();
+    import(&site, "t", &steps_of(0, calls));
+    for (first, last) in [(0, 7), (0, 3), (1, 2), (3, 3), (3, 5), (5, 7)] {
+        let goal = text(&site, &format!("t --steps {first}..{last}"), "t.goal");
+        let channels = channels(&goal);
+        assert!(channels.values().all(|[sends, receives]| sends == receives), "{channels:?}");
+        // Three kinds of message cross each end of a step, and the fourth none.
+        let sent: usize = channels.values().map(|[sends, _]| sends.len()).sum();
+        assert_eq!(sent, 3 * (last - first) + last + 1 - first.max(1), "{channels:?}");
+    }
+}
+
+#[test]
+fn the_first_steps_import_with_their_own_times() {
+    let site = Site::embedded();
+    import(&site, "t", &steps_of(0, late_receives));
+    let times = |table: &str| {
+        Vec::from_iter(table.lines().map(|row| Vec::from_iter(row.split(',').take(7)).join(",")))
+    };
+    for first in [0, 1, 2] {
+        let excerpt = text(&site, &format!("t --steps {first}..5"), "x.csv");
+        assert_eq!(excerpt.contains("continued"), first == 1);
+        let trace = site.json(&format!("import x.csv --name x{first} --partial"));
+        assert_eq!(int(&trace["health"]["repaired"]), 0);
+        assert_eq!(times(&text(&site, &format!("x{first}"), "y.csv")), times(&excerpt));
+    }
+}
+
+#[test]
+fn the_first_steps_of_a_real_trace_import_though_a_collective_crosses_their_start() {
+    let site = Site::embedded();
+    if !site.link_shared_trace("mitgcm-12-eztrace") {
+        return;
+    }
+    site.text("import mitgcm-12-eztrace --name t");
+    for last in 1..=3 {
+        export(&site, &format!("t --steps 1..{last}"), "x.csv");
+        let trace = site.json(&format!("import x.csv --name x{last} --partial"));
+        assert_eq!((int(&trace["first_step"]), int(&trace["health"]["repaired"])), (1, 0));
+    }
+}
+
+#[test]
+fn time_off_the_cpu_comes_back_in_the_call_that_had_it() {
+    let rows = "0,0,1,compute,,0,1000000,,,,,\n\
+                0,0,1,barrier,,1000000,301010000,,,0,0,\n\
+                0,0,1,stopped,,301010000,301010000,,,,,stopped:tag=0:comm=0:bytes=300000000\n\
+                0,0,1,resume,,301010000,301010000,,,,,\n\
+                1,1,1,compute,,0,1000000,,,,,\n\
+                1,1,1,barrier,,1000000,301010000,,,0,0,\n";
+    let site = Site::embedded();
+    import(&site, "t", rows);
+    assert_eq!(text(&site, "t", "t.csv"), format!("{HEADER}{rows}"));
+}
