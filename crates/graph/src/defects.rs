@@ -96,6 +96,26 @@ fn outlived(survey: &Survey, clocks_agree: bool) -> Vec<Lacks> {
     outlived
 }
 
+/// The ranks that end within a step, and earlier than others by the steps that they lack.
+///
+/// A part of a coupled job has fewer steps too, but longer ones, and ends with the rest.
+fn stop_quietly(survey: &Survey, last_step: Option<Step>) -> Vec<&RankSurvey> {
+    let whole = survey.ranks.iter().filter(|rank| rank.last_step == last_step);
+    let Some(whole) = whole.min_by_key(|rank| rank.end_ns - rank.start_ns) else {
+        return Vec::new();
+    };
+    let step_ns = whole.pace.median_ns().unwrap_or(0);
+    let stops = |rank: &&RankSurvey| {
+        let Some(Step(last)) = rank.last_step else { return false };
+        let later = survey.steps.iter().map(|run| (run.start.max(last + 1)..run.end).len() as i64);
+        let lacked_ns = later.sum::<i64>().saturating_mul(step_ns);
+        // Clocks may differ, and ranks may start late.
+        let early_ns = whole.end_ns - rank.end_ns - (whole.start_ns - rank.start_ns).max(0);
+        !rank.left_last_step && lacked_ns > 0 && early_ns >= lacked_ns / 2
+    };
+    survey.ranks.iter().filter(stops).collect()
+}
+
 /// `survey` lists its channels if any is uneven. Steps that were `found` are whole by their nature,
 /// and what follows the last may be a piece of another.
 pub(crate) fn find(
@@ -156,6 +176,13 @@ pub(crate) fn find(
             name(&doubted)
         );
         findings.add("may_be_cut_off", doubted.len() as u64, true, text);
+        let stopped = stop_quietly(survey, last_step);
+        let text = format!(
+            "When {} done, other ranks go on for more steps. Unless the job ended so, the trace \
+             is cut off, and answers about those steps lack the ranks that stop.",
+            name(&stopped)
+        );
+        findings.add("stops_early", stopped.len() as u64, true, text);
         return Ok(None);
     }
 

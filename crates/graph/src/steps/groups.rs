@@ -40,6 +40,15 @@ pub(crate) struct Pace {
     passages: Vec<Passage>,
 }
 
+impl Pace {
+    /// The median length of its sampled steps.
+    pub fn median_ns(&self) -> Option<i64> {
+        let mut lengths_ns = Vec::from_iter(self.passages.iter().map(|own| own.length_ns));
+        lengths_ns.sort_unstable();
+        lengths_ns.get(lengths_ns.len() / 2).copied()
+    }
+}
+
 /// Takes the changes of step on one rank, in order.
 #[derive(Debug, Default)]
 pub(crate) struct PaceMeter {

@@ -404,3 +404,17 @@ fn a_received_eager_send_is_not_carried_until_its_wait() {
     assert!(graph.tiles.len() > 20 && tiles.iter().all(|tile| tile.carried <= 4));
     assert!(tiles.iter().flat_map(|tile| &tile.actions).all(|action| !action.unlinked));
 }
+
+#[test]
+fn a_rank_that_stops_early_with_nothing_open_is_not_taken_for_whole() {
+    // With longer steps it ends with the others, as a part of a coupled job does.
+    for (step_ns, stopped) in [(1000, 1), (1500, 0)] {
+        let mut trace = TraceBuilder::new(3);
+        for (rank, steps, step_ns) in [(0, 6, 1000), (1, 6, 1000), (2, 4, step_ns)] {
+            for step in 0..steps {
+                trace.rank(rank).step(step).compute(step_ns);
+            }
+        }
+        assert_eq!(build(&trace.finish(), None).report.count("stops_early"), stopped);
+    }
+}
