@@ -9,6 +9,7 @@ use crate::{ApiError, Progress, RunId, TraceId, TraceState};
 
 /// One thing that was repaired, left out or not modelled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = HealthFinding)]
 pub struct Finding {
     /// A stable name for programs: `clock_repaired`.
     pub name: String,

@@ -141,6 +141,7 @@ async fn names(
     Path(name): Path<String>,
 ) -> Answer<Reply<Names>> {
     let id = named_run(&server, &caller, &name).await?;
+    run::open(&server, id).await?;
     let catalogue = server.control.catalogue();
     let trace = catalogue.trace(catalogue.run(id)?.trace)?;
     let plan = build::graph(&server, trace.id).await?.plan.clone();
