@@ -3,7 +3,8 @@
 use std::fmt::Display;
 
 use ripplecast_api::{
-    Change, Comparison, RunInfo, RunState, Spread, TraceInfo, TraceState, VariantSummary,
+    Change, Comparison, PredictionRange, RunInfo, RunState, Spread, TraceInfo, TraceState,
+    VariantSummary,
 };
 use ripplecast_tile::Evidence;
 use ripplecast_trace::Nanos;
@@ -210,16 +211,22 @@ fn sweep(text: &mut Text, recorded: &Comparison, setting: &str, values: &[Spread
     text.table(&table);
 }
 
-/// The predictions that the trace allows, for the first seed of each sweep value.
+/// The predictions that the trace allows, for each sweep value. Each end is a mean over the seeds.
 fn ranges(text: &mut Text, recorded: &Comparison, variants: &[VariantSummary]) {
-    for variant in variants.iter().filter(|variant| variant.seed == variants[0].seed) {
-        let Some(range) = variant.range else { continue };
-        let (figure, base_ns, ends_ns) = match recorded.mean_step.base_ns {
-            Nanos::ZERO => ("total", recorded.total.base_ns, range.total_ns),
-            base_ns => ("mean step", base_ns, range.mean_step_ns),
+    for seeds in variants.chunk_by(|one, next| one.value == next.value) {
+        let Some(ranges) = seeds.iter().map(|seed| seed.range).collect::<Option<Vec<_>>>() else {
+            continue;
         };
-        let [low, high] = ends_ns.map(|ns| Change::new(base_ns, ns));
-        let lead = variant.value.as_ref().map_or("The".into(), |value| format!("At {value}, the"));
+        let (figure, base_ns, ends_ns): (_, _, fn(&PredictionRange) -> [Nanos; 2]) =
+            match recorded.mean_step.base_ns {
+                Nanos::ZERO => ("total", recorded.total.base_ns, |range| range.total_ns),
+                base_ns => ("mean step", base_ns, |range| range.mean_step_ns),
+            };
+        let [low, high] = [0, 1].map(|end| {
+            let sum_ns: i128 = ranges.iter().map(|range| i128::from(ends_ns(range)[end].0)).sum();
+            Change::new(base_ns, Nanos((sum_ns / ranges.len() as i128) as i64))
+        });
+        let lead = seeds[0].value.as_ref().map_or("The".into(), |value| format!("At {value}, the"));
         text.line(format!(
             "{lead} costs that this trace allows give a {figure} of {} to {}, a change of {} to {}.",
             time(low.other_ns),

@@ -41,6 +41,13 @@ export function showAgain() {
   dispatchEvent(new Event('hashchange'));
 }
 
+/** Reads steps as the server does, with open ends such as `20..`. @param {string} text @param {Trace} trace @returns {[number, number] | null} */
+export function stepRange(text, { first_step: first, last_step: last }) {
+  const ends = range(text.trim().replace(/^\.\./, '0..').replace(/\.\.$/, `..${last}`));
+  const [from, to] = ends ? [Math.max(ends[0], first ?? 0), Math.min(ends[1], last ?? 0)] : [1, 0];
+  return from <= to ? [from, to] : null;
+}
+
 /** Reads `8..12`, or one number. @param {string | null} text @returns {[number, number] | null} */
 export function range(text) {
   const match = /^(\d+)(?:\.\.(\d+))?$/.exec(text ?? '');

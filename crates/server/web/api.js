@@ -31,6 +31,23 @@ export function signIn(token) {
   sessionStorage.setItem('token', token);
 }
 
+export function signOut() {
+  sessionStorage.removeItem('token');
+}
+
+export const hasToken = () => sessionStorage.getItem('token') !== null;
+
+const secret = () => sessionStorage.getItem('token') ?? localStorage.getItem('key');
+
+/** Whether another token or key could mend a failure to read. @param {unknown} error @returns {error is Failure} */
+export const needsSignIn = (error) =>
+  error instanceof Failure && (error.failure.kind === 'unauthenticated' || (error.failure.kind === 'forbidden' && hasToken()));
+
+export const hasSecret = () => secret() !== null;
+
+/** Tells a run from any of its name that another home or cluster has at this address. @param {RunVisit} visit */
+export const identity = ({ run, trace }) => JSON.stringify([localStorage.getItem('key'), trace.id, trace.trace, run.run, run.digest]);
+
 /** @param {number} ms */
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
@@ -43,8 +60,7 @@ export function parse(text) {
 
 /** Every call is safe to repeat. @param {string} path @param {AbortSignal} signal @param {object} [body] @returns {Promise<any>} */
 async function call(path, signal, body) {
-  const secret = sessionStorage.getItem('token') ?? localStorage.getItem('key');
-  const headers = { 'Content-Type': 'application/json', ...(secret && { Authorization: `Bearer ${secret}` }) };
+  const headers = { 'Content-Type': 'application/json', ...(hasSecret() && { Authorization: `Bearer ${secret()}` }) };
   const request = { signal, headers, ...(body && { method: 'POST', body: JSON.stringify(body) }) };
   for (let tries = 1; ; tries++) {
     const { status, reply } = await fetch(`v1/${path}`, request)
@@ -79,9 +95,10 @@ export const post = ({ signal }, path, body = {}) => call(path, signal, body);
 export async function ask(visit, question, settings = {}, run = visit.run.run) {
   const group = ['timelines', 'names'].includes(question) ? null : visit.group;
   const path = `runs/${run}/${question}${search({ group, ...settings })}`;
-  const answer = answers.get(path) ?? (await call(path, visit.signal));
-  answers.delete(path);
-  answers.set(path, answer);
+  const key = identity(visit) + path;
+  const answer = answers.get(key) ?? (await call(path, visit.signal));
+  answers.delete(key);
+  answers.set(key, answer);
   for (const old of [...answers.keys()].slice(0, -ANSWERS_KEPT)) answers.delete(old);
   return answer;
 }

@@ -1,9 +1,9 @@
 // Shows the view that the address names, and abandons the calls of the one before.
 
 import { here } from './address.js';
-import { Failure, takeKey } from './api.js';
-import { fill, h, link } from './dom.js';
-import { errorNotice, rememberFocus, replace } from './loading.js';
+import { hasToken, needsSignIn, signOut, takeKey } from './api.js';
+import { button, fill, h, link } from './dom.js';
+import { errorNotice, lateNotice, rememberFocus, replace, whenLate } from './loading.js';
 import { clusterView } from './views/cluster.js';
 import { runView } from './views/run.js';
 import { runsView } from './views/runs.js';
@@ -20,6 +20,11 @@ const VIEWS = [
 ];
 
 const main = /** @type {HTMLElement} */ (document.querySelector('main'));
+const leave = Object.assign(button('Sign out', () => {
+  signOut();
+  show();
+}), { className: 'end' });
+document.querySelector('header')?.append(leave);
 let leaving = new AbortController();
 let shownPath = '';
 
@@ -34,12 +39,13 @@ async function view(path, visit) {
 
 /** @param {unknown} error */
 function failedView(error) {
-  if (error instanceof Failure && error.failure.kind === 'unauthenticated') return signInView(error.failure);
+  if (needsSignIn(error)) return signInView(error.failure);
   return [h('h1', {}, 'This cannot be shown'), errorNotice(error), h('p', {}, link('#/', 'Go to the traces'))];
 }
 
 async function show() {
   takeKey();
+  leave.hidden = !hasToken();
   leaving.abort();
   leaving = new AbortController();
   const [{ path, query }, { signal }] = [here(), leaving];
@@ -53,7 +59,7 @@ async function show() {
   main.ariaBusy = 'true';
   rememberFocus();
   if (moved) fill(main, h('p', { class: 'busy' }, 'Loading…'));
-  const content = await view(path, { query, signal }).catch(failedView);
+  const content = await whenLate(view(path, { query, signal }), () => signal.aborted || main.prepend(lateNotice())).catch(failedView);
   if (signal.aborted) return;
   if (moved && shownPath) main.focus();
   replace(main, content);
@@ -64,4 +70,6 @@ async function show() {
 }
 
 addEventListener('hashchange', show);
+// Another tab has opened a new `ripplecast ui`, which may show another home.
+addEventListener('storage', show);
 show();

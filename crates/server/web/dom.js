@@ -1,5 +1,8 @@
 // Builds elements. Strings become text nodes and never markup, so a trace's names stay text.
 
+/** A table with more columns wraps each row where there is little room. */
+const NARROW_COLUMNS = 4;
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -62,8 +65,8 @@ export function terms(look, pairs) {
 export function table(headings, rows) {
   const looks = headings.map((heading) => ({ class: heading.startsWith('>') && 'number' }));
   const head = headings.map((heading, at) => h('th', { scope: 'col', ...looks[at] }, heading.replace(/^>/, '')));
-  const body = rows.map((cells) => h('tr', {}, cells.map((cell, at) => h('td', looks[at], cell))));
-  return h('div', { class: 'scroll' }, h('table', {}, h('thead', {}, h('tr', {}, head)), h('tbody', {}, body)));
+  const body = rows.map((cells) => h('tr', {}, cells.map((cell, at) => h('td', { ...looks[at], 'data-heading': head[at].textContent || null }, cell))));
+  return h('div', { class: 'scroll' }, h('table', { class: headings.length > NARROW_COLUMNS && 'wide' }, h('thead', {}, h('tr', {}, head)), h('tbody', {}, body)));
 }
 
 /** A bar beside a number in a table. @param {number} part @param {number} whole */

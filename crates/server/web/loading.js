@@ -1,16 +1,18 @@
 // Parts of a view that wait for the server. Each fills in, or fails, without holding up the others.
 
 import { showAgain } from './address.js';
-import { Failure, pause } from './api.js';
+import { Failure, needsSignIn, pause } from './api.js';
 import { button, fill, h } from './dom.js';
 
 const REFRESH_MS = 1500;
+/** A cluster that has lost its majority takes 4.5 s to describe itself. */
+const LATE_MS = 6000;
 
-/** The id of the control that had the keyboard before the view was shown again. */
+/** The id of the control that had the keyboard before the view was shown again, or of its `data-heir`. */
 let focusedId = '';
 
 export function rememberFocus() {
-  focusedId = document.activeElement?.id ?? '';
+  focusedId = document.activeElement?.getAttribute('data-heir') ?? document.activeElement?.id ?? '';
 }
 
 /** @param {HTMLElement} element @param {Child} content */
@@ -24,10 +26,10 @@ export function replace(element, content) {
   }
 }
 
-/** Sets `backticks` as code. @param {string} clause */
+/** Sets commands as code. Any other backtick may be part of a name. @param {string} clause */
 function sentence(clause) {
   const text = `${clause.charAt(0).toUpperCase()}${clause.slice(1)}${clause.endsWith('.') ? '' : '.'}`;
-  return text.split('`').map((part, at) => (at % 2 ? h('code', {}, part) : part));
+  return text.split(/`(ripplecast[^`]*)`/).map((part, at) => (at % 2 ? h('code', {}, part) : part));
 }
 
 /** @param {ApiFailure} failure @param {() => void} retry */
@@ -35,7 +37,17 @@ export function failureNotice({ kind, cause, cure }, retry = showAgain) {
   const passing = ['unavailable', 'full'].includes(kind);
   return h('div', { class: 'notice', role: 'alert' },
     h('p', {}, h('strong', {}, sentence(cause)), ' ', cure && sentence(cure)),
-    passing && h('p', {}, button('Try again', retry)));
+    passing && h('p', {}, button('Try again', retry)),
+    kind === 'unauthenticated' && h('p', {}, button('Sign in', showAgain)));
+}
+
+export const lateNotice = () => h('p', { class: 'notice', role: 'status' },
+  h('strong', {}, 'The server does not answer.'), ' It may be down, paused or very busy. This page goes on waiting.');
+
+/** A paused server looks just like a busy one, so a call is not given up. @template Reply @param {Promise<Reply>} reply @param {() => void} warn */
+export function whenLate(reply, warn) {
+  const timer = setTimeout(warn, LATE_MS);
+  return reply.finally(() => clearTimeout(timer));
 }
 
 /** @param {unknown} error @param {() => void} [retry] */
@@ -57,30 +69,50 @@ export function later({ signal }, doing, load, look = '') {
 }
 
 /**
- * Keeps something up to date while it is in sight. The first load's failure is the caller's.
- * @template Data
- * @param {Visit} visit @param {() => Promise<Data>} load @param {(data: Data) => Child} show
+ * Calls the server again and again while the page is in sight. Gives a notice that shows while that fails or is late.
+ * @param {Visit} visit @param {() => Promise<void>} refresh @param {() => void} [outdate] Called when the notice appears.
  */
-export async function live({ signal }, load, show) {
-  const first = await load();
-  const [body, trouble] = [h('div', { class: 'stack' }, show(first)), h('div', { hidden: true })];
-  let shown = JSON.stringify(first);
-  const refresh = async () => {
-    const data = await load();
-    // Replacing a control between press and release would lose the click.
-    if (body.matches(':active')) return;
-    if (JSON.stringify(data) !== shown) replace(body, show(data));
-    shown = JSON.stringify(data);
-    trouble.hidden = true;
+export function watch({ signal }, refresh, outdate) {
+  const trouble = h('div', { hidden: true });
+  let said = '';
+  /** @param {string} cause @param {() => Child} notice */
+  const warn = (cause, notice) => {
+    if (trouble.hidden) outdate?.();
+    if (trouble.hidden || cause !== said) fill(trouble, [notice(), h('p', { class: 'faint' }, 'What follows may be out of date.')]);
+    [trouble.hidden, said] = [false, cause];
   };
   (async () => {
     for (await pause(REFRESH_MS); !signal.aborted; await pause(REFRESH_MS)) {
       if (document.hidden) continue;
-      await refresh().catch((error) => {
-        if (trouble.hidden) fill(trouble, [errorNotice(error), h('p', { class: 'faint' }, 'What follows may be out of date.')]);
-        trouble.hidden = false;
+      await whenLate(refresh(), () => trouble.hidden && warn('', lateNotice)).then(() => (trouble.hidden = true), (error) => {
+        if (signal.aborted) return;
+        if (needsSignIn(error)) showAgain();
+        else warn(`${error}`, () => errorNotice(error));
       });
     }
   })();
-  return [trouble, body];
+  return trouble;
+}
+
+/**
+ * Keeps something up to date while it is in sight. The first load's failure is the caller's.
+ * @template Data
+ * @param {Visit} visit @param {() => Promise<Data>} load @param {(data: Data, isStale: boolean) => Child} show
+ */
+export async function live(visit, load, show) {
+  let data = await load();
+  let shown = JSON.stringify([data, false]);
+  const body = h('div', { class: 'stack' }, show(data, false));
+  const update = (/** @type {boolean} */ isStale) => {
+    // Replacing a control between press and release would lose the click.
+    if (!isStale && body.matches(':active')) return;
+    const now = JSON.stringify([data, isStale]);
+    if (now !== shown) replace(body, show(data, isStale));
+    shown = now;
+  };
+  const refresh = async () => {
+    data = await load();
+    update(false);
+  };
+  return [watch(visit, refresh, () => update(true)), body];
 }

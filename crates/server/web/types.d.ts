@@ -5,7 +5,7 @@ interface Progress { doing: string; done: number; total: number }
 interface Finding { text: string; affects_answers: boolean }
 
 interface Trace {
-  trace: string; state: 'uploading' | 'building' | 'ready' | 'failed'; owner: string;
+  trace: string; id: number; state: 'uploading' | 'building' | 'ready' | 'failed'; owner: string;
   source: string; ranks: number; stored_bytes: number; run: string | null;
   progress: Progress | null; error: ApiFailure | null;
   // The rest are present once it is ready.
@@ -45,7 +45,7 @@ interface Run {
 
 interface ServerInfo {
   id: number; address: string; machine: string; cores: number; memory_bytes: number;
-  alive: boolean; draining: boolean; voter: boolean;
+  alive: boolean; silent: boolean; draining: boolean; voter: boolean;
 }
 interface Cluster {
   healthy: boolean; problems: string[]; leader: number | null; copies: number;
@@ -110,5 +110,5 @@ type Child = Node | string | false | null | undefined | Child[];
 type Settings = Record<string, string | number | boolean | null | undefined>;
 /** One showing of a view. The signal aborts when the user leaves it. */
 interface Visit { query: URLSearchParams; signal: AbortSignal }
-/** `group` is null for the main step group, and the steps in `trace` are those of that group. */
-interface RunVisit extends Visit { run: Run; trace: Trace; group: number | null }
+/** `group` is null for the main step group. The steps in `trace` are those of that group, which has `groupRanks` ranks. */
+interface RunVisit extends Visit { run: Run; trace: Trace; group: number | null; groupRanks: number }

@@ -64,6 +64,9 @@ pub struct HeatMapQuery {
     pub group: Option<u32>,
     /// Makes rows of ranks and columns of equal time.
     pub by_rank: Option<bool>,
+    /// With `by_rank`, narrows the map to those of these ranks that are on its nodes.
+    #[param(value_type = Option<String>, example = "8..12")]
+    pub ranks: Option<Interval>,
     /// With `by_rank`, these narrow the map to a part of its steps.
     pub from_ns: Option<Nanos>,
     pub to_ns: Option<Nanos>,

@@ -107,6 +107,9 @@ impl Summary {
 
     /// The index of the first of a map's steps, how many it has, and its empty grid.
     fn node_grid(&self, query: &HeatMapQuery) -> Result<(usize, usize, Grid)> {
+        if query.ranks.is_some() {
+            return Err(BlameError::Invalid("`ranks` needs by_rank=true".to_owned()));
+        }
         let (phases, nodes) = (self.heat_phases(query)?, self.nodes(query.nodes)?);
         let steps = phases.end().index() + 1 - phases.start().index();
         Ok((self.step_index(*phases.start()), steps, Grid::new(query, nodes.len(), steps)?))

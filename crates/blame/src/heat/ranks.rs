@@ -121,7 +121,10 @@ impl Summary {
         let nodes = self.nodes(query.nodes)?;
         let selected =
             |rank: &RankId| nodes.contains(&(self.plan.rank_node[rank.index()] as usize));
-        let ranks: Vec<_> = (0..self.plan.ranks()).map(RankId).filter(selected).collect();
+        let ranks: Vec<_> = self.ranks(query.ranks)?.map(RankId).filter(selected).collect();
+        if ranks.is_empty() {
+            return Err(BlameError::Invalid("none of those ranks is on those nodes".to_owned()));
+        }
         let length_ns = span_ns.end - span_ns.start;
         let grid = Grid::new(query, ranks.len(), length_ns as usize)?;
         let edge_ns =

@@ -10,13 +10,13 @@ import { chromium } from 'playwright-core';
 const BINARY = process.env.RIPPLECAST ?? 'ripplecast';
 
 /** Runs a command whose words have no spaces, and gives its JSON. */
-export async function command(line) {
-  const { stdout } = await promisify(execFile)(BINARY, ['--json', ...line.split(' ')], { maxBuffer: 1 << 28 });
+export async function command(line, env = {}) {
+  const { stdout } = await promisify(execFile)(BINARY, ['--json', ...line.split(' ')], { maxBuffer: 1 << 28, env: { ...process.env, ...env } });
   return JSON.parse(stdout);
 }
 
-export async function startUi() {
-  const child = spawn(BINARY, ['--json', 'ui'], { stdio: ['ignore', 'pipe', 'inherit'] });
+export async function startUi({ port = 0, env = {} } = {}) {
+  const child = spawn(BINARY, ['--json', 'ui', '--port', port], { stdio: ['ignore', 'pipe', 'inherit'], env: { ...process.env, ...env } });
   const ended = once(child, 'exit');
   const [line] = await Promise.race([once(createInterface(child.stdout), 'line'), ended]);
   const { url } = JSON.parse(line);

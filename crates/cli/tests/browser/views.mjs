@@ -3,46 +3,12 @@
 import assert from 'node:assert/strict';
 import { execFile } from 'node:child_process';
 import { writeFileSync } from 'node:fs';
-import { after, afterEach, test } from 'node:test';
+import { test } from 'node:test';
 import { promisify } from 'node:util';
-import { command, settled, startBrowser, startUi } from './browser.mjs';
+import { command, settled } from './browser.mjs';
+import { arrive, faults, importGroups, newPage, open, page, press, rankTip, region, text, tip, ui, written } from './reader.mjs';
 
 const MARKUP = '<img src=x onerror=alert(1)>';
-const [browser, ui] = await Promise.all([startBrowser(), startUi()]);
-after(() => Promise.all([browser.close(), ui.stop()]));
-
-/** Exceptions, breaches of the security policy, and requests to anywhere else. */
-const faults = [];
-afterEach(() => assert.deepEqual(faults.splice(0), []));
-
-async function newPage(url) {
-  const own = await browser.newPage({ viewport: { width: 1280, height: 1000 } });
-  own.setDefaultTimeout(60_000);
-  own.on('pageerror', (error) => faults.push(error.stack));
-  own.on('console', (message) => /Content Security|Trusted/.test(message.text()) && faults.push(message.text()));
-  own.on('request', (request) => new URL(request.url()).origin !== new URL(url).origin && faults.push(request.url()));
-  await own.goto(url);
-  return own;
-}
-
-const page = await newPage(ui.url);
-const text = async (where = page.locator('main')) => (await where.innerText()).replaceAll('\u00a0', ' ');
-const region = (name) => page.getByRole('region', { name });
-const tip = (chart) => text(page.locator(`#${chart} .tip`));
-
-async function open(view) {
-  await page.goto(ui.at(view));
-  await settled(page);
-}
-
-async function arrive(pattern) {
-  await page.waitForURL(pattern);
-  await settled(page);
-}
-
-async function press(...keys) {
-  for (const key of keys) await page.keyboard.press(key);
-}
 
 /** The colour of a chart at a share of its width and height. */
 const pixel = (chart, across, down) => page.locator(`#${chart} canvas`).evaluate(
@@ -100,9 +66,9 @@ test('the map of nodes zooms to ranks, and a rank opens its own wait', async () 
   await press('ArrowDown', ...Array(12).fill('ArrowRight'), 'Shift+ArrowRight', 'Enter');
   await arrive(/span=12..13&nodes=1..1&by=rank$/);
   await press(...Array(9).fill('ArrowDown'), ...Array(10).fill('PageDown'));
-  assert.match(await tip('heat-map'), /Rank 41, step 12\nwaiting 100.0%/);
+  assert.match(await rankTip(), /Rank 41, step 12\nwaiting 100.0%/);
   await press('ArrowUp');
-  assert.match(await tip('heat-map'), /Rank 40, step 12\nwaiting 0.0%/);
+  assert.match(await rankTip(), /Rank 40, step 12\nwaiting 0.0%/);
   await press('ArrowDown', 'Enter');
   await arrive(/why\?step=12&rank=41$/);
   assert.match(await text(region('Answer')), /^Rank 41 waited 20.00 ms in step 12 because rank 40/);
@@ -179,38 +145,6 @@ test('names from a trace stay text', async () => {
   await settled(page);
   faults.length = 0;
 });
-
-/** Imports a table in which each group of ranks computes and then meets at a barrier, step by step. */
-async function importGroups(name, groups) {
-  const rows = ['rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request'];
-  groups.forEach(({ ranks, steps, workNs }, comm) => {
-    for (let step = 0, start = 0; step < steps; step++) {
-      const end = start + Math.max(...ranks.map((rank) => workNs(rank, step))) + 1000;
-      for (const rank of ranks) {
-        const done = start + workNs(rank, step);
-        rows.push(`${rank},${rank >> 1},${step},compute,work,${start},${done},,,,,`, `${rank},${rank >> 1},${step},barrier,sync,${done},${end},,,${comm},0,`);
-      }
-      start = end;
-    }
-  });
-  writeFileSync(`${name}.csv`, rows.join('\n'));
-  await command(`import ${name}.csv --name ${name}`);
-}
-
-/** The texts that the next view writes on its canvases. */
-async function written(view) {
-  await page.evaluate(() => {
-    const { prototype } = CanvasRenderingContext2D;
-    globalThis.fillText ??= prototype.fillText;
-    globalThis.texts = [];
-    prototype.fillText = function (...given) {
-      globalThis.texts.push(given[0]);
-      globalThis.fillText.apply(this, given);
-    };
-  });
-  await open(view);
-  return page.evaluate(() => globalThis.texts);
-}
 
 test('a step group is chosen once, and every view follows it', async () => {
   await importGroups('pair', [
@@ -381,7 +315,7 @@ test('a server serves the pages itself, to those with a token', async () => {
 test('the view outlives a server, and says when `ui` has ended', async () => {
   await open('/cluster');
   assert.match(await text(), /healthy.*3 of 3/s);
-  process.kill(Number(process.env.FIRST_SERVER_PID), 'SIGKILL');
+  process.kill(JSON.parse(process.env.SERVERS)[0].pid, 'SIGKILL');
   await page.getByText('2 of 3').waitFor();
   await open('/runs/run-1/why?step=13&rank=38');
   assert.match(await text(region('Answer')), /because rank 40/);

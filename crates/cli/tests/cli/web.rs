@@ -44,8 +44,8 @@ fn ui_keeps_the_embedded_server_alive_and_its_key_opens_only_what_the_pages_need
     assert_eq!(chart["bands"][1]["high_ns"][3], *seeds.iter().max().unwrap());
 }
 
-#[test]
-fn every_view_works_in_chromium() {
+/// Runs a file of browser tests on the site that `start` gives.
+fn browse(file: &str, start: impl FnOnce() -> Site) {
     let here = Path::new(env!("CARGO_MANIFEST_DIR"));
     let runs = |tool| Command::new(tool).arg("--version").output().is_ok();
     if !(runs("node")
@@ -56,13 +56,38 @@ fn every_view_works_in_chromium() {
         assert!(std::env::var("CI").as_deref() != Ok("true"), "{need}");
         return eprintln!("skipped: {need}");
     }
-    let site = Site::cluster(3);
+    let site = start();
     let (binary, mut node) = (site.command(""), Command::new("node"));
     node.envs(binary.get_envs().filter_map(|(name, value)| Some((name, value?))));
     node.env("RIPPLECAST", binary.get_program()).current_dir(site.path(""));
-    node.env("FIRST_SERVER_PID", site.cluster.as_ref().unwrap()["servers"][0]["pid"].to_string());
-    node.arg("--test-reporter=spec").arg(here.join("tests/browser/views.mjs"));
+    node.envs(site.cluster.as_ref().map(|cluster| ("SERVERS", cluster["servers"].to_string())));
+    node.arg("--test-reporter=spec").arg(here.join("tests/browser").join(file));
     let output = node.output().unwrap();
     let said = [output.stdout, output.stderr].concat();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&said));
+}
+
+#[test]
+fn every_view_works_in_chromium() {
+    browse("views.mjs", || Site::cluster(3));
+}
+
+#[test]
+fn the_pages_show_true_figures_of_the_run_that_they_name() {
+    browse("figures.mjs", Site::embedded);
+}
+
+#[test]
+fn the_form_runs_only_what_was_asked_for() {
+    browse("form.mjs", Site::embedded);
+}
+
+#[test]
+fn no_view_is_a_dead_end() {
+    browse("ways.mjs", Site::embedded);
+}
+
+#[test]
+fn the_pages_say_when_tokens_and_servers_have_gone() {
+    browse("outages.mjs", || Site::cluster(4));
 }

@@ -12,7 +12,9 @@ use futures::FutureExt;
 use ripplecast_api::{ApiError, ErrorKind};
 
 const MAX_REJECTION_BYTES: usize = 4096;
-const SEE_DESCRIPTION: &str = "GET /openapi.json describes every call";
+/// The router's words before the parameter's name and what is wrong with it.
+const QUERY_REJECTION: &str = "Failed to deserialize query string: ";
+pub(super) const SEE_DESCRIPTION: &str = "GET /openapi.json describes every call";
 
 /// An error on its way to a client.
 pub struct Failure(pub ApiError);
@@ -61,7 +63,7 @@ pub(super) async fn word_failures(request: Request, next: Next) -> Response {
         StatusCode::PAYLOAD_TOO_LARGE => {
             ApiError::new(ErrorKind::TooLarge, "the request's body is past this call's limit")
         }
-        _ => ApiError::invalid(text),
+        _ => ApiError::invalid(text.strip_prefix(QUERY_REJECTION).unwrap_or(&text)),
     };
     Failure(error.cure(SEE_DESCRIPTION)).into_response()
 }

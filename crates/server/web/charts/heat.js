@@ -11,14 +11,20 @@ import { clamp, plot, themeColour } from './plot.js';
  * @param {Visit} visit @param {HeatMap} map
  * @param {Why | null} why
  * @param {(item: { rank: number, node: number }) => boolean} shown Whether the map has this rank.
- * @param {{ hint: string, open: (cell: Cell) => void, zoom: (first: Cell, last: Cell) => void }} actions
+ * @param {{ hint: string, open: (cell: Cell) => void, zoom: (first: Cell, last: Cell) => void, stepAt?: (cell: Cell) => Promise<number | null> }} actions
+ *   `stepAt` gives a single rank's own step, which may be ahead of the slowest rank's that names the column.
  */
-export function heatChart(visit, map, why, shown, { hint, open, zoom }) {
+export function heatChart(visit, map, why, shown, { hint, open, zoom, stepAt }) {
   const { edges_ns: edges, rows } = map;
   const [fromNs, toNs] = [edges[0], edges[edges.length - 1]];
   const shares = rows.map((row) => row.waiting_ns.map((ns, at) => clamp(ns / Math.max(1, edges[at + 1] - edges[at]), 0, 1)));
   const most = Math.max(...shares.map((row) => Math.max(...row)), 0.001);
   const noun = map.by_rank ? 'Rank' : 'Node';
+  /** @param {Cell} cell @param {string | null} steps */
+  const lines = ({ column, row }, steps) => [
+    `${span(noun, rows[row].first, rows[row].last)}${steps ? `, ${steps}` : ''}`,
+    `waiting ${share(shares[row][column])} of ${time(edges[column + 1] - edges[column])}`,
+  ];
   const picture = plot(visit, {
     id: 'heat-map',
     label: `Waiting by ${noun.toLowerCase()} over time`,
@@ -32,10 +38,8 @@ export function heatChart(visit, map, why, shown, { hint, open, zoom }) {
       const y = rowAxis(surface, map);
       if (why) clipped(surface, () => drawChain(surface, why, x, (item) => y(map.by_rank ? item.rank : item.node), shown));
     },
-    describe: ({ column, row }) => [
-      `${span(noun, rows[row].first, rows[row].last)}, ${span('step', map.column_steps[column], map.column_last_steps[column])}`,
-      `waiting ${share(shares[row][column])} of ${time(edges[column + 1] - edges[column])}`,
-    ],
+    describe: (cell) => lines(cell, stepAt ? null : span('step', map.column_steps[cell.column], map.column_last_steps[cell.column])),
+    describeFully: stepAt && (async (cell) => lines(cell, await stepAt(cell).then((step) => (step === null ? 'outside the steps' : `step ${step}`), () => null))),
     open,
     zoom,
   });
@@ -75,17 +79,24 @@ function drawCells(surface, xs, shares, most) {
 }
 
 /** Marks where steps begin, as far as there is room. @param {Surface} surface @param {HeatMap} map @param {(ns: number) => number} x */
-function drawSteps(surface, { column_steps: steps, edges_ns: edges }, x) {
+function drawSteps(surface, { column_steps: steps, column_last_steps: lastSteps, edges_ns: edges }, x) {
   const { pen, box, colour } = surface;
   const { values, spacing } = roundValues(steps[0], steps[steps.length - 1], box.width / 80);
   const start = (/** @type {number} */ step) => Math.round(x(edges.at(steps.findIndex((own) => own >= step)) ?? 0));
-  for (const step of values) {
-    const [left, text] = [start(step), `step ${step}`];
-    // A label that ran on would seem to name the steps after its own.
-    if (left + 4 + pen.measureText(text).width > start(step + spacing)) continue;
+  const width = (/** @type {number} */ step) => start(step + 1) - start(step);
+  const room = (/** @type {number} */ step) => 4 + pen.measureText(`step ${step}`).width;
+  const whole = [...new Set(steps.filter((step, at) => step === lastSteps[at]))];
+  /** @type {number[][]} */
+  const taken = [];
+  for (const step of [...whole.filter((own) => width(own) >= room(own)), ...values]) {
+    const [left, right] = [start(step), start(step) + room(step)];
+    // A label that ran on over a much wider step would seem to name it.
+    const misleads = whole.some((other) => other > step && start(other) < right && width(other) > Math.max(2 * width(step), room(step) / 3));
+    if (misleads || right > start(step + spacing) || taken.some(([from, to]) => left < to && from < right)) continue;
+    taken.push([left, right]);
     pen.fillStyle = colour('faint');
     pen.fillRect(left, box.top - 14, 1, 14);
-    write(surface, text, left + 4, box.top - 8, 'left');
+    write(surface, `step ${step}`, left + 4, box.top - 8, 'left');
   }
 }
 

@@ -15,12 +15,14 @@ import { fill, h } from '../dom.js';
  * @property {Cell} [start] Where the keyboard's cursor begins.
  * @property {(surface: Surface) => void} draw
  * @property {(cell: Cell) => string[]} describe
+ * @property {(cell: Cell) => Promise<string[]>} [describeFully] Asked once the cursor rests.
  * @property {(cell: Cell) => void} open
  * @property {(first: Cell, last: Cell) => void} zoom
  */
 
 const MARGIN = { left: 76, top: 20, right: 14, bottom: 24 };
 const DRAG_PX = 5;
+const REST_MS = 120;
 const KEYS = 'Arrow keys move, with Shift they select, and Enter opens or zooms.';
 
 /** @param {number} value @param {number} low @param {number} high */
@@ -74,18 +76,26 @@ function addCursor(element, box, chart) {
     });
     return /** @type {const} */ ([pick(Math.min), pick(Math.max)]);
   };
+  let resting = 0;
   const show = () => {
+    const own = cell;
+    place(chart.describe(own));
+    clearTimeout(resting);
+    resting = setTimeout(() => chart.describeFully?.(own).then((lines) => own === cell && !tip.hidden && place(lines)), REST_MS);
+  };
+  const place = (/** @type {string[]} */ lines) => {
     const [first, last] = corners();
     const [left, right] = [first.column, last.column + 1].map((at) => box.left + chart.edges[at] * box.width);
     const [top, bottom] = [first.row, last.row + 1].map((at) => box.top + (at * box.height) / chart.rows);
     Object.assign(cursor.style, { left: `${left}px`, top: `${top}px`, width: `${right - left}px`, height: `${bottom - top}px` });
-    fill(tip, chart.describe(cell).map((line) => h('div', {}, line)));
+    fill(tip, lines.map((line) => h('div', {}, line)));
     cursor.hidden = tip.hidden = false;
     const fits = right + 10 + tip.offsetWidth < element.clientWidth;
     tip.style.left = `${fits ? right + 10 : Math.max(0, left - 10 - tip.offsetWidth)}px`;
     tip.style.top = `${Math.min(top + 8, element.clientHeight - tip.offsetHeight)}px`;
   };
   const hide = () => {
+    clearTimeout(resting);
     cursor.hidden = tip.hidden = true;
     anchor = press = null;
   };

@@ -8,11 +8,10 @@ import { clamp, evenEdges, plot } from './plot.js';
 
 /** Past this ratio of longest to shortest, a linear axis would flatten the usual steps. */
 const LOG_RATIO = 12;
-/** A click this near a stall, as a share of the width, means the stall. */
-const SNAP_SHARE = 0.008;
 const MOST_LABELS = 5;
 /** Room at the top for the mark of a stall that is off the scale. */
 const MARK_PX = 8;
+const LABEL_PX = 13;
 
 /**
  * @param {Visit} visit @param {StepChart} chart @param {StepChart | null} recording
@@ -22,8 +21,6 @@ export function stepChart(visit, chart, recording, actions) {
   const { columns, bands } = chart;
   const stalls = columns.flatMap((column, at) => (column.unusual ? at : []));
   stalls.sort((one, other) => columns[other].worst_ns - columns[one].worst_ns);
-  const snapped = (/** @type {number} */ at) =>
-    columns[at].unusual ? at : (stalls.find((stall) => Math.abs(stall - at) <= columns.length * SNAP_SHARE) ?? at);
   const picture = plot(visit, {
     id: 'step-chart',
     label: 'Step times',
@@ -32,8 +29,8 @@ export function stepChart(visit, chart, recording, actions) {
     rows: 1,
     start: { column: stalls[0] ?? 0, row: 0 },
     draw: (surface) => draw(surface, chart, recording, stalls),
-    describe: ({ column }) => describe(chart, recording, snapped(column)),
-    open: ({ column }) => actions.open(columns[snapped(column)].worst),
+    describe: ({ column }) => describe(chart, recording, column),
+    open: ({ column }) => actions.open(columns[column].worst),
     zoom: (first, last) => actions.zoom(columns[first.column].first, columns[last.column].last),
   });
   const merged = columns.some((column) => column.first < column.last);
@@ -96,6 +93,22 @@ function durationAxis(surface, valuesNs, fromZero) {
   return y;
 }
 
+/** Names each line at its end. Lines that end together share a label. @param {Surface} surface @param {StepBand[]} bands @param {(ns: number) => number} y */
+function labelSweep(surface, bands, y) {
+  const ends = bands.flatMap(({ value, high_ns }) => (value === null ? [] : { level: y(high_ns[high_ns.length - 1]), values: [value] }));
+  /** @type {typeof ends} */
+  const labels = [];
+  for (const end of ends.sort((one, other) => one.level - other.level)) {
+    const above = labels.at(-1);
+    if (above && end.level - above.level < LABEL_PX) above.values.push(...end.values);
+    else labels.push(end);
+  }
+  for (const { level, values } of labels) {
+    const text = values.length > MOST_LABELS ? `${values[0]} and ${values.length - 1} more` : values.join(', ');
+    write(surface, text, surface.box.left + surface.box.width - 2, level - 8, 'right', 'ink');
+  }
+}
+
 /** @param {Surface} surface @param {StepChart} chart @param {StepChart | null} recording @param {number[]} stalls */
 function draw(surface, chart, recording, stalls) {
   const { columns, bands } = chart;
@@ -135,11 +148,10 @@ function draw(surface, chart, recording, stalls) {
   if (!bands.length) band(of('min_ns'), of('max_ns'), 0.3);
   for (const { value, low_ns, high_ns } of bands) {
     band(low_ns, high_ns, 0.25);
-    if (value === null) continue;
-    line(high_ns, 'transfer', 0.75);
-    write(surface, value, box.left + box.width - 2, y(high_ns[high_ns.length - 1]) - 8, 'right', 'ink');
+    if (value !== null) line(high_ns, 'transfer', 0.75);
   }
   line(of('mean_ns'), 'transfer', 2);
+  labelSweep(surface, bands, y);
 
   /** @type {number[]} */
   const labelled = [];

@@ -7,6 +7,7 @@ import { clamp, evenEdges, plot } from './plot.js';
 /** @import { Surface } from './plot.js' */
 
 const CURSOR_COLUMNS = 250;
+const LEAST_SPAN_NS = 10;
 const KINDS = { compute: 'Compute', waiting: 'Waiting', transfer: 'In MPI', tracer: 'Tracer' };
 
 /**
@@ -17,7 +18,11 @@ const KINDS = { compute: 'Compute', waiting: 'Waiting', transfer: 'In MPI', trac
 export function timelineChart(visit, timelines, origin, chain, zoom) {
   const { from_ns: fromNs, to_ns: toNs, ranks } = timelines;
   const at = (/** @type {number} */ column) => Math.round(fromNs + ((toNs - fromNs) * column) / CURSOR_COLUMNS);
-  const zoomTo = (/** @type {number} */ first, /** @type {number} */ end) => zoom(Math.max(0, at(first)), Math.max(at(end), at(first) + 10));
+  const zoomTo = (/** @type {number} */ first, /** @type {number} */ end) => {
+    // Past the picture's end there may be nothing of the run.
+    const to = Math.min(toNs, Math.max(at(end), at(first) + LEAST_SPAN_NS));
+    zoom(Math.max(0, Math.min(at(first), to - LEAST_SPAN_NS)), to);
+  };
   const picture = plot(visit, {
     id: 'timelines',
     label: 'Timelines of the ranks on the chain',

@@ -34,7 +34,7 @@ export function chainCards(visit, why) {
     return timelineChart(visit, timelines, why.origin, page, (from, to) => go(hereWith({ time: `${from}..${to}` })));
   });
   const zoom = hops > 0 || zoomed
-    ? h('a', { id: 'chain-zoom', href: hereWith({ time: zoomed ? null : handOver.join('..') }) }, zoomed ? 'Zoom out' : 'Zoom to the hand-overs')
+    ? h('a', { id: 'chain-zoom', 'data-heir': !hops && 'timelines', href: hereWith({ time: zoomed ? null : handOver.join('..') }) }, zoomed ? 'Zoom out' : 'Zoom to the hand-overs')
     : null;
   const rows = page.map((entry, at) => [
     entry.is_origin ? 'origin' : `${offset + at}`, `${entry.rank}`, `${entry.node}`, `${entry.step ?? '-'}`, entry.op, entry.region,

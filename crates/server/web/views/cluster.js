@@ -11,31 +11,39 @@ export function problems({ healthy, problems }) {
   return !healthy && h('div', { class: 'notice' }, h('strong', {}, 'The cluster needs attention'), h('ul', {}, problems.map((text) => h('li', {}, text))));
 }
 
-/** Those that are down come first. @param {Cluster} cluster */
-function serverTable({ servers, leader }) {
-  const rows = servers.toSorted((one, other) => Number(one.alive) - Number(other.alive)).map((server) => [
+const isUp = (/** @type {ServerInfo} */ { alive, silent }) => alive && !silent;
+
+/** @param {ServerInfo} server */
+function serverState({ alive, silent, draining }) {
+  if (silent || !alive) return badge(silent ? 'no answer' : 'down', 'alarm');
+  return draining ? badge('draining', 'faint') : badge('up', 'good');
+}
+
+/** Those that are down come first. @param {Cluster} cluster @param {boolean} isStale */
+function serverTable({ servers, leader }, isStale) {
+  const rows = servers.toSorted((one, other) => Number(isUp(one)) - Number(isUp(other))).map((server) => [
     server.address, server.machine, count(server.cores), bytes(server.memory_bytes),
     server.id === leader ? 'leader' : server.voter && 'voter',
-    !server.alive ? badge('down', 'alarm') : server.draining ? badge('draining', 'faint') : badge('up', 'good'),
+    isStale ? badge('unknown', 'faint') : serverState(server),
   ]);
   return table(['Address', 'Machine', '>Cores', '>Memory', 'Role', 'State'], rows);
 }
 
 /** @param {Visit} visit */
 export function clusterView(visit) {
-  return live(visit, () => get(visit, 'cluster', { stale: true }), (/** @type {Cluster} */ cluster) => {
-    const up = cluster.servers.filter((server) => server.alive);
+  return live(visit, () => get(visit, 'cluster', { stale: true }), (/** @type {Cluster} */ cluster, isStale) => {
+    const up = cluster.servers.filter(isUp);
     return [
-      h('div', { class: 'row' }, h('h1', {}, 'Cluster'), cluster.healthy && badge('healthy', 'good')),
+      h('div', { class: 'row' }, h('h1', {}, 'Cluster'), cluster.healthy && !isStale && badge('healthy', 'good')),
       problems(cluster),
-      h('section', { class: 'card' }, terms('figures', [
+      !isStale && h('section', { class: 'card' }, terms('figures', [
         ['Servers up', `${count(up.length)} of ${count(cluster.servers.length)}`],
         ['Cores', count(up.reduce((sum, server) => sum + server.cores, 0))],
         ['Copies of each chunk', count(cluster.copies)],
         ['Copies still to be made', count(cluster.under_replicated)],
       ])),
       queueCard(visit, cluster.queue),
-      card('Servers', null, serverTable(cluster)),
+      card('Servers', null, serverTable(cluster, isStale)),
     ];
   });
 }

@@ -3,8 +3,8 @@
 import { go, hereWith, range, runAddress } from '../address.js';
 import { ask } from '../api.js';
 import { heatChart } from '../charts/heat.js';
-import { card, h } from '../dom.js';
-import { later } from '../loading.js';
+import { card, fill, h } from '../dom.js';
+import { errorNotice, later } from '../loading.js';
 import { span } from '../words.js';
 import { around } from './chain.js';
 
@@ -12,17 +12,23 @@ import { around } from './chain.js';
 
 /** A map of ranks is simulated again. It is the first to be shown if it takes no more events than this. */
 const PROMPT_EVENTS = 4e6;
-/** A zoom goes on to ranks if that takes no more events than this. */
+/** A zoom goes on to ranks if that takes no more events than this, or has come down to one step. */
 const ZOOM_EVENTS = 40e6;
 /** How many steps a map of nodes shows on each side of a stall. */
 const CONTEXT_STEPS = 6;
 /** How many nodes on each side count as near the origin. */
 const NEAR_NODES = 16;
 const [ROWS, COLUMNS] = [256, 400];
-const UNZOOMED = { span: null, nodes: null, frame: null, by: null };
+const UNZOOMED = { span: null, nodes: null, ranks: null, frame: null, by: null };
 
 /** @param {Trace} trace @param {number[]} steps */
 const eventsIn = (trace, [first, last]) => ((last - first + 1) * (trace.events ?? 0)) / (trace.steps ?? 1);
+
+/** @param {Trace} trace @param {number[]} steps */
+const hasRanks = (trace, steps) => steps[0] === steps[1] || eventsIn(trace, steps) <= ZOOM_EVENTS;
+
+/** @param {[number, number] | null} ends @param {number} item */
+const holds = (ends, item) => !ends || (ends[0] <= item && item <= ends[1]);
 
 /** Whether even one step is slow to simulate. @param {Trace} trace */
 export const isLarge = (trace) => eventsIn(trace, [0, 0]) > PROMPT_EVENTS;
@@ -44,51 +50,52 @@ export function heatCard(visit, subject, stall) {
   const [zoomed, nodes] = [range(query.get('span')), range(query.get('nodes'))];
   const prompt = eventsIn(trace, subject) <= PROMPT_EVENTS && (stall !== null || trace.nodes === 1);
   const byRank = query.has('by') ? query.get('by') === 'rank' : prompt;
+  const ranks = byRank ? range(query.get('ranks')) : null;
   const frame = byRank ? (range(query.get('frame')) ?? (zoomed ? null : waveFrame(why))) : null;
   const context = frame ? 1 : stall && !byRank ? CONTEXT_STEPS : 0;
   const steps = zoomed ?? [Math.max(0, subject[0] - context), Math.min(subject[1] + context, trace.last_step ?? 0)];
 
   const body = later(visit, byRank ? 'Simulating these steps again' : 'Reading the totals', async () => {
-    const settings = { steps: steps.join('..'), nodes: nodes?.join('..'), by_rank: byRank, exact: true, from_ns: frame?.[0], to_ns: frame?.[1] };
-    const [map, names] = await Promise.all([ask(visit, 'heat-map', { ...settings, rows: ROWS, columns: COLUMNS }), ask(visit, 'names')]);
-    const shown = (/** @type {{ node: number }} */ { node }) => !nodes || (nodes[0] <= node && node <= nodes[1]);
-    return heatChart(visit, map, why, shown, actions(visit, map, names.nodes.filter(shown)));
+    const settings = { steps: steps.join('..'), nodes: nodes?.join('..'), ranks: ranks?.join('..'), by_rank: byRank, exact: true, from_ns: frame?.[0], to_ns: frame?.[1] };
+    const [map, trouble] = [await ask(visit, 'heat-map', { ...settings, rows: ROWS, columns: COLUMNS }), h('div')];
+    return [heatChart(visit, map, why, ({ node, rank }) => holds(nodes, node) && holds(ranks, rank), actions(visit, map, trouble)), trouble];
   });
 
   const action = (/** @type {string} */ text, /** @type {Settings} */ changes) =>
-    h('a', { id: `heat-${Object.keys(changes).length}`, href: hereWith(changes) }, text);
-  const near = why?.origin && !nodes && (trace.nodes ?? 0) > 4 * NEAR_NODES && eventsIn(trace, subject) <= ZOOM_EVENTS
+    h('a', { href: hereWith(changes), 'data-heir': 'heat-map' }, text);
+  const near = why?.origin && !nodes && (trace.nodes ?? 0) > 4 * NEAR_NODES && hasRanks(trace, subject)
     && `${Math.max(0, why.origin.node - NEAR_NODES)}..${why.origin.node + NEAR_NODES}`;
   return card(`Waiting by ${byRank ? 'rank' : 'node'}${nodes ? `, on ${span('node', ...nodes)}` : ''}`, [
-    near && action('Ranks near the origin', { nodes: near, by: 'rank' }),
+    near && action('Ranks near the origin', { nodes: near, ranks: null, by: 'rank' }),
     (zoomed || nodes) && action('Zoom out', UNZOOMED),
-    byRank ? action('By node', { by: 'node' }) : eventsIn(trace, zoomed ?? subject) <= ZOOM_EVENTS && action('By rank', { by: 'rank' }),
+    byRank ? action('By node', { by: 'node' }) : hasRanks(trace, zoomed ?? subject) && action('By rank', { by: 'rank' }),
   ], body);
 }
 
-/** What a click and a drag do. @param {RunVisit} visit @param {HeatMap} map @param {NamedNode[]} nodes Those on the map. */
-function actions(visit, { by_rank, rows, column_steps, column_last_steps, edges_ns }, nodes) {
+/** What a click and a drag do. @param {RunVisit} visit @param {HeatMap} map @param {HTMLElement} trouble */
+function actions(visit, { by_rank, rows, column_steps, column_last_steps, edges_ns }, trouble) {
   /** @param {Cell} first @param {Cell} last */
   const zoom = (first, last) => {
     const [low, high] = [rows[first.row].first, rows[last.row].last];
-    const holders = nodes.filter((node) => node.first_rank <= high && low <= node.last_rank);
     const [from, to] = [column_steps[first.column], column_last_steps[last.column]];
     go(hereWith({
       span: `${from}..${to}`,
-      nodes: by_rank ? `${holders[0].node}..${holders[holders.length - 1].node}` : `${low}..${high}`,
+      ...(by_rank ? { ranks: `${low}..${high}` } : { nodes: `${low}..${high}`, ranks: null }),
       frame: by_rank ? `${edges_ns[first.column]}..${edges_ns[last.column + 1]}` : null,
-      by: by_rank || eventsIn(visit.trace, [from, to]) <= ZOOM_EVENTS ? 'rank' : 'node',
+      by: by_rank || hasRanks(visit.trace, [from, to]) ? 'rank' : 'node',
     }));
   };
-  /** A rank may be steps ahead of the slowest, which names the column. @param {Cell} cell */
-  const explain = async ({ row, column }) => {
-    const rank = rows[row].first;
-    const moment = { ranks: rank, from_ns: edges_ns[column], to_ns: edges_ns[column + 1], columns: 1 };
-    const own = await ask(visit, 'timelines', moment).catch(() => null);
-    if (!visit.signal.aborted) go(runAddress(visit.run.run, 'why', { step: own?.ranks[0].bars[0]?.step ?? column_steps[column], rank }));
+  /** @param {Cell} cell */
+  const stepAt = async ({ row, column }) => {
+    const own = await ask(visit, 'timelines', { ranks: rows[row].first, from_ns: edges_ns[column], to_ns: edges_ns[column + 1], columns: 1 });
+    return own.ranks[0].bars[0]?.step ?? null;
   };
+  /** @param {Cell} cell @returns {Promise<void>} */
+  const explain = (cell) => stepAt(cell).then((step) => {
+    if (!visit.signal.aborted) go(runAddress(visit.run.run, 'why', { step: step ?? column_steps[cell.column], rank: rows[cell.row].first }));
+  }, (error) => fill(trouble, errorNotice(error, () => explain(cell))));
   if (!by_rank) return { zoom, hint: 'Click or drag to zoom to ranks.', open: (/** @type {Cell} */ cell) => zoom(cell, cell) };
-  if (rows.every((row) => row.first === row.last)) return { zoom, hint: 'Click a rank to see why it waited. Drag to zoom.', open: explain };
+  if (rows.every((row) => row.first === row.last)) return { zoom, hint: 'Click a rank to see why it waited. Drag to zoom.', open: explain, stepAt };
   const open = (/** @type {Cell} */ { row }) => zoom({ row, column: 0 }, { row, column: column_steps.length - 1 });
   return { zoom, hint: 'Click or drag to zoom.', open };
 }

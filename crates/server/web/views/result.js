@@ -8,7 +8,7 @@ import { counted, signedPercent, signedTime, time } from '../words.js';
 const FIGURES = [['mean_step', 'Mean step'], ['median_step', 'Median step'], ['p99_step', '99th percentile'], ['total', 'Whole run']];
 
 /** @param {Run} run */
-export function resultCard({ run, against_recording: against, spread, variants, notes: sentences }) {
+export function resultCard({ run, scenario, against_recording: against, spread, variants = [], notes: sentences }) {
   if (!against) return null;
   const recorded = ['Recorded', ...FIGURES.map(([figure]) => time(against[figure].base_ns))];
   const predicted = spread.length
@@ -20,15 +20,21 @@ export function resultCard({ run, against_recording: against, spread, variants, 
       ['Predicted', ...FIGURES.map(([figure]) => time(against[figure].other_ns))],
       ['Change', ...FIGURES.map(([figure]) => [signedTime(against[figure].change_ns), ' ', faint(signedPercent(against[figure].change_percent))])],
     ];
-  // Each value's first seed stands for it.
-  const ranges = (variants ?? []).filter(({ value }, at, all) => at === 0 || value !== all[at - 1].value).flatMap(({ value, range }) => (range
-    ? [[`Range that the trace allows${value === null ? '' : `, ${value}`}`, ...FIGURES.map(([figure]) => [...new Set(range[`${figure}_ns`].map(time))].join(' to '))]]
-    : []));
+  const ranges = [...new Set(variants.map(({ value }) => value))].flatMap((value) => {
+    const allowed = variants.flatMap((own) => (own.value === value && own.range) || []);
+    return allowed.length ? [[`Range that the trace allows${value === null ? '' : `, ${value}`}`, ...FIGURES.map(([figure]) => meanRange(allowed, figure))]] : [];
+  });
   return h('section', { class: 'card', 'aria-label': 'Result' },
     h('div', { class: 'row' }, h('p', { class: 'answer' }, headline(against, spread)),
-      h('span', { class: 'row end' }, link(runAddress(run, 'what-if'), 'Change the scenario'), link(runAddress(against.base), 'The recording'))),
+      h('span', { class: 'row end' }, link(runAddress(run, 'what-if', { scenario: JSON.stringify(scenario) }), 'Change the scenario'), link(runAddress(against.base), 'The recording'))),
     table(['', ...FIGURES.map(([, name]) => `>${name}`)], [recorded, ...predicted, ...ranges]),
     notes(sentences));
+}
+
+/** Each end is a mean over the seeds, as the prediction is. @param {Allowed[]} seeds @param {Figure} figure */
+function meanRange(seeds, figure) {
+  const ends = [0, 1].map((end) => Math.floor(seeds.reduce((sum, own) => sum + own[`${figure}_ns`][end], 0) / seeds.length));
+  return [...new Set(ends.map(time))].join(' to ');
 }
 
 /** @param {Scatter} figure @param {number} seeds */

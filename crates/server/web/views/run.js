@@ -3,9 +3,9 @@
 import { go, range, rewrite, runAddress, showAgain, traceAddress, viewAddress } from '../address.js';
 import { ask, get } from '../api.js';
 import { card, faint, h, link } from '../dom.js';
-import { failureNotice, live } from '../loading.js';
+import { failureNotice, live, watch } from '../loading.js';
 import { counted, time } from '../words.js';
-import { cancelButton, isPending, runState, scenarioText } from './runs.js';
+import { cancelButton, isNoisy, isPending, runState, scenarioText } from './runs.js';
 import { stepsView } from './steps.js';
 import { partialNotice } from './traces.js';
 import { waitsView } from './waits.js';
@@ -21,7 +21,7 @@ export async function runView(visit, name, tab = '') {
   const run = await get(visit, `runs/${name}`);
   /** @type {Trace} */
   const trace = await get(visit, `traces/${encodeURIComponent(run.trace)}`);
-  const [own, groups] = await inGroup({ ...visit, run, trace, group: range(visit.query.get('group'))?.[0] || null });
+  const [own, groups] = await inGroup({ ...visit, run, trace, groupRanks: trace.ranks, group: range(visit.query.get('group'))?.[0] || null });
   if (visit.signal.aborted) return null;
   rewrite(runAddress(run.run, tab, Object.fromEntries(visit.query)));
   const size = `${counted(trace.ranks, 'rank')} on ${counted(trace.nodes ?? 0, 'node')}, ${counted(own.trace.steps ?? 0, 'step')}`;
@@ -33,6 +33,7 @@ export async function runView(visit, name, tab = '') {
       h('div', { class: 'row' }, h('h1', {}, run.trace, ' ', faint(run.run)), scenarioText(run.scenario),
         h('span', { class: 'end' }, faint(size, ' · '), link(traceAddress(run.trace), warned ? 'Health warnings and runs' : 'Health and runs'))),
       run.state === 'published' && h('nav', { 'aria-label': 'Views of this run' }, tabs)),
+    !isPending(run) && watchTrace(own),
     partialNotice(run.partial),
     tab !== 'what-if' && shownVariant(run, tab),
     groups.length > 1 && tab !== 'what-if' && groupPicker(own, groups, tab),
@@ -40,12 +41,20 @@ export async function runView(visit, name, tab = '') {
   ];
 }
 
+/** A finished run's views make no calls by themselves, so this finds out that its server or trace has gone. @param {RunVisit} visit */
+function watchTrace(visit) {
+  return watch(visit, async () => {
+    /** @type {Trace} */
+    const now = await get(visit, `traces/${encodeURIComponent(visit.trace.trace)}`);
+    if (now.id !== visit.trace.id && !visit.signal.aborted) showAgain();
+  });
+}
+
 /** Questions are answered from the first of a run's timelines. @param {Run} run @param {string} tab */
-function shownVariant({ scenario: { jitter, sweep }, variants = [] }, tab) {
+function shownVariant({ scenario, variants = [] }, tab) {
   if (variants.length < 2) return null;
   const { seed, value } = variants[0];
-  const noisy = jitter || sweep?.setting.startsWith('jitter.');
-  const parts = [sweep && `${sweep.setting}=${value}`, noisy && `seed ${JSON.stringify(seed)}`].filter(Boolean);
+  const parts = [scenario.sweep && `${scenario.sweep.setting}=${value}`, isNoisy(scenario) && `seed ${JSON.stringify(seed)}`].filter(Boolean);
   return h('p', { class: 'faint', role: 'note' }, tab ? 'This view shows ' : 'The stalls and the heat map are those of ', h('strong', {}, parts.join(' with ')),
     `, the first of this run’s ${counted(variants.length, 'timeline')}. To ask about another, run it by itself.`);
 }
@@ -54,8 +63,9 @@ function shownVariant({ scenario: { jitter, sweep }, variants = [] }, tab) {
 async function inGroup(visit) {
   if (visit.run.state !== 'published' || !visit.trace.steps) return [visit, []];
   const { columns: [all], groups } = await ask(visit, 'step-chart', { columns: 1 });
-  const trace = { ...visit.trace, steps: groups[visit.group ?? 0].steps, first_step: all.first, last_step: all.last };
-  return [{ ...visit, trace }, groups];
+  const { steps, ranks } = groups[visit.group ?? 0];
+  const trace = { ...visit.trace, steps, first_step: all.first, last_step: all.last };
+  return [{ ...visit, trace, groupRanks: ranks }, groups];
 }
 
 /** @param {RunVisit} visit @param {GroupSteps[]} groups @param {string} tab */

@@ -2,7 +2,7 @@
 
 import { runAddress, traceAddress } from '../address.js';
 import { get, post } from '../api.js';
-import { button, card, faint, h, link, table } from '../dom.js';
+import { button, card, faint, fill, h, link, table } from '../dom.js';
 import { errorNotice, live } from '../loading.js';
 import { count, flags, signedPercent, time } from '../words.js';
 
@@ -10,6 +10,9 @@ const MOST_LISTED = 200;
 
 /** @param {Run} run */
 export const isPending = (run) => run.state === 'queued' || run.state === 'running';
+
+/** Whether seeds matter to it. @param {Scenario} scenario */
+export const isNoisy = ({ jitter, sweep }) => Boolean(jitter || sweep?.setting.startsWith('jitter.'));
 
 /** A state in a word and a sign, so that colour is never the only cue. @param {string} word @param {'good' | 'alarm' | 'faint'} look */
 export const badge = (word, look) => h('span', { class: `state ${look}` }, { good: '✓ ', alarm: '! ', faint: '' }[look], word);
@@ -31,13 +34,28 @@ export function runState({ state, queue_position, progress, attempt }) {
 /** @param {Scenario} scenario */
 export const scenarioText = (scenario) => (flags(scenario) ? h('code', {}, flags(scenario)) : faint('as recorded'));
 
+/** Each visit's controls for cancelling, by run. They outlast a refresh, and so does a refusal in them. @type {WeakMap<AbortSignal, Map<string, HTMLElement>>} */
+const cancelControls = new WeakMap();
+
 /** @param {Visit} visit @param {Run} run */
 export function cancelButton(visit, { run }) {
-  const control = button('Cancel', () => {
+  const controls = cancelControls.get(visit.signal) ?? new Map();
+  cancelControls.set(visit.signal, controls);
+  if (!controls.has(run)) controls.set(run, newCancelButton(visit, run));
+  return controls.get(run);
+}
+
+/** @param {Visit} visit @param {string} run */
+function newCancelButton(visit, run) {
+  const element = h('div');
+  const cancel = () => {
     control.disabled = true;
-    post(visit, `runs/${run}/cancel`).catch((error) => control.replaceWith(errorNotice(error)));
-  });
-  return Object.assign(control, { id: `cancel-${run}`, ariaLabel: `Cancel ${run}` });
+    fill(element, control);
+    post(visit, `runs/${run}/cancel`).catch((error) => fill(element, errorNotice(error, cancel)));
+  };
+  const control = Object.assign(button('Cancel', cancel), { id: `cancel-${run}`, ariaLabel: `Cancel ${run}` });
+  fill(element, control);
+  return element;
 }
 
 /** @param {Run} run */
@@ -49,14 +67,15 @@ const HEADINGS = ['Run', 'Trace', 'Scenario', 'Owner', 'State'];
 /** @param {Visit} visit @param {Run[]} queue */
 export function queueCard(visit, queue) {
   const rows = queue.map((run) => [...runCells(run), cancelButton(visit, run)]);
-  return card('Queue', null, rows.length ? table([...HEADINGS, '>'], rows) : h('p', { class: 'faint' }, 'No run is going or waiting.'));
+  return card('Queue', null, rows.length ? table([...HEADINGS, ''], rows) : h('p', { class: 'faint' }, 'No run is going or waiting.'));
 }
 
 /** A run's mean step and its change, over all its seeds. Of a sweep, the least and the most. @param {Run} run */
 function meanStep({ scenario, step_times, against_recording, spread }) {
   const means = spread.map((own) => own.mean_step).sort((one, other) => one.mean_ns - other.mean_ns);
   if (!means.length) return [time(step_times?.mean_ns), flags(scenario) && against_recording && signedPercent(against_recording.mean_step.change_percent)];
-  const ends = (/** @type {(mean: Scatter) => string} */ word) => [...new Set([means[0], means[means.length - 1]].map(word))].join(' to ');
+  const ends = (/** @type {(mean: Scatter) => string} */ word) =>
+    [...new Set([means[0], means[means.length - 1]].map(word))].map((end, at) => [at > 0 && [' to ', h('wbr')], end]);
   return [ends((mean) => time(mean.mean_ns)), ends((mean) => signedPercent(mean.change_percent))];
 }
 

@@ -1,7 +1,7 @@
 // Asks for a token, on a server that was opened directly.
 
 import { showAgain } from '../address.js';
-import { signIn } from '../api.js';
+import { hasSecret, signIn } from '../api.js';
 import { form, h } from '../dom.js';
 
 /** @param {ApiFailure} failure */
@@ -14,9 +14,9 @@ export function signInView(failure) {
   return [
     h('h1', {}, 'Sign in'),
     form({ class: 'card stack' }, submit,
-      sessionStorage.getItem('token') && h('p', { class: 'notice', role: 'alert' }, `That did not work: ${failure.cause}.`),
+      hasSecret() && h('p', { class: 'notice', role: 'alert' }, `That did not work: ${failure.cause}.`),
       h('div', { class: 'row' }, h('label', {}, 'Token', token), h('button', { class: 'primary' }, 'Sign in')),
       h('p', { class: 'faint' }, 'It is the value of ', h('code', {}, 'RIPPLECAST_TOKEN'), ', and is kept until this tab closes. ',
-        h('code', {}, 'ripplecast ui'), ' prints an address that needs no token.')),
+        'With ', h('code', {}, 'ripplecast ui'), ', give the token to that command instead, and open the address that it prints.')),
   ];
 }

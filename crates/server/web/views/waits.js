@@ -20,9 +20,9 @@ export function waitsView(visit) {
   order.addEventListener('change', apply);
   return [
     form({ class: 'row' }, apply, h('label', {}, 'Steps', steps), h('button', { id: 'show' }, 'Show'),
-      !settings.steps && faint('The whole run, with start-up and shut-down.'), h('label', { class: 'end' }, 'List those that', order)),
+      !settings.steps && faint('All ranks over the whole run, with start-up and shut-down.'), h('label', { class: 'end' }, 'List those that', order)),
     later(visit, 'Adding up the waits', async () => [
-      totalCards(await ask(visit, 'top-waits', { ...settings, no_path: true }), trace.ranks, by),
+      totalCards(await ask(visit, 'top-waits', { ...settings, no_path: true }), settings.steps ? visit.groupRanks : trace.ranks, by),
       later(visit, 'Following the critical path', async () => pathCard(await ask(visit, 'top-waits', { ...settings, whole_path: query.get('whole_path') }))),
     ], 'stack'),
   ];

@@ -2,10 +2,11 @@
 // It checks the form of each value, and the server checks what they mean.
 
 import { go, hereWith, rewrite, viewAddress } from '../address.js';
-import { ask, get, parse, post } from '../api.js';
+import { ask, get, identity, parse, post } from '../api.js';
 import { button, card, faint, fill, form, h } from '../dom.js';
 import { errorNotice, later } from '../loading.js';
 import { clausesOf, flags, hostName, quoted, span } from '../words.js';
+import { isNoisy } from './runs.js';
 
 const SELECTORS = { node: 'Node', rank: 'Ranks', step: 'Steps', region: 'Region' };
 /** How long a submit waits, so that a quick run opens on its result. */
@@ -29,14 +30,20 @@ const CHECKS = { for: TIME, by: PERCENT, 'shorten.by': {}, share: PERCENT, detou
 const forSetting = (table, kind, name) => table[`${kind}.${name}`] ?? table[name];
 const SWEEPS = ['jitter.share=1%,2%,4%', 'jitter.detour=100us,1ms,10ms', 'slow-comm.by=10%,50%,100%', 'slow-compute.by=5%,10%,20%',
   'network.latency=+1us,+10us,+100us', 'network.bandwidth=50%,25%'];
-/** What a new form holds until it is edited, or another setting is swept. */
+/** The settings whose values have a unit. */
+const MEASURED = /\.(for|by|share|detour|period|to|over|latency|bandwidth)$/;
+/** The noise that a new form holds. Unless it is edited, any other change takes its place. */
 const SUGGESTED = 'suggested';
+
+/** What was typed in each run's form, and has not been run. @type {Map<string, string>} */
+const drafts = new Map();
 
 /** Queues a run and opens it, or gives a notice of why not. @param {RunVisit} visit @param {object} request @param {() => void} retry */
 export async function submit(visit, request, retry) {
   try {
     const key = crypto.getRandomValues(new Uint32Array(4)).join('-');
     const run = await post(visit, `runs?wait_ms=${WAIT_MS}`, { trace: visit.run.trace, key, ...request });
+    if ('scenario' in request) drafts.delete(identity(visit));
     go(viewAddress({ ...visit, run }));
     return null;
   } catch (error) {
@@ -71,8 +78,8 @@ function field(kind, { name, required, choices }, given) {
   if (name === 'detours') return h('textarea', { name }, value);
   if (choices.length) return h('select', { name }, ['', ...choices].map((choice) => h('option', { value: choice, selected: choice === value }, choice || 'default')));
   const path = ['region', 'only'].includes(name);
-  return h('input', { name, value, required, list: (path || name === 'node') && `${name}-names`, size: path ? 20 : 9,
-    placeholder: name in SELECTORS && !required && 'all', autocomplete: 'off', ...forSetting(CHECKS, kind, name) });
+  return h('input', { name, value, 'data-required': required, list: (path || name === 'node') && `${name}-names`, size: path ? 20 : 9,
+    placeholder: name === 'event' ? 'for a time' : name in SELECTORS && !required && 'all', autocomplete: 'off', ...forSetting(CHECKS, kind, name) });
 }
 
 const selects = (/** @type {string} */ name) => name in SELECTORS || name === 'only';
@@ -83,7 +90,7 @@ function clauseFields(kind, clause, changed) {
   const settings = kind.settings.toSorted((one, other) => Number(selects(one.name)) - Number(selects(other.name)));
   const labels = [...settings, ...unknown.map((name) => ({ name, required: false, choices: [] }))].map((setting) => {
     const { name, required } = setting;
-    const hidden = !(required || name in clause || name in kind.example || name in SELECTORS);
+    const hidden = !(required || name in clause || name in kind.example || name in SELECTORS || name === 'event');
     return h('label', { hidden }, forSetting(LABELS, kind.kind, name) ?? name, field(kind.kind, setting, clause[name]));
   });
   const rare = labels.filter((label) => label.hidden);
@@ -105,10 +112,19 @@ function readClause({ elements }) {
   return Object.fromEntries(given.map(({ name, value }) => [name, value.trim() === EMPTY ? '' : value.trim()]));
 }
 
-/** The scenario that the address holds, if it holds one. @param {Visit} visit @returns {Scenario | null} */
-function typedScenario({ query }) {
+/** A sweep gives its setting to the last clause of its kind, which then need not have it. @param {HTMLElement} clauses @param {string} swept */
+function markRequired(clauses, swept) {
+  const [kind, setting] = swept.replace('-', '_').split('.');
+  const last = [...clauses.querySelectorAll('fieldset')].findLast(({ name }) => name === kind);
+  for (const input of clauses.querySelectorAll('input')) {
+    input.required = input.hasAttribute('data-required') && !(input.name === setting && last?.contains(input));
+  }
+}
+
+/** The scenario that the address holds, or that was left in this form. @param {RunVisit} visit @returns {Scenario | null} */
+function typedScenario(visit) {
   try {
-    const scenario = parse(query.get('scenario') ?? 'null');
+    const scenario = parse(visit.query.get('scenario') ?? drafts.get(identity(visit)) ?? 'null');
     return scenario && typeof flags(scenario) === 'string' ? scenario : null;
   } catch {
     return null;
@@ -120,7 +136,7 @@ function scenarioForm(visit, names, kinds) {
   const [typed, { trace }] = [typedScenario(visit), visit.run];
   const own = typed ?? visit.run.scenario;
   const [clauses, command, trouble] = [h('div', { class: 'stack' }), h('code'), h('div', { hidden: true })];
-  const seeds = h('input', { type: 'number', min: 1, max: 256, required: true, value: own.seeds ?? (own.jitter ? 1 : 8) });
+  const seeds = h('input', { type: 'number', min: 1, max: 256, required: true, value: own.seeds ?? (isNoisy(own) ? 1 : 8) });
   const sweep = h('input', { size: 26, placeholder: 'such as jitter.share=1%,2%,4%', list: 'sweeps', value: own.sweep && `${own.sweep.setting}=${own.sweep.values}` });
   const costs = h('select', {}, h('option', { value: '' }, 'anchored to the recording'), h('option', { value: 'model', selected: own.costs === 'model' }, 'LogGPS alone'));
   const run = h('button', { class: 'primary' }, 'Run');
@@ -141,18 +157,26 @@ function scenarioForm(visit, names, kinds) {
   let noisySeeds = seeds.value;
   const show = () => {
     // Without noise there is one seed, and the field must not say otherwise.
-    const quiet = !read().jitter && !/^\s*jitter\./.test(sweep.value);
+    const quiet = !isNoisy(read());
     if (quiet !== seeds.disabled) [noisySeeds, seeds.value, seeds.disabled] = quiet ? [seeds.value, '1', true] : [noisySeeds, noisySeeds, false];
     const scenario = read();
-    const bare = scenario.sweep?.values.find((value) => /^[+-]?[\d.]+$/.test(value) && Number(value) !== 0 && !/\.(rank|node|step|S)$/.test(scenario.sweep?.setting ?? ''));
+    const { setting, values } = scenario.sweep ?? { setting: '', values: [] };
+    markRequired(clauses, setting);
+    const bare = MEASURED.test(setting) && values.find((value) => /^[+-]?[\d.]+$/.test(value) && Number(value) !== 0);
     sweep.setCustomValidity(bare ? `Give ${bare} a unit, such as ${bare}us or ${bare}%.` : sweep.value.trim() && !scenario.sweep ? `Give a setting and its values, such as ${SWEEPS[0]}` : '');
     command.textContent = `ripplecast run ${quoted(trace)} ${flags(scenario)}`;
     return scenario;
   };
+  /** The costs before LogGPS parameters were added, which need LogGPS alone. @type {string | null} */
+  let earlierCosts = null;
+  costs.addEventListener('input', () => (earlierCosts = null));
   const changed = () => {
-    const swept = read().sweep?.setting;
-    if (swept && !swept.startsWith('jitter.')) clauses.querySelector(`.${SUGGESTED}`)?.remove();
-    rewrite(hereWith({ scenario: JSON.stringify(show()) }));
+    const { sweep: swept, loggp } = read();
+    if (!loggp && earlierCosts !== null) [costs.value, earlierCosts] = [earlierCosts, null];
+    if (clauses.children.length > 1 || costs.value || (swept && !swept.setting.startsWith('jitter.'))) clauses.querySelector(`.${SUGGESTED}`)?.remove();
+    const scenario = JSON.stringify(show());
+    drafts.set(identity(visit), scenario);
+    rewrite(hereWith({ scenario }));
   };
   /** Without a clause, it adds the kind's example. @param {string} name @param {Clause} [clause] */
   const add = (name, clause) => {
@@ -161,7 +185,7 @@ function scenarioForm(visit, names, kinds) {
   };
   const adders = kinds.map(({ kind, title, example }) => button(`+ ${title}`, () => {
     add(kind, kind === 'delay' && visit.trace.steps ? { ...example, step: `${visit.trace.first_step}` } : example).querySelector('input')?.focus();
-    if (kind === 'loggp') costs.value = 'model';
+    if (kind === 'loggp') [earlierCosts, costs.value] = [earlierCosts ?? costs.value, 'model'];
     changed();
   }));
   const send = async () => {

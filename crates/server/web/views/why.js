@@ -7,14 +7,14 @@ import { later } from '../loading.js';
 import { counted, flags, hostName, spaced, time, unbroken } from '../words.js';
 import { chainCards } from './chain.js';
 import { heatCard, isLarge } from './heat.js';
-import { noSteps, stallsCard } from './steps.js';
+import { allSteps, noSteps, stallsCard } from './steps.js';
 import { submit } from './what-if.js';
 
 /** @param {RunVisit} visit */
 export function whyView(visit) {
   const { query, trace } = visit;
   if (!trace.steps) return noSteps();
-  if (!query.has('step')) return [questionCard(visit), stallsCard(visit)];
+  if (!query.has('step')) return [questionCard(visit), stallsCard(visit, allSteps(visit, 'why', 'step'))];
   // A rank's wait is in a step of its own group, which the whole view then turns to.
   const asked = ask(visit, 'why', { step: query.get('step'), rank: query.get('rank'), ...(query.get('rank') && { group: null }) });
   asked.then(({ group }) => {
@@ -68,7 +68,7 @@ function answerCards(visit, why) {
       notes(why.notes),
       (origin || why.verdict === 'undecided') && !flags(visit.run.scenario) && [button('Run without this stall', remove), trouble]),
     causes.length > 0 && card('Where the time went', null, table(['Cause', '>Time'], causes.map((cause) => [
-      `${spaced(cause.kind)}${cause.region_path && ` in ${cause.region_path}`}, on ${cause.ranks > 1 ? `${counted(cause.ranks, 'rank')}, most on ` : ''}rank ${cause.rank}`,
+      `${spaced(cause.kind)}${cause.region_path && ` in ${cause.region_path}`}, on ${cause.ranks > 1 && cause.kind !== 'always_slow' ? `${counted(cause.ranks, 'rank')}, most on ` : ''}rank ${cause.rank}`,
       time(cause.excess_ns),
     ]))),
     others.length > 0 && card('Also long, but not the origin', null, table(['Rank', '>Excess', '>Gives back'], others.map((other) => [

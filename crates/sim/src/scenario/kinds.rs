@@ -18,12 +18,23 @@ pub struct ClauseKind {
     settings: Vec<Setting>,
 }
 
+/// Clauses that read settings which their kind's example does not.
+const OTHER_FORMS: [(&str, &str); 1] = [("shorten", "by=3ms,rank=0,event=0")];
+
 impl Scenario {
     pub fn kinds() -> Vec<ClauseKind> {
         let described = KINDS.iter().map(|kind| {
-            let example = kind.example.parse().expect("the example is well formed");
-            let settings = Reader::settings(&example, |reader| kind.read(reader));
-            let settings = settings.expect("the example is valid");
+            let read = |text: &str| {
+                let clause = text.parse().expect("the example is well formed");
+                let settings = Reader::settings(&clause, |reader| kind.read(reader));
+                (clause, settings.expect("the example is valid"))
+            };
+            let (example, mut settings) = read(kind.example);
+            for (_, other) in OTHER_FORMS.iter().filter(|(flag, _)| *flag == kind.flag) {
+                let mut more = read(other).1;
+                more.retain(|new| settings.iter().all(|known| known.name != new.name));
+                settings.extend(more.into_iter().map(|new| Setting { required: false, ..new }));
+            }
             ClauseKind { kind: kind.flag.replace('-', "_"), title: kind.title, example, settings }
         });
         described.collect()

@@ -1,0 +1,73 @@
+// The what-if form runs what was asked for, and nothing else. tests/cli/web.rs runs this on an empty home.
+
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { command, settled } from './browser.mjs';
+import { open, page, region, text } from './reader.mjs';
+
+await command('generate ring --name ring --ranks 8 --steps 20 --seed 1');
+
+const shown = () => text(page.getByLabel('The same as a command'));
+const click = (name) => page.getByRole('button', { name, exact: true }).click();
+
+async function newForm() {
+  await open('/runs/ring/what-if');
+  await page.reload();
+  await settled(page);
+}
+
+/** Runs the form, and gives the run that it opens. */
+async function submit() {
+  assert.equal(await page.locator('input:invalid').count(), 0);
+  await click('Run');
+  await region('Result').waitFor();
+  return /run-\d+$/.exec(page.url())[0];
+}
+
+test('the suggested noise gives way to any other change', async () => {
+  await newForm();
+  await click('+ Slower communication');
+  await page.getByLabel('Region').last().fill('halo');
+  assert.equal(await submit(), (await command('run ring --slow-comm by=20%,region=halo')).run);
+  await newForm();
+  await page.getByLabel('Costs').selectOption('model');
+  assert.equal(await shown(), 'ripplecast run ring --costs model');
+});
+
+for (const flags of ['--sweep jitter.share=1%,2%', '--shorten rank=1,by=10us --sweep shorten.event=12,13', '--delay rank=1,step=3 --sweep delay.for=1ms,2ms']) {
+  test(`the form of ${flags} gives the same run`, async () => {
+    const { run } = await command(`run ring ${flags}`);
+    await open(`/runs/${run}`);
+    await page.getByRole('link', { name: 'Change the scenario' }).click();
+    await settled(page);
+    assert.equal(await submit(), run);
+  });
+}
+
+test('a time can be taken out of an event', async () => {
+  await newForm();
+  await click('+ Time taken out');
+  await page.getByLabel('Shorter by').fill('10us');
+  assert.ok(await page.getByLabel('Event', { exact: true }).isVisible());
+  await page.getByLabel('Event', { exact: true }).fill('12');
+  assert.equal(await submit(), (await command('run ring --shorten rank=0,event=12,by=10us')).run);
+});
+
+test('the costs come back when LogGPS parameters are removed', async () => {
+  await newForm();
+  await click('+ LogGPS parameters');
+  assert.match(await shown(), /--costs model/);
+  await page.getByRole('button', { name: 'Remove' }).last().click();
+  assert.doesNotMatch(await shown(), /--costs/);
+});
+
+test('the form is kept while another view is looked at', async () => {
+  await newForm();
+  await click('+ A delay');
+  const typed = await shown();
+  for (const name of ['Waits', 'What if']) {
+    await page.getByRole('link', { name, exact: true }).click();
+    await settled(page);
+  }
+  assert.equal(await shown(), typed);
+});

@@ -1,0 +1,62 @@
+// The pages while tokens and servers go away. tests/cli/web.rs starts a cluster of four and runs this.
+
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { command, settled, startUi } from './browser.mjs';
+import { newPage, open, page, text } from './reader.mjs';
+
+const SERVERS = JSON.parse(process.env.SERVERS);
+const [DIRECT] = process.env.RIPPLECAST_URL.split(',');
+await command('generate ring --name ring --ranks 8 --steps 20 --seed 1 --stall rank=3,step=12,for=20ms');
+
+async function signIn(tab, token) {
+  await tab.getByLabel('Token').fill(token);
+  await tab.keyboard.press('Enter');
+}
+
+test('a token that cannot read, or is revoked, leads back to the sign-in form', async () => {
+  const tab = await newPage(`${DIRECT}/#/runs/ring/what-if`);
+  await signIn(tab, (await command('access token --upload other')).token);
+  await tab.getByText('That did not work').waitFor();
+  await signIn(tab, (await command('access token --user kim')).token);
+  await tab.getByRole('button', { name: 'Run', exact: true }).waitFor();
+  await command('access revoke kim');
+  await signIn(tab, process.env.RIPPLECAST_TOKEN);
+  await tab.getByRole('button', { name: 'Run', exact: true }).waitFor();
+  await tab.getByRole('button', { name: 'Sign out' }).click();
+  await tab.getByLabel('Token').waitFor();
+  await tab.close();
+});
+
+test('a page whose `ui` was started again asks for the new address', async () => {
+  let own = await startUi();
+  try {
+    const tab = await newPage(own.url);
+    await settled(tab);
+    await own.stop();
+    await tab.getByRole('alert').waitFor();
+    own = await startUi({ port: new URL(own.url).port });
+    await tab.getByText('Open the whole address').waitFor();
+    await tab.close();
+  } finally {
+    await own.stop();
+  }
+});
+
+test('a paused cluster is not shown as healthy, under any view', async () => {
+  const form = await newPage(`${DIRECT}/#/runs/ring/what-if`);
+  await signIn(form, process.env.RIPPLECAST_TOKEN);
+  await form.getByRole('button', { name: 'Run', exact: true }).waitFor();
+  await open('/cluster');
+  await page.getByText('4 of 4').waitFor();
+  for (const { pid } of SERVERS) process.kill(pid, 'SIGSTOP');
+  try {
+    for (const tab of [form, page]) await tab.getByText('does not answer').waitFor();
+    assert.doesNotMatch(await text(), /healthy|4 of 4|✓/);
+  } finally {
+    for (const { pid } of SERVERS) process.kill(pid, 'SIGCONT');
+  }
+  await form.getByText('does not answer').waitFor({ state: 'hidden' });
+  await page.getByText('4 of 4').waitFor();
+  await form.close();
+});
