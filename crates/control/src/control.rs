@@ -101,6 +101,7 @@ pub(crate) struct Node {
     pub raft_starting: tokio::sync::Mutex<()>,
     /// Whether it waits for other voters, to find out if its disk is an old copy.
     pub is_checking_disk: AtomicBool,
+    pub has_failed_disk: AtomicBool,
     /// Its log is of a history that the cluster has left.
     pub outdated: Notify,
     /// The vote of a leader that this voter's last call did not reach.
@@ -273,6 +274,7 @@ impl Control {
             raft: watch::Sender::default(),
             raft_starting: Default::default(),
             is_checking_disk: false.into(),
+            has_failed_disk: false.into(),
             outdated: Notify::new(),
             unreached_leader: Mutex::default(),
             unanswered: Mutex::default(),

@@ -5,13 +5,17 @@
 //! With two away nobody can tell, and both stay needed until one returns or an operator gives it up.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use ripplecast_net::Lane;
 use ripplecast_schedule::Backoff;
 use ripplecast_store::{Health, Store, StoreError};
 use tokio::time::sleep;
 
-use crate::{Catalogue, Command, Control};
+use crate::{Catalogue, Command, Control, Founding};
+
+const DISK_PROBE_PERIOD: Duration = Duration::from_secs(1);
 
 impl Control {
     /// Keeps `store` told of the members, until this server stops.
@@ -27,8 +31,11 @@ impl Control {
                 Ok(control.catalogue().struck(server))
             })
         });
-        self.0.net.spawn(Lane::Fast, self.clone().follow_members(store.clone()));
-        self.0.net.spawn(Lane::Fast, self.clone().count_after_changes(store.clone()));
+        self.0.net.spawn_vital(Lane::Fast, self.clone().follow_members(store.clone()));
+        self.0.net.spawn_vital(Lane::Fast, self.clone().count_after_changes(store.clone()));
+        if self.0.settings.founding != Founding::Alone {
+            self.0.net.spawn_vital(Lane::Fast, self.clone().watch_disk(store.clone()));
+        }
     }
 
     /// Counts the missing copies, and commits it if that covers servers or ends a doubt.
@@ -44,6 +51,21 @@ impl Control {
             self.propose(Command::Cover { members_version: health.epoch }).await.ok();
         }
         health
+    }
+
+    /// A server whose disk has failed counts as down, so that its copies and its vote go elsewhere.
+    async fn watch_disk(self, store: Store) {
+        loop {
+            sleep(DISK_PROBE_PERIOD).await;
+            let failure = store.disk_failure().await;
+            match (self.0.has_failed_disk.swap(failure.is_some(), Relaxed), failure) {
+                (false, Some(cause)) => {
+                    tracing::error!(cause, "the disk has failed, so this server counts as down")
+                }
+                (true, None) => tracing::warn!("trying the disk again"),
+                _ => {}
+            }
+        }
     }
 
     async fn follow_members(self, store: Store) {

@@ -1,7 +1,7 @@
 //! The faults, and whom they hit.
 
 use fastrand::Rng;
-use ripplecast_store::disk::SimDisk;
+use ripplecast_store::disk::{Outage, SimDisk};
 
 use crate::cluster::Cluster;
 use crate::disk::Disks;
@@ -28,6 +28,10 @@ pub enum Fault {
     /// 450 ms for a sync, and 50 ms for a read or a write.
     SlowDisk,
     FullDisk,
+    /// Of its packs.
+    Outage(Outage),
+    /// Of every machine's packs.
+    SharedOutage(Outage),
     FlipCache,
     FlipPacks,
     Wipe,
@@ -79,6 +83,10 @@ impl Fault {
             Self::SlowLink => network::change_links(|links| _ = links.slow.insert(hit)),
             Self::SlowDisk => cluster.slow_disk(hit),
             Self::FullDisk => cluster.machines[hit].disks.set_full(true),
+            Self::Outage(outage) => cluster.machines[hit].disks.packs.set_outage(Some(outage)),
+            Self::SharedOutage(outage) => {
+                cluster.machines.iter().for_each(|it| it.disks.packs.set_outage(Some(outage)));
+            }
             Self::FlipCache => flip(&cluster.machines[hit].disks.cache),
             Self::FlipPacks => flip(&cluster.machines[hit].disks.packs),
             Self::Wipe | Self::Destroy => {

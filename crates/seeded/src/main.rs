@@ -64,6 +64,8 @@ struct Cli {
 enum Check {
     /// What clients see under load and faults keeps the promises
     Promises,
+    /// The same through outages of disks, and drains and losses during slow writes
+    Storage,
     /// One lasting fault costs a build, a run or a question at most 2 s
     Delays,
     /// A cluster more than triples under load, quietly, and a server has under 100 peers
@@ -74,6 +76,12 @@ enum Check {
     Losses,
     /// A restore, a take-over and a cloned folder give no trace or run the data of another
     Histories,
+}
+
+impl Check {
+    fn has_load(self) -> bool {
+        matches!(self, Self::Promises | Self::Storage)
+    }
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -112,7 +120,7 @@ fn main() -> anyhow::Result<ExitCode> {
             (first..cli.seeds.end.min(first + BATCH as u64), tempfile::tempdir()?);
         let dir = cli.dir.as_deref().unwrap_or(scratch.path());
         failures += cli.run_batch(batch.clone(), dir)?;
-        if cli.check == Check::Promises {
+        if cli.check.has_load() {
             failures += usize::from(!cli.run_part("verdict", batch, dir)?);
         }
     }
@@ -175,12 +183,14 @@ impl Cli {
     fn one_seed(&self, dir: &Path) -> anyhow::Result<String> {
         let (seed, servers) = (self.seeds.start, self.servers.map(usize::from));
         let mut rng = Rng::with_seed(seed);
-        begin(rng.u64(..), if self.check == Check::Promises { SLOWDOWN } else { TIMED_SLOWDOWN });
+        begin(rng.u64(..), if self.check.has_load() { SLOWDOWN } else { TIMED_SLOWDOWN });
         let history = Arc::new(History::create(&dir.join(seed.to_string()))?);
         let measured = match self.check {
-            Check::Promises => {
+            Check::Promises | Check::Storage => {
                 let settings = promises::settings(&mut rng, servers);
-                promises::run(settings, &history, rng)?;
+                let menu =
+                    if self.check == Check::Storage { promises::STORAGE } else { promises::USUAL };
+                promises::run(settings, menu, &history, rng)?;
                 format!("{} servers", settings.servers)
             }
             Check::Delays => delays::run(delays::settings(&mut rng, servers), &history, seed, rng)?,

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use ripplecast_api::ApiError;
 use ripplecast_faults::{Call, History, LIMIT, Load, Reply, Size};
 use ripplecast_server::Ended;
-use ripplecast_store::disk::SimDisk;
+use ripplecast_store::disk::{Outage::*, SimDisk};
 
 use crate::cluster::{CONTACTS, Cluster, Settings};
 use crate::disk::Disks;
@@ -31,6 +31,10 @@ enum Change {
     OldDisk,
     Drain,
     Grow,
+    /// A drain while every disk is slow.
+    SlowDrain,
+    /// While every disk is slow and another server may be off, a machine is lost and forgotten.
+    SlowForget,
 }
 
 const CHANGES: [Change; 7] = [
@@ -42,6 +46,33 @@ const CHANGES: [Change; 7] = [
     Change::Drain,
     Change::Grow,
 ];
+
+/// What may befall the cluster.
+pub struct Menu {
+    passing: &'static [Fault],
+    changes: &'static [Change],
+}
+
+pub const USUAL: Menu = Menu { passing: &PASSING, changes: &CHANGES };
+
+pub const STORAGE: Menu = Menu {
+    passing: &[
+        Outage(ReadErrors),
+        Outage(MissingFiles),
+        Outage(ShortFiles),
+        Outage(Zeros),
+        Outage(SyncErrors),
+        SharedOutage(ReadErrors),
+        SharedOutage(MissingFiles),
+        SharedOutage(ShortFiles),
+        SharedOutage(SyncErrors),
+        Kill,
+        Kill,
+        Blackout,
+        Pause,
+    ],
+    changes: &[Change::SlowDrain, Change::SlowForget],
+};
 
 /// Copysets begin at 24 servers, and teams in builds at 65.
 pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
@@ -63,14 +94,19 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
     }
 }
 
-pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<()> {
+pub fn run(
+    settings: Settings,
+    menu: Menu,
+    history: &Arc<History>,
+    mut rng: Rng,
+) -> anyhow::Result<()> {
     let cluster = Cluster::start(settings);
     if !cluster.expect_whole(history) {
         return Ok(());
     }
     let config = client::config(0..settings.servers.min(CONTACTS));
     let load = Load::start(&config, history.clone(), Size::Tiny, rng.u64(..))?;
-    let mut trial = Trial { backups: Vec::new(), cluster, history, rng };
+    let mut trial = Trial { backups: Vec::new(), cluster, menu, history, rng };
     if (0..ROUNDS).all(|round| trial.round(round % 2 == 1)) {
         load.finish(LIMIT);
         trial.cluster.expect_whole(history);
@@ -84,6 +120,7 @@ pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::
 
 struct Trial<'a> {
     cluster: Cluster,
+    menu: Menu,
     history: &'a History,
     rng: Rng,
     /// By machine, from the start of the round before.
@@ -103,7 +140,7 @@ impl Trial<'_> {
         }
         let (mut going, mut drained) = (Vec::new(), None);
         if has_change {
-            let change = CHANGES[self.rng.usize(..CHANGES.len())];
+            let change = self.menu.changes[self.rng.usize(..self.menu.changes.len())];
             let name = match change {
                 Change::Fault(fault) => format!("{fault:?}"),
                 _ => format!("{change:?}"),
@@ -111,10 +148,10 @@ impl Trial<'_> {
             let (number, hit) = self.begin(name);
             self.change(change, hit);
             going.push(number);
-            drained = Some(hit).filter(|_| change == Change::Drain);
+            drained = Some(hit).filter(|_| matches!(change, Change::Drain | Change::SlowDrain));
         }
         for _ in going.len()..self.rng.usize(1..=3) {
-            let fault = PASSING[self.rng.usize(..PASSING.len())];
+            let fault = self.menu.passing[self.rng.usize(..self.menu.passing.len())];
             let (number, hit) = self.begin(format!("{fault:?}"));
             fault.inject(&mut self.cluster, hit, &mut self.rng);
             going.push(number);
@@ -125,6 +162,7 @@ impl Trial<'_> {
         sleep(Duration::from_millis(self.rng.u64(..most_ms)));
         tracing::warn!("healing");
         self.cluster.heal();
+        self.cluster.machines.iter().for_each(|it| it.disks.packs.set_outage(None));
         going.into_iter().for_each(|number| self.history.end(number, Reply::Done));
         for index in self.cluster.all() {
             match self.cluster.ended(index) {
@@ -152,19 +190,39 @@ impl Trial<'_> {
 
     fn change(&mut self, change: Change, hit: usize) {
         tracing::warn!(?change, machine = hit, "changing");
+        if matches!(change, Change::SlowDrain | Change::SlowForget) {
+            self.cluster.all().for_each(|index| self.cluster.slow_disk(index));
+            sleep(Duration::from_millis(self.rng.u64(..1000)));
+        }
         match change {
             Change::Fault(fault) => fault.inject(&mut self.cluster, hit, &mut self.rng),
             Change::OldDisk => {
                 self.cluster.kill(hit);
                 self.cluster.machines[hit].disks = self.backups[hit].clone();
             }
-            Change::Drain => {
+            Change::SlowForget => self.lose_and_forget(hit),
+            Change::Drain | Change::SlowDrain => {
                 let drain =
                     || self.cluster.client.drain(&network::address(hit)).map(|_| Reply::Done);
                 self.history.record(Call::Expect { what: "a drain begins".into() }, drain);
             }
             Change::Grow => self.cluster.grow(self.rng.usize(1..=self.cluster.all().len())),
         }
+    }
+
+    fn lose_and_forget(&mut self, index: usize) {
+        let servers = self.cluster.all().len();
+        if servers >= 5 {
+            self.cluster.kill((index + self.rng.usize(1..servers)) % servers);
+        }
+        Destroy.inject(&mut self.cluster, index, &mut self.rng);
+        self.cluster.machines[index].is_first = false;
+        self.history.expect("a lost server is forgotten", LIMIT, || {
+            sleep(Duration::from_millis(200));
+            let (address, client) = (network::address(index), &self.cluster.client);
+            client.status().is_ok_and(|it| it.servers.iter().all(|own| own.address != address))
+                || client.forget(&address).is_ok()
+        });
     }
 
     fn replace_drained(&mut self, index: usize) -> bool {

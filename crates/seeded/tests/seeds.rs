@@ -27,6 +27,11 @@ fn clients_see_the_promises_kept_through_every_seeds_faults() {
 }
 
 #[test]
+fn the_promises_hold_through_outages_of_disks_and_changes_during_slow_writes() {
+    run(&["storage", "0..16"]);
+}
+
+#[test]
 fn one_lasting_fault_costs_at_most_two_seconds() {
     // Each kind of work meets each fault, aimed at anyone, the Raft leader and a job's leader.
     run(&["delays", "0..81"]);

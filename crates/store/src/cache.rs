@@ -83,7 +83,13 @@ impl Cache {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let mut shelves = BTreeMap::<Label, Arc<Shelf>>::new();
         let mut next_file = 0;
+        // An earlier release may have left no other room, not even for the catalogue.
+        let is_full = disk.space().is_ok_and(|space| space.free_bytes < reserve_bytes(space));
         for (label, file) in disk.list()?.iter().filter_map(|name| parse_name(name)) {
+            let name = file_name(label, file);
+            if is_full && is_outdated(&*disk, &name) && disk.remove(&name).is_ok() {
+                continue;
+            }
             shelves.entry(label).or_default().files.lock().push(file);
             next_file = next_file.max(u64::from(file) + 1);
         }
@@ -265,6 +271,12 @@ impl Cache {
             entries.into()
         })
     }
+}
+
+/// Whether a file is in an earlier release's format, and so will never be read.
+fn is_outdated(disk: &dyn Disk, name: &str) -> bool {
+    let head = disk.open(name).and_then(|file| file.read_at(0, size_of_val(&VERSION)));
+    head.is_ok_and(|head| (1..VERSION).contains(&(&head[..]).get_u32_le()))
 }
 
 fn checksum(value: &[u8]) -> u32 {

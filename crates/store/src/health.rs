@@ -27,9 +27,9 @@ const RECOUNT_WITHIN: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Health {
     /// Copies of chunks and blobs that are still to be made. While a server that counts as up
-    /// does not answer, it is at least 1.
+    /// does not answer, or those that are down may hide data, it is at least 1.
     pub under_replicated: u64,
-    /// Those servers.
+    /// The servers that do not answer.
     pub silent: Vec<ServerId>,
     /// The membership that was counted under.
     pub epoch: u64,
@@ -217,13 +217,14 @@ impl Store {
         let is_dark = !blind.is_empty()
             && self.may_hide_data(&layout, None, &[blind, layout.down()].concat(), &[]);
         let unknown = !agreed || !silent.is_empty() || is_dark;
-        let under_replicated = missing.values().sum::<u64>().max(unknown.into());
         let complete = !unknown
             && missing.keys().all(|(_, holder)| holder.is_none())
             && layout.machines(layout.with(|it| it == Standing::Up)) >= self.quorum();
         let mut in_doubt: Vec<_> = doubters.iter().map(|(server, _)| *server).collect();
         in_doubt.sort_unstable();
         let hidden = self.may_hide_data(&layout, None, &layout.down(), &in_doubt);
+        // Nothing says which blobs have all their copies on servers that are down.
+        let under_replicated = missing.values().sum::<u64>().max((unknown || hidden).into());
         let reachable_chunks = hidden.then(|| {
             let mut owners = BTreeMap::new();
             chunks

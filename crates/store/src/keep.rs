@@ -42,7 +42,11 @@ impl Store {
         };
         let _room = find_room().await?;
         self.check_takes_data()?;
-        if let Err(error) = self.0.packs.write(owner, records).await {
+        let written = self.0.packs.write(owner, records).await;
+        if !self.is_deleted(owner) {
+            self.note_write(&written);
+        }
+        if let Err(error) = written {
             // If the disk has filled meanwhile, this gives the figures.
             find_room().await?;
             return Err(error);

@@ -96,7 +96,7 @@ pub(crate) struct Layout {
     eras: Arc<[Era]>,
     /// When this server heard of each member that is [`Standing::Down`].
     down_since: BTreeMap<ServerId, Instant>,
-    /// How many copies a group ought to have. It stays 3 while the third machine is away.
+    /// How many copies a group ought to have. It stays 3 while a third machine is listed, and does not drain.
     pub wanted_copies: usize,
 }
 
@@ -126,9 +126,7 @@ impl Layout {
         }
         layout.candidates.sort_unstable();
         let staying = layout.machines(layout.with(|standing| standing != Standing::Draining));
-        let shrinking = staying < machines.len();
-        let floor = if shrinking { 0 } else { earlier.wanted_copies };
-        layout.wanted_copies = staying.min(COPIES).max(floor);
+        layout.wanted_copies = staying.min(COPIES);
         layout
     }
 

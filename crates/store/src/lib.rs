@@ -11,6 +11,7 @@ mod claims;
 mod copysets;
 pub mod disk;
 mod error;
+mod failing;
 mod health;
 mod inventory;
 mod keep;

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use crate::authority::Strikes;
 use crate::claims::Claims;
 use crate::disk::{Disk, offload};
+use crate::failing::Failures;
 use crate::health::{Doubt, Findings};
 use crate::layout::{Layout, Membership};
 use crate::pack::Packs;
@@ -66,6 +67,7 @@ pub(crate) struct Shared {
     pub cache: Cache,
     pub layout: watch::Sender<Arc<Layout>>,
     pub is_deleted: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
+    is_unlisted: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     is_importing: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     /// Bytes of uploads from clients.
     pub uploads: Arc<Semaphore>,
@@ -83,6 +85,7 @@ pub(crate) struct Shared {
     pub wide_searches: Semaphore,
     pub claims: Mutex<Claims>,
     pub strikes: Strikes,
+    pub failures: Mutex<Failures>,
     pub doubt: Mutex<Doubt>,
     pub counts: Coalescer<Health>,
     pub surveys: Coalescer<Findings>,
@@ -104,6 +107,7 @@ impl Store {
             cache: Cache::open(cache_disk)?,
             layout: watch::Sender::default(),
             is_deleted: OnceLock::new(),
+            is_unlisted: OnceLock::new(),
             is_importing: OnceLock::new(),
             uploads: budget(),
             arrivals: budget(),
@@ -115,6 +119,7 @@ impl Store {
             wide_searches: Semaphore::new(crate::read::WIDE_SEARCHES),
             claims: Mutex::default(),
             strikes: Strikes::default(),
+            failures: Mutex::default(),
             doubt: Mutex::new(Doubt::new()),
             counts: Coalescer::default(),
             surveys: Coalescer::default(),
@@ -135,11 +140,11 @@ impl Store {
         store.serve_health();
         store.serve_holds();
         let net = &store.0.net;
-        net.spawn(Lane::Bulk, store.clone().repair_forever());
-        net.spawn(Lane::Bulk, store.clone().settle_forever());
-        net.spawn(Lane::Bulk, store.clone().sweep_forever());
-        net.spawn(Lane::Bulk, store.clone().renew_holds_forever());
-        net.spawn(Lane::Bulk, store.clone().scrub_forever());
+        net.spawn_vital(Lane::Bulk, store.clone().repair_forever());
+        net.spawn_vital(Lane::Bulk, store.clone().settle_forever());
+        net.spawn_vital(Lane::Bulk, store.clone().sweep_forever());
+        net.spawn_vital(Lane::Bulk, store.clone().renew_holds_forever());
+        net.spawn_vital(Lane::Bulk, store.clone().scrub_forever());
         Ok(store)
     }
 
@@ -157,6 +162,15 @@ impl Store {
     /// Says, once, how to tell that an owner is gone for good. Its data is then freed.
     pub fn free_when(&self, is_deleted: impl Fn(Owner) -> bool + Send + Sync + 'static) {
         self.0.is_deleted.get_or_init(|| Box::new(is_deleted));
+    }
+
+    /// Says, once, which owners are gone although others still read their packs. Their cache is freed.
+    pub fn evict_when(&self, is_unlisted: impl Fn(Owner) -> bool + Send + Sync + 'static) {
+        self.0.is_unlisted.get_or_init(|| Box::new(is_unlisted));
+    }
+
+    pub(crate) fn is_unlisted(&self, owner: Owner) -> bool {
+        self.is_deleted(owner) || self.0.is_unlisted.get().is_some_and(|it| it(owner))
     }
 
     /// Says which owners may yet be refused, so that copies of their data evict nothing.

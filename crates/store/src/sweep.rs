@@ -75,7 +75,7 @@ impl Store {
                 pins.retain(|_, count| *count > 0);
                 pins.keys().copied().collect()
             };
-            pinned.retain(|owner| self.is_deleted(*owner));
+            pinned.retain(|owner| self.is_unlisted(*owner));
             if !pinned.is_empty() {
                 let store = self.clone();
                 self.0.net.spawn(Lane::Fast, async move {
@@ -89,10 +89,10 @@ impl Store {
     pub async fn sweep(&self) {
         for owner in self.expired() {
             self.0.seals.lock().remove(&owner);
-            let store = self.clone();
+            let (store, is_deleted) = (self.clone(), self.is_deleted(owner));
             let free = move || {
                 store.0.cache.free(owner);
-                store.0.packs.free(owner)
+                if is_deleted { store.0.packs.free(owner) } else { Ok(()) }
             };
             if let Err(error) = self.offload(free).await {
                 tracing::warn!(%owner, %error, "deleted data could not be removed");
@@ -106,7 +106,7 @@ impl Store {
             self.sweep_claims();
             self.sweep().await;
             for (owner, log) in self.0.packs.logs() {
-                if (log.needs_retry() || !log.sparse_packs().is_empty())
+                if (log.needs_retry() || log.may_compact())
                     && let Err(error) = self.offload(move || log.retry().and(log.compact())).await
                 {
                     tracing::debug!(%owner, %error, "a pack could not be read or rewritten yet");
@@ -117,10 +117,10 @@ impl Store {
 
     /// The deleted owners whose time is up.
     fn expired(&self) -> Vec<Owner> {
-        let mut owners = self.0.cache.owners();
-        owners.extend(self.0.packs.logs().into_iter().map(|(owner, _)| owner));
+        let mut owners: Vec<_> = self.0.packs.logs().into_iter().map(|(owner, _)| owner).collect();
         owners.extend(self.0.seals.lock().keys());
         owners.retain(|owner| self.is_deleted(*owner));
+        owners.extend(self.0.cache.owners().into_iter().filter(|owner| self.is_unlisted(*owner)));
         // A lone server has no others' pins to wait for, and may not be running for long.
         let grace = if self.0.settings.single_copy { Duration::ZERO } else { GRACE };
         let (Leases { pins, expiries }, now) = (&mut *self.0.leases.lock(), Instant::now());

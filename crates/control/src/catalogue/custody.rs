@@ -38,7 +38,8 @@ struct State {
     starts: u64,
     machine: String,
     alive: bool,
-    draining: bool,
+    /// It is draining, or held back.
+    takes_no_data: bool,
 }
 
 impl Catalogue {
@@ -53,7 +54,7 @@ impl Catalogue {
 
     /// Takes note of whatever has just happened to the members.
     pub(super) fn note_members(&mut self) {
-        let (now, members) = (self.now(), self.members.clone());
+        let (now, members, held_back) = (self.now(), self.members.clone(), self.held_back());
         let Some(Custody { tenures, last_removal, .. }) = self.custody_mut() else { return };
         if tenures.extract_if(.., |id, _| !members.contains_key(id)).count() > 0
             || last_removal.epoch == 0
@@ -63,7 +64,8 @@ impl Catalogue {
         }
         for (id, member) in members {
             let Member { starts, alive, draining, .. } = *member;
-            let state = State { starts, machine: member.machine.clone(), alive, draining };
+            let takes_no_data = draining || held_back.contains(&id);
+            let state = State { starts, machine: member.machine.clone(), alive, takes_no_data };
             match tenures.get_mut(&id) {
                 Some(tenure) if tenure.state == state => {}
                 Some(tenure) => {
@@ -143,26 +145,36 @@ impl Catalogue {
         let is_there = |id| self.members.get(id).is_some_and(|it| &it.machine == machine);
         // Disks are lost one at a time. If that machine's is, the others' are whole.
         let others_are_whole = in_doubt.iter().all(|id| is_there(id) || came_later(id))
-            || self.needed().all(|member| self.has_lost_its_folder(member));
+            || self.needed().all(|member| self.heirs(member).next().is_some());
         self.traces.is_empty()
             || others_are_whole
                 && lost_machines.keys().all(|lost| lost == machine)
                 && self.needed().all(|member| &member.machine == machine)
     }
 
-    /// An address may pass to any machine, and so says nothing of a disk.
-    fn has_lost_its_folder(&self, member: &Member) -> bool {
-        let is_heir = |other: &Arc<Member>| {
-            other.starts > member.starts
+    /// The new servers in a member's folder. Its address may pass to any machine, and says nothing.
+    fn heirs(&self, member: &Member) -> impl Iterator<Item = &Arc<Member>> {
+        self.members.values().filter(move |other| {
+            member.replaced
+                && other.starts > member.starts
                 && (&other.profile.machine, &other.home) == (&member.profile.machine, &member.home)
-        };
-        member.replaced && self.members.values().any(is_heir)
+        })
+    }
+
+    /// Folders that turn up empty on several machines at once may be bare mountpoints, under which
+    /// new data would vanish. Their servers get none until the old ones are back or forgotten.
+    fn held_back(&self) -> Vec<ServerId> {
+        let replaced = self.needed().filter(|member| member.replaced);
+        let heirs: Vec<_> = replaced.flat_map(|member| self.heirs(member)).collect();
+        let are_several = heirs.iter().any(|heir| heir.machine != heirs[0].machine);
+        heirs.into_iter().filter(|_| are_several).map(|heir| heir.id).collect()
     }
 
     /// What a store needs to know.
     pub fn membership(&self) -> Membership {
+        let held_back = self.held_back();
         let members = self.members.values().map(|member| {
-            let standing = match (member.alive, member.draining) {
+            let standing = match (member.alive, member.draining || held_back.contains(&member.id)) {
                 (false, _) if member.covered => Standing::Covered,
                 (false, _) => Standing::Down,
                 (true, true) => Standing::Draining,

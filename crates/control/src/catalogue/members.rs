@@ -19,6 +19,13 @@ impl Catalogue {
         member.ok_or_else(|| ApiError::not_found(format!("server {id} is not a member")))
     }
 
+    /// The copies of the Raft log that must be made before another machine may be lost.
+    pub fn missing_log_copies(&self) -> usize {
+        let dead = self.voters.iter().filter(|voter| !self.is_alive(**voter)).count();
+        let is_last_majority = self.voters.len() - dead <= self.voters.len() / 2 + 1;
+        self.missing_voters().max(if is_last_majority { dead } else { 0 })
+    }
+
     pub(super) fn join(
         &mut self,
         profile: Profile,

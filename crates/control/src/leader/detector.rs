@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -63,6 +64,7 @@ impl Request for Probe {
 enum Unfit {
     InAnotherCluster,
     CannotCall,
+    FailedDisk,
 }
 
 /// Which of a server's own calls have last failed. Until one works, it calls its prober back.
@@ -100,6 +102,9 @@ pub(super) fn register(node: &Arc<Node>) {
         if control.is_ready() && node.replica.version() < version {
             // The voter that it follows may be paused. If this fails, the next probe tries again.
             node.net.spawn(Lane::Control, async move { drop(control.reach(version).await) });
+        }
+        if node.has_failed_disk.load(Relaxed) {
+            return Err(Unfit::FailedDisk);
         }
         Ok(node.settings.profile.boot)
     });
@@ -194,7 +199,7 @@ impl Prober<'_> {
                 self.node.greet(&member.contact(), false).await;
                 Reply::Gone
             }
-            Ok(Ok(_)) | Err(NetError::Refused(_)) => Reply::Gone,
+            Ok(Ok(_) | Err(Unfit::FailedDisk)) | Err(NetError::Refused(_)) => Reply::Gone,
             Ok(Err(Unfit::CannotCall)) | Err(_) => {
                 if member.alive {
                     self.suspicion.lock().note_miss(&member.machine, Instant::now());

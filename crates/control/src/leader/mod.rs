@@ -3,6 +3,7 @@
 //! A deposed leader may go on for a while, but it can commit and confirm nothing.
 
 mod detector;
+mod room;
 mod suspicion;
 mod voters;
 
@@ -85,6 +86,9 @@ async fn commit(
     id: u64,
     command: Command,
 ) -> Option<Result<Outcome, ApiError>> {
+    if let Err(refusal) = room::check(node, &command).await {
+        return Some(Err(refusal));
+    }
     if let Command::Join { profile, .. } | Command::JoinOn { profile, .. } = &command {
         node.net.set_address(profile.id, &profile.address);
     }

@@ -64,7 +64,8 @@ impl Image {
             }
             Edit::Purge(last) => {
                 self.entries = self.entries.split_off(&(last.index + 1));
-                self.purged = Some(last);
+                // The file may have let go of more. See `as_edits`.
+                self.purged = self.purged.max(Some(last));
             }
             Edit::Snapshot(meta, state) => {
                 // One that was being built can finish after a newer one was installed.
@@ -76,14 +77,34 @@ impl Image {
         }
     }
 
+    /// It leaves out the entries that the snapshot stands for, so that a new file is no larger than
+    /// the old one. A full disk has room for no more.
     fn as_edits(&self) -> Vec<Edit> {
+        let is_here = |id: &LogId| self.entries.get(&id.index).is_some_and(|it| it.log_id() == *id);
+        let covered = self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id).filter(is_here);
+        let entries = self.entries.range(covered.map_or(0, |id| id.index + 1)..);
         let snapshot = self.snapshot.clone().map(|(meta, state)| Edit::Snapshot(meta, state));
-        let head = [self.vote.map(Edit::Vote), snapshot, self.purged.map(Edit::Purge)];
-        head.into_iter().flatten().chain(self.entries.values().cloned().map(Edit::Append)).collect()
+        let head = [self.vote.map(Edit::Vote), snapshot, covered.or(self.purged).map(Edit::Purge)];
+        head.into_iter().flatten().chain(entries.map(|(_, it)| Edit::Append(it.clone()))).collect()
     }
 
     fn last(&self) -> Option<LogId> {
         self.entries.values().next_back().map(RaftEntry::log_id).or(self.purged)
+    }
+}
+
+/// The space for the file, on this server's disk.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Room {
+    pub free_bytes: u64,
+    pub file_bytes: u64,
+}
+
+impl Room {
+    pub fn measure(disk: &dyn Disk) -> Self {
+        // An error that is not for lack of space shows when the log is written.
+        let free_bytes = disk.space().map_or(u64::MAX, |space| space.free_bytes);
+        Self { free_bytes, file_bytes: disk.open(FILE).and_then(|it| it.size_bytes()).unwrap_or(0) }
     }
 }
 
@@ -96,6 +117,8 @@ struct State {
     callbacks: Vec<IOFlushed<Types>>,
     writing_since: Option<Instant>,
     last_write_time: Duration,
+    /// As of the last write.
+    room: Room,
 }
 
 #[derive(Clone)]
@@ -172,6 +195,10 @@ impl Log {
     /// Resolves if the disk keeps refusing writes.
     pub async fn unwritable(&self) -> ApiError {
         crate::control::until(self.trouble.subscribe(), Clone::clone).await
+    }
+
+    pub fn room(&self) -> Room {
+        self.state.lock().room
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -252,16 +279,17 @@ impl Log {
                 state.writing_since.get_or_insert_with(Instant::now);
                 (state.edits, batch)
             };
-            let (open, target) = (file.take(), disk.clone());
+            let (open, target, measured) = (file.take(), disk.clone(), disk.clone());
             let write = move || match open {
                 Some(file) if record.is_empty() => Ok(file),
                 Some(mut file) => file.append(&records::encode(&record)).map(|()| file),
                 None => RecordFile::replace(&*target, FILE, &records::encode(&record)),
             };
-            match offload(&disk, write).await {
-                Ok(written) => {
+            match offload(&disk, move || write().map(|it| (it, Room::measure(&*measured)))).await {
+                Ok((written, room)) => {
                     (file, failed) = (Some(written), false);
                     let mut state = self.state.lock();
+                    state.room = room;
                     let since = state.writing_since.take();
                     state.last_write_time = since.map_or(STALL, |since| since.elapsed()).min(STALL);
                     drop(state);

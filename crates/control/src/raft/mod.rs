@@ -18,7 +18,7 @@ use ripplecast_common::ApiError;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::log::{FILE as LOG_FILE, Log, Standing};
+pub(crate) use self::log::{FILE as LOG_FILE, Log, Room, Standing};
 pub(crate) use self::machine::logged_catalogue;
 pub(crate) use self::network::register;
 pub(crate) use self::ousting::Echo;

@@ -2,6 +2,7 @@
 
 use ripplecast_common::ApiError;
 use ripplecast_control::*;
+use ripplecast_store::Standing;
 use ripplecast_trace::ServerId;
 
 use crate::world::create;
@@ -95,4 +96,19 @@ fn a_drain_that_leaves_one_machine_is_refused_also_for_a_server_that_is_down() {
     let mut catalogue = cluster(3);
     drain(&mut catalogue, A).unwrap();
     assert!(drain(&mut catalogue, B).unwrap_err().cause.contains("one machine"));
+}
+
+#[test]
+fn folders_that_turn_up_empty_on_two_machines_get_no_data_until_one_is_forgotten() {
+    let mut catalogue = cluster(5);
+    let takers = |catalogue: &Catalogue| {
+        let members = catalogue.membership().members.into_iter();
+        Vec::from_iter(members.filter(|it| it.standing == Standing::Up).map(|it| it.id.0))
+    };
+    start(&mut catalogue, 12, 2, 2);
+    assert_eq!(takers(&catalogue), [1, 3, 4, 5, 12]);
+    start(&mut catalogue, 11, 1, 1);
+    assert_eq!(takers(&catalogue), [3, 4, 5]);
+    apply(&mut catalogue, Command::DeclareLost { by: Caller::admin(), server: A }).unwrap();
+    assert_eq!(takers(&catalogue), [3, 4, 5, 11, 12]);
 }

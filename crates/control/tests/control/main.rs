@@ -3,6 +3,7 @@
 mod catalogue;
 mod copysets;
 mod custody;
+mod full_disks;
 mod outages;
 mod scenarios;
 mod simulation;

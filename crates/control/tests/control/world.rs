@@ -165,6 +165,10 @@ impl World {
         self.slots.lock()[index].disk.clone()
     }
 
+    pub fn packs(&self, index: usize) -> SimDisk {
+        self.slots.lock()[index].packs.clone().unwrap()
+    }
+
     pub fn index_of(&self, id: ripplecast_trace::ServerId) -> Option<usize> {
         (0..self.size()).find(|&index| self.get(index).is_some_and(|control| control.id() == id))
     }

@@ -125,7 +125,7 @@ async fn status(
     catalogue.check_token(&caller)?;
     let Unreachable { chunks, open_traces } = unreachable(&catalogue, &stored);
     let missing_copies = stored.under_replicated;
-    let missing_voters = catalogue.missing_voters() as u64;
+    let missing_voters = catalogue.missing_log_copies() as u64;
     let machines = catalogue.machines_up();
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let problems = [

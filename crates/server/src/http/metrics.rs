@@ -56,7 +56,7 @@ async fn gather(server: &Server) -> Registry {
         (
             "voters_missing",
             "Copies of the Raft log still to be made",
-            catalogue.missing_voters() as u64,
+            catalogue.missing_log_copies() as u64,
         ),
         ("raft_leader", "1 if this server was the last elected", u64::from(leader == server.id)),
         ("raft_term", "The term of the last leader heard of", term),

@@ -3,16 +3,24 @@
 //! A host holds the folder by a file that it keeps touching, and removes any such file that has
 //! gone quiet before it reads the folder. A holder confirms a write only if its file is still
 //! there afterwards. So one that was suspended and replaced can confirm nothing that is then lost.
+//!
+//! A file is removed or renamed by way of the holder's *lobby*, a folder that the next holder removes
+//! too. So a call that was suspended after any check finds its way gone, and changes nothing.
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
 
+use super::is_full;
+
 const PREFIX: &str = "in-use-";
+const LOBBY_PREFIX: &str = "held-by-";
 const TOUCH_EVERY: Duration = Duration::from_millis(500);
 const QUIET_FOR: Duration = Duration::from_secs(10);
 
@@ -20,21 +28,29 @@ const QUIET_FOR: Duration = Duration::from_secs(10);
 #[derive(Debug)]
 pub struct Claim {
     path: PathBuf,
+    lobby: PathBuf,
+    visits: AtomicU64,
 }
 
 impl Claim {
+    fn new(folder: &Path, name: &str) -> Self {
+        let [path, lobby] =
+            [PREFIX, LOBBY_PREFIX].map(|prefix| folder.join(format!("{prefix}{name}")));
+        Self { path, lobby, visits: AtomicU64::new(0) }
+    }
+
     /// Waits until no other host uses `folder`, and fails with `ResourceBusy` if one goes on.
     ///
     /// The caller holds a lock that keeps out the other processes of `host`.
     pub fn take(folder: &Path, host: &str) -> io::Result<Arc<Self>> {
         let (host, mut watched) = (host.replace('/', "_"), Vec::new());
         loop {
-            let name = format!("{PREFIX}{:016x}-{host}", fastrand::u64(..));
-            let own = Self { path: folder.join(name) };
+            let own = Self::new(folder, &format!("{:016x}-{host}", fastrand::u64(..)));
             // By the file server's clock, like the others' times.
             let now = File::create_new(&own.path)?.metadata()?.modified()?;
             let rivals = own.rivals(folder, &host, now)?;
             if rivals.is_empty() {
+                own.replace_lobbies(folder)?;
                 return own.keep();
             }
             // Two that came together both step back.
@@ -83,12 +99,50 @@ impl Claim {
         Ok(rivals)
     }
 
+    fn replace_lobbies(&self, folder: &Path) -> io::Result<()> {
+        let entries: Vec<_> = fs::read_dir(folder)?.collect::<Result<_, _>>()?;
+        // A later holder's lobby is listed only once this claim is gone.
+        self.check()?;
+        for entry in entries {
+            if entry.file_name().to_string_lossy().starts_with(LOBBY_PREFIX) {
+                // Its name must go, even if NFS keeps a file in it that is still open.
+                let closed = folder.join(format!("{LOBBY_PREFIX}{:016x}", fastrand::u64(..)));
+                match fs::remove_dir_all(entry.path()) {
+                    Err(error) if !is_gone(&error) => fs::rename(entry.path(), closed)?,
+                    _ => {}
+                }
+            }
+        }
+        // Traces pass through it.
+        fs::DirBuilder::new().mode(0o700).create(&self.lobby)
+    }
+
+    /// Moves a file into the lobby, and has `change` remove or rename it there.
+    pub(super) fn through(
+        &self,
+        file: &Path,
+        change: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.check()?;
+        let inside = self.lobby.join(self.visits.fetch_add(1, Relaxed).to_string());
+        match fs::rename(file, &inside) {
+            Ok(()) => change(&inside).inspect_err(|_| _ = fs::remove_file(&inside)),
+            // Deleting must work on a full disk, and where a part of the folder is a mount of its own.
+            Err(error) if is_full(&error) || error.kind() == io::ErrorKind::CrossesDevices => {
+                change(file)
+            }
+            Err(error) if is_gone(&error) && !self.lobby.exists() => Err(lost()),
+            Err(error) => Err(error),
+        }
+    }
+
     fn keep(self) -> io::Result<Arc<Self>> {
         let (file, claim) = (File::options().write(true).open(&self.path)?, Arc::new(self));
         let held = Arc::downgrade(&claim);
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
         std::thread::Builder::new().name("claim".into()).spawn(move || {
-            while held.upgrade().is_some_and(|claim| !claim.is_lost()) {
+            // Even while the file seems gone, as when its mount is away for a moment.
+            while held.strong_count() > 0 {
                 std::thread::sleep(TOUCH_EVERY);
                 // At worst another host takes the folder, which is safe.
                 rustix::fs::futimens(
@@ -107,7 +161,7 @@ impl Claim {
 
     pub(super) fn check(&self) -> io::Result<()> {
         File::open(&self.path).map(drop).map_err(|error| match is_gone(&error) {
-            true => io::Error::other("this server no longer holds its data folder"),
+            true => lost(),
             false => error,
         })
     }
@@ -115,6 +169,7 @@ impl Claim {
     pub fn release(&self) {
         // One that stays behind only makes another host wait.
         remove(&self.path).ok();
+        fs::remove_dir_all(&self.lobby).ok();
     }
 }
 
@@ -131,6 +186,10 @@ struct Rival {
     touched: SystemTime,
     /// When it was first seen, in case its time lies in the future.
     seen: Instant,
+}
+
+fn lost() -> io::Error {
+    io::Error::other("this server no longer holds its data folder")
 }
 
 fn is_gone(error: &io::Error) -> bool {
@@ -156,7 +215,7 @@ mod tests {
         file.sync().unwrap();
 
         // What a host leaves that has been suspended for a minute.
-        let quiet = Claim { path: folder.path().join(format!("{PREFIX}0-c")) };
+        let quiet = Claim::new(folder.path(), "0-c");
         let then = SystemTime::now() - Duration::from_secs(60);
         File::create(&quiet.path).unwrap().set_modified(then).unwrap();
         let _next = Claim::take(folder.path(), "a").unwrap();
@@ -164,5 +223,36 @@ mod tests {
         assert!(
             file.sync().is_err() && disk.rename("log", "x").is_err() && disk.remove("log").is_err()
         );
+    }
+
+    #[test]
+    fn a_holder_that_is_replaced_just_after_its_check_removes_and_renames_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = Claim::take(folder.path(), "a").unwrap();
+        let disk = RealDisk::open(folder.path().join("files")).unwrap().under(first.clone());
+        ["log", "draft"].into_iter().for_each(|name| _ = disk.create(name).unwrap());
+        let _next = Claim::take(folder.path(), "a").unwrap();
+        // The check sees what it would have seen before.
+        File::create(&first.path).unwrap();
+        assert!(disk.rename("draft", "log").is_err() && disk.remove("log").is_err());
+        assert_eq!(disk.list().unwrap(), ["draft", "log"]);
+    }
+
+    #[test]
+    fn a_claim_is_still_touched_after_it_was_out_of_sight() {
+        let folder = tempfile::tempdir().unwrap();
+        let (claim, away) = (Claim::take(folder.path(), "a").unwrap(), folder.path().join("away"));
+        let await_touch = |path: &Path| {
+            let touched = || path.metadata().unwrap().modified().unwrap();
+            let (before, begun) = (touched(), Instant::now());
+            while touched() == before {
+                assert!(begun.elapsed() < 200 * TOUCH_EVERY, "nothing touches it");
+                std::thread::sleep(TOUCH_EVERY / 10);
+            }
+        };
+        fs::rename(&claim.path, &away).unwrap();
+        (0..2).for_each(|_| await_touch(&away));
+        fs::rename(&away, &claim.path).unwrap();
+        await_touch(&claim.path);
     }
 }

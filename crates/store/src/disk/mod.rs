@@ -36,6 +36,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Replaces `to` in one step.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn sync_names(&self) -> io::Result<()>;
+    /// A reserve counts as free for the disk that may use it.
     fn space(&self) -> io::Result<Space>;
     /// How long the next piece of work is to take in virtual time. A real disk takes its own.
     fn simulated_delay(&self) -> Option<Duration> {
@@ -52,6 +53,8 @@ pub trait DiskFile: Send + Sync {
     fn read_at(&self, offset: u64, bytes: usize) -> io::Result<Vec<u8>>;
     /// After an error, a later call may succeed without having written what this one failed to.
     fn sync(&self) -> io::Result<()>;
+    /// Has the next reads come from the device, and not from memory.
+    fn uncache(&self) {}
     /// Cuts off what comes after `size_bytes`.
     fn truncate(&self, size_bytes: u64) -> io::Result<()>;
 }

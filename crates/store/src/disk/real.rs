@@ -19,6 +19,8 @@ pub struct RealDisk {
 struct Guards {
     claim: Option<Arc<Claim>>,
     reserve: Option<Arc<Reserve>>,
+    /// Whether it may use the reserve, or must leave it whole.
+    draws: bool,
     priority: Arc<Priority>,
     is_urgent: bool,
 }
@@ -38,9 +40,20 @@ impl Guards {
 
     fn with_room<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         match &self.reserve {
-            Some(reserve) => reserve.lend(is_full, write),
+            Some(reserve) if self.draws => reserve.lend(is_full, write),
+            Some(reserve) => reserve.leave_whole(write),
             None => write(),
         }
+    }
+
+    /// The reserve, if this disk may use it.
+    fn own_reserve(&self) -> Option<&Reserve> {
+        self.reserve.as_deref().filter(|_| self.draws)
+    }
+
+    /// The same as [`Self::with_room`] for a call that adds no data.
+    fn with_own_room<T>(&self, mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        if self.draws { self.with_room(call) } else { call() }
     }
 }
 
@@ -68,14 +81,17 @@ impl RealDisk {
     /// Its writes may then use the reserve, which it keeps filled.
     #[must_use]
     pub fn drawing_on(mut self, reserve: Arc<Reserve>) -> Self {
-        self.guards.reserve = Some(reserve);
+        (self.guards.reserve, self.guards.draws) = (Some(reserve), true);
         self
     }
 
-    /// Its writes then go before those of `others`.
+    /// Its writes then go before those of `others`, which leave its reserve whole.
     #[must_use]
     pub fn ahead_of<'a>(mut self, others: impl IntoIterator<Item = &'a mut Self>) -> Self {
-        others.into_iter().for_each(|other| other.guards.priority = self.guards.priority.clone());
+        for Self { guards, .. } in others {
+            guards.priority = self.guards.priority.clone();
+            guards.reserve.clone_from(&self.guards.reserve);
+        }
         self.guards.is_urgent = true;
         self
     }
@@ -83,7 +99,8 @@ impl RealDisk {
     fn file(&self, name: &str, new: bool) -> io::Result<Box<dyn DiskFile>> {
         let path = self.folder.join(name);
         let open = || File::options().read(true).append(true).create_new(new).open(&path);
-        Ok(Box::new(RealFile(self.guards.with_room(open)?, self.guards.clone())))
+        let file = if new { self.guards.with_room(open)? } else { open()? };
+        Ok(Box::new(RealFile(file, self.guards.clone())))
     }
 }
 
@@ -115,27 +132,36 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.guards.check()?;
-        fs::remove_file(self.folder.join(name))
+        let path = self.folder.join(name);
+        match &self.guards.claim {
+            Some(claim) => claim.through(&path, |path| fs::remove_file(path)),
+            None => fs::remove_file(path),
+        }
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.guards.check()?;
-        self.guards.with_room(|| fs::rename(self.folder.join(from), self.folder.join(to)))
+        let rename =
+            |from: &Path| self.guards.with_own_room(|| fs::rename(from, self.folder.join(to)));
+        match &self.guards.claim {
+            Some(claim) => claim.through(&self.folder.join(from), rename),
+            None => rename(&self.folder.join(from)),
+        }
     }
 
     fn sync_names(&self) -> io::Result<()> {
         self.guards.in_turn(|| File::open(&self.folder)?.sync_all())?;
-        self.guards.reserve.iter().for_each(|reserve| reserve.fill(0));
+        self.guards.own_reserve().inspect(|reserve| reserve.fill(0));
         self.guards.check()
     }
 
     fn space(&self) -> io::Result<Space> {
+        let (held_bytes, is_whole) =
+            self.guards.own_reserve().map_or((0, true), Reserve::held_bytes);
         let stat = rustix::fs::statvfs(&self.folder)?;
-        Ok(Space {
-            free_bytes: stat.f_bavail.saturating_mul(stat.f_frsize),
-            total_bytes: stat.f_blocks.saturating_mul(stat.f_frsize),
-        })
+        // A reserve that cannot be filled shows a quota.
+        let shown_bytes = if is_whole { stat.f_bavail.saturating_mul(stat.f_frsize) } else { 0 };
+        let total_bytes = stat.f_blocks.saturating_mul(stat.f_frsize);
+        Ok(Space { free_bytes: shown_bytes.saturating_add(held_bytes), total_bytes })
     }
 }
 
@@ -165,6 +191,10 @@ impl DiskFile for RealFile {
         Ok(buffer)
     }
 
+    fn uncache(&self) {
+        rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed).ok();
+    }
+
     fn truncate(&self, size_bytes: u64) -> io::Result<()> {
         self.1.check()?;
         self.0.set_len(size_bytes)
@@ -174,8 +204,8 @@ impl DiskFile for RealFile {
         // Some file systems find out only now that they are full. A failed sync is never repeated,
         // but the caller's next try has the reserve.
         let mut synced = Some(self.1.in_turn(|| self.0.sync_data()));
-        self.1.with_room(|| synced.take().unwrap_or(Err(io::ErrorKind::StorageFull.into())))?;
-        if let Some(reserve) = &self.1.reserve {
+        self.1.with_own_room(|| synced.take().unwrap_or(Err(io::ErrorKind::StorageFull.into())))?;
+        if let Some(reserve) = self.1.own_reserve() {
             reserve.fill(self.size_bytes()?);
         }
         self.1.check()

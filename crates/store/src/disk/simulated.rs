@@ -16,7 +16,7 @@ use super::{Disk, DiskFile, Space};
 struct Content {
     bytes: Vec<u8>,
     synced_bytes: usize,
-    /// What a failed sync has left in memory alone, as Linux does.
+    /// What is in memory alone, as after a failed sync on Linux.
     holes: Vec<Range<usize>>,
 }
 
@@ -140,6 +140,13 @@ impl SimDisk {
         }
     }
 
+    /// Zeroes the middle of every file on the device, while memory still has the right bytes.
+    pub fn rot(&self) {
+        for Content { synced_bytes, holes, .. } in &mut self.state.lock().contents {
+            holes.push(*synced_bytes / 2..*synced_bytes * 3 / 4);
+        }
+    }
+
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.state.lock().capacity_bytes = capacity_bytes;
     }
@@ -256,6 +263,11 @@ impl DiskFile for SimFile {
         holes.extend(outcome.is_err().then_some(*synced_bytes..bytes.len()));
         *synced_bytes = bytes.len();
         outcome
+    }
+
+    fn uncache(&self) {
+        let Content { bytes, holes, .. } = &mut self.disk.state.lock().contents[self.file];
+        holes.drain(..).for_each(|hole| bytes[hole].fill(0));
     }
 
     fn truncate(&self, size_bytes: u64) -> io::Result<()> {

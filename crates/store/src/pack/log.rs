@@ -16,6 +16,7 @@ use super::index::{Index, Place, State};
 use super::recovery::Reading;
 use super::{EXTENSION, Folder, Queue};
 use crate::Owner;
+use crate::cache::reserve_bytes;
 use crate::disk::DiskFile;
 use crate::record::{Entry, Id, Record};
 
@@ -162,7 +163,9 @@ impl Log {
         index.packs.entry(pack).or_default().size_bytes = offset;
         drop(index);
         let marker = frame_head(offset, &[]);
-        if file.append(&[&marker]).is_ok() && offset < PACK_BYTES {
+        // It must fit in the room that a full disk has left, or it could never be compacted.
+        let limit_bytes = || disk.space().map_or(0, |it| reserve_bytes(it) / 2).min(PACK_BYTES);
+        if file.append(&[&marker]).is_ok() && offset < limit_bytes() {
             tail.open = Some((pack, offset + marker.len() as u64));
         }
         Ok(())

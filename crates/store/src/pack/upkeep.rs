@@ -9,7 +9,12 @@ use ripplecast_net::Payload;
 use super::format::scan;
 use super::index::Place;
 use super::log::Log;
+use crate::cache::reserve_bytes;
 use crate::record::{Id, Record, batches};
+
+/// A pack is rewritten once more than one byte in so many is no longer held.
+const DEAD_SHARE: u64 = 3;
+const DEAD_SHARE_WHEN_SHORT: u64 = 50;
 
 impl Log {
     pub fn packs(&self) -> Vec<u32> {
@@ -21,7 +26,7 @@ impl Log {
         let recovered = self.recover(pack);
         let usage = || self.index.read().packs.get(&pack).copied().unwrap_or_default();
         let before = usage();
-        let file = self.folder.disk.open(&self.name(pack));
+        let file = self.folder.disk.open(&self.name(pack)).inspect(|file| file.uncache());
         let listed = file.and_then(|file| scan(&*file, before.size_bytes)).unwrap_or_default();
         let (mut good_records, mut open) = (0, None);
         for (entry, offset) in listed.records {
@@ -39,25 +44,40 @@ impl Log {
         recovered
     }
 
-    /// The packs that are mostly records no longer held, and can go once the rest has been moved.
-    pub fn sparse_packs(&self) -> Vec<u32> {
+    /// The packs that can go once their records have been moved, and of whose bytes more than
+    /// one in `share` are no longer held. The cheapest comes first, with what it holds.
+    fn sparse_packs(&self, share: u64) -> Vec<(u64, u32)> {
         let index = self.index.read();
         let sparse = index.packs.iter().filter(|(pack, usage)| {
-            (usage.live_records == 0 || usage.live_bytes * 3 < usage.written_bytes * 2)
+            let dead_bytes = usage.written_bytes - usage.live_bytes;
+            (usage.live_records == 0 || dead_bytes * share > usage.written_bytes)
                 && usage.unsound_records == 0
                 && self.is_understood(**pack)
         });
-        sparse.map(|(pack, _)| *pack).collect()
+        let mut sparse: Vec<_> = sparse.map(|(pack, usage)| (usage.live_bytes, *pack)).collect();
+        sparse.sort_unstable();
+        sparse
     }
 
-    /// Rewrites the sparse packs.
+    pub fn may_compact(&self) -> bool {
+        !self.sparse_packs(DEAD_SHARE_WHEN_SHORT).is_empty()
+    }
+
+    /// Rewrites the sparse packs for which there is room.
     pub fn compact(&self) -> io::Result<()> {
+        let space = self.folder.disk.space()?;
+        let is_short = space.free_bytes < (space.total_bytes / 4).min(8 * reserve_bytes(space));
         // A pack that is taking its first frame looks empty until the commit ends.
         let packs = {
             let _no_commit = self.tail.lock();
-            self.sparse_packs()
+            self.sparse_packs(if is_short { DEAD_SHARE_WHEN_SHORT } else { DEAD_SHARE })
         };
-        packs.into_iter().map(|pack| self.evacuate(pack)).fold(Ok(()), Result::and)
+        let compact = |(live_bytes, pack)| {
+            let needed_bytes = live_bytes + reserve_bytes(space) / 8;
+            let fits = live_bytes == 0 || self.folder.disk.space()?.free_bytes > needed_bytes;
+            if fits { self.evacuate(pack) } else { Ok(()) }
+        };
+        packs.into_iter().map(compact).fold(Ok(()), Result::and)
     }
 
     fn evacuate(&self, pack: u32) -> io::Result<()> {

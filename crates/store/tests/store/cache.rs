@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ripplecast_store::disk::SimDisk;
+use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{Cache, CacheKey, Owner};
 
 const OWNER: Owner = Owner::Trace(1);
@@ -71,4 +71,16 @@ fn one_kind_is_freed_alone() {
     cache.put(OWNER, other, &[1; 10]).unwrap();
     open(&disk).free_kind(OWNER, 1);
     assert!(disk.used_bytes() < 100 && cache.get(OWNER, other).is_some());
+}
+
+#[test]
+fn a_start_on_a_full_disk_drops_only_what_an_earlier_release_cached() {
+    let disk = SimDisk::new(0);
+    open(&disk).put(OWNER, key(1), &value(1)).unwrap();
+    let used_bytes = disk.used_bytes();
+    let old = disk.create("trace-2-000007.1.cache").unwrap();
+    old.append(&[&1u32.to_le_bytes(), &[0; 1000]]).unwrap();
+    disk.set_capacity(disk.used_bytes());
+    assert!(open(&disk).get(OWNER, key(1)).is_some());
+    assert_eq!(disk.used_bytes(), used_bytes);
 }

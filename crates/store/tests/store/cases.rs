@@ -149,9 +149,13 @@ fn missing_copies_are_counted_from_the_moment_a_server_dies() {
         let (store, records) = (world.store(1), world.store(3).usage().records);
         world.crash(3, SimDisk::clone);
         assert_eq!(store.health().await.under_replicated, records);
-        world.remove(3);
+        world.set_standing(3, Standing::Covered);
         pause_ms(60_000).await;
         assert_eq!(store.health().await.under_replicated, records);
+        // Two machines can have no more than two copies.
+        world.remove(3);
+        pause_ms(10).await;
+        assert_eq!(store.health().await.under_replicated, 0);
         world.join(4);
         world.repaired().await;
         assert_eq!(world.store(4).usage().records, records);

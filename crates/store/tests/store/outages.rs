@@ -1,8 +1,8 @@
 //! Disks that fail for a while, and writes that are slow.
 
-use ripplecast_store::Standing;
 use ripplecast_store::disk::{Outage, SimDisk};
-use ripplecast_trace::RankId;
+use ripplecast_store::{Owner, Standing, StoreError, Upload};
+use ripplecast_trace::{Chunk, RankId};
 
 use crate::cases::{TRACE, lone_store, upload_at};
 use crate::history::{RANKS, chunk, whole};
@@ -109,4 +109,59 @@ fn servers_that_count_as_drained_confirm_no_write_that_was_under_way() {
             }
         });
     }
+}
+
+#[test]
+fn the_scrub_finds_damage_that_memory_hides() {
+    simulate(async {
+        let (world, upload) = (World::start(1, &[1, 2, 3]).await, whole(TRACE, 0..RANKS));
+        world.upload(TRACE, RANKS, upload.clone()).await.unwrap();
+        world.repaired().await;
+        world.disk(1).rot();
+        pause_ms(60_000).await;
+        let survivors = world.survivors();
+        assert!(upload.chunks.iter().all(|chunk| survivors.machines_with(&chunk.bytes) == 3));
+    });
+}
+
+#[test]
+fn a_blob_whose_holders_are_all_away_counts_as_under_replicated() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3, 4, 5, 6]).await;
+        world.store(1).put(Owner::Run(1), "result".into()).await.unwrap();
+        world.repaired().await;
+        for id in (1..=6).filter(|&id| world.disk(id).used_bytes() > 0) {
+            world.crash(id, SimDisk::clone);
+            world.set_standing(id, Standing::Down);
+        }
+        pause_ms(60_000).await;
+        assert!(world.stores()[0].health().await.under_replicated > 0);
+    });
+}
+
+#[test]
+fn one_more_server_gives_full_disks_room() {
+    const CAPACITY_BYTES: u64 = 4 << 20;
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        (1..=3).for_each(|id| world.disk(id).set_capacity(CAPACITY_BYTES));
+        let send = async |turn: u32| {
+            let chunk = |group: u32| Chunk {
+                rank: RankId(16 * group),
+                number: turn,
+                bytes: vec![1; 1000].into(),
+            };
+            let upload = Upload { chunks: (0..32).map(chunk).collect(), ..Upload::default() };
+            world.upload(TRACE, 16 * 32, upload).await
+        };
+        let mut turn = 0;
+        while !matches!(send(turn).await, Err(StoreError::Full { .. })) {
+            pause_ms(100).await;
+            turn += 1;
+        }
+        world.join(4);
+        pause_ms(120_000).await;
+        assert!((1..=3).all(|id| world.disk(id).used_bytes() < CAPACITY_BYTES * 9 / 10));
+        assert_eq!(send(turn).await, Ok(()));
+    });
 }

@@ -1,0 +1,56 @@
+//! Stops the catalogue from growing before the voters' disks can no longer hold it.
+//!
+//! A restart and a snapshot each write the log's file anew, beside the old one. The room for that,
+//! and for the entries that delete things, must never go to new traces and runs.
+
+use ripplecast_common::{ApiError, Refusal};
+use ripplecast_store::disk::offload;
+
+use crate::control::Node;
+use crate::raft::Room;
+use crate::{Command, records};
+
+/// For all entries that are never refused, until the next snapshot.
+const MARGIN_BYTES: u64 = 512 << 10;
+/// An entry is written twice, and a new file needs as much again.
+const COPIES_OF_ENTRY: u64 = 4;
+
+fn grows(command: &Command) -> bool {
+    match command {
+        Command::WithToken { command, .. } | Command::AsOf { command, .. } => grows(command),
+        Command::OpenTrace { .. }
+        | Command::CreateTrace { .. }
+        | Command::DeriveTrace { .. }
+        | Command::Submit { .. } => true,
+        _ => false,
+    }
+}
+
+pub(super) async fn check(node: &Node, command: &Command) -> Result<(), ApiError> {
+    if !grows(command) {
+        return Ok(());
+    }
+    let request = COPIES_OF_ENTRY * records::encode(command).len() as u64;
+    let check = |Room { free_bytes, file_bytes }| {
+        let catalogue = node.replica.get();
+        let voters = catalogue.voters.iter().filter_map(|id| catalogue.members.get(id));
+        let others = voters.filter(|voter| voter.alive && voter.id != node.contact.id);
+        let mut others: Vec<_> = others.map(|voter| voter.free_disk_bytes).collect();
+        others.sort_unstable_by(|one, other| other.cmp(one));
+        // The fullest disk of the emptiest majority that has this server in it.
+        let majority = others.into_iter().take(catalogue.voters.len() / 2);
+        let (usage, limit) = (file_bytes + MARGIN_BYTES, majority.fold(free_bytes, u64::min));
+        if usage + request <= limit {
+            return Ok(());
+        }
+        let resource = "bytes of disk for the catalogue".into();
+        Err(ApiError::full(Refusal { resource, usage, limit, request, retry_after_ms: None })
+            .cure("delete traces or runs, or make room on the voters' disks"))
+    };
+    if check(node.log.room()).is_ok() {
+        return Ok(());
+    }
+    // Room may have been made since the last write.
+    let disk = node.disk.clone();
+    check(offload(&node.disk, move || Room::measure(&*disk)).await)
+}

@@ -1,0 +1,98 @@
+//! The catalogue on disks that are full, fail or are lost.
+
+use ripplecast_common::ErrorKind;
+use ripplecast_control::{Caller, Command};
+use ripplecast_store::disk::{Outage, SimDisk};
+use ripplecast_trace::TraceHeader;
+
+use crate::world::{World, create, ms, on_virtual_clock};
+
+fn create_large(number: u32) -> Command {
+    let header = TraceHeader { ranks: 1, source: "x".repeat(20_000), ..TraceHeader::default() };
+    Command::CreateTrace { by: Caller::admin(), name: format!("t{number}"), header }
+}
+
+#[test]
+fn growth_is_refused_while_snapshots_restarts_and_deletes_still_fit() {
+    for seed in 0..6 {
+        on_virtual_clock(seed, async {
+            let world = World::new(seed, &[0, 1, 2]).await;
+            let propose = async |command| world.get(0).unwrap().propose(command).await;
+            let mut traces = Vec::new();
+            for number in 0..60 {
+                traces.push(propose(create_large(number)).await.unwrap().trace());
+            }
+            for disk in (0..3).map(|index| world.disk(index)) {
+                disk.set_capacity(2 * disk.used_bytes() + (1 << 20));
+            }
+            let mut number = 60;
+            let refusal = loop {
+                number += 1;
+                if let Err(error) = propose(create_large(number)).await {
+                    break error;
+                }
+            };
+            assert_eq!(refusal.kind, ErrorKind::Full, "{refusal}");
+            // Enough entries for a snapshot.
+            for _ in 0..520 {
+                propose(Command::CloseTrace { by: Caller::admin(), trace: traces[0] })
+                    .await
+                    .unwrap();
+            }
+            (0..3).for_each(|index| world.kill(index, SimDisk::power_loss));
+            world.start_all();
+            world.settle().await;
+            for trace in traces {
+                propose(Command::DeleteTrace { by: Caller::admin(), trace }).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn an_entry_whose_sync_failed_is_written_again_after_a_restart() {
+    on_virtual_clock(0, async {
+        let world = World::new(0, &[0]).await;
+        world.disk(0).set_outage(Some(Outage::SyncErrors));
+        let control = world.get(0).unwrap();
+        tokio::time::timeout(ms(500), control.propose(create("unsynced"))).await.unwrap_err();
+        world.kill(0, SimDisk::clone);
+        world.disk(0).set_outage(None);
+        world.start_all();
+        world.settle().await;
+        for name in ["unsynced", "later"] {
+            world.get(0).unwrap().propose(create(name)).await.unwrap();
+        }
+        world.kill(0, SimDisk::power_loss);
+        world.start_all();
+        world.settle().await;
+        assert_eq!(world.get(0).unwrap().read().await.unwrap().traces.len(), 2);
+    });
+}
+
+#[test]
+fn a_server_whose_disk_fails_counts_as_down_until_it_works_again() {
+    on_virtual_clock(0, async {
+        let world = World::with_stores(0, 4).await;
+        let (control, id) = (world.get(0).unwrap(), world.get(3).unwrap().id());
+        for (changes, is_alive) in [(0, false), (u32::MAX, true)] {
+            world.packs(3).fail_after(changes);
+            tokio::time::sleep(ms(20_000)).await;
+            assert_eq!(control.read().await.unwrap().is_alive(id), is_alive);
+        }
+    });
+}
+
+#[test]
+fn a_second_machine_of_four_may_go_once_no_copy_of_the_log_is_missing() {
+    on_virtual_clock(0, async {
+        let world = World::with_stores(0, 4).await;
+        let (control, id) = (world.get(0).unwrap(), world.get(3).unwrap().id());
+        world.kill(3, SimDisk::clone);
+        let is_safe =
+            control.until(|it| (!it.is_alive(id) && it.missing_log_copies() == 0).then_some(()));
+        tokio::time::timeout(ms(60_000), is_safe).await.unwrap();
+        world.kill(2, SimDisk::clone);
+        control.propose(create("t")).await.unwrap();
+    });
+}

@@ -1,0 +1,52 @@
+//! Noticing that this server's disk has failed or turned read-only, while its process lives on.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::disk::is_full;
+use crate::{Store, StoreError};
+
+/// A disk is given this long to get over an error.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// One that failed writes gets none, so it is tried again after this long.
+const RETRY_AFTER: Duration = Duration::from_secs(30);
+
+/// Errors with no success between them.
+struct Streak {
+    first: Instant,
+    last: Instant,
+    cause: String,
+}
+
+#[derive(Default)]
+pub(crate) struct Failures {
+    writes: Option<Streak>,
+    probes: Option<Streak>,
+}
+
+fn note(streak: &mut Option<Streak>, cause: Option<String>) {
+    let (earlier, now) = (streak.take(), Instant::now());
+    let first = earlier.filter(|it| it.last.elapsed() < 2 * RETRY_AFTER).map_or(now, |it| it.first);
+    *streak = cause.map(|cause| Streak { first, last: now, cause });
+}
+
+impl Store {
+    pub(crate) fn note_write(&self, outcome: &Result<(), StoreError>) {
+        let cause = outcome.as_ref().err().filter(|error| matches!(error, StoreError::Disk(_)));
+        note(&mut self.0.failures.lock().writes, cause.map(ToString::to_string));
+    }
+
+    /// Probes the disk, and gives the cause if it has kept failing. A full one has not failed.
+    pub async fn disk_failure(&self) -> Option<String> {
+        // There is no such file, but a disk that cannot be changed says that first.
+        let disk = self.0.disk.clone();
+        let error = self.offload(move || disk.remove("probe")).await.err();
+        let error = error.filter(|it| it.kind() != io::ErrorKind::NotFound && !is_full(it));
+        let Failures { writes, probes } = &mut *self.0.failures.lock();
+        note(probes, error.map(|error| error.to_string()));
+        let lasts = |it: &&Streak| it.last - it.first > PATIENCE && it.last.elapsed() < RETRY_AFTER;
+        writes.iter().chain(&*probes).find(lasts).map(|streak| streak.cause.clone())
+    }
+}

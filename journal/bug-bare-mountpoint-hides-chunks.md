@@ -1,0 +1,13 @@
+# Servers on bare mountpoints took uploads that then vanished
+
+**Found by** a tester of the operator's tools (a model) that had not written the code.
+
+**How it showed.** Three servers started before their volumes were mounted, joined as new and acknowledged chunks. Once the volumes were mounted over them, those chunks had no copy in reach.
+
+**Cause.** An empty folder is a new server, and took data at once, however many had appeared in the folders of servers that were still needed.
+
+**Fix.** While that is so on two or more machines, those servers hold no data. `cluster forget` of the old ones ends it. One such machine alone is one lost disk, which the copies allow for.
+
+**Test.** `custody::folders_that_turn_up_empty_on_two_machines_…` in `crates/control`.
+
+**Left.** They still join, so after the remount they are listed as needed, and reads of open traces may get 503 until they are forgotten, which loses nothing. Refusing to start would also keep out two machines that were really wiped.
