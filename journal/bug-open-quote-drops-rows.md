@@ -15,4 +15,4 @@ Refusing every line break in a cell was rejected: spreadsheets write them, and s
 
 **Test.** `table::an_open_quote_swallows_no_row`, with all three line endings.
 
-**Cost.** One more scan of each row's bytes. See [the costs of 0.4.0](costs-of-correctness.md).
+**Cost.** One more scan of each row's bytes.

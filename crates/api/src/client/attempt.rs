@@ -22,6 +22,9 @@ use crate::{ApiError, ClientConfig, ErrorKind, VERSION_HEADER};
 
 const QUIET_BEFORE_PROBE: Duration = Duration::from_millis(1500);
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A probe waits behind a body of this size on a slow link, so its time is measured, up to a limit.
+const LARGE_BODY_BYTES: usize = 256 << 10;
+const SLOWEST_PROBE: Duration = Duration::from_secs(20);
 /// A long poll has ended by then.
 const QUIET_BEFORE_BACKUP: Duration = Duration::from_millis(550);
 const FITNESS_TIMEOUT: Duration = Duration::from_millis(400);
@@ -73,6 +76,8 @@ pub(super) struct Transport {
     /// The catalogue's, in the latest reply. By it the cluster knows a try that was abandoned.
     version: Arc<AtomicU64>,
     backups: Arc<Mutex<Budget>>,
+    /// How long the last probe that was answered beside a large body took.
+    loaded_round_trip: Arc<Mutex<Duration>>,
 }
 
 impl Transport {
@@ -118,7 +123,13 @@ impl Transport {
         let agent = (config.agent)(agent, config.token.as_deref());
         let authorization = config.token.as_deref().map(bearer).transpose()?;
         let backups = Arc::new(Mutex::new(Budget::new(BACKUP_BURST)));
-        Ok(Self { agent, authorization, version: Arc::default(), backups })
+        Ok(Self {
+            agent,
+            authorization,
+            version: Arc::default(),
+            backups,
+            loaded_round_trip: Arc::default(),
+        })
     }
 
     /// Hands the body of a successful reply to `take`, piece by piece.
@@ -159,7 +170,12 @@ impl Transport {
         loop {
             if ask_alive.take_if(|due| *due <= Instant::now()).is_some() {
                 is_probed = true;
-                self.probe(format!("{server}/healthz"), PROBE_TIMEOUT, &sender, |it| {
+                let mut timeout = PROBE_TIMEOUT;
+                if call.body.len() >= LARGE_BODY_BYTES {
+                    timeout = timeout.max(2 * *self.loaded_round_trip.lock());
+                    self.measure_round_trip(server)?;
+                }
+                self.probe(format!("{server}/healthz"), timeout, &sender, |it| {
                     News::Alive(it.is_some())
                 })?;
             }
@@ -232,6 +248,18 @@ impl Transport {
             // Nobody listens any more if the call was abandoned.
             let tell = |piece| news.send(News::Reply { is_backup, piece }).is_ok();
             tell(Piece::End(exchange(&agent, request, &body, tell, &version)));
+        })
+    }
+
+    /// An answer that comes too late for one try gives the next more time.
+    fn measure_round_trip(&self, server: &str) -> Result<(), Failure> {
+        let (request, took) =
+            (self.agent.get(format!("{server}/healthz")), self.loaded_round_trip.clone());
+        spawn(move || {
+            let since = Instant::now();
+            if request.config().timeout_global(Some(SLOWEST_PROBE)).build().call().is_ok() {
+                *took.lock() = since.elapsed();
+            }
         })
     }
 

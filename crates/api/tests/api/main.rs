@@ -1,5 +1,7 @@
 //! The client against scripted servers that fail in each way that a real one can.
 
+mod slow_link;
+
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::sync::Arc;

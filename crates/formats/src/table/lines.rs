@@ -10,14 +10,17 @@ use super::Fault;
 use super::header::{self, Header};
 use super::number;
 
-/// What a spreadsheet writes in a cell that it could not compute, or show.
-const SHEET_ERRORS: [&str; 7] =
-    ["#N/A", "#VALUE!", "#REF!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!"];
-
 /// Whole rows of text.
 pub(super) struct Block {
     pub text: Vec<u8>,
     pub first_line: u64,
+}
+
+/// Whether a cell has the form of a spreadsheet's error in any language: `#N/A`, `#WERT!`, `####`.
+fn may_be_sheet_error(cell: &[u8]) -> bool {
+    let word = String::from_utf8_lossy(&cell[1..]);
+    let is_plain = |letter: char| letter.is_lowercase() || letter.is_whitespace();
+    !word.is_empty() && !word.contains(is_plain) && !number::starts_as_one(word.as_bytes())
 }
 
 fn is_break(byte: &u8) -> bool {
@@ -129,17 +132,17 @@ impl<'a> Records<'a> {
             return Ok(false);
         }
         let (first, is_short) = (cells[0].trim_ascii(), cells.len() < self.header.width);
-        let is_error = SHEET_ERRORS.iter().any(|error| first == error.as_bytes());
+        let is_alone = is_short || cells.iter().skip(1).all(is_blank);
         if !is_marked {
             // A spreadsheet puts a comment in quotes if it holds the separator.
-            return Ok(
-                !(first.starts_with(b"#") && (is_short || cells.iter().skip(1).all(is_blank)))
-            );
+            return Ok(!(first.starts_with(b"#") && is_alone));
         }
-        if is_error || (!is_short && first.iter().all(|&it| it == b'#') && first.len() > 2) {
+        let may_be_error = first.starts_with(b"#") && may_be_sheet_error(first);
+        let is_error = first == b"#N/A" || first.ends_with(b"!") || first.ends_with(b"?");
+        if may_be_error && if is_numbered { is_error } else { !is_alone } {
             return Ok(true);
         }
-        if is_numbered && self.header.starts_with_text {
+        if is_numbered && (may_be_error || self.header.starts_with_text) {
             return Err(
                 "the row starts with `#`, and may be a comment or hold a text that starts \
                 so; remove the row, or put its first cell in quotes"
@@ -147,5 +150,29 @@ impl<'a> Records<'a> {
             );
         }
         Ok(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn rows(text: &str) -> Result<usize, Fault> {
+        let mut block = Block { text: text.into(), first_line: 1 };
+        let header = Header::take_from(&mut block)?;
+        let (mut records, mut cells) = (Records::new(&block, &header), ByteRecord::new());
+        std::iter::from_fn(|| records.next(&mut cells).transpose())
+            .try_fold(0, |n, it| it.map(|_| n + 1))
+    }
+
+    #[test]
+    fn a_row_that_starts_with_a_spreadsheets_error_is_no_comment_in_any_language() {
+        for error in ["#WERT!", "#NV", "#¡VALOR!", "#ЗНАЧ!", "#SPILL!", "#DIV/0!", "####"] {
+            for header in ["rank;step;op;start_ns;end_ns", "step;rank;op;start_ns;end_ns"] {
+                let read =
+                    rows(&format!("{header}\n{error};0;compute;0;9\n#TODO\n#0;0;compute;0;9"));
+                assert!(matches!(read, Ok(1) | Err(Fault { line: 2, .. })), "{error}: {read:?}");
+            }
+        }
     }
 }
