@@ -262,7 +262,7 @@ async fn seal_trace(
     // Its build may have just failed, or another server have just marked it as partial.
     server.control.read_paced().await?;
     let trace = uploadable(&server, &by, id).await?;
-    if request.cut && !trace.header.partial {
+    if request.cut && !trace.header.partial && trace.state == TraceState::Uploading {
         let cause = format!("the trace {:?} is not marked as partial", trace.name);
         return Err(ApiError::conflict(cause).cure("import it with --partial").into());
     }

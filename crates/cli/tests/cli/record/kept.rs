@@ -143,3 +143,14 @@ fn what_an_agent_saves_is_synced_while_the_job_runs() {
     std::fs::write(site.path("go-on"), []).unwrap();
     assert!(job.wait_with_output().unwrap().status.success());
 }
+
+#[test]
+fn a_trace_that_is_whole_takes_an_import_that_would_allow_less() {
+    let site = Site::cluster(2);
+    if build(&site, "mpich", "steps") {
+        let tool = env!("CARGO_BIN_EXE_ripplecast");
+        script(&site, "job", &format!("mpirun.mpich -n 2 ./steps 9 && {tool} import s --name t"));
+        let lines = ["record --partial --name t --spool s -- ./job", "import s --name t --partial"];
+        assert_eq!(sizes(&lines.map(|line| site.json(line))), [(2, 9); 2]);
+    }
+}
