@@ -13,7 +13,11 @@ pub struct ServerInfo {
     pub machine: String,
     pub cores: u32,
     pub memory_bytes: u64,
+    /// False once it is declared down. With no majority to declare that, false if it is `silent`.
     pub alive: bool,
+    /// Whether it has not been declared down, but did not answer for this report.
+    #[serde(default)]
+    pub silent: bool,
     /// Whether it is down and may hold the only copy of some data.
     #[serde(default)]
     pub needed: bool,

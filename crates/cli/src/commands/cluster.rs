@@ -135,7 +135,7 @@ impl Cluster {
 }
 
 fn describe(text: &mut Text, status: &ClusterStatus, all: bool) {
-    let alive = || status.servers.iter().filter(|server| server.alive);
+    let alive = || status.servers.iter().filter(|server| server.alive && !server.silent);
     text.line(format!(
         "{}: {} of {} up, with {} and {} of memory.",
         if status.healthy { "Healthy" } else { "Not healthy" },
@@ -153,12 +153,13 @@ fn describe(text: &mut Text, status: &ClusterStatus, all: bool) {
         Table::new(&[">server", "address", "machine", "state", "role", ">cores", ">memory"]);
     let mut hidden = 0u64;
     for server in &status.servers {
-        let ordinary = server.alive && !server.draining && !server.voter;
+        let ordinary = server.alive && !server.silent && !server.draining && !server.voter;
         if ordinary && !all && status.servers.len() > SERVERS_LISTED {
             hidden += 1;
             continue;
         }
         let state = match (server.alive, server.draining) {
+            _ if server.silent => "no answer",
             (false, _) if server.needed => "down, needed",
             (false, _) => "down",
             (true, true) => "draining",

@@ -60,3 +60,12 @@ test('a paused cluster is not shown as healthy, under any view', async () => {
   await page.getByText('4 of 4').waitFor();
   await form.close();
 });
+
+test('dead servers are marked, though no majority is left to declare them down', async () => {
+  const voters = (await command('cluster status')).servers.filter((server) => server.voter).slice(0, 2);
+  for (const { address } of voters) process.kill(SERVERS.find(({ url }) => url.endsWith(address)).pid, 'SIGKILL');
+  await page.getByText('2 of 4', { exact: true }).waitFor();
+  for (const { address } of voters) assert.match(await text(page.getByRole('row', { name: address })), /no answer|down/);
+  const { servers } = await command('cluster status').catch(({ stdout }) => JSON.parse(stdout));
+  assert.deepEqual(servers.filter((server) => !server.alive).map(({ id }) => id), voters.map(({ id }) => id));
+});

@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use futures::FutureExt;
+use futures::future::join_all;
 use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Wait};
 use ripplecast_control::{Catalogue, Command, Member};
 use ripplecast_store::COPIES;
@@ -39,7 +40,8 @@ pub(super) fn routes() -> Routes {
 /// Answers as long as the process runs.
 #[utoipa::path(
     get, path = "/healthz", tag = "cluster", security(()),
-    responses((status = OK, description = "Always true", body = bool))
+    responses((status = OK, description = "Always true", body = bool,
+        content_type = "application/json"))
 )]
 async fn alive() -> Json<bool> {
     Json(true)
@@ -48,7 +50,8 @@ async fn alive() -> Json<bool> {
 /// Says whether this server reaches its cluster promptly, and has no slow disk or link.
 #[utoipa::path(
     get, path = "/fitz", tag = "cluster", security(()),
-    responses((status = OK, description = "False if another would serve better", body = bool))
+    responses((status = OK, description = "False if another would serve better", body = bool,
+        content_type = "application/json"))
 )]
 async fn fit(State(server): State<Arc<Server>>) -> Json<bool> {
     let is_impaired = server.net.health(|health, now| health.is_impaired(now));
@@ -69,7 +72,8 @@ struct Readiness {
 #[utoipa::path(
     get, path = "/readyz", tag = "cluster", security(()),
     params(Readiness),
-    responses((status = OK, description = "Always true", body = bool))
+    responses((status = OK, description = "Always true", body = bool,
+        content_type = "application/json"))
 )]
 async fn ready(
     State(server): State<Arc<Server>>,
@@ -155,8 +159,21 @@ async fn status(
     let active: Vec<_> = catalogue.runs.values().filter(|run| !run.state.is_final()).collect();
     let mut queue = describe::runs(&server, &catalogue, active).await;
     queue.sort_by_key(|run| run.queue_position);
-    let mut servers: Vec<_> =
-        catalogue.members.values().map(|member| server_info(&catalogue, member)).collect();
+    let describe = async |member: &Arc<Member>| {
+        // A store that has not been told the members yet has asked none of them.
+        let silent = member.alive
+            && match stored.epoch {
+                0 => !server.net.ping(member.id, MAJORITY_TIMEOUT).await,
+                _ => stored.silent.contains(&member.id),
+            };
+        let alive = member.alive && (confirmed || !silent);
+        ServerInfo { alive, silent, ..server_info(&catalogue, member) }
+    };
+    let mut described = Vec::new();
+    for member in catalogue.members.values() {
+        described.push(describe(member));
+    }
+    let mut servers = join_all(described).await;
     // Shorter names first puts hpc-2 before hpc-10.
     servers.sort_by_cached_key(|it| (it.machine.len(), it.machine.clone(), it.address.clone()));
     Ok(Json(ClusterStatus {
@@ -180,6 +197,7 @@ fn server_info(catalogue: &Catalogue, member: &Member) -> ServerInfo {
         cores: member.cores,
         memory_bytes: member.memory_bytes,
         alive: member.alive,
+        silent: false,
         needed: !member.alive && !member.covered,
         draining: member.draining,
         voter: catalogue.voters.contains(&member.id),
