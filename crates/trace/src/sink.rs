@@ -9,6 +9,7 @@ use crate::{Chunk, MAX_RANKS, RankDeclaration, RankId};
 
 /// What every client that uploads a part of a trace says about the whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct TraceHeader {
     pub ranks: u32,
     /// Where the trace came from, for people: "OTF2 archive by Score-P 7.1".

@@ -13,6 +13,7 @@ use crate::TraceId;
 
 /// Creates a trace, or joins the upload of the one that has this name and header.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct UploadRequest {
     pub name: String,
     pub header: TraceHeader,

@@ -3,6 +3,7 @@
 mod accidents;
 mod capacity;
 mod containers;
+mod description;
 mod difference;
 mod embedded;
 mod end_to_end;

@@ -27,7 +27,8 @@ pub(super) fn routes() -> Routes {
 /// This server's metrics, for Prometheus.
 #[utoipa::path(
     get, path = "/metrics", tag = "cluster",
-    responses((status = OK, description = "OpenMetrics text", body = String))
+    responses((status = OK, description = "OpenMetrics text", body = String,
+        content_type = "application/openmetrics-text"))
 )]
 async fn metrics(
     State(server): State<Arc<Server>>,

@@ -6,6 +6,7 @@
 pub(crate) mod arrival;
 mod cluster;
 pub(crate) mod describe;
+mod description;
 mod failure;
 mod metrics;
 mod questions;
@@ -13,6 +14,7 @@ mod runs;
 mod tokens;
 mod tolerance;
 mod traces;
+mod unknown;
 mod what_if;
 
 use std::sync::{Arc, LazyLock};
@@ -21,11 +23,8 @@ use std::time::Duration;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Router, middleware};
-use ripplecast_api::queries::ExportFormat;
 use ripplecast_api::{ApiError, Deleted, Wait};
 use utoipa::OpenApi;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{ContentBuilder, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::failure::Failure;
@@ -37,21 +36,8 @@ const MAX_WAIT_MS: u64 = 60_000;
 pub type Routes = OpenApiRouter<Arc<Server>>;
 pub type Answer<T> = Result<axum::Json<T>, Failure>;
 
-#[derive(OpenApi)]
-#[openapi(
-    info(
-        title = "Ripplecast",
-        description = "Finds where a stall in an MPI job began, and predicts what jitter or a \
-                       slower network would do. Any server answers any call, and every call is \
-                       safe to repeat. Times are integer nanoseconds."
-    ),
-    components(schemas(ApiError, ExportFormat)),
-    security(("token" = []))
-)]
-struct Description;
-
 fn routes() -> Routes {
-    Routes::with_openapi(Description::openapi())
+    Routes::with_openapi(description::Description::openapi())
         .merge(cluster::routes())
         .merge(crate::collect::routes())
         .merge(crate::web::routes())
@@ -65,34 +51,17 @@ fn routes() -> Routes {
 }
 
 pub fn router(server: Arc<Server>) -> Router {
-    static DESCRIPTION: LazyLock<String> = LazyLock::new(description);
+    static DESCRIPTION: LazyLock<String> =
+        LazyLock::new(|| description::text(routes().into_openapi()));
     let description = async || ([(CONTENT_TYPE, "application/json")], DESCRIPTION.as_str());
-    Router::from(routes())
+    let (calls, api) = routes().split_for_parts();
+    calls
+        .route_layer(middleware::from_fn_with_state(Arc::new(api.paths), unknown::refuse))
         .route("/openapi.json", get(description))
         .merge(crate::web::pages())
         .layer(middleware::from_fn(failure::word_failures))
         .layer(middleware::from_fn_with_state(server.clone(), arrival::stamp))
         .with_state(server)
-}
-
-/// The OpenAPI description, with what all routes share.
-fn description() -> String {
-    let mut api = routes().into_openapi();
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    api.components.get_or_insert_default().add_security_scheme("token", bearer);
-    let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("ApiError"))).build();
-    let failure = ResponseBuilder::new()
-        .description("A failure, with its cause and cure")
-        .content("application/json", content)
-        .build();
-    for item in api.paths.paths.values_mut() {
-        for operation in
-            [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten()
-        {
-            operation.responses.responses.insert("default".into(), failure.clone().into());
-        }
-    }
-    api.to_pretty_json().expect("the description serialises")
 }
 
 /// Confirms a deletion. An embedded server frees the space first, since it is about to end.

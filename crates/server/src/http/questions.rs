@@ -211,7 +211,9 @@ async fn compare(
 #[utoipa::path(
     get, path = "/v1/runs/{run}/export", tag = "questions",
     params(("run" = String, Path, description = "A run's id, or a trace's name"), ExportQuery),
-    responses((status = OK, description = "The file", content_type = "application/octet-stream"))
+    responses((status = OK, description = "The file", content(
+        ("text/csv"), ("application/vnd.apache.parquet"), ("application/octet-stream"), ("text/plain")
+    )))
 )]
 async fn export(
     State(server): State<Arc<Server>>,
