@@ -107,6 +107,11 @@ fn a_trace_with_other_steps_shares_its_chunks_and_outlives_the_first() {
     site.json("delete a");
     site.json("delete spare");
     eventually("the spare trace is freed", || stored_bytes(&site) < kept_bytes + full_bytes / 8);
+    let cached =
+        || (0..3).flat_map(|at| std::fs::read_dir(site.data(at).join("store/cache")).unwrap());
+    let is_of_first =
+        |file: std::fs::DirEntry| file.file_name().to_string_lossy().starts_with("trace-1-");
+    eventually("the first trace's tiles are freed", || !cached().flatten().any(is_of_first));
     assert_eq!(site.json("restep b --name c")["steps"], 24);
     site.json("delete b");
     assert_eq!(site.json("stalls c")["stalls"][0]["origin"]["rank"], 5);

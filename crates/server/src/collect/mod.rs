@@ -12,10 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ripplecast_api::ApiError;
+use ripplecast_api::{ApiError, TraceId};
 use ripplecast_control::{Catalogue, Command, Trace};
 use ripplecast_net::Net;
-use ripplecast_store::{Health, Seal, SealedTrace, Settings, Store};
+use ripplecast_store::{Health, Owner, Seal, SealedTrace, Settings, Store};
 
 pub use self::routes::routes;
 pub(crate) use self::seal::build_needs;
@@ -36,6 +36,10 @@ pub(crate) fn open_store(config: &Config, folder: &Folder, net: Net) -> std::io:
 pub(crate) fn register(server: &Arc<Server>) {
     let catalogue = server.control.watch();
     server.store.free_when(move |owner| catalogue.borrow().may_free(owner));
+    let catalogue = server.control.watch();
+    server.store.evict_when(move |owner| {
+ matches!(owner, Owner::Trace(id) if catalogue.borrow().trace_is_deleted(TraceId(id)))
+});
     server.control.govern(&server.store);
     server.spawn(retire_when_drained(server.clone()));
     server.spawn(seal::seal_whole_traces(server.clone()));
