@@ -12,6 +12,12 @@ On a node the default limit is now the library's own. With 65,535 bytes, a send 
 **Checked** on 4 ranks of one busy machine. A program delayed each rank in turn by 70 ms, before the call or between its post and its wait, in 22 kinds of collective
 and 3 kinds of send, of 64 bytes and 800 kB, and noted who was held. Recordings of the same calls with random arrivals then got the same delays.
 
+| Of a rank's turns with another one delayed | Open MPI 4.1: 0.3.0, now | MPICH 4.0: 0.3.0, now |
+|---|---|---|
+| Held in truth, and not in the prediction | 1,804 and 483 of 5,418 | 2,168 and 525 of 5,904 |
+| Held in the prediction only | 208 and 307 of 4,338 | 115 and 363 of 3,852 |
+
+So there are more false edges than before, most of them in small non-blocking collectives, where a member that is away holds only some others.
 What is left lies in trees and rounds, which a trace does not record, and in collectives between groups. The libraries' own trees were not built in: they change with the
 version, the size and the nodes, and a trace does not tell `MPI_Gather`, which has a tree, from `MPI_Gatherv`, which has none.
 

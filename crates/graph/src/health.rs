@@ -271,6 +271,13 @@ impl Findings {
             let name = words.collect::<Vec<_>>().join("_").to_lowercase();
             self.add(&name, count, matters, format!("{what} ({}).", words::count(count)));
         }
+        let text = format!(
+            "The size is unknown in {} of collectives, so they count as moving data. Releases before \
+             0.3.0 stored a size of 0 as unknown: if one of them imported this trace, import it again \
+             under another name.",
+            words::counted(survey.unsized_shares, "call")
+        );
+        self.add("unknown_sizes", survey.unsized_shares * u64::from(self.was_accepted), true, text);
         let text =
             format!("{} merged into waits.", words::counted(survey.polling_loops, "polling loop"));
         self.add("polling_loops", survey.polling_loops, false, text);

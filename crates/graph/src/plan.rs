@@ -1,9 +1,9 @@
 //! Turns the last survey into a recipe: nodes, regions, communicators, shards and windows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ripplecast_tile::{GraphPlan, Network, NodeInfo, RegionInfo};
-use ripplecast_trace::{Nanos, NodeId};
+use ripplecast_tile::{Blocks, GraphPlan, Network, NodeInfo, RegionId, RegionInfo};
+use ripplecast_trace::{Nanos, NodeId, RegionKey};
 
 use crate::fit::Sampling;
 use crate::habits::Habits;
@@ -38,10 +38,14 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
     let (holding, caveat) = survey.holding.verdict(&survey.ranks, spec.reading.library);
     spec.reading.holding = holding;
     let habits = Habits::of(spec.reading.library, &survey.samples, &rank_node);
+    let region_keys: Vec<_> = survey.regions.keys().copied().collect();
+    let (blocks, rank_blocks) = blocks(survey, &region_keys);
     let plan = GraphPlan {
         origin: Nanos(origin_ns),
         rank_start: survey.ranks.iter().map(start).collect(),
         regions: regions.collect(),
+        blocks,
+        rank_blocks,
         groups,
         rank_group,
         shards: shards::shards(&survey.ranks, &rank_node, nodes.len()),
@@ -56,9 +60,8 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
         rank_node,
         nodes,
     };
-    let (reading, region_keys) = (spec.reading, survey.regions.keys().copied().collect());
     Recipe {
-        reading,
+        reading: spec.reading,
         plan,
         region_keys,
         communicators,
@@ -71,7 +74,19 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
     }
 }
 
-/// Hosts that are all numbers keep them. Otherwise they are numbered by their lowest rank.
+/// Those that ranks have, and for each rank an index into them.
+fn blocks(survey: &Survey, region_keys: &[RegionKey]) -> (Vec<Blocks>, Vec<u32>) {
+    let id = |key| RegionId(region_keys.partition_point(|&known| known < key) as u32);
+    let of = |own: &Blocks<RegionKey>| Blocks {
+        regions: own.regions.iter().copied().map(id).collect(),
+        bare_steps: own.bare_steps.clone(),
+    };
+    let keys = Vec::from_iter(survey.blocks.keys().copied());
+    let index = |rank: &RankSurvey| keys.partition_point(|&key| key < rank.blocks) as u32;
+    (survey.blocks.values().map(of).collect(), survey.ranks.iter().map(index).collect())
+}
+
+/// A host that is a number keeps it. The others take the free numbers, in the order of their lowest ranks.
 fn nodes(ranks: &[RankSurvey]) -> (Vec<NodeInfo>, Vec<u32>) {
     // A missing rank joins the node of the rank before it.
     let known = |rank: &'_ RankSurvey| rank.events > 0 && rank.host.is_some();
@@ -82,15 +97,13 @@ fn nodes(ranks: &[RankSurvey]) -> (Vec<NodeInfo>, Vec<u32>) {
             host.unwrap_or("0")
         })
         .collect();
-    let numbers: Option<Vec<u32>> = hosts.iter().map(|host| host.parse().ok()).collect();
-    let ids = numbers.unwrap_or_else(|| {
-        let mut ids = BTreeMap::new();
-        let id_of = |&host| {
-            let next = ids.len() as u32;
-            *ids.entry(host).or_insert(next)
-        };
-        hosts.iter().map(id_of).collect()
-    });
+    let numbers: BTreeSet<u32> = hosts.iter().filter_map(|host| host.parse().ok()).collect();
+    let (mut free, mut given) = ((0..).filter(|id| !numbers.contains(id)), BTreeMap::new());
+    let id_of = |&host: &&str| {
+        let next = || free.next().expect("there are fewer hosts than numbers");
+        host.parse().unwrap_or_else(|_| *given.entry(host.to_owned()).or_insert_with(next))
+    };
+    let ids: Vec<u32> = hosts.iter().map(id_of).collect();
     let named: BTreeMap<u32, &str> = ids.iter().copied().zip(hosts).collect();
     let nodes: Vec<_> =
         named.iter().map(|(&id, &host)| NodeInfo { id: NodeId(id), host: host.into() }).collect();

@@ -284,9 +284,22 @@ impl Model {
             ));
         }
         let (costs, network) = (changes.costs, changes.network(plan.network));
+        // Mends must not count, since a mended trace answers as one that never had the fault.
+        let keeps_pace = |rule: &Rule| {
+            !matches!(
+                rule.change,
+                Change::SlowCompute { .. } | Change::SlowComm { .. } | Change::Delay { .. }
+            )
+        };
+        let has_recorded_pace =
+            costs == Costs::Anchored && network == plan.network && rules.iter().all(keeps_pace);
         let starts = match changes.noise_clock {
-            NoiseClock::Restarted => segment_starts(&plan, &restarts, costs),
-            NoiseClock::Exact => vec![0],
+            NoiseClock::Restarted
+                if has_recorded_pace || !restarts.iter().any(Restart::goes_by_pace) =>
+            {
+                segment_starts(&plan, &restarts, costs)
+            }
+            _ => vec![0],
         };
         let (fresh_starts, straddled) = match costs {
             Costs::Anchored => (segment_starts(&plan, &[], costs), Vec::new()),
@@ -316,6 +329,11 @@ impl Model {
     pub(crate) fn amended(mut self, amendments: &Arc<Amendments>) -> Self {
         self.variants[0].amendments = Some(amendments.clone());
         self
+    }
+
+    /// For a run that goes on from another with the same noise, or is measured against it.
+    pub(crate) fn restarting_as(self, other: &Self) -> Self {
+        Self { starts: other.starts.clone(), fresh_starts: other.fresh_starts.clone(), ..self }
     }
 
     pub(crate) fn probed(self, probe: Option<Probe>) -> Self {

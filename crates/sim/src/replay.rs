@@ -184,7 +184,8 @@ impl Walk {
 
     /// The same place in a run that goes on under another scenario, which has the same jitter.
     pub fn under(&self, scenario: &Scenario) -> Result<Self, SimError> {
-        let changed = Some(Arc::new(Model::new(self.run.plan().clone(), scenario)?));
+        let model = Model::new(self.run.plan().clone(), scenario)?;
+        let changed = Some(Arc::new(model.restarting_as(&self.run.model)));
         Ok(Self { changed, ..self.clone() })
     }
 

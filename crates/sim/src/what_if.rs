@@ -40,7 +40,7 @@ impl Replayer {
     ) -> Result<Vec<Nanos>, E> {
         let phases = self.plan().phases_in(segments.iter().cloned().flatten());
         let prepare = |changes| {
-            let model = self.model_of(&self.scenario().then(changes))?;
+            let model = self.model_of(&self.scenario().then(changes))?.restarting_as(self.model());
             model.measure_in(Some(&phases), &|read| self.source.read(read))?;
             Ok((self.model_of(changes)?, model))
         };

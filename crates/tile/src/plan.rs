@@ -107,6 +107,14 @@ pub struct RegionInfo {
     pub has_compute: bool,
 }
 
+/// Where a rank has compute blocks. Elsewhere its work lies in the gaps between its calls.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Blocks<R = RegionId> {
+    pub regions: Vec<R>,
+    /// Runs of steps in which it has none, ascending.
+    pub bare_steps: Vec<RangeInclusive<Step>>,
+}
+
 /// Ranks that are always simulated together. Shards follow nodes where that costs little.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
@@ -144,6 +152,9 @@ pub struct GraphPlan {
     /// Ascending by id.
     pub nodes: Vec<NodeInfo>,
     pub regions: Vec<RegionInfo>,
+    /// For each rank, an index into `blocks`.
+    pub rank_blocks: Vec<u32>,
+    pub blocks: Vec<Blocks>,
     /// At least one. The first is the main group, whose steps are the job's.
     pub groups: Vec<StepGroup>,
     /// For each rank, an index into `groups`.
@@ -189,6 +200,14 @@ impl GraphPlan {
 
     pub fn node_of(&self, rank: RankId) -> &NodeInfo {
         &self.nodes[self.rank_node[rank.index()] as usize]
+    }
+
+    /// Whether a rank has compute blocks in a step, and whether it ever has any in the `wanted` regions.
+    pub fn has_blocks(&self, rank: RankId, step: Step, wanted: impl Fn(RegionId) -> bool) -> bool {
+        let Blocks { regions, bare_steps } = &self.blocks[self.rank_blocks[rank.index()] as usize];
+        let next = bare_steps.partition_point(|run| *run.end() < step);
+        bare_steps.get(next).is_none_or(|run| *run.start() > step)
+            && regions.iter().copied().any(wanted)
     }
 
     pub fn main_group(&self) -> &StepGroup {

@@ -50,6 +50,9 @@ pub struct Action {
     pub sends: u32,
     pub off_node_sends: u32,
     pub off_node_bytes: u64,
+    /// If it [takes a NIC](Self::takes_nic): the longest chain of edges that lead to its start within
+    /// that instant of the recording.
+    pub ties: u32,
 }
 
 impl Action {

@@ -3,6 +3,7 @@
 //! Surveys merge in any order to the same result. Their size depends on the ranks, and on the
 //! trace's length only through a few numbers for each window.
 
+mod blocks;
 mod holding;
 mod lulls;
 mod partners;
@@ -12,6 +13,7 @@ mod samples;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use ripplecast_tile::Blocks;
 use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +72,8 @@ pub(crate) struct RankSurvey {
     /// Its communicators, and its collectives on each.
     pub comms: Vec<(u64, u32)>,
     pub clock: Vec<ClockSample>,
+    /// A key of the survey's `blocks`.
+    pub blocks: u64,
     /// Unless it marks its steps.
     pub clues: Option<Box<Clues>>,
 }
@@ -120,6 +124,8 @@ pub struct Survey {
     pub(crate) paths: BTreeMap<RegionKey, String>,
     /// The regions in use, and whether each has compute.
     pub(crate) regions: BTreeMap<RegionKey, bool>,
+    /// By a hash. Most ranks have the same.
+    pub(crate) blocks: BTreeMap<u64, Blocks<RegionKey>>,
     /// Runs of consecutive steps.
     pub(crate) steps: Vec<Range<u32>>,
     pub(crate) step_lists: StepLists,
@@ -141,6 +147,8 @@ pub struct Survey {
     pub(crate) partners: Vec<Sample>,
     /// The kinds of collective on each communicator, apart from sparse ones.
     pub(crate) collectives: BTreeSet<(u64, Collective)>,
+    /// Those of their parts that have a share, and do not say how large.
+    pub(crate) unsized_shares: u64,
     pub(crate) holding: Holding,
     /// For the communicators that hold every rank surveyed.
     pub(crate) meetings: BTreeMap<u64, Vec<Meeting>>,
@@ -214,6 +222,8 @@ impl Survey {
         for (region, has_compute) in other.regions {
             *self.regions.entry(region).or_default() |= has_compute;
         }
+        self.blocks.extend(other.blocks);
+        self.unsized_shares += other.unsized_shares;
         self.step_lists.extend(other.step_lists);
         self.steps.extend(other.steps);
         self.steps.sort_unstable_by_key(|run| run.start);

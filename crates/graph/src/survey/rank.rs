@@ -1,10 +1,12 @@
 //! Surveys one rank, a chunk at a time. Only a few of its halves get more than a glance.
 
 use std::cmp::Reverse;
+use std::hash::BuildHasher;
 
-use ripplecast_trace::{ChunkBody, Collective, MAX_TIME, Op, RegionKey, Step};
-use rustc_hash::{FxHashMap, FxHashSet};
+use ripplecast_trace::{ChunkBody, Collective, MAX_TIME, Op, Part, RegionKey, Step};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
+use super::blocks::BlockFinder;
 use super::holding::{Follower, Holding};
 use super::samples::{Ends, Samples, posting_call};
 use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
@@ -81,6 +83,7 @@ pub(super) struct Surveyor<'a> {
     samples: Samples,
     ends: Ends,
     follower: Follower,
+    blocks: BlockFinder,
 }
 
 impl<'a> Surveyor<'a> {
@@ -104,6 +107,7 @@ impl<'a> Surveyor<'a> {
             samples,
             ends: Ends::default(),
             follower: Follower::default(),
+            blocks: BlockFinder::default(),
             rank,
         }
     }
@@ -138,6 +142,7 @@ impl<'a> Surveyor<'a> {
 
     pub fn read_chunk(&mut self, body: &mut ChunkBody) {
         self.read_notes(body);
+        self.blocks.read_chunk(body);
         for shape in &body.shapes {
             *self.shared.regions.entry(shape.region).or_default() |= shape.op == Op::Compute;
         }
@@ -168,6 +173,7 @@ impl<'a> Surveyor<'a> {
             }
             self.rank.last_step_calls += own.len() as u64;
             self.end_ns = batch.end[own.end - 1].0;
+            self.blocks.read(batch, step, own);
         }
         self.read_calls(batch);
         self.rank.calls += calls as u64;
@@ -255,6 +261,10 @@ impl<'a> Surveyor<'a> {
             }
             _ => {}
         }
+        // Nothing else takes a size of 0 for a share of nothing.
+        let is_unsized =
+            route.role.is_empty(Part::EMPTY_TAG, route.bytes) && route.tag != Part::EMPTY_TAG;
+        self.found.unsized_shares += u64::from(is_unsized && route.peer != SPARSE);
         if route.role.collects_shares() {
             let (rank, times) =
                 ((self.rank.rank, self.spec.reading.ranks), (call.start_ns, call.end_ns));
@@ -270,6 +280,9 @@ impl<'a> Surveyor<'a> {
 
     pub fn finish(mut self, reader: &Reader) -> Survey {
         self.rank.most_closes = self.ends.most_closes;
+        let blocks = self.blocks.finish();
+        self.rank.blocks = FxBuildHasher.hash_one(&blocks);
+        self.found.blocks.insert(self.rank.blocks, blocks);
         let (rank, mut peers) = (self.rank.rank, FxHashMap::<u32, u32>::default());
         let mut unreceived_probes = 0;
         for route @ &Counter { tag, comm, posted, probed, freed, .. } in &reader.counters {

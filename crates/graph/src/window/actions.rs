@@ -46,7 +46,8 @@ impl Words {
     #[inline(always)]
     fn of(action: &Action, op_code: u8) -> Self {
         let pair = |low: u32, high: u32| u64::from(low) | u64::from(high) << 32;
-        let flags = u32::from(action.resumes) << 8 | u32::from(action.unlinked) << 9;
+        let flags =
+            u32::from(action.resumes) << 8 | u32::from(action.unlinked) << 9 | action.ties << 10;
         Self([
             pair(action.region.0, action.events),
             pair(u32::from(op_code) | flags, action.edges),
@@ -87,6 +88,7 @@ pub(super) fn whole(kind: &Kind, linked: Linked, sent: Sends) -> Action {
         sends,
         off_node_sends,
         off_node_bytes,
+        ties: 0,
     }
 }
 

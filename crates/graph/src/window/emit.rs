@@ -242,6 +242,11 @@ impl Layout {
         Slot { shard: place.shard, id: place.first_entry + index as u32 }
     }
 
+    /// The index in its tile of the call whose start a slot holds.
+    pub fn entry(&self, slot: Slot) -> usize {
+        (slot.id - self.carried[slot.shard as usize]) as usize
+    }
+
     #[inline(always)]
     pub fn slot(&self, window: &Matched, source: Source) -> Slot {
         match source {

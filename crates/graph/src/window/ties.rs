@@ -8,6 +8,7 @@
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::{DiGraph, NodeIndex};
 use rayon::prelude::*;
+use ripplecast_tile::Action;
 use rustc_hash::FxHashMap;
 
 use super::anchor::{Draft, Drafter};
@@ -92,7 +93,7 @@ pub(super) fn break_cycles(window: &Matched, layout: &Layout, carry: &Carry, dra
     loop {
         let weakest = weakest_on_cycles(window, layout, drafts);
         if weakest.is_empty() {
-            return;
+            return count_chains(window, layout, drafts);
         }
         let mut is_stale = vec![false; drafts.len()];
         for (shard, tie) in weakest {
@@ -109,6 +110,40 @@ pub(super) fn break_cycles(window: &Matched, layout: &Layout, carry: &Carry, dra
             }
             *draft = drafter.finish();
         });
+    }
+}
+
+/// Tells each send that leaves its node how many ties lead up to it. Sends of one instant take a NIC
+/// in that order, which follows their dependencies and is the same wherever windows end.
+fn count_chains(window: &Matched, layout: &Layout, drafts: &mut [Draft]) {
+    let mut causes = FxHashMap::<Slot, Vec<(Slot, u32)>>::default();
+    for tie in drafts.iter().flat_map(|draft| &draft.ties) {
+        let is_edge = tie.cause != layout.call(tie.rank, tie.index);
+        causes.entry(tie.next).or_default().push((tie.cause, is_edge.into()));
+    }
+    let mut lengths = FxHashMap::<Slot, u32>::default();
+    for draft in drafts {
+        for &Tie { rank, index, next, .. } in &draft.ties {
+            let entry = layout.entry(next);
+            let action = draft.actions.items[draft.tile.action[entry] as usize];
+            let mut open = Vec::from_iter(action.takes_nic().then_some(next));
+            while let Some(&slot) = open.last() {
+                let mut own = causes.get(&slot).cloned().unwrap_or_default();
+                own.extend(layout.inputs(window, slot).into_iter().map(|input| (input, 0)));
+                let known = open.len();
+                open.extend(own.iter().map(|it| it.0).filter(|it| !lengths.contains_key(it)));
+                if open.len() == known {
+                    let longest = own.iter().map(|(cause, more)| lengths[cause] + more).max();
+                    lengths.insert(slot, longest.unwrap_or(0));
+                    open.pop();
+                }
+            }
+            if action.takes_nic() {
+                let kind = window.tracks[rank as usize].kind(index + 1);
+                let action = Action { ties: lengths[&next], ..action };
+                draft.tile.action[entry] = draft.actions.number(action, kind);
+            }
+        }
     }
 }
 

@@ -17,6 +17,11 @@ use crate::scenario::select::Selection;
 const CROWD: f64 = 8.;
 /// So many fixed cuts of crowded noise make a segment, however short they were in the recording.
 const CROWDED_CUTS: u32 = 4;
+/// A cut is followed by a lull about so many times as often as nobody is in a detour.
+const LULL_CHANCE: f64 = 3.;
+const SHORTEST_CUT_NS: f64 = 1000.;
+/// The share of the noise's time that lost lulls may add.
+const ALLOWANCE: f64 = 0.005;
 /// The recorded length of a segment, in longest detours.
 const RANDOM_DETOURS: i64 = 50;
 const CROWDED_DETOURS: i64 = 100;
@@ -38,16 +43,31 @@ pub(crate) struct Span {
 /// When one source may restart.
 #[derive(Clone, Debug)]
 pub(crate) enum Restart {
-    Crowded { detour_ns: i64 },
-    Random { detour_ns: i64 },
-    Repeating { detour_ns: i64, cycle: Arc<Cycle> },
+    /// A segment lasts at least `least_ns`.
+    Crowded {
+        detour_ns: i64,
+        least_ns: i64,
+    },
+    Random {
+        detour_ns: i64,
+    },
+    Repeating {
+        detour_ns: i64,
+        cycle: Arc<Cycle>,
+    },
 }
 
 impl Restart {
+    /// Whether it rules out locks by the recorded length of steps, which says nothing once they change.
+    pub fn goes_by_pace(&self) -> bool {
+        matches!(self, Self::Repeating { .. })
+    }
+
     pub fn may_follow(&self, span: Span) -> bool {
         match self {
-            Self::Crowded { detour_ns } => {
-                span.cuts >= CROWDED_CUTS || span.ns / CROWDED_DETOURS >= *detour_ns
+            Self::Crowded { detour_ns, least_ns } => {
+                span.cuts >= CROWDED_CUTS && span.ns >= *least_ns
+                    || span.ns / CROWDED_DETOURS >= *detour_ns
             }
             Self::Random { detour_ns } => span.ns / RANDOM_DETOURS >= *detour_ns,
             Self::Repeating { detour_ns, cycle } => {
@@ -58,6 +78,14 @@ impl Restart {
             }
         }
     }
+}
+
+/// Now and then nobody in a crowd is in a detour, and the job races through cut after cut. A restart
+/// ends such a lull. This is the length of a segment that keeps the loss within its allowance.
+fn least_crowded_ns(detour_ns: i64, crowd: f64) -> i64 {
+    let lull_ns = detour_ns as f64 / crowd;
+    let cuts_in_lulls = (LULL_CHANCE * libm::exp(-crowd) * lull_ns / SHORTEST_CUT_NS).min(1.);
+    if cuts_in_lulls > ALLOWANCE { (lull_ns * cuts_in_lulls / ALLOWANCE) as i64 } else { 0 }
 }
 
 /// Whether detours can delay whole steps until they last whole periods. They then keep falling into
@@ -89,15 +117,16 @@ impl Pattern {
     /// Fits it to the number of ranks or nodes that have detours of their own.
     pub fn restart_among(&mut self, owners: usize) -> Restart {
         let (detour_ns, share) = self.longest();
-        let is_crowded = owners as f64 * share >= CROWD;
+        let crowd = owners as f64 * share;
+        let (is_crowded, least_ns) = (crowd >= CROWD, least_crowded_ns(detour_ns, crowd));
         match self {
             // In a crowd some detours are under way at every cut. Otherwise a cut shows that none is.
             Self::Random { lead_ns, .. } if is_crowded => {
                 *lead_ns = detour_ns;
-                Restart::Crowded { detour_ns }
+                Restart::Crowded { detour_ns, least_ns }
             }
             Self::Random { .. } => Restart::Random { detour_ns },
-            Self::Cycle(_) if is_crowded => Restart::Crowded { detour_ns },
+            Self::Cycle(_) if is_crowded => Restart::Crowded { detour_ns, least_ns },
             Self::Cycle(cycle) => Restart::Repeating { detour_ns, cycle: cycle.clone() },
         }
     }

@@ -39,6 +39,7 @@ pub(crate) fn apply<'a>(
                 if rule.selection.has_any_phase(span.phase, span.phase) {
                     let place = Place {
                         tile,
+                        rank: ranks[track],
                         track,
                         entries: entries.clone(),
                         own: own.clone(),
@@ -73,6 +74,7 @@ pub(crate) fn fill_idle(
 /// One span of one track.
 struct Place<'a> {
     tile: &'a Tile,
+    rank: RankId,
     track: usize,
     /// The track's, and the span's.
     entries: Range<usize>,
@@ -90,8 +92,10 @@ impl Place<'_> {
         owed: &mut Owed,
     ) {
         let (entry, gap, more_ns) = match rule.change {
-            Change::Delay { ns } if plan.step_of(phase).is_some() => {
-                (self.delayed(rule), !rule.has_compute, ns)
+            Change::Delay { ns } if let Some(step) = plan.step_of(phase) => {
+                let is_selected = |region| rule.selection.has_region(region);
+                let has_block = rule.has_compute && plan.has_blocks(self.rank, step, is_selected);
+                (self.delayed(rule, has_block), !has_block, ns)
             }
             Change::Shorten { event, gap, ns } => (self.entry_of(event, gap), gap, -ns),
             Change::ShortenCompute { share } => {
@@ -176,10 +180,9 @@ impl Place<'_> {
     }
 
     /// The first entry of the step that the rule selects, if it is here.
-    fn delayed(&self, rule: &Rule) -> Option<usize> {
+    fn delayed(&self, rule: &Rule, has_block: bool) -> Option<usize> {
         let (tile, track) = (self.tile, &self.tile.tracks[self.track]);
-        let wanted =
-            |region, compute| rule.selection.has_region(region) && (compute || !rule.has_compute);
+        let wanted = |region, compute| rule.selection.has_region(region) && (compute || !has_block);
         let seen = &tile.seen[track.seen as usize];
         if self.own.start == self.entries.start
             && seen.iter().any(|own| wanted(own.region, own.compute))

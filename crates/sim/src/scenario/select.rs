@@ -1,5 +1,6 @@
 //! Which ranks, steps and regions of a trace a clause is about. Selecting nothing is an error.
 
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId};
@@ -180,7 +181,9 @@ fn select_nodes(text: &str, plan: &GraphPlan) -> Result<Vec<bool>, ScenarioError
         numbers.retain(|range| plan.nodes.iter().any(|node| range.contains(&node.id.0)));
         let mut found = false;
         for (selected, node) in nodes.iter_mut().zip(&plan.nodes) {
-            let short = node.host.split('.').next();
+            // An address has no domain to leave out.
+            let short =
+                node.host.split('.').next().filter(|_| node.host.parse::<IpAddr>().is_err());
             let matches = match numbers.first() {
                 Some(range) => range.contains(&node.id.0),
                 None => node.host == name || short == Some(name),

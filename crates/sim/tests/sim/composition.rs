@@ -187,7 +187,14 @@ fn a_mended_trace_answers_any_what_if_as_its_twin_does() {
         let (job, twin) = (job.graph(rng.u64(20..400)), twin.graph(3_000));
         for _ in 0..4 {
             let changes = what_if(rng).join(" ");
-            for (twin, clock) in [(&twin, "exact"), (&with_restarts_of(&job, &twin), "restarted")] {
+            // Beside other changes, only random noise restarts.
+            let random = changes.replace(",pattern=periodic", "").replace("period=1ms", "share=5%");
+            let cut_alike = with_restarts_of(&job, &twin);
+            for (twin, changes, clock) in [
+                (&twin, &changes, "exact"),
+                (&cut_alike, &changes, "restarted"),
+                (&cut_alike, &random, "restarted"),
+            ] {
                 let changes = format!("{changes} --noise-clock {clock}");
                 let both = format!("{changes} {}", mends.join(" "));
                 let mended = total_ns(&job, &scenario(&both)).unwrap();
@@ -310,4 +317,23 @@ fn what_would_pass_a_limit_is_refused_and_what_stays_within_it_is_right() {
     let apart = Vec::from_iter(apart).join(" ") + " --slow-compute by=99900% --slow-comm by=0%";
     let compute_ns = 2 * MS * (200 * 10_000 + 1_800 * 1_000);
     assert_eq!(outcome(&apart).unwrap() - outcome("").unwrap(), compute_ns - 2_000 * 2 * MS);
+}
+
+/// Rank 1 never has a compute block, and rank 2 has none in steps 3 and 4.
+#[test]
+fn a_delay_goes_into_a_gap_on_a_rank_or_in_a_step_that_has_no_compute_block() {
+    let mut trace = TraceBuilder::new(3);
+    for (step, rank) in (0..6).flat_map(|step| (0..3).map(move |rank| (step, rank))) {
+        let own = trace.rank(rank).step(step);
+        let is_gap = rank == 1 || rank == 2 && (3..5).contains(&step);
+        let own = if is_gap { own.gap(1_000_000) } else { own.compute(1_000_000) };
+        own.allreduce(i64::from(step + 1) * 1_100_000);
+    }
+    for window_events in [None, Some(4)] {
+        let graph = laid_out(&trace.finish(), window_events, 1);
+        for (place, steps) in [("rank=1,step=2", 1), ("rank=2,step=4", 1), ("rank=2", 6)] {
+            let total_ns = total_ns(&graph, &scenario(&format!("--delay {place},for=300ms")));
+            assert_eq!(total_ns, Ok(6_600_000 + steps * 300_000_000), "{place}");
+        }
+    }
 }

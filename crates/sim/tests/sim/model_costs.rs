@@ -133,6 +133,32 @@ fn ties_at_cards_fall_alike_however_the_ranks_are_split() {
 }
 
 /// The request, the answer and the data each cross the wire, and the sender is done before the last.
+/// Under a timer of 10 us, chains of messages lie within one tick.
+#[test]
+fn ties_at_cards_fall_alike_wherever_windows_end() {
+    let (mut random, mut trace) =
+        (fastrand::Rng::with_seed(1), TraceBuilder::new(8).ranks_per_node(4));
+    let (mut clocks_ns, tick) = ([0; 8], |ns: i64| ns / 10_000 * 10_000);
+    for turn in 0..1500 {
+        let (from, by, bytes) = (random.usize(..8), random.usize(1..8), random.u64(8..4000));
+        let to = (from + by) % 8;
+        clocks_ns[to] = clocks_ns[to].max(clocks_ns[from] + 1500) + 200;
+        clocks_ns[from] += 200;
+        trace.rank(from as u32).bytes(bytes).send(to as u32, tick(clocks_ns[from]));
+        trace.rank(to as u32).bytes(bytes).recv(from as u32, tick(clocks_ns[to]));
+        for rank in (0..8).filter(|_| turn % 400 == 399) {
+            clocks_ns[rank] = clocks_ns.into_iter().max().unwrap();
+            trace.rank(rank as u32).compute_until(tick(clocks_ns[rank]));
+        }
+    }
+    let costs = scenario("--costs model --loggp L=1500ns,o=200ns,g=1000ns,G=1ns,S=65535");
+    let digests = [None, Some(100), Some(700)].map(|window_events| {
+        let run = laid_out(&trace.finish(), window_events, 1).run(&costs, 2, Protocol::Ahead);
+        run.unwrap().outlines[0].digest()
+    });
+    assert_eq!(digests, [digests[0]; 3]);
+}
+
 #[test]
 fn a_rendezvous_pays_for_latency_alike_in_both_cost_modes() {
     let more_ns = |programs: &[(u32, Vec<Call>)]| {
@@ -293,4 +319,23 @@ fn stalls_that_are_usual_within_a_node_are_not_taken_for_a_slow_network() {
     let total_ns =
         |flags| graph.run(&scenario(flags), 1, Protocol::Ahead).unwrap().outlines[0].total().0;
     assert_eq!(total_ns("--costs model --loggp L=1us,o=1us,G=0"), 60 * (MS + 3000));
+}
+
+#[test]
+fn a_host_that_is_a_number_is_that_node_among_named_ones() {
+    let trace = MemoryTrace::default();
+    trace.begin(&TraceHeader { ranks: 4, ..TraceHeader::default() }).unwrap();
+    for (rank, host) in (0..).zip(["1", "io", "2", "10.0.0.7"]) {
+        let mut writer = RankWriter::new(RankId(rank), host);
+        let (region, step, start, end) = (RegionKey::NONE, Step(0), Nanos(0), Nanos(1000));
+        writer
+            .push(Event { op: Op::Compute, region, parts: &[], step, start, end }, &trace)
+            .unwrap();
+        writer.finish(&trace).unwrap();
+    }
+    let plan = graph(&trace).plan;
+    assert_eq!([0, 1, 2, 3].map(|rank| plan.node_of(RankId(rank)).id.0), [1, 0, 2, 3]);
+    let selects =
+        |node| Model::new(plan.clone(), &scenario(&format!("--delay node={node},for=1ms")));
+    assert!(selects("10.0.0.7").is_ok() && selects("10").is_err());
 }

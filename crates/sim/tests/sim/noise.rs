@@ -146,10 +146,22 @@ fn repeating_noise_keeps_one_clock_where_steps_could_lock_on_to_it() {
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=220100us"), 1);
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=275100us"), 1);
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms"), 16);
+    assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms --slow-compute by=7.7%"), 1);
+    assert_eq!(segments(&short, "rank=1,share=2% --slow-compute by=7.7%"), 16);
     // Each detour then costs the 0.1 ms by which the period is over two steps, and not 0.3.
     let run = long.run(&scenario("--jitter rank=1,detour=1ms,period=220100us"), 1, Protocol::Ahead);
     let added_ns = run.unwrap().outlines[0].total().0 - 220_000_000_000;
     assert!((99_000_000..215_000_000).contains(&added_ns), "{added_ns}");
+}
+
+/// A restart would end each lull in which nobody is in a detour, and in which many steps pass.
+#[test]
+fn a_crowd_keeps_one_clock_if_its_detours_dwarf_its_steps() {
+    let crowd = lockstep(256, 384, 720_000);
+    let segments =
+        |detour| model(&crowd, &format!("--jitter share=4%,detour={detour}")).segments().len();
+    assert!(segments("100us") > 4);
+    assert_eq!(segments("1s"), 1);
 }
 
 #[test]

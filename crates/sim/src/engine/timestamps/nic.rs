@@ -24,9 +24,9 @@ const NO_SEND: (u32, u32) = (u32::MAX, 0);
 
 #[derive(Clone, Copy, Debug)]
 struct Send {
-    /// Its recorded time. Then, only if it may wait for another at that instant, its level and its
-    /// slot in the program. Then its rank and its slot in the tile.
-    order: (i64, (u32, u32), u32, u32),
+    /// Its recorded time, whether it may wait for another at that instant, and through how many ties.
+    /// Then its rank and its slot in the tile.
+    order: (i64, (bool, u32), u32, u32),
     place: u32,
     /// In the program.
     slot: u32,
@@ -135,10 +135,9 @@ impl Nics {
             return Ok(());
         }
         let setting = Setting { rules: &Rules::none(plan), counts_waiting: false, ..setting };
-        let (mut recorded, mut stages) = (recorded_tile(setting, program, &inputs)?, Vec::new());
-        while let Some(level) = recorded.level() {
+        let mut recorded = recorded_tile(setting, program, &inputs)?;
+        while recorded.level().is_some() {
             recorded.step(setting, ledger);
-            stages.push((recorded.cursor.post, level));
         }
         let tile = &detail.tile;
         let time_ns = |slot: u32| recorded.run.memory.time(detail.program_slot(slot)).0;
@@ -152,10 +151,8 @@ impl Nics {
                     let length_ns =
                         *length_ns.ok_or(SimError::Inconsistent("a send has no slot"))?;
                     let own = detail.program_slot(slot);
-                    let level =
-                        || (stages[stages.partition_point(|&(end, _)| end <= own)].1, own + 1);
-                    let level = if last_cause_ns == time_ns(slot) { level() } else { (0, 0) };
-                    let order = (time_ns(slot), level, rank.0, slot);
+                    let ties = (last_cause_ns == time_ns(slot), action.ties);
+                    let order = (time_ns(slot), ties, rank.0, slot);
                     self.nics[nic as usize].sends.push(Send {
                         order,
                         place,
