@@ -463,7 +463,13 @@ impl Control {
 
     /// Commits a command. After a transient error it may still be committed.
     pub async fn propose(&self, command: Command) -> Result<Outcome, ApiError> {
-        self.0.ask_leader(Some(command.tied_to_call())).await
+        /// What is refused at this size is refused before it enters every voter's log.
+        const LARGE_BYTES: usize = 4 << 10;
+        let command = command.tied_to_call();
+        if command.is_a_clients() && crate::records::encode(&command).len() > LARGE_BYTES {
+            self.read().await?.try_out(command.clone())?;
+        }
+        self.0.ask_leader(Some(command)).await
     }
 
     /// Waits until `look` finds something in the local copy.

@@ -213,7 +213,18 @@ pub enum Command {
 impl Command {
     /// Ties the command to the token that its caller gave, and to the time of the call.
     pub(crate) fn tied_to_call(self) -> Self {
-        let by = match &self {
+        match self.caller().cloned() {
+            Some(by) => self.asked_by(&by),
+            None => self,
+        }
+    }
+
+    pub(crate) fn is_a_clients(&self) -> bool {
+        self.caller().is_some() || matches!(self, Self::WithToken { .. } | Self::AsOf { .. })
+    }
+
+    fn caller(&self) -> Option<&Caller> {
+        match self {
             Self::CreateTrace { by, .. }
             | Self::OpenTrace { by, .. }
             | Self::DiscardTrace { by, .. }
@@ -229,7 +240,7 @@ impl Command {
             | Self::ChooseSteps { by, .. }
             | Self::DeriveTrace { by, .. }
             | Self::AddToken { by, .. }
-            | Self::RevokeTokens { by, .. } => by,
+            | Self::RevokeTokens { by, .. } => Some(by),
             // No catch-all, so that a new command must be put on one side.
             Self::Save { .. }
             | Self::End { .. }
@@ -246,10 +257,8 @@ impl Command {
             | Self::Strike { .. }
             | Self::TakeOver { .. }
             | Self::WithToken { .. }
-            | Self::AsOf { .. } => return self,
-        };
-        let by = by.clone();
-        self.asked_by(&by)
+            | Self::AsOf { .. } => None,
+        }
     }
 
     /// The same for a command that does not name its caller.

@@ -71,7 +71,6 @@ async fn create_upload(
         None => {
             let opening = Opening { name, header, maker, forgets_steps };
             let command = Command::OpenTrace { by: by.clone(), opening };
-            catalogue.try_out(command.clone())?;
             let id = server.control.propose(command).await?.trace();
             server.control.catalogue().trace(id)?.clone()
         }

@@ -52,6 +52,9 @@ async fn large_input_that_is_refused_does_not_enter_the_log() {
             assert_eq!(open(&client, 4, &"x".repeat(bytes)).unwrap_err().kind, kind);
             open(&client, 4, "the first").unwrap();
         }
+        client
+            .post::<Value>(&format!("/v1/runs/run-9/cancel?key={}", "x".repeat(9000)), &())
+            .unwrap_err();
     });
     for server in &servers {
         let log = std::fs::read(server.config.data.join("control/raft")).unwrap_or_default();
