@@ -9,6 +9,7 @@ mod diagnose;
 mod export;
 mod rebuild;
 pub mod record;
+mod reimport;
 mod restep;
 mod run;
 mod scenario;

@@ -16,6 +16,7 @@ use ripplecast_synth::{Mode, Pattern, Spec, Stall};
 use ripplecast_trace::{ChunkSink, MAX_RANKS, Nanos, RankId, Step, StepChoice, TracePart};
 
 use super::record::import_spool;
+use super::reimport::Reimport;
 use super::restep::StepFlags;
 use crate::output::progress::Meter;
 use crate::output::{Output, units};
@@ -181,7 +182,10 @@ fn send(
     check_trace_name(name)?;
     let whole = part.ranks(MAX_RANKS) == (0..MAX_RANKS);
     let (uploader, meter) = (if whole { uploader.discardable() } else { uploader }, Meter::new());
-    let produced = produce(&uploader, &meter);
+    let produced = match Reimport::of(client, name, whole, &uploader)? {
+        Some(again) => produce(&again, &meter),
+        None => produce(&uploader, &meter),
+    };
     // The reason for the refusal matters more than a failure to tidy up.
     let remove_refused = || drop(uploader.discard());
     if let Some(error) = uploader.error() {

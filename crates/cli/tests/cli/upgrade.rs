@@ -232,6 +232,65 @@ fn a_job_with_unread_sends_imports_afresh_and_a_cut_off_table_does_not() {
     assert!(site.error("import ring.csv --name ring").contains("rank 1 is cut off"));
 }
 
+#[test]
+fn runs_whose_steps_were_found_otherwise_are_not_compared() {
+    let (site, said) = stored("changed", "home");
+    let earlier = text(&said["slowed"]);
+    let refusal = site.error(&format!("compare doubling {earlier}"));
+    assert!(refusal.contains("differ, since doubling was built again"), "{refusal}");
+    let again = site.json(&named_command(&refusal));
+    site.json(&format!("compare doubling {}", text(&again["run"])));
+    site.json(&format!("compare {earlier}"));
+    // The steps of this one are marked.
+    site.json("compare irregular run-1");
+}
+
+#[test]
+fn an_import_of_an_earlier_release_can_be_given_again_or_finished() {
+    let (site, _) = stored("changed", "home");
+    let digest = |name: &str| {
+        site.json(&format!("import irregular.csv --name {name}"));
+        site.json(&format!("wait {name}"))["digest"].take()
+    };
+    assert_eq!([digest("irregular"), digest("begun")], [digest("new"), digest("new")]);
+
+    let (site, _) = stored("uneven", "home");
+    std::fs::rename(site.path("accepted"), site.path("home")).unwrap();
+    site.json("import ring.csv --name ring");
+    let other = std::fs::read_to_string(site.path("ring.csv")).unwrap().replace(",8\n", ",9\n");
+    std::fs::write(site.path("other.csv"), other).unwrap();
+    assert!(site.error("import other.csv --name ring").contains("pick another name"));
+}
+
+#[test]
+fn a_trace_whose_sizes_of_nothing_were_stored_as_unknown_says_so() {
+    let (site, _) = stored("changed", "home");
+    let look = |name: &str| {
+        let delays = "--delay rank=0,step=1,for=50ms --delay rank=1,step=3,for=50ms";
+        let total_ms = int(&site.json(&format!("run {name} {delays}"))["total_ns"]) / 1_000_000;
+        (
+            total_ms,
+            site.text(&format!("traces {name}")).contains("import it again under another name"),
+        )
+    };
+    assert_eq!(look("empty"), (104, true));
+    site.json("import empty.csv --name new");
+    assert_eq!(look("new"), (54, false));
+}
+
+#[test]
+fn a_run_that_waited_through_an_upgrade_gives_what_its_request_gives_now() {
+    let (site, said) = stored("changed", "home");
+    let mended = "--delay rank=7,step=4,for=2s --trim rank=7,over=1s,to=20ms,times=predicted";
+    let flags = ["--costs model".to_owned(), format!("{mended} --network latency=+1us")];
+    for (run, flags) in said["unfinished"].as_array().unwrap().iter().zip(flags) {
+        let resumed = site.json(&format!("wait {}", text(run)));
+        let fresh = site.json(&format!("run sea --fresh --jitter share=2% --seeds 64 {flags}"));
+        assert_eq!(resumed["variants"], fresh["variants"], "{flags}");
+        site.json(&format!("why {} --step 4", text(run)));
+    }
+}
+
 fn text(value: &Value) -> &str {
     value.as_str().unwrap()
 }

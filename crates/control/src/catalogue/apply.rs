@@ -137,6 +137,13 @@ impl Catalogue {
                 job.saved = saved;
                 job.crashes.forgive();
             }
+            Command::Restate { fence, spec } => {
+                check_size("the scenario", spec.len())?;
+                if let JobId::Run(run) = self.fenced(fence)?.id {
+                    let run = self.runs.get_mut(&run).expect("a job has its run");
+                    Arc::make_mut(run).submission.spec = spec;
+                }
+            }
             Command::End { fence, ending } => self.end(fence, ending, unix_ms)?,
             Command::Join { profile, free_disk_bytes } => {
                 self.join(profile, None, free_disk_bytes, unix_ms)

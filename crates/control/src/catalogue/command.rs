@@ -208,6 +208,11 @@ pub enum Command {
     TakeOver {
         reign: u64,
     },
+    /// Replaces a run's spec with one that asks the same of a later release.
+    Restate {
+        fence: Fence,
+        spec: String,
+    },
 }
 
 impl Command {
@@ -243,6 +248,7 @@ impl Command {
             | Self::RevokeTokens { by, .. } => Some(by),
             // No catch-all, so that a new command must be put on one side.
             Self::Save { .. }
+            | Self::Restate { .. }
             | Self::End { .. }
             | Self::Join { .. }
             | Self::JoinOn { .. }

@@ -91,6 +91,7 @@ impl Catalogue {
             | Command::CancelRun { .. }
             | Command::DeleteRun { .. }
             | Command::Save { .. }
+            | Command::Restate { .. }
             | Command::End { .. }
             | Command::Rebuild { .. }
             | Command::Crashed { .. }

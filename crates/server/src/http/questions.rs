@@ -181,6 +181,7 @@ async fn compare(
     let (Some(mut before), Some(mut after)) = (base.summary, run.summary) else {
         return Err(ApiError::unavailable("a run was published during the comparison").into());
     };
+    upgrade::check_same_steps(&server, &catalogue, [base.run, run.run]).await?;
     for (summary, steps) in [(&mut before, &before_steps), (&mut after, &after_steps)] {
         summary.step_times = StepTimes::of(steps.body.steps.iter().map(|step| step.duration_ns));
     }

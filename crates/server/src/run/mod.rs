@@ -21,6 +21,7 @@ mod planner;
 mod published;
 mod record;
 mod relay;
+mod renew;
 mod results;
 mod resume;
 mod spec;
@@ -53,7 +54,10 @@ pub(crate) fn register(server: &Arc<Server>) {
     relay::register(server);
     sums::register(server);
     teams::register(server);
-    server.lead(JobKind::Run, attempt::lead);
+    server.lead(JobKind::Run, |server, attempt| async move {
+        renew::renew(&server, &attempt).await?;
+        attempt::lead(server, attempt).await
+    });
 }
 
 /// Reads what the passes' `--balance` clauses need to know of the whole trace.

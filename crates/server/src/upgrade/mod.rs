@@ -10,6 +10,7 @@
 
 pub(crate) mod layouts;
 pub(crate) mod scenario;
+mod steps;
 mod successor;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use ripplecast_api::{ApiError, ErrorKind, RunId, RunState, TraceState};
 use ripplecast_control::{Catalogue, Command, JobId, Trace};
 use ripplecast_graph::Accepted;
 
+pub(crate) use self::steps::check_same_steps;
 pub(crate) use self::successor::{answering_run, make_successor};
 use crate::{Server, build, collect, run};
 

@@ -1,7 +1,7 @@
 //! Says in this release's words what a scenario meant to the release that took it.
 
 use ripplecast_api::{ApiError, Scenario};
-use ripplecast_control::Run;
+use ripplecast_control::{Run, Trace};
 use ripplecast_sim::Costs;
 
 use crate::run::{self, Spec};
@@ -17,8 +17,14 @@ pub(crate) fn of_published(run: &Run) -> Result<Scenario, ApiError> {
     })
 }
 
+/// Of a run that was submitted before the trace's latest rebuild. Graphs had the model's version.
+pub(crate) fn was_worded_for_an_early_release(trace: &Trace) -> bool {
+    let version = trace.former.last().and_then(|former| former.graph.first());
+    version.is_some_and(|&version| u32::from(version) < MENDS_COME_FIRST)
+}
+
 /// It keeps its words where the order makes no difference.
-fn with_mends_last(mut scenario: Scenario) -> Scenario {
+pub(crate) fn with_mends_last(mut scenario: Scenario) -> Scenario {
     let Scenario { slow_comm, slow_compute, delay, balance, network, costs, sweep, .. } = &scenario;
     let changes_lengths = *costs == Some(Costs::Model)
         || sweep.is_some()
