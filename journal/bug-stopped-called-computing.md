@@ -17,3 +17,7 @@ processor. `kind` stays `compute`, since the same flags mend it.
 
 **Cost.** One chunk is read for each origin, and up to five for each finding, so those answers now need a copy of these
 chunks.
+
+**A bug that it caused.** Those are three reads in a row, and each waited 150 ms for a paused holder, so seed 62 of the
+seeded delays lost 2.01 s of the 2 allowed. The store now notes a holder that another overtook, and asks it last. The
+seed loses 1.87 s.

@@ -126,7 +126,11 @@ pub fn outliers(mut loads: Vec<f32>, [error, least]: [f32; 2]) -> Option<(f32, f
             deviations * (spread - (1. - KNOWN_ERROR) * 2. * chance).max(KNOWN_ERROR * chance);
         let bar = bar.max(least * middle);
         let gap = loads[first - 1] * SLOW_GAP.max(deviations * error);
-        let stands_out = loads[first] > (middle + bar).min(loads[first - 1] + gap);
+        // Beside loads that are all alike, the gap is from their middle, so that one more slow rank
+        // does not bridge it for the others.
+        let are_alike = loads[first - 1] < loads[0] * (1. + SLOW_GAP);
+        let stands_out = loads[first]
+            > (middle + bar).min(if are_alike { middle } else { loads[first - 1] } + gap);
         (stands_out && middle > 0.).then_some((loads[first], middle))
     })
 }

@@ -30,13 +30,20 @@ impl Run {
     /// A step is unusual if an entry of `stalls` is about it.
     pub fn steps(&self, steps: Option<Interval>) -> Result<Steps> {
         let mut all = self.summary.steps(steps)?;
+        let asked = self.summary.step_indices(steps)?;
         let stalled = self.stalled_steps(0..self.summary.group().steps.len())?;
-        let numbered = all.steps.iter_mut().zip(self.summary.step_indices(steps)?);
-        numbered.for_each(|(own, step)| own.unusual = stalled.contains(&step));
-        all.groups
+        all.steps
             .iter_mut()
-            .filter(|own| own.group == all.group)
-            .for_each(|own| own.unusual = stalled.len() as u32);
+            .zip(asked)
+            .for_each(|(own, step)| own.unusual = stalled.contains(&step));
+        for own in &mut all.groups {
+            own.unusual = match own.group == all.group {
+                true => stalled.len(),
+                false => {
+                    self.of_group(own.group as usize).stalled_steps(0..own.steps as usize)?.len()
+                }
+            } as u32;
+        }
         Ok(all)
     }
 

@@ -45,7 +45,7 @@ pub const SHARED_WORK: f32 = 0.95;
 /// same hardware differ by about 1%.
 pub const SLOW_SHARE: f32 = 0.02;
 /// And if it stands out from their spread by this many standard deviations, which grows with their
-/// number, or else is this share above the heaviest of them.
+/// number, or else is this share above the heaviest of them, or above their middle if they are within it.
 pub const SLOW_DEVIATIONS: f32 = 4.;
 pub const SLOW_GAP: f32 = 0.12;
 /// The part of that spread which is only the scatter of the steps is known, and not estimated from a

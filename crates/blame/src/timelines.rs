@@ -83,20 +83,28 @@ impl Lane {
 }
 
 impl Summary {
-    /// The windows that hold what happened during a span of time.
-    ///
-    /// An entry lies in the window where it ends, so these go on to the end of the step after it.
-    pub fn windows_during(&self, span_ns: &Range<i64>) -> Range<u32> {
+    /// The windows that may hold what happened during a span of time. Up to the next cut, a rank may
+    /// be any number of steps ahead of the last.
+    pub(crate) fn windows_during(&self, span_ns: &Range<i64>) -> Range<u32> {
         let windows = &self.outline.windows;
         let first = windows.partition_point(|window| window.end.0 <= span_ns.start) as u32;
+        let closes = |&at: &u32| self.ends_at_cut(at) && self.window_end_ns(at) >= span_ns.end;
+        first
+            ..(first..windows.len() as u32).find(closes).map_or(windows.len() as u32, |cut| cut + 1)
+    }
+
+    /// Those of them that hold the last ranks' part of it, which is usually all.
+    ///
+    /// An entry lies in the window where it ends, so these go on to the end of the step after it.
+    pub fn windows_near(&self, span_ns: &Range<i64>) -> Range<u32> {
         let end_of = |group: &StepGroup| {
             let ended =
                 self.outline.phases_of(group).partition_point(|own| own.end.0 < span_ns.end);
             self.windows_of(&(group.start_up..=group.phase_at(ended.min(group.steps.len())))).end
         };
         let end = self.plan.groups.iter().map(end_of).max().unwrap_or(0);
-        let closes = |&at: &u32| self.ends_at_cut(at) && self.window_end_ns(at) >= span_ns.end;
-        first..(first..end).find(closes).map_or(end, |cut| cut + 1)
+        let all = self.windows_during(span_ns);
+        all.start..all.end.min(end)
     }
 }
 

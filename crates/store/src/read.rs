@@ -137,7 +137,19 @@ impl Store {
         };
         let ask = |server| self.read_from(server, wanted);
         let delay = Duration::from_millis(150 + wanted.size_bytes as u64 / 8_000);
-        if !ask_in_turn(near.clone(), delay, ask, &mut take).await {
+        let mut unanswered = near[1..].to_vec();
+        let take_near = |(server, reply)| {
+            let is_all = take(reply);
+            // The next read is not to wait for those again.
+            if let Some(at) = unanswered.iter().position(|&own| own == server) {
+                let overtaken = unanswered[..at].iter().filter(|_| is_all);
+                overtaken.for_each(|&late| self.0.net.note_overtaken(late));
+                unanswered.remove(at);
+            }
+            is_all
+        };
+        let ask_near = |server| ask(server).map(move |reply| (server, reply));
+        if !ask_in_turn(near.clone(), delay, ask_near, take_near).await {
             let _turn = self.0.wide_searches.acquire().await;
             let mut others = layout.ranking(group);
             others.retain(|server| !near.contains(server));

@@ -346,7 +346,12 @@ fn with_hits<'a>(
             let stays_alike = owners == whole.owners
                 || part.excess_ns < (ALIKE - 1.) * whole.excess_ns
                     && (whole.owners.len() > FEW_RANKS || !is_notable(&part));
-            let is_part = (is_small || is_frequent) && stays_alike;
+            // A few stalls that far exceed what it loses in any step anyway are no scatter of that.
+            let stands_out = is_notable(&part)
+                && FEWEST * part.steps() < whole.steps()
+                && part.excess_ns * whole.steps() as f32
+                    > ALIKE * whole.excess_ns * part.steps() as f32;
+            let is_part = (is_small || is_frequent) && stays_alike && !stands_out;
             if is_part { &mut whole.spells } else { &mut spells }.append(&mut part.spells);
         }
         left.extend((!spells.is_empty()).then_some(spells));

@@ -11,6 +11,7 @@ use super::search::{Search, follow};
 use super::suspect::{Finding, activity_of};
 use crate::answer::{OriginKind, Verdict, Why};
 use crate::path::{Leg, Piece};
+use crate::rhythm::notable_ns;
 use crate::{Result, Run, words};
 
 /// A part of the path is worth a note from one part in so many of the step or wait.
@@ -42,6 +43,24 @@ impl Run {
             ));
         }
         Ok(())
+    }
+
+    /// Says that the rank asked about was itself the one to stall, since its waits do not show that.
+    pub(super) fn own_stall(
+        &self,
+        why: &Why,
+        phase: Phase,
+        rank: RankId,
+    ) -> Result<Option<String>> {
+        let books = self.books()?;
+        let own = books.overruns_in(phase).filter(|own| {
+            (own.rank, own.activity, own.is_ordinary) == (rank, Activity::Compute, false)
+        });
+        let lost = Nanos(own.map(|own| own.excess_ns as i64).sum());
+        let least_ns = why.duration_ns.0.max(notable_ns(self.summary.lengths.usual_ns));
+        Ok((lost.0 > least_ns).then(|| {
+            format!("Rank {rank} itself stalled for {} in step {}; ask about the step as a whole for that.", time(lost), why.step)
+        }))
     }
 
     /// A note on the compute that shut-down spent longest in, if that is a twentieth of the run and

@@ -52,10 +52,13 @@ impl Run {
         if let Some(target) = &target {
             self.fill(&mut why, target, whole)?;
         }
-        if let Some(rank) = rank {
-            self.note_own_calls(&mut why, phase, rank)?;
+        let Some(rank) = rank else { return Ok(why.in_words()) };
+        self.note_own_calls(&mut why, phase, rank)?;
+        let mut why = why.in_words();
+        if let Some(stall) = self.own_stall(&why, phase, rank)? {
+            why.answer = format!("{stall} {}", why.answer);
         }
-        Ok(why.in_words())
+        Ok(why)
     }
 
     fn fill(&self, why: &mut Why, target: &Target, whole: bool) -> Result<()> {

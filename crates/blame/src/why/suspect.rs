@@ -321,8 +321,13 @@ impl Finding {
                 .for_each(|phase| add(phase, phase, own.a_step_ns()));
         }
         let like = self.excess_ns as f32 / OTHER_KIND..self.excess_ns as f32 * OTHER_KIND;
-        let hit = steps.into_values().filter(|own| like.contains(&own.1));
-        let (steps, excess): (Vec<_>, Vec<_>) = hit
+        steps.retain(|_, own| like.contains(&own.1));
+        // Its rank's losses of that size may be another kind than this one.
+        let row = books.overruns_near(self.piece.phase).first().map(|own| own.row.clone());
+        let row = row.unwrap_or(self.piece.phase..=self.piece.phase);
+        steps.range(row.start().0..=row.end().0).next()?;
+        let (steps, excess): (Vec<_>, Vec<_>) = steps
+            .into_values()
             .filter_map(|(phase, ns)| Some((run.summary.plan.step_of(phase)?, ns as i64)))
             .unzip();
         (steps.len() >= FEWEST).then(|| Recurrence {

@@ -278,3 +278,41 @@ fn a_step_in_which_why_sees_no_stall_is_not_listed() {
     assert_eq!((built.why(20).verdict, stalled_steps(&built)), (Verdict::AlwaysSlow, vec![8]));
     assert_eq!(built.run.steps(None).unwrap().steps.iter().filter(|own| own.unusual).count(), 1);
 }
+
+#[test]
+fn stalls_of_a_rank_that_is_slow_anyway_are_a_finding_of_their_own() {
+    let built = Built::new(&job(6, 40, |rank, step| {
+        let is_hit = [3, 11, 17, 26, 34].contains(&step);
+        let extra_ns = if rank == 0 { 6 * MS + 12 * MS * i64::from(is_hit) } else { 0 };
+        10 * MS + scatter_ns([5, rank, step], 300 * US) + extra_ns
+    }));
+    let found = built.run.diagnose().unwrap().findings;
+    let kinds = Vec::from_iter(found.iter().map(|own| (own.kind, own.ranks[0].0)));
+    assert_eq!(kinds, [(FindingKind::Slow, 0), (FindingKind::Recurring, 0)]);
+    assert_near(found[1].gain_ns.0, 60 * MS, 6 * MS);
+}
+
+#[test]
+fn a_rank_that_is_asked_about_is_told_that_it_stalled_itself() {
+    let built =
+        Built::new(&job(4, 20, |rank, step| 10 * MS + 50 * MS * i64::from((rank, step) == (2, 8))));
+    assert!(built.why_rank(8, 2).answer.starts_with("Rank 2 itself stalled for 50.0"));
+    assert!(
+        ![built.why_rank(8, 1), built.why_rank(7, 2)]
+            .iter()
+            .any(|own| own.answer.contains("itself"))
+    );
+}
+
+#[test]
+fn more_slow_ranks_add_to_the_lost_time_and_hide_none() {
+    let [before, after] = [[104, 108], [122, 142]].map(|[first, second]| {
+        let loads = [first, second, 100, 104, 111, 135];
+        let work_ns = |rank: u32, step| {
+            loads[rank as usize] * 100 * US + scatter_ns([6, rank, step], 300 * US)
+        };
+        Built::new(&job(6, 40, work_ns)).run.diagnose().unwrap()
+    });
+    let cost_ns = (after.total_ns - before.total_ns).0;
+    assert_near((after.lost_ns - before.lost_ns).0, cost_ns, cost_ns / 4);
+}

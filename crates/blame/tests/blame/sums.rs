@@ -1,7 +1,7 @@
 //! Sums and views agree with each other, however they are computed.
 
 use ripplecast_blame::answer::{
-    BarKind, HeatMapQuery, Interval, TimelinesQuery, Waits, WaitsQuery,
+    BarKind, HeatMap, HeatMapQuery, Interval, TimelinesQuery, Waits, WaitsQuery,
 };
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{ChunkBody, Nanos, RankId};
@@ -253,4 +253,49 @@ fn a_delay_is_followed_to_its_root_from_any_later_steps_of_a_run_without_cuts() 
         assert!(found.total.waiting_ns.0 > 250 * MS);
         assert_near(found.ranks[2].waiting.caused_ns.0, found.total.waiting_ns.0, 2 * MS);
     }
+}
+
+#[test]
+fn a_zoom_shows_the_ranks_that_are_many_steps_ahead() {
+    let trace = Job::run(64, 80, |job| {
+        job.work("physics", &[(2, 5, 400 * MS)]);
+        job.shift();
+    });
+    let built = Built::windowed(&trace, Some(500));
+    let wide =
+        built.run.rank_heat(&HeatMapQuery { columns: Some(40), ..Default::default() }).unwrap();
+    let [from_ns, to_ns] = [wide.edges_ns[11], wide.edges_ns[12]];
+    let zoom = HeatMapQuery {
+        from_ns: Some(from_ns),
+        to_ns: Some(to_ns),
+        columns: Some(1),
+        ..Default::default()
+    };
+    let column =
+        |map: &HeatMap, at: usize| Vec::from_iter(map.rows.iter().map(|row| row.waiting_ns[at]));
+    assert_eq!(column(&built.run.rank_heat(&zoom).unwrap(), 0), column(&wide, 11));
+    let query = TimelinesQuery { ranks: "60".into(), from_ns, to_ns, columns: None };
+    let bars = &built.run.timelines(&query).unwrap().ranks[0].bars;
+    assert_eq!((bars[0].start_ns, bars[bars.len() - 1].end_ns), (from_ns, to_ns));
+}
+
+#[test]
+fn every_group_has_as_many_unusual_steps_whichever_is_asked_about() {
+    let trace = Job::run(8, 30, |job| {
+        for (comm, members, rounds) in [(1, [0, 1, 2, 3], 1), (2, [4, 5, 6, 7], 2)] {
+            for round in 0..rounds {
+                let step = job.step * rounds + round;
+                for rank in members {
+                    let own = job.rank(rank).step(step).region("work").compute(10 * MS);
+                    if comm == 2 && step % 6 == 5 {
+                        own.region("radiation").compute(10 * MS).region("work");
+                    }
+                }
+                job.allreduce_of(comm, &members);
+            }
+        }
+    });
+    let run = Built::new(&trace).run;
+    let [first, second] = [0, 1].map(|group| run.of_group(group).steps(None).unwrap().groups);
+    assert_eq!((first.len(), &first), (2, &second));
 }

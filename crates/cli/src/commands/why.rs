@@ -169,7 +169,8 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
                 &time(cause.excess_ns),
                 &kind,
                 &region(&cause.region_path),
-                &count(cause.ranks),
+                // Each slow rank has a row, and says how many there are.
+                &count(if cause.kind == CauseKind::AlwaysSlow { 1 } else { cause.ranks }),
                 &most_on,
                 &events,
                 &usually,

@@ -131,7 +131,7 @@ pub async fn timelines(
     query: TimelinesQuery,
 ) -> Answered<Timelines> {
     let opened = Opened::new(server, run).await?;
-    let windows = opened.summary.windows_during(&(query.from_ns.0..query.to_ns.0));
+    let windows = opened.summary.windows_near(&(query.from_ns.0..query.to_ns.0));
     let work = Work::Detail { events: opened.summary.events_in(windows) };
     opened.ask(Question::Timelines(query.clone()), work, move |_, run| run?.timelines(&query)).await
 }

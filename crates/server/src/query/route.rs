@@ -116,7 +116,7 @@ impl Query {
             | Self::TopWaits(WaitsQuery { steps, group, .. })
             | Self::HeatMap(HeatMapQuery { steps, group, .. }) => of_steps(group, 0..0, steps),
             Self::Timelines(TimelinesQuery { from_ns, to_ns, .. }) => {
-                Some(summary.windows_during(&(from_ns.0..to_ns.0)))
+                Some(summary.windows_near(&(from_ns.0..to_ns.0)))
             }
         }
     }

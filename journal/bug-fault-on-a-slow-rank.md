@@ -1,0 +1,30 @@
+# A fault on a rank that is slow anyway went unnamed, or lowered the loss
+
+**Found by** the project's own records.
+
+**How it showed.** Five stalls of 12 ms on a rank that is 60% slower had no finding. And when two more of six ranks got
+slower, which cost 30 ms, `lost_ns` fell from 94 ms to 0.
+
+**Cause.** A slow rank's finding took in all its hits that came in an eighth of its steps, or were under 2.5 times its
+loss in each. And slow ranks needed a gap of 12% above the heaviest other rank, which one mildly slow rank bridged for
+all.
+
+**Fix.** Hits stay a finding of their own if they are worth a line, come in under a third of the steps, and are 1.5
+times the rank's loss in each. Where the other ranks' loads lie within 12%, the gap is measured from their middle.
+
+**Left.** Ranks that are 50% and 80% slower gain 187 and 120 ms, the first behind the second. When the first becomes 95%
+slower it gains 57 ms, and the other 320 behind it. Each figure is exactly what its mend gives back, and 57 ms is what
+the fault cost, but the unchanged rank now leads. One finding for both would name an innocent rank for the fault, and
+pricing each with the other mended would break the rule that gains along a chain add up, so neither was made. There is
+also still a bar for "slow", so a rank that crosses it moves `lost_ns` by all its excess. The recordings in which these
+were first seen were not at hand, so the prices that were far off there, and that of a slow output server, were not
+scored again.
+
+A fault on the lightest ranks also raises the yardstick, so `lost_ns` can still fall: from 131 to 124 ms when loads of 100,
+100, 100, 104, 111 and 135 become 122, 142, 100, 104, 111 and 135. The later trace does not show that two ranks had been quicker.
+
+**Test.** `books::stalls_of_a_rank_that_is_slow_anyway_are_a_finding_of_their_own` and
+`books::more_slow_ranks_add_to_the_lost_time_and_hide_none`.
+
+**Cost.** None in speed. In seed 50086 of `diagnosed`, such stalls are now named apart, and their slow rank is priced
+10.3% too high.
