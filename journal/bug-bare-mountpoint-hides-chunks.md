@@ -6,8 +6,10 @@
 
 **Cause.** An empty folder is a new server, and took data at once, however many had appeared in the folders of servers that were still needed.
 
-**Fix.** While that is so on two or more machines, those servers hold no data. `cluster forget` of the old ones ends it. One such machine alone is one lost disk, which the copies allow for.
+**Fix.** Once that is so on two or more machines, those servers hold no data, each until its old one is forgotten. A trace does not wait for a server that has taken no data in its time. One such machine alone is one lost disk, which the copies allow for.
 
 **Test.** `custody::folders_that_turn_up_empty_on_two_machines_…` in `crates/control`.
 
-**Left.** They still join, so after the remount they are listed as needed, and reads of open traces may get 503 until they are forgotten, which loses nothing. Refusing to start would also keep out two machines that were really wiped.
+**What did not work.** With only the first rule, 31 of 512 reads got 503 after the remount, since the newcomers still counted as possible holders. Releasing all of them once one old server was back left 7.
+
+**Left.** They still join, so after the remount they are listed as needed until they are forgotten, which loses nothing. Refusing to start would also keep out two machines that were really wiped.

@@ -24,7 +24,7 @@ pub(super) struct Custody {
 struct Tenure {
     /// The version at which it joined, or 0 if that was under an earlier release.
     joined: u64,
-    /// When `state` last changed.
+    /// When `state` last changed, to or from one in which it takes data.
     changed: Moment,
     state: State,
     /// It has restarted since the last complete count.
@@ -70,7 +70,11 @@ impl Catalogue {
                 Some(tenure) if tenure.state == state => {}
                 Some(tenure) => {
                     tenure.may_be_old |= tenure.state.starts != starts;
-                    (tenure.changed, tenure.state) = (now, state);
+                    // One that takes no data before or after can have none of a newer trace.
+                    if [&tenure.state, &state].iter().any(|it| it.alive && !it.takes_no_data) {
+                        tenure.changed = now;
+                    }
+                    tenure.state = state;
                 }
                 None => {
                     let is_new = starts == now.epoch;
@@ -167,7 +171,9 @@ impl Catalogue {
         let replaced = self.needed().filter(|member| member.replaced);
         let heirs: Vec<_> = replaced.flat_map(|member| self.heirs(member)).collect();
         let are_several = heirs.iter().any(|heir| heir.machine != heirs[0].machine);
-        heirs.into_iter().filter(|_| are_several).map(|heir| heir.id).collect()
+        let was_held =
+            |id: &ServerId| self.custody.tenures.get(id).is_some_and(|it| it.state.takes_no_data);
+        heirs.into_iter().map(|heir| heir.id).filter(|id| are_several || was_held(id)).collect()
     }
 
     /// What a store needs to know.

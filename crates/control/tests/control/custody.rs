@@ -2,7 +2,7 @@
 
 use ripplecast_common::ApiError;
 use ripplecast_control::*;
-use ripplecast_store::Standing;
+use ripplecast_store::{Owner, Standing};
 use ripplecast_trace::ServerId;
 
 use crate::world::create;
@@ -99,7 +99,7 @@ fn a_drain_that_leaves_one_machine_is_refused_also_for_a_server_that_is_down() {
 }
 
 #[test]
-fn folders_that_turn_up_empty_on_two_machines_get_no_data_until_one_is_forgotten() {
+fn folders_that_turn_up_empty_on_two_machines_get_no_data_until_their_old_servers_are_forgotten() {
     let mut catalogue = cluster(5);
     let takers = |catalogue: &Catalogue| {
         let members = catalogue.membership().members.into_iter();
@@ -110,5 +110,14 @@ fn folders_that_turn_up_empty_on_two_machines_get_no_data_until_one_is_forgotten
     start(&mut catalogue, 11, 1, 1);
     assert_eq!(takers(&catalogue), [3, 4, 5]);
     apply(&mut catalogue, Command::DeclareLost { by: Caller::admin(), server: A }).unwrap();
-    assert_eq!(takers(&catalogue), [3, 4, 5, 11, 12]);
+    assert_eq!(takers(&catalogue), [3, 4, 5, 11]);
+}
+
+#[test]
+fn a_server_that_took_no_data_is_not_waited_for_by_a_newer_trace() {
+    let mut catalogue = cluster(5);
+    drain(&mut catalogue, A).unwrap();
+    let newer = Owner::Trace(apply(&mut catalogue, create("newer")).unwrap().trace().0);
+    set_alive(&mut catalogue, A, false);
+    assert!(!catalogue.membership().members[0].changed.concerns(newer));
 }
