@@ -306,7 +306,7 @@ fn a_rank_that_is_asked_about_is_told_that_it_stalled_itself() {
 
 #[test]
 fn more_slow_ranks_add_to_the_lost_time_and_hide_none() {
-    let [before, after] = [[104, 108], [122, 142]].map(|[first, second]| {
+    let [before, after] = [[107, 110], [122, 142]].map(|[first, second]| {
         let loads = [first, second, 100, 104, 111, 135];
         let work_ns = |rank: u32, step| {
             loads[rank as usize] * 100 * US + scatter_ns([6, rank, step], 300 * US)
