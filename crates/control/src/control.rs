@@ -23,6 +23,7 @@ use crate::identity::{Contact, Identity};
 use crate::leader::{self, Answer, Ask, Suspect, Unanswered};
 use crate::raft::{self, Log, LogId, Raft, Vote};
 use crate::replica::Replica;
+use crate::strays::CLAIM_LASTS;
 use crate::transfer::{self, Offered};
 use crate::twins::{Card, Starts};
 use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, follow, life};
@@ -32,8 +33,6 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(8);
 const PROMPT: Duration = Duration::from_millis(250);
 /// A call to the leader that takes longer may not be getting there.
 const OVERDUE: Duration = Duration::from_secs(1);
-/// Another cluster's claim counts for this long. It is repeated several times a second.
-const CLAIM_LASTS: Duration = Duration::from_secs(10);
 const NEWCOMERS_AT_ONCE: usize = 8;
 const UNPACED_MEMBERS: usize = 16;
 const PACE_PER_MEMBER: Duration = Duration::from_micros(250);
@@ -236,7 +235,7 @@ impl Node {
 
 fn no_majority() -> ApiError {
     ApiError::unavailable("this server cannot reach a majority of the cluster's voters")
-        .cure("check that the other servers are up and reachable")
+        .cure("check that the other servers are up and reachable; one that has restarted may wait for a third")
 }
 
 /// One server's handle on the control plane. Cheap to clone.
@@ -267,6 +266,7 @@ impl Control {
                 admitted: BTreeMap::new(),
                 compared: BTreeMap::new(),
                 last_claimed: None,
+                last_mistaken: None,
             }),
             saving: Arc::default(),
             leader: watch::Sender::default(),
@@ -358,17 +358,18 @@ impl Control {
         }
     }
 
-    /// The local copy, or until that is current all that this server's log holds, confirmed or not.
+    /// The local copy. Until that is current, and while the log cannot be written, it is all that
+    /// the log holds instead, confirmed or not.
     pub async fn last_known(&self) -> Arc<Catalogue> {
-        match self.0.replica.is_current() {
+        match self.0.replica.is_current() && !self.0.has_failing_log() {
             true => self.catalogue(),
-            false => Arc::new(raft::logged_catalogue(&self.0.log).await),
+            false => Arc::new(raft::logged_catalogue(&self.0.durable_log().await).await),
         }
     }
 
-    /// The term and the index of the last entry in this server's log. The newest has the highest.
-    pub fn log_end(&self) -> (u64, u64) {
-        raft::log_end(&self.0.log)
+    /// The term and the index of the last entry on this server's disk. The newest has the highest.
+    pub async fn log_end(&self) -> (u64, u64) {
+        raft::log_end(&self.0.durable_log().await)
     }
 
     pub async fn ready(&self) {

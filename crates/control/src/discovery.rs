@@ -21,6 +21,7 @@ use crate::control::Node;
 use crate::identity::{Contact, Identity};
 use crate::raft::{Standing, Vote};
 use crate::twins::Card;
+use crate::{Founding, Settings};
 
 /// How long a server that seems to be alone listens for a cluster that knows better.
 pub(crate) const CLAIM_WAIT: Duration = Duration::from_secs(2);
@@ -53,6 +54,8 @@ pub(crate) struct Known {
     pub compared: BTreeMap<ServerId, (u64, bool)>,
     /// When a cluster last claimed this server, which cannot give its own up.
     pub last_claimed: Option<Instant>,
+    /// When another cluster last called for a server of its own.
+    pub last_mistaken: Option<Instant>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,9 +64,16 @@ struct Greeting {
     from: Card,
     /// The place of the member that the caller expects at this address.
     place: u32,
-    wants_standing: bool,
-    /// To be adopted before the standing is read.
-    fence: Option<Vote>,
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Plain,
+    /// Asks for the standing, once this fence has been adopted.
+    Standing(Option<Vote>),
+    /// The member that is expected has left the list.
+    Departed,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +86,7 @@ pub(crate) struct View {
     /// The voters in its catalogue, wiped ones included. Empty until it has caught up with ours.
     seats: BTreeSet<ServerId>,
     pub standing: Option<Standing>,
+    pub is_damaged: bool,
     /// With a standing, the members that are in the place of one of its voters.
     pub successors: Vec<Contact>,
 }
@@ -111,20 +122,31 @@ pub(crate) fn register(node: &Arc<Node>) {
                 node.net.set_address(from.id, &from.address);
                 node.note_successor(&from);
             }
-            if let Some(fence) = greeting.fence {
+            if let Purpose::Standing(Some(fence)) = greeting.purpose {
                 node.adopt(fence).await;
             }
-        } else if let Some(claimant) =
-            greeting.cluster.filter(|_| greeting.place == node.contact.place)
+        } else if let Some(claimant) = greeting.cluster.filter(|&it| it != node.contact.id)
+            && greeting.place != TWIN
         {
-            if cluster.is_none() || node.is_cluster_unused() {
+            // A server that has been told where it belongs owes nothing to a cluster that gave it up.
+            let Settings { founding, join, .. } = &node.settings;
+            let is_free = join.is_empty() && *founding != Founding::Now;
+            let is_claimed = greeting.place == node.contact.place
+                && (is_free || greeting.purpose != Purpose::Departed);
+            // The others follow their founder, and what is left of its cluster cannot claim them back.
+            let decides = cluster == Some(node.contact.id) || catalogue.is_on_one_machine();
+            if is_claimed && (cluster.is_none() || decides && node.is_cluster_unused()) {
                 node.offer(claimant, from);
-            } else if cluster == Some(node.contact.id) && node.replica.is_current() {
-                node.known.lock().last_claimed = Some(Instant::now());
+            } else if cluster.is_some() {
+                let (mut known, now) = (node.known.lock(), Some(Instant::now()));
+                known.last_mistaken = now;
+                if is_claimed && cluster == Some(node.contact.id) && node.replica.is_current() {
+                    known.last_claimed = now;
+                }
             }
         }
-        let standing =
-            if same && greeting.wants_standing { Some(node.log.standing().await) } else { None };
+        let wants_standing = matches!(greeting.purpose, Purpose::Standing(_));
+        let standing = if same && wants_standing { Some(node.log.standing().await) } else { None };
         let leader = node.leader.borrow().clone();
         let leader = leader.map(|lead| Lead { contact: node.latest(lead.contact), ..lead });
         let voters = node.known.lock().identity.voters.clone();
@@ -150,6 +172,7 @@ pub(crate) fn register(node: &Arc<Node>) {
             version,
             seats,
             standing,
+            is_damaged: node.is_damaged(),
             successors,
         }
     });
@@ -174,6 +197,17 @@ impl Node {
 
     fn may_follow_founder(&self) -> bool {
         self.is_cluster_unused() || self.replica.version() == 0 && !self.was_member
+    }
+
+    /// Leaves an unused cluster for that of a server which this one was told to join.
+    pub fn give_way_to(&self, view: &View) {
+        // Of two first servers that name each other, only one goes.
+        let counts = |&theirs: &ServerId| view.voters.len() > 1 || Some(theirs) < self.cluster();
+        if let Some(theirs) = view.cluster.filter(counts).filter(|&it| Some(it) != self.cluster())
+            && self.is_cluster_unused()
+        {
+            self.offer(theirs, view.contact.clone());
+        }
     }
 
     fn offer(&self, cluster: ServerId, from: Contact) {
@@ -240,22 +274,13 @@ impl Node {
 
     /// Asks whoever is at a contact's address what it knows, and takes note.
     pub async fn greet(&self, to: &Contact, wants_standing: bool) -> Option<View> {
-        self.greet_with(to, wants_standing, None).await
+        self.greet_with(to, if wants_standing { Purpose::Standing(None) } else { Purpose::Plain })
+            .await
     }
 
-    pub async fn greet_with(
-        &self,
-        to: &Contact,
-        wants_standing: bool,
-        fence: Option<Vote>,
-    ) -> Option<View> {
-        let greeting = Greeting {
-            cluster: self.cluster(),
-            from: self.own_card(),
-            place: to.place,
-            wants_standing,
-            fence,
-        };
+    pub async fn greet_with(&self, to: &Contact, purpose: Purpose) -> Option<View> {
+        let greeting =
+            Greeting { cluster: self.cluster(), from: self.own_card(), place: to.place, purpose };
         self.known.lock().hints.retain(|_, hint| hint != to);
         let view = match self.net.call_address(&to.address, &greeting, TIMEOUT).await {
             Ok(view) => view,

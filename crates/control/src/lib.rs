@@ -15,7 +15,9 @@ mod life;
 mod raft;
 mod records;
 mod replica;
+mod scrub;
 mod storage;
+mod strays;
 mod transfer;
 mod twins;
 

@@ -18,7 +18,7 @@ use crate::control::{Node, until};
 use crate::discovery::{CLAIM_WAIT, TWIN};
 use crate::identity::{Contact, Identity};
 use crate::twins::Stage;
-use crate::{Catalogue, Command, Ended, Founding, follow, leader, raft};
+use crate::{Catalogue, Command, Ended, Founding, follow, leader, raft, scrub};
 
 const DISK_REPORT_PERIOD: Duration = Duration::from_secs(10);
 /// How long a server that joins waits for the Raft log to be on as many machines as it can be.
@@ -27,6 +27,8 @@ const VOTER_WAIT: Duration = Duration::from_secs(3);
 pub(crate) fn start(node: &Arc<Node>) {
     node.net.spawn_vital(Lane::Control, node.log.clone().write_to(node.disk.clone()));
     node.net.spawn_vital(Lane::Control, node.clone().ask_around());
+    node.net.spawn_vital(Lane::Control, scrub::run(node.clone()));
+    node.net.spawn_vital(Lane::Control, node.clone().call_strays());
     let living = node.clone();
     node.net.spawn_vital(Lane::Control, async move {
         let ended = tokio::select! {
@@ -127,7 +129,7 @@ async fn enter(node: &Node, cluster: ServerId) -> Result<(), ApiError> {
     Ok(())
 }
 
-async fn save(node: &Node, identity: Identity) -> std::io::Result<()> {
+pub(crate) async fn save(node: &Node, identity: Identity) -> std::io::Result<()> {
     let saved = node.write(move |disk| identity.save(disk).map(|()| identity)).await?;
     node.known.lock().identity = saved;
     Ok(())

@@ -72,6 +72,36 @@ pub(crate) fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Contents>> 
     parse(&file.read_at(0, file.size_bytes()? as usize)?).map(Some)
 }
 
+/// Whether both copies of every record can be read. It holds little in memory, and the file may grow.
+pub(crate) fn is_sound(disk: &dyn Disk, name: &str) -> bool {
+    const PIECE_BYTES: usize = 1 << 20;
+    let check = || {
+        let file = disk.open(name)?;
+        file.uncache();
+        let (size_bytes, mut offset) = (file.size_bytes()?, 0);
+        while offset + HEADER_BYTES as u64 <= size_bytes {
+            let Some([_, _, size, expected]) = header(&file.read_at(offset, HEADER_BYTES)?) else {
+                return Ok(false);
+            };
+            let start = offset + HEADER_BYTES as u64;
+            offset = start + u64::from(size);
+            if offset > size_bytes {
+                break;
+            }
+            let mut checksum = 0;
+            for at in (start..offset).step_by(PIECE_BYTES) {
+                let piece = file.read_at(at, PIECE_BYTES.min((offset - at) as usize))?;
+                checksum = crc32c::crc32c_append(checksum, &piece);
+            }
+            if checksum != expected {
+                return Ok(false);
+            }
+        }
+        io::Result::Ok(size_bytes > 0)
+    };
+    check().unwrap_or(false)
+}
+
 fn parse(mut bytes: &[u8]) -> io::Result<Contents> {
     let mut records = Vec::new();
     while bytes.len() >= HEADER_BYTES {
@@ -95,14 +125,17 @@ fn parse(mut bytes: &[u8]) -> io::Result<Contents> {
     Ok(Contents { damaged: records.is_empty(), records })
 }
 
-fn intact(bytes: &[u8]) -> Option<(u32, usize, &[u8])> {
+/// The version, and the record's number, size and checksum.
+fn header(bytes: &[u8]) -> Option<[u32; 4]> {
     let mut rest = bytes;
-    let [version, number, size, checksum, header_checksum] = [(); 5].map(|()| rest.get_u32_le());
-    if header_checksum != crc32c::crc32c(&bytes[..HEADER_BYTES - 4]) {
-        return None;
-    }
-    let record = rest.get(..size as usize).filter(|record| crc32c::crc32c(record) == checksum)?;
-    Some((version, number as usize, record))
+    let [fields @ .., checksum] = [(); 5].map(|()| rest.get_u32_le());
+    (checksum == crc32c::crc32c(&bytes[..HEADER_BYTES - 4])).then_some(fields)
+}
+
+fn intact(bytes: &[u8]) -> Option<(u32, usize, &[u8])> {
+    let [version, number, size, checksum] = header(bytes)?;
+    let record = bytes[HEADER_BYTES..].get(..size as usize)?;
+    (crc32c::crc32c(record) == checksum).then_some((version, number as usize, record))
 }
 
 #[cfg(test)]

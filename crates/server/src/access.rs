@@ -109,6 +109,11 @@ pub fn read_secret(folder: &Path) -> io::Result<String> {
 
 /// Writes a file in one step, for its owner alone unless it is the authority's certificate.
 fn write(folder: &Path, name: &str, text: &str) -> io::Result<()> {
+    // A full disk must not stop a setup that changes nothing.
+    if std::fs::read_to_string(folder.join(name)).is_ok_and(|old| old.trim_end() == text.trim_end())
+    {
+        return Ok(());
+    }
     let draft = folder.join(format!("{name}.{:x}", random()));
     let mode = if name == AUTHORITY_FILE { 0o644 } else { 0o600 };
     let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;

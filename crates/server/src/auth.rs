@@ -61,7 +61,9 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
         return Err(ApiError::forbidden("a server with no secret answers only as localhost")
             .cure("use its own address, or start it with --access"));
     }
-    let readiness = server.control.check_ready();
+    // Clusters with no secret are all their user's own, and share this machine's ports in turn.
+    let own_address = if is_open { Ok(()) } else { server.control.check_own_address() };
+    let readiness = server.control.check_ready().and(own_address);
     if !is_look(&parts.uri) {
         readiness.clone()?;
     }

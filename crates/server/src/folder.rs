@@ -46,6 +46,20 @@ fn unusable(path: &Path, error: &io::Error) -> ApiError {
     }
 }
 
+/// Other users of the machine must not read traces without a token. Some file systems have no modes.
+fn close(folder: &Path) -> io::Result<()> {
+    if fs::set_permissions(folder, Permissions::from_mode(0o700)).is_err() {
+        let found = fs::metadata(folder)?;
+        if found.uid() != rustix::process::geteuid().as_raw() && found.mode() & 0o077 != 0 {
+            return Err(io::Error::other(format!(
+                "{} is another user's and open to others, so use a folder of your own",
+                folder.display()
+            )));
+        }
+    }
+    Ok(())
+}
+
 fn owner_of(file: &str) -> Option<Owner> {
     Some(Owner::of_file(file, file.split_once('.')?.1)?.0)
 }
@@ -72,11 +86,7 @@ impl Folder {
             let (mut packs, mut cache) = (disk(PACKS)?, disk(CACHE)?);
             let control = disk(CONTROL)?.drawing_on(reserve.clone());
             let control = Arc::new(control.ahead_of([&mut packs, &mut cache]));
-            // Other users of the machine must not read traces without a token. Some file systems
-            // have no such modes.
-            for name in [CONTROL, STORE] {
-                fs::set_permissions(path.join(name), Permissions::from_mode(0o700)).ok();
-            }
+            [CONTROL, STORE].iter().try_for_each(|name| close(&path.join(name)))?;
             let (packs, cache, claim) = (Arc::new(packs), Arc::new(cache), Some(claim));
             Ok((Self { path: path.to_owned(), claim, reserve, control, packs, cache }, lock))
         };

@@ -61,7 +61,7 @@ impl Layout {
     pub fn open(dir: &Path, options: UpOptions) -> anyhow::Result<Self> {
         let stored = Stored { version: VERSION, ports: Vec::new(), threads: None };
         let mut layout = Self::read(dir)?.unwrap_or(Self { dir: dir.canonicalize()?, stored });
-        let had = layout.len();
+        let (had, threads) = (layout.len(), layout.stored.threads);
         let servers = options.servers.unwrap_or(if had == 0 { DEFAULT_SERVERS } else { had });
         ensure!(
             servers >= had,
@@ -73,7 +73,10 @@ impl Layout {
         }
         layout.stored.threads = options.threads.or(layout.stored.threads);
         access::set_up(&layout.access(), &[])?;
-        layout.save()?;
+        // A cluster that stays as it is starts on a full disk too.
+        if (had, threads) != (layout.len(), layout.stored.threads) {
+            layout.save()?;
+        }
         Ok(layout)
     }
 

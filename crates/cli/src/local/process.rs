@@ -69,8 +69,8 @@ impl Process {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let child = command.stdin(lock.try_clone()?).stdout(log.try_clone()?).stderr(log).spawn();
         let child = child.context("a server process cannot be started")?;
-        lock.set_len(0)?;
-        writeln!(lock, "{}", child.id())?;
+        // In place, since a full disk would not give the block back.
+        writeln!(lock, "{:10}", child.id())?;
         (self.child, self.probe, self.ready) = (Some(child), None, false);
         self.starts += 1;
         Ok(())

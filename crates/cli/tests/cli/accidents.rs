@@ -231,3 +231,29 @@ fn a_second_host_whose_locks_do_not_reach_the_first_is_kept_out() {
     assert!(outcome.is_ok() && generated.status.success());
     assert_eq!(site.json("traces t")["state"], "ready");
 }
+
+#[test]
+fn a_local_cluster_starts_on_a_full_disk() {
+    let script = format!(
+        r#"mkdir disk; mount -t tmpfs -o size=64m tmpfs disk
+        trap 'ripplecast cluster down --dir disk/c' EXIT
+        eval "$(ripplecast cluster up --dir disk/c)"
+        ripplecast {GENERATE}; ripplecast cluster down --dir disk/c
+        cat /dev/zero >disk/fill || true
+        ripplecast cluster up --dir disk/c; ripplecast steps t; ripplecast delete t"#
+    );
+    in_namespace(&Site::embedded(), &script);
+}
+
+#[test]
+fn a_server_refuses_a_store_that_another_user_keeps_open() {
+    let site = Site::embedded();
+    let store = site.path("data/store");
+    std::fs::create_dir_all(&store).unwrap();
+    std::fs::set_permissions(&store, std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+    if std::os::unix::fs::chown(&store, Some(60_001), None).is_err() {
+        return eprintln!("skipped: only root can make a folder for another user");
+    }
+    // In the namespace, root has no power over that user's files.
+    in_namespace(&site, r#"refused "another user's" serve --data data --listen 127.0.0.1:0"#);
+}

@@ -16,7 +16,7 @@ const MAX_TOKENS: u64 = 20_000;
 const MAX_BUILDS_WITHOUT_ROOM: u32 = 12;
 /// What a trace or a run is taken to cost beside its opaque values.
 const ENTRY_BYTES: usize = 1024;
-const MAX_SPENT_KEYS: usize = 10_000;
+pub(super) const MAX_SPENT_KEYS: usize = 10_000;
 
 fn check_size(what: &str, size_bytes: usize) -> Result<(), ApiError> {
     if size_bytes <= MAX_VALUE_BYTES {
@@ -77,7 +77,9 @@ impl Catalogue {
     pub(super) fn apply_by_present_rules(&mut self, change: &Change) -> Result<Outcome, ApiError> {
         self.version += 1;
         let slot = self.slot_of(&change.command);
+        let members = self.members.clone();
         let outcome = self.execute(change.command.clone(), change.unix_ms)?;
+        self.note_departures(members);
         slot.into_iter().for_each(|slot| self.note(slot));
         self.schedule();
         Ok(outcome)

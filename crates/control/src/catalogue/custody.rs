@@ -18,6 +18,8 @@ pub(super) struct Custody {
     last_removal: Moment,
     /// Those of servers that left while needed or in doubt, until the next complete count.
     lost_machines: BTreeMap<String, Moment>,
+    /// The latest servers that left without a drain, as they were.
+    pub departed: Vec<Arc<Member>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -70,9 +70,12 @@ impl Catalogue {
                 [deleted(trace), differs.then_some(Event::StepsChosen(*trace))]
             }
             Command::DeleteTrace { trace, .. } => [name(trace).map(Event::TraceMade), None],
-            // A key already ties a repeat to its run.
+            // A key already ties a repeat to its run, until keys begin to be forgotten.
             Command::Submit { trace, submission, .. } => {
-                [deleted(trace), submission.key.is_none().then_some(Event::RunRemoved(*trace))]
+                let most_keys = self.spent_keys.len().max(self.reusing_keys.len());
+                let forgets = self.rules >= Rules::V4 && most_keys == super::apply::MAX_SPENT_KEYS;
+                let is_tied = submission.key.is_some() && !forgets;
+                [deleted(trace), (!is_tied).then_some(Event::RunRemoved(*trace))]
             }
             Command::AddToken { grant: super::Caller { user, .. }, .. }
             | Command::RevokeTokens { user, .. } => [Some(Event::TokensRevoked(user)), None],
@@ -140,5 +143,37 @@ impl Catalogue {
 
     pub(super) fn note(&mut self, slot: u16) {
         Arc::make_mut(&mut self.happened).insert(slot, self.version);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Caller, Change, Fence, Finished, JobId, Needs, Profile, Submission};
+
+    #[test]
+    fn a_dated_submit_revives_no_run_once_its_key_is_forgotten() {
+        let (by, trace, needs) = (Caller::admin(), TraceId(1), Needs::default());
+        let mut catalogue = Catalogue::default();
+        let mut apply = |command| catalogue.apply(&Change { unix_ms: 0, command });
+        let fence = Fence { job: JobId::Build(trace), attempt: 1 };
+        for command in [
+            Command::Join { profile: Profile::default(), free_disk_bytes: 0 },
+            Command::CreateTrace { by: by.clone(), name: "t".into(), header: Default::default() },
+            Command::SealTrace { by: by.clone(), trace, seal: "s".into(), stored_bytes: 1, needs },
+            Command::End { fence, ending: Ok(Finished::default()) },
+        ] {
+            apply(command).unwrap();
+        }
+        let submit = |key: usize| {
+            let submission = Submission { key: Some(key.to_string()), ..Submission::default() };
+            Command::Submit { by: by.clone(), trace, submission }
+        };
+        for key in 0..=super::super::apply::MAX_SPENT_KEYS {
+            let run = apply(submit(key)).unwrap().run();
+            apply(Command::DeleteRun { by: by.clone(), run }).unwrap();
+        }
+        let late = Command::AsOf { version: 4, command: Box::new(submit(0)) };
+        assert_eq!(apply(late), Err(ApiError::overtaken()));
     }
 }

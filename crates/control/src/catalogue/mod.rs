@@ -10,6 +10,7 @@ mod command;
 mod copysets;
 mod crashes;
 mod custody;
+mod departed;
 mod ids;
 mod late;
 mod machines;

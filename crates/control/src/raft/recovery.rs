@@ -14,17 +14,18 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use ripplecast_common::ApiError;
+use ripplecast_store::disk::offload;
 use ripplecast_trace::ServerId;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::histories::{reign, take_over};
 use super::log::Edit;
 use super::machine::Machine;
 use super::network::Link;
-use super::{LogId, Raft, Standing, Vote, fence};
+use super::{Log, LogId, Raft, Standing, Vote, fence};
 use crate::Founding;
 use crate::control::Node;
-use crate::discovery::{CLAIM_WAIT, Lead, View};
+use crate::discovery::{CLAIM_WAIT, Lead, Purpose, View};
 use crate::identity::Contact;
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -70,12 +71,34 @@ pub(crate) async fn run(node: &Arc<Node>, new_disk: bool, may_take_over: bool) -
     ApiError::internal(format!("Raft has stopped: {error}")).cure("restart this server")
 }
 
+impl Node {
+    /// Whether its log has lost records, which recovery has not made up for yet.
+    pub fn is_damaged(&self) -> bool {
+        self.log.damaged && self.raft().is_none()
+    }
+
+    /// The log as its file has it, which lacks whatever a failing disk has not taken.
+    pub async fn durable_log(&self) -> Log {
+        let disk = self.disk.clone();
+        let read = async { offload(&self.disk, move || Log::open(&*disk)).await.ok() };
+        match self.has_failing_log() {
+            true => timeout(CLAIM_WAIT, read).await.ok().flatten(),
+            false => None,
+        }
+        .unwrap_or_else(|| self.log.clone())
+    }
+
+    pub fn has_failing_log(&self) -> bool {
+        self.log.write_time() > Duration::from_secs(1)
+    }
+}
+
 async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<(), ApiError> {
     let me = node.contact.id;
     let alone = |standing: &Standing| standing.membership.voter_ids().all(|id| id == me);
     if alone(own) && node.settings.founding != Founding::Alone {
         // The disk may date from before the others came. If so, they are calling.
-        tokio::time::timeout(CLAIM_WAIT, node.raft_wanted.notified()).await.ok();
+        timeout(CLAIM_WAIT, node.raft_wanted.notified()).await.ok();
     }
     let (mut rounds, mut fence, mut join_due) = (0_u32, None, None);
     node.is_checking_disk.store(true, Relaxed);
@@ -145,7 +168,8 @@ async fn ask_peers(
         let successors = views.iter().flat_map(|view: &View| view.successors.clone());
         for contact in voters.chain(node.contacts()).map(|it| node.latest(it)).chain(successors) {
             if contact.id != me && asked.insert((contact.id, contact.address.clone())) {
-                calls.push(async move { node.greet_with(&contact, true, fence).await });
+                calls
+                    .push(async move { node.greet_with(&contact, Purpose::Standing(fence)).await });
             }
         }
         // Whoever an only voter is told to join may be its peers of a later time.
@@ -174,6 +198,19 @@ async fn ask_peers(
         if standing.membership.log_id() > best.membership.log_id() {
             best.membership = standing.membership.clone();
         }
+    }
+    // A confirmed entry may have been on the damaged ones alone.
+    let damaged = views.iter().filter(|view| view.is_damaged).map(|view| view.contact.id);
+    let damaged = BTreeSet::from_iter(damaged.chain(node.is_damaged().then_some(me)));
+    let configs = best.membership.membership().get_joint_config();
+    if damaged.len() > 1
+        && configs.iter().any(|it| 2 * it.intersection(&damaged).count() > it.len())
+    {
+        tracing::error!(
+            "most voters' logs are damaged; restore a backup, or accept the loss with --take-over"
+        );
+        sleep(CLAIM_WAIT).await;
+        return None;
     }
     // Only a voter can be elected, so only a voter's log can be a floor.
     best.last = best.membership.voter_ids().filter_map(|id| *logs.get(&id)?).chain(own.last).max();

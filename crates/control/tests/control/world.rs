@@ -98,7 +98,7 @@ pub struct World {
     /// Whether the server at the first address is given others to join, too.
     pub all_join: AtomicBool,
     /// Addresses that some servers are given to join instead.
-    joins: Mutex<BTreeMap<usize, usize>>,
+    joins: Mutex<BTreeMap<usize, Option<usize>>>,
     slots: Mutex<Vec<Slot>>,
     /// The first copy seen of each version.
     versions: Mutex<BTreeMap<u64, Arc<Catalogue>>>,
@@ -217,7 +217,7 @@ impl World {
         let settings = Settings {
             profile,
             join: if let Some(&other) = self.joins.lock().get(&index) {
-                vec![address(other)]
+                other.map(address).into_iter().collect()
             } else if index == 0 && !self.all_join.load(Relaxed) {
                 Vec::new()
             } else {
@@ -302,7 +302,11 @@ impl World {
         slots.len() - 1
     }
 
-    pub fn join_at(&self, index: usize, other: usize) {
+    pub fn swap_addresses(&self, one: usize, other: usize) {
+        self.slots.lock().swap(one, other);
+    }
+
+    pub fn join_at(&self, index: usize, other: Option<usize>) {
         self.joins.lock().insert(index, other);
     }
 

@@ -125,7 +125,10 @@ async fn status(
         false if unready.is_some() => Default::default(),
         false => server.store.health().await,
     };
-    let catalogue = server.control.last_known().await;
+    let catalogue = match confirmed {
+        true => server.control.catalogue(),
+        false => server.control.last_known().await,
+    };
     catalogue.check_token(&caller)?;
     let Unreachable { chunks, open_traces } = unreachable(&catalogue, &stored);
     let missing_copies = stored.under_replicated;

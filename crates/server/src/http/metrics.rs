@@ -45,7 +45,7 @@ async fn gather(server: &Server) -> Registry {
     let (catalogue, traffic, usage) =
         (server.control.last_known().await, server.net.traffic(), server.store.usage());
     let (leader, term) = server.control.leader().unwrap_or_default();
-    let (log_term, log_index) = server.control.log_end();
+    let (log_term, log_index) = server.control.log_end().await;
     let runs = |state| catalogue.runs.values().filter(|run| run.state == state).count() as u64;
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let queued = catalogue.jobs.values().filter(|job| !job.admitted).count();

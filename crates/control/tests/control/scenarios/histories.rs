@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ripplecast_control::*;
-use ripplecast_store::disk::SimDisk;
+use ripplecast_store::disk::{Disk, SimDisk};
 use tokio::time::{sleep, timeout};
 
 use super::{has, on_each_seed};
@@ -96,7 +96,7 @@ fn taking_over_is_ignored_beside_a_majority_of_voters_that_came_later() {
         world.kill(0, SimDisk::restart);
         for _ in 0..4 {
             let index = world.add_copy(SimDisk::new(0));
-            world.join_at(index, 1);
+            world.join_at(index, Some(1));
             world.start(index, false);
         }
         world.settle().await;
@@ -110,7 +110,7 @@ fn taking_over_is_ignored_beside_a_majority_of_voters_that_came_later() {
             world.kill(index, SimDisk::restart);
         }
         commit(world, 3, "kept").await;
-        world.join_at(0, 4);
+        world.join_at(0, Some(4));
         world.start(0, true);
         world.settle().await;
         assert!(has(world, 0, "kept").await && has(world, 4, "kept").await);
@@ -249,7 +249,7 @@ fn a_late_greeting_does_not_bring_an_old_address_back() {
         late.stop().await;
         late.note_stop().await;
         let moved = world.add_copy(world.disk(mover).snapshot());
-        world.join_at(moved, leader);
+        world.join_at(moved, Some(leader));
         world.start(moved, false);
         ready(world, moved).await;
         world.network.heal();
@@ -266,9 +266,106 @@ fn a_voter_asks_at_its_own_old_address() {
         let third = world.disk(2).snapshot();
         world.kill(0, |_| third);
         for index in [0, moved[0], moved[1]] {
-            world.join_at(index, index);
+            world.join_at(index, Some(index));
             world.start(index, false);
         }
         world.settle().await;
+    });
+}
+
+/// Zeroes both copies of the record that names a trace.
+fn damage(disk: &SimDisk, name: &str) {
+    let file = disk.open("raft").unwrap();
+    let mut bytes = file.read_at(0, file.size_bytes().unwrap() as usize).unwrap();
+    while let Some(at) = bytes.windows(name.len()).position(|it| it == name.as_bytes()) {
+        bytes[at..at + name.len()].fill(0);
+    }
+    file.truncate(0).and_then(|()| file.append(&[&bytes])).and_then(|()| file.sync()).unwrap();
+}
+
+#[test]
+fn logs_that_are_damaged_in_turn_are_mended_and_if_all_at_once_not_believed() {
+    for pause_ms in [25_000, 0] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            for name in ["damaged", "kept"] {
+                commit(world, 0, name).await;
+            }
+            sleep(ms(500)).await;
+            for index in 0..3 {
+                damage(&world.disk(index), "damaged");
+                sleep(ms(pause_ms)).await;
+            }
+            (0..3).for_each(|index| world.kill(index, SimDisk::restart));
+            world.start_all();
+            sleep(ms(20_000)).await;
+            let is_ready = world.get(0).unwrap().is_ready();
+            assert!(if is_ready { has(world, 0, "kept").await } else { pause_ms == 0 });
+        });
+    }
+}
+
+#[test]
+fn a_voter_that_cannot_write_shows_what_its_disk_holds() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        let leader = world.leader().unwrap();
+        let weak = (leader + 1) % 3;
+        world.disk(weak).set_capacity(0);
+        commit(world, leader, "unwritten").await;
+        sleep(ms(3000)).await;
+        let [weak, sound] = [weak, leader].map(|index| world.get(index).unwrap());
+        assert!(weak.last_known().await.version < sound.last_known().await.version);
+        assert!(weak.log_end().await < sound.log_end().await);
+    });
+}
+
+async fn forget(world: &World, index: usize, then: impl FnOnce(&SimDisk) -> SimDisk) {
+    let (server, witness) = (world.get(index).unwrap().id(), world.get(2).unwrap());
+    world.kill(index, then);
+    while witness.propose(Command::DeclareLost { by: Caller::admin(), server }).await.is_err() {
+        sleep(ms(500)).await;
+    }
+    sleep(ms(10_000)).await;
+}
+
+#[test]
+fn a_wiped_first_server_is_claimed_after_it_has_left_the_list() {
+    on_each_seed(&[0, 1, 2, 3], async |world| {
+        commit(world, 1, "kept").await;
+        forget(world, 0, |_| SimDisk::new(0)).await;
+        world.start(0, false);
+        world.settle().await;
+        assert!(has(world, 0, "kept").await);
+    });
+}
+
+#[test]
+fn a_first_server_gives_up_its_unused_cluster_for_the_one_that_it_is_told_to_join() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        let lone = world.add_copy(SimDisk::new(0));
+        world.join_at(lone, None);
+        world.start(lone, false);
+        ready(world, lone).await;
+        world.kill(lone, SimDisk::restart);
+        world.join_at(lone, Some(1));
+        world.start(lone, false);
+        sleep(ms(20_000)).await;
+        world.forget_history();
+        world.settle().await;
+    });
+}
+
+#[test]
+fn a_server_at_an_address_that_another_cluster_lost_takes_no_clients() {
+    on_each_seed(&[0, 1, 2, 3], async |world| {
+        let stranger = world.add_copy(SimDisk::new(0));
+        world.join_at(1, None);
+        forget(world, 1, SimDisk::restart).await;
+        world.swap_addresses(1, stranger);
+        world.start(1, false);
+        ready(world, 1).await;
+        sleep(ms(2000)).await;
+        assert!(world.get(1).unwrap().check_own_address().is_err());
+        world.get(2).unwrap().check_own_address().unwrap();
+        world.forget_history();
     });
 }

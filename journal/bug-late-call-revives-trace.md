@@ -1,0 +1,20 @@
+# Late calls that revive something
+
+**Found by** the project's own records, and shown on real processes by a tester of faults (a model) that had not written the
+code.
+
+**How it showed.** A late `POST /v1/uploads` with no `Ripplecast-Version` brought a deleted trace's name back. And a keyed
+submit made its run again once 10,000 later runs had been deleted.
+
+**Cause.** The first is byte for byte a new call, so no server can refuse it and still take plain HTTP. In the second, the
+key was trusted alone, even if the call was dated.
+
+**Fix.** Once keys begin to be forgotten, a keyed submit is checked against its date as any other. So a dated call revives
+nothing.
+
+**Left.** A call with no version still can: an upload's opening at any time, and a keyed submit after 10,000 deletions.
+Neither destroys anything.
+
+**Test.** `late::tests::a_dated_submit_revives_no_run_...` in `crates/control`.
+
+**Cost.** After 10,000 deletions, a submit that meets the deletion of one of its trace's runs is sent again.
