@@ -113,11 +113,32 @@ impl Header {
     /// Whether a line looks like a row, whatever its quotes.
     pub fn fits(&self, line: &[u8]) -> bool {
         self.is_numbered(|place| line.split(|&byte| byte == self.separator).nth(place))
+            || self.is_numbered(|place| self.cells_around_stray_quotes(line).nth(place))
+    }
+
+    /// A quote keeps separators in its cell only if another closes it at the end of a cell.
+    fn cells_around_stray_quotes<'a>(&self, line: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        let (separator, mut rest) = (self.separator, Some(line.trim_ascii_end()));
+        std::iter::from_fn(move || {
+            let text = rest.take()?;
+            let from = closing_quote(text)
+                .filter(|&at| text.get(at + 1).is_none_or(|&it| it == separator));
+            let from = from.unwrap_or(0);
+            let Some(end) = memchr::memchr(separator, &text[from..]) else { return Some(text) };
+            rest = Some(&text[from + end + 1..]);
+            Some(&text[..from + end])
+        })
     }
 
     /// Whether `cells` are this header again. Another header is an error.
-    pub fn is_repeated_by(&self, cells: &ByteRecord) -> Result<bool, String> {
+    /// After a `#`, they are a header only if they are more than some names in a sentence.
+    pub fn is_repeated_by(&self, cells: &ByteRecord, is_marked: bool) -> Result<bool, String> {
         let (other, _) = Self::of(cells, self.separator);
+        let names = cells.iter().filter(|cell| !cell.trim_ascii().is_empty()).count();
+        let is_whole = other.has(Column::Rank) && other.has(Column::Op) || names + 1 >= self.width;
+        if is_marked && !(is_whole && names >= REQUIRED.len()) {
+            return Ok(false);
+        }
         let required = REQUIRED.iter().filter(|&&column| other.has(column)).count();
         if required > 1 && other.places != self.places {
             return Err("this header has other columns than the first, or has them in another \
@@ -126,6 +147,19 @@ impl Header {
         }
         Ok(required > 1)
     }
+}
+
+/// Where the quote that `text` starts with is closed. Two quotes in a row stand for one.
+fn closing_quote(text: &[u8]) -> Option<usize> {
+    let mut quotes = memchr::memchr_iter(b'"', text);
+    quotes.next().filter(|&first| first == 0)?;
+    while let Some(at) = quotes.next() {
+        if text.get(at + 1) != Some(&b'"') {
+            return Some(at);
+        }
+        quotes.next();
+    }
+    None
 }
 
 /// The column with this name, whatever its case, spaces and punctuation.

@@ -128,7 +128,7 @@ impl<'a> Records<'a> {
             return Ok(true);
         }
         let is_blank = |cell: &[u8]| number::is_missing(cell.trim_ascii());
-        if cells.iter().all(is_blank) || self.header.is_repeated_by(cells)? {
+        if cells.iter().all(is_blank) || self.header.is_repeated_by(cells, is_marked)? {
             return Ok(false);
         }
         let (first, is_short) = (cells[0].trim_ascii(), cells.len() < self.header.width);

@@ -397,3 +397,24 @@ fn the_deepest_regions_and_longest_waits_of_a_recording_come_back() {
     let csv = table(format!("{header}\n{}{wait}", String::from_iter(posts))).unwrap().csv();
     assert!(wait.len() > 4 << 20 && csv.ends_with(&wait));
 }
+
+#[test]
+fn ditto_marks_swallow_no_row_that_has_a_separator_in_quotes() {
+    for (header, row) in [
+        ("rank,op,region,start_ns,end_ns,note", "0,compute,\"advance(u, v)\",TIMES,\""),
+        ("note,rank,op,region,start_ns,end_ns", "\",0,compute,\"advance(u, v)\",TIMES"),
+    ] {
+        let plain = row.replace("\"advance(u, v)\"", "io").replace("TIMES", "1000,2000");
+        let text = format!("{header}\n{}\n{plain}\n", row.replace("TIMES", "0,1000"));
+        assert_refused(table(text), &["line 2"]);
+    }
+}
+
+#[test]
+fn a_comment_may_name_columns() {
+    for comment in ["# sorted by rank, start_ns, end_ns", "# we need rank, op, start_ns, end_ns"] {
+        assert_clean(&CLEAN.replacen('\n', &format!("\n{comment}\n"), 1));
+    }
+    let header = CLEAN.lines().next().unwrap().replace("rank,node", "node,task");
+    assert_always_refused(&format!("{CLEAN}# {header}\n"), &["line 14", "same header"]);
+}
