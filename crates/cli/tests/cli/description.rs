@@ -4,6 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use ripplecast_api::ErrorKind;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use crate::support::{Site, succeeded};
@@ -65,6 +66,15 @@ fn real_requests_and_replies_fit_the_description() {
     python.envs(binary.get_envs().filter_map(|(name, value)| Some((name, value?))));
     python.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/check_replies.py"));
     succeeded("check_replies.py", python.output().unwrap());
+}
+
+#[test]
+fn json_on_the_command_line_has_the_digits_of_the_reply() {
+    let site = Site::cluster(2);
+    site.text("generate ocean --name t --ranks 64 --steps 200");
+    site.text("run t --jitter share=2%");
+    let reply: Box<RawValue> = site.client().get("/v1/runs/run-2/compare", &()).unwrap();
+    assert_eq!(site.text("--json compare run-2").trim_end(), reply.get());
 }
 
 #[test]

@@ -28,6 +28,11 @@ fn keeps(now: &Value, then: &Value) -> bool {
         (Value::Array(now), Value::Array(then)) => {
             now.len() >= then.len() && now.iter().zip(then).all(|(now, then)| keeps(now, then))
         }
+        // The `--json` of earlier releases could print a fraction's neighbour in its place.
+        (Value::Number(now), Value::Number(then)) if now.is_f64() && then.is_f64() => {
+            let [now, then] = [now, then].map(|it| it.as_f64().unwrap().to_bits());
+            now.abs_diff(then) <= 1
+        }
         _ => now == then,
     }
 }
