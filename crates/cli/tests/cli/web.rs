@@ -91,3 +91,8 @@ fn no_view_is_a_dead_end() {
 fn the_pages_say_when_tokens_and_servers_have_gone() {
     browse("outages.mjs", || Site::cluster(4));
 }
+
+#[test]
+fn the_pages_work_over_tls_and_through_the_loss_of_a_server() {
+    browse("links.mjs", || Site::cluster(3));
+}
