@@ -17,8 +17,8 @@ the cache (recomputable), the reserve, quiet claims, and the new cut of a frame 
 
 **Tests.** `outages::an_outage_of_all_disks_…` and `outages::a_server_that_starts_during_an_outage_…` in `crates/store`, with errors, missing files, short
 files and zeros. Both failed before. `blobs_of_any_size_come_back_…` expected "lost" for a file that vanishes under a running server; it now expects
-"unavailable" then, and "lost" after a restart.
+an error that names the pack then, and "lost" after a restart.
 
 **Cost.** A pack with a torn or damaged frame is not compacted, so up to 64 MiB stay until its trace or run is deleted. A read of a record that no
-disk gives is retried for 20 s before it fails. If packs are missing or cut short on *all* holders as they start, nothing tells that from lost disks,
+disk gives is retried for 20 s before it fails, or for 2 s in a home. If packs are missing or cut short on *all* holders as they start, nothing tells that from lost disks,
 and their chunks are absent until the scrub finds them again.

@@ -49,6 +49,11 @@ pub enum StoreError {
     NoSpace(String),
     #[error("the trace was sealed without {} of rank {rank}; to add to it, import it under another name", part(*number))]
     Sealed { rank: RankId, number: Option<u32> },
+    #[error(
+        "the only copy of some stored data is damaged or out of reach: {0}; \
+         check the disk and try again, or if that part of it is gone for good, import or run it again"
+    )]
+    Unreadable(String),
 }
 
 fn part(number: Option<u32>) -> String {
@@ -99,7 +104,7 @@ impl From<StoreError> for ApiError {
             StoreError::Conflict { .. } | StoreError::Sealed { .. } => (ErrorKind::Conflict, None),
             StoreError::Deleted(_) => (ErrorKind::NotFound, None),
             StoreError::Invalid(_) => (ErrorKind::Invalid, None),
-            StoreError::Lost(_) => (ErrorKind::Internal, None),
+            StoreError::Lost(_) | StoreError::Unreadable(_) => (ErrorKind::Internal, None),
         };
         let text = error.to_string();
         match text.rsplit_once("; ") {

@@ -175,17 +175,29 @@ impl Store {
 
     /// Records that are known to have been saved.
     pub(crate) async fn read(&self, wanted: Wanted<'_>) -> Result<Vec<Bytes>, StoreError> {
+        let is_alone = self.0.settings.single_copy;
+        let search = || async {
+            self.search(wanted).await.map_err(|error| match error {
+                // No peer will mend it, so waiting for long would only hide the cause.
+                StoreError::Disk(cause) if is_alone => StoreError::Unreadable(cause),
+                other => other,
+            })
+        };
+        let mut failure = StoreError::Lost(wanted.owner);
         // One search can miss a record that is moving, or on a member not yet heard of.
-        let searches = if self.0.settings.single_copy { 1 } else { usize::MAX };
-        for pause_ms in [0, 100, 500, 1500].into_iter().take(searches) {
+        for pause_ms in [0, 100, 500, 1500] {
             if pause_ms > 0 {
                 tokio::time::sleep(Duration::from_millis(pause_ms)).await;
             }
-            if let Some(found) = persist(|| self.search(wanted)).await? {
-                return Ok(found);
+            match persist(search).await {
+                Ok(Some(found)) => return Ok(found),
+                Ok(None) if is_alone => break,
+                Ok(None) => {}
+                Err(error @ StoreError::Unreadable(_)) => failure = error,
+                Err(error) => return Err(error),
             }
         }
-        Err(StoreError::Lost(wanted.owner))
+        Err(failure)
     }
 
     pub(crate) async fn read_one(

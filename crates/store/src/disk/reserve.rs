@@ -107,11 +107,18 @@ impl Reserve {
         let path = self.path.lock();
         let mut file = File::options().append(true).create(true).open(&*path)?;
         let spared = spares(&path).try_for_each(|spare| File::create(spare).map(drop));
+        let (held_bytes, mut has_grown) = (file.metadata()?.len(), false);
         while file.metadata()?.len() < wanted_bytes {
             // Zeros would take no space on a file system that compresses.
             let mut block = vec![0; BLOCK_BYTES];
             fastrand::fill(&mut block);
             file.write_all(&block)?;
+            has_grown = true;
+        }
+        // Some file systems find out only now that they have no room for it.
+        if has_grown && let Err(error) = file.sync_data() {
+            file.set_len(held_bytes)?;
+            return Err(error);
         }
         spared.map(|()| self.filled_bytes.store(wanted_bytes, Relaxed))
     }

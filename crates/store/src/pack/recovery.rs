@@ -108,7 +108,8 @@ impl Log {
             let (synced, unsynced): (Vec<_>, _) =
                 records.into_iter().partition(|(_, place): &(_, Place)| place.is_synced);
             synced.iter().try_for_each(|(id, _)| self.read(&[*id]).map(drop))?;
-            self.rewrite(unsynced)
+            let bytes = unsynced.iter().map(|(_, place)| u64::from(place.bytes)).sum();
+            if self.has_room_for(bytes)? { self.rewrite(unsynced) } else { Ok(()) }
         };
         pending.into_iter().map(retry).fold(Ok(()), Result::and)
     }

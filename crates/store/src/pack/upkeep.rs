@@ -73,11 +73,15 @@ impl Log {
             self.sparse_packs(if is_short { DEAD_SHARE_WHEN_SHORT } else { DEAD_SHARE })
         };
         let compact = |(live_bytes, pack)| {
-            let needed_bytes = live_bytes + reserve_bytes(space) / 8;
-            let fits = live_bytes == 0 || self.folder.disk.space()?.free_bytes > needed_bytes;
-            if fits { self.evacuate(pack) } else { Ok(()) }
+            if self.has_room_for(live_bytes)? { self.evacuate(pack) } else { Ok(()) }
         };
         packs.into_iter().map(compact).fold(Ok(()), Result::and)
+    }
+
+    /// Whether so many bytes can be written again, and leave a little for the catalogue.
+    pub(super) fn has_room_for(&self, bytes: u64) -> io::Result<bool> {
+        let space = self.folder.disk.space()?;
+        Ok(bytes == 0 || space.free_bytes > bytes + reserve_bytes(space) / 8)
     }
 
     fn evacuate(&self, pack: u32) -> io::Result<()> {

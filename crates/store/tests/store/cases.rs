@@ -313,7 +313,9 @@ fn blobs_of_any_size_come_back_and_a_lost_one_is_reported() {
             assert!(store.get(saved.last().unwrap()).await.unwrap() == bytes);
         }
         disk.remove(&disk.list().unwrap()[0]).unwrap();
-        assert!(matches!(store.get(&saved[1]).await, Err(StoreError::Disk(_))));
+        let (begun, error) = (tokio::time::Instant::now(), store.get(&saved[1]).await.unwrap_err());
+        assert!(!error.is_transient() && error.to_string().contains(".pack"), "{error}");
+        assert!(begun.elapsed().as_secs() < 3, "simulated seconds");
         let store = lone_store(&disk.restart());
         assert_eq!(store.get(&saved[1]).await, Err(StoreError::Lost(Owner::Run(1))));
     });
