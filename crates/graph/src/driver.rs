@@ -178,6 +178,11 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
     Ok(Built { plan, recipe, seams, hashes, report, repeated })
 }
 
+/// About how many there are. Samples go by that if it is more than the events.
+fn messages(survey: &Survey) -> u64 {
+    survey.ranks.iter().map(|rank| rank.halves).sum::<u64>() / 2
+}
+
 fn window_calls(survey: &Survey) -> u64 {
     let sum = |of: fn(&RankSurvey) -> u64| survey.ranks.iter().map(of).sum();
     let (calls, halves) = (sum(|rank| rank.calls), sum(|rank| rank.halves));
@@ -205,13 +210,16 @@ async fn settle_reading(
         SurveySpec { reading, seek_steps: Some(choice.clone()), ..SurveySpec::default() };
     let scale = |spec: &mut SurveySpec, events: u64| {
         let fixed_calls = windows::fixed_calls(ranks, events);
-        spec.sample_below = sample_below(SAMPLED_EVENTS, events);
-        spec.sampling = Sampling::calls(ranks, events);
         spec.mark_calls = fixed_calls.div_ceil(MARKS_PER_WINDOW);
         spec.max_meetings =
             (events / u64::from(ranks.max(1)) / MEETING_CALLS).max(4 * events / fixed_calls + 64);
     };
+    let sample = |spec: &mut SurveySpec, events: u64, is_known: bool| {
+        spec.sample_below = sample_below(SAMPLED_EVENTS, events);
+        spec.sampling = Sampling::calls(ranks, events, is_known);
+    };
     scale(&mut spec, input.events);
+    sample(&mut spec, input.events, false);
     let mut survey = look(workers, &spec).await?;
     let mut findings = Findings::new(input.accepted != Accepted::Nothing);
     defects::refuse_empty(&survey)?;
@@ -228,6 +236,10 @@ async fn settle_reading(
     } else if survey.is_glance {
         (survey, is_stale) = (look(workers, &spec).await?, false);
     }
+    if survey.ranks.iter().any(|rank| spec.sampling.is_too_dense(rank.halves)) {
+        sample(&mut spec, input.events.max(messages(&survey)), true);
+        is_stale = true;
+    }
     survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
     spec.reading.fates = Fates::of(&survey);
     if let Fates { settled: settled @ 1.., guessed, .. } = spec.reading.fates {
@@ -243,6 +255,7 @@ async fn settle_reading(
         spec.reading.last_step = defect.last_step;
         findings.partial = Some(defect.label);
         scale(&mut spec, survey.events());
+        sample(&mut spec, survey.events().max(messages(&survey)), true);
         survey = look(workers, &spec).await?;
         survey = list_uneven_channels(workers, &spec, survey, false).await?;
     }
@@ -251,8 +264,10 @@ async fn settle_reading(
     let mut stale = !spec.reading.limits.is_empty();
     if has_wrong_clocks(&survey) {
         let sampled = (CLOCK_EVENTS.0 * u64::from(ranks)).max(CLOCK_EVENTS.1);
-        let closer =
-            SurveySpec { sample_below: sample_below(sampled, survey.events()), ..spec.clone() };
+        let closer = SurveySpec {
+            sample_below: sample_below(sampled, survey.events().max(messages(&survey))),
+            ..spec.clone()
+        };
         let samples = look(workers, &closer).await?.samples;
         let hosts: Vec<_> = survey.ranks.iter().map(|rank| rank.host.clone()).collect();
         let estimate = move || {

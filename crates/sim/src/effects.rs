@@ -62,7 +62,24 @@ pub(crate) struct Effects {
     holding: Vec<usize>,
     /// By profile, then by class.
     table: Vec<Effect>,
+    /// A balanced rank has factors of its own in each step, and a tile may have as many classes as
+    /// it has of those. So they are applied as effects are looked up.
+    balanced: Vec<Balanced>,
+    /// For each rule that balances, the classes that it scales.
+    balanced_classes: Vec<Vec<bool>>,
 }
+
+/// One factor of a profile. Its number is [`BALANCED`] plus the place of its last one.
+#[derive(Debug)]
+struct Balanced {
+    /// The profile without it.
+    before: usize,
+    /// An index into `balanced_classes`.
+    classes: usize,
+    factor: f64,
+}
+
+const BALANCED: usize = 1 << 30;
 
 impl Effects {
     pub fn new(rules: &Rules, shard: ShardId, classes: &[Class]) -> Self {
@@ -76,6 +93,12 @@ impl Effects {
             // Noise is only ever drawn for the ranks that have it.
             if scales || matches!(change, Change::Jitter { .. }) && (steps || regions) {
                 effects.rules.push(index);
+                let scaled = |class: &Class| {
+                    class.kind == WorkKind::Compute && selection.has_region(class.region)
+                };
+                effects
+                    .balanced_classes
+                    .extend(rule.balances().then(|| classes.iter().map(scaled).collect()));
                 effects.scales |= scales;
                 effects.varies |= steps || scales && ranks || rule.balances();
             }
@@ -107,28 +130,33 @@ impl Effects {
         let known = self.profiles.iter().position(|profile| profile.0.iter().eq(&self.holding));
         let profile =
             known.unwrap_or_else(|| self.add_profile(rules, self.holding.clone(), classes));
-        let (shared, own) = (self.profiles[profile].1, self.table.len());
-        // A balanced rank has factors of its own in each step.
-        for rule in
-            self.holding.iter().map(|&index| &rules.rules[index]).filter(|rule| rule.balances())
-        {
-            if self.table.len() == own {
-                self.table.extend_from_within(shared..shared + classes.len());
-            }
-            let factor = rule.balance.factor(rank, phase);
-            for (effect, class) in self.table[own..].iter_mut().zip(classes) {
-                if class.kind == WorkKind::Compute && rule.selection.has_region(class.region) {
-                    effect.factor *= factor;
-                    effect.work = narrow(effect.factor);
-                }
-            }
+        let mut before = self.profiles[profile].1;
+        let balances = self.rules.iter().filter(|&&index| rules.rules[index].balances());
+        for (classes, index) in balances.enumerate().filter(|own| self.holding.contains(own.1)) {
+            let factor = rules.rules[*index].balance.factor(rank, phase);
+            self.balanced.push(Balanced { before, classes, factor });
+            before = BALANCED + self.balanced.len() - 1;
         }
-        if self.table.len() == own { shared } else { own }
+        before
     }
 
     #[inline(always)]
-    pub fn of(&self, profile: usize, class: u32) -> &Effect {
-        &self.table[profile + class as usize]
+    pub fn of(&self, profile: usize, class: u32) -> Effect {
+        match profile.checked_sub(BALANCED) {
+            None => self.table[profile + class as usize],
+            Some(place) => self.of_balanced(place, class),
+        }
+    }
+
+    #[inline(never)]
+    fn of_balanced(&self, place: usize, class: u32) -> Effect {
+        let Balanced { before, classes, factor } = self.balanced[place];
+        let mut effect = self.of(before, class);
+        if self.balanced_classes[classes][class as usize] {
+            effect.factor *= factor;
+            effect.work = narrow(effect.factor);
+        }
+        effect
     }
 
     fn add_profile(&mut self, rules: &Rules, holding: Vec<usize>, classes: &[Class]) -> usize {

@@ -111,7 +111,7 @@ impl Pricing {
                         *fraction = left;
                         ns
                     };
-                    let worked = |ns, effect: &Effect, fraction: &mut i64| match scales {
+                    let worked = |ns, effect: Effect, fraction: &mut i64| match scales {
                         true => scaled(ns, effect.any_work(), fraction),
                         false => ns,
                     };

@@ -11,6 +11,8 @@ use crate::table::mix;
 
 const SAMPLED_RANKS: u32 = 128;
 const SAMPLED_EVENTS: u64 = 1 << 16;
+/// Few traces have more halves than this for each event, but `MPI_Startall` can have thousands.
+const EVENT_HALVES: u64 = 4;
 /// The filter has a word for so many keys.
 const WORD_KEYS: usize = 2;
 
@@ -42,17 +44,27 @@ fn place_of<T>(items: &[T], key: u64, key_of: impl Fn(&T) -> u64) -> usize {
 pub(crate) enum Sampling {
     #[default]
     Nothing,
-    /// All that some calls close, on some of so many ranks.
-    Calls { ranks: u32, below: u64 },
+    /// All that some calls close, on some of so many ranks. A rank with over `most_halves` gives up
+    /// on all samples, since it would have too many.
+    Calls { ranks: u32, below: u64, most_halves: u64 },
     /// Those with these keys, whose other sides are on the `sampled` ranks. They are on `ranks`. All
     /// three are ascending. `filter` has bits set for each key.
     Partners { ranks: Vec<u32>, sampled: Vec<u32>, keys: Vec<u64>, filter: Vec<u64> },
 }
 
 impl Sampling {
-    pub fn calls(ranks: u32, events: u64) -> Self {
+    /// Unless it `is_known` that `events` is no less than half of the halves, ranks may give up.
+    pub fn calls(ranks: u32, events: u64, is_known: bool) -> Self {
         let own_events = events / u64::from(ranks.max(1)) * u64::from(ranks.min(SAMPLED_RANKS));
-        Self::Calls { ranks, below: sample_below(SAMPLED_EVENTS, own_events) }
+        let most_halves =
+            events.max(SAMPLED_EVENTS).saturating_mul(EVENT_HALVES) / u64::from(ranks.max(1));
+        let most_halves = if is_known { u64::MAX } else { most_halves };
+        Self::Calls { ranks, below: sample_below(SAMPLED_EVENTS, own_events), most_halves }
+    }
+
+    /// Whether a rank with so many halves gives up.
+    pub fn is_too_dense(&self, halves: u64) -> bool {
+        matches!(*self, Self::Calls { most_halves, .. } if halves > most_halves)
     }
 
     /// The other sides that the sorted `halves` lack, if any.

@@ -66,6 +66,9 @@ impl Samples {
         (batch, ends): (&Batch, &[[u32; 2]]),
         found: &mut Survey,
     ) {
+        if spec.sampling.is_too_dense(u64::from(batch.first_ordinal) + batch.halves.len() as u64) {
+            return *self = Self::default();
+        }
         let wanted_calls = spec.sampling.wanted_calls(rank);
         if self.is_idle() && wanted_calls.is_none() {
             return;

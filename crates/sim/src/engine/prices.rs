@@ -139,7 +139,7 @@ impl Prices {
         bundle: &Bundle<W>,
         class: u32,
         mask: Mask,
-    ) -> (Mask, &Effect) {
+    ) -> (Mask, Effect) {
         if !self.effects.varies {
             return (mask, self.effects.of(0, class));
         }
