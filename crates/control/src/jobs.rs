@@ -46,6 +46,14 @@ impl Attempt {
     }
 
     async fn run(self, work: impl Future<Output = Result<Finished, ApiError>>) {
+        let hold = self.job.crashes.hold();
+        if !hold.is_zero() {
+            let (seconds, count) = (hold.as_secs(), self.job.crashes.count);
+            let doing =
+                format!("held back for {seconds} s, since servers died {count} times while it ran");
+            self.report(Progress { doing, done: 0, total: 0 });
+            tokio::time::sleep(hold).await;
+        }
         let Self { fence, control, .. } = self;
         tracing::info!(job = %fence.job, attempt = fence.attempt, "leading");
         let panicked =

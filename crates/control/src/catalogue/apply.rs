@@ -12,10 +12,13 @@ use super::{
 };
 
 const MAX_TOKENS: u64 = 20_000;
-/// A run waits for room as long as it takes. A build may never fit, and each try fills the caches.
+/// Jobs wait for room as long as it takes, but for a build that replaces a graph: the runs of that one
+/// answer again once it has failed.
 const MAX_BUILDS_WITHOUT_ROOM: u32 = 12;
 /// What a trace or a run is taken to cost beside its opaque values.
 const ENTRY_BYTES: usize = 1024;
+/// What is kept free for the result of a job that has not ended. That of 256 variants fits.
+const RESULT_BYTES: usize = 64 << 10;
 pub(super) const MAX_SPENT_KEYS: usize = 10_000;
 
 fn check_size(what: &str, size_bytes: usize) -> Result<(), ApiError> {
@@ -44,10 +47,13 @@ pub(super) fn name_is_taken(name: &str) -> ApiError {
         .cure(format!("pick another name, or run `ripplecast delete {name}`"))
 }
 
+fn key_hash(owner: &str, key: &str) -> [u8; 16] {
+    ChunkHash::of(format!("{}:{owner}{key}", owner.len()).as_bytes()).0
+}
+
 impl Submission {
     fn key_hash(&self, owner: &str) -> Option<[u8; 16]> {
-        let key = self.key.as_ref()?;
-        Some(ChunkHash::of(format!("{}:{owner}{key}", owner.len()).as_bytes()).0)
+        Some(key_hash(owner, self.key.as_ref()?))
     }
 
     fn size_bytes(&self) -> usize {
@@ -242,7 +248,9 @@ impl Catalogue {
         let traces =
             self.traces.values().map(|t| t.header.source.len() + t.seal.len() + t.graph.len());
         let runs = self.runs.values().map(|run| run.submission.size_bytes() + run.result.len());
-        let usage: usize = traces.chain(runs).map(|size| size + ENTRY_BYTES).sum();
+        let coming =
+            if self.rules >= super::Rules::V4 { self.jobs.len() * RESULT_BYTES } else { 0 };
+        let usage = coming + traces.chain(runs).map(|size| size + ENTRY_BYTES).sum::<usize>();
         let request = (request_bytes + ENTRY_BYTES) as u64;
         check_room("bytes of catalogue", usage as u64, MAX_CATALOGUE_BYTES, request)
             .map_err(|error| error.cure("delete old runs or traces"))
@@ -313,6 +321,15 @@ impl Catalogue {
         spent.drain(..spent.len().saturating_sub(MAX_SPENT_KEYS));
     }
 
+    /// The run that a user's key made, or that stood in for it.
+    pub fn run_of_key(&self, owner: &str, key: &str) -> Option<&Arc<Run>> {
+        let is_keyed =
+            |run: &&Arc<Run>| run.submission.key.as_deref() == Some(key) && run.owner == owner;
+        let hash = key_hash(owner, key);
+        let reused = self.reusing_keys.iter().find(|it| it.0 == hash);
+        self.runs.values().find(is_keyed).or_else(|| self.runs.get(&reused?.1))
+    }
+
     fn submit(
         &mut self,
         by: Caller,
@@ -329,12 +346,9 @@ impl Catalogue {
         }
         let identical =
             |run: &Run| run.trace == trace && run.submission.identity == submission.identity;
-        let keyed = |run: &&Arc<Run>| {
-            submission.key.is_some() && run.submission.key == submission.key && run.owner == by.user
-        };
         let key = submission.key_hash(&by.user);
         let reused = self.reusing_keys.iter().find(|it| Some(it.0) == key).map(|it| it.1);
-        if let Some(run) = self.runs.values().find(keyed).or_else(|| self.runs.get(&reused?)) {
+        if let Some(run) = submission.key.as_ref().and_then(|key| self.run_of_key(&by.user, key)) {
             let clash = || {
                 ApiError::conflict(format!("this key was used for {}, which differs", run.id))
                     .cure("give each new request a new key")
@@ -423,12 +437,14 @@ impl Catalogue {
     ) -> Result<(), ApiError> {
         let trace = self.fenced(fence)?.trace;
         let earlier = self.traces[&trace].build_attempts;
+        let is_first = self.rules >= super::Rules::V4 && self.traces[&trace].generation() == 0;
         let job = self.fenced(fence)?;
         let ending = ending.and_then(|finished| {
             check_size("the job's result", finished.result.len()).map(|()| finished)
         });
-        let may_wait =
-            matches!(fence.job, JobId::Run(_)) || fence.attempt - earlier < MAX_BUILDS_WITHOUT_ROOM;
+        let may_wait = matches!(fence.job, JobId::Run(_))
+            || is_first
+            || fence.attempt - earlier < MAX_BUILDS_WITHOUT_ROOM;
         if let Err(error) = &ending
             && (error.is_transient() || error.waits_for_room() && may_wait)
         {

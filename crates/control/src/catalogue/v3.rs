@@ -235,7 +235,7 @@ impl From<Crashes> for super::Crashes {
         Self {
             count: old.count,
             weight: old.weight,
-            ceiling_weight: old.ceiling_weight,
+            doubtful_weight: old.ceiling_weight,
             servers: old.servers,
             ceiling_bytes: old.ceiling_bytes,
         }

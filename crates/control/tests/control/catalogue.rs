@@ -65,7 +65,7 @@ fn users_take_turns_and_a_small_run_does_not_wait() {
 }
 
 #[test]
-fn a_run_waits_for_disk_space_and_a_build_that_gave_up_can_be_asked_for_again() {
+fn a_run_and_a_build_wait_for_disk_space() {
     let mut catalogue = catalogue();
     let run = submit(&mut catalogue, "ana", fresh(Needs::default())).unwrap();
     let other = apply(&mut catalogue, create("other")).unwrap().trace();
@@ -77,9 +77,8 @@ fn a_run_waits_for_disk_space_and_a_build_that_gave_up_can_be_asked_for_again() 
         }
     }
     assert_eq!(catalogue.runs[&run].state, RunState::Running);
-    assert_eq!(catalogue.traces[&other].state, TraceState::Failed);
+    assert_eq!(catalogue.traces[&other].state, TraceState::Building);
 
-    apply(&mut catalogue, seal(other)).unwrap();
     finish(&mut catalogue, JobId::Build(other));
     let trace = &catalogue.traces[&other];
     assert_eq!((trace.state, &trace.error), (TraceState::Ready, &None));
@@ -298,7 +297,7 @@ fn a_job_that_keeps_killing_servers_fails_and_a_larger_one_beside_it_does_not() 
 }
 
 #[test]
-fn deaths_with_no_sign_of_a_cause_fail_a_job_only_if_they_recur_and_it_saves_nothing() {
+fn deaths_with_no_sign_of_a_cause_only_hold_a_job_back_and_only_if_it_saves_nothing() {
     let mut catalogue = catalogue();
     let run = submit(&mut catalogue, "ana", fresh(LARGE)).unwrap();
     (0..300).for_each(|server| crash(&mut catalogue, server, 10, 1));
@@ -307,9 +306,17 @@ fn deaths_with_no_sign_of_a_cause_fail_a_job_only_if_they_recur_and_it_saves_not
         apply(&mut catalogue, Command::Save { fence, saved: "more".into() }).unwrap();
         (0..11).for_each(|_| crash(&mut catalogue, 1, 10, 1));
         assert_eq!(catalogue.runs[&run].state, RunState::Running);
+        assert!(catalogue.jobs[&fence.job].crashes.hold().is_zero());
     }
-    crash(&mut catalogue, 1, 10, 1);
-    assert_eq!(catalogue.runs[&run].state, RunState::Failed);
+    for more in 0..1000 {
+        crash(&mut catalogue, 1, 10, 1);
+        assert_eq!(catalogue.runs[&run].state, RunState::Running);
+        let job = &catalogue.jobs[&fence.job];
+        assert_eq!(job.attempt, fence.attempt + more + 1);
+        assert_eq!(job.crashes.hold().as_secs(), (1 << more.min(9)).min(300));
+    }
+    crash(&mut catalogue, 1, 2000, 1);
+    assert_eq!(catalogue.runs[&run].state, RunState::Running);
 }
 
 /// What a build's servers held when they were killed from outside: all of them twice, two, and one.
@@ -335,7 +342,7 @@ fn servers_of_like_size_have_met_no_limit_if_others_died_otherwise() {
 
 #[test]
 fn servers_that_keep_growing_into_one_size_have_met_a_limit() {
-    let state_after = |sizes_mib: [u64; 4], growing| {
+    let is_held_after = |sizes_mib: [u64; 4], growing| {
         let mut catalogue = catalogue();
         let run = submit(&mut catalogue, "ana", fresh(LARGE)).unwrap();
         for (server, mib) in (0..).map(ServerId).zip(sizes_mib) {
@@ -343,11 +350,26 @@ fn servers_that_keep_growing_into_one_size_have_met_a_limit() {
             let memory = LastMemory { resident_bytes: mib << 20, limit_bytes: u64::MAX, growing };
             apply(&mut catalogue, Command::Crashed { server, jobs, memory }).unwrap();
         }
-        catalogue.runs[&run].state
+        assert_eq!(catalogue.runs[&run].state, RunState::Running);
+        !catalogue.jobs[&JobId::Run(run)].crashes.hold().is_zero()
     };
-    assert_eq!(state_after([500, 480, 505, 490], true), RunState::Failed);
-    assert_eq!(state_after([500, 480, 505, 490], false), RunState::Running);
-    assert_eq!(state_after([500, 300, 700, 400], true), RunState::Running);
+    assert!(is_held_after([500, 480, 505, 490], true));
+    assert!(!is_held_after([500, 480, 505, 490], false));
+    assert!(!is_held_after([500, 300, 700, 400], true));
+}
+
+#[test]
+fn the_results_of_queued_runs_fit_in_the_catalogue() {
+    let (mut catalogue, spec) = (catalogue(), "x".repeat(500_000));
+    let large = || Submission { spec: spec.clone(), ..fresh(Needs::default()) };
+    while submit(&mut catalogue, "ana", large()).is_ok() {}
+    while let Some(fence) = catalogue.jobs.values().find(|it| it.admitted).map(|it| it.fence()) {
+        let ending = Ok(Finished { result: vec![0; 60_000].into(), then: None });
+        apply(&mut catalogue, Command::End { fence, ending }).unwrap();
+    }
+    let bytes: usize =
+        catalogue.runs.values().map(|it| it.submission.spec.len() + it.result.len()).sum();
+    assert!((90 << 20..=96 << 20).contains(&bytes), "{bytes}");
 }
 
 #[test]

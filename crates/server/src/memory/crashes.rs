@@ -3,13 +3,14 @@
 //! The note is gone after an orderly stop, so finding one means that the server died. It is only
 //! evidence: it is never synced, and one that cannot be written or read is done without.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use ripplecast_control::{Catalogue, Command, JobId, LastMemory};
+use ripplecast_control::{Catalogue, Command, Fence, Job, JobId, LastMemory};
 
 use super::{group_limit_bytes, resident_bytes};
 use crate::Server;
@@ -56,10 +57,17 @@ async fn keep_note(server: &Server, stopped: &Arc<Stopped>) {
     // The last look before a kill is always somewhat below the system's limit.
     let limit_bytes = group_limit_bytes().map_or(u64::MAX, |limit| limit / 4 * 3);
     let limit_bytes = limit_bytes.min(server.config.memory_bytes);
-    let going = |catalogue: &Catalogue| -> Vec<_> {
+    // When each attempt that is going was first seen. One that is held back has not begun.
+    let mut seen = BTreeMap::<Fence, Instant>::new();
+    let mut going = |catalogue: &Catalogue| -> Vec<_> {
+        seen.retain(|&fence, _| !catalogue.is_superseded(fence));
         let jobs = catalogue.jobs.values().filter(|job| job.admitted);
-        jobs.map(|job| (job.id, job.crashes.count)).collect()
+        let has_begun = |job: &&Arc<Job>| {
+            seen.entry(job.fence()).or_insert_with(Instant::now).elapsed() >= job.crashes.hold()
+        };
+        jobs.filter(has_begun).map(|job| (job.id, job.crashes.count)).collect()
     };
+    let has_jobs = |catalogue: &Catalogue| catalogue.jobs.values().any(|job| job.admitted);
     let (mut written, mut peak) = (None, (0, Instant::now()));
     loop {
         // In whole MiB, so that most looks find nothing to write.
@@ -81,8 +89,8 @@ async fn keep_note(server: &Server, stopped: &Arc<Stopped>) {
             };
             tokio::task::spawn_blocking(write).await.ok();
         }
-        if written.insert(note).0.is_empty() {
-            server.control.until(|catalogue| going(catalogue).pop()).await;
+        if written.insert(note).0.is_empty() && !has_jobs(&server.control.catalogue()) {
+            server.control.until(|catalogue| has_jobs(catalogue).then_some(())).await;
         } else {
             tokio::time::sleep(PERIOD).await;
         }

@@ -190,9 +190,8 @@ pub async fn submit_for(
     }
     let spec = Spec { scenario, partitions, protocol, ..Spec::default() };
     // The catalogue knows a repeat by its identity, which changes with the model's version.
-    let is_keyed =
-        |run: &&Arc<Run>| key.is_some() && (&run.submission.key, &run.owner) == (&key, &by.user);
-    let keyed = server.control.catalogue().runs.values().find(is_keyed).cloned();
+    let keyed =
+        key.as_ref().and_then(|key| server.control.catalogue().run_of_key(&by.user, key).cloned());
     if let Some(run) = keyed.filter(|run| run.trace == trace.id) {
         let (asked, earlier) = (spec.clone(), Spec::of(&run)?);
         let bytes = Scenario::reading_bytes(spec.text_bytes()?.max(run.submission.spec.len()));

@@ -140,7 +140,8 @@ async fn a_submit_that_is_repeated_after_an_upgrade_finds_its_run() {
     let (trace, key) = (ended(&server).await, Some("k".to_owned()));
     let (spec, identity) = (r#"{"scenario": {}}"#.into(), "of an earlier model".into());
     let submission = Submission { spec, identity, key: key.clone(), ..Submission::default() };
-    let command = Command::Submit { by: Caller::admin(), trace: trace.id, submission };
+    let command =
+        Command::Submit { by: Caller::admin(), trace: trace.id, submission: submission.clone() };
     let first = server.control.propose(command).await.unwrap().run();
 
     let repeat = |partitions| {
@@ -149,5 +150,13 @@ async fn a_submit_that_is_repeated_after_an_upgrade_finds_its_run() {
     };
     assert_eq!(repeat(None).await, Ok(first));
     assert_eq!(repeat(Some(2)).await.unwrap_err().kind, ErrorKind::Conflict);
+
+    // The same for a key that the first run stood in for.
+    let key = Some("second".to_owned());
+    let submission = Submission { key: key.clone(), ..submission };
+    let command = Command::Submit { by: Caller::admin(), trace: trace.id, submission };
+    assert_eq!(server.control.propose(command).await.unwrap().run(), first);
+    let request = RunRequest { key, ..RunRequest::default() };
+    assert_eq!(run::submit(&server, Caller::admin(), &trace, request).await, Ok(first));
     server.stop().await;
 }

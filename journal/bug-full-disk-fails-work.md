@@ -1,0 +1,16 @@
+# A build failed on a disk that was full for a while
+
+**Found by** the project's own records, and a tester (a model) that had not written the code gave it a script.
+
+**How it showed.** With the disks full for 55 s, the trace failed, and stayed so when there was room again.
+
+**Cause.** A build gave up after 12 tries.
+
+**Fix.** A trace's first build waits for room as a run does.
+
+**Left.** A question whose lost tiles fit neither the disks nor a sixteenth of `--memory` is still refused. After an upgrade on full disks,
+a question by a trace's name still waits for the rebuild to fail.
+
+**Test.** `a_run_and_a_build_wait_for_disk_space` in `crates/control`, which demanded the failure before.
+
+**Cost.** A build that can never fit keeps its slot until its trace is deleted, and says why in its progress.
