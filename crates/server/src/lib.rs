@@ -19,6 +19,7 @@ pub mod query;
 pub mod run;
 mod scheduler;
 mod start;
+mod stuck;
 mod upgrade;
 pub mod web;
 

@@ -90,6 +90,7 @@ pub(super) fn register(node: &Arc<Node>) {
         }
         let leader = lead.contact.id;
         node.hear_of_leader(lead);
+        node.net.until_working().await;
         let control = Control(node.clone());
         let is_in_doubt = {
             let unanswered = node.unanswered.lock();

@@ -3,6 +3,7 @@
 //! That lane carries a run's frames, so a ping meets the same delays as they do.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -15,6 +16,8 @@ use tokio::time::sleep;
 use crate::{Lane, Net, Request};
 
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
+/// It outlasts every timeout of a ping or a probe.
+const LONGEST_HOLD: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Echo;
@@ -28,6 +31,34 @@ impl Net {
     /// Reads or changes the record. `use_it` also gets the time.
     pub fn health<T>(&self, use_it: impl FnOnce(&mut Health, Instant) -> T) -> T {
         use_it(&mut self.0.health.lock(), tokio::time::Instant::now().into_std())
+    }
+
+    /// Has this server answer no pings while it cannot work. Only the first call counts.
+    pub fn fall_silent_while(&self, is_stuck: impl Fn() -> bool + Send + Sync + 'static) {
+        self.0.is_stuck.get_or_init(|| Box::new(is_stuck));
+    }
+
+    /// Holds a sign of life back until this server can work, or its asker has long given up.
+    pub async fn until_working(&self) {
+        let given_up = tokio::time::Instant::now() + LONGEST_HOLD;
+        while self.0.is_stuck.get().is_some_and(|is_stuck| is_stuck())
+            && tokio::time::Instant::now() < given_up
+        {
+            self.health(|health, now| health.handle_slow_disk(now, self.id()));
+            sleep(2 * PING_TICK).await;
+        }
+    }
+
+    pub(super) fn answer_pings(&self) {
+        let own = Arc::downgrade(&self.0);
+        self.handle(move |_, Echo| {
+            let own = own.upgrade().map(Self);
+            async move {
+                if let Some(own) = own {
+                    own.until_working().await;
+                }
+            }
+        });
     }
 
     /// Whether a peer answers in time.

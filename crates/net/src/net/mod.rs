@@ -93,6 +93,7 @@ struct Shared {
     gate: RwLock<Option<Arc<dyn Gate>>>,
     traffic: Traffic,
     health: Mutex<Health>,
+    is_stuck: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     /// The peer that fell silent last.
     silent: tokio::sync::watch::Sender<ServerId>,
     opened: CancellationToken,
@@ -115,12 +116,13 @@ impl Net {
             gate: RwLock::default(),
             traffic: Traffic::default(),
             health: Mutex::new(Health::new(id)),
+            is_stuck: Default::default(),
             silent: Default::default(),
             opened: CancellationToken::new(),
             closed: CancellationToken::new(),
             crippled: CancellationToken::new(),
         }));
-        net.handle(|_, health::Echo| async {});
+        net.answer_pings();
         net.spawn_vital(Lane::Control, net.clone().close_idle_connections());
         net
     }

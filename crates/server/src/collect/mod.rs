@@ -30,7 +30,10 @@ struct LastOpened(Mutex<Option<SealedTrace>>);
 /// Indexes the data folder's packs, which blocks.
 pub(crate) fn open_store(config: &Config, folder: &Folder, net: Net) -> std::io::Result<Store> {
     let settings = Settings { single_copy: config.embedded, ..Settings::default() };
-    Store::open(folder.packs.clone(), folder.cache.clone(), net, settings)
+    let watch = Arc::new(crate::stuck::Watch::default());
+    let cache = watch.over(folder.cache.clone());
+    net.fall_silent_while(move || watch.is_stuck());
+    Store::open(folder.packs.clone(), cache, net, settings)
 }
 
 pub(crate) fn register(server: &Arc<Server>) {
