@@ -40,6 +40,15 @@ impl<K: Clone + Eq + Hash, V> Memo<K, V> {
         self.shelf.lock().kept.get(key)?.value.try_lock()?.clone()
     }
 
+    /// Drops the values whose keys are not wanted. Those that are being computed stay.
+    pub fn retain(&self, is_wanted: impl Fn(&K) -> bool) {
+        let mut shelf = self.shelf.lock();
+        let gone =
+            Vec::from_iter(shelf.kept.extract_if(|key, kept| kept.bytes > 0 && !is_wanted(key)));
+        shelf.bytes -= gone.iter().map(|(_, kept)| kept.bytes).sum::<usize>();
+        drop(shelf);
+    }
+
     /// Takes the new sizes of those values that can grow.
     pub fn measure(&self, bytes_of: impl Fn(&V) -> Option<usize>) {
         let shelf = &mut *self.shelf.lock();

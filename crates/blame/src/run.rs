@@ -65,6 +65,12 @@ impl Cache {
     pub fn new(limit_bytes: usize) -> Self {
         Self { parts: Memo::new(limit_bytes / 8 * 7), books: Memo::new(limit_bytes / 8) }
     }
+
+    /// Drops all but what the runs with these keys have left.
+    pub fn retain(&self, keys: &[u64]) {
+        self.parts.retain(|(key, ..)| keys.contains(key));
+        self.books.retain(|key| keys.contains(key));
+    }
 }
 
 /// Its methods block, and simulate on rayon's current pool.

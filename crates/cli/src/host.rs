@@ -1,6 +1,7 @@
 //! A server inside this process, behind a blocking interface.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use ripplecast_server::{Config, Ended, Server};
@@ -8,6 +9,8 @@ use tokio::runtime::Runtime;
 
 /// Sockets need few threads. Simulation has a pool of its own.
 const MAX_IO_THREADS: usize = 8;
+/// An idle thread keeps the pages that it has allocated from, which add up to more than the work holds.
+const IDLE_THREAD_LASTS: Duration = Duration::from_millis(100);
 
 pub struct Host {
     pub server: Arc<Server>,
@@ -24,6 +27,7 @@ impl Host {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .on_thread_start(move || _ = has_peers.then(ripplecast_server::yield_to_control))
             .worker_threads(config.threads.clamp(2, MAX_IO_THREADS))
+            .thread_keep_alive(IDLE_THREAD_LASTS)
             .enable_all()
             .build()
             .context("the server's threads cannot start")?;

@@ -1,4 +1,4 @@
-//! Servers with too little memory, jobs that kill them, and clients that stop reading.
+//! Servers with too little memory or a hung disk, jobs that kill them, and clients that stop reading.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
@@ -20,7 +20,12 @@ impl Drop for Served {
 }
 
 fn start(site: &Site, line: &str) -> Served {
+    start_with(site, line, "")
+}
+
+fn start_with(site: &Site, line: &str, preloaded: &str) -> Served {
     let mut command = site.command(&format!("--json {line} --threads 1"));
+    command.env("LD_PRELOAD", preloaded);
     Served(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap(), String::new())
 }
 
@@ -176,4 +181,136 @@ fn variants_stay_within_memory_or_are_refused_with_figures() {
     let refusal = failure(&site, "run long --jitter share=2% --seeds 256")["refusal"].take();
     assert_eq!(refusal["limit"], 272 << 20);
     assert!(peak_mib(&servers) <= 400, "{} MiB", peak_mib(&servers));
+}
+
+#[test]
+fn a_balance_of_many_regions_stays_within_memory() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "400MiB", &[]);
+    let mut table = "rank,node,step,op,region,start_ns,end_ns,comm,bytes\n".to_owned();
+    for (rank, step) in (0..16).flat_map(|rank| (0..12_000).map(move |step| (rank, step))) {
+        let (start_ns, done_ns) = (step * 10_000, step * 10_000 + 5000 + rank * 100);
+        table += &format!("{rank},0,{step},compute,turn_{step},{start_ns},{done_ns},,\n");
+        table +=
+            &format!("{rank},0,{step},allreduce,turn_{step},{done_ns},{},0,8\n", start_ns + 10_000);
+    }
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json("import t.csv --name t");
+    assert_eq!(site.json("run t --balance step=0..")["step_times"]["median_ns"], 9250);
+    assert!(peak_mib(&servers) <= 400, "{} MiB", peak_mib(&servers));
+}
+
+#[test]
+fn a_small_server_has_a_larger_one_do_what_it_has_no_room_for() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "1GiB", &[]);
+    site.json("generate ocean --name t --ranks 2048 --steps 6 --stall rank=5,step=3,for=300ms");
+    let line = format!(
+        "serve --data small --machine m2 --listen 127.0.0.1:0 --memory 2MiB --join {}",
+        servers[0].1
+    );
+    let mut small = start(&site, &line);
+    ready(&mut small);
+    site.cluster = Some(json!({ "url": small.1, "token": "" }));
+    site.json("run t --costs model");
+    site.json("run t --remove-stall step=3");
+    site.cluster = Some(json!({ "url": format!("{},{}", small.1, servers[0].1), "token": "" }));
+    site.json("export t --steps 3 --ranks 0..3 --output t.csv");
+}
+
+#[test]
+fn many_questions_about_a_small_trace_stay_within_memory() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "512MiB", &[]);
+    site.json("generate split-uncut --name t --ranks 256 --steps 10");
+    let runs = (0..12).map(|seed| site.json(&format!("run t --jitter share=2% --seed {seed}")));
+    std::thread::scope(|scope| {
+        for run in Vec::from_iter(runs) {
+            let site = &site;
+            scope.spawn(move || site.json(&format!("waits {}", run["run"].as_str().unwrap())));
+        }
+    });
+    assert!(peak_mib(&servers) <= 512, "{} MiB", peak_mib(&servers));
+}
+
+#[test]
+fn calls_of_many_messages_are_built_within_memory() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "400MiB", &[]);
+    let mut table = "rank,node,step,op,start_ns,end_ns,request\n".to_owned();
+    for rank in 0..2 {
+        let part = |n: usize| {
+            format!(
+                "{}:peer={}:tag={}:bytes=8:request={n}",
+                ["recv", "send"][n / 100],
+                1 - rank,
+                n % 100
+            )
+        };
+        let started = Vec::from_iter((0..200).map(part)).join(" ");
+        let waited = Vec::from_iter((0..200).map(|n| n.to_string())).join(" ");
+        for (step, ns) in (1..=8000_u64).map(|step| (step, step * 100_000)) {
+            table += &format!("{rank},{rank},{step},start,{ns},{},{started}\n", ns + 50_000);
+            table +=
+                &format!("{rank},{rank},{step},wait,{},{},{waited}\n", ns + 50_000, ns + 90_000);
+        }
+    }
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    assert_eq!(site.json("import t.csv --name t")["health"]["messages"], 1_600_000);
+    assert!(peak_mib(&servers) <= 400, "{} MiB", peak_mib(&servers));
+}
+
+#[test]
+fn runs_go_around_a_server_whose_disk_hangs_and_it_returns_with_its_disk() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "1GiB", &[]);
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/hung_disk.c");
+    let mut compile = std::process::Command::new("cc");
+    compile.args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(site.path("hung.so"));
+    assert!(compile.status().unwrap().success());
+    let line = format!("serve --data s2 --machine m2 --listen 127.0.0.1:0 --join {}", servers[0].1);
+    let mut hanging = start_with(&site, &line, "./hung.so");
+    ready(&mut hanging);
+    site.json("generate split --name t --ranks 256 --steps 4");
+    let run = "run t --jitter share=2% --partitions 3 --fresh";
+    let digest = site.json(run)["digest"].take();
+
+    std::fs::write(site.path("hung"), "").unwrap();
+    let mut going = site.command(run).stdout(Stdio::null()).spawn().unwrap();
+    eventually("the run has ended", || going.try_wait().unwrap().is_some());
+    assert!(going.wait().unwrap().success());
+    let up = || {
+        let status = site.command("--json cluster status").output().unwrap().stdout;
+        let status: Value = serde_json::from_slice(&status).unwrap();
+        status["servers"].as_array().map(|all| all.iter().filter(|it| it["alive"] == true).count())
+    };
+    eventually("the server is down", || up() == Some(2));
+    assert_eq!(site.json(run)["digest"], digest);
+    std::fs::remove_file(site.path("hung")).unwrap();
+    eventually("the server is up again", || up() == Some(3));
+    assert_eq!(site.json(run)["digest"], digest);
+}
+
+#[test]
+fn a_calibration_stops_when_its_client_leaves() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "1GiB", &[]);
+    site.json("generate split --name t --ranks 4096 --steps 2");
+    let is_calibrating = || {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", servers[0].0.id())).unwrap();
+        let name =
+            |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("comm")).ok();
+        threads.flatten().filter_map(name).any(|name| name.starts_with("calibration"))
+    };
+    // A calibration that ends is kept, so the next client finds one going only if this one's stopped.
+    for _ in 0..2 {
+        let mut client = site.command("run t --costs model").stdout(Stdio::null()).spawn().unwrap();
+        while !is_calibrating() {
+            assert!(client.try_wait().unwrap().is_none(), "it was calibrated for nobody");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        client.kill().unwrap();
+        client.wait().unwrap();
+        eventually("the calibration has ended", || !is_calibrating());
+    }
 }

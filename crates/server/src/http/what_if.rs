@@ -5,16 +5,14 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use ripplecast_api::queries::{Verdict, WhyQuery};
-use ripplecast_api::{ApiError, RunId, RunInfo, RunRequest, StallAt, Wait};
-use ripplecast_blame::Removal;
+use ripplecast_api::{ApiError, RunInfo, RunRequest, Wait};
 use utoipa_axum::routes;
 
 use super::describe::{self, find_run};
 use super::runs::follow;
 use super::{Answer, Routes};
 use crate::auth::Auth;
-use crate::{Server, query, run, upgrade};
+use crate::{Server, run, upgrade};
 
 const MAX_REMOVED_STALLS: usize = 100;
 
@@ -46,7 +44,7 @@ async fn submit_run(
     }
     let mut removed = BTreeSet::new();
     for stall in stalls {
-        for removal in removal(&server, find_run(&catalogue, &request.trace)?, stall).await? {
+        for removal in run::removals(&server, find_run(&catalogue, &request.trace)?, stall).await? {
             // One origin may lie behind several stalls, and must be taken out only once.
             if removed.insert(removal.place()) {
                 removal.add_to(&mut request.scenario);
@@ -54,30 +52,4 @@ async fn submit_run(
         }
     }
     follow(&server, run::submit(&server, caller, trace, request).await?, wait).await
-}
-
-/// The changes that take a stall's origin and its companions out of the recording.
-async fn removal(
-    server: &Arc<Server>,
-    recorded: RunId,
-    stall: StallAt,
-) -> Result<Vec<Removal>, ApiError> {
-    let question = WhyQuery {
-        step: stall.step,
-        rank: stall.rank,
-        group: stall.group,
-        offset: None,
-        limit: Some(1),
-    };
-    let why = query::why(server, recorded, question).await?.body;
-    match why.verdict {
-        _ if !why.removal.is_empty() => Ok(why.removal),
-        Verdict::Origin | Verdict::Undecided => Err(ApiError::invalid(format!(
-            "too many ranks stalled in step {} to remove them all",
-            stall.step
-        ))
-        .cure("try --slow-comm or --slow-compute with that step and a negative share")),
-        _ => Err(ApiError::invalid(format!("step {} has no single origin to remove", stall.step))
-            .cure("`ripplecast stalls` lists the stalls that have one")),
-    }
 }

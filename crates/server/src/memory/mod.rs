@@ -3,11 +3,13 @@
 //! Memory decides where and when work runs, and never what comes of it.
 
 pub(crate) mod crashes;
+mod elsewhere;
 mod ledger;
 mod resident;
 
 use ripplecast_api::ApiError;
 
+pub(crate) use self::elsewhere::{or_elsewhere, passing};
 pub(crate) use self::ledger::{
     Reservation, User, free_bytes, held_bytes, is_wanted, reserve, reserve_now, reserve_spare,
     shortage,

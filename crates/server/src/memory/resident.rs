@@ -34,8 +34,15 @@ fn shed(limit_bytes: u64, resident_bytes: impl Fn() -> u64, steps: &[&dyn Fn()])
     steps.iter().take_while(|_| resident_bytes() > limit_bytes).for_each(|step| step());
 }
 
+fn trim(server: &Server) {
+    let trim = server.config.trim_heap;
+    // A thread's own pages are freed only by that thread.
+    server.compute.spawn_broadcast(move |_| trim());
+    trim();
+}
+
 fn make_room_for(server: &Server, bytes: u64) {
-    let (memory_bytes, trim) = (server.config.memory_bytes, server.config.trim_heap);
+    let (memory_bytes, trim) = (server.config.memory_bytes, || trim(server));
     let limit_bytes = (memory_bytes - memory_bytes / MARGIN_PART).saturating_sub(bytes);
     let (windows, programs) =
         (|| crate::query::drop_cache(server), || crate::run::drop_kept(server));
@@ -67,7 +74,7 @@ pub(super) fn make_room(server: &Arc<Server>, bytes: u64) {
 }
 
 pub(crate) async fn give_back_when_idle(server: Arc<Server>) {
-    let (idle, trim) = (server.state::<Idle>(), server.config.trim_heap);
+    let idle = server.state::<Idle>();
     loop {
         tokio::time::sleep(IDLE_PERIOD).await;
         if held_bytes(&server) > 0 {
@@ -78,9 +85,7 @@ pub(crate) async fn give_back_when_idle(server: Arc<Server>) {
             crate::query::drop_cache(&server);
         }
         if periods > 0 {
-            // A thread's own pages are freed only by that thread.
-            server.compute.spawn_broadcast(move |_| trim());
-            trim();
+            trim(&server);
         }
     }
 }

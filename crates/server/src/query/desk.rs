@@ -46,8 +46,14 @@ const OVERDRAFT_PART: u64 = 16;
 const TASK_MEMORY_WAIT: Duration = Duration::from_secs(1);
 /// Large shares run behind questions, and ahead of runs.
 const BACKGROUND_PRIORITY: i32 = 6;
-const ANSWER_BYTES: usize = 64 << 20;
-const SUMMARY_BYTES: usize = 64 << 20;
+const ANSWER_BYTES: u64 = 64 * MIB;
+const SUMMARY_BYTES: u64 = 64 * MIB;
+/// Windows take no more than this part of `--memory`, and answers and summaries each that one.
+const CACHE_PART: u64 = 4;
+const KEPT_PART: u64 = 32;
+/// However small its windows are, a question has many of them open, with the states between them.
+const WORKING_BYTES: u64 = 128 * MIB;
+const WORKING_BYTES_PER_EVENT: u64 = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Question {
@@ -88,7 +94,7 @@ type Kept = Arc<dyn Any + Send + Sync>;
 
 pub(super) struct Desk {
     pub summaries: Memo<RunId, Summary>,
-    cache: Mutex<Arc<Cache>>,
+    cache: Arc<Cache>,
     answers: Memo<Key, Kept>,
     asked: Mutex<FxHashMap<Key, Weak<OnceCell<Kept>>>>,
     quick: Queue,
@@ -97,14 +103,15 @@ pub(super) struct Desk {
     pub exports: Queue,
 }
 
-fn new_cache(server: &Server) -> Arc<Cache> {
-    Arc::new(Cache::new(CACHE_BYTES.min(server.config.memory_bytes / 4) as usize))
-}
-
-/// Frees the windows that earlier questions left behind, once those under way have ended.
+/// Frees the windows of all runs but those that questions are being asked about.
 pub(crate) fn drop_cache(server: &Server) {
-    let old = std::mem::replace(&mut *Desk::of(server).cache.lock(), new_cache(server));
-    drop(old);
+    let desk = Desk::of(server);
+    let asked = desk.asked.lock();
+    let in_use = Vec::from_iter(
+        asked.iter().filter(|it| it.1.strong_count() > 0).map(|((run, _), _)| run.0),
+    );
+    drop(asked);
+    desk.cache.retain(&in_use);
 }
 
 impl Desk {
@@ -113,11 +120,12 @@ impl Desk {
             let least_bytes = (least_mib * MIB).min(server.config.memory_bytes / 4).max(MIB);
             (server.config.memory_bytes / part).clamp(least_bytes, 4_096 * MIB)
         };
+        let within = |bytes: u64, part: u64| bytes.min(server.config.memory_bytes / part) as usize;
         let new = || {
             Arc::new(Self {
-                summaries: Memo::new(SUMMARY_BYTES),
-                cache: Mutex::new(new_cache(server)),
-                answers: Memo::new(ANSWER_BYTES),
+                summaries: Memo::new(within(SUMMARY_BYTES, KEPT_PART)),
+                cache: Arc::new(Cache::new(within(CACHE_BYTES, CACHE_PART))),
+                answers: Memo::new(within(ANSWER_BYTES, KEPT_PART)),
                 asked: Mutex::default(),
                 quick: Queue::new("places for questions", share(8, 256)),
                 wide: Queue::new("places for questions over many steps", share(16, 256)),
@@ -219,6 +227,15 @@ impl Opened {
         if bytes > room_bytes {
             return Err(memory::refusal("this question", bytes, room_bytes));
         }
+        let working_bytes =
+            (plan.events() * WORKING_BYTES_PER_EVENT).min(WORKING_BYTES).min(room_bytes / 3);
+        let bytes = match work {
+            Work::Path { .. }
+            | Work::Detail { .. }
+            | Work::Sweep { .. }
+            | Work::Task { bytes: 1.., .. } => bytes.max(working_bytes),
+            _ => bytes,
+        };
         let mut ticket = queue.admit(bytes, threads).await?;
         ticket.is_background = matches!(work, Work::Task { events, .. } if events > QUICK_EVENTS);
         let (overdraft_bytes, held_bytes) =
@@ -265,7 +282,7 @@ impl Opened {
                 Run::new(
                     self.summary.clone(),
                     replayer.clone(),
-                    self.desk.cache.lock().clone(),
+                    self.desk.cache.clone(),
                     self.run.id.0,
                 )
                 .until(abandoned)

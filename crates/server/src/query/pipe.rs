@@ -56,7 +56,8 @@ impl Opened {
         failures.take(&request).map_or(Ok(()), Err)?;
         let admitted = self.admit(Work::Stream { bytes: memory_bytes });
         let ticket = tokio::time::timeout(LONGEST_WAIT, admitted).await;
-        let ticket = ticket.map_err(|_| self.desk.exports.busy())??;
+        let ticket = ticket.map_err(|_| self.desk.exports.busy())?;
+        let ticket = ticket.map_err(|error| memory::passing(&self.server, error))?;
 
         let (sender, mut pieces) = mpsc::channel(PIECES_AHEAD);
         let pipe = Pipe {

@@ -21,6 +21,7 @@ mod planner;
 mod published;
 mod record;
 mod relay;
+mod removals;
 mod renew;
 mod results;
 mod resume;
@@ -43,15 +44,18 @@ pub(crate) use published::is_former;
 pub use published::{PublishedRun, open};
 pub use record::{Stretch, summary};
 pub(crate) use record::{has_comparable_digest, is_outdated, model_version};
+pub(crate) use removals::removals;
 pub use spec::{Gives, Spec, as_recorded, submit, submit_for};
 
 use crate::Server;
 
 pub(crate) fn register(server: &Arc<Server>) {
+    calibration::register(server);
     member::register(server);
     published::register(server);
     gather::register(server);
     relay::register(server);
+    removals::register(server);
     sums::register(server);
     teams::register(server);
     server.lead(JobKind::Run, |server, attempt| async move {
