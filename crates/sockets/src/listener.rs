@@ -4,7 +4,7 @@
 //! connection was made, since the port cannot change hands twice in between.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::sync::LazyLock;
 
 use crate::{endpoint, look_up, own_user, tables};
@@ -43,7 +43,14 @@ fn read(address: SocketAddr) -> Option<u32> {
 impl Listener {
     /// Call it before connecting. It fails as a connection would if nobody listens.
     pub fn at(address: SocketAddr) -> io::Result<Self> {
-        if !address.ip().to_canonical().is_loopback() {
+        // A connection to the unspecified address goes to loopback.
+        let ip = match address.ip().to_canonical() {
+            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => Ipv4Addr::LOCALHOST.into(),
+            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => Ipv6Addr::LOCALHOST.into(),
+            ip => ip,
+        };
+        let address = SocketAddr::new(ip, address.port());
+        if !ip.is_loopback() {
             return Ok(Self { address, user: None });
         }
         let user = match ask(address) {
@@ -82,5 +89,12 @@ mod tests {
         drop(door);
         assert_eq!(read(address), None);
         assert_eq!(listener.confirm().unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+    }
+
+    #[test]
+    fn the_unspecified_address_is_loopback() {
+        let door = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = (Ipv4Addr::UNSPECIFIED, door.local_addr().unwrap().port());
+        assert_eq!(Listener::at(address.into()).unwrap().user, Some(own_user()));
     }
 }

@@ -314,8 +314,11 @@ fn exchange(
         return Err(Failure::Error(serde_json::from_slice(&text).unwrap_or_else(|_| {
             let gateway = matches!(head.status.as_u16(), 502..=504);
             let kind = if gateway { ErrorKind::Unavailable } else { ErrorKind::Internal };
-            ApiError::new(kind, format!("the server answered {}", head.status))
-                .cure("check that RIPPLECAST_URL names a Ripplecast server")
+            let cure = match head.status.as_u16() {
+                504 => "have the proxy speak HTTP/1.1 to the servers, and wait longer for them",
+                _ => "check that RIPPLECAST_URL names a Ripplecast server",
+            };
+            ApiError::new(kind, format!("the server answered {}", head.status)).cure(cure)
         })));
     }
     let mut buffer = vec![0; PIECE_BYTES];

@@ -24,7 +24,7 @@ use crate::session::Session;
 pub struct Export {
     /// A run's id, or a trace's name for its as-recorded run
     run: String,
-    /// [default: by the file's extension, or csv if it has none]
+    /// [default: by the file's extension, or else csv]
     #[arg(long, ignore_case = true)]
     format: Option<Format>,
     /// Only these steps, both ends included
@@ -82,7 +82,7 @@ impl Export {
             !(to_stdout && output.json),
             "--json and the export cannot share stdout; name a file"
         );
-        let (query, session) = (self.query()?, Session::open()?);
+        let (query, session) = (self.query(), Session::open()?);
         // By its id, so that a retry cannot reach another run.
         let run = session.client.run(&self.run)?;
         let unwritable = || format!("{} cannot be written", path.display());
@@ -126,27 +126,29 @@ impl Export {
         })
     }
 
-    fn query(&self) -> anyhow::Result<ExportQuery> {
-        let by_extension = |extension: &std::ffi::OsStr| {
-            let extension = extension.to_string_lossy();
-            Format::from_str(&extension, true).ok().with_context(|| {
-                format!(
-                    "no format has the extension {extension:?}; add --format, as in --format csv"
-                )
-            })
+    fn query(&self) -> ExportQuery {
+        let by_extension = || {
+            let extension = self.output.extension()?.to_string_lossy();
+            let format = Format::from_str(&extension, true).ok();
+            if format.is_none() {
+                note(format!(
+                    "warning: no format has the extension {extension:?}, so the file is CSV; \
+                     --format chooses another"
+                ));
+            }
+            format
         };
-        let named = self.format.map(Ok).or_else(|| self.output.extension().map(by_extension));
-        let format = match named.transpose()? {
+        let format = match self.format.or_else(by_extension) {
             None | Some(Format::Csv) => ExportFormat::Csv,
             Some(Format::Parquet) => ExportFormat::Parquet,
             Some(Format::Perfetto) => ExportFormat::Perfetto,
             Some(Format::Goal) => ExportFormat::Goal,
         };
-        Ok(ExportQuery {
+        ExportQuery {
             format,
             steps: self.steps,
             ranks: self.ranks,
             chain_step: self.chain_step.map(Step),
-        })
+        }
     }
 }

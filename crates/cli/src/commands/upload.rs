@@ -67,17 +67,18 @@ impl Import {
         let options = ImportOptions { step_region, first_step, partial, part };
         let session = Session::open()?;
         let uploader = Uploader::new(session.client.clone(), &name).with_steps(count);
-        let trace =
-            send(&session.client, &name, part, uploader.forgetting_steps(), |sink, meter| {
-                ripplecast_formats::import(&path, &options, sink, &|read| {
-                    meter.set(
-                        &format!("reading {}", path.display()),
-                        read.done_bytes,
-                        read.total_bytes,
-                    );
-                })?;
-                Ok(())
+        // Another part's choice stands.
+        let uploader = if is_whole(part) { uploader.forgetting_steps() } else { uploader };
+        let trace = send(&session.client, &name, part, uploader, |sink, meter| {
+            ripplecast_formats::import(&path, &options, sink, &|read| {
+                meter.set(
+                    &format!("reading {}", path.display()),
+                    read.done_bytes,
+                    read.total_bytes,
+                );
             })?;
+            Ok(())
+        })?;
         show_diagnosed(&session, &trace, output)
     }
 }
@@ -172,6 +173,10 @@ pub fn upload(
     send(client, name, part, Uploader::new(client.clone(), name).with_steps(steps), produce)
 }
 
+fn is_whole(part: TracePart) -> bool {
+    part.ranks(MAX_RANKS) == (0..MAX_RANKS)
+}
+
 fn send(
     client: &Client,
     name: &str,
@@ -180,7 +185,7 @@ fn send(
     produce: impl FnOnce(&dyn ChunkSink, &Meter) -> anyhow::Result<()>,
 ) -> anyhow::Result<TraceInfo> {
     check_trace_name(name)?;
-    let whole = part.ranks(MAX_RANKS) == (0..MAX_RANKS);
+    let whole = is_whole(part);
     let (uploader, meter) = (if whole { uploader.discardable() } else { uploader }, Meter::new());
     let produced = match Reimport::of(client, name, whole, &uploader)? {
         Some(again) => produce(&again, &meter),

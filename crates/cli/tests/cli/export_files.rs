@@ -27,14 +27,16 @@ fn a_file_behind_a_link_is_replaced_only_when_whole_and_keeps_its_mode() {
 }
 
 #[test]
-fn an_extension_that_names_no_format_is_refused() {
+fn an_extension_that_names_no_format_is_said_to_give_csv() {
     let site = Site::embedded();
     site.json("generate ring --name t --ranks 4 --steps 3");
-    for name in ["t.html", "t.csv.gz"] {
-        assert!(site.error(&format!("export t --output {name}")).contains("--format"));
-        assert!(!site.path(name).exists());
-    }
-    site.json("export t --output t.html --format csv");
+    let said = |flags: &str| {
+        let output = site.command(&format!("export t --output {flags}")).output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(said("t.html").contains("the file is CSV") && said("t.csv.gz").contains("is CSV"));
+    assert_eq!(said("t.txt --format csv") + &said("t.parquet"), "");
     site.json("export t --output plain");
     assert_eq!(fs::read(site.path("t.html")).unwrap(), fs::read(site.path("plain")).unwrap());
 }

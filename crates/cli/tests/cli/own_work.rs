@@ -68,6 +68,9 @@ fn an_import_without_a_step_count_drops_an_unfinished_ones() {
     site.json("export made --output t.csv");
     site.json("import t.csv --name t --step-count 6 --part 0/2");
     assert_eq!(int(&site.json("import t.csv --name t")["steps"]), 24);
+
+    site.json("import t.csv --name parts --step-count 6 --part 0/2");
+    assert_eq!(int(&site.json("import t.csv --name parts --part 1/2")["steps"]), 6);
 }
 
 #[test]

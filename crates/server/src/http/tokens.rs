@@ -43,6 +43,7 @@ async fn prove_owner(
         hashes.find(|hash| OwnerProof::subject(hash) == subject).copied()
     };
     let hash = match find(&server.control.catalogue()) {
+        None if server.may_be_wiped() => return Err(ApiError::alone().into()),
         // It may have been made a moment ago, through another server.
         None => find(&*server.control.read().await?),
         found => found,
