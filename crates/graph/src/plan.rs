@@ -18,7 +18,9 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
         |rank: &RankSurvey| Nanos(if rank.events > 0 { rank.start_ns - origin_ns } else { 0 });
     let calls = survey.ranks.iter().map(|rank| rank.calls).sum();
     let halves = survey.ranks.iter().map(|rank| rank.halves).sum();
-    let window_bytes = windows::window_bytes(spec.reading.ranks, window_calls, calls, halves);
+    let posted = survey.ranks.iter().map(|rank| u64::from(rank.most_let_go)).sum();
+    let window_bytes = windows::window_bytes(spec.reading.ranks, window_calls, calls, halves)
+        + windows::carried_bytes(posted);
     let (nodes, rank_node) = nodes(&survey.ranks);
     let regions = survey.regions.iter().map(|(key, &has_compute)| RegionInfo {
         path: survey.paths.get(key).cloned().unwrap_or_default(),

@@ -14,6 +14,8 @@ const MAX_WINDOW_WEIGHT: u64 = 9_000_000;
 /// Measured, with a block of slices and templates: for each unit of a window's weight, and for each rank.
 const WEIGHT_BYTES: u64 = 84;
 pub(crate) const RANK_BYTES: u64 = 1024;
+const POSTED_BYTES: u64 = 450;
+const MOST_CARRIED_BYTES: u64 = 96 << 20;
 const TILE_CALLS: u64 = 4096;
 const MIN_WINDOWS: u64 = 16;
 const MAX_WARM_UP_WINDOWS: usize = 24;
@@ -43,6 +45,12 @@ pub(crate) fn window_calls(ranks: u32, calls: u64, halves: u64, open: u64) -> u6
 pub(crate) fn window_bytes(ranks: u32, window_calls: u64, calls: u64, halves: u64) -> u64 {
     let weight = window_calls.min(calls) * (100 + 200 * halves / calls.max(1)) / 100;
     weight * WEIGHT_BYTES + u64::from(ranks) * RANK_BYTES
+}
+
+/// What a stretch takes besides, if so many receives may be posted ahead of their messages. Since they
+/// may as well be matched at once, it is never enough to have a server of 256 MiB refuse a small trace.
+pub(crate) fn carried_bytes(posted: u64) -> u64 {
+    (posted * POSTED_BYTES).min(MOST_CARRIED_BYTES)
 }
 
 /// About how many calls lie between two fixed cuts. Changing this changes the model.

@@ -314,3 +314,22 @@ fn a_calibration_stops_when_its_client_leaves() {
         eventually("the calibration has ended", || !is_calibrating());
     }
 }
+
+#[test]
+fn receives_that_are_posted_far_ahead_count_towards_a_builds_memory() {
+    const OPEN: u64 = 60_000;
+    let mut site = Site::embedded();
+    let _servers = serve(&mut site, "32MiB", &[]);
+    let mut table = "rank,node,step,op,start_ns,end_ns,peer,tag,bytes,request\n".to_owned();
+    for at in 0..OPEN {
+        table += &format!("0,0,1,send,{},{},1,0,4,\n", (OPEN + at) * 10, (OPEN + at) * 10 + 5);
+    }
+    for at in 0..OPEN {
+        table += &format!("1,0,1,irecv,{},{},0,0,4,{at}\n", at * 10, at * 10 + 5);
+    }
+    let all = Vec::from_iter((0..OPEN).map(|at| at.to_string())).join(" ");
+    table += &format!("1,0,1,wait,{},{},,,,{all}\n", OPEN * 10, OPEN * 21);
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    let error = failure(&site, "import t.csv --name t");
+    assert_eq!(error["refusal"]["limit"], 16 << 20, "{error}");
+}

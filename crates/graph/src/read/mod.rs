@@ -220,6 +220,10 @@ pub(crate) struct Reader<'a> {
     has_polls: bool,
     /// Whether any request has been freed, or any receive has had no peer.
     has_loose_receives: bool,
+    /// The far call for which receives were last let go, and how many it has had.
+    let_go: (u64, u32),
+    /// The most receives that were let go for one call. Each stays posted until its message comes.
+    pub most_let_go: u32,
     pub nameless: Nameless,
     pub batch: Batch,
 }
@@ -244,6 +248,8 @@ impl<'a> Reader<'a> {
             deeds,
             has_polls,
             has_loose_receives: false,
+            let_go: (0, 0),
+            most_let_go: 0,
             nameless: Nameless::default(),
             batch,
         }
@@ -463,7 +469,12 @@ impl<'a> Reader<'a> {
                     },
                 )
             });
-            if is_covered {
+            if let Some((event, _)) = ending.filter(|_| is_covered) {
+                if open.message(&self.batch).is_some_and(|own| own.role == Role::Recv) {
+                    self.let_go =
+                        (event, if self.let_go.0 == event { self.let_go.1 + 1 } else { 1 });
+                    self.most_let_go = self.most_let_go.max(self.let_go.1);
+                }
                 open.settle(&mut self.batch, Verb::Forget, 0);
             }
             if ending.is_none() || is_covered {

@@ -55,6 +55,8 @@ pub(crate) struct RankSurvey {
     pub halves: u64,
     /// The most halves that one call closes.
     pub most_closes: u32,
+    /// The most receives that one call waits for beside those.
+    pub most_let_go: u32,
     pub start_ns: i64,
     pub end_ns: i64,
     pub pace: Pace,

@@ -280,6 +280,7 @@ impl<'a> Surveyor<'a> {
 
     pub fn finish(mut self, reader: &Reader) -> Survey {
         self.rank.most_closes = self.ends.most_closes;
+        self.rank.most_let_go = reader.most_let_go;
         let blocks = self.blocks.finish();
         self.rank.blocks = FxBuildHasher.hash_one(&blocks);
         self.found.blocks.insert(self.rank.blocks, blocks);
