@@ -1,5 +1,7 @@
 # `--delay` did nothing on a rank whose work is a gap
 
+**Partly open.**
+
 **Found by** a tester of runs (a model) that had not written the code.
 
 **It showed** as 1 ms more for 301, on a table in which one rank has no compute rows.
@@ -14,3 +16,5 @@ One case is left. A rank may have blocks in the selected regions in other steps,
 **Test.** `composition::a_delay_goes_into_a_gap_on_a_rank_or_in_a_step_that_has_no_compute_block`, in `crates/sim`.
 
 **Cost.** A number for each rank in the plan.
+
+**Expected failure.** `tests/known_issues/answers/delay-dropped.py`, for the case that is left.

@@ -1,5 +1,7 @@
 # A fault on a rank that is slow anyway went unnamed, or lowered the loss
 
+**Partly open.**
+
 **Found by** the project's own records.
 
 **How it showed.** Five stalls of 12 ms on a rank that is 60% slower had no finding. And when two more of six ranks got
@@ -28,3 +30,6 @@ A fault on the lightest ranks also raises the yardstick, so `lost_ns` can still 
 
 **Cost.** None in speed. In seed 50086 of `diagnosed`, such stalls are now named apart, and their slow rank is priced
 10.3% too high.
+
+**Expected failures.** `fault-on-a-slow-rank.other-rank-leads.py` and `fault-on-a-slow-rank.loss-falls.py`, in `tests/known_issues/answers`.
+Prices that are far off have [an entry of their own](bug-diagnose-prices.md).

@@ -1,5 +1,7 @@
 # "Under 1% of it was lost", of a run that lost a sixth
 
+**Partly open.**
+
 **Found by** the project's own records.
 
 **How it showed.** 80 of 256 ranks were 22% slower, within loads that spread from 6 to 12 ms. The first line denied any
@@ -15,3 +17,5 @@ gain 1% of those.
 as one of 11 ms. The finding's gain includes them.
 
 **Test.** `sizes::uneven_load_on_a_few_nodes_is_found_and_is_in_the_headline`.
+
+**Expected failure.** `tests/known_issues/answers/many-slower-ranks.py`.

@@ -1,5 +1,7 @@
 # Restarts of noise missed their 1%
 
+**Partly open.**
+
 **Found by** the project's own records, and by a tester of the answers (a model) that had not written the code.
 
 **It showed** as +45% for periodic noise whose period a slow-down locked the steps to, and as +15% for detours of 1 s on 512 ranks with steps of 9 ms.
@@ -13,3 +15,5 @@ That bound is an estimate, with its constant taken from the one case. Counting m
 **Tests.** `noise::repeating_noise_keeps_one_clock_where_steps_could_lock_on_to_it` and `noise::a_crowd_keeps_one_clock_if_its_detours_dwarf_its_steps`, in `crates/sim`.
 
 **Cost.** Those runs take as long as with `--noise-clock exact`, and get other digests.
+
+**Expected failure.** `tests/known_issues/answers/noise-restart-bias.py`: where `--shorten` brings the lock about, the noise adds 45% too much.

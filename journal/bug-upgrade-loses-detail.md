@@ -1,5 +1,7 @@
 # A published run lost its detail at an upgrade
 
+**Partly open.**
+
 **Found by** the project's own records, and shown on the released binaries by a tester of the operator's tools (a model) that had not written the code.
 
 **It showed** as a refusal of `why`, `export` and `waits --steps` for every run of an earlier release, even where nothing in the
@@ -17,3 +19,5 @@ mismatch only in the middle of an answer.
 **Test.** `upgrade::a_released_run_has_detail_unless_its_timeline_has_changed_and_chosen_steps_are_kept`, in `crates/cli`.
 
 **Cost.** The first such question waits for one run, which stays in the list. A run whose timeline the new model changes keeps only its summaries.
+
+**Expected failure.** `tests/known_issues/answers/upgrade-loses-detail.py`, on a run of 0.2.0 whose timeline has changed.

@@ -14,7 +14,7 @@ use crate::judged::for_each_seed;
 use crate::support::{Built, MS, US, assert_near, real};
 
 /// A diagnosis, all of whose gains are what its scenarios give back.
-fn diagnosis(built: &Built) -> Diagnosis {
+pub fn diagnosis(built: &Built) -> Diagnosis {
     let (diagnosis, recorded) = (built.run.diagnose().unwrap(), built.total_ns());
     let each = diagnosis.findings.iter().map(|own| {
         let mended =
@@ -30,9 +30,10 @@ fn diagnosis(built: &Built) -> Diagnosis {
 
 #[test]
 fn costly_faults_are_found_and_priced_and_none_is_invented() {
-    // The single seeds are task farms, but for a coupled job whose network is slow beside a stall.
-    let seeds =
-        std::env::var("RIPPLECAST_DIAGNOSED").unwrap_or("0..11,35,61,81,97,101,196,30101".into());
+    // The single seeds are task farms, but for a coupled job whose network is slow beside a stall,
+    // and the last, which was once missed.
+    let seeds = std::env::var("RIPPLECAST_DIAGNOSED")
+        .unwrap_or("0..11,35,61,81,97,101,196,30101,40507".into());
     let counts = parking_lot::Mutex::new(BTreeMap::<_, u32>::new());
     let failures = parking_lot::Mutex::new(0);
     for_each_seed(&seeds, |seed| {

@@ -3,20 +3,25 @@
 //! `RIPPLECAST_JUDGED=0..1999,5217` scores those seeds instead of the usual blocks.
 
 use anyhow::Result;
-use ripplecast_judge::{Answers, Case, Counts, Outcome, Size, Table, examine, trial};
+use ripplecast_judge::{Answers, Case, Counts, Outcome, Report, Size, Table, examine, trial};
 use ripplecast_trace::{RankId, Step};
 use serde_json::{Value, to_value};
 
 use crate::support::{Built, assert_near};
 
 const BLOCKS: [&str; 2] = ["0..39", "1000000..1000059"];
-const ONCE_MISSED: &str = "517,765,1224,2786,4077,5217,5493,10203,13828,14871,14885,15152,25778,26773,\
-     29493,30366,30720,31518,32556,100406,101478,101903,302426,304305,305055,305811,305984,1000231,\
-     1000237,1000261,2000006,2000167,2000583,2000817,2001157,2001279,2001352,2001357,2001574,2001701,\
-     2001948,2002034,2002287,2002358,2002402,2002448,2002477,2002744,2002956,2003180,2003736,2003898,\
-     2000380,2001581,2002710,2003359,2003414,2003496,2003685,2003693,2005110,2005201,\
-     2006139,2006645,2006690,2006758,2006770,2007346,2007485,2007575,2008242,2008747,2009158,2012466,2013069,\
-     3000330,3000583,3000642,3001495,3001713,3002351,3002536,3002739,2200137";
+const ONCE_MISSED: &str = "\
+    765,1224,2786,4077,5217,5493,10203,13828,14871,14885,15152,26773,28631,29429,29493,\
+    30366,30720,31518,32556,100406,101478,101903,302426,304305,305055,305811,305984,1000231,\
+    1000237,1000261,2000167,2000380,2000583,2000817,2001279,2001352,2001357,2001574,2001581,\
+    2001701,2001948,2002034,2002287,2002358,2002448,2002477,2002710,2002744,2003180,2003359,\
+    2003496,2003685,2003693,2003736,2005110,2005201,2006139,2006645,2006690,2006758,2007485,\
+    2008242,2009158,2013069,2200137,3000330,3000583,3000642,3001495,3001713,3002351,3002536,\
+    3002739";
+/// These were once missed too, and now end in "cannot tell".
+const UNDECIDED: &str = "\
+    517,25778,2000006,2001157,2002402,2002956,2003414,2003898,2006770,2007346,2007575,2008747,\
+    2012466";
 
 impl Answers for Built {
     fn steps(&self) -> Result<Value> {
@@ -33,11 +38,17 @@ impl Answers for Built {
     }
 }
 
-fn score(seed: u64) -> Outcome {
-    let (case, built) = (Case::simulated(seed), |it: &Table| Built::new(&it.import().unwrap()));
+/// What the judge says of a seed's trace as it is, and in its disguise.
+pub fn reports(seed: u64, case: &Case) -> [Report; 2] {
+    let built = |it: &Table| Built::new(&it.import().unwrap());
     let plain = examine(&built(&case.disturbed.table), &case.truth(true));
-    let (table, truth) = trial::disguised(seed, &case, &plain);
-    let disguised = examine(&built(&table), &truth);
+    let (table, truth) = trial::disguised(seed, case, &plain);
+    [plain, examine(&built(&table), &truth)]
+}
+
+fn score(seed: u64) -> Outcome {
+    let case = Case::simulated(seed);
+    let [plain, disguised] = reports(seed, &case);
     let outcome = plain.outcome.max(disguised.outcome);
     if outcome != Outcome::Right {
         let (plain, disguised) = (plain.complaints.join("\n  "), disguised.complaints.join("\n  "));
@@ -71,10 +82,15 @@ fn outcomes(seeds: &str) -> Vec<(Size, Outcome)> {
     outcomes.into_inner()
 }
 
+#[test]
+fn seeds_that_were_once_missed_are_right() {
+    assert!(outcomes(ONCE_MISSED).iter().all(|&(_, outcome)| outcome == Outcome::Right));
+}
+
 /// These were picked for being hard, so their share of "cannot tell" means little.
 #[test]
-fn seeds_that_were_once_missed_name_no_wrong_rank_and_call_no_loss_healthy() {
-    assert!(outcomes(ONCE_MISSED).iter().all(|&(_, outcome)| outcome <= Outcome::CannotTell));
+fn seeds_that_are_undecided_name_no_wrong_rank_and_call_no_loss_healthy() {
+    assert!(outcomes(UNDECIDED).iter().all(|&(_, outcome)| outcome <= Outcome::CannotTell));
 }
 
 /// Large and small faults are counted apart, so that the one cannot make up for the other.

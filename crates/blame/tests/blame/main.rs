@@ -7,6 +7,7 @@ mod diagnosed;
 mod frequent;
 mod job;
 mod judged;
+mod known_issues;
 mod layout;
 mod real;
 mod seeded;

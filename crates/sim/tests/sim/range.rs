@@ -11,9 +11,9 @@ use crate::support::{graph, scenario};
 const THREADS: usize = 7;
 
 /// The predicted change and the ends of its range, as shares of the true change.
-struct Score {
+pub struct Score {
     predicted: f64,
-    range: [f64; 2],
+    pub range: [f64; 2],
     /// Whether the trace tells every cost between nodes.
     is_fixed: bool,
 }
@@ -39,7 +39,7 @@ fn draw(seed: u64) -> Option<(Program, Machine, Fault)> {
     ))
 }
 
-fn score(seed: u64) -> Option<Score> {
+pub fn score(seed: u64) -> Option<Score> {
     let (program, machine, fault) = draw(seed)?;
     let clean = execute(&program, &machine, None);
     let true_ns = execute(&program, &machine, Some(&fault)).total_ns() - clean.total_ns();

@@ -1,0 +1,130 @@
+//! Expected failures: seeds that show an open bug, each with its own symptom and no other.
+//!
+//! Each test is named for its bug, as in the README and the journal.
+
+use ripplecast_judge::Mark::{self, Mispriced, Missed};
+use ripplecast_judge::{Case, Mixed, Report};
+
+use crate::diagnosed::diagnosis;
+use crate::judged::reports;
+use crate::support::Built;
+
+const FIXED: &str = "fixed: remove it from the known issues";
+
+/// A seed, its misses as it is, its misses in disguise, and words of a wrong answer.
+type Judged = (u64, &'static str, &'static str, &'static str);
+
+/// The outcome and the question of each answer that was not right.
+fn misses(report: &Report) -> String {
+    let each = report.complaints.iter().map(|it| Vec::from_iter(it.split(": ").take(2)).join(" "));
+    Vec::from_iter(each).join(", ").replace("--step ", "")
+}
+
+fn assert_misjudged(seeds: &[Judged]) {
+    for &(seed, plain, disguised, words) in seeds {
+        let reports = reports(seed, &Case::simulated(seed));
+        let complaints = Vec::from_iter(reports.iter().flat_map(|it| &it.complaints));
+        assert!(!complaints.is_empty(), "seed {seed} is {FIXED}");
+        let is_known = reports.each_ref().map(misses) == [plain, disguised]
+            && complaints.iter().any(|it| it.contains(words));
+        assert!(is_known, "seed {seed} misses in another way: {reports:#?}");
+    }
+}
+
+#[test]
+fn judge_wrong_rank() {
+    let echoed =
+        "CannotTell stalls, WrongRank why 18, WrongRank why 33, FalseHealthy why 21 --rank 45";
+    let ordinary = "CannotTell stalls, WrongRank why 35";
+    let slow = "WrongRank stalls, WrongRank why 23, WrongRank why 42, WrongRank why 58";
+    assert_misjudged(&[
+        (2008457, "WrongRank stalls", "WrongRank stalls", "because rank 0 on node 0 computed"),
+        (2014080, echoed, echoed, "went to slow transfers in halo"),
+        (2015234, "", "WrongRank stalls", "because rank 11 on node 2 lost"),
+        (
+            2100357,
+            "",
+            "CannotTell stalls, WrongRank why 49, WrongRank why 55, FalseHealthy why 63",
+            "the ordinary work of rank 35",
+        ),
+        (
+            2100799,
+            "FalseHealthy stalls",
+            "WrongRank stalls, WrongRank why 6, WrongRank why 22, WrongRank why 35",
+            "slow ranks [17, 15, 16, 14, 13]",
+        ),
+        (2200042, ordinary, ordinary, "the ordinary work of rank 3 "),
+        (2200487, slow, slow, "slow ranks [4, 5, 7, 6]"),
+    ]);
+}
+
+#[test]
+fn judge_false_healthy() {
+    let (unlisted, healthy) = ("stalls: none", "and is healthy");
+    let wait = "CannotTell why 30, FalseHealthy why 18 --rank 11";
+    assert_misjudged(&[
+        (2013288, "FalseHealthy why 3", "FalseHealthy why 3", healthy),
+        (2013581, "", "FalseHealthy stalls", unlisted),
+        (2014042, "", "FalseHealthy why 7 --rank 16", "waited for nobody"),
+        (2014136, "", "FalseHealthy stalls", unlisted),
+        (2100117, "", "FalseHealthy why 36", healthy),
+        (
+            2100440,
+            "FalseHealthy why 21, FalseHealthy why 31, FalseHealthy why 42",
+            "FalseHealthy stalls, FalseHealthy why 21, FalseHealthy why 31, FalseHealthy why 42",
+            healthy,
+        ),
+        (2101249, "", "FalseHealthy stalls, CannotTell why 12", unlisted),
+        (2101925, "", "FalseHealthy stalls, FalseHealthy why 12", healthy),
+        (2200246, "FalseHealthy stalls", "FalseHealthy stalls", unlisted),
+        (2200553, wait, wait, "nothing that it waited for ran unusually long"),
+    ]);
+}
+
+/// Each seed has the words of every fault that gets this mark. No other fault may be amiss.
+fn assert_misdiagnosed(mark: Mark, seeds: &[(u64, &[&str])]) {
+    for &(seed, faults) in seeds {
+        let job = Mixed::draw(seed);
+        let found = diagnosis(&Built::new(&job.execution.table.import().unwrap()));
+        let mut misses = job.score(&serde_json::to_value(found).unwrap());
+        misses.retain(|it| it.mark > Mark::Clean);
+        assert!(!misses.is_empty(), "seed {seed} is {FIXED}");
+        let is_known = misses.len() == faults.len()
+            && misses
+                .iter()
+                .zip(faults)
+                .all(|(it, &own)| it.mark == mark && it.about.contains(own));
+        assert!(is_known, "seed {seed} misses in another way: {misses:#?}");
+    }
+}
+
+#[test]
+fn diagnose_misses() {
+    assert_misdiagnosed(
+        Missed,
+        &[
+            (40211, &["--slow-compute rank=6,24,by=10%"]),
+            (40439, &["--delay rank=32,33,34,35,"]),
+            (40468, &["--delay rank=61,step=0,"]),
+            (40519, &["--slow-compute rank=1,2,by=10%"]),
+            (40540, &["--delay rank=8,9,10,11,12,13,14,15,"]),
+            (40587, &["--delay rank=8,step=3,", "--delay rank=8,step=1,"]),
+        ],
+    );
+}
+
+#[test]
+fn diagnose_prices() {
+    assert_misdiagnosed(
+        Mispriced,
+        &[
+            (30009, &["--slow-compute rank=9,10,by=25%"]),
+            (40017, &["--slow-compute rank=5,9,11,by=15%"]),
+            (40028, &["--slow-compute rank=2,by=100%"]),
+            (40091, &["--delay rank=3,step=23,"]),
+            (40103, &["--delay rank=7,step=3,", "--delay rank=7,step=2,"]),
+            (40120, &["--network latency=+320000ns"]),
+            (50086, &["--slow-compute rank=0,by=50%"]),
+        ],
+    );
+}
