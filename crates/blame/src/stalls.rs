@@ -327,12 +327,20 @@ impl Listing {
         let mut all = std::mem::take(&mut self.entries);
         all.sort_by_key(|own| Reverse(own.excess_ns));
         let clear = all.partition_point(|own| own.excess_ns >= 2 * slow_ns);
+        // An origin must give back half of what slow ranks cost the path, and they may not be on it.
+        let small = all.partition_point(|own| 2 * own.excess_ns >= slow_ns);
+        let (mut asked, mut is_any_a_stall) = (0, false);
         for (at, own) in all.into_iter().enumerate() {
-            let stays = match at.checked_sub(clear) {
-                None => true,
-                Some(..MOST_DOUBTED) => self.explain(run, &own)?.verdict != Verdict::AlwaysSlow,
-                // An origin must give back as much.
-                Some(_) => 2 * own.excess_ns >= slow_ns,
+            let mut is_stall =
+                || self.explain(run, &own).map(|why| why.verdict != Verdict::AlwaysSlow);
+            let stays = if at < small {
+                !(clear..clear + MOST_DOUBTED).contains(&at) || is_stall()?
+            } else if asked < MOST_DOUBTED {
+                let stays = is_stall()?;
+                (asked, is_any_a_stall) = (asked + 1, is_any_a_stall || stays);
+                stays
+            } else {
+                is_any_a_stall
             };
             self.entries.extend(stays.then_some(own));
         }

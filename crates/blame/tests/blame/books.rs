@@ -280,6 +280,27 @@ fn a_step_in_which_why_sees_no_stall_is_not_listed() {
 }
 
 #[test]
+fn a_slow_rank_that_delays_nobody_hides_no_stall() {
+    let is_hit = |step| step % 7 == 3;
+    let built = Built::new(&Job::run(24, 280, |job| {
+        for rank in 0..24 {
+            let (region, work_ns) = match rank {
+                ..16 if is_hit(job.step) && rank == job.step % 16 => ("ocean", 112 * MS),
+                ..16 => ("ocean", 100 * MS),
+                20 => ("ice", 60 * MS),
+                _ => ("ice", 20 * MS),
+            };
+            let ns = work_ns + scatter_ns([6, rank, job.step], 50 * US);
+            job.rank(rank).region(region).compute(ns).region("sum");
+        }
+        job.allreduce();
+    }));
+    let steps = built.run.steps(None).unwrap().steps;
+    let marked = Vec::from_iter(steps.iter().map(|own| own.unusual));
+    assert_eq!(marked, Vec::from_iter((0..280).map(is_hit)));
+}
+
+#[test]
 fn stalls_of_a_rank_that_is_slow_anyway_are_a_finding_of_their_own() {
     let built = Built::new(&job(6, 40, |rank, step| {
         let is_hit = [3, 11, 17, 26, 34].contains(&step);
