@@ -1,4 +1,4 @@
-# Servers on bare mountpoints took uploads that then vanished
+# Servers on bare mountpoints took uploads that then vanished (partly open)
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -13,3 +13,5 @@
 **What did not work.** With only the first rule, 31 of 512 reads got 503 after the remount, since the newcomers still counted as possible holders. Releasing all of them once one old server was back left 7.
 
 **Left.** They still join, so after the remount they are listed as needed until they are forgotten, which loses nothing. Refusing to start would also keep out two machines that were really wiped.
+
+**Expected failure.** `tests/known_issues/cluster/bare-mountpoint-hides-chunks.py`.

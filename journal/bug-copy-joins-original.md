@@ -1,4 +1,4 @@
-# A copy of a folder took its twin's place
+# A copy of a folder took its twin's place (partly open)
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -22,3 +22,5 @@ the check turned off; `restores::a_backup_is_refused_...` in `crates/cli`; and `
 **Cost.** Two small synced writes at a server's start and one at its stop, and none for the embedded server. A folder that is
 copied off a crashed machine which stays silent, or an old backup on another machine, needs `cluster forget` first. The
 greeting between peers has changed.
+
+**Expected failure.** `tests/known_issues/cluster/copy-joins-original.py`. It clones a loop device.

@@ -1,4 +1,4 @@
-# An excerpt from step 0 or 1 was taken for a run with wrong clocks
+# An excerpt from step 0 or 1 was taken for a run with wrong clocks (partly open)
 
 **Found by** the project's own records.
 
@@ -15,3 +15,5 @@ hand, or by an earlier release, needs the word added.
 **Test.** `exports::the_first_steps_import_with_their_own_times`.
 
 **Cost.** An export from step 0 or 1 simulates its first step once more. Earlier releases refuse a table that has the word.
+
+**Expected failure.** `tests/known_issues/cluster/early-excerpt.py`. It cuts a table by hand.

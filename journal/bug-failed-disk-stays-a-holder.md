@@ -1,4 +1,4 @@
-# A server whose disk had failed stayed a holder
+# A server whose disk had failed stayed a holder (partly open)
 
 **Found by** a tester of the store (a model) that had not written the code.
 
@@ -12,3 +12,6 @@ It is still asked for reads. It is back once the probe works, or 30 s after its 
 **Test.** `full_disks::a_server_whose_disk_fails_…` in `crates/control`.
 
 **Left.** A disk that takes writes and fails only reads stays a holder. Its copies count as missing, and are written again.
+
+**Expected failure.** `tests/known_issues/cluster/failed-disk-stays-a-holder.py`. Half of 64 chunks stayed at two sound copies for
+the minute that it watches.

@@ -1,4 +1,4 @@
-# A build failed on a disk that was full for a while
+# A build failed on a disk that was full for a while (partly open)
 
 **Found by** the project's own records, and a tester (a model) that had not written the code gave it a script.
 
@@ -14,3 +14,8 @@ a question by a trace's name still waits for the rebuild to fail.
 **Test.** `a_run_and_a_build_wait_for_disk_space` in `crates/control`, which demanded the failure before.
 
 **Cost.** A build that can never fit keeps its slot until its trace is deleted, and says why in its progress.
+
+**Expected failure.** `tests/known_issues/cluster/full-disk-fails-work.question.py`,
+`tests/known_issues/cluster/full-disk-fails-work.upgrade.py`, `tests/known_issues/cluster/full-disk-fails-work.reserve.py`. The
+last shows that another program which keeps writing takes an embedded home's reserve, after which `delete` fails. No fix for that
+was tried.

@@ -1,4 +1,4 @@
-# Ids came back, over another job's data
+# Ids came back, over another job's data (partly open)
 
 **Found by** four testers (models) of the store, the runs, recovery and the operator's tools, which had not written the code.
 
@@ -23,3 +23,5 @@ each pack misses a restore of the same cluster.
 **Cost.** Trace ids have ten digits or more, and are no longer consecutive. The catalogue keeps about 8 bytes for each leader
 that made a trace, and again for runs. Data of a lost history stays on disk until someone removes it. After a restore, though not a
 take-over, a lost run's short name can be given to a new run.
+
+**Expected failure.** `tests/known_issues/cluster/ids-come-back.py`. It shows the name that is given out again.

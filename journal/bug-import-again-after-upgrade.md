@@ -1,4 +1,4 @@
-# An import could not be given again after an upgrade
+# An import could not be given again after an upgrade (partly open)
 
 **Found by** the project's own records, and shown by a tester of the operator's tools (a model) that had not written the code.
 
@@ -14,3 +14,7 @@ Trying again in the old layout after a conflict was rejected: by then the first 
 **Test.** `upgrade::an_import_of_an_earlier_release_can_be_given_again_or_finished`, in `crates/cli`.
 
 **Cost.** One more call for each import, and one for each chunk of such a trace. It needs a token that may read, and `--part` does not join an import of 0.1.0.
+
+**Expected failure.** `tests/known_issues/cluster/import-again-after-upgrade.part.py`,
+`tests/known_issues/cluster/import-again-after-upgrade.token.py`. A table whose fingerprint has changed since 0.2.0 is refused
+too, and has none.

@@ -1,4 +1,4 @@
-# Late calls that revive something
+# Late calls that revive something (partly open)
 
 **Found by** the project's own records, and shown on real processes by a tester of faults (a model) that had not written the
 code.
@@ -18,3 +18,5 @@ Neither destroys anything.
 **Test.** `late::tests::a_dated_submit_revives_no_run_...` in `crates/control`.
 
 **Cost.** After 10,000 deletions, a submit that meets the deletion of one of its trace's runs is sent again.
+
+**Expected failure.** `tests/known_issues/cluster/late-call-revives-trace.py`. The keyed submit after 10,000 deletions has none.

@@ -1,4 +1,4 @@
-# Runs never waited for runs, and passed builds for ever
+# Runs never waited for runs, and passed builds for ever (partly open)
 
 **Found by** the project's own records, and a tester (a model) that had not written the code gave it a script.
 
@@ -17,3 +17,6 @@ demanded that runs never wait.
 
 **Cost.** Where memory is short, runs take turns and may use fewer servers. Those runs now peak at 598 MiB, and the build ends in 9 s, on a
 busy machine.
+
+**Expected failure.** `tests/known_issues/cluster/ledger-overdraws.py`. With four threads it peaked at 550 MiB of 540, and at 344
+with the tiles kept.

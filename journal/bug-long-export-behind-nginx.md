@@ -8,3 +8,6 @@
 looks whole is worse than an error. The command now names the cure, which is `proxy_http_version 1.1`.
 
 **Not tried.** Going on with the count after the proxy has left, so that a retry finds the length.
+
+**Expected failure.** `tests/known_issues/cluster/long-export-behind-nginx.py`. It measures the silence before the first byte,
+with no proxy.

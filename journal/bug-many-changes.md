@@ -1,4 +1,4 @@
-# A run with 256 changes answered no question
+# A run with 256 changes answered no question (partly open)
 
 **Found by** a tester of the runs (a model) that had not written the code.
 
@@ -13,3 +13,5 @@
 **Test.** `a_run_with_the_most_changes_answers_questions` in `crates/cli`.
 
 **Cost.** None.
+
+**Expected failure.** `tests/known_issues/cluster/many-changes.py`.

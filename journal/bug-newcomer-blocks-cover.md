@@ -1,4 +1,4 @@
-# A replacement that joined early left a dead server needed for good
+# A replacement that joined early left a dead server needed for good (partly open)
 
 **Found by** a tester of the store (a model) that had not written the code.
 
@@ -13,3 +13,5 @@ A server that has been down since before a trace was made does not count for tha
 
 **Left.** If an older server restarts before the dead one is covered, that stays needed until it returns or is forgotten. The restarted disk could be an old copy that lacks
 what only the two had, and nothing on it can show otherwise: a mark that it has seen the other go down would survive the loss of a pack beside it.
+
+**Expected failure.** `tests/known_issues/cluster/newcomer-blocks-cover.py`.

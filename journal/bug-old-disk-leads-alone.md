@@ -1,4 +1,4 @@
-# A copy from before the peers came led alone
+# A copy from before the peers came led alone (partly open)
 
 **Found by** the project's own records, and shown on real processes by a tester of the store (a model) that had not written
 the code.
@@ -19,3 +19,5 @@ the two histories are not told apart.
 **Test.** `histories::a_copy_from_before_the_peers_came_...` in `crates/control`, which fails with both turned off.
 
 **Cost.** An only voter with `--join` does not start while none of those answers.
+
+**Expected failure.** `tests/known_issues/cluster/old-disk-leads-alone.py`.

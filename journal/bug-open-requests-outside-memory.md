@@ -1,4 +1,4 @@
-# Receives that were posted far ahead took a build past `--memory`
+# Receives that were posted far ahead took a build past `--memory` (partly open)
 
 **Found by** a tester of the connectors (a model) that had not written the code.
 
@@ -16,3 +16,5 @@ not found.
 **Test.** `receives_that_are_posted_far_ahead_count_towards_a_builds_memory` in `crates/cli`.
 
 **Cost.** Such a build runs fewer stretches at once. It took 11 s, against 15 s before, each once on a busy machine.
+
+**Expected failure.** `tests/known_issues/cluster/open-requests-outside-memory.py`.

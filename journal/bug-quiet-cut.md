@@ -1,4 +1,4 @@
-# A rank that was cut off with nothing open passed as whole
+# A rank that was cut off with nothing open passed as whole (partly open)
 
 **Found by** the project's own records.
 
@@ -14,3 +14,5 @@ open. A rank of an unmarked trace that stops between its last receives and sends
 **Test.** `matching::a_rank_that_stops_early_with_nothing_open_is_not_taken_for_whole`, with a coupled job as its control.
 
 **Cost.** None.
+
+**Expected failure.** `tests/known_issues/cluster/quiet-cut.py`. It cuts all ranks in one step. The unmarked trace has none.

@@ -1,4 +1,4 @@
-# A passing read error deleted sound packs
+# A passing read error deleted sound packs (partly open)
 
 **Found by** testers of the store, of faults and of disks (models) that had not written the code.
 
@@ -22,3 +22,5 @@ an error that names the pack then, and "lost" after a restart.
 **Cost.** A pack with a torn or damaged frame is not compacted, so up to 64 MiB stay until its trace or run is deleted. A read of a record that no
 disk gives is retried for 20 s before it fails, or for 2 s in a home. If packs are missing or cut short on *all* holders as they start, nothing tells that from lost disks,
 and their chunks are absent until the scrub finds them again.
+
+**Expected failure.** `tests/known_issues/cluster/read-error-deletes-packs.py`. It shows the 404 while all packs are away.

@@ -1,4 +1,4 @@
-# A stop within the recorder's reading was told as computing
+# A stop within the recorder's reading was told as computing (partly open)
 
 **Found by** a tester of the recorder (a model) that had not written the code, and the project's own records.
 
@@ -14,3 +14,6 @@ The kernel does not say who preempted a thread. No attempt was made at that.
 **Test.** `record::marks::an_absence_within_the_recorders_reading_is_told_with_the_event_that_it_lengthens`.
 
 **Cost.** One more look at the clock for some readings.
+
+**Expected failure.** `tests/known_issues/recorder/recorder-time-misnamed.py`. With small batches, 1 ms of the agent's 60 was in a
+`flush`.

@@ -1,4 +1,4 @@
-# A restart beside a dead voter
+# A restart beside a dead voter (open)
 
 **Found by** the project's own records, and shown on real processes by a tester of faults (a model) that had not written the
 code.
@@ -16,3 +16,5 @@ machines avoid the wait.
 `crates/cli`.
 
 **Cost.** None.
+
+**Expected failure.** `tests/known_issues/cluster/restart-with-one-dead.py`.

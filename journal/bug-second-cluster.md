@@ -1,4 +1,4 @@
-# A wiped first server and an empty one made a second cluster
+# A wiped first server and an empty one made a second cluster (partly open)
 
 **Found by** the project's own records, and shown on real processes by a tester of the store (a model) that had not written
 the code.
@@ -16,3 +16,5 @@ start had to give could close that. A first server with `--join` never founds.
 **Test.** `histories::a_second_cluster_gives_way_...` in `crates/control`, which fails under the old rule.
 
 **Cost.** None.
+
+**Expected failure.** `tests/known_issues/cluster/second-cluster.py`.

@@ -1,4 +1,4 @@
-# One Slurm job's commands reached another's cluster
+# One Slurm job's commands reached another's cluster (partly open)
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -18,3 +18,5 @@ first cluster cannot call it. Addresses of drained servers are not watched.
 
 **Cost.** The leader calls up to 64 addresses once a second. The second cluster's server takes no clients while the first
 cluster lives.
+
+**Expected failure.** `tests/known_issues/cluster/slurm-jobs-answer-for-each-other.py`. It reuses the address of a drained server.

@@ -1,4 +1,4 @@
-# A second job's setup replaced the first's certificate
+# A second job's setup replaced the first's certificate (partly open)
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -13,3 +13,5 @@ meets this.
 **Test.** None in the suite, which has no Slurm. The finder's control, which gives the job a certificate of its own, holds.
 
 **Cost.** Each job has its own token and authority.
+
+**Expected failure.** `tests/known_issues/cluster/slurm-second-setup-drops-hosts.py`. Nothing was tried in the command itself.

@@ -1,4 +1,4 @@
-# A table's visits to the step region became one step
+# A table's visits to the step region became one step (partly open)
 
 **Found by** a tester of the connectors (a model) that had not written the code.
 
@@ -13,3 +13,6 @@ chosen just to join steps.
 **Test.** `table::visits_that_only_gaps_divide_are_not_taken_for_one_step`.
 
 **Cost.** A table of truly one visit with gaps must be imported without the flag.
+
+**Expected failure.** `tests/known_issues/cluster/step-region-merges-visits.py`. Rows divide half of its visits, and 12 become 6
+steps.

@@ -1,4 +1,4 @@
-# Threads' receives were swapped, or made a cycle
+# Threads' receives were swapped, or made a cycle (partly open)
 
 **Found by** a tester of the recorder (a model) that had not written the code.
 
@@ -25,3 +25,5 @@ in which a thread is held up for longer than the agent holds events: a second, o
  `a_reserved_chunk_leaves_no_gap_if_its_agent_dies` in `crates/agent`.
 
 **Cost.** Two more words in the ring for each call that posts, in such jobs. The spool's version is 2, which earlier releases do not read.
+
+**Expected failure.** `tests/known_issues/recorder/threads-order.py`.

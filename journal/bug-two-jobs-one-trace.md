@@ -1,4 +1,4 @@
-# Two jobs made one trace
+# Two jobs made one trace (partly open)
 
 **Found by** a tester of the recorder (a model) that had not written the code.
 
@@ -22,3 +22,5 @@ size that start together in one spool are told apart only by Open MPI's own name
 
 **Cost.** A command with several MPI jobs now exits with 1. Hosts that did not share the spool, which the manual
 already required, no longer upload into one trace.
+
+**Expected failure.** `tests/known_issues/recorder/two-jobs-one-trace.py`. It starts two MPICH jobs together.

@@ -1,0 +1,13 @@
+# A cut of a tenth of the machines can stop every run (open)
+
+**Found by** the project's own records: [the simulation's](spare-tiles.md) `outage` check, on 300 servers.
+
+**Shows as** runs that wait until the cut heals, if the tenth has three of the five voters, or every holder of some tiles.
+Questions have no spare tiles, and wait more often. No result changes.
+
+**Cause.** Five voters tolerate two losses, and a tile has few copies, however large the cluster is.
+
+**Tried.** Spare tiles, earlier, which left about 6% of such cuts by calculation. Nothing since.
+
+**Expected failure.** `tests/known_issues/cluster/tenth-cut-off-stops-runs.py`, for the voters. The tiles have none: one seed on
+300 servers takes over two minutes and 1.9 GiB, and `outage 2`, which used to show a long wait, now lost 1.2 s.

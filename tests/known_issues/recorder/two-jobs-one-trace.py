@@ -1,0 +1,36 @@
+"""One `record` starts two MPICH jobs of one size together, and neither can be imported.
+
+The control starts them in turn.
+"""
+
+import re
+
+import kit
+
+DEPENDS_ON_TIMING = True
+SOURCE = r"""
+#include <mpi.h>
+#include <unistd.h>
+int main(void) {
+    MPI_Init(0, 0);
+    for (int step = 0; step < 10; step++) {
+        MPI_Pcontrol(7001);
+        usleep(50000);
+        MPI_Barrier(MPI_COMM_WORLD);
+    }
+    return MPI_Finalize();
+}
+"""
+
+
+def check():
+    job = " ".join(kit.job("mpich", 2, SOURCE))
+    both = f"{job} {';' if kit.CONTROL else '&'} {job}; wait"
+    done = kit.tool("record", "--name", "t", "--spool", "spool", "--", "sh", "-c", both)
+    imports = re.findall(r"ripplecast (import [^;\n]*)", done.stderr)
+    traces = sum(kit.tool(*it.split()).returncode == 0 for it in imports)
+    assert traces == 2 or "cannot be told apart" in done.stderr, done.stderr
+    return traces == 2, "two recordings that import", traces
+
+
+kit.main(check)
