@@ -1,4 +1,4 @@
-# On full disks nothing could commit, and so nothing be deleted
+# On full disks nothing could commit, and so nothing be deleted (partly open)
 
 **Found by** testers of the store and of recovery (models) that had not written the code.
 
@@ -15,3 +15,6 @@ The leader refuses new traces and runs with 429, before they enter the log, unle
 
 **Cost.** After a restart a voter may have to send a lagging peer a snapshot where entries would have done. Other voters report their room only every 10 s, so a burst within that
 time can still outgrow two full followers beside a leader that has room. Another program that keeps writing can still take the reserve, now in small pieces.
+
+**Expected failure.** None for the burst, which was found by reading and never shown. The other program is in
+[bug-full-disk-fails-work.md](bug-full-disk-fails-work.md).

@@ -1,4 +1,4 @@
-# Acknowledged bytes were refused after a partial seal
+# Acknowledged bytes were refused after a partial seal (partly open)
 
 **Found by** testers of the store and of faults (models) that had not written the code.
 
@@ -12,3 +12,5 @@ was not there at the seal. Looking for the bytes in the store instead would have
 **Test.** `variants::a_trace_that_was_cut_takes_again_…` in `crates/store`.
 
 **Cost.** A manifest may have a second list. Traces that an earlier release cut have none, so they still refuse such chunks, though with the true cause.
+
+**Expected failure.** `tests/known_issues/cluster/resend-refused.py`. It opens a trace that 0.3.0 cut. No fix for those was tried.

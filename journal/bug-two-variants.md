@@ -1,4 +1,4 @@
-# One key took two values
+# One key took two values (partly open)
 
 **Found by** the project's own records (the fault audit), and by testers of the store and of faults (models) that had not written the code.
 
@@ -23,3 +23,6 @@ against 4.9 to 5.6 ms with 0.3.0, in three pairs of 600. The machine was very bu
  A slow third holder costs 0.25 s and a commit, once for a trace. If two machines that may have held a group are away, or one while
 another has just restarted, and no untouched holder is left, its uploads and its seal get 503 until one returns or both are forgotten. Packs have a new kind of record. A key whose upload failed may refuse other bytes.
 Traces in which an earlier release took two values keep both, and their declared hash chooses as before, among up to 13 chunks.
+
+**Expected failure.** None for the traces that already hold two values. That needs the stored folders of a cluster on which 0.3.0
+took both, and none were made. No fix can tell which of two acknowledged values was meant.

@@ -1,0 +1,13 @@
+# Clusters of hundreds of servers fail the project's own check of growth (open)
+
+**Found by** the project's own records: [the full hour](full-hour.md), and [a thousand servers](a-thousand-servers.md).
+
+**Shows as** four elections and calls unanswered for 10 s while 699 real machines joined 300. And from about 300 servers on, a
+build of a trace with no cuts gives the busiest server 107 to 192 peers, where the check allows 99. No result changes.
+
+**Cause.** That of the elections was not looked for. The peers come from a window's tiles, which go to up to 64 servers.
+
+**Tried.** Nothing.
+
+**Expected failure.** None. The elections need many real machines. `ripplecast-seeded growth 0 --servers 300` is known to fail on
+its peers, but a test build had not ended after 280 s on a busy machine, and smaller clusters pass.

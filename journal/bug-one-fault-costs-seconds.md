@@ -1,0 +1,20 @@
+# One fault can cost more than the 2 s that are the aim (open)
+
+**Found by** the project's own records: [the timed faults](slow-servers.md), and [those of builds](build-on-a-cluster.md#faults).
+
+**Shows as** delays, and never as another result.
+
+| Fault | Cost |
+|---|---|
+| A call goes to a server that is cut off, from a client that knows no other | 8 to 11 s until its error |
+| A change goes to a server just as that is paused | 4 s |
+| A pause, a slow link or a slow disk during a large run or a build | 2.6 to 3.1 s on real processes, not timed again since |
+| A disk on which only writes hang | About 3 s, by the design |
+| From 64 servers on, a slow Raft leader | It is not replaced, and every call waits for it |
+
+**Cause.** A server waits for a majority, and a client for a server, long enough that load and elections fail no call.
+
+**Tried.** No fix. Three tries to show the other rows failed: small runs beside a paused Raft leader lost 1.0 s, no server's hung
+syncs cost them over 2 s, and `ripplecast-seeded delays 48..54 --servers 64`, with a slow leader, lost at most 1.0 s.
+
+**Expected failure.** `tests/known_issues/cluster/one-fault-costs-seconds.py`, for the first row: 503 after 8.0 s.
