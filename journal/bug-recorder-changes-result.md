@@ -16,5 +16,5 @@ which caller's search path it uses.
 
 **Test.** `record::harmless::each_plug_in_reaches_its_own_mpi_and_only_the_real_one_is_recorded`.
 
-**Cost.** A program built with `-pg` has its own `__gmon_start__`, so if it also loads MPI while it runs, MPI has to be preloaded. A call that passes
-through another profiling library has that library's function as its region.
+**Cost.** A program built with `-pg` has its own `__gmon_start__`, so if it also loads MPI while it runs, MPI has to be preloaded.
+It also caused [first-mpi-is-taken](bug-first-mpi-is-taken.md) and [profiler-report-is-a-stall](bug-profiler-report-is-a-stall.md).

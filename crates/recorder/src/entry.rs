@@ -17,7 +17,7 @@ use crate::mpi::{Handle, Mpi};
 use crate::table::Family;
 use crate::usage::Meter;
 use crate::wire::{mode, record, verb};
-use crate::{collectives, communicators, linker, point, session, sys};
+use crate::{collectives, communicators, linker, point, session, stubs, sys};
 
 type Word = usize;
 /// As long as the longest argument list, Fortran's `MPI_Rget_accumulate`.
@@ -42,7 +42,8 @@ pub struct Entry {
     pub binding: Binding,
     pub family: Family,
     pub mode: u8,
-    pub real: AtomicUsize,
+    /// The function that it replaces in each layer.
+    pub real: [AtomicUsize; stubs::LAYERS],
     /// The code that stands in for MPI's.
     pub stub: unsafe extern "C" fn(),
 }
@@ -50,7 +51,7 @@ pub struct Entry {
 impl Entry {
     #[inline(always)]
     pub unsafe fn call(&self, arguments: &Arguments) -> c_int {
-        let mut real = self.real.load(Relaxed);
+        let mut real = self.real[arguments.layer()].load(Relaxed);
         if real == 0 {
             real = self.resolve();
         }
@@ -68,13 +69,13 @@ impl Entry {
     fn resolve(&self) -> usize {
         let name = CStr::from_bytes_with_nul(self.symbol.as_bytes());
         let real = name.map_or(0, linker::next_function);
-        self.real.store(real, Relaxed);
+        self.real[0].store(real, Relaxed);
         real
     }
 }
 
-/// A call's arguments, where [`enter`] leaves them on the stack: six from registers, a word of
-/// padding, the return address, and the rest. Words past a function's own arguments are its caller's,
+/// A call's arguments, where [`enter`] leaves them on the stack: six from registers, the
+/// layer, the return address, and the rest. Words past a function's own arguments are its caller's,
 /// and are only passed on. Nothing is copied, since every store queues behind MPI's slow ones.
 #[derive(Clone, Copy)]
 #[repr(transparent)]
@@ -84,6 +85,13 @@ impl Arguments {
     #[inline(always)]
     fn place(self, position: usize) -> *mut Word {
         self.0.wrapping_add(if position < 6 { position } else { position + 2 })
+    }
+
+    /// Which of the intercepted libraries was called.
+    #[inline(always)]
+    fn layer(self) -> usize {
+        // SAFETY: the frame outlasts the call.
+        unsafe { self.0.add(6).read() % stubs::LAYERS }
     }
 
     #[inline(always)]
@@ -103,7 +111,7 @@ impl Index<usize> for Arguments {
     }
 }
 
-/// Every stub jumps here, with its [`Entry`] in r11.
+/// Every stub jumps here, with its [`Entry`] in r11 and the layer in r10b.
 #[unsafe(naked)]
 pub unsafe extern "C" fn enter() {
     std::arch::naked_asm!(
@@ -116,6 +124,8 @@ pub unsafe extern "C" fn enter() {
         "mov [rsp + 24], rcx",
         "mov [rsp + 32], r8",
         "mov [rsp + 40], r9",
+        "movzx r10d, r10b",
+        "mov [rsp + 48], r10",
         "mov rdi, r11",
         "mov rsi, rsp",
         "call {dispatch}",
@@ -193,6 +203,12 @@ unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, arguments: Arguments
     unsafe {
         let caller = arguments.caller();
         let thread = &*THREAD.with(std::ptr::from_ref);
+        if matches!(entry.family, Family::Init)
+            && entry.binding != Binding::Fortran
+            && session::recording().is_none()
+        {
+            stubs::starts(arguments.layer(), !thread.inside.get());
+        }
         if thread.inside.get() {
             return entry.call(&arguments);
         }
@@ -215,6 +231,9 @@ unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, arguments: Arguments
                 _ => entry.call(&arguments),
             };
         };
+        if stubs::is_other_mpi(arguments.layer()) && !matches!(entry.family, Family::Pcontrol) {
+            return entry.call(&arguments);
+        }
         let scratch = &mut *thread.scratch.get();
         scratch.record.clear();
         scratch.record.extend([0; 5]);

@@ -96,11 +96,13 @@ fn ask(scope: isize, name: &CStr) -> usize {
     unsafe { (dlsym(scope, name.as_ptr()), dlerror()).0 }
 }
 
-/// Each library's own definition of `name`, in any scope, in the order of loading.
+/// Each library's own definition of `name`, in any scope, in the order of loading. One that has been
+/// replaced is left out.
 pub fn definitions(name: &CStr) -> Vec<usize> {
     let mut found = Vec::new();
     each_object(|object| {
-        found.extend(object.definition(name).filter(|_| !object.path().is_empty()));
+        let own = object.definition(name).filter(|&at| object.segment(at).is_some());
+        found.extend(own.filter(|_| !object.path().is_empty()));
     });
     found
 }
@@ -111,6 +113,20 @@ pub fn lookup(library: usize, name: &CStr) -> Option<(usize, bool)> {
     each_object(|object| {
         if object.segment(library).is_some() {
             found = object.definition(name).map(|at| (at, object.segment(at).is_none()));
+        }
+    });
+    found
+}
+
+/// Whether the library that holds `library` needs a symbol that starts in one of these ways.
+pub fn imports(library: usize, prefixes: &[&[u8]]) -> bool {
+    let mut found = false;
+    // SAFETY: the linker reads the same tables in the same way.
+    each_object(|object| unsafe {
+        if let (Some(_), Some(names)) = (object.segment(library), object.table(DT_STRTAB)) {
+            let needed = object.symbols().map(|it| it.read()).filter(|it| it.section == 0);
+            let mut needed = needed.map(|it| CStr::from_ptr((names + it.name as usize) as _));
+            found = needed.any(|name| prefixes.iter().any(|it| name.to_bytes().starts_with(it)));
         }
     });
     found
@@ -149,7 +165,7 @@ pub fn place(address: usize) -> (String, u64) {
 
 /// Replaces functions of the library that holds `library`, both where the linker has already put
 /// their addresses and where it will look them up. `stand_in` is given each one's name and address,
-/// and may return another address. Returns whether all of them could be replaced.
+/// and may return another address. None is replaced twice. Returns whether all of them could be replaced.
 pub unsafe fn redirect(
     library: usize,
     mut stand_in: impl FnMut(&CStr, usize) -> Option<usize>,
@@ -167,6 +183,7 @@ pub unsafe fn redirect(
             let (name, real) = (names + name as usize, object.bias.wrapping_add(value));
             if section != 0
                 && info & 15 == FUNCTION
+                && object.segment(real).is_some()
                 && let Some(ours) = stand_in(CStr::from_ptr(name as _), real)
             {
                 replaced.insert(real, ours);

@@ -209,6 +209,9 @@ pub unsafe fn init(entry: &Entry, arguments: &Arguments) -> c_int {
 }
 
 unsafe fn begin(link: Link) -> Result<(), String> {
+    if MPI.get().is_some() {
+        return Err("its process has run another MPI before".to_owned());
+    }
     let mpi = Mpi::recognise()
         .ok_or("it was started by MPI_Comm_spawn, or its MPI has an unknown binary interface")?;
     let mpi = MPI.get_or_init(|| mpi);

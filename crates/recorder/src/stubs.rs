@@ -4,11 +4,12 @@
 //! a name, and a program would take it as a sign that its MPI has the function. Instead MPI's own
 //! symbols are pointed at the stubs as soon as MPI is loaded. So the linker binds every call as it
 //! would without the recorder, and only those that it binds to MPI pass through here.
+//! The same goes for a profiling tool in front of MPI, so that a call is recorded as the program made it.
 
 use std::collections::HashMap;
 use std::ffi::CStr;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 use std::sync::{Mutex, PoisonError};
 
 use crate::entry::{Binding, Entry, enter};
@@ -27,13 +28,24 @@ macro_rules! entry {
             binding: Binding::$binding,
             family: $family,
             mode: mode::$mode,
-            real: AtomicUsize::new(0),
+            real: [const { AtomicUsize::new(0) }; $crate::stubs::LAYERS],
             stub,
         };
         #[unsafe(naked)]
         $(#[$linkage])?
         unsafe extern "C" fn stub() {
-            std::arch::naked_asm!("lea r11, [rip + {}]", "jmp {}", sym ENTRY, sym enter)
+            std::arch::naked_asm!(
+                "2:",
+                ".irp layer, 0, 1, 2, 3",
+                r".org 2b + {bytes} * \layer, 0xcc",
+                r"mov r10b, \layer",
+                "lea r11, [rip + {entry}]",
+                "jmp {enter}",
+                ".endr",
+                bytes = const $crate::stubs::WAY_IN_BYTES,
+                entry = sym ENTRY,
+                enter = sym enter,
+            )
         }
         &ENTRY
     }};
@@ -89,58 +101,93 @@ static MARKS: &Entry = entry!(
     C (Pcontrol, BLOCKING, Pcontrol) "MPI_" Pcontrol ""
 );
 
-/// An address in the C library of the MPI that is intercepted.
-static LIBRARY: AtomicUsize = AtomicUsize::new(0);
+/// How many libraries of one binding can be intercepted at once. A stub has a way in for each.
+pub const LAYERS: usize = 4;
+pub const WAY_IN_BYTES: usize = 16;
+
 static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+/// The intercepted libraries, by interface and layer.
+static TAKEN: Mutex<[[Option<Taken>; LAYERS]; 3]> = Mutex::new([[None; LAYERS]; 3]);
+/// A bit for each layer of the C interface: those that are a whole MPI, and those that started this one.
+static WHOLE: AtomicU8 = AtomicU8::new(0);
+static STARTED: AtomicU8 = AtomicU8::new(0);
+
+#[derive(Clone, Copy)]
+struct Taken {
+    /// An address in it.
+    library: usize,
+    /// One of its replaced functions.
+    witness: &'static CStr,
+}
+
+impl Taken {
+    fn is_loaded(&self) -> bool {
+        linker::lookup(self.library, self.witness).is_some_and(|(_, is_replaced)| is_replaced)
+    }
+}
 
 /// One of MPI's bindings. Each may be a library of its own.
 struct Interface {
     /// Names of which a real MPI has one, and the stubs of a serial library none.
     signs: &'static [&'static CStr],
-    init: &'static CStr,
+    finalize: &'static CStr,
     has: fn(&Entry) -> bool,
 }
 
 const INTERFACES: [Interface; 3] = [
     Interface {
         signs: &[c"PMPI_Get_library_version"],
-        init: c"MPI_Init",
+        finalize: c"MPI_Finalize",
         has: |entry| entry.binding != Binding::Fortran,
     },
     Interface {
         signs: &[c"pmpi_get_library_version_"],
-        init: c"mpi_init_",
+        finalize: c"mpi_finalize_",
         has: |entry| entry.binding == Binding::Fortran && !entry.symbol.contains("_f08"),
     },
     Interface {
         signs: &[c"pmpi_init_f08_", c"pmpir_init_f08_"],
-        init: c"mpi_init_f08_",
+        finalize: c"mpi_finalize_f08_",
         has: |entry| entry.symbol.contains("_f08"),
     },
 ];
 
 impl Interface {
-    /// Stands in for the first library that has this interface, and returns an address in it. None
-    /// if there is none, or if this or another copy of the recorder stands in for one already.
-    fn intercept(&self) -> Option<usize> {
-        let libraries = Vec::from_iter(self.signs.iter().flat_map(|it| linker::definitions(it)));
-        let is_taken = |&library| linker::lookup(library, self.init).is_some_and(|init| init.1);
-        let &library = libraries.first().filter(|_| !libraries.iter().any(is_taken))?;
+    /// Stands in for every MPI that has this interface, since any may be the one that is started, and
+    /// for the profiling tools in front of them, whose own work is not the program's.
+    fn intercept(&self, layers: &mut [Option<Taken>; LAYERS]) {
+        layers.iter_mut().for_each(|layer| *layer = layer.filter(Taken::is_loaded));
+        let mpis = self.signs.iter().flat_map(|sign| linker::definitions(sign));
+        let is_tool = |&library: &usize| linker::imports(library, &[b"PMPI_", b"pmpi_"]);
+        let tools = std::iter::once_with(|| linker::definitions(self.finalize)).flatten();
+        for library in mpis.chain(tools.filter(is_tool)) {
+            if layers.iter().flatten().all(|it| it.library != library)
+                && let Some(layer) = layers.iter().position(Option::is_none)
+            {
+                layers[layer] = self.take(library, layer);
+            }
+        }
+    }
+
+    /// None if it has no function left that this or another copy of the recorder has not replaced.
+    fn take(&self, library: usize, layer: usize) -> Option<Taken> {
         let entries = table::MPI_3.iter().chain(table::MPI_4).copied().flatten().copied();
         let entries = entries.filter(|entry| (self.has)(entry));
         let entries: HashMap<_, _> = entries.map(|it| (it.symbol.as_bytes(), it)).collect();
+        let mut witness = None;
         // SAFETY: a stub passes its arguments on to the function that it replaces.
         let is_whole = unsafe {
             linker::redirect(library, |symbol, real| {
                 let entry = entries.get(symbol.to_bytes_with_nul())?;
-                entry.real.store(real, Relaxed);
-                Some(entry.stub as usize)
+                entry.real[layer].store(real, Relaxed);
+                witness = CStr::from_bytes_with_nul(entry.symbol.as_bytes()).ok();
+                Some(entry.stub as usize + layer * WAY_IN_BYTES)
             })
         };
         if !is_whole && !HAS_FAILED.swap(true, Relaxed) {
             sys::warn("the system does not let the recorder intercept MPI's functions");
         }
-        Some(library)
+        witness.map(|witness| Taken { library, witness })
     }
 }
 
@@ -149,9 +196,23 @@ pub fn are_complete() -> bool {
     !HAS_FAILED.load(Relaxed)
 }
 
-/// One of the intercepted MPI's functions, or 0.
+/// Notes that `MPI_Init` passes through a layer. The outermost call names a new MPI.
+pub fn starts(layer: usize, is_outermost: bool) {
+    let earlier = if is_outermost { 0 } else { STARTED.load(Relaxed) };
+    STARTED.store(earlier | 1 << layer, Relaxed);
+}
+
+/// Whether a layer of the C interface is an MPI other than the one that was started.
+#[inline]
+pub fn is_other_mpi(layer: usize) -> bool {
+    (WHOLE.load(Relaxed) & !STARTED.load(Relaxed)) >> layer & 1 != 0
+}
+
+/// One of the started MPI's functions, or 0.
 pub fn function(name: &CStr) -> usize {
-    linker::lookup(LIBRARY.load(Relaxed), name).map_or(0, |(address, _)| address)
+    let [layers, ..] = *TAKEN.lock().unwrap_or_else(PoisonError::into_inner);
+    let own = (0..LAYERS).filter(|&layer| !is_other_mpi(layer)).filter_map(|layer| layers[layer]);
+    own.filter_map(|it| linker::lookup(it.library, name)).next().map_or(0, |(address, _)| address)
 }
 
 /// The start-up code of every library calls a function of this name if there is one, for gprof. That
@@ -163,13 +224,15 @@ extern "C" fn after_load() {
 }
 
 fn intercept_new() {
-    static SEEN: Mutex<u64> = Mutex::new(0);
+    static SEEN: AtomicU64 = AtomicU64::new(0);
     let loads = linker::loads();
-    let mut seen = SEEN.lock().unwrap_or_else(PoisonError::into_inner);
-    if std::mem::replace(&mut *seen, loads) != loads
-        && let [Some(library), ..] = INTERFACES.each_ref().map(Interface::intercept)
-    {
-        LIBRARY.store(library, Relaxed);
+    let mut taken = TAKEN.lock().unwrap_or_else(PoisonError::into_inner);
+    if SEEN.swap(loads, Relaxed) != loads {
+        INTERFACES.iter().zip(&mut *taken).for_each(|(it, layers)| it.intercept(layers));
+        let has = |it: Taken, name| linker::lookup(it.library, name).is_some();
+        let is_whole = |it| has(it, c"MPI_Init") && has(it, c"PMPI_Get_library_version");
+        let whole = (0..LAYERS).filter(|&layer| taken[0][layer].is_some_and(is_whole));
+        WHOLE.store(whole.map(|layer| 1 << layer).sum(), Relaxed);
     }
 }
 

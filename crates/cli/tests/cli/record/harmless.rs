@@ -31,6 +31,46 @@ fn each_plug_in_reaches_its_own_mpi_and_only_the_real_one_is_recorded() {
     }
 }
 
+fn assert_is_one_barrier(site: &Site, name: &str) {
+    let calls = Recorded::new(site, name, 0).calls;
+    let calls = calls.iter().filter(|call| call.1 != Op::Other).map(|it| (it.0.as_str(), it.1));
+    assert_eq!(Vec::from_iter(calls), [("solve", Op::Collective(Collective::Barrier))], "{name}");
+}
+
+#[test]
+fn a_library_in_front_of_mpi_runs_and_its_own_work_is_not_recorded() {
+    for (mpi, kind) in MPIS.into_iter().flat_map(|mpi| [(mpi, "-DTOOL"), (mpi, "-DSHIM")]) {
+        let (site, source) = (Site::embedded(), format!("{PROGRAMS}/profiler.c"));
+        let arguments = ["-shared", "-fPIC", kind, &source, "-o", "front.so"];
+        if compile(&site, &format!("/usr/bin/mpicc.{mpi}"), &arguments) {
+            build(&site, mpi, "barrier");
+            script(&site, "rank", "LD_PRELOAD=$LD_PRELOAD:./front.so exec ./barrier");
+            record(&site, "t", &format!("{} ./rank", launcher(mpi, 2)));
+            assert_is_one_barrier(&site, "t");
+        }
+    }
+}
+
+#[test]
+fn of_two_mpis_that_are_loaded_the_one_that_is_started_is_recorded() {
+    let (site, source) = (Site::embedded(), format!("{PROGRAMS}/barrier.c"));
+    let plug_in = |mpi| {
+        compile(&site, &format!("/usr/bin/mpicc.{mpi}"), &["-shared", "-fPIC", &source, "-o", mpi])
+    };
+    if MPIS.into_iter().all(plug_in) && compile(&site, "/usr/bin/cc", &["-DHOST", &source, "-ldl"])
+    {
+        for (index, mpi) in MPIS.into_iter().enumerate() {
+            let name = format!("t{index}");
+            record(
+                &site,
+                &name,
+                &format!("{} ./a.out {index} ./openmpi ./mpich", launcher(mpi, 2)),
+            );
+            assert_is_one_barrier(&site, &name);
+        }
+    }
+}
+
 /// The process that has `file` open.
 fn writer_of(file: &Path) -> Option<Pid> {
     let file = file.canonicalize().ok()?;
