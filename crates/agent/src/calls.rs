@@ -2,6 +2,7 @@
 //!
 //! What a trace cannot describe is counted by name, and its event is marked.
 
+use ripplecast_trace::setup::{MPICH_SHORT_REDUCE_BYTES, OWN_REDUCES};
 use ripplecast_trace::{
     Collective, CommId, Nanos, Op, Part, PartKind, RankId, Unmodelled, WriteError,
 };
@@ -12,7 +13,7 @@ use crate::rank::{Call, Hello, RawPart};
 use crate::requests::{Purpose, Requests, UNKNOWN_SENDERS};
 use crate::sites::Site;
 use crate::timeline::{Pattern, Timeline};
-use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, mode, part, verb};
+use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, OWN_OPERATION, mode, part, verb};
 
 pub struct Calls {
     pub communicators: Communicators,
@@ -330,6 +331,9 @@ impl Calls {
             }
             _ if comm.members.size == 1 && !comm.members.inter => return Some(()),
             _ => {
+                if raw.tag == OWN_OPERATION && raw.bytes > MPICH_SHORT_REDUCE_BYTES {
+                    timeline.writer.count(OWN_REDUCES, 1);
+                }
                 let id = if call.mode == mode::PERSISTENT { comm.persistent() } else { id };
                 timeline.part(self.collective_part(comm, id, raw)?);
                 return Some(());

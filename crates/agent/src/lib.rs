@@ -18,6 +18,7 @@ mod process;
 mod races;
 mod rank;
 mod requests;
+mod setup;
 pub mod signals;
 mod sites;
 mod source;

@@ -130,6 +130,9 @@ fn serve(source: &mut Source, arrival: &Arrival, on_saved: impl FnOnce()) -> Res
     }
     let upload = seat.is_first.then(|| Upload::start(&seat.file, hello.rank)).flatten();
     let mut rank = Rank::new(&hello, &host, &seat.file);
+    if let Some(name) = crate::setup::counter(&hello.mpi, |name| std::env::var(name).ok()) {
+        rank.timeline.writer.count(name, 1);
+    }
     let sync_soon = seat.file.sync_behind()?;
     let mut cores = Cores::new();
     let [began, mut saved, mut uploaded] = [Instant::now(); 3];

@@ -127,7 +127,7 @@ pub struct Built {
 
 /// Builds a trace's graph. The tiles stay with `workers`.
 pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, BuildError> {
-    let (spec, survey, mut findings) = match settle_reading(workers, input).await {
+    let (mut spec, survey, mut findings) = match settle_reading(workers, input).await {
         Err(BuildError::Refused { cause, .. })
             if input.accepted == Accepted::Whole && input.steps.is_some() =>
         {
@@ -140,6 +140,7 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
     };
     let window_calls = input.tuning.window_events.unwrap_or_else(|| window_calls(&survey)).max(1);
     findings.read(&survey);
+    spec.reading.library = spec.reading.library.as_set_up(&survey);
     let plan =
         move || (plan::recipe(spec, &survey, window_calls), Survey { ranks: Vec::new(), ..survey });
     let (mut recipe, mut survey) = workers.compute(plan).await;

@@ -4,7 +4,7 @@
 
 use crate::entry::{Binding, Call};
 use crate::mpi::{Handle, Mpi, out};
-use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, part, verb};
+use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, OWN_OPERATION, part, verb};
 
 /// The positions of the arguments that give the size of a block.
 #[derive(Clone, Copy)]
@@ -98,7 +98,30 @@ unsafe fn uneven_alltoall(call: &mut Call, received: Block, sent: Block, comm: H
     }
 }
 
-/// On an inter-communicator, arrays of counts are as long as the other group, and are not read.
+/// Between two groups, libraries carry out an all-to-all with a count for each peer as the messages
+/// that are not empty. Returns false if a group is too large to list, on which both sides agree.
+unsafe fn exchange_between_groups(call: &mut Call, layout: &Layout, comm: Handle) -> bool {
+    let Some((sent, remote_size)) = layout.sent.zip(call.mpi.comm_remote_size) else {
+        return false;
+    };
+    unsafe {
+        let peers = remote_size.number(comm);
+        if 2 * peers.max(call.mpi.comm_size.number(comm)) as usize > MAX_SPARSE_PEERS {
+            return false;
+        }
+        for (kind, block) in [(part::NEIGHBOUR_SEND, sent), (part::NEIGHBOUR_RECV, layout.block)] {
+            for peer in 0..peers {
+                let bytes = block_bytes(call, block, peer as usize);
+                if bytes > 0 {
+                    call.part(kind, comm, peer, 0, bytes);
+                }
+            }
+        }
+    }
+    true
+}
+
+/// Any other collective on an inter-communicator, whose arrays of counts are not read.
 unsafe fn between_groups(call: &mut Call, layout: &Layout, comm: Handle, root: Option<i32>) {
     let (peer, block) = match root {
         Some(root) if root == call.mpi.proc_null => (ANY, Block::Empty),
@@ -117,11 +140,17 @@ pub unsafe fn collective(call: &mut Call, layout: &Layout) {
     unsafe {
         if call.run() {
             if comm != call.mpi.world && call.mpi.comm_is_inter.number(comm) != 0 {
+                if exchange_between_groups(call, layout, comm) {
+                    return call.emit_with_request(verb::SENDRECV, layout.comm + 1);
+                }
                 between_groups(call, layout, comm, rooted.then_some(root));
             } else if let Some(sent) = layout.sent {
                 uneven_alltoall(call, layout.block, sent, comm);
             } else {
-                call.part(layout.kind, comm, root, 0, share_bytes(call, layout, comm));
+                let is_own = layout.kind == part::REDUCE
+                    && call.mpi.is_own_operation(call.handle(layout.comm - 2));
+                let tag = if is_own { OWN_OPERATION } else { 0 };
+                call.part(layout.kind, comm, root, tag, share_bytes(call, layout, comm));
             }
         }
         call.emit_with_request(verb::COLLECTIVE, layout.comm + 1);

@@ -106,6 +106,7 @@ pub struct Mpi {
     request_status: Query,
     pub comm_rank: Query,
     pub comm_size: Query,
+    pub comm_remote_size: Option<Query>,
     pub comm_is_inter: Query,
     pub comm_group: Query,
     pub comm_remote_group: Query,
@@ -162,6 +163,7 @@ impl Mpi {
             request_status: Query::named(c"PMPI_Request_get_status")?,
             comm_rank: Query::named(c"PMPI_Comm_rank")?,
             comm_size: Query::named(c"PMPI_Comm_size")?,
+            comm_remote_size: Query::named(c"PMPI_Comm_remote_size"),
             comm_is_inter: Query::named(c"PMPI_Comm_test_inter")?,
             comm_group: Query::named(c"PMPI_Comm_group")?,
             comm_remote_group: Query::named(c"PMPI_Comm_remote_group")?,
@@ -219,6 +221,12 @@ impl Mpi {
                 Status { source, tag, bytes: bytes.max(0) as u64, cancelled: cancelled != 0 }
             },
         }
+    }
+
+    /// Only told for MPICH, whose handles say in their top bits whether they are built in.
+    #[inline]
+    pub fn is_own_operation(&self, operation: Handle) -> bool {
+        self.abi == Abi::Mpich && operation >> 30 != 1
     }
 
     /// Whether an error only says that a message was longer than its buffer. It has been received.

@@ -220,6 +220,8 @@ pub const MAX_SPARSE_PEERS: usize = 512;
 pub const ANY: i32 = -1;
 /// The root of a collective between two groups, if it is the caller. Its companions have `ANY`.
 pub const CALLER: i32 = -2;
+/// The tag of a reduce whose operation is known to be the program's own.
+pub const OWN_OPERATION: i32 = 1;
 
 /// Levels of `MPI_Pcontrol`, as in include/ripplecast.h. They are far from those of other tools,
 /// because some read a second argument.

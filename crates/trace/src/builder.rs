@@ -51,6 +51,7 @@ impl TraceBuilder {
                 let event = Event { op, region: writer.region(region), parts, step, start, end };
                 writer.push(event, &trace).unwrap_or_else(|error| panic!("{error}"));
             }
+            built.counted.iter().for_each(|name| writer.count(name, 1));
             writer.finish(&trace).expect("memory takes a chunk");
         }
         trace
@@ -72,6 +73,7 @@ struct Row {
 #[derive(Clone, Debug, Default)]
 pub struct RankBuilder {
     rows: Vec<Row>,
+    counted: Vec<&'static str>,
     now_ns: i64,
     step: Step,
     region: String,
@@ -84,6 +86,12 @@ impl RankBuilder {
     /// When the last event ended.
     pub fn now_ns(&self) -> i64 {
         self.now_ns
+    }
+
+    /// Adds one to a counter.
+    pub fn count(&mut self, name: &'static str) -> &mut Self {
+        self.counted.push(name);
+        self
     }
 
     pub fn step(&mut self, step: u32) -> &mut Self {

@@ -14,6 +14,7 @@ mod ids;
 mod mpi;
 mod open;
 mod requests;
+pub mod setup;
 mod share;
 mod sink;
 pub mod words;

@@ -52,7 +52,8 @@ pub(crate) fn network(
 ) -> (Network, Vec<Evidence>, Vec<Network>) {
     let mut calls = sample::calls(&survey.fit_samples, &survey.partners, rank_node);
     calls.extend(sample::exchanges(&survey.samples, rank_node));
-    let eager_bytes = library.on_node_eager_bytes().unwrap_or(ON_NODE.eager_bytes);
+    let eager_bytes =
+        library.on_node_eager_bytes(&survey.samples, rank_node).unwrap_or(ON_NODE.eager_bytes);
     let mut paths = [LogGps { eager_bytes, ..ON_NODE }, OFF_NODE];
     let mut lowest_limits = [0; 2];
     let of_sends = [false, true].map(|off_node| {

@@ -1,42 +1,86 @@
 //! What MPI libraries were measured to do where MPI leaves them the choice.
 //!
-//! The figures are those of Open MPI 4.1 and MPICH 4.0 with their default settings.
+//! The figures are those of Open MPI 4.1 and MPICH 4.0 with their default settings. They are left
+//! out where the recorder has noted another [`setup`].
 
+use ripplecast_trace::setup::{self, MPICH_SHORT_REDUCE_BYTES};
 use ripplecast_trace::{Collective, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-use super::{Call, Moment, Reach};
+use super::{Call, Moment, Reach, SURELY_EAGER_BYTES, TELLING_NS};
+use crate::Survey;
+use crate::read::Role;
+use crate::survey::Sample;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Library {
+enum Family {
     #[default]
     Unknown,
     OpenMpi,
     Mpich,
 }
 
-/// Over this, MPICH reduces by a reduce-scatter, in which every member needs every other.
-const MPICH_SHORT_REDUCE_BYTES: u64 = 2048;
-/// Open MPI's `MPI_Ireduce` does so with an element for each member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Library {
+    family: Family,
+    has_thread: bool,
+    lacks_shared_memory: bool,
+    has_own_reduces: bool,
+}
+
+/// Open MPI's `MPI_Ireduce` is a reduce-scatter if it has an element for each member.
 const ELEMENT_BYTES: u64 = 8;
+/// Up to this, a send of Open MPI's on a node needs its receiver to be in MPI, but not its receive.
+const OPEN_MPI_FRAGMENT_BYTES: u64 = 4040;
 
 impl Library {
     /// The recorder names it.
     pub fn of(header: &TraceHeader) -> Self {
-        let names = [("under Open MPI", Self::OpenMpi), ("under MPICH", Self::Mpich)];
-        names.iter().find(|(name, _)| header.source.contains(name)).map_or(Self::Unknown, |it| it.1)
+        let names = [("under Open MPI", Family::OpenMpi), ("under MPICH", Family::Mpich)];
+        let named = names.iter().find(|(name, _)| header.source.contains(name));
+        Self { family: named.map_or(Family::Unknown, |it| it.1), ..Self::default() }
+    }
+
+    /// With what the ranks noted about it.
+    pub fn as_set_up(self, survey: &Survey) -> Self {
+        let [has_thread, lacks_shared_memory, has_own_reduces] =
+            [setup::PROGRESS_THREAD, setup::NO_SHARED_MEMORY, setup::OWN_REDUCES]
+                .map(|name| survey.counters.contains_key(name));
+        Self { has_thread, lacks_shared_memory, has_own_reduces, ..self }
     }
 
     pub fn is_known(self) -> bool {
-        self != Self::Unknown
+        self.family != Family::Unknown
     }
 
-    /// The largest send within a node that ends while its receiver is outside MPI.
-    pub fn on_node_eager_bytes(self) -> Option<u64> {
-        match self {
-            Self::Unknown => None,
-            Self::OpenMpi => Some(256),
-            Self::Mpich => Some(8240),
+    /// Whether it is known to move nothing while its rank is outside MPI.
+    pub fn needs_calls(self) -> bool {
+        self.is_known() && !self.has_thread
+    }
+
+    /// The largest send within a node that does not wait for its receive.
+    ///
+    /// A wait for the receiver to be in MPI comes to the same, if it always arrives there from its
+    /// own work. It does not if the receiver may be held up in the call before.
+    pub fn on_node_eager_bytes(self, samples: &[Sample], rank_node: &[u32]) -> Option<u64> {
+        let is_taken_sooner = |it: &Sample| {
+            let node = |rank: u32| rank_node.get(rank as usize);
+            let receives = match it.role {
+                Role::Recv => node(it.peer) == node(it.rank),
+                Role::Collective(Collective::Bcast | Collective::Scatter) => it.peer != it.rank,
+                Role::Collective(Collective::Gather | Collective::Reduce) => it.peer == it.rank,
+                _ => false,
+            };
+            receives
+                && (SURELY_EAGER_BYTES + 1..=OPEN_MPI_FRAGMENT_BYTES).contains(&it.bytes)
+                && it.moved_ns < it.left_wait_ns.saturating_add(TELLING_NS)
+        };
+        match self.family {
+            Family::Unknown => None,
+            Family::OpenMpi if self.lacks_shared_memory => None,
+            Family::OpenMpi if samples.iter().any(is_taken_sooner) => Some(OPEN_MPI_FRAGMENT_BYTES),
+            Family::OpenMpi => Some(SURELY_EAGER_BYTES),
+            Family::Mpich => Some(8240),
         }
     }
 
@@ -44,8 +88,10 @@ impl Library {
     pub fn ignores_empty_shares(self, kind: Collective, has_request: bool) -> bool {
         match kind {
             Collective::Allgather | Collective::Allreduce => self.is_known(),
-            Collective::Gather | Collective::Scatter => self == Self::OpenMpi && has_request,
-            Collective::Alltoall => self == Self::OpenMpi && !has_request,
+            Collective::Gather | Collective::Scatter => {
+                self.family == Family::OpenMpi && has_request
+            }
+            Collective::Alltoall => self.family == Family::OpenMpi && !has_request,
             _ => false,
         }
     }
@@ -56,14 +102,14 @@ impl Library {
         use Collective::*;
         let Call { kind, has_request, members, bytes } = call;
         let has_rounds = members > 2;
-        let is_among_all = match (kind, self) {
-            (Reduce, Self::Mpich) => bytes > MPICH_SHORT_REDUCE_BYTES,
-            (Reduce, Self::OpenMpi) => {
+        let is_among_all = match (kind, self.family) {
+            (Reduce, Family::Mpich) => bytes > MPICH_SHORT_REDUCE_BYTES && !self.has_own_reduces,
+            (Reduce, Family::OpenMpi) => {
                 has_request && has_rounds && bytes >= ELEMENT_BYTES * u64::from(members)
             }
-            (Scan, Self::Mpich) => true,
+            (Scan, Family::Mpich) => true,
             _ if moment == Moment::Post => false,
-            (Barrier | Allreduce, _) | (Allgather, Self::Mpich) => has_rounds || is_large,
+            (Barrier | Allreduce, _) | (Allgather, Family::Mpich) => has_rounds || is_large,
             (Allgather | Alltoall, _) => is_large,
             _ => false,
         };

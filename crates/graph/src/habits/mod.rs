@@ -124,7 +124,7 @@ pub(crate) struct Habits {
 impl Habits {
     /// Whether a message that has a handshake waits for that side's move.
     pub fn awaits_move(&self, side: Side, off_node: bool, bytes: u64) -> bool {
-        let by_default = self.library.is_known() && side != Side::Sender;
+        let by_default = self.library.needs_calls() && side != Side::Sender;
         self.messages[usize::from(off_node)][side as usize].holds(bytes, by_default)
     }
 
@@ -133,7 +133,7 @@ impl Habits {
         (moment == Moment::Post || self.has_moves && call.has_request).then_some(())?;
         let reach = self.library.reach(call, moment, is_large)?;
         let shown = self.collectives.get(&(call.kind, call.has_request, moment));
-        let by_default = moment == Moment::Post || self.library.is_known();
+        let by_default = moment == Moment::Post || self.library.needs_calls();
         shown.copied().unwrap_or_default().holds(call.bytes, by_default).then_some(reach)
     }
 

@@ -76,7 +76,7 @@ impl Habits {
         let collectives: BTreeMap<_, _> =
             collectives.into_iter().map(|(series, sizes)| (series, sizes.shown())).collect();
         let mut all = messages.iter().flatten().chain(collectives.values());
-        let has_moves = library.is_known() || all.any(|shown| shown.waits >= HABIT_WAITS);
+        let has_moves = library.needs_calls() || all.any(|shown| shown.waits >= HABIT_WAITS);
         Self { messages, collectives, has_moves, ..habits }
     }
 }

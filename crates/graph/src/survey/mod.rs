@@ -95,6 +95,8 @@ pub(crate) struct Sample {
     pub has_request: bool,
     /// For a request, the start of the next call that makes progress. Otherwise its post.
     pub moved_ns: i64,
+    /// The end of the last call before its post that closed anything.
+    pub left_wait_ns: i64,
     /// The call that closes it, by its number in the rank.
     pub call: u64,
     pub start_ns: i64,

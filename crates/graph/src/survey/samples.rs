@@ -47,6 +47,8 @@ pub(super) struct Samples {
     open: FxHashMap<u32, Sample>,
     /// For each of the batch's halves, the index of its close, or [`UNCLOSED`].
     closed_at: Vec<u32>,
+    /// The end of the last call of earlier batches that closed a half.
+    left_wait_ns: Option<i64>,
 }
 
 impl Samples {
@@ -69,6 +71,13 @@ impl Samples {
         if spec.sampling.is_too_dense(u64::from(batch.first_ordinal) + batch.halves.len() as u64) {
             return *self = Self::default();
         }
+        let earlier_ns = self.left_wait_ns;
+        let left_wait_ns = |call: usize| {
+            let closed = call.checked_sub(1).map_or(0, |before| ends[before][1]);
+            let last = (closed > 0).then(|| ends.partition_point(|end| end[1] < closed));
+            last.map(|last| batch.end[last].0).or(earlier_ns)
+        };
+        self.left_wait_ns = left_wait_ns(ends.len());
         let wanted_calls = spec.sampling.wanted_calls(rank);
         if self.is_idle() && wanted_calls.is_none() {
             return;
@@ -125,6 +134,7 @@ impl Samples {
             let Some(mut sample) = posted(batch, index as usize, &batch.call(call), rank) else {
                 continue;
             };
+            sample.left_wait_ns = left_wait_ns(call).unwrap_or(i64::MIN);
             progress = if progress > call { progress } else { next_progress(call + 1) };
             sample.moved_ns = sample.moved_ns.min(start_ns(progress));
             match closed_at[index as usize] {
@@ -162,6 +172,7 @@ fn posted(batch: &Batch, index: usize, call: &Call, rank: u32) -> Option<Sample>
         post_took_ns: (call.kind.opens == 1).then_some(call.end_ns - call.start_ns),
         has_request: route.has_request,
         moved_ns: if route.has_request { UNMOVED } else { call.start_ns },
+        left_wait_ns: i64::MIN,
         start_ns: 0,
         end_ns: 0,
         closes: 0,

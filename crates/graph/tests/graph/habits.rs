@@ -3,7 +3,7 @@
 use ripplecast_judge::{Machine, Scale, execute, generate};
 use ripplecast_trace::{
     ChunkSink, Collective, MemoryTrace, Op, Part, PartKind, RankBuilder, RankId, TraceBuilder,
-    TraceHeader,
+    TraceHeader, setup,
 };
 
 use crate::layout::{assert_same_in_any_windows, seeds};
@@ -74,6 +74,34 @@ fn a_librarys_own_eager_limit_stands_in_where_the_trace_shows_none() {
     let trace = rooted(Collective::Bcast, 5000, false);
     let held = [OPEN_MPI, MPICH, UNKNOWN].map(|library| held(library, &trace, (1, 0), 1));
     assert_eq!(held, [vec![0], vec![], vec![]]);
+}
+
+#[test]
+fn a_default_is_left_out_where_the_recorder_noted_another_setup() {
+    for (library, noted, mut trace, (late, last)) in [
+        (MPICH, setup::PROGRESS_THREAD, overlapped(LARGE, &[]), ((1, 2), 3)),
+        (OPEN_MPI, setup::NO_SHARED_MEMORY, overlapped(16_000, &[]).ranks_per_node(2), ((1, 2), 3)),
+        (MPICH, setup::OWN_REDUCES, rooted(Collective::Reduce, LARGE, false), ((2, 0), 1)),
+    ] {
+        let usual = held(library, &trace, late, last);
+        trace.rank(0).count(noted);
+        assert_eq!(held(library, &trace, late, last), usual[..usual.len() - 1], "{noted}");
+    }
+}
+
+/// Rank 1 receives from rank 2, which is late, and then from rank 0.
+#[test]
+fn open_mpi_takes_a_middling_message_while_it_waits_for_another() {
+    for (bytes, work_us, expected) in
+        [(1000, 1, &[1][..]), (1000, 300, &[0, 1]), (5000, 1, &[0, 1])]
+    {
+        let mut trace = TraceBuilder::new(3).ranks_per_node(3);
+        trace.rank(0).bytes(bytes).compute_until(900 * US).send(1, 902 * US);
+        trace.rank(2).compute_until(100 * US).send(1, 101 * US);
+        let receiver = trace.rank(1).compute_until(50 * US).recv(2, 102 * US);
+        receiver.compute(work_us * US).bytes(bytes).recv(0, 903 * US);
+        assert_eq!(held(OPEN_MPI, &trace, (2, 0), 1), expected, "{bytes} bytes, {work_us} us");
+    }
 }
 
 #[test]

@@ -86,6 +86,33 @@ fn every_family_of_calls_is_recorded_as_it_happened() {
 }
 
 #[test]
+fn an_uneven_alltoall_between_groups_is_its_messages() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "between") {
+            assert_eq!(record(&site, "t", &format!("{} ./between", launcher(mpi, 4))), 4);
+            for (rank, messages) in [(0, "Send 1 0 4, Recv 1 0 4, "), (3, "")] {
+                let rank = Recorded::new(&site, "t", rank);
+                rank.assert_every_request_ends_once();
+                let expected = format!("Sync -1 0 0, Sync -1 0 0, {messages}{messages}Reduce");
+                assert!(rank.listing("main").starts_with(&expected), "{}", rank.listing("main"));
+            }
+        }
+    }
+}
+
+#[test]
+fn what_changes_a_librarys_habits_is_noted() {
+    use ripplecast_trace::setup::{OWN_REDUCES, PROGRESS_THREAD};
+    let site = Site::embedded();
+    if build(&site, "mpich", "between") {
+        record(&site, "t", "mpirun.mpich -n 4 env MPICH_ASYNC_PROGRESS=1 ./between");
+        let counters = Recorded::new(&site, "t", 0).counters;
+        assert_eq!([OWN_REDUCES, PROGRESS_THREAD].map(|name| counters[name]), [1, 1]);
+    }
+}
+
+#[test]
 fn a_share_of_nothing_is_marked() {
     for mpi in MPIS {
         let site = Site::embedded();

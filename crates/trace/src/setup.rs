@@ -1,0 +1,9 @@
+//! Counters by which the recorder tells the graph that MPI did not run as it does by default.
+
+pub const PROGRESS_THREAD: &str = "ranks whose MPI has a progress thread";
+pub const NO_SHARED_MEMORY: &str = "ranks whose MPI does not use shared memory";
+pub const OWN_REDUCES: &str = "large reduces with an operation of the program's own";
+
+/// Over this, MPICH reduces by a reduce-scatter, in which every member needs every other. For an
+/// operation of the program's own, it keeps its tree.
+pub const MPICH_SHORT_REDUCE_BYTES: u64 = 2048;
