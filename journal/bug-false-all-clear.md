@@ -6,8 +6,8 @@
 
 **Cause.** Only chunks were counted as unreachable. Voters were counted by their seats.
 
-**Fix.** It is at least 1 whenever the servers that are down may hide anything, and whenever dead voters leave no majority after one more loss. A covered voter
-that nobody can replace gives up its seat if three live machines remain. A server with a read-only disk [counts as down](bug-failed-disk-stays-a-holder.md).
+**Fix.** It is at least 1 whenever the servers that are down may hide anything, and whenever dead voters leave no majority after one more loss.
+Taking a dead voter's seat away, so that the count fell sooner, [caused a hang](bug-slow-shutdown-loses-quorum.md) and was undone. A server with a read-only disk [counts as down](bug-failed-disk-stays-a-holder.md).
 
 **Tests.** `outages::a_blob_whose_holders_are_all_away_…` in `crates/store`, and `full_disks::a_second_machine_of_four_…` in `crates/control`.
 

@@ -1,7 +1,8 @@
 //! Keeps the Raft log on up to five live machines, one voter on each.
 //!
 //! A server gets a vote only after it has the log, and a dead voter loses its vote only to a live
-//! one, or if that lets the others survive one more loss. So no change here makes the log less safe.
+//! one, so no change here makes the log less safe. While it is a member it may come back, and be
+//! the one that the others need in order to check their disks after a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::control::Node;
 use crate::raft::Raft;
-use crate::{Catalogue, MAX_VOTERS, Member};
+use crate::{Catalogue, MAX_VOTERS};
 
 /// A voter that only restarts is back within this time.
 const GRACE: Duration = Duration::from_secs(4);
@@ -122,12 +123,10 @@ fn choose(
         (overdue(m.id), m.id != leader, !current.contains(&m.id), failures.get(&m.id))
     });
     let mut machines = BTreeSet::new();
-    ranked.retain(|m| machines.insert(&m.machine));
-    ranked.truncate(MAX_VOTERS);
-    let is_gone = |m: &Member| m.covered && overdue(m.id);
-    let left = ranked.iter().filter(|m| !is_gone(m)).count();
-    if left >= 3 && left - 1 <= ranked.len() / 2 {
-        ranked.retain(|m| !is_gone(m));
-    }
-    ranked.into_iter().map(|m| m.id).collect()
+    ranked
+        .into_iter()
+        .filter(|m| machines.insert(&m.machine))
+        .take(MAX_VOTERS)
+        .map(|m| m.id)
+        .collect()
 }

@@ -85,14 +85,49 @@ fn a_server_whose_disk_fails_counts_as_down_until_it_works_again() {
 
 #[test]
 fn a_second_machine_of_four_may_go_once_no_copy_of_the_log_is_missing() {
-    on_virtual_clock(0, async {
-        let world = World::with_stores(0, 4).await;
-        let (control, id) = (world.get(0).unwrap(), world.get(3).unwrap().id());
-        world.kill(3, SimDisk::clone);
-        let is_safe =
-            control.until(|it| (!it.is_alive(id) && it.missing_log_copies() == 0).then_some(()));
-        tokio::time::timeout(ms(60_000), is_safe).await.unwrap();
-        world.kill(2, SimDisk::clone);
-        control.propose(create("t")).await.unwrap();
-    });
+    for is_forgotten_by_hand in [false, true] {
+        on_virtual_clock(0, async {
+            let world = World::with_stores(0, 4).await;
+            let (control, server) = (world.get(0).unwrap(), world.get(3).unwrap().id());
+            world.kill(3, SimDisk::clone);
+            let is_safe = |limit_ms| {
+                let is_safe = control.until(move |it| {
+                    (!it.is_alive(server) && it.missing_log_copies() == 0).then_some(())
+                });
+                tokio::time::timeout(ms(limit_ms), is_safe)
+            };
+            is_safe(60_000).await.expect_err("two voters of four would be no majority");
+            if is_forgotten_by_hand {
+                control
+                    .propose(Command::DeclareLost { by: Caller::admin(), server })
+                    .await
+                    .unwrap();
+            }
+            is_safe(if is_forgotten_by_hand { 10_000 } else { 600_000 }).await.unwrap();
+            world.kill(2, SimDisk::clone);
+            control.propose(create("t")).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn after_a_slow_shutdown_all_but_any_one_machine_are_enough() {
+    for (servers, absent) in [4, 5].into_iter().flat_map(|all| (0..all).map(move |it| (all, it))) {
+        on_virtual_clock(0, async {
+            let world = World::with_stores(0, servers).await;
+            for index in (3..servers).rev() {
+                world.kill(index, SimDisk::clone);
+                tokio::time::sleep(ms(30_000)).await;
+            }
+            world.get(0).unwrap().propose(create("kept")).await.unwrap();
+            (0..3).for_each(|index| world.kill(index, SimDisk::clone));
+            (0..servers).filter(|it| *it != absent).for_each(|index| world.start(index, false));
+            let control = world.get(servers - 1).or(world.get(0)).unwrap();
+            let ready = tokio::time::timeout(ms(60_000), control.ready()).await;
+            assert!(ready.is_ok(), "{servers} servers wait for server {absent}");
+            control.propose(create("new")).await.unwrap();
+            assert_eq!(control.catalogue().traces.len(), 2);
+            world.check();
+        });
+    }
 }
