@@ -99,6 +99,37 @@ fn what_a_failed_upload_left_loses_to_bytes_that_were_acknowledged_later() {
 }
 
 #[test]
+fn bytes_that_all_live_holders_have_may_still_have_lost_to_those_of_one_that_is_away() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        pause_ms(5000).await;
+        let backup = world.disk(2).snapshot();
+        (1..=2).for_each(|id| world.disk(id).set_capacity(0));
+        upload_at(&world.store(3), 1).await.unwrap_err();
+        pause_ms(100).await;
+        world.crash(3, SimDisk::clone);
+        world.set_standing(3, Standing::Down);
+        (1..=2).for_each(|id| world.disk(id).set_capacity(1 << 30));
+        pause_ms(10).await;
+        upload_at(&world.store(1), 0).await.unwrap();
+        world.crash(1, SimDisk::clone);
+        world.set_standing(1, Standing::Down);
+        world.crash(2, |_| backup);
+        (2..=3).for_each(|id| world.boot(id));
+        // Repair spreads what the failed upload left.
+        let has_spread = || world.survivors().machines_with(&chunk(TRACE, 1, 0, 1).bytes) == 2;
+        for _ in (0..600).take_while(|_| !has_spread()) {
+            pause_ms(100).await;
+        }
+        assert!(has_spread());
+        assert!(upload_at(&world.store(3), 1).await.unwrap_err().is_transient());
+        world.boot(1);
+        world.repaired().await;
+        assert_first_stands(&world, 3).await;
+    });
+}
+
+#[test]
 fn a_trace_that_was_cut_takes_again_what_it_had_beyond_a_gap_and_nothing_else() {
     simulate(async {
         let world = World::start(1, &[1, 2, 3]).await;
