@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ripplecast_api::{ApiError, TraceId};
-use ripplecast_control::{Catalogue, Trace};
+use ripplecast_control::{Catalogue, Member, Trace};
 use ripplecast_graph::BuildError;
 use ripplecast_schedule::Backoff;
 use ripplecast_sim::Read;
@@ -165,6 +165,16 @@ fn held_traces(server: &Server, catalogue: &Catalogue) -> BTreeSet<(TraceId, u32
     traces.filter(is_ready).map(|trace| (trace.id, trace.generation())).collect()
 }
 
+/// The servers that are gone and have been up since `earlier`, which may not show them as up.
+fn gone_between(earlier: &Catalogue, later: &Catalogue) -> Vec<ServerId> {
+    let was_up = earlier.members.values().filter(|it| it.alive);
+    let is_news = |it: &&Arc<Member>| {
+        earlier.members.get(&it.id).is_none_or(|was| was.since_unix_ms != it.since_unix_ms)
+    };
+    let changed = later.members.values().filter(is_news);
+    was_up.chain(changed).map(|it| it.id).filter(|&id| !later.is_alive(id)).collect()
+}
+
 /// Looks through each trace that this server has tiles of: soon after its build, and a while after
 /// this server has started or another has been lost.
 pub(super) async fn keep_replenishing(server: Arc<Server>) {
@@ -180,8 +190,7 @@ pub(super) async fn keep_replenishing(server: Arc<Server>) {
         sleep(LOOK_EVERY).await;
         let catalogue = server.control.catalogue();
         if catalogue.members_version != known.members_version {
-            let gone = known.members.values().filter(|it| it.alive && !catalogue.is_alive(it.id));
-            awaited.extend(gone.map(|it| until(it.id)));
+            awaited.extend(gone_between(&known, &catalogue).into_iter().map(until));
             backoff = RETRIES;
         }
         if awaited.extract_if(.., |_, until| *until <= Instant::now()).count() > 0 {
@@ -202,5 +211,46 @@ pub(super) async fn keep_replenishing(server: Arc<Server>) {
             }
         }
         (settled, known) = (held, catalogue);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_control::Profile;
+
+    use super::*;
+
+    /// Each member has an id, whether it is up, and since when.
+    fn catalogue(members: &[(u64, bool, u64)]) -> Catalogue {
+        let mut catalogue = Catalogue::default();
+        for &(id, alive, since_unix_ms) in members {
+            let id = ServerId(id);
+            let (starts, draining, free_disk_bytes, covered, replaced, kernel, machine) =
+                Default::default();
+            let profile = Profile { id, ..Profile::default() };
+            let member = Member {
+                profile,
+                starts,
+                alive,
+                draining,
+                since_unix_ms,
+                free_disk_bytes,
+                covered,
+                replaced,
+                kernel,
+                machine,
+            };
+            catalogue.members.insert(id, member.into());
+        }
+        catalogue
+    }
+
+    #[test]
+    fn a_server_that_came_and_went_between_two_looks_is_awaited_too() {
+        let earlier = catalogue(&[(1, true, 1), (2, true, 1), (3, false, 1), (4, false, 1)]);
+        let later =
+            catalogue(&[(1, true, 1), (2, false, 5), (3, false, 1), (4, false, 5), (5, false, 5)]);
+        let gone = BTreeSet::from_iter(gone_between(&earlier, &later));
+        assert_eq!(gone, [2, 4, 5].map(ServerId).into());
     }
 }
