@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::disk::is_full;
+use crate::disk::{Disk, is_full};
 use crate::{Store, StoreError};
 
 /// A disk is given this long to get over an error.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// One that failed writes gets none, so it is tried again after this long.
+/// One that failed writes gets none. If no probe fails as they did, it is tried again after this long.
 const RETRY_AFTER: Duration = Duration::from_secs(30);
+const PROBE_FILE: &str = "probe";
 
 /// Errors with no success between them.
 struct Streak {
@@ -32,6 +33,22 @@ fn note(streak: &mut Option<Streak>, cause: Option<String>) {
     *streak = cause.map(|cause| Streak { first, last: now, cause });
 }
 
+/// A disk that cannot be changed says that first, even if there is no such file.
+fn probe(disk: &dyn Disk, writes: bool) -> io::Result<()> {
+    let remove = || match disk.remove(PROBE_FILE) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    };
+    remove()?;
+    if writes {
+        let file = disk.create(PROBE_FILE)?;
+        let written = file.append(&[&[0]]).and_then(|()| file.sync());
+        drop(file);
+        written.and(remove())?;
+    }
+    Ok(())
+}
+
 impl Store {
     pub(crate) fn note_write(&self, outcome: &Result<(), StoreError>) {
         let cause = outcome.as_ref().err().filter(|error| matches!(error, StoreError::Disk(_)));
@@ -40,11 +57,14 @@ impl Store {
 
     /// Probes the disk, and gives the cause if it has kept failing. A full one has not failed.
     pub async fn disk_failure(&self) -> Option<String> {
-        // There is no such file, but a disk that cannot be changed says that first.
-        let disk = self.0.disk.clone();
-        let error = self.offload(move || disk.remove("probe")).await.err();
-        let error = error.filter(|it| it.kind() != io::ErrorKind::NotFound && !is_full(it));
+        let (disk, has_failed) = (self.0.disk.clone(), self.0.failures.lock().writes.is_some());
+        let outcome = self.offload(move || probe(&*disk, has_failed)).await;
         let Failures { writes, probes } = &mut *self.0.failures.lock();
+        // The probes met the same fault as the writes, so they can tell that it is over.
+        if has_failed && probes.is_some() && outcome.is_ok() {
+            *writes = None;
+        }
+        let error = outcome.err().filter(|error| !is_full(error));
         note(probes, error.map(|error| error.to_string()));
         let lasts = |it: &&Streak| it.last - it.first > PATIENCE && it.last.elapsed() < RETRY_AFTER;
         writes.iter().chain(&*probes).find(lasts).map(|streak| streak.cause.clone())

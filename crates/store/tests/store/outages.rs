@@ -165,3 +165,21 @@ fn one_more_server_gives_full_disks_room() {
         assert_eq!(send(turn).await, Ok(()));
     });
 }
+
+#[test]
+fn a_disk_counts_as_failed_for_as_long_as_it_fails_writes() {
+    simulate(async {
+        let disk = SimDisk::new(0);
+        let store = lone_store(&disk);
+        disk.set_outage(Some(Outage::SyncErrors));
+        for _ in 0..5 {
+            upload_at(&store, 0).await.unwrap_err();
+            store.disk_failure().await;
+            pause_ms(1000).await;
+        }
+        assert!(store.disk_failure().await.is_some());
+        disk.set_outage(None);
+        assert_eq!(store.disk_failure().await, None);
+        upload_at(&store, 0).await.unwrap();
+    });
+}
