@@ -1,7 +1,7 @@
 # Tiles were copied or rebuilt although their holders had only just gone
 
 **Found by** the project's own test `build::tiles_whose_holders_soon_return_are_not_rebuilt`, which failed now and then on a busy
-machine (1 of 40 here).
+machine (1 of 40 here; none of 160 since the fix).
 
 **How it showed.** A server that holds no copy had the tiles, a second or two after their holders had stopped.
 

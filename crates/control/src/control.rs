@@ -341,10 +341,11 @@ impl Control {
         const BEHIND: &str = "this server has not caught up with its cluster yet";
         if self.0.known.lock().last_claimed.is_some_and(|at| at.elapsed() < CLAIM_LASTS) {
             Err(ApiError::unavailable(
-                "this server lost its disk and founded a second cluster, which holds data, and now \
-                 its first cluster calls",
+                "this server founded a second cluster on an empty disk, and now its first cluster calls",
             )
-            .cure("export that data through another server and empty this one's folder, or have the first cluster forget it"))
+            .cure("if the first cluster is no longer wanted, stop its servers and empty their folders; otherwise \
+                 export any new data through another server and empty this one's folder, or have the \
+                 first cluster forget it"))
         } else if self.is_ready() {
             Ok(())
         } else if self.0.is_checking_disk.load(Relaxed) {

@@ -62,6 +62,8 @@ pub(crate) struct Known {
 struct Greeting {
     cluster: Option<ServerId>,
     from: Card,
+    /// Whether a majority of the caller's cluster has let it in since it started.
+    has_joined: bool,
     /// The place of the member that the caller expects at this address.
     place: u32,
     purpose: Purpose,
@@ -135,7 +137,13 @@ pub(crate) fn register(node: &Arc<Node>) {
                 && (is_free || greeting.purpose != Purpose::Departed);
             // The others follow their founder, and what is left of its cluster cannot claim them back.
             let decides = cluster == Some(node.contact.id) || catalogue.is_on_one_machine();
-            if is_claimed && (cluster.is_none() || decides && node.is_cluster_unused()) {
+            // A cluster that was begun on purpose is not given up for what may be a dead one's leftover.
+            let holds_out = *founding == Founding::Now
+                && !greeting.has_joined
+                && !catalogue.is_on_one_machine();
+            if is_claimed
+                && (cluster.is_none() || decides && !holds_out && node.is_cluster_unused())
+            {
                 node.offer(claimant, from);
             } else if cluster.is_some() {
                 let (mut known, now) = (node.known.lock(), Some(Instant::now()));
@@ -279,8 +287,13 @@ impl Node {
     }
 
     pub async fn greet_with(&self, to: &Contact, purpose: Purpose) -> Option<View> {
-        let greeting =
-            Greeting { cluster: self.cluster(), from: self.own_card(), place: to.place, purpose };
+        let greeting = Greeting {
+            cluster: self.cluster(),
+            from: self.own_card(),
+            has_joined: self.replica.is_current(),
+            place: to.place,
+            purpose,
+        };
         self.known.lock().hints.retain(|_, hint| hint != to);
         let view = match self.net.call_address(&to.address, &greeting, TIMEOUT).await {
             Ok(view) => view,

@@ -133,12 +133,17 @@ impl Node {
     /// Whether a start in another place, or at another address, is a move.
     async fn follows(&self, card: &Card, last: &Contact, last_boot: Option<u64>) -> bool {
         let is_elsewhere = last.place != card.contact.place;
-        if is_elsewhere && last_boot.is_some_and(|boot| card.starts.lacks(boot)) {
+        let is_old = is_elsewhere && last_boot.is_some_and(|boot| card.starts.lacks(boot));
+        // Without one of two voters, no operator could have the cluster forget it.
+        let catalogue = self.replica.get();
+        let is_needed = catalogue.voters.len() == 2 && catalogue.voters.contains(&last.id);
+        if is_old && !is_needed {
             return false;
         }
         match timeout(KNOCK_TIMEOUT, self.net.knock(last.id, &last.address)).await {
             Ok(Ok(there)) => records::decode::<Card>(&there).is_ok_and(|it| it.boot == card.boot),
             Ok(Err(NetError::Refused(_) | NetError::Replaced(_) | NetError::Denied(_))) => true,
+            _ if is_old => false,
             _ => {
                 let stopped = card.starts.stopped;
                 let was_stopped =
@@ -150,7 +155,7 @@ impl Node {
     }
 
     /// Whether this server has itself been moved or copied, and has not joined since.
-    fn is_moving(&self) -> bool {
+    pub fn is_moving(&self) -> bool {
         let Contact { id, place, .. } = self.contact;
         let has_moved = match self.starts.was {
             Some(was) => was != (self.settings.folder_mark, place),
@@ -171,7 +176,8 @@ impl Node {
         ));
         self.ended.send_replace(Some(Ended::Failed(error.cure(format!(
             "try a copy where it cannot reach that cluster; or, to let it take that server's place, \
-             stop that one and run `ripplecast cluster forget {id}`"
+             stop that one and run `ripplecast cluster forget {id}`, after `serve --take-over` on \
+             a survivor if no majority is left"
         )))));
     }
 

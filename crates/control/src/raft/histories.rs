@@ -77,6 +77,19 @@ pub(super) async fn take_over(node: &Node, own: &Standing) -> Result<bool, ApiEr
     Ok(true)
 }
 
+/// Whether an only voter's `--join` may name peers that came after its disk was copied.
+pub(super) async fn may_join_later_peers(node: &Node, own: &Standing) -> bool {
+    let (me, join) = (node.contact.id, &node.settings.join);
+    if join.is_empty() || !own.membership.voter_ids().eq([me]) {
+        return false;
+    }
+    let catalogue = logged_catalogue(&node.log).await;
+    let has_outlived_peers =
+        reign(own.vote) > 0 || !catalogue.departed().is_empty() || !catalogue.retired.is_empty();
+    let is_listed = |address: &String| catalogue.members.values().any(|it| it.address == *address);
+    node.is_moving() || !has_outlived_peers && !join.iter().all(is_listed)
+}
+
 impl Node {
     /// Says whether a term of a peer's is of this server's reign. A later one outdates its log.
     pub fn note_term(&self, term: u64, from: &Contact) -> bool {
@@ -96,8 +109,11 @@ impl Node {
         self.outdated.notify_one();
     }
 
+    /// A log that is still being sent may end in a time when this server was.
     pub fn is_only_voter(&self) -> bool {
+        let floor = *self.floor.lock();
         self.log.only_voter().is_some_and(|voter| voter.id == self.contact.id)
+            && self.log.last_log_id() >= floor
     }
 
     /// An only voter has nobody to ask whether its disk dates from before others came. So it lets a

@@ -18,11 +18,11 @@ use ripplecast_store::disk::offload;
 use ripplecast_trace::ServerId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::histories::{reign, take_over};
+use super::histories::{may_join_later_peers, reign, take_over};
 use super::log::Edit;
 use super::machine::Machine;
 use super::network::Link;
-use super::{Log, LogId, Raft, Standing, Vote, fence};
+use super::{Log, LogId, Membership, Raft, Standing, Vote, fence};
 use crate::Founding;
 use crate::control::Node;
 use crate::discovery::{CLAIM_WAIT, Lead, Purpose, View};
@@ -59,15 +59,16 @@ pub(crate) async fn run(node: &Arc<Node>, new_disk: bool, may_take_over: bool) -
     }
     let prepare = async {
         if new_disk || may_take_over && take_over(node, &own).await? {
-            return Ok(());
+            return Ok(Membership::default());
         }
         recover(node, &own, founds).await
     };
-    if let Err(error) = prepare.await {
-        return error;
-    }
+    let newest = match prepare.await {
+        Ok(newest) => newest,
+        Err(error) => return error,
+    };
     let founds = founds && node.floor.lock().is_none();
-    let Err(error) = operate(node, founds).await;
+    let Err(error) = operate(node, founds, newest).await;
     ApiError::internal(format!("Raft has stopped: {error}")).cure("restart this server")
 }
 
@@ -93,7 +94,8 @@ impl Node {
     }
 }
 
-async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<(), ApiError> {
+/// Gives the newest voters that it has heard of.
+async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<Membership, ApiError> {
     let me = node.contact.id;
     let alone = |standing: &Standing| standing.membership.voter_ids().all(|id| id == me);
     if alone(own) && node.settings.founding != Founding::Alone {
@@ -102,10 +104,11 @@ async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<(), A
     }
     let (mut rounds, mut fence, mut join_due) = (0_u32, None, None);
     node.is_checking_disk.store(true, Relaxed);
+    let doubts_joins = may_join_later_peers(node, own).await;
     let best = loop {
         // Then a majority has committed an entry without this server, which is a fence too.
         let has_joined = node.replica.is_current();
-        if let Some((best, all_answered)) = ask_peers(node, own, fence).await {
+        if let Some((best, all_answered)) = ask_peers(node, own, fence, doubts_joins).await {
             if !all_answered && !has_joined && fence.is_none() {
                 let due = *join_due.get_or_insert_with(|| Instant::now() + JOIN_WAIT);
                 while !node.replica.is_current() && Instant::now() < due {
@@ -130,6 +133,7 @@ async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<(), A
         rounds += 1;
         if rounds % 50 == 10 {
             tracing::warn!(
+                cure = doubts_joins.then_some("if the servers in --join are gone, leave it out"),
                 "waiting for the other voters, to check that this disk is not an old copy"
             );
         }
@@ -147,7 +151,7 @@ async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<(), A
     }
     node.log.flushed().await;
     *node.floor.lock() = best.last;
-    Ok(())
+    Ok(best.membership)
 }
 
 /// The highest vote, log and membership among this server and enough of its peers, and whether
@@ -156,6 +160,7 @@ async fn ask_peers(
     node: &Arc<Node>,
     own: &Standing,
     fence: Option<Vote>,
+    doubts_joins: bool,
 ) -> Option<(Standing, bool)> {
     let me = node.contact.id;
     let mut best = own.clone();
@@ -173,12 +178,16 @@ async fn ask_peers(
             }
         }
         // Whoever an only voter is told to join may be its peers of a later time.
-        let awaits_joins = !node.settings.join.is_empty()
-            && !node.settings.take_over
-            && best.membership.voter_ids().eq([me])
+        let awaits_joins = doubts_joins
             && views.len() < asked.len()
             && views.iter().all(|view| view.contact.id == me);
-        if is_enough(&best, me, &views) && !awaits_joins {
+        // If it last followed another, it may have been sent only the start of the log.
+        let awaits_rest = own.vote.is_some_and(|vote| vote.leader_id.node_id != me)
+            && !logs.iter().any(|(id, last)| *id != me && *last >= own.last);
+        let is_in_doubt = (awaits_joins || awaits_rest)
+            && !node.settings.take_over
+            && best.membership.voter_ids().eq([me]);
+        if is_enough(&best, me, &views) && !is_in_doubt {
             deadline.get_or_insert_with(|| Instant::now() + STRAGGLER_WAIT);
         } else {
             deadline = None;
@@ -237,6 +246,7 @@ fn is_enough(standing: &Standing, me: ServerId, views: &[View]) -> bool {
 async fn operate(
     node: &Arc<Node>,
     founds: bool,
+    newest: Membership,
 ) -> Result<std::convert::Infallible, Box<dyn std::error::Error + Send + Sync>> {
     let me = node.contact.id;
     let machine = Machine::new(node.log.clone(), node.replica.clone())?;
@@ -252,8 +262,12 @@ async fn operate(
     let catch_up = async {
         let mut own = node.log.standing().await;
         while own.last < *node.floor.lock() {
+            // The voters of a log's early part are not the ones to ask.
+            if own.membership.log_id() < newest.log_id() {
+                own.membership = newest.clone();
+            }
             // The floor may be an unconfirmed entry whose only holder has since been wiped.
-            if let Some((best, _)) = ask_peers(node, &own, None).await {
+            if let Some((best, _)) = ask_peers(node, &own, None, false).await {
                 let mut floor = node.floor.lock();
                 *floor = best.last.min(*floor);
             }

@@ -97,6 +97,8 @@ pub struct World {
     pub disk_delay_ms: Arc<AtomicU64>,
     /// Whether the server at the first address is given others to join, too.
     pub all_join: AtomicBool,
+    /// Whether servers are started with `--new-cluster`.
+    pub new_cluster: AtomicBool,
     /// Addresses that some servers are given to join instead.
     joins: Mutex<BTreeMap<usize, Option<usize>>>,
     slots: Mutex<Vec<Slot>>,
@@ -137,6 +139,7 @@ impl World {
             slots: Mutex::new(machines.iter().enumerate().map(slot).collect()),
             disk_delay_ms: Arc::default(),
             all_join: false.into(),
+            new_cluster: false.into(),
             joins: Mutex::default(),
             versions: Mutex::default(),
             violations: Mutex::default(),
@@ -225,7 +228,10 @@ impl World {
             },
             kernel: None,
             folder_mark: slot.mark,
-            founding: Founding::UnlessClaimed,
+            founding: match self.new_cluster.load(Relaxed) {
+                true => Founding::Now,
+                false => Founding::UnlessClaimed,
+            },
             take_over,
             snapshot_every: self.snapshot_every,
             unix_ms: 0,

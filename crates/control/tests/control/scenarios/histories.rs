@@ -369,3 +369,102 @@ fn a_server_at_an_address_that_another_cluster_lost_takes_no_clients() {
         world.forget_history();
     });
 }
+
+#[test]
+fn a_founder_that_is_sent_its_log_again_never_takes_a_part_for_the_whole() {
+    let mut partial_logs = 0;
+    for (seed, restarts) in (0..12).flat_map(|seed| [(seed, false), (seed, true)]) {
+        on_virtual_clock(seed, async {
+            let world = World::new(seed, &[0]).await;
+            for number in 0..200 {
+                commit(&world, 0, &format!("early-{number}")).await;
+            }
+            (0..2).for_each(|_| world.start(world.add_copy(SimDisk::new(0)), false));
+            world.settle().await;
+            commit(&world, 0, "kept").await;
+            world.kill(0, SimDisk::restart);
+            world.disk(0).remove("raft").unwrap();
+            world.start(0, false);
+            let founder = world.get(0).unwrap();
+            while founder.log_end().await.1 == 0 {
+                sleep(ms(1)).await;
+            }
+            world.isolate(0);
+            partial_logs += u32::from(founder.log_end().await.1 < 200);
+            if restarts {
+                world.kill(0, SimDisk::restart);
+                world.start(0, false);
+            }
+            sleep(ms(15_000)).await;
+            let read = timeout(ms(15_000), world.get(0).unwrap().read()).await;
+            assert!(!matches!(read, Ok(Ok(_))), "it leads alone (seed {seed}, {restarts})");
+            world.network.heal();
+            world.settle().await;
+            assert!(has(&world, 0, "kept").await);
+            let (founder, end) = (world.get(0).unwrap(), world.get(1).unwrap().log_end().await);
+            sleep(ms(5000)).await;
+            assert!(founder.log_end().await >= end, "it has not caught up (seed {seed})");
+        });
+    }
+    assert!(partial_logs > 0, "it was always sent a snapshot");
+}
+
+#[test]
+fn a_survivor_restarts_although_it_is_told_to_join_those_that_it_has_outlived() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        commit(world, 1, "kept").await;
+        (0..3).for_each(|index| world.kill(index, SimDisk::restart));
+        for take_over in [true, false] {
+            world.start(1, take_over);
+            ready(world, 1).await;
+            assert!(has(world, 1, "kept").await);
+            world.kill(1, SimDisk::restart);
+        }
+        world.forget_history();
+    });
+}
+
+#[test]
+fn an_only_voter_restarts_without_the_other_server_of_its_machine() {
+    on_each_seed(&[0, 0], async |world| {
+        (0..2).for_each(|index| world.kill(index, SimDisk::restart));
+        world.join_at(0, Some(1));
+        world.start(0, false);
+        ready(world, 0).await;
+    });
+}
+
+#[test]
+fn a_cluster_that_was_founded_anew_outlasts_a_leftover_of_the_old_one() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        (0..2).for_each(|index| world.kill(index, |_| SimDisk::new(0)));
+        world.kill(2, SimDisk::restart);
+        world.forget_history();
+        world.new_cluster.store(true, Relaxed);
+        (0..2).for_each(|index| world.start(index, false));
+        world.settle().await;
+        world.start(2, false);
+        sleep(ms(15_000)).await;
+        world.kill(2, SimDisk::restart);
+        sleep(ms(15_000)).await;
+        world.forget_history();
+        world.settle().await;
+        world.get(0).unwrap().check_ready().unwrap();
+    });
+}
+
+#[test]
+fn an_old_backup_of_one_of_two_machines_takes_its_place_unless_it_runs() {
+    on_each_seed(&[0, 1], async |world| {
+        let backup = world.add_copy(world.disk(1).snapshot());
+        world.kill(1, SimDisk::restart);
+        world.start(1, false);
+        world.settle().await;
+        commit(world, 0, "kept").await;
+        assert_refused(world, backup).await;
+        world.kill(1, SimDisk::restart);
+        world.start(backup, false);
+        world.settle().await;
+        assert!(has(world, backup, "kept").await);
+    });
+}

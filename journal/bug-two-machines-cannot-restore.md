@@ -1,0 +1,16 @@
+# Of two machines, a lost one could not be restored
+
+**Found by** a tester of the cluster's fixes (a model) that had not written the code. The fix of
+[copy-joins-original](bug-copy-joins-original.md) had brought it in.
+
+**How it showed.** The backup was refused on a new machine, and the cure, `cluster forget`, got 503 for lack of a majority.
+
+**Cause.** A copy from before its server's last start was always refused elsewhere.
+
+**Fix.** With two voters it is let in if nothing listens at the last address. It then catches up as any old disk does.
+
+**Left.** If that address is silent the original may be paused, so the copy is still refused. The error now names `--take-over`.
+
+**Test.** `histories::an_old_backup_of_one_of_two_machines_...` in `crates/control`. It failed before.
+
+**Cost.** With two voters, an old copy that is tried while its original is stopped takes its place until it is stopped in turn.
