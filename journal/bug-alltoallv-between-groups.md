@@ -1,4 +1,4 @@
-# An uneven all-to-all between two groups waited for everybody
+# An uneven all-to-all between two groups waited for everybody (partly open)
 
 **Found by** a tester of the connectors (a model) that had not written the code.
 
@@ -15,3 +15,5 @@
 **Test.** `record::calls::an_uneven_alltoall_between_groups_is_its_messages`.
 
 **Cost.** Such a call shows as `sendrecv`, or `start` if it does not block, and its blocks count as messages. Earlier recordings stay as they are.
+
+**Expected failure.** None, since it takes a recorded job of over 256 processes.

@@ -1,4 +1,4 @@
-# A new cluster gave itself up for a dead one's leftover
+# A new cluster gave itself up for a dead one's leftover (partly open)
 
 **Found by** a tester of the cluster's fixes (a model) that had not written the code. The fix of
 [second-cluster](bug-second-cluster.md) had brought it in.
@@ -17,3 +17,5 @@ of a cluster whose clients would get wrong answers from them. Without `--new-clu
 **Test.** `histories::a_cluster_that_was_founded_anew_...` in `crates/control`. It failed before.
 
 **Cost.** None measured.
+
+**Expected failure.** `tests/known_issues/cluster/leftover-server-stops-new-cluster.py`.

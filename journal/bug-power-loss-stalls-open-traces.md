@@ -1,6 +1,6 @@
-# After a power loss, open traces wait for the last machine
+# After a power loss, open traces wait for the last machine (open)
 
-**Open.** It is a cost of the fix of [two-variants](bug-two-variants.md), which stays, since two acknowledged values are worse than a wait.
+It is a cost of the fix of [two-variants](bug-two-variants.md), which stays, since two acknowledged values are worse than a wait.
 
 **Found by** a tester (a model) that read that fix, and had not written it.
 
@@ -23,3 +23,5 @@ bytes can be on every live holder while the acknowledged ones are away. With tha
   That costs a commit in an upload, and new keys would still wait.
 - If an upload waited for its third *write*, or had the catalogue note the miss, two restarted holders could vouch that a key is free, as only one disk is old at a time.
   Every upload would then wait for its slowest disk.
+
+**Expected failure.** `tests/known_issues/cluster/power-loss-stalls-open-traces.py`.

@@ -1,4 +1,4 @@
-# Of two machines, a lost one could not be restored
+# Of two machines, a lost one could not be restored (partly open)
 
 **Found by** a tester of the cluster's fixes (a model) that had not written the code. The fix of
 [copy-joins-original](bug-copy-joins-original.md) had brought it in.
@@ -14,3 +14,5 @@
 **Test.** `histories::an_old_backup_of_one_of_two_machines_...` in `crates/control`. It failed before.
 
 **Cost.** With two voters, an old copy that is tried while its original is stopped takes its place until it is stopped in turn.
+
+**Expected failure.** `tests/known_issues/cluster/two-machines-cannot-restore.py`. A pause stands for the silence.

@@ -15,7 +15,7 @@ DEPENDS_ON_TIMING = True
 def check():
     cluster = kit.Cluster(7)
     trace = cluster.open_trace("t", 256)
-    cluster.upload(trace, {rank: os.urandom(100) for rank in range(256)})
+    cluster.upload(trace, {rank: os.urandom(100) for rank in range(256)}).must()
     assert kit.until(lambda: sum(cluster.member(i)["voter"] for i in range(7)) == 5, 30)
     late = [i for i in range(7) if not cluster.member(i)["voter"]]
     cluster.kill(*range(7))

@@ -35,7 +35,7 @@ def check():
     cluster.form(6)
     chunks = {rank: os.urandom(100) for rank in range(0, 1024, 16)}
     trace = cluster.open_trace("t", 1024)
-    cluster.upload(trace, chunks)
+    cluster.upload(trace, chunks).must()
     time.sleep(4)
     assert cluster.healthy()
     Path("fault").touch()

@@ -14,7 +14,7 @@ DEPENDS_ON_TIMING = True
 def check():
     cluster = kit.Cluster(6)
     trace = cluster.open_trace("t", 256)
-    cluster.upload(trace, {rank: os.urandom(100) for rank in range(256)})
+    cluster.upload(trace, {rank: os.urandom(100) for rank in range(256)}).must()
     time.sleep(5)
     assert cluster.healthy()
 

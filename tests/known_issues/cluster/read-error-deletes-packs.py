@@ -13,7 +13,7 @@ DEPENDS_ON_TIMING = True
 def check():
     cluster = kit.Cluster(3)
     trace = cluster.open_trace("t")
-    cluster.upload(trace, {0: os.urandom(100)})
+    cluster.upload(trace, {0: os.urandom(100)}).must()
     cluster.kill(0, 1, 2)
     if kit.CONTROL:
         cluster.start_all()
