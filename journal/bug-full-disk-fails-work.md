@@ -13,7 +13,8 @@ a question by a trace's name still waits for the rebuild to fail.
 
 **Test.** `a_run_and_a_build_wait_for_disk_space` in `crates/control`, which demanded the failure before.
 
-**Cost.** A build that can never fit keeps its slot until its trace is deleted, and says why in its progress.
+**Cost.** A build that can never fit tries until its trace is deleted, and says why in its progress. At first it also
+[held up other jobs](bug-oversize-build-stops-queue.md).
 
 **Expected failure.** `tests/known_issues/cluster/full-disk-fails-work.question.py`,
 `tests/known_issues/cluster/full-disk-fails-work.upgrade.py`, `tests/known_issues/cluster/full-disk-fails-work.reserve.py`. The

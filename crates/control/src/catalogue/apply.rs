@@ -449,6 +449,9 @@ impl Catalogue {
             && (error.is_transient() || error.waits_for_room() && may_wait)
         {
             (job.leader, job.setback) = (None, Some(error.cause.clone()));
+            if self.rules >= super::Rules::V4 && error.waits_for_room() {
+                self.send_back(fence.job);
+            }
             return Ok(());
         }
         self.end_job(fence, ending, unix_ms);

@@ -120,7 +120,9 @@ impl Catalogue {
         let is_small = |job: &Job| job.needs.events <= limit.events;
 
         // A user's nth job of a size comes after everyone else's (n-1)th, running ones included.
-        queued.sort_by_key(|job| job.ticket);
+        // One that was sent back comes after all that were not, since it may never fit.
+        let is_back = |job: &Job| self.rules >= Rules::V4 && job.setback.is_some();
+        queued.sort_by_key(|job| (is_back(job), job.ticket));
         let mut counts: BTreeMap<(&str, bool), u32> = BTreeMap::new();
         let mut rounds = BTreeMap::new();
         for job in running.iter().chain(&queued) {
@@ -128,7 +130,7 @@ impl Catalogue {
             *count += 1;
             rounds.insert(job.id, *count);
         }
-        queued.sort_by_key(|job| (rounds[&job.id], self.turns.get(&job.owner)));
+        queued.sort_by_key(|job| (is_back(job), rounds[&job.id], self.turns.get(&job.owner)));
 
         let mut held: Vec<&Arc<Job>> = running;
         let (mut starting, mut waiting) = (Vec::new(), Vec::new());
@@ -166,6 +168,15 @@ impl Catalogue {
             }
         }
         (starting, waiting)
+    }
+
+    /// Puts a job that found no room at the end of the queue, which frees its slot and reservation.
+    pub(super) fn send_back(&mut self, id: JobId) {
+        let job = Arc::make_mut(self.jobs.get_mut(&id).expect("the job was looked up"));
+        (job.admitted, job.ticket) = (false, self.version);
+        if let JobId::Run(run) = id {
+            self.run_mut(run).state = RunState::Queued;
+        }
     }
 
     fn small_slots(&self, limit: Needs) -> usize {

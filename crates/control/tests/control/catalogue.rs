@@ -85,6 +85,44 @@ fn a_run_and_a_build_wait_for_disk_space() {
 }
 
 #[test]
+fn jobs_that_found_no_room_take_turns_behind_those_that_fit() {
+    fn find_no_room(catalogue: &mut Catalogue, job: JobId) {
+        let fence = catalogue.jobs[&job].fence();
+        let ending = Err(ApiError::new(ErrorKind::Full, "the disk is full"));
+        apply(catalogue, Command::End { fence, ending }).unwrap();
+    }
+    let going = |catalogue: &Catalogue| {
+        Vec::from_iter(catalogue.jobs.values().filter(|job| job.admitted).map(|job| job.id))
+    };
+    let disk = |disk_bytes| Needs { disk_bytes, ..Needs::default() };
+    let mut catalogue = catalogue();
+    let big = apply(&mut catalogue, create("big")).unwrap().trace();
+    let mut sealing = seal(big);
+    let Command::SealTrace { needs, .. } = &mut sealing else { panic!("it is a seal") };
+    *needs = disk(5000);
+    apply(&mut catalogue, sealing).unwrap();
+    let build = JobId::Build(big);
+    let small = |catalogue: &mut Catalogue| submit(catalogue, "bo", fresh(disk(1))).unwrap();
+    let first = small(&mut catalogue);
+    assert_eq!(going(&catalogue), [build]);
+
+    find_no_room(&mut catalogue, build);
+    let second = small(&mut catalogue);
+    assert_eq!(going(&catalogue), [first, second].map(JobId::Run));
+    finish(&mut catalogue, JobId::Run(second));
+    for _ in 0..20 {
+        find_no_room(&mut catalogue, JobId::Run(first));
+        assert_eq!(going(&catalogue), [build]);
+        assert_eq!(catalogue.runs[&first].state, RunState::Queued);
+        find_no_room(&mut catalogue, build);
+        assert_eq!(going(&catalogue), [JobId::Run(first)]);
+    }
+    finish(&mut catalogue, JobId::Run(first));
+    finish(&mut catalogue, build);
+    assert_eq!(catalogue.traces[&big].state, TraceState::Ready);
+}
+
+#[test]
 fn memory_is_reserved_and_refusals_give_their_numbers() {
     let mut catalogue = catalogue();
     let needs = Needs { memory_bytes: 600, ..Needs::default() };
