@@ -284,22 +284,9 @@ impl Model {
             ));
         }
         let (costs, network) = (changes.costs, changes.network(plan.network));
-        // Mends must not count, since a mended trace answers as one that never had the fault.
-        let keeps_pace = |rule: &Rule| {
-            !matches!(
-                rule.change,
-                Change::SlowCompute { .. } | Change::SlowComm { .. } | Change::Delay { .. }
-            )
-        };
-        let has_recorded_pace =
-            costs == Costs::Anchored && network == plan.network && rules.iter().all(keeps_pace);
         let starts = match changes.noise_clock {
-            NoiseClock::Restarted
-                if has_recorded_pace || !restarts.iter().any(Restart::goes_by_pace) =>
-            {
-                segment_starts(&plan, &restarts, costs)
-            }
-            _ => vec![0],
+            NoiseClock::Restarted => segment_starts(&plan, &restarts, costs),
+            NoiseClock::Exact => vec![0],
         };
         let (fresh_starts, straddled) = match costs {
             Costs::Anchored => (segment_starts(&plan, &[], costs), Vec::new()),
@@ -519,16 +506,14 @@ fn fit_notes(plan: &GraphPlan, changes: &Changes) -> impl Iterator<Item = String
 /// Noise and NICs start afresh with a segment, so then only cuts that the trace alone fixes may end one.
 fn segment_starts(plan: &GraphPlan, restarts: &[Restart], costs: Costs) -> Vec<u32> {
     let has_memory = !restarts.is_empty() || costs == Costs::Model;
-    let (mut starts, mut started, mut cuts) = (vec![0], (Nanos::ZERO, 0), 0);
+    let (mut starts, mut started, mut cuts) = (vec![0], Nanos::ZERO, 0);
     for (next, window) in (1..plan.windows.len() as u32).zip(&plan.windows) {
         let may_end = window.cut && (window.fixed || !has_memory);
         cuts += u32::from(may_end);
-        let phase = window.phases.first().map_or(0, |phases| phases.end().0);
-        let span =
-            Span { ns: (window.end - started.0).0, cuts, steps: phase.saturating_sub(started.1) };
+        let span = Span { ns: (window.end - started).0, cuts };
         if may_end && restarts.iter().all(|restart| restart.may_follow(span)) {
             starts.push(next);
-            (started, cuts) = ((window.end, phase), 0);
+            (started, cuts) = (window.end, 0);
         }
     }
     starts

@@ -2,14 +2,13 @@
 //!
 //! A restart forgets where the job stood among the detours, which moves the run by up to about one
 //! detour. The rule keeps that within 1% of the time that the noise adds, as `benches/restarts.py`
-//! measures it. It reads the trace's fixed cuts and steps and the scenario, and nothing else.
-
-use std::sync::Arc;
+//! measures it. It reads the trace's fixed cuts and the noise, and nothing else: a further
+//! change must meet the same detours, or its effect would be lost among theirs.
 
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::RankId;
 
-use super::{Cycle, Pattern, Sharing};
+use super::{Pattern, Sharing};
 use crate::scenario::select::Selection;
 
 /// Noise is *crowded* if about so many ranks or nodes are in a long detour at any time. Then every
@@ -25,19 +24,12 @@ const ALLOWANCE: f64 = 0.005;
 /// The recorded length of a segment, in longest detours.
 const RANDOM_DETOURS: i64 = 50;
 const CROWDED_DETOURS: i64 = 100;
-const REPEATING_DETOURS: i64 = 400;
-/// At almost any period, even steps can keep detours out of a wait. That matters in shorter steps than this.
-const STEP_DETOURS: i64 = 100;
-/// A lock is weak if it takes more periods to repeat, or a period has more detours to hide.
-const LOCK_PERIODS: i64 = 2;
-const LOCK_DETOURS: i64 = 4;
 
 /// A segment as far as one of its fixed cuts, in the recording.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Span {
     pub ns: i64,
     pub cuts: u32,
-    pub steps: u32,
 }
 
 /// When one source may restart.
@@ -51,18 +43,12 @@ pub(crate) enum Restart {
     Random {
         detour_ns: i64,
     },
-    Repeating {
-        detour_ns: i64,
-        cycle: Arc<Cycle>,
-    },
+    /// Repeating detours can delay even steps until they last whole periods, and then keep falling
+    /// into the same wait. Every restart would undo that, and any change of pace can bring it about.
+    Never,
 }
 
 impl Restart {
-    /// Whether it rules out locks by the recorded length of steps, which says nothing once they change.
-    pub fn goes_by_pace(&self) -> bool {
-        matches!(self, Self::Repeating { .. })
-    }
-
     pub fn may_follow(&self, span: Span) -> bool {
         match self {
             Self::Crowded { detour_ns, least_ns } => {
@@ -70,12 +56,7 @@ impl Restart {
                     || span.ns / CROWDED_DETOURS >= *detour_ns
             }
             Self::Random { detour_ns } => span.ns / RANDOM_DETOURS >= *detour_ns,
-            Self::Repeating { detour_ns, cycle } => {
-                let step_ns = span.ns / i64::from(span.steps.max(span.cuts));
-                span.ns / REPEATING_DETOURS >= *detour_ns
-                    && step_ns / STEP_DETOURS >= *detour_ns
-                    && !may_lock(cycle, *detour_ns, step_ns)
-            }
+            Self::Never => false,
         }
     }
 }
@@ -86,15 +67,6 @@ fn least_crowded_ns(detour_ns: i64, crowd: f64) -> i64 {
     let lull_ns = detour_ns as f64 / crowd;
     let cuts_in_lulls = (LULL_CHANCE * libm::exp(-crowd) * lull_ns / SHORTEST_CUT_NS).min(1.);
     if cuts_in_lulls > ALLOWANCE { (lull_ns * cuts_in_lulls / ALLOWANCE) as i64 } else { 0 }
-}
-
-/// Whether detours can delay whole steps until they last whole periods. They then keep falling into
-/// the same wait, which takes hundreds of steps to come about, and which every restart would undo.
-fn may_lock(cycle: &Cycle, detour_ns: i64, step_ns: i64) -> bool {
-    cycle.busy_ns / LOCK_DETOURS <= detour_ns
-        && (1..=LOCK_PERIODS).any(|periods| {
-            (periods * cycle.period_ns + detour_ns) % step_ns <= periods * cycle.busy_ns + detour_ns
-        })
 }
 
 impl Sharing {
@@ -127,7 +99,7 @@ impl Pattern {
             }
             Self::Random { .. } => Restart::Random { detour_ns },
             Self::Cycle(_) if is_crowded => Restart::Crowded { detour_ns, least_ns },
-            Self::Cycle(cycle) => Restart::Repeating { detour_ns, cycle: cycle.clone() },
+            Self::Cycle(_) => Restart::Never,
         }
     }
 

@@ -99,12 +99,13 @@ fn stacked_sources_add_to_short_steps_what_merged_ones_do() {
 fn restarted_noise_gives_the_oracles_timeline_in_any_windows_and_partitions() {
     let trace = Spec { ranks_per_node: 8, ..Spec::new(Pattern::Ocean, 64, 12, 5) }.in_memory();
     let graphs = [laid_out(&trace, None, 4), laid_out(&trace, Some(700), 9)];
-    for jitter in [
-        vec!["node=1,share=2%,pattern=periodic"],
-        vec!["share=2%,pattern=coscheduled", "rank=3,share=5%"],
-        vec!["share=20%,pattern=periodic"],
-        vec!["share=20%,detour=3ms"],
-        vec!["share=20%,detour=20us"],
+    for (jitter, restarts) in [
+        (vec!["node=1,share=2%,pattern=periodic"], false),
+        (vec!["share=2%,pattern=coscheduled", "rank=3,share=5%"], false),
+        (vec!["node=1..7,share=20%,pattern=periodic", "rank=3,share=5%"], true),
+        (vec!["share=20%,pattern=periodic"], true),
+        (vec!["share=20%,detour=3ms"], true),
+        (vec!["share=20%,detour=20us"], true),
     ] {
         let mut digests = Vec::new();
         for exact_clock in [false, true] {
@@ -113,19 +114,22 @@ fn restarted_noise_gives_the_oracles_timeline_in_any_windows_and_partitions() {
             for (graph, protocol) in graphs.iter().zip([Protocol::Ordered, Protocol::Ahead]) {
                 let run = graph.run(&case.scenario(), 3, protocol).unwrap();
                 let segments = run.replayer.model().segments().len();
-                assert!(if exact_clock { segments == 1 } else { segments > 3 }, "{case:?}");
+                assert!(
+                    if exact_clock || !restarts { segments == 1 } else { segments > 3 },
+                    "{case:?}"
+                );
                 assert_eq!(run.outlines[0].digest(), expected.digest, "{case:?}");
                 assert!(timeline(&run) == expected.timeline, "{case:?}");
             }
             digests.push(expected.digest);
         }
-        assert_ne!(digests[0], digests[1]);
+        assert_eq!(digests[0] != digests[1], restarts);
     }
 }
 
 #[test]
 fn a_restart_keeps_the_phases_of_ranks_and_goes_on_from_the_stretched_recorded_time() {
-    let graph = lockstep(4, 400, 420_000_000);
+    let graph = lockstep(512, 400, 420_000_000);
     let model = model(&graph, "--jitter detour=1ms,period=50ms");
     assert_eq!(model.segments().len(), 13);
     for (segment, rank) in model.segments().zip((0..4).cycle().map(RankId)) {
@@ -145,13 +149,31 @@ fn repeating_noise_keeps_one_clock_where_steps_could_lock_on_to_it() {
     assert_eq!(segments(&short, "rank=1,share=2%"), 16);
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=220100us"), 1);
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=275100us"), 1);
-    assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms"), 16);
+    assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms"), 1);
+    assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms --shorten by=7.7%"), 1);
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms --slow-compute by=7.7%"), 1);
     assert_eq!(segments(&short, "rank=1,share=2% --slow-compute by=7.7%"), 16);
     // Each detour then costs the 0.1 ms by which the period is over two steps, and not 0.3.
     let run = long.run(&scenario("--jitter rank=1,detour=1ms,period=220100us"), 1, Protocol::Ahead);
     let added_ns = run.unwrap().outlines[0].total().0 - 220_000_000_000;
     assert!((99_000_000..215_000_000).contains(&added_ns), "{added_ns}");
+}
+
+#[test]
+fn a_further_change_meets_the_same_repeating_detours() {
+    let graph = lockstep(4, 600, 105_000_000);
+    let total_ns = |flags: &str| {
+        graph.run(&scenario(flags), 1, Protocol::Ahead).unwrap().outlines[0].total().0
+    };
+    for pattern in ["periodic", "coscheduled"] {
+        for seed in 0..4 {
+            let noise = format!("--jitter detour=1ms,period=57ms,pattern={pattern} --seed {seed}");
+            let delayed = format!("{noise} --delay for=1us,rank=0,step=599");
+            assert!(model(&graph, &delayed).segments().eq(model(&graph, &noise).segments()));
+            let added_ns = total_ns(&delayed) - total_ns(&noise);
+            assert!((0..=1_001_000).contains(&added_ns), "{noise}: {added_ns}");
+        }
+    }
 }
 
 /// A restart would end each lull in which nobody is in a detour, and in which many steps pass.
@@ -167,15 +189,15 @@ fn a_crowd_keeps_one_clock_if_its_detours_dwarf_its_steps() {
 #[test]
 fn restarts_move_the_time_that_noise_adds_by_under_a_hundredth() {
     let (few, crowd) = (lockstep(4, 600, 105_000_000), lockstep(256, 384, 720_000));
-    for (graph, jitter, seeds) in [
-        (&few, "rank=1,detour=1ms,period=57ms", 32),
-        (&few, "share=2%,pattern=coscheduled", 8),
-        (&few, "share=2%", 256),
-        (&crowd, "share=4%,detour=100us", 32),
-        (&crowd, "share=4%,detour=100us,pattern=periodic", 16),
+    for (graph, jitter, seeds, restarts) in [
+        (&few, "rank=1,detour=1ms,period=57ms", 32, false),
+        (&few, "share=2%,pattern=coscheduled", 8, false),
+        (&few, "share=2%", 256, true),
+        (&crowd, "share=4%,detour=100us", 32, true),
+        (&crowd, "share=4%,detour=100us,pattern=periodic", 16, true),
     ] {
         let flags = format!("--jitter {jitter} --seeds {seeds}");
-        assert!(model(graph, &flags).segments().len() > 4, "{jitter}");
+        assert_eq!(model(graph, &flags).segments().len() > 4, restarts, "{jitter}");
         let [restarted, exact] = ["restarted", "exact"].map(|clock| {
             let scenario = scenario(&format!("{flags} --noise-clock {clock}"));
             let outlines = graph.run(&scenario, 1, Protocol::Ahead).unwrap().outlines;
