@@ -1,15 +1,23 @@
 # A long job that is rebalanced a few times has thousands of stalls
 
-**Open.** It is new or worse with [the fix of epochs](bug-judged-by-epoch.md).
+**Partly open.** It was new or worse with [the fix of epochs](bug-judged-by-epoch.md).
 
 **Found by** a tester of that fix (a model) that had not written the code.
 
-**How it shows.** Twelve ranks swap their loads every 2,000 of 6,000 equal steps, and one stalls for 30 ms. In 2 million events that is one stall. With the same work in
-6.5 million, it is 5,486 stalls and 5.4 s lost, and ten ranks are slow. Release 0.3.0 is right there, and wrong too with four deals. With 12 or 30 deals both are right.
+**How it showed.** Twelve ranks swap their loads every 2,000 of 6,000 equal steps, and one stalls for 30 ms. In 2 million events that is one stall. With the same work in
+6.5 million, it was 5,486 stalls and 5.4 s lost, and ten ranks were slow. Release 0.3.0 is right there, and wrong too with four deals. With 12 or 30 deals both are right.
 
-**Cause.** By reading only: where loads change about once an epoch, no epoch sees them wander. `Survey::norms` in `crates/blame` takes each rank's lowest level
-for its norm, so whole epochs are booked as slow-downs, which `mark_ordinary` does not take for moving work.
+**Cause.** Whole epochs above a rank's lowest level were booked as slow-downs. `mark_ordinary` takes those for moving work only if no rank has them in over
+55% of the steps, and with three deals one has them in two. With two deals, ranks whose levels were close kept the higher one as their norm, and passed for slow throughout.
 
-**Tried.** Nothing.
+**Fix.** The survey says whether two thirds of a role's ranks change level between epochs. If so, compute that grows by less than four deviations of that movement,
+between and within epochs, is ordinary. Ranks are then compared by their lightest lasting levels.
 
-**Expected failure.** `tests/known_issues/answers/rebalanced-job-stalls-by-size.py`.
+**Tests.** `sizes::loads_that_are_dealt_out_anew_are_no_fault_in_several_epochs` has 2 to 12 deals in 2 to 12 epochs, and
+`sizes::a_slow_stretch_stands_out_from_loads_that_are_dealt_out_anew` a real fault among them. Only the tester's script showed the slow ranks of two deals.
+
+**Cost.** In such a job, a real loss within that movement counts as `imbalance`. Speed was not measured.
+
+**Left.** A run of one epoch has no survey, and is judged as before. The tester's job with two deals then has 1,638 stalls, and the first test's with six has 573.
+
+**Expected failure.** `tests/known_issues/answers/rebalanced-job-stalls-by-size.py`, for one epoch.

@@ -1,7 +1,7 @@
-"""A long job that deals its loads out anew a few times has thousands of stalls, and slow ranks.
+"""A job of one epoch that deals its loads out anew once has many stalls.
 
-Twelve ranks swap loads of 10 to 12.75 ms every 2,000 of 6,000 equal steps, and one stalls once.
-The work is in 90 blocks a step, which makes several epochs. In the control it is in 30.
+Twelve ranks swap loads of 10 to 12.75 ms after 3,000 of 6,000 equal steps, and one stalls once.
+In the control they swap them every 2,000.
 """
 
 import random
@@ -10,10 +10,10 @@ from kit import MS, lockstep, main, ms
 
 
 def check(home, control):
-    draw, blocks = random.Random(1), 30 if control else 90
+    draw, blocks, deal = random.Random(1), 30, 2000 if control else 3000
 
     def work(rank, step):
-        load = 10 + (5 * rank + 7 * (step // 2000)) % 12 / 4 + 30 * ((rank, step) == (3, 2000))
+        load = 10 + (5 * rank + 7 * (step // deal)) % 12 / 4 + 30 * ((rank, step) == (3, 2000))
         ns = load * draw.gauss(1, 0.01) * MS / blocks
         return [(f"a{block}", ns) for block in range(blocks)]
 

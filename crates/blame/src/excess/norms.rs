@@ -16,7 +16,7 @@ use super::spells::{self, Spell};
 use super::{Load, roles};
 use crate::stats::{self, ByRegion, quantile};
 use crate::thresholds::{
-    DEVIATIONS, FEWEST, SLOW_CALLS_SHARE, SLOW_GAP, SLOW_SHARE, USUAL_STEP_SHARE,
+    DEVIATIONS, FEWEST, SLOW_CALLS_SHARE, SLOW_GAP, SLOW_SHARE, USUAL_PARTS, USUAL_STEP_SHARE,
 };
 
 /// A rank has norms for so many regions of an activity in an epoch, those with most pieces.
@@ -73,6 +73,8 @@ pub(super) struct Norm {
     pub share: f32,
     /// The least share by which an epoch is over that.
     pub least: f32,
+    /// The share by which its role's loads move between epochs, if they are dealt out anew.
+    pub moves: Option<f32>,
     /// Over 1 if it is slow throughout.
     pub pace: f32,
     /// For its calls, and for compute without peers: a piece's time, and the mean logarithm of that.
@@ -173,13 +175,15 @@ impl Survey {
         each.map(move |own| (own[0].key, own.iter().map(spell).collect(), own))
     }
 
-    /// By role: the least share that stands out from how its ranks' levels wander between epochs.
-    fn leasts(&self) -> BTreeMap<(u32, usize), f32> {
+    /// By role: the least share that stands out from how its ranks' levels wander between epochs,
+    /// for a calm one of them and for the middle one.
+    fn leasts(&self) -> BTreeMap<(u32, usize), [f32; 2]> {
         let mut wanders = BTreeMap::<_, Vec<f32>>::new();
         for ((rank, ..), all, _) in self.series().filter(|own| own.0.2.is_none()) {
             wanders.entry(self.loads[&rank].role).or_default().extend(spells::wander(&all));
         }
-        let least = |mut all: Vec<f32>| (DEVIATIONS * quantile(&mut all, 1. / 3.)).min(SLOW_GAP);
+        let least =
+            |mut all: Vec<f32>| [1. / 3., 0.5].map(|at| DEVIATIONS * quantile(&mut all, at));
         wanders.into_iter().map(|(role, all)| (role, least(all))).collect()
     }
 
@@ -200,7 +204,9 @@ impl Survey {
             let own = self.loads[&rank];
             let [error, least] =
                 [own.errors, own.leasts].map(|it| it as f32 / PARTS / own.epochs as f32);
-            norm.least = least.max(leasts[&own.role]);
+            let [calm, middle] = leasts[&own.role];
+            norm.least = least.max(calm.min(SLOW_GAP));
+            norm.moves = (calm > SLOW_GAP / 2.).then_some(middle);
             let reach = norm.least.max(DEVIATIONS * error);
             let usual = spells::usual(&all, reach, Some(1.));
             // Where epochs scatter, their mean says more than their middle one.
@@ -209,10 +215,12 @@ impl Survey {
                 [sum + it.level * it.steps.len() as f32, rows + it.steps.len() as f32]
             });
             norm.share = sum / rows;
+            // Where loads are dealt out anew, a rank is slow throughout only if it is so with its lightest.
+            let lightest = spells::level_at(all.iter(), own.repeats as usize / USUAL_PARTS);
             loads.push(Load {
                 rank,
                 role: roles.binary_search(&&own.role).ok(),
-                share: norm.share,
+                share: norm.moves.and(lightest).unwrap_or(norm.share),
                 error: error / (own.epochs as f32 * rows / own.repeats as f32).sqrt(),
                 least: norm.least,
                 repeats: (own.repeats / u64::from(own.epochs)) as usize,

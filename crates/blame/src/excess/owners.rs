@@ -11,7 +11,7 @@ use ripplecast_sim::Activity;
 use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::{Op, RankId};
 
-use super::{Epoch, Excess, Overrun, Slowdown};
+use super::{Epoch, Excess, Load, Overrun, Slowdown};
 use crate::stats::deviations;
 use crate::thresholds::{
     ALIKE, DEVIATIONS, FEW_RANKS, OTHER_KIND, UNEVEN_RANK, UNEVEN_STEPS, USUAL_PARTS,
@@ -150,18 +150,33 @@ impl Excess {
         }
     }
 
+    /// In one rank's table: compute that grew by less than the `share` by which most ranks' loads move.
+    pub(super) fn mark_moved(&mut self, load: &Load, share: f32) {
+        let most_ns = share * load.usual_ns / load.repeats.max(1) as f32;
+        for row in self.overruns.chunk_by_mut(|a, b| (&a.row, a.activity) == (&b.row, b.activity)) {
+            let is_moved = row[0].activity == Activity::Compute
+                && row.iter().map(|own| own.excess_ns).sum::<f32>() < most_ns;
+            row.iter_mut().for_each(|own| own.is_ordinary = is_moved);
+        }
+        for own in self.slowdowns.iter_mut().filter(|own| own.activity == Activity::Compute) {
+            own.is_ordinary = !own.is_throughout && own.overall_pace < 1. + share;
+        }
+    }
+
     /// Heavy work that goes from rank to rank all through the run is no fault of those ranks.
     fn mark_ordinary(&mut self, plan: &GraphPlan, epoch: &Epoch) {
         let mut regions = BTreeMap::<RegionId, Self>::new();
         for own in self.overruns.iter().filter(|own| own.activity == Activity::Compute) {
-            regions.entry(own.region).or_default().overruns.push(own.clone());
+            let own = Overrun { is_ordinary: false, ..own.clone() };
+            regions.entry(own.region).or_default().overruns.push(own);
         }
         for own in self
             .slowdowns
             .iter()
             .filter(|own| own.activity == Activity::Compute && !own.is_throughout)
         {
-            regions.entry(own.main_region).or_default().slowdowns.push(own.clone());
+            let own = Slowdown { is_ordinary: false, ..own.clone() };
+            regions.entry(own.main_region).or_default().slowdowns.push(own);
         }
         let bars_ns = regions.into_iter().filter_map(|(region, own)| {
             Some((region, moving_ns(plan, epoch, &own.rows(epoch, |_| true))?))
@@ -171,10 +186,10 @@ impl Excess {
             activity == Activity::Compute && bars_ns.get(&region).is_some_and(|&bar_ns| ns < bar_ns)
         };
         for own in &mut self.overruns {
-            own.is_ordinary = is_ordinary(own.activity, own.region, own.excess_ns);
+            own.is_ordinary |= is_ordinary(own.activity, own.region, own.excess_ns);
         }
         for own in self.slowdowns.iter_mut().filter(|own| !own.is_throughout) {
-            own.is_ordinary = is_ordinary(
+            own.is_ordinary |= is_ordinary(
                 own.activity,
                 own.main_region,
                 own.a_step_ns() * epoch.row_steps as f32,

@@ -41,6 +41,7 @@ impl Stretch {
     fn goes_on_in(&self, next: &Self) -> bool {
         let [own, its] = [self.last_pace, next.slow.overall_pace].map(|pace| pace - 1.);
         let is_alike = 4. * (own - its).abs() < own.max(its);
+        let is_alike = is_alike && self.slow.is_ordinary == next.slow.is_ordinary;
         self.slow.is_throughout || is_alike && own.log2().round() == its.log2().round()
     }
 

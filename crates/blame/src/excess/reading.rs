@@ -17,6 +17,7 @@ use super::peers::{Peers, Profile, Role};
 use super::series::Series;
 use super::uneven::Uneven;
 use super::{Excess, Load, Overrun, pieces, roles, screen};
+use crate::thresholds::DEVIATIONS;
 use crate::{Result, Run};
 
 /// Tracks are kept from one pass over the shards to the next up to so many bytes, and else read again.
@@ -182,12 +183,17 @@ fn of_rank(
         found.add_slow_calls(epoch, track);
         load
     };
+    let noise = &role.noise[Activity::Compute as usize];
+    if let Some(share) = norm.and_then(|own| own.moves) {
+        // An epoch has one level in the survey, but loads may move within it too.
+        found.mark_moved(&load, share.hypot(DEVIATIONS * noise.wander));
+    }
     // No time away is expected.
     for cell in track.of(Activity::Away).iter().filter(|cell| cell.ns > epoch.least_ns) {
         let over_ns = if epoch.has_rows() { 0. } else { epoch.least_ns };
         let by = Shortening::Trim { over_ns, to_ns: 0. };
         found.overruns.push(Overrun::new(epoch, (track.rank, Activity::Away), cell, by, cell.ns));
     }
-    let least = role.noise[Activity::Compute as usize].least_share(Activity::Compute);
+    let least = noise.least_share(Activity::Compute);
     (found, Load { role: number, least, ..load })
 }

@@ -139,6 +139,42 @@ fn more_work_on_all_ranks_and_stalls_that_recur_are_told_alike_in_any_epochs() {
     assert_eq!(faults(&found), [(FindingKind::Recurring, vec![7], [0, 310])]);
 }
 
+#[test]
+fn loads_that_are_dealt_out_anew_are_no_fault_in_several_epochs() {
+    let mut wrong = Vec::new();
+    for deals in [2, 3, 4, 5, 6, 12] {
+        let work = |rank: u32, step: u32| {
+            let load = (rank * 5 + step * deals / 600 * 7) % 12;
+            let ns = 10 * MS + i64::from(load) * 250 * US + when((rank, step) == (3, 250), 30 * MS);
+            ("physics", ns + scatter_ns([5, rank, step], 100 * US))
+        };
+        let built = Built::windowed(&job([12, 4, 600], work, |_, _| 5 * US), Some(200));
+        for epochs in [2, 3, 4, 6, 12] {
+            let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
+            let found = faults(&run.diagnose().unwrap());
+            let stalls = run.stalls(&StallsQuery::default()).unwrap().found;
+            if (&found[..], stalls) != (&[(FindingKind::Stall, vec![3], [250, 250])], 1) {
+                wrong.push((deals, epochs, stalls, found.len()));
+            }
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
+fn a_slow_stretch_stands_out_from_loads_that_are_dealt_out_anew() {
+    let work = |rank: u32, step: u32| {
+        let load_ns = i64::from((rank * 5 + step / 200 * 7) % 12) * 250 * US;
+        let slow_ns = when(rank == 3 && (200..400).contains(&step), 8 * MS);
+        ("physics", 10 * MS + load_ns + slow_ns + scatter_ns([5, rank, step], 100 * US))
+    };
+    let built = Built::windowed(&job([12, 4, 600], work, |_, _| 5 * US), Some(200));
+    for epochs in [1, 3, 6] {
+        let found = Run::alone_in_epochs(built.local.replayer.clone(), epochs).diagnose().unwrap();
+        assert_eq!(faults(&found), [(FindingKind::Slow, vec![3], [200, 399])], "in {epochs}");
+    }
+}
+
 const MANY: u32 = 2_048;
 
 /// The same job with its nodes numbered from several places on, each with what its ranks are there.
