@@ -28,6 +28,10 @@ impl TracePart {
     }
 
     /// The consecutive ranks in this part of a trace of `ranks`. There may be none.
+    pub fn is_whole(self) -> bool {
+        self.count == 1
+    }
+
     pub fn ranks(self, ranks: u32) -> Range<u32> {
         let edge =
             |index: u32| (u64::from(ranks) * u64::from(index) / u64::from(self.count)) as u32;

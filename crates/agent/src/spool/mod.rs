@@ -42,6 +42,11 @@ pub enum SpoolError {
          with --partial to use the steps that are complete"
     )]
     CutOff(RankId),
+    #[error(
+        "some ranks of this part did not finish, so no part can seal the trace; when all parts \
+         have been sent, import the spool with --partial and without --part"
+    )]
+    CutOffPart,
     #[error(transparent)]
     Sink(#[from] SinkError),
 }
@@ -135,11 +140,18 @@ impl Spool {
         let SendOptions { partial, first_step, part } = options;
         sink.begin(&TraceHeader { partial, first_step, ..self.header.clone() })?;
         let (ranks, deadline) = (part.ranks(self.header.ranks), Instant::now() + AGENT_PATIENCE);
+        let mut finished = 0;
         for &rank in self.ranks.range(RankId(ranks.start)..RankId(ranks.end)) {
-            if !self.send_rank(rank, partial, deadline, sink)? && !partial {
+            if self.send_rank(rank, partial, deadline, sink)? {
+                finished += 1;
+            } else if !partial {
                 return Err(SpoolError::CutOff(rank));
             }
             progress((rank.0 + 1 - ranks.start).into(), ranks.len() as u64);
+        }
+        // Only a client that has sent every rank may cut the trace.
+        if partial && finished < ranks.len() && !part.is_whole() {
+            return Err(SpoolError::CutOffPart);
         }
         Ok(())
     }

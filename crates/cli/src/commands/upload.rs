@@ -13,7 +13,7 @@ use ripplecast_api::{
 use ripplecast_formats::ImportOptions;
 use ripplecast_sim::{Clause, duration_ns};
 use ripplecast_synth::{Mode, Pattern, Spec, Stall};
-use ripplecast_trace::{ChunkSink, MAX_RANKS, Nanos, RankId, Step, StepChoice, TracePart};
+use ripplecast_trace::{ChunkSink, Nanos, RankId, Step, StepChoice, TracePart};
 
 use super::record::import_spool;
 use super::reimport::Reimport;
@@ -68,7 +68,7 @@ impl Import {
         let session = Session::open()?;
         let uploader = Uploader::new(session.client.clone(), &name).with_steps(count);
         // Another part's choice stands.
-        let uploader = if is_whole(part) { uploader.forgetting_steps() } else { uploader };
+        let uploader = if part.is_whole() { uploader.forgetting_steps() } else { uploader };
         let trace = send(&session.client, &name, part, uploader, |sink, meter| {
             ripplecast_formats::import(&path, &options, sink, &|read| {
                 meter.set(
@@ -173,10 +173,6 @@ pub fn upload(
     send(client, name, part, Uploader::new(client.clone(), name).with_steps(steps), produce)
 }
 
-fn is_whole(part: TracePart) -> bool {
-    part.ranks(MAX_RANKS) == (0..MAX_RANKS)
-}
-
 fn send(
     client: &Client,
     name: &str,
@@ -185,7 +181,7 @@ fn send(
     produce: impl FnOnce(&dyn ChunkSink, &Meter) -> anyhow::Result<()>,
 ) -> anyhow::Result<TraceInfo> {
     check_trace_name(name)?;
-    let whole = is_whole(part);
+    let whole = part.is_whole();
     let (uploader, meter) = (if whole { uploader.discardable() } else { uploader }, Meter::new());
     let produced = match Reimport::of(client, name, whole, &uploader)? {
         Some(again) => produce(&again, &meter),

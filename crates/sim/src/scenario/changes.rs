@@ -369,18 +369,27 @@ fn network(reader: &mut Reader<'_>) -> Read<Vec<PathChange>> {
         Ok(match (text.ends_with('%'), text.starts_with(['+', '-'])) {
             (true, true) => PathChange::ScaleBandwidth(1. + percent(text, -99.99..=1e6)?),
             (true, false) => PathChange::ScaleBandwidth(percent(text, 0.01..=1e6)?),
-            (false, _) => PathChange::PerByteFs(1e15 / units::bytes_per_second(text)?),
+            (false, _) => PathChange::PerByteFs(1e15 / units::bytes_per_second(unsigned(text)?)?),
         })
     })?;
     Ok([latency, bandwidth].into_iter().flatten().collect())
 }
 
+/// A value that is set. A sign would read as adding to the present one, as in `latency=+1us`.
+fn unsigned(text: &str) -> Read<&str> {
+    if text.starts_with('+') {
+        return refuse(format!("{text:?} cannot be added here; give the new value without a sign"));
+    }
+    Ok(text)
+}
+
 fn loggp(reader: &mut Reader<'_>) -> Read<Vec<PathChange>> {
-    let per_byte = |text| duration_ns(text).and(units::exact_ns(text));
+    let time = |text| duration_ns(unsigned(text)?);
+    let per_byte = |text| time(text).and(units::exact_ns(text));
     let changes = [
-        reader.maybe("L", duration_ns)?.map(PathChange::Latency),
-        reader.maybe("o", duration_ns)?.map(PathChange::Overhead),
-        reader.maybe("g", duration_ns)?.map(PathChange::Gap),
+        reader.maybe("L", time)?.map(PathChange::Latency),
+        reader.maybe("o", time)?.map(PathChange::Overhead),
+        reader.maybe("g", time)?.map(PathChange::Gap),
         reader.maybe("G", per_byte)?.map(|ns| PathChange::PerByteFs(ns * 1e6)),
         reader.maybe("S", whole)?.map(PathChange::EagerBytes),
     ];

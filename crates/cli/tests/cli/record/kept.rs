@@ -112,6 +112,21 @@ fn the_kept_steps_of_a_killed_job_export_in_every_format() {
 }
 
 #[test]
+fn parts_of_a_killed_job_say_that_they_cannot_seal_it() {
+    let site = Site::embedded();
+    if !build(&site, "mpich", "steps") {
+        return;
+    }
+    let record = "record --name t --offline --spool s -- mpirun.mpich -n 2 ./steps 12 die";
+    site.command(record).output().unwrap();
+    for part in ["0/2", "1/2"] {
+        let refusal = site.error(&format!("import s --name t --partial --part {part}"));
+        assert!(refusal.contains("without --part"), "{refusal}");
+    }
+    assert_eq!(int(&site.json("import s --name t --partial")["steps"]), 7);
+}
+
+#[test]
 fn a_spool_of_stubs_says_where_its_ranks_are() {
     let site = Site::embedded();
     // Both are `steps 12 stall` on two ranks, and those of `stubs` were uploaded.
