@@ -232,6 +232,11 @@ impl Finding {
             MOST_CLAUSES,
         )));
         let slow = incident.slowdowns.iter().filter(|own| own.rank == rank).map(|own| own.pieces);
+        let each = own.iter().map(|own| if single_ns(own).is_some() { 1 } else { own.pieces });
+        // A stall is not spread over a step's pieces because its rank also lost a trifle in them.
+        let is_one =
+            own.first().and_then(|own| single_ns(own)) >= Some(excess_ns - excess_ns / 100);
+        let pieces = if is_one { 1 } else { each.chain(slow).sum() };
         let kind = match (activity_of(&piece), piece.op) {
             (Activity::Compute, _) => OriginKind::Compute,
             (Activity::Calls, _) => OriginKind::Transfer,
@@ -248,11 +253,7 @@ impl Finding {
             is_located: located.or(on_path).is_some_and(|own| own.rank() == rank),
             kind,
             excess_ns,
-            pieces: own
-                .iter()
-                .map(|own| if single_ns(own).is_some() { 1 } else { own.pieces })
-                .chain(slow)
-                .sum(),
+            pieces,
             companions: owners.flatten().filter(|&own| own != rank).collect(),
             held,
             candidates: Vec::new(),

@@ -114,6 +114,7 @@ fn the_stall_is_found_with_marked_steps_and_with_found_ones() {
         assert_eq!([&why["origin"]["step"], &why["origin"]["rank"]].map(int), [8, 7]);
         assert!((295_000_000..305_000_000).contains(&int(&why["origin"]["excess_ns"])), "{why}");
         assert_eq!(why["origin"]["region"], "forward_step_");
+        assert_eq!(why["origin"]["pieces"], 1, "{why}");
     }
 }
 
