@@ -413,11 +413,13 @@ fn a_founder_that_is_sent_its_log_again_never_takes_a_part_for_the_whole() {
 fn a_survivor_restarts_although_it_is_told_to_join_those_that_it_has_outlived() {
     on_each_seed(&[0, 1, 2], async |world| {
         commit(world, 1, "kept").await;
+        // The other two make a majority, and a take-over keeps only what has reached its own log.
+        sleep(ms(1000)).await;
         (0..3).for_each(|index| world.kill(index, SimDisk::restart));
         for take_over in [true, false] {
             world.start(1, take_over);
             ready(world, 1).await;
-            assert!(has(world, 1, "kept").await);
+            assert!(has(world, 1, "kept").await, "with take_over {take_over}");
             world.kill(1, SimDisk::restart);
         }
         world.forget_history();
