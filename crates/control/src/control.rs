@@ -208,7 +208,7 @@ impl Node {
                 };
                 if let Some((leader, (outcome, delta))) = answer
                     && self.cluster() == ask.cluster
-                    && self.catch_up(leader, delta).await
+                    && self.catch_up(leader, ask.have, delta).await
                 {
                     let mut confirmed = self.confirmed.lock();
                     *confirmed = confirmed.max(Some(asked));

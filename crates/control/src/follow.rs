@@ -76,7 +76,7 @@ pub(crate) async fn run(node: &Arc<Node>) {
         if let Ok(Some((delta, lead))) = news {
             failures = 0;
             lead.into_iter().for_each(|lead| node.hear_of_leader(lead));
-            node.catch_up(source, delta).await;
+            node.catch_up(source, request.have, delta).await;
             // A source with no news may be cut off from the leader.
             if node.replica.version() == request.have {
                 turn += 1;

@@ -75,17 +75,18 @@ async fn withdraw_when_unused(node: Arc<Node>) {
 }
 
 impl Node {
-    /// Takes what `source` has sent. Says false if that was not all, and it must be asked again.
-    pub async fn catch_up(self: &Arc<Self>, source: ServerId, delta: Delta) -> bool {
+    /// Takes what `source` has sent for a copy at version `had`. Says false if that was not all, and
+    /// it must be asked again.
+    pub async fn catch_up(self: &Arc<Self>, source: ServerId, had: u64, delta: Delta) -> bool {
         let Delta::Large(version) = delta else {
             self.replica.absorb(delta);
             return true;
         };
         if self.replica.version() < version {
             let turn = self.fetching.clone().lock_owned().await;
-            let (node, have) = (self.clone(), self.replica.version());
-            // After an earlier fetch, the source may only have a few changes to add.
-            if have < version && *turn + PAUSE < Instant::now() {
+            let node = self.clone();
+            // To a copy that has moved on since it asked, the source may only have a few changes to add.
+            if self.replica.version() <= had && *turn + PAUSE < Instant::now() {
                 self.net.spawn(Lane::Control, async move {
                     let mut turn = turn;
                     node.fetch(source, version).await;

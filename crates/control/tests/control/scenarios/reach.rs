@@ -119,3 +119,40 @@ fn a_large_catalogue_is_sent_once_to_each_server_and_in_small_pieces() {
         assert!(sent() - before < 9_000_000 * spares.len() as u64, "{:?}", sent());
     });
 }
+
+#[test]
+fn a_reply_that_was_on_its_way_during_a_fetch_starts_no_other() {
+    for seed in 0..4 {
+        on_virtual_clock(seed, async {
+            let world = World::new(seed, &Vec::from_iter(0..6)).await;
+            let (leader, spare) = (world.get(world.leader().unwrap()).unwrap(), spares(&world)[0]);
+            let header = TraceHeader { source: "x".repeat(1_000_000), ..TraceHeader::default() };
+            let large = Command::CreateTrace { by: Caller::admin(), name: "large".into(), header };
+            leader.propose(large).await.unwrap();
+            world.settle().await;
+            sleep(ms(5000)).await;
+            let voters = Vec::from_iter((0..6).filter(|&it| it != spare).map(|it| world.net(it)));
+            let sent =
+                || voters.iter().map(|it| it.traffic().sent_bytes.load(Relaxed)).sum::<u64>();
+            world.kill(spare, SimDisk::restart);
+            world.network.set_max_delay_ms(50);
+            world.start(spare, false);
+            let mut calls = tokio::task::JoinSet::new();
+            while world.get(spare).is_none_or(|it| it.catalogue().version == 0) {
+                let (spare, name) = (world.get(spare), format!("t{}", calls.len()));
+                calls.spawn(timeout(
+                    ms(300),
+                    async move { spare?.propose(create(&name)).await.ok() },
+                ));
+                sleep(ms(25)).await;
+            }
+            let before = sent();
+            sleep(ms(2000)).await;
+            assert!(
+                sent() - before < 256 << 10,
+                "seed {seed}: a piece is among {} bytes",
+                sent() - before
+            );
+        });
+    }
+}
