@@ -1,15 +1,16 @@
-# A job waits for good behind one that has servers killed (open)
+# A job waited for good behind one that has servers killed
 
 **Found by** a tester of the fixes (a model) that had not written the code. The fix of
-[outside-kills-fail-a-run](bug-outside-kills-fail-a-run.md) brought it in.
+[outside-kills-fail-a-run](bug-outside-kills-fail-a-run.md) brought it in, and it was in no release.
 
-**Shows as** a sound job that is "waiting behind build-N" without end. That build has its servers killed below `--memory`, because
-their machines have less to give, and the sound job was running at two or three of those deaths. It goes on once the other trace is
-deleted. 0.3.0 failed that build, and went on.
+**How it showed.** A sound job was "waiting behind build-N" without end. That build had its servers killed below `--memory`, because
+their machines had less to give, and the sound job was running at two or three of those deaths.
 
-**Cause.** Both jobs become suspects, and no suspect starts while another is admitted. The killer no longer fails, and stays
-admitted while it is held back.
+**Cause.** Both jobs become suspects, and no suspect starts while another is admitted. The killer no longer fails, and stayed
+admitted while it was held back.
 
-**Tried.** Nothing. Suspects could take turns, or a job that is held back could give up its place.
+**Fix.** A job that is held back after a death goes to the end of the queue if another suspect waits. So suspects take turns.
 
-**Expected failure.** `tests/known_issues/cluster/bystander-waits-behind-killer.py`.
+**Test.** `a_job_that_is_held_back_lets_another_suspect_go_first` in `crates/control`. In the tester's script the sound run now goes on beside the kills.
+
+**Cost.** The job that is held back also waits for the other suspects.

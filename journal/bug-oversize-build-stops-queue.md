@@ -11,5 +11,5 @@ The small run was then published after 2 s, on a busy machine.
 
 **Test.** `jobs_that_found_no_room_take_turns_behind_those_that_fit` in `crates/control`.
 
-**Cost.** A new job may wait for the end of one try. A job that was sent back starts only when no other of its size waits, so a queue that never
-empties keeps it waiting, and meanwhile its progress gives its place in the queue and not the full disk. No format changed.
+**Cost.** A new job may wait for the end of one try. A job that was sent back [could wait for good](bug-sent-back-job-starves.md), which was fixed later.
+While it waits, its progress gives its place in the queue and not the full disk. No format changed.

@@ -125,6 +125,17 @@ impl Catalogue {
             let error = ApiError::short_of_memory(cause, resident_bytes, limit_bytes)
                 .cure("give the servers more memory or see their logs, and then try again");
             self.end_job(worst.fence(), Err(error), unix_ms);
+        } else if spares && worst.leader.is_none() && !worst.crashes.hold().is_zero() {
+            self.make_way(worst.id);
+        }
+    }
+
+    /// A job that is held back may never end, so the suspects that wait for it go first.
+    fn make_way(&mut self, id: JobId) {
+        if self.jobs.values().any(|job| job.id != id && job.crashes.is_suspect()) {
+            let job = Arc::make_mut(self.jobs.get_mut(&id).expect("it was just listed"));
+            job.setback = Some("servers kept dying while it ran".into());
+            self.send_back(id);
         }
     }
 }

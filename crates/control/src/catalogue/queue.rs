@@ -120,9 +120,11 @@ impl Catalogue {
         let is_small = |job: &Job| job.needs.events <= limit.events;
 
         // A user's nth job of a size comes after everyone else's (n-1)th, running ones included.
-        // One that was sent back comes after all that were not, since it may never fit.
+        // One that was sent back comes after all that were waiting then, and before all later ones.
         let is_back = |job: &Job| self.rules >= Rules::V4 && job.setback.is_some();
-        queued.sort_by_key(|job| (is_back(job), job.ticket));
+        queued.sort_by_key(|job| job.ticket);
+        let backs = Vec::from_iter(queued.iter().filter(|job| is_back(job)).map(|job| job.ticket));
+        let batch = |job: &Job| (backs.partition_point(|&back| back < job.ticket), is_back(job));
         let mut counts: BTreeMap<(&str, bool), u32> = BTreeMap::new();
         let mut rounds = BTreeMap::new();
         for job in running.iter().chain(&queued) {
@@ -130,7 +132,7 @@ impl Catalogue {
             *count += 1;
             rounds.insert(job.id, *count);
         }
-        queued.sort_by_key(|job| (is_back(job), rounds[&job.id], self.turns.get(&job.owner)));
+        queued.sort_by_key(|job| (batch(job), rounds[&job.id], self.turns.get(&job.owner)));
 
         let mut held: Vec<&Arc<Job>> = running;
         let (mut starting, mut waiting) = (Vec::new(), Vec::new());
@@ -160,7 +162,10 @@ impl Catalogue {
             };
             if let Some(reason) = reason {
                 let position = last.map_or(1, |(_, position)| position + 1);
-                *last = Some((job.id, position));
+                // Room that may never come is not kept free for it.
+                if !(is_back(job) && matches!(reason, Reason::Disk { .. })) {
+                    *last = Some((job.id, position));
+                }
                 waiting.push(Waiting { job: job.clone(), position, reason });
             } else {
                 starting.push(job.id);
@@ -170,7 +175,7 @@ impl Catalogue {
         (starting, waiting)
     }
 
-    /// Puts a job that found no room at the end of the queue, which frees its slot and reservation.
+    /// Puts a job that cannot go on at the end of the queue, which frees its slot and reservation.
     pub(super) fn send_back(&mut self, id: JobId) {
         let job = Arc::make_mut(self.jobs.get_mut(&id).expect("the job was looked up"));
         (job.admitted, job.ticket) = (false, self.version);

@@ -123,6 +123,32 @@ fn jobs_that_found_no_room_take_turns_behind_those_that_fit() {
 }
 
 #[test]
+fn a_run_that_found_no_room_gets_its_turn_in_a_queue_that_never_empties() {
+    let disk = |disk_bytes| fresh(Needs { disk_bytes, ..Needs::default() });
+    let mut catalogue = catalogue();
+    let hopeless = JobId::Run(submit(&mut catalogue, "ana", disk(1000)).unwrap());
+    let unlucky = submit(&mut catalogue, "bo", disk(1)).unwrap();
+    for job in [hopeless, JobId::Run(unlucky)] {
+        let (fence, full) = (catalogue.jobs[&job].fence(), ApiError::new(ErrorKind::Full, "full"));
+        apply(&mut catalogue, Command::End { fence, ending: Err(full) }).unwrap();
+    }
+    (0..20).for_each(|_| _ = submit(&mut catalogue, "bo", disk(1)).unwrap());
+    let mut ended = 0;
+    while catalogue.runs[&unlucky].state != RunState::Published {
+        submit(&mut catalogue, "bo", disk(1)).unwrap();
+        let job = catalogue.jobs.values().find(|job| job.admitted).unwrap().clone();
+        if job.id == hopeless {
+            let ending = Err(ApiError::new(ErrorKind::Full, "full"));
+            apply(&mut catalogue, Command::End { fence: job.fence(), ending }).unwrap();
+        } else {
+            finish(&mut catalogue, job.id);
+        }
+        ended += 1;
+        assert!(ended < 20, "later runs keep passing it");
+    }
+}
+
+#[test]
 fn memory_is_reserved_and_refusals_give_their_numbers() {
     let mut catalogue = catalogue();
     let needs = Needs { memory_bytes: 600, ..Needs::default() };
@@ -355,6 +381,23 @@ fn deaths_with_no_sign_of_a_cause_only_hold_a_job_back_and_only_if_it_saves_noth
     }
     crash(&mut catalogue, 1, 2000, 1);
     assert_eq!(catalogue.runs[&run].state, RunState::Running);
+}
+
+#[test]
+fn a_job_that_is_held_back_lets_another_suspect_go_first() {
+    for owners in [["ana", "ana"], ["ana", "bo"]] {
+        let mut catalogue = catalogue();
+        let small = || fresh(Needs::default());
+        let killer = submit(&mut catalogue, owners[0], small()).unwrap();
+        (0..3).for_each(|_| crash(&mut catalogue, 1, 10, 1));
+        let bystander = submit(&mut catalogue, owners[1], small()).unwrap();
+        (0..9).for_each(|_| crash(&mut catalogue, 1, 10, 1));
+        assert_eq!(catalogue.queue()[0].reason, Reason::Behind(JobId::Run(killer)));
+        crash(&mut catalogue, 1, 10, 1);
+        assert_eq!(catalogue.queue()[0].reason, Reason::Behind(JobId::Run(bystander)));
+        finish(&mut catalogue, JobId::Run(bystander));
+        assert_eq!(catalogue.runs[&killer].state, RunState::Running);
+    }
 }
 
 /// What a build's servers held when they were killed from outside: all of them twice, two, and one.
