@@ -1,14 +1,17 @@
-# A run in many partitions saves nothing before its end (open)
+# A run in many partitions saved nothing before its end
 
 **Found by** the project's own records: in [the fault audit](fault-audit.md#slow-calls) a run of 3 s took 233 s, and saved nothing
 in five attempts.
 
-**Shows as** a run with `--protocol ordered` or `--partitions` that begins anew after each fault, and so never ends while faults
-come more often than it lasts. Its result is right once it ends.
+**How it showed.** A run with `--protocol ordered` or `--partitions` began anew after each fault, and so never ended while faults
+came more often than it lasted.
 
-**Cause.** Only finished stretches of time are saved. That such a run has too few of them is likely, and was not confirmed.
+**Cause.** Only finished tasks are saved, and tasks were sized by events. Where partitions lie on several servers, round trips set the pace, so
+a run of seconds or minutes was one task.
 
-**Tried.** Nothing.
+**Fix.** Such a run has at least 16 tasks, if it has that many windows, and they shrink with the number of variants.
 
-**Expected failure.** `tests/known_issues/cluster/runs-save-nothing.py`. A run of about 4.6 s showed no progress in five attempts
-of half that.
+**Test.** `a_run_in_partitions_keeps_its_progress_through_repeated_kills` in `crates/seeded`. All servers are killed after half of the run's usual time, again and again.
+Without the fix it had not ended after eight kills, and with it it ends after two.
+
+**Cost.** More checkpoints: 2.16 virtual seconds for 2.12, and 6.36 for 6.29 with `ordered`. Runs that leave both choices to the planner are as before.

@@ -32,3 +32,6 @@ pub use traces::{Deleted, Finding, Health, RestepRequest, TraceInfo, TraceList, 
 /// In a reply, the version that the server's catalogue has reached. In a call that changes
 /// something, one from an earlier reply: the change then undoes nothing that happened later.
 pub const VERSION_HEADER: &str = "ripplecast-version";
+/// In a call, a random mark. A reply that repeats the header ends with that mark, which is no part
+/// of its content and shows that it is whole.
+pub const END_HEADER: &str = "ripplecast-end";

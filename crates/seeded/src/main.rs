@@ -11,12 +11,14 @@ mod client;
 mod cluster;
 mod delays;
 mod disk;
+mod export;
 mod fault;
 mod histories;
 mod kernel;
 mod log;
 mod network;
 mod promises;
+mod restarts;
 mod scale;
 
 use std::ops::Range;
@@ -46,7 +48,7 @@ struct Cli {
     /// One seed, or a range such as 0..200
     #[arg(value_parser = seeds)]
     seeds: Range<u64>,
-    /// [default: 3 to 66 by the seed for the promises, 5 for delays and losses, and otherwise 70]
+    /// [default: 3 to 66 by the seed for the promises, 5 for delays, export, restarts and losses, and otherwise 70]
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..=2000))]
     servers: Option<u16>,
     /// How many seeds run side by side [default: one for each core]
@@ -68,6 +70,10 @@ enum Check {
     Storage,
     /// One lasting fault costs a build, a run or a question at most 2 s
     Delays,
+    /// An export goes on elsewhere if its server is cut off
+    Export,
+    /// A run in partitions ends, although all servers are killed twice as often as it lasts
+    Restarts,
     /// A cluster more than triples under load, quietly, and a server has under 100 peers
     Growth,
     /// Runs go on while a tenth of the machines is cut off
@@ -194,6 +200,10 @@ impl Cli {
                 format!("{} servers", settings.servers)
             }
             Check::Delays => delays::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
+            Check::Export => export::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
+            Check::Restarts => {
+                restarts::run(delays::settings(&mut rng, servers), &history, seed, rng)?
+            }
             Check::Growth => scale::growth(scale::settings(servers), &history, rng)?,
             Check::Losses => scale::losses(scale::settings(servers.or(Some(5))), &history, rng)?,
             Check::Histories => {

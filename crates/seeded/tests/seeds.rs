@@ -38,6 +38,16 @@ fn one_lasting_fault_costs_at_most_two_seconds() {
 }
 
 #[test]
+fn an_export_goes_on_elsewhere_if_its_server_is_cut_off() {
+    run(&["export", "0..3"]);
+}
+
+#[test]
+fn a_run_in_partitions_keeps_its_progress_through_repeated_kills() {
+    run(&["restarts", "0..4"]);
+}
+
+#[test]
 fn runs_go_on_while_a_tenth_of_the_machines_is_cut_off() {
     run(&["outage", "0..2"]);
 }

@@ -18,7 +18,8 @@ use ureq::Agent;
 use ureq::http::{HeaderValue, Method, Request, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
-use crate::{ApiError, ClientConfig, ErrorKind, VERSION_HEADER};
+use super::ending::Ending;
+use crate::{ApiError, ClientConfig, END_HEADER, ErrorKind, VERSION_HEADER};
 
 const QUIET_BEFORE_PROBE: Duration = Duration::from_millis(1500);
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -237,6 +238,7 @@ impl Transport {
             .method(call.method.clone())
             .uri(format!("{server}{}", call.path))
             .header(header::CONTENT_TYPE, call.content_type)
+            .header(END_HEADER, super::request_key())
             .header(VERSION_HEADER, version);
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
@@ -322,9 +324,13 @@ fn exchange(
         })));
     }
     let mut buffer = vec![0; PIECE_BYTES];
+    let mut ending = Ending::new(head.headers.get(END_HEADER).map_or(&[], HeaderValue::as_bytes));
     loop {
         let length = body.read(&mut buffer).map_err(|error| silent(error.into()))?;
-        if length == 0 || !pieces(Piece::Bytes(buffer[..length].to_vec())) {
+        if length == 0 {
+            return ending.check().map_err(|error| silent(error.into()));
+        }
+        if !pieces(Piece::Bytes(ending.pass(&buffer[..length]))) {
             return Ok(());
         }
     }

@@ -6,6 +6,7 @@
 mod attempt;
 mod calls;
 mod connector;
+mod ending;
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -167,9 +168,9 @@ impl Client {
         let mut written = 0;
         loop {
             let (before, mut broke) = (written, false);
-            let outcome = self.retry(0, |server, _| {
+            let outcome = self.retry(0, |server, backup| {
                 let mut seen = 0;
-                let outcome = self.transport.attempt(server, None, &call, &mut |piece| {
+                let outcome = self.transport.attempt(server, backup, &call, &mut |piece| {
                     let repeated = (written - seen).min(piece.len() as u64) as usize;
                     output.write_all(&piece[repeated..])?;
                     seen += piece.len() as u64;

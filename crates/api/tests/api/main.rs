@@ -123,6 +123,19 @@ fn a_download_that_breaks_goes_on_without_repeating_a_byte() {
 }
 
 #[test]
+fn a_download_of_no_stated_length_is_whole_only_if_it_ends_with_the_mark() {
+    let proxy = server(|head, number| {
+        let mark = head.lines().find_map(|it| it.strip_prefix("ripplecast-end: ")).unwrap();
+        let body = format!("{}{mark}", "abcdefgh".repeat(10));
+        let sent = [0, 5, 70, 80, body.len() - 1].get(number).map_or(&body[..], |&it| &body[..it]);
+        format!("HTTP/1.0 200 X\r\nripplecast-end: {mark}\r\n\r\n{sent}")
+    });
+    let mut output = Vec::new();
+    assert_eq!(client(&[&proxy]).download("/x", &(), &mut output), Ok(80));
+    assert_eq!(output, "abcdefgh".repeat(10).as_bytes());
+}
+
+#[test]
 fn names_the_servers_when_none_answers() {
     let dying = server(|_, _| String::new());
     let error = client(&[&dying]).with_patience(Duration::ZERO).status().unwrap_err();

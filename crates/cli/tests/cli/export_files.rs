@@ -42,25 +42,32 @@ fn an_extension_that_names_no_format_is_said_to_give_csv() {
 }
 
 #[test]
-fn over_http_1_0_an_export_states_its_length() {
+fn over_http_1_0_an_export_states_its_length_or_ends_with_the_callers_mark() {
     let site = Site::cluster(2);
     site.json("generate ocean --name t --ranks 64 --steps 10");
     let cluster = site.cluster.as_ref().unwrap();
     let [url, token] =
         [&cluster["servers"][0]["url"], &cluster["token"]].map(|it| it.as_str().unwrap());
     for format in ["csv", "parquet", "perfetto", "goal"] {
-        let mut socket = std::net::TcpStream::connect(&url["http://".len()..]).unwrap();
-        let call = format!("GET /v1/runs/t/export?format={format} HTTP/1.0");
-        write!(socket, "{call}\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
-        let mut reply = Vec::new();
-        socket.read_to_end(&mut reply).unwrap();
-        let (head, body) =
-            reply.split_at(reply.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4);
+        let fetch = |more: &str| {
+            let mut socket = std::net::TcpStream::connect(&url["http://".len()..]).unwrap();
+            let call = format!("GET /v1/runs/t/export?format={format} HTTP/1.0");
+            write!(socket, "{call}\r\n{more}Authorization: Bearer {token}\r\n\r\n").unwrap();
+            let mut reply = Vec::new();
+            socket.read_to_end(&mut reply).unwrap();
+            let body =
+                reply.split_off(reply.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4);
+            (String::from_utf8(reply).unwrap(), body)
+        };
+        let (head, body) = fetch("");
 
         site.json(&format!("export t --output t.{format}"));
         let whole = fs::read(site.path(&format!("t.{format}"))).unwrap();
-        let head = String::from_utf8_lossy(head);
         assert!(head.contains(&format!("content-length: {}\r\n", whole.len())), "{head}");
         assert!(body == whole, "{format} differs");
+
+        let (head, body) = fetch("Ripplecast-End: 0f3a\r\n");
+        assert!(head.contains("ripplecast-end: 0f3a\r\n") && !head.contains("content-length"));
+        assert!(body == [&whole[..], b"0f3a"].concat(), "{format} differs");
     }
 }

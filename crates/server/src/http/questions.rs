@@ -1,20 +1,22 @@
 //! Questions to a published run. Each finds its run once, so its answer comes from that run alone.
 
+use std::future::ready;
+use std::mem::replace;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
-use axum::http::{HeaderValue, Version};
+use axum::http::{HeaderMap, HeaderValue, Version};
 use axum::response::{IntoResponse, Response};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::queries::{
     Diagnosis, DiagnosisQuery, ExportFormat, ExportQuery, HeatMap, HeatMapQuery, Reply, Stalls,
     StallsQuery, Steps, StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
 };
 use ripplecast_api::{
-    ApiError, Change, CompareQuery, Compared, Comparison, RunId, StepChange, StepTimes,
+    ApiError, Change, CompareQuery, Compared, Comparison, END_HEADER, RunId, StepChange, StepTimes,
 };
 use utoipa_axum::routes;
 
@@ -209,6 +211,7 @@ async fn compare(
 /// The timeline as a file. A failure after the first byte breaks the connection.
 ///
 /// HTTP/1.0 shows a break only by the length, so for it the file is made twice, first to be counted.
+/// That is left out for a call with `Ripplecast-End`: the reply repeats it, and ends with its value.
 #[utoipa::path(
     get, path = "/v1/runs/{run}/export", tag = "questions",
     params(("run" = String, Path, description = "A run's id, or a trace's name"), ExportQuery),
@@ -222,6 +225,7 @@ async fn export(
     Path(name): Path<String>,
     Query(query): Query<ExportQuery>,
     version: Version,
+    headers: HeaderMap,
 ) -> Result<Response, Failure> {
     let run = detailed_run(&server, &caller, &name).await?;
     let (content_type, extension) = match query.format {
@@ -230,13 +234,20 @@ async fn export(
         ExportFormat::Perfetto => ("application/octet-stream", "pftrace"),
         ExportFormat::Goal => ("text/plain; charset=utf-8", "goal"),
     };
+    let shows_breaks = version > Version::HTTP_10;
+    let mark = headers.get(END_HEADER).filter(|_| !shows_breaks).cloned();
     let mut length = None;
-    if version <= Version::HTTP_10 {
+    if !shows_breaks && mark.is_none() {
         let pieces = query::export(&server, run, query).await?;
         let bytes = pieces.try_fold(0, async |sum, piece| Ok(sum + piece.len() as u64)).await?;
         length = Some([(CONTENT_LENGTH, HeaderValue::from(bytes))]);
     }
-    let body = Body::from_stream(query::export(&server, run, query).await?);
+    let end = mark.as_ref().map(|mark| Ok(Bytes::copy_from_slice(mark.as_bytes())));
+    let mut has_failed = false;
+    let pieces = query::export(&server, run, query).await?.chain(stream::iter(end));
+    let pieces = pieces.take_while(move |it| ready(!replace(&mut has_failed, it.is_err())));
     let file = format!("attachment; filename=\"{run}.{extension}\"");
-    Ok(([(CONTENT_TYPE, content_type), (CONTENT_DISPOSITION, &file)], length, body).into_response())
+    let about = [(CONTENT_TYPE, content_type), (CONTENT_DISPOSITION, &file)];
+    let mark = mark.map(|mark| [(END_HEADER, mark)]);
+    Ok((about, length, mark, Body::from_stream(pieces)).into_response())
 }

@@ -66,23 +66,40 @@ impl Opened {
             server: self.server.clone(),
             has_left: Arc::default(),
         };
-        let has_left = pipe.has_left.clone();
+        let (has_left, server) = (pipe.has_left.clone(), self.server.clone());
         let (done, leaving) = self.start(ticket, move |opened, run| {
             write(opened, run.map_err(opened.failure())?, Box::new(pipe))
         });
-        let Some(first) = pieces.recv().await else {
+        let Some(first) = next_piece(&server, &mut pieces).await? else {
             return done.await.map(|()| stream::empty().left_stream());
         };
-        let failure = stream::once(async move {
+        let end = async move {
             let _leaving = leaving;
-            let error = done.await.err()?;
-            if !error.is_transient() && has_left.get().is_none() {
-                failures.0.lock().push_back((request, Instant::now(), error.clone()));
+            done.await.inspect_err(|error| {
+                if !error.is_transient() && has_left.get().is_none() {
+                    failures.0.lock().push_back((request, Instant::now(), error.clone()));
+                }
+            })
+        };
+        let rest = stream::try_unfold((server, pieces, end), |(server, mut pieces, end)| async {
+            match next_piece(&server, &mut pieces).await? {
+                Some(piece) => Ok(Some((piece, (server, pieces, end)))),
+                None => end.await.map(|()| None),
             }
-            Some(Err(error))
         });
-        let pieces = stream::iter([first]).chain(stream::poll_fn(move |it| pieces.poll_recv(it)));
-        Ok(pieces.map(Ok).chain(failure.filter_map(std::future::ready)).right_stream())
+        Ok(stream::iter([Ok(first)]).chain(rest).right_stream())
+    }
+}
+
+/// A server that is cut off gives up, since any other can go on at once.
+async fn next_piece(
+    server: &Server,
+    pieces: &mut mpsc::Receiver<Bytes>,
+) -> Result<Option<Bytes>, ApiError> {
+    tokio::select! {
+        biased;
+        piece = pieces.recv() => Ok(piece),
+        error = server.control.cut_off() => Err(error),
     }
 }
 

@@ -48,6 +48,9 @@ pub(super) const PACE_STEP: u64 = 10;
 /// The most events in a task, from one core up to many. Each may have totals to cache, but
 /// a question about a part of it simulates up to half of it again, on one server.
 const MAX_EVENTS: Range<u64> = 150_000_000..400_000_000;
+/// Where hand-overs set the pace, events say little about a task's time. Such a run still has
+/// this many tasks, since a fault loses those that are not finished.
+const PACED_TASKS: u64 = 16;
 
 /// Roughly the memory of the largest window while it is open, in one variant.
 pub(super) fn window_bytes(plan: &GraphPlan, by_timestamp: bool) -> u64 {
@@ -171,7 +174,10 @@ impl Shape {
         let (least_cores, cores) =
             if is_one_server { (1, u64::from(*cores)) } else { (threads, threads) };
         let pace = if self.by_timestamp { PACE_STEP } else { 1 };
-        let most = (CORE_EVENTS * cores).clamp(MAX_EVENTS.start, MAX_EVENTS.end) / pace;
+        let mut most = (CORE_EVENTS * cores).clamp(MAX_EVENTS.start, MAX_EVENTS.end) / pace;
+        if !is_one_server && (self.partitions.is_some() || self.least_servers > 1) {
+            most = (most / self.variants).min(self.events / PACED_TASKS / 2).max(1);
+        }
         Sizes {
             least: (CORE_EVENTS * least_cores / pace / self.variants).min(most),
             most,
