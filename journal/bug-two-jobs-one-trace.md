@@ -15,12 +15,18 @@ the spool. An agent looks at the claims before its rank enters `MPI_Init`, so it
 `record` prints an `import` for each recording that it keeps, with a free name and with `--partial` where that is needed.
 
 **Not taken.** An identity in the environment would miss the hosts of a script that lists its variables by hand, and is the
-same for all jobs of one command. The ranks could agree on one by a message, but that hangs a job with unrecorded ranks. So two jobs of one
-size that start together in one spool are told apart only by Open MPI's own name for a job. Otherwise both are refused.
+same for all jobs of one command. The ranks could agree on one by a message, but that hangs a job with unrecorded ranks.
 
-**Tests.** `record::kept` in `crates/cli`, whose first three fail on 0.3.0, and `spool::job::tests` in `crates/agent`.
+**Jobs of one size that start together** are told apart by their launcher's own name for a job: Open MPI's namespace, the address of
+MPICH's `mpiexec` in its proxy's arguments, or Slurm's step if the rank is one of its tasks. The proxy's arguments were read under MPICH 4.0.2
+and 5.0.2. Slurm's variables were tried only in a unit test. A rank that cannot tell the name joins any job of its size, so no job is split.
+
+**Left.** Under any other launcher, such as Intel's or Cray's, two such jobs are both refused. Their ranks differ in nothing that MPI defines and that can be
+had without a message. Those launchers could not be run here, and a wrong guess at their names would split every valid job.
+
+**Tests.** `record::kept` in `crates/cli`, whose first three fail on 0.3.0, and `launch` and `spool::job::tests` in `crates/agent`.
 
 **Cost.** A command with several MPI jobs now exits with 1. Hosts that did not share the spool, which the manual
 already required, no longer upload into one trace.
 
-**Expected failure.** `tests/known_issues/recorder/two-jobs-one-trace.py`. It starts two MPICH jobs together.
+**Expected failure.** `tests/known_issues/recorder/two-jobs-one-trace.py`. It runs MPICH's proxy under another name.

@@ -16,7 +16,7 @@ const IDLE_TO_KEEP: f64 = 0.15;
 /// Launchers set one of these for each rank, and any wrapper between the two has it as well.
 const RANK_VARIABLES: [&str; 3] = ["PMIX_RANK", "PMI_RANK", "PMI_ID"];
 
-fn parent_of(process: u32) -> Option<u32> {
+pub fn parent_of(process: u32) -> Option<u32> {
     let status = fs::read(format!("/proc/{process}/status")).ok()?;
     let status = String::from_utf8_lossy(&status);
     status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()

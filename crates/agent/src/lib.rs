@@ -11,6 +11,7 @@ mod calls;
 mod clock;
 mod communicators;
 mod cores;
+mod launch;
 mod linkage;
 mod lost;
 mod process;

@@ -21,7 +21,7 @@ use crate::source::Source;
 use crate::spool::Arrival;
 use crate::upload::Upload;
 use crate::wire::{Ring, VERSION, stage};
-use crate::{signals, variable};
+use crate::{launch, signals, variable};
 
 const UPLOAD_EVERY: Duration = Duration::from_millis(250);
 /// An unfinished chunk is saved after an eighth of the job's age, within these limits.
@@ -68,10 +68,11 @@ pub fn run() -> ! {
     cores::widen_to_allocation(ring.process.load(Relaxed));
     let arrival =
         Arrival::at(&PathBuf::from(std::env::var_os(variable::SPOOL).unwrap_or_default()));
+    let proxy = launch::hydra_proxy(ring.process.load(Relaxed));
     ring.stage.store(stage::ARRIVED, Release);
     let saved = || ring.stage.store(stage::SAVED, Release);
     let source = Source::new(ring, socket).map_err(Error::from);
-    if let Err(error) = source.and_then(|mut source| serve(&mut source, &arrival, saved)) {
+    if let Err(error) = source.and_then(|mut source| serve(&mut source, &arrival, proxy, saved)) {
         warn(&format!("a rank is not recorded: {error}"));
     }
     std::process::exit(0)
@@ -108,7 +109,12 @@ fn detach() -> io::Result<(&'static Ring, UnixStream)> {
     }
 }
 
-fn serve(source: &mut Source, arrival: &Arrival, on_saved: impl FnOnce()) -> Result<(), Error> {
+fn serve(
+    source: &mut Source,
+    arrival: &Arrival,
+    proxy: Option<Vec<String>>,
+    on_saved: impl FnOnce(),
+) -> Result<(), Error> {
     let host = std::fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned();
     // While MPI starts, so that even a short job has compared its clocks.
     let mut clock = Clock::start(&arrival.folder(), &host);
@@ -121,8 +127,7 @@ fn serve(source: &mut Source, arrival: &Arrival, on_saved: impl FnOnce()) -> Res
             None => {}
         }
     };
-    // Only Open MPI is sure to have this name from its own launcher.
-    let launch = std::env::var("PMIX_NAMESPACE").ok().filter(|_| hello.mpi.starts_with("Open MPI"));
+    let launch = launch::name(&hello, proxy.as_deref(), |name| std::env::var(name).ok());
     let seat = arrival.seat(hello.rank, hello.ranks, &hello.mpi, &launch.unwrap_or_default())?;
     if !seat.is_first && hello.rank == RankId(0) {
         let folder = seat.folder.display();

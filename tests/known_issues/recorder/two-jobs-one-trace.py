@@ -1,9 +1,12 @@
-"""One `record` starts two MPICH jobs of one size together, and neither can be imported.
+"""One `record` starts two jobs of one size together, and neither can be imported.
 
+MPICH's proxy runs under another name, and so stands for a launcher that the recorder does not know.
 The control starts them in turn.
 """
 
 import re
+import shutil
+from pathlib import Path
 
 import kit
 
@@ -24,7 +27,11 @@ int main(void) {
 
 
 def check():
-    job = " ".join(kit.job("mpich", 2, SOURCE))
+    shutil.copy(shutil.which(kit.LAUNCHERS["mpich"]), "launcher")
+    proxy = Path("hydra_pmi_proxy")
+    proxy.write_text(f'#!/bin/bash\nexec -a other {shutil.which(proxy.name)} "$@"\n')
+    proxy.chmod(0o755)
+    job = " ".join([str(Path("launcher").resolve()), *kit.job("mpich", 2, SOURCE)[1:]])
     both = f"{job} {';' if kit.CONTROL else '&'} {job}; wait"
     done = kit.tool("record", "--name", "t", "--spool", "spool", "--", "sh", "-c", both)
     imports = re.findall(r"ripplecast (import [^;\n]*)", done.stderr)

@@ -102,9 +102,15 @@ impl Arrival {
         folder_of(&self.spool, self.unended)
     }
 
-    /// `launch` is the launcher's own name for the job, or empty.
+    /// `launch` is the launcher's own name for the job, or empty if this rank cannot tell it.
     pub fn seat(&self, rank: RankId, ranks: u32, mpi: &str, launch: &str) -> io::Result<Seat> {
-        let kind = format!("{ranks} {mpi:?} {launch:?}");
+        let (size, launch) = (format!("{ranks} {mpi:?} "), format!("{launch:?}"));
+        let kind = format!("{size}{launch}");
+        let may_be_own = |claimed: &str| {
+            claimed
+                .strip_prefix(&size)
+                .is_some_and(|it| it == launch || [it, &launch].contains(&"\"\""))
+        };
         let (mut job, mut raced) = (self.unended, false);
         loop {
             let folder = folder_of(&self.spool, job);
@@ -112,7 +118,7 @@ impl Arrival {
                 io::Error::other(format!("cannot write in {}: {error}", folder.display()))
             };
             let (line, claim) = claim(&folder, &kind).map_err(failed)?;
-            if let Some((identity, _)) = line.split_once(' ').filter(|line| line.1 == kind) {
+            if let Some((identity, _)) = line.split_once(' ').filter(|line| may_be_own(line.1)) {
                 let source = format!("recorded under {mpi}{BEFORE_IDENTITY}{identity}");
                 let header = TraceHeader { ranks, source, ..TraceHeader::default() };
                 let file = match RankFile::create(&folder, rank, &header) {
@@ -183,6 +189,16 @@ mod tests {
         assert_eq!(seats[0].file.header, seats[1].file.header);
         assert_ne!(seats[0].file.header, first);
         assert_eq!(recordings(spool.path()).unwrap(), [spool.path(), &seats[0].folder]);
+    }
+
+    #[test]
+    fn a_rank_that_cannot_name_its_job_stays_with_the_others() {
+        for launches in [["a", "", "a"], ["", "a", ""]] {
+            let spool = tempfile::tempdir().unwrap();
+            let arrival = Arrival::at(spool.path());
+            let seats = [0, 1, 2].map(|rank| seat(&arrival, rank, 3, launches[rank as usize]));
+            assert!(seats.iter().all(|it| it.folder == spool.path()));
+        }
     }
 
     #[test]

@@ -75,6 +75,29 @@ fn each_job_of_a_script_is_kept() {
 }
 
 #[test]
+fn jobs_of_one_size_that_start_together_are_each_kept() {
+    let hosts = "-launcher fork -hosts 127.0.0.1,localhost";
+    for (mpi, options) in [("openmpi", ""), ("mpich", ""), ("mpich", hosts)] {
+        let site = Site::embedded();
+        if !build(&site, mpi, "steps") {
+            continue;
+        }
+        // No rank starts before all four are there.
+        let all = "touch ready-$$; until [ $(ls ready-* | wc -l) = 4 ]; do sleep 0.01; done";
+        script(&site, "rank", &format!("{all}; ./steps $1"));
+        // Open MPI's launchers race to make a folder that they share.
+        let job = |steps| {
+            let launcher = format!("TMPDIR=$PWD/{steps} {} {options}", launcher(mpi, 2));
+            format!("mkdir {steps}; {launcher} ./rank {steps}")
+        };
+        script(&site, "job", &format!("{} & {}; wait", job(10), job(11)));
+        let mut sizes = sizes(&import_kept(&site, &site.error("record --name t -- ./job")));
+        sizes.sort_unstable();
+        assert_eq!(sizes, [(2, 10), (2, 11)], "{mpi} {options}");
+    }
+}
+
+#[test]
 fn a_trace_that_is_deleted_under_its_job_takes_nothing_from_the_spool() {
     let site = Site::cluster(2);
     if !build(&site, "mpich", "steps") {
