@@ -18,12 +18,13 @@ three threads with wildcards, synchronous sends, or a mix of blocking and non-bl
 **Not taken.** Holding events until the call ends has no bound for a thread that listens all through the job. Reading a call's sizes before
 MPI has checked them could change how a faulty call fails.
 
-**Left.** Synchronous sends of several threads on one tag can still be paired wrongly with matched probes of several threads. So can a race
-in which a thread is held up for longer than the agent holds events: a second, or 32,768 events.
+**Synchronous sends** need two orders at once: that of the receives' ends, and that of their posts, which for a matched probe is its `MPI_Mrecv`.
+Neither rank knows enough to choose both. So in a trace whose calls overlapped, the graph takes such a send like a large one: if it ends before
+the post that it is paired with, the edge is dropped and counted. Jobs of 24,000 messages lost 0 to 11 edges.
 
-**Test.** The pools and the lasting call of `record::threads`; `races`, which holds threads up at random, and
+**Left.** A race in which a thread is held up for longer than the agent holds events: a second, or 32,768 events.
+
+**Test.** `meaning::a_synchronous_send_that_threads_raced_for_closes_no_cycle` in `crates/graph`; the synchronous sends, the pools and the lasting call of `record::threads`; `races`, which holds threads up at random, and
  `a_reserved_chunk_leaves_no_gap_if_its_agent_dies` in `crates/agent`.
 
 **Cost.** Two more words in the ring for each call that posts, in such jobs. The spool's version is 2, which earlier releases do not read.
-
-**Expected failure.** `tests/known_issues/recorder/threads-order.py`.

@@ -16,6 +16,8 @@ use crate::timeline::{Pattern, Timeline};
 use crate::wire::part;
 
 pub const UNKNOWN_SENDERS: &str = "not modelled: wildcard receives whose sender MPI did not report";
+/// A handle that is not shared has at most one request for each thread. A shared one has any number.
+const MAX_RACERS: usize = 256;
 
 /// What a request's end needs to know besides its parts.
 #[derive(Clone, Default)]
@@ -166,7 +168,8 @@ impl Requests {
     pub fn end(&mut self, timeline: &mut Timeline, raw: RawPart) -> Option<Unmodelled> {
         let queue = self.open.get_mut(&raw.handle)?;
         // Between a wait's return and its record, another thread may use the handle from start to end.
-        let shareable = queue.front().is_none_or(|open| open.purpose.learns.is_none());
+        let rivals = if timeline.is_concurrent() { MAX_RACERS } else { 1 };
+        let shareable = queue.iter().take(rivals).all(|open| open.purpose.learns.is_none());
         if queue.len() > 1
             && (timeline.has_threads() || !shareable)
             && !queue.iter().any(|open| open.more)

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use ripplecast_trace::setup::OVERLAPPING_CALLS;
 use ripplecast_trace::{
     Event, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey, Reserved, WriteError,
 };
@@ -135,7 +136,7 @@ impl Timeline<'_> {
     /// Moves what others wait for back to `start`. Returns the operation of what remains.
     #[cold]
     pub(super) fn post_early(&mut self, op: Op, site: &Site, start: Nanos) -> Op {
-        self.writer.count("not modelled: calls that overlapped on several threads", 1);
+        self.writer.count(OVERLAPPING_CALLS, 1);
         self.expect_threads();
         let parts = self.take_back(self.held_parts_end());
         let (all, rest) = self.overlaps.split(&parts);

@@ -26,6 +26,7 @@ pub(crate) struct Library {
     has_thread: bool,
     lacks_shared_memory: bool,
     has_own_reduces: bool,
+    pub(super) has_races: bool,
 }
 
 /// Open MPI's `MPI_Ireduce` is a reduce-scatter if it has an element for each member.
@@ -46,7 +47,8 @@ impl Library {
         let [has_thread, lacks_shared_memory, has_own_reduces] =
             [setup::PROGRESS_THREAD, setup::NO_SHARED_MEMORY, setup::OWN_REDUCES]
                 .map(|name| survey.counters.contains_key(name));
-        Self { has_thread, lacks_shared_memory, has_own_reduces, ..self }
+        let has_races = survey.counters.contains_key(setup::OVERLAPPING_CALLS);
+        Self { has_thread, lacks_shared_memory, has_own_reduces, has_races, ..self }
     }
 
     pub fn is_known(self) -> bool {

@@ -147,6 +147,12 @@ impl Habits {
         bytes <= self.early_send_bytes[usize::from(off_node)].max(SURELY_EAGER_BYTES)
     }
 
+    /// Whether threads were in MPI at once. No trace shows which of them had which message, so a
+    /// synchronous send may be paired with a later receive than the one that let it end.
+    pub fn has_races(&self) -> bool {
+        self.library.has_races
+    }
+
     pub fn knows_library(&self) -> bool {
         self.library.is_known()
     }

@@ -67,6 +67,7 @@ impl Matched<'_> {
             Role::Void | Role::Send | Role::BufferedSend | Role::From | Role::To => {
                 return Need::Nothing;
             }
+            Role::SyncSend if self.recipe.habits.has_races() => return Need::Nothing,
             Role::Recv | Role::Probe | Role::SyncSend => {
                 return half
                     .partner()

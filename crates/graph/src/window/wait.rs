@@ -111,6 +111,9 @@ impl Matched<'_> {
         let (kind, firmness, pulls) = match half.role {
             Role::Recv => (LinkKind::Message, Firmness::Certain, !is_eager),
             Role::Probe => (LinkKind::Probe, Firmness::Certain, false),
+            Role::SyncSend if self.recipe.habits.has_races() => {
+                (LinkKind::Synchronous, Firmness::Likely, true)
+            }
             Role::SyncSend => (LinkKind::Synchronous, Firmness::Certain, true),
             Role::From => (pair, Firmness::Usual, false),
             _ if is_eager || half.is_only_buffered(op) => return None,

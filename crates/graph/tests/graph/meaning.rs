@@ -1,11 +1,13 @@
 //! Calls that wait for more, or for less, than the plain call that they look like.
 
+use ripplecast_graph::build_in_memory;
+use ripplecast_trace::setup::OVERLAPPING_CALLS;
 use ripplecast_trace::{
     Collective, Function, OffCpu, Op, Part, PartKind, RankBuilder, RankId, TraceBuilder, Unmodelled,
 };
 
 use crate::layout::assert_same_in_any_windows;
-use crate::replay::{as_recorded, build, replay};
+use crate::replay::{as_recorded, assert_gives_back, build, replay};
 
 const US: i64 = 1000;
 const MS: i64 = 1_000_000;
@@ -270,4 +272,23 @@ fn a_spin_of_tests_is_part_of_the_wait_after_it_and_work_with_tests_is_not() {
         trace.rank(0).compute(sent_ns).send(1, sent_ns + US);
         assert_eq!(moved_ms(&trace, (0, 0), -4), [-4, moved]);
     }
+}
+
+/// Rank 0's first send really went to the receive that is recorded second.
+#[test]
+fn a_synchronous_send_that_threads_raced_for_closes_no_cycle() {
+    let mut trace = TraceBuilder::new(2);
+    for turn in (0..40).map(|turn| turn * 1000) {
+        let sender = trace.rank(0).compute_until(turn + 10).ssend(1, turn + 20);
+        sender.tag(1).send(1, turn + 30).tag(0).ssend(1, turn + 90);
+        let receiver = trace.rank(1).compute_until(turn + 5).tag(1).recv(0, turn + 40);
+        receiver.tag(0).recv(0, turn + 50).compute(10).recv(0, turn + 80);
+    }
+    assert!(build_in_memory(&trace.finish()).unwrap_err().to_string().contains("cycle"));
+    trace.rank(1).count(OVERLAPPING_CALLS);
+    let trace = trace.finish();
+    let graph = build(&trace, None);
+    assert_gives_back(&as_recorded(&graph), &trace);
+    assert_eq!(graph.report.count("edges_dropped"), 40);
+    assert_same_in_any_windows(&trace, &[1, 2, 3, 7, 30], "raced");
 }

@@ -44,3 +44,14 @@ fn a_freed_requests_handle_may_be_used_again_at_once() {
 fn communicators_of_one_group_are_told_apart_by_their_tags() {
     assert_messages("groups", 0);
 }
+
+#[test]
+fn synchronous_sends_that_race_make_no_cycle() {
+    for (mpi, way) in MPIS.into_iter().flat_map(|mpi| [(mpi, "probes"), (mpi, "waitall")]) {
+        let site = Site::embedded();
+        if build(&site, mpi, "crossing") {
+            let job = format!("{} ./crossing {way}", launcher(mpi, 2));
+            assert_eq!(record(&site, "t", &job), 6000, "{mpi} {way}");
+        }
+    }
+}
