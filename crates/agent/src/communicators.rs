@@ -91,6 +91,13 @@ impl Communicators {
         self.live.insert(handle, Comm::new(id, members));
     }
 
+    /// From now on the program's world has these members. A part of the real one is not that.
+    pub fn replace_world(&mut self, handle: u64, ranks: &[u64]) {
+        let Some(members) = self.members(ranks, &[]) else { return self.free(handle) };
+        let id = if members.size == self.ranks { CommId::WORLD } else { CommId(members.hash) };
+        self.live.insert(handle, Comm::new(id, Rc::new(Members { hash: 0, ..members })));
+    }
+
     fn members(&self, local: &[u64], remote: &[u64]) -> Option<Members> {
         if local.iter().chain(remote).any(|&rank| rank >= self.ranks.into()) {
             return None;

@@ -266,6 +266,9 @@ impl<'a> Rank<'a> {
                 }
                 watch.spells.retain(|spell| record.aux != threads.leader || spell.last > time(at));
             }
+            (record::WORLD, &[handle, ref ranks @ ..]) => {
+                calls.communicators.replace_world(handle, ranks)
+            }
             (record::COMM_FREE, &[handle]) => calls.communicators.free(handle),
             (record::COMM_RENAME, &[old, new]) => calls.communicators.rename(old, new),
             (record::BEGUN, &[start]) => timeline.begin_call(time(start)),

@@ -5,6 +5,7 @@
 use crate::entry::{Binding, Call};
 use crate::mpi::{Handle, Mpi, out};
 use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, OWN_OPERATION, part, verb};
+use crate::world::place_in;
 
 /// The positions of the arguments that give the size of a block.
 #[derive(Clone, Copy)]
@@ -61,7 +62,7 @@ unsafe fn share_bytes(call: &Call, layout: &Layout, comm: Handle) -> u64 {
     unsafe {
         match block {
             Block::Empty | Block::Same(..) => block_bytes(call, block, 0),
-            _ => block_bytes(call, block, call.mpi.comm_rank.number(comm) as usize),
+            _ => block_bytes(call, block, place_in(call.mpi, comm)[0] as usize),
         }
     }
 }
@@ -71,8 +72,7 @@ unsafe fn share_bytes(call: &Call, layout: &Layout, comm: Handle) -> u64 {
 unsafe fn uneven_alltoall(call: &mut Call, received: Block, sent: Block, comm: Handle) {
     unsafe {
         let sent = if call.arguments[0] == call.mpi.in_place { received } else { sent };
-        let ranks = call.mpi.comm_size.number(comm).max(1);
-        let own = call.mpi.comm_rank.number(comm);
+        let [own, ranks] = place_in(call.mpi, comm);
         let (mut total, mut sparse) = (0u64, false);
         for peer in 0..ranks {
             let bytes = block_bytes(call, received, peer as usize);
@@ -80,7 +80,7 @@ unsafe fn uneven_alltoall(call: &mut Call, received: Block, sent: Block, comm: H
             sparse |= bytes == 0 && peer != own;
         }
         let kind = if sparse { part::SPARSE_ALLTOALL } else { part::ALLTOALL };
-        call.part(kind, comm, ANY, 0, total.div_ceil(ranks as u64));
+        call.part(kind, comm, ANY, 0, total.div_ceil(ranks.max(1) as u64));
         if !sparse {
             return;
         }

@@ -27,7 +27,7 @@ pub enum Origin {
 }
 
 /// The world ranks of the group that `query` gives for `comm`; negative for another job's.
-unsafe fn world_ranks(mpi: &Mpi, query: Query, comm: Handle) -> Vec<u64> {
+pub unsafe fn world_ranks(mpi: &Mpi, query: Query, comm: Handle) -> Vec<u64> {
     let (mut group, mut world) = (0, 0);
     unsafe {
         query.call([comm as usize, out::<Handle>(&mut group)]);

@@ -17,7 +17,7 @@ use crate::mpi::{Handle, Mpi};
 use crate::table::Family;
 use crate::usage::Meter;
 use crate::wire::{mode, record, verb};
-use crate::{collectives, communicators, linker, point, session, stubs, sys};
+use crate::{collectives, communicators, linker, point, session, stubs, sys, world};
 
 type Word = usize;
 /// As long as the longest argument list, Fortran's `MPI_Rget_accumulate`.
@@ -167,7 +167,10 @@ impl Scratch {
 }
 
 struct Thread {
-    inside: Cell<bool>,
+    /// The outermost call of the C interface that it is in.
+    inside: Cell<Option<(&'static Entry, Arguments)>>,
+    /// When it entered Fortran's `MPI_Finalize`, while it is in there.
+    ending_ns: Cell<Option<u64>>,
     fortran_caller: Cell<Word>,
     /// Never dropped, since MPI may be called from an exit handler, after destructors have run.
     scratch: ManuallyDrop<UnsafeCell<Scratch>>,
@@ -184,7 +187,7 @@ thread_local! {
             statuses: Vec::new(),
         };
         let scratch = ManuallyDrop::new(UnsafeCell::new(scratch));
-        Thread { inside: Cell::new(false), fortran_caller: Cell::new(0), scratch }
+        Thread { inside: Cell::new(None), ending_ns: Cell::new(None), fortran_caller: Cell::new(0), scratch }
     };
 }
 
@@ -207,20 +210,29 @@ unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, arguments: Arguments
             && entry.binding != Binding::Fortran
             && session::recording().is_none()
         {
-            stubs::starts(arguments.layer(), !thread.inside.get());
+            stubs::starts(arguments.layer(), thread.inside.get().is_none());
         }
-        if thread.inside.get() {
-            return entry.call(&arguments);
+        if let Some(outer) = thread.inside.get() {
+            return within(outer, entry, arguments);
         }
         let caller = match thread.fortran_caller.get() {
             0 => caller,
             outermost => outermost,
         };
+        let finalizes = matches!(entry.family, Family::Finalize);
+        let ending_ns = thread.ending_ns.get();
+        // The program has ended, and these are a profiling tool's.
+        if ending_ns.is_some() && !finalizes {
+            return entry.call(&arguments);
+        }
         if entry.binding == Binding::Fortran {
+            let now_ns = || finalizes.then(|| (*thread.scratch.get()).start_ns());
+            let _restore =
+                Restore(&thread.ending_ns, thread.ending_ns.replace(ending_ns.or_else(now_ns)));
             let _restore = Restore(&thread.fortran_caller, thread.fortran_caller.replace(caller));
             return entry.call(&arguments);
         }
-        let _restore = Restore(&thread.inside, thread.inside.replace(true));
+        let _restore = Restore(&thread.inside, thread.inside.replace(Some((entry, arguments))));
         let Some(mpi) = session::recording() else {
             return match entry.family {
                 Family::Init => {
@@ -234,12 +246,35 @@ unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, arguments: Arguments
         if stubs::is_other_mpi(arguments.layer()) && !matches!(entry.family, Family::Pcontrol) {
             return entry.call(&arguments);
         }
+        if let Some(ending_ns) = ending_ns {
+            return session::finalize(entry, &arguments, ending_ns);
+        }
         let scratch = &mut *thread.scratch.get();
         scratch.record.clear();
         scratch.record.extend([0; 5]);
         let mut call = Call { entry, mpi, caller, arguments, scratch, code: 0, failed: false };
         call.record();
         call.code
+    }
+}
+
+/// Makes a call that comes from a profiling tool or from MPI itself, within the program's `outer` one.
+unsafe fn within(outer: (&Entry, Arguments), entry: &Entry, arguments: Arguments) -> c_int {
+    unsafe {
+        if entry.binding == Binding::Fortran {
+            return entry.call(&arguments);
+        }
+        if let (Family::Init, Family::Finalize) = (outer.0.family, entry.family) {
+            return session::finalize_within_init(entry, &arguments);
+        }
+        if let Some(mpi) = session::recording().filter(|mpi| mpi.tools_place.is_some())
+            && !stubs::is_other_mpi(arguments.layer())
+            && outer.0.family.comm().is_some_and(|at| mpi.handle(outer.1[at]) == mpi.world)
+            && let Some(at) = entry.family.comm()
+        {
+            world::passes_on(mpi, mpi.handle(arguments[at]));
+        }
+        entry.call(&arguments)
     }
 }
 
@@ -317,6 +352,7 @@ impl Call<'_> {
             end_ns = self.scratch.read_meter(end_ns)[0];
         }
         self.scratch.record[3] = end_ns;
+        unsafe { world::settle(self.mpi) };
         self.failed = self.code != 0 && !self.mpi.is_truncation(self.code);
         !self.failed
     }

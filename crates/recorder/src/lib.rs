@@ -22,3 +22,4 @@ mod sys;
 mod table;
 mod usage;
 mod wire;
+mod world;

@@ -27,8 +27,20 @@ pub struct Query(unsafe extern "C" fn(usize, usize, usize, usize, usize, usize, 
 
 impl Query {
     fn named(name: &CStr) -> Option<Self> {
+        Self::at(stubs::function(name))
+    }
+
+    fn at(address: usize) -> Option<Self> {
         // SAFETY: a function ignores the arguments that it does not declare.
-        unsafe { transmute::<usize, Option<_>>(stubs::function(name)) }.map(Self)
+        unsafe { transmute::<usize, Option<_>>(address) }.map(Self)
+    }
+
+    /// The functions that the program reaches under these names, unless both are MPI's own.
+    fn of_tool(names: [&CStr; 2]) -> Option<[Self; 2]> {
+        let [first, second] = names.map(linker::variable);
+        let is_tools = |at| linker::imports(at, &[b"PMPI_Comm_"]);
+        ([first, second] != names.map(stubs::function) && is_tools(first) | is_tools(second))
+            .then_some([Self::at(first)?, Self::at(second)?])
     }
 
     /// The arguments must be those that the function declares.
@@ -106,6 +118,8 @@ pub struct Mpi {
     request_status: Query,
     pub comm_rank: Query,
     pub comm_size: Query,
+    /// `MPI_Comm_rank` and `MPI_Comm_size`, if a profiling tool answers either.
+    pub tools_place: Option<[Query; 2]>,
     pub comm_remote_size: Option<Query>,
     pub comm_is_inter: Query,
     pub comm_group: Query,
@@ -163,6 +177,7 @@ impl Mpi {
             request_status: Query::named(c"PMPI_Request_get_status")?,
             comm_rank: Query::named(c"PMPI_Comm_rank")?,
             comm_size: Query::named(c"PMPI_Comm_size")?,
+            tools_place: Query::of_tool([c"MPI_Comm_rank", c"MPI_Comm_size"]),
             comm_remote_size: Query::named(c"PMPI_Comm_remote_size"),
             comm_is_inter: Query::named(c"PMPI_Comm_test_inter")?,
             comm_group: Query::named(c"PMPI_Comm_group")?,

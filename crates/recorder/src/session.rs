@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::ffi::{CStr, c_int};
 use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Once, OnceLock};
+use std::sync::{Mutex, Once, OnceLock, PoisonError};
 
 use crate::clock::{self, Moment};
 use crate::entry::{Arguments, Entry};
@@ -22,6 +22,8 @@ const POLL_GAP_NS: u64 = 500;
 static MPI: OnceLock<Mpi> = OnceLock::new();
 static RECORDING: AtomicBool = AtomicBool::new(false);
 static SESSION: BiasedLock<Option<Session>> = BiasedLock::new(None);
+/// The way to the agent, or why there is none, while `MPI_Init` runs.
+static STARTING: Mutex<Option<Result<Link, String>>> = Mutex::new(None);
 
 struct Session {
     link: Link,
@@ -198,14 +200,28 @@ pub unsafe fn init(entry: &Entry, arguments: &Arguments) -> c_int {
         Some(_) => Link::start().map_err(|error| format!("its agent did not start: {error}")),
         None => Err("RIPPLECAST_SPOOL is not set".to_owned()),
     };
+    *STARTING.lock().unwrap_or_else(PoisonError::into_inner) = Some(link);
     let code = unsafe { entry.call(arguments) };
     clock::calibrate(began);
-    if code == 0
+    unsafe { end_init(code == 0) };
+    code
+}
+
+unsafe fn end_init(has_started: bool) {
+    let link = STARTING.lock().unwrap_or_else(PoisonError::into_inner).take();
+    if let Some(link) = link.filter(|_| has_started)
         && let Err(cause) = link.and_then(|link| unsafe { begin(link) })
     {
         sys::warn(&format!("this rank is not recorded: {cause}"));
     }
-    code
+}
+
+/// A profiling tool has kept this rank for itself, so its recording is whole and has no calls.
+pub unsafe fn finalize_within_init(entry: &Entry, arguments: &Arguments) -> c_int {
+    unsafe {
+        end_init(true);
+        finalize(entry, arguments, sys::now_ns())
+    }
 }
 
 unsafe fn begin(link: Link) -> Result<(), String> {

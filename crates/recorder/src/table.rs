@@ -63,6 +63,21 @@ pub enum Family {
 }
 
 impl Family {
+    /// The position of the communicator on which such a call is made.
+    pub fn comm(self) -> Option<usize> {
+        use Family::*;
+        Some(match self {
+            Send(_) | Recv => 5,
+            Sendrecv { replace: true } => 7,
+            Sendrecv { replace: false } => 10,
+            Probe { .. } => 2,
+            Collective(layout) => layout.comm,
+            NewComm(Origin::Copy | Origin::Parent | Origin::Group, _) => 0,
+            Open { comm, .. } | Sync { object: Comm, handle: comm, .. } => comm,
+            _ => return None,
+        })
+    }
+
     /// Whether such a call may take a place in the order of messages or of collectives.
     pub fn posts(self) -> bool {
         use Family::*;

@@ -73,6 +73,8 @@ pub mod record {
     pub const BEGUN: u8 = 9;
     /// The handle of a communicator, window or file, and the one that it has from now on.
     pub const COMM_RENAME: u8 = 10;
+    /// The world's handle, then the real ranks of the world that a profiling tool gives the program.
+    pub const WORLD: u8 = 11;
 }
 
 /// The least time between two readings of a thread's usage.

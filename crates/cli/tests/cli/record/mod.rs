@@ -12,6 +12,7 @@ mod safety;
 mod signals;
 mod threads;
 mod time;
+mod tools;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -1,0 +1,60 @@
+//! Profiling tools in front of MPI: a trace has the program's calls, between the ranks that they reach.
+
+use ripplecast_trace::{Collective, Op};
+
+use super::{MPIS, PROGRAMS, Recorded, build, compile, launcher, record, script};
+use crate::support::Site;
+
+/// Builds a tool, and a script `rank` that runs `program` under it.
+fn put_in_front(site: &Site, mpi: &str, tool: &str, flags: &[&str], program: &str) -> bool {
+    let source = format!("{PROGRAMS}/{tool}.c");
+    let arguments = [&["-shared", "-fPIC", &source, "-o", "front.so"], flags].concat();
+    script(site, "rank", &format!("LD_PRELOAD=$LD_PRELOAD:./front.so exec ./{program}"));
+    compile(site, &format!("/usr/bin/mpicc.{mpi}"), &arguments)
+}
+
+/// `first_step` is that of rank 1.
+fn assert_world(flag: &str, ranks: u32, first_step: &str) {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if put_in_front(&site, mpi, "worlds", &["-DTOOL", flag], "worlds") {
+            build(&site, mpi, "worlds");
+            assert_eq!(record(&site, "t", &format!("{} ./rank", launcher(mpi, ranks))), 18);
+            let listing = Recorded::new(&site, "t", 1).listing("main");
+            assert!(listing.contains(first_step), "{mpi}: {listing}");
+            assert_eq!(site.json("traces t")["steps"], 6);
+        }
+    }
+}
+
+#[test]
+fn a_world_in_another_order_is_recorded_between_the_real_ranks() {
+    assert_world("-DSPARE=0", 3, "Send 0 0 4, Recv 2 0 4, Allgather -1 0 8");
+}
+
+#[test]
+fn a_rank_that_a_tool_keeps_for_itself_is_recorded_as_idle() {
+    assert_world("-DSPARE=1", 4, "Send 3 0 4, Recv 2 0 4, Allgather -1 0 12");
+}
+
+#[test]
+fn a_tools_own_communicator_is_not_taken_for_the_world() {
+    assert_world("-DSTAGED", 3, "Send 2 0 4, Recv 0 0 4, Allgather -1 0 8");
+}
+
+#[test]
+fn a_report_at_the_end_of_a_fortran_job_is_not_recorded() {
+    for mpi in MPIS {
+        let (site, source) = (Site::embedded(), format!("{PROGRAMS}/barrier.F90"));
+        if put_in_front(&site, mpi, "profiler", &["-DFORTRAN"], "a.out")
+            && compile(&site, &format!("/usr/bin/mpif90.{mpi}"), &[&source])
+        {
+            record(&site, "t", &format!("{} ./rank", launcher(mpi, 2)));
+            let rank = Recorded::new(&site, "t", 0);
+            let ops = Vec::from_iter(rank.calls.iter().map(|call| call.1));
+            assert_eq!(ops, [Op::Collective(Collective::Barrier), Op::Other], "{mpi}");
+            let slept = rank.absences.iter().map(|(_, part)| part.bytes).max();
+            assert!(slept < Some(2_900_000_000), "{mpi}: {slept:?}");
+        }
+    }
+}
