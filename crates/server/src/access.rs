@@ -23,6 +23,10 @@ pub const ADMIN_TOKEN_FILE: &str = "admin.token";
 const AUTHORITY_KEY_FILE: &str = "ca.key";
 const CERTIFICATE_FILE: &str = "server.pem";
 const KEY_FILE: &str = "server.key";
+/// The hosts of this setup and of earlier ones, latest first.
+const HOSTS_FILE: &str = "hosts";
+/// Earlier hosts are kept up to this size of the list. A handshake has room for twice as much.
+const HOSTS_BYTES: usize = 32 << 10;
 pub const SECRET_FILE: &str = "cluster.secret";
 /// Held while the other files are written, and while a server reads them.
 const LOCK_FILE: &str = "setup.lock";
@@ -126,6 +130,7 @@ fn write(folder: &Path, name: &str, text: &str) -> io::Result<()> {
 ///
 /// `hosts` are the names or addresses by which clients reach servers. Called again, it keeps the
 /// secret and the authority, and renews the servers' certificate unless `hosts` is empty.
+/// That still names the earlier hosts, whose servers may be about to start.
 pub fn set_up(folder: &Path, hosts: &[String]) -> Result<String, ApiError> {
     let is_name = |host: &str| {
         let name = host.strip_prefix("*.").unwrap_or(host);
@@ -157,13 +162,30 @@ pub fn set_up(folder: &Path, hosts: &[String]) -> Result<String, ApiError> {
         let token = Access { secret: read_secret(folder)?, tls: None }.admin_token();
         write(folder, ADMIN_TOKEN_FILE, &token)?;
         if !hosts.is_empty() {
-            certify(folder, hosts)?;
+            certify(folder, &add_hosts(folder, hosts)?)?;
         }
         File::open(folder)?.sync_all()?;
         Ok(token)
     };
     make()
         .map_err(|error| ApiError::invalid(format!("cannot set up {}: {error}", folder.display())))
+}
+
+/// Notes these hosts, and gives them with the earlier ones.
+fn add_hosts(folder: &Path, hosts: &[String]) -> io::Result<Vec<String>> {
+    let earlier = match read(folder, HOSTS_FILE) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
+        earlier => earlier?,
+    };
+    let earlier = earlier.split_whitespace().filter(|old| hosts.iter().all(|new| new != old));
+    let mut all = hosts.to_vec();
+    let mut size_bytes = hosts.iter().map(|host| host.len() + 2).sum::<usize>();
+    let fits = |host: &&str| {
+        size_bytes += host.len() + 2;
+        size_bytes <= HOSTS_BYTES
+    };
+    all.extend(earlier.take_while(fits).map(String::from));
+    write(folder, HOSTS_FILE, &all.join("\n")).map(|()| all)
 }
 
 fn certify(folder: &Path, hosts: &[String]) -> Result<(), Box<dyn std::error::Error>> {

@@ -27,7 +27,7 @@ pub struct Access {
 enum Action {
     /// Make the folder that every server takes as --access
     ///
-    /// Run again, it keeps the secret and the authority, and certifies the new list of hosts.
+    /// Run again, it keeps the secret and the authority, and adds these hosts to the certificate.
     Setup {
         /// The folder to make. Anyone who can read it is an admin
         #[arg(long)]

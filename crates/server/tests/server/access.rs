@@ -148,6 +148,27 @@ fn setups_at_one_time_leave_files_that_belong_together() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn later_setups_keep_the_latest_hosts_that_a_handshake_has_room_for() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = folder.path().join("access");
+    let set_up_job = |job| {
+        let hosts = Vec::from_iter((0..500).map(|node| format!("node-{node}.rack-{job}.lab.org")));
+        access::set_up(&keys, &hosts).unwrap()
+    };
+    (0..8).for_each(|job| drop(set_up_job(job)));
+    access::set_up(&keys, &["127.0.0.2".into()]).unwrap();
+    let token = set_up_job(8);
+    let (access, listen) = (Some(keys.clone()), "127.0.0.2:0".into());
+    let server = start(Config { access, listen, ..member(folder.path(), 0, None) }).await;
+    server.declare_new();
+    let ca_file = Some(keys.join(access::AUTHORITY_FILE));
+    let client =
+        Client::new(&ClientConfig { ca_file, ..ClientConfig::new(server.url(), Some(token)) });
+    block_in_place(|| client.unwrap().status()).unwrap();
+    server.stop().await;
+}
+
 #[test]
 fn a_wildcard_that_would_match_nothing_is_refused() {
     let folder = tempfile::tempdir().unwrap();
