@@ -24,4 +24,9 @@ each pack misses a restore of the same cluster.
 that made a trace, and again for runs. Data of a lost history stays on disk until someone removes it. After a restore, though not a
 take-over, a lost run's short name can be given to a new run.
 
+**Why the name stays.** A folder that is rolled back to a snapshot is, bit for bit, the folder as it was then. So a name that follows
+from the folder is given twice, and only a clock or chance in every run's name could prevent it. That would end `run-1`, `run-2`, on which
+the manual and its users' scripts rely. Skipping numbers only in a folder that was copied would miss snapshots, and would change the names in every
+home that was merely moved.
+
 **Expected failure.** `tests/known_issues/cluster/ids-come-back.py`. It shows the name that is given out again.

@@ -15,6 +15,11 @@ nothing.
 **Left.** A call with no version still can: an upload's opening at any time, and a keyed submit after 10,000 deletions.
 Neither destroys anything.
 
+**Why no server can close it.** Let a client open `t`, delete it, and open `t` again on purpose. The server reads the same bytes
+in the same order as when the last call is a late repeat of the first, and HTTP does not say when a call was sent. So it takes both
+or refuses both, and refusing means that plain HTTP can never use a name twice. A key is told from a new one only while it is
+remembered, and the catalogue, which every server holds in memory, cannot remember without bound.
+
 **Test.** `late::tests::a_dated_submit_revives_no_run_...` in `crates/control`.
 
 **Cost.** After 10,000 deletions, a submit that meets the deletion of one of its trace's runs is sent again.

@@ -8,14 +8,18 @@ joined its cluster, which could never have a majority, and answered 503 even aft
 
 **Cause.** An unused cluster gave way to any claim.
 
-**Fix, in part.** A cluster of several machines whose founder runs with `--new-cluster` gives way only to a server that a majority has let
-in since it started. The refusal now says to stop an unwanted first cluster.
+**Fix.** A cluster of several machines whose founder runs with `--new-cluster` gives way only to a server that a majority has let
+in since it started. And one that is in the emptied folders of most of the caller's voters goes on answering, as in
+[leftover-closes-all](bug-leftover-closes-all.md).
 
-**Left.** While the leftover runs, and for 10 s more, servers at the addresses that it calls answer 503. They cannot tell it from the survivor
-of a cluster whose clients would get wrong answers from them. Without `--new-cluster` an unused cluster still gives way.
+**Left, and why no server can close it.** If the new cluster has at most half of those folders, the caller's other voters may only be
+down. It is then exactly the [second cluster](bug-second-cluster.md) of a wiped server, whose clients would get wrong answers. So it refuses
+them until 10 s after the leftover is stopped. Without `--new-cluster` an unused cluster gives way, since its servers may only have started
+before their disks were mounted.
 
-**Test.** `histories::a_cluster_that_was_founded_anew_...` in `crates/control`. It failed before.
+**Test.** `histories::a_cluster_that_was_founded_anew_...` and `leftovers::a_new_cluster_in_most_folders_...` in `crates/control`. Both failed
+before. `leftovers::a_second_cluster_says_nothing_...` shows the refusal that has to stay.
 
-**Cost.** None measured.
+**Cost.** If most voters lose their disks at once, and found a cluster that gets a trace before the rest call, that one answers.
 
-**Expected failure.** `tests/known_issues/cluster/leftover-server-stops-new-cluster.py`.
+**Expected failure.** `tests/known_issues/cluster/leftover-server-stops-new-cluster.py`. The new cluster has two of four voters' folders.

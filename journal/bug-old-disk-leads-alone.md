@@ -12,12 +12,20 @@ catalogue after they had returned.
 expect, or takes a message of Raft, it compares logs with that one's voters. If theirs has later voters, it drops its own and
 recovers as any old disk.
 
-**Left.** With no `--join` and no peer in reach, nothing tells such a copy from a cluster of one. It then answers from its
-old catalogue if that has a trace, which takes a home that was served or a take-over. If an empty machine joins it meanwhile,
-the two histories are not told apart.
+The fix of [survivor-does-not-restart](bug-survivor-does-not-restart.md) had lifted that wait for every server that had outlived
+another, so a take-over's survivor that was rolled back forked despite `--join`. Now the wait is lifted only if the log explains
+every address and each refuses connections. One that is silent, or that the log does not know, must answer first.
 
-**Test.** `histories::a_copy_from_before_the_peers_came_...` in `crates/control`, which fails with both turned off.
+**Left, and why no server can close it.** Take a cluster of one that is restarted, and its twin that grew, was rolled back, and
+reaches no peer. Both have the same disk and the same command line, and hear nothing. Whatever one does the other does, so either
+the second answers from its old catalogue, or no cluster of one ever restarts without an operator's word. `--join` is the
+difference that the second can be given. It makes none if it names only lost servers whose addresses refuse, and the folder was
+rolled back in place. If an empty machine joins the copy meanwhile, the two histories are not told apart.
 
-**Cost.** An only voter with `--join` does not start while none of those answers.
+**Test.** `histories::a_copy_from_before_the_peers_came_...` in `crates/control`, which fails with both turned off, and
+`a_survivor_that_is_rolled_back_...`, which failed before.
+
+**Cost.** An only voter with `--join` does not start while none of those answers. That includes a lone survivor whose lost
+machines are silent: it needs `--take-over` again, or no `--join`.
 
 **Expected failure.** `tests/known_issues/cluster/old-disk-leads-alone.py`.

@@ -10,8 +10,10 @@ the code.
 **Fix.** It gives way while it holds no trace and no token, and its other servers follow their founder. If it holds any, the
 founder answers 503 while the old cluster claims it. Probes and Raft's messages now name their cluster.
 
-**Left.** Until the cut heals, the two are exactly a cluster's first start, and answer as one. Only a flag that every first
-start had to give could close that. A first server with `--join` never founds.
+**Left, and why no server can close it.** Until the cut heals, each of the two has an empty disk, the command line of a first start,
+and has heard only from the other. That is all that the two servers of a first start have, and those must answer. Waiting longer
+does not help, since a cut has no bound. Only a flag that every first start had to give could tell them apart, and that would stop
+every script that follows the manual of 0.3.0. A first server with `--join` never founds.
 
 **Test.** `histories::a_second_cluster_gives_way_...` in `crates/control`, which fails under the old rule.
 

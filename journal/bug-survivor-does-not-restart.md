@@ -1,4 +1,4 @@
-# A survivor waited for ever for the servers that it had outlived
+# A survivor waited for ever for the servers that it had outlived (partly open)
 
 **Found by** a tester of the cluster's fixes (a model) that had not written the code. The fix of
 [old-disk-leads-alone](bug-old-disk-leads-alone.md) had brought it in.
@@ -7,12 +7,17 @@
 
 **Cause.** An only voter took any `--join` as a sign that its disk might date from before those peers came.
 
-**Fix.** It waits only if its log does not explain the addresses, or its folder was moved or copied. A take-over explains them, and so do
-servers that have left, and members at those addresses, such as others on its own machine. The log's warning names the cure.
+**Fix.** It does not wait if its log explains the addresses, each refuses connections, and its folder was not moved or copied. A take-over
+explains them, and so do servers that have left. Others on its own machine are never waited for. The log's warning names the cure.
 
-**Left.** A take-over and `forget` under 0.3.0 left no trace in the log, so that survivor still waits until `--join` is left out.
+**What did not work.** Not waiting for silent addresses either let a survivor that was rolled back lead alone, beside peers that were cut off.
 
-**Test.** `histories::a_survivor_restarts_...` and `an_only_voter_restarts_...` in `crates/control`. Both failed before.
+**Left.** A survivor whose lost machines are silent waits until a new server answers, or it gets `--take-over` again or no `--join`. It cannot
+tell them from later peers that are cut off, and a wait is better than a fork. So does one whose take-over and `forget` were under 0.3.0.
 
-**Cost.** Such a survivor's disk that is rolled back in place, after new peers came, and reaches none of them, leads alone until they call,
+**Test.** `histories::a_survivor_restarts_...` and `an_only_voter_restarts_without_...` in `crates/control`. Both failed before.
+
+**Cost.** Such a survivor's disk that is rolled back in place, while later peers at those addresses are stopped, leads alone until they call,
 as one without `--join` does.
+
+**Expected failure.** `tests/known_issues/cluster/survivor-does-not-restart.py`.

@@ -370,7 +370,7 @@ impl Control {
 
     /// The term and the index of the last entry on this server's disk. The newest has the highest.
     pub async fn log_end(&self) -> (u64, u64) {
-        raft::log_end(&self.0.durable_log().await)
+        self.0.durable_log_end().await
     }
 
     pub async fn ready(&self) {

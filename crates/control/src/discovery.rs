@@ -2,7 +2,8 @@
 //!
 //! A server with an empty disk never founds a cluster while another claims it. If it was cut off
 //! and has founded one, it gives that up when claimed, and so does any server that has joined it,
-//! unless that cluster holds data by then. In that case its founder answers no calls.
+//! unless that cluster holds data by then. In that case its founder answers no calls, unless
+//! its servers are in the emptied folders of most of the claimant's voters.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -54,8 +55,8 @@ pub(crate) struct Known {
     pub compared: BTreeMap<ServerId, (u64, bool)>,
     /// When a cluster last claimed this server, which cannot give its own up.
     pub last_claimed: Option<Instant>,
-    /// When another cluster last called for a server of its own.
-    pub last_mistaken: Option<Instant>,
+    /// When another cluster last called for a server of its own, and from which address.
+    pub last_mistaken: Option<(Instant, String)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +65,8 @@ struct Greeting {
     from: Card,
     /// Whether a majority of the caller's cluster has let it in since it started.
     has_joined: bool,
+    /// The voters that the caller last knew.
+    voters: Vec<Contact>,
     /// The place of the member that the caller expects at this address.
     place: u32,
     purpose: Purpose,
@@ -138,18 +141,19 @@ pub(crate) fn register(node: &Arc<Node>) {
             // The others follow their founder, and what is left of its cluster cannot claim them back.
             let decides = cluster == Some(node.contact.id) || catalogue.is_on_one_machine();
             // A cluster that was begun on purpose is not given up for what may be a dead one's leftover.
+            let is_leftover = node.has_superseded(&greeting.voters);
             let holds_out = *founding == Founding::Now
-                && !greeting.has_joined
+                && (is_leftover || !greeting.has_joined)
                 && !catalogue.is_on_one_machine();
             if is_claimed
                 && (cluster.is_none() || decides && !holds_out && node.is_cluster_unused())
             {
                 node.offer(claimant, from);
-            } else if cluster.is_some() {
-                let (mut known, now) = (node.known.lock(), Some(Instant::now()));
-                known.last_mistaken = now;
+            } else if cluster.is_some() && !is_leftover {
+                let (mut known, now) = (node.known.lock(), Instant::now());
+                known.last_mistaken = Some((now, from.address));
                 if is_claimed && cluster == Some(node.contact.id) && node.replica.is_current() {
-                    known.last_claimed = now;
+                    known.last_claimed = Some(now);
                 }
             }
         }
@@ -287,10 +291,12 @@ impl Node {
     }
 
     pub async fn greet_with(&self, to: &Contact, purpose: Purpose) -> Option<View> {
+        let voters = self.known.lock().identity.voters.clone();
         let greeting = Greeting {
             cluster: self.cluster(),
             from: self.own_card(),
             has_joined: self.replica.is_current(),
+            voters,
             place: to.place,
             purpose,
         };
@@ -310,7 +316,9 @@ impl Node {
         };
         self.note_successor(&view.contact);
         match (greeting.cluster, view.cluster) {
-            (None, Some(theirs)) => self.offer(theirs, view.contact.clone()),
+            (None, Some(theirs)) if self.cluster().is_none() => {
+                self.offer(theirs, view.contact.clone())
+            }
             // The founder of this server's cluster has given it up.
             (Some(ours), Some(theirs))
                 if ours != theirs && view.contact.id == ours && self.may_follow_founder() =>

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Control;
 use crate::control::Node;
-use crate::discovery::Purpose;
+use crate::discovery::{Purpose, TWIN};
 use crate::identity::Contact;
 
 /// An empty server listens twice as long before it founds a cluster.
@@ -23,6 +23,18 @@ const LONGEST_ABSENCE_MS: u64 = 14 * 24 * 3_600_000;
 pub(crate) const CLAIM_LASTS: Duration = Duration::from_secs(10);
 
 impl Node {
+    /// Whether this cluster's servers are in the emptied folders of most of another's `voters`.
+    /// Only a take-over can then give that one a leader, and it would name other voters.
+    pub fn has_superseded(&self, voters: &[Contact]) -> bool {
+        let mut ours = self.known.lock().identity.voters.clone();
+        ours.extend(self.replica.get().members.values().map(|member| member.contact()));
+        let is_emptied = |voter: &&Contact| {
+            voter.place != TWIN
+                && ours.iter().any(|it| it.place == voter.place && it.id != voter.id)
+        };
+        2 * voters.iter().filter(is_emptied).count() > voters.len()
+    }
+
     pub async fn call_strays(self: Arc<Self>) {
         loop {
             let next = Instant::now() + PERIOD;
@@ -50,13 +62,16 @@ impl Node {
 impl Control {
     /// Refuses clients while another cluster calls this server's address, since they may be that one's.
     pub fn check_own_address(&self) -> Result<(), ApiError> {
-        match self.0.known.lock().last_mistaken.is_some_and(|at| at.elapsed() < CLAIM_LASTS) {
-            false => Ok(()),
-            true => Err(ApiError::unavailable(
-                "another cluster with the same secret had a server at this address, so this one \
-                 cannot tell which cluster is meant",
-            )
-            .cure("give each cluster an access folder of its own, or this server another port")),
+        match &self.0.known.lock().last_mistaken {
+            Some((at, caller)) if at.elapsed() < CLAIM_LASTS => Err(ApiError::unavailable(format!(
+                "another cluster with the same secret had a server at this address and calls from \
+                 {caller}, so this one cannot tell which cluster is meant"
+            ))
+            .cure(
+                "stop that cluster if it is no longer wanted; otherwise give each an access folder \
+                 of its own, or this server another port",
+            )),
+            _ => Ok(()),
         }
     }
 }

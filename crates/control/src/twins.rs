@@ -24,7 +24,7 @@ use crate::{Control, Ended, Founding};
 const FILE: &str = "starts";
 /// How many of a server's starts a peer's catalogue may lag behind.
 const REMEMBERED: usize = 8;
-const KNOCK_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const KNOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a folder remembers of the processes that have run on it, each by its `boot`.

@@ -1,4 +1,4 @@
-"""A cluster is wiped and founded anew on two machines. The third then starts on its old folder.
+"""A cluster of four is founded anew on two machines. A third then starts on its old folder.
 
 The control has emptied that too.
 """
@@ -11,10 +11,10 @@ DEPENDS_ON_TIMING = True
 
 
 def check():
-    cluster = kit.Cluster(3)
-    assert kit.until(lambda: all(cluster.member(i).get("voter") for i in range(3)), 30)
+    cluster = kit.Cluster(4)
+    assert kit.until(lambda: all(cluster.member(i).get("voter") for i in range(4)), 30)
     time.sleep(1)
-    cluster.stop(0, 1, 2)
+    cluster.stop(0, 1, 2, 3)
     for i in range(3 if kit.CONTROL else 2):
         cluster.wipe(i)
     cluster.form(2)

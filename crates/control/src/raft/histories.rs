@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use openraft::entry::RaftEntry;
 use openraft::vote::RaftLeaderId;
 use ripplecast_common::ApiError;
@@ -19,8 +21,8 @@ use super::{Entry, LogId, Proposal, Standing, Vote, logged_catalogue};
 use crate::control::Node;
 use crate::discovery::{CLAIM_WAIT, View};
 use crate::identity::Contact;
-use crate::twins::Card;
-use crate::{Change, Command};
+use crate::twins::{Card, KNOCK_TIMEOUT};
+use crate::{Change, Command, Member};
 
 const REIGN_TERMS: u64 = 1 << 32;
 const RETRY: Duration = Duration::from_millis(100);
@@ -77,17 +79,53 @@ pub(super) async fn take_over(node: &Node, own: &Standing) -> Result<bool, ApiEr
     Ok(true)
 }
 
-/// Whether an only voter's `--join` may name peers that came after its disk was copied.
-pub(super) async fn may_join_later_peers(node: &Node, own: &Standing) -> bool {
-    let (me, join) = (node.contact.id, &node.settings.join);
-    if join.is_empty() || !own.membership.voter_ids().eq([me]) {
-        return false;
+/// What an only voter's `--join` says about peers that may have come after its disk was copied.
+#[derive(Clone, Copy)]
+pub(super) enum Joins {
+    NoPeers,
+    /// It names only servers that this one has outlived. Later ones may have their addresses.
+    Outlived,
+    Unexplained,
+}
+
+impl Joins {
+    pub async fn of(node: &Node, own: &Standing) -> Self {
+        let (me, join) = (node.contact.id, BTreeSet::from_iter(&node.settings.join));
+        if join.is_empty() || !own.membership.voter_ids().eq([me]) {
+            return Self::NoPeers;
+        }
+        let catalogue = logged_catalogue(&node.log).await;
+        let machine = catalogue.members.get(&me).map(|member| &member.machine);
+        let (mut known, others): (Vec<_>, Vec<_>) =
+            catalogue.members.values().partition(|member| Some(&member.machine) == machine);
+        let unknown = |known: &[&Arc<Member>]| {
+            join.iter().filter(|&&to| known.iter().all(|member| member.address != *to)).count()
+        };
+        if node.is_moving() {
+            return Self::Unexplained;
+        } else if unknown(&known) == 0 {
+            return Self::NoPeers;
+        }
+        known.extend(catalogue.departed());
+        known.extend(others.into_iter().filter(|_| reign(own.vote) > 0));
+        // The catalogue keeps no addresses of drained servers.
+        if unknown(&known) <= catalogue.retired.len() { Self::Outlived } else { Self::Unexplained }
     }
-    let catalogue = logged_catalogue(&node.log).await;
-    let has_outlived_peers =
-        reign(own.vote) > 0 || !catalogue.departed().is_empty() || !catalogue.retired.is_empty();
-    let is_listed = |address: &String| catalogue.members.values().any(|it| it.address == *address);
-    node.is_moving() || !has_outlived_peers && !join.iter().all(is_listed)
+
+    /// Whether one of them must answer first. Only a refusal shows that no peer runs at an address.
+    pub async fn must_answer(self, node: &Node) -> bool {
+        let is_ruled_out = async |address: &String| {
+            let knock = timeout(KNOCK_TIMEOUT, node.net.knock(node.contact.id, address));
+            *address == node.contact.address || matches!(knock.await, Ok(Err(NetError::Refused(_))))
+        };
+        match self {
+            Self::NoPeers => false,
+            Self::Outlived => {
+                join_all(node.settings.join.iter().map(is_ruled_out)).await.contains(&false)
+            }
+            Self::Unexplained => true,
+        }
+    }
 }
 
 impl Node {

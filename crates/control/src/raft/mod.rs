@@ -61,10 +61,6 @@ impl fmt::Display for Proposal {
     }
 }
 
-pub(crate) fn log_end(log: &Log) -> (u64, u64) {
-    log.last_log_id().map_or((0, 0), |last| (last.leader_id.term, last.index))
-}
-
 fn config(snapshot_every: u64) -> openraft::Config {
     openraft::Config {
         heartbeat_interval: 100,

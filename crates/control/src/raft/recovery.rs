@@ -18,7 +18,7 @@ use ripplecast_store::disk::offload;
 use ripplecast_trace::ServerId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::histories::{may_join_later_peers, reign, take_over};
+use super::histories::{Joins, reign, take_over};
 use super::log::Edit;
 use super::machine::Machine;
 use super::network::Link;
@@ -33,6 +33,7 @@ const RETRY: Duration = Duration::from_millis(100);
 const STRAGGLER_WAIT: Duration = Duration::from_millis(200);
 /// How long a leader gets to commit this server's join, which makes a fence needless.
 const JOIN_WAIT: Duration = Duration::from_millis(400);
+const FAILING_WRITE: Duration = Duration::from_secs(1);
 
 /// Runs this server's part in Raft, if and when it has one. Returns only if that fails for good.
 pub(crate) async fn run(node: &Arc<Node>, new_disk: bool, may_take_over: bool) -> ApiError {
@@ -80,17 +81,28 @@ impl Node {
 
     /// The log as its file has it, which lacks whatever a failing disk has not taken.
     pub async fn durable_log(&self) -> Log {
+        if self.has_failing_log() { self.read_log().await } else { self.log.clone() }
+    }
+
+    /// A disk that cannot be read leaves only the log in memory.
+    async fn read_log(&self) -> Log {
         let disk = self.disk.clone();
-        let read = async { offload(&self.disk, move || Log::open(&*disk)).await.ok() };
-        match self.has_failing_log() {
-            true => timeout(CLAIM_WAIT, read).await.ok().flatten(),
-            false => None,
-        }
-        .unwrap_or_else(|| self.log.clone())
+        let read = timeout(CLAIM_WAIT, offload(&self.disk, move || Log::open(&*disk)));
+        read.await.ok().and_then(Result::ok).unwrap_or_else(|| self.log.clone())
+    }
+
+    /// The term and the index of an entry that is on the disk, and was the last as this was called.
+    pub async fn durable_log_end(&self) -> (u64, u64) {
+        let patience = FAILING_WRITE.saturating_sub(self.log.write_time());
+        let last = match timeout(patience, self.log.standing()).await {
+            Ok(standing) => standing.last,
+            Err(_) => self.read_log().await.last_log_id(),
+        };
+        last.map_or((0, 0), |last| (last.leader_id.term, last.index))
     }
 
     pub fn has_failing_log(&self) -> bool {
-        self.log.write_time() > Duration::from_secs(1)
+        self.log.write_time() > FAILING_WRITE
     }
 }
 
@@ -104,8 +116,9 @@ async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<Membe
     }
     let (mut rounds, mut fence, mut join_due) = (0_u32, None, None);
     node.is_checking_disk.store(true, Relaxed);
-    let doubts_joins = may_join_later_peers(node, own).await;
+    let joins = Joins::of(node, own).await;
     let best = loop {
+        let doubts_joins = joins.must_answer(node).await;
         // Then a majority has committed an entry without this server, which is a fence too.
         let has_joined = node.replica.is_current();
         if let Some((best, all_answered)) = ask_peers(node, own, fence, doubts_joins).await {

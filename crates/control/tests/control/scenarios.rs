@@ -1,6 +1,7 @@
 //! Faults that random ones would rarely line up, each on several seeds.
 
 mod histories;
+mod leftovers;
 mod reach;
 
 use std::sync::Arc;

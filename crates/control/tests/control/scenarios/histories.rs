@@ -10,12 +10,12 @@ use tokio::time::{sleep, timeout};
 use super::{has, on_each_seed};
 use crate::world::{World, address, create, ms, on_virtual_clock};
 
-async fn commit(world: &World, index: usize, name: &str) {
+pub(super) async fn commit(world: &World, index: usize, name: &str) {
     let commit = async { while world.get(index).unwrap().propose(create(name)).await.is_err() {} };
     timeout(ms(60_000), commit).await.expect("it is committed");
 }
 
-async fn ready(world: &World, index: usize) {
+pub(super) async fn ready(world: &World, index: usize) {
     timeout(ms(60_000), world.get(index).unwrap().ready()).await.expect("it becomes ready");
 }
 
@@ -427,6 +427,57 @@ fn a_survivor_restarts_although_it_is_told_to_join_those_that_it_has_outlived() 
 }
 
 #[test]
+fn a_survivor_that_is_rolled_back_waits_for_the_peers_that_came_later() {
+    for (at_old_addresses, are_silent) in [(true, true), (false, true), (false, false)] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            (0..3).for_each(|index| world.kill(index, SimDisk::restart));
+            world.start(1, true);
+            ready(world, 1).await;
+            let backup = world.disk(1).snapshot();
+            let peers = match at_old_addresses {
+                true => [0, 2].map(|index| (world.kill(index, |_| SimDisk::new(0)), index).1),
+                false => [(); 2].map(|()| world.add_copy(SimDisk::new(0))),
+            };
+            for peer in peers {
+                world.join_at(peer, Some(1));
+                world.start(peer, false);
+            }
+            world.forget_history();
+            world.settle().await;
+            commit(world, 1, "kept").await;
+            world.kill(1, |_| backup);
+            match are_silent {
+                true => world.isolate(1),
+                false => peers.into_iter().for_each(|peer| world.kill(peer, SimDisk::restart)),
+            }
+            world.join_at(1, Some(peers[0]));
+            world.start(1, false);
+            sleep(ms(15_000)).await;
+            assert!(!world.get(1).unwrap().is_ready(), "{at_old_addresses} {are_silent}");
+            world.network.heal();
+            peers.into_iter().for_each(|peer| world.start(peer, false));
+            world.settle().await;
+            assert!(has(world, 1, "kept").await);
+        });
+    }
+}
+
+#[test]
+fn an_only_voter_restarts_although_it_is_told_to_join_one_that_was_drained() {
+    on_each_seed(&[0, 0], async |world| {
+        let (server, heir) = (world.get(0).unwrap().id(), world.get(1).unwrap());
+        heir.propose(Command::Drain { by: Caller::admin(), server, draining: true }).await.unwrap();
+        while heir.propose(Command::Retire { server }).await.is_err() {
+            sleep(ms(500)).await;
+        }
+        sleep(ms(1000)).await;
+        (0..2).for_each(|index| world.kill(index, SimDisk::restart));
+        world.start(1, false);
+        ready(world, 1).await;
+    });
+}
+
+#[test]
 fn an_only_voter_restarts_without_the_other_server_of_its_machine() {
     on_each_seed(&[0, 0], async |world| {
         (0..2).for_each(|index| world.kill(index, SimDisk::restart));
@@ -452,6 +503,42 @@ fn a_cluster_that_was_founded_anew_outlasts_a_leftover_of_the_old_one() {
         world.forget_history();
         world.settle().await;
         world.get(0).unwrap().check_ready().unwrap();
+    });
+}
+
+#[test]
+fn the_end_of_a_log_is_one_that_outlasts_a_power_loss() {
+    on_each_seed(&[0], async |world| {
+        world.disk_delay_ms.store(400, Relaxed);
+        let (server, client) = (world.get(0).unwrap(), world.get(0).unwrap());
+        tokio::spawn(async move { client.propose(create("slow")).await });
+        sleep(ms(50)).await;
+        let end = server.log_end().await;
+        world.kill(0, SimDisk::snapshot);
+        world.start(0, false);
+        assert!(world.get(0).unwrap().log_end().await >= end);
+    });
+}
+
+#[test]
+fn a_take_over_lets_the_backup_of_a_silent_machine_in_and_loses_nothing() {
+    on_each_seed(&[0, 1], async |world| {
+        let (lost, backup) = (world.get(1).unwrap().id(), world.add_copy(world.disk(1).snapshot()));
+        commit(world, 1, "kept").await;
+        world.isolate(1);
+        world.kill(1, SimDisk::restart);
+        assert_refused(world, backup).await;
+        world.kill(0, SimDisk::restart);
+        world.start(0, true);
+        ready(world, 0).await;
+        let forget = Command::DeclareLost { by: Caller::admin(), server: lost };
+        while world.get(0).unwrap().propose(forget.clone()).await.is_err() {
+            sleep(ms(500)).await;
+        }
+        sleep(ms(1000)).await;
+        world.start(backup, false);
+        world.settle().await;
+        assert!(has(world, backup, "kept").await);
     });
 }
 
