@@ -333,3 +333,15 @@ fn receives_that_are_posted_far_ahead_count_towards_a_builds_memory() {
     let error = failure(&site, "import t.csv --name t");
     assert_eq!(error["refusal"]["limit"], 16 << 20, "{error}");
 }
+
+#[test]
+fn a_question_goes_to_a_server_with_the_room_although_that_holds_no_tiles() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "1GiB", &[]);
+    site.json("generate ocean --name t --ranks 2048 --steps 3");
+    let servers = serve(&mut site, "2MiB", &addresses(servers));
+    let line = "serve --data large --machine m2 --listen 127.0.0.1:0 --memory 1GiB --join";
+    let mut large = start(&site, &format!("{line} {}", servers[0].1));
+    ready(&mut large);
+    assert_eq!(site.json("why t --step 1")["step"], 1);
+}

@@ -39,7 +39,9 @@ pub use crashes::{Crashes, LastMemory};
 pub use machines::Kernel;
 pub use own::{Maker, Opening};
 pub(crate) use queue::JOB_LEADERS;
-pub use queue::{MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting};
+pub use queue::{
+    LEADER_BYTES_PER_RANK, MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting,
+};
 pub use steps::Derivation;
 
 /// The most that one opaque value (a seal, a scenario, a result) may hold.

@@ -23,6 +23,8 @@ const SMALL_SLOTS: usize = 8;
 /// A large cluster has a slot for a small job on this many cores, up to [`JOB_LEADERS`] in all.
 const CORES_PER_SMALL_SLOT: u64 = 8;
 pub(crate) const JOB_LEADERS: usize = 24;
+/// What the leader of a build holds.
+pub const LEADER_BYTES_PER_RANK: u64 = 1024;
 const SENIORS: usize = 256;
 /// A job is small up to about a second of one core, or a twentieth of a second of all of them.
 const SMALL_EVENTS: u64 = 32_000_000;
@@ -231,14 +233,16 @@ impl Catalogue {
         self.bulk_workers().filter(|it| it.starts <= latest).take(count).map(|it| it.id).collect()
     }
 
-    /// A run's leader holds its results, so it is one that has twice the memory that the run needs,
-    /// or else one of those that have the most.
+    /// A run's leader holds its results, and a build's something for each rank. So it is one that has
+    /// twice the memory for that, or else one of those that have the most.
     fn leaders_with_room(&self, job: &Job) -> Vec<ServerId> {
         let most_bytes = self.workers().map(|it| it.memory_bytes).max().unwrap_or(0);
-        let wanted_bytes = job.needs.memory_bytes.saturating_mul(2).min(most_bytes);
-        let fits = |id: &ServerId| {
-            matches!(job.id, JobId::Build(_)) || self.members[id].memory_bytes >= wanted_bytes
+        let held_bytes = match job.id {
+            JobId::Build(id) => u64::from(self.traces[&id].header.ranks) * LEADER_BYTES_PER_RANK,
+            JobId::Run(_) => job.needs.memory_bytes,
         };
+        let wanted_bytes = held_bytes.saturating_mul(2).min(most_bytes);
+        let fits = |id: &ServerId| self.members[id].memory_bytes >= wanted_bytes;
         match Vec::from_iter(self.job_leaders().filter(fits)) {
             none if none.is_empty() => self.workers().map(|it| it.id).filter(fits).collect(),
             some => some,

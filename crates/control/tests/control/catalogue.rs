@@ -47,6 +47,24 @@ fn fresh(needs: Needs) -> Submission {
 }
 
 #[test]
+fn a_build_is_led_by_a_server_with_the_memory_for_its_ranks_however_new_that_is() {
+    let mut catalogue = Catalogue::default();
+    for (id, memory_bytes) in [(1, 256 << 20), (2, 256 << 20), (3, 2 << 30)] {
+        let (machine, address) = (id.to_string(), id.to_string());
+        let profile =
+            Profile { id: ServerId(id), machine, address, memory_bytes, ..Profile::default() };
+        catalogue
+            .apply(&Change { unix_ms: id, command: Command::Join { profile, free_disk_bytes: 0 } })
+            .unwrap();
+    }
+    let header = ripplecast_trace::TraceHeader { ranks: 140_000, ..Default::default() };
+    let create = Command::CreateTrace { by: Caller::admin(), name: "wide".into(), header };
+    let trace = apply(&mut catalogue, create).unwrap().trace();
+    apply(&mut catalogue, seal(trace)).unwrap();
+    assert_eq!(catalogue.jobs[&JobId::Build(trace)].leader, Some(ServerId(3)));
+}
+
+#[test]
 fn users_take_turns_and_a_small_run_does_not_wait() {
     let mut catalogue = catalogue();
     for name in ["ana", "ana", "ana", "ana", "ana", "bo", "bo", "cy"] {

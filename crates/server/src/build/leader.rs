@@ -154,8 +154,8 @@ fn summarise(Built { plan, report, .. }: &Built) -> TraceSummary {
 impl Leader {
     /// The servers that may take work now, in an order of this trace's own.
     fn servers(&self) -> Vec<Arc<Member>> {
-        let mut servers: Vec<Arc<Member>> =
-            self.server.control.catalogue().bulk_workers().cloned().collect();
+        let catalogue = self.server.control.catalogue();
+        let mut servers = room::with_disk(&catalogue, self.attempt.job.needs.disk_bytes);
         servers.sort_by_key(|member| {
             (member.id != self.server.id, peers::draw(member.id, self.trace.0))
         });

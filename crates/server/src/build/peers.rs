@@ -11,7 +11,7 @@ use ripplecast_schedule::Limits;
 use ripplecast_trace::ServerId;
 use rustc_hash::FxBuildHasher;
 
-use super::build_error;
+use super::{build_error, room};
 use crate::Server;
 use crate::calls::Until;
 
@@ -75,7 +75,7 @@ pub(super) fn shun(server: &Server, id: ServerId) {
 /// Has the first in line for `purpose` that can do some work do it. A refusal of the trace is final.
 pub(super) async fn call_any<R, T>(
     server: &Server,
-    purpose: u64,
+    (purpose, memory_bytes): (u64, u64),
     request: &R,
 ) -> Result<T, BuildError>
 where
@@ -86,6 +86,15 @@ where
     if !line.contains(&server.id) {
         line.push(server.id);
     }
+    let catalogue = server.control.catalogue();
+    let fits =
+        |id: &ServerId| catalogue.members.get(id).is_some_and(|it| room::fits(it, memory_bytes));
+    if !line.iter().any(fits) {
+        // A large cluster's voters take no work otherwise.
+        let voters = catalogue.workers().map(|it| it.id).filter(|&id| is_usable(server, id));
+        line.extend(voters.filter(fits));
+    }
+    line.sort_by_key(|id| !fits(id));
     for id in line.into_iter().take(MAX_TRIES) {
         match call(server, id, request, PATIENT).await {
             reply @ (Ok(_) | Err(BuildError::Refused { .. })) => return reply,

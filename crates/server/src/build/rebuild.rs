@@ -46,13 +46,17 @@ impl Request for Rebuild {
     type Reply = Result<Vec<Payload>, BuildError>;
 }
 
-async fn ask(server: &Server, request: Rebuild) -> Result<Vec<Payload>, BuildError> {
-    let purpose = request.trace.0 << 32 | u64::from(request.window.0 / BLOCK_WINDOWS);
-    match peers::call_any(server, purpose, &request).await {
+async fn ask(
+    server: &Server,
+    window_bytes: u64,
+    request: Rebuild,
+) -> Result<Vec<Payload>, BuildError> {
+    let work = (request.trace.0 << 32 | u64::from(request.window.0 / BLOCK_WINDOWS), window_bytes);
+    match peers::call_any(server, work, &request).await {
         Err(error)
             if !request.shards.is_empty() && !matches!(error, BuildError::Refused { .. }) =>
         {
-            peers::call_any(server, purpose, &Rebuild { overdraws: true, ..request }).await
+            peers::call_any(server, work, &Rebuild { overdraws: true, ..request }).await
         }
         reply => reply,
     }
@@ -65,6 +69,7 @@ pub(super) async fn fetch(
     shards: Range<u32>,
 ) -> Result<Vec<Payload>, BuildError> {
     let (trace, wanted) = (graph.trace, CancellationToken::new());
+    let window_bytes = graph.shelf(window).basis.recipe(server).await?.window_bytes();
     let until_fetched = wanted.clone().drop_guard();
     if window.0.is_multiple_of(BLOCK_WINDOWS) {
         let later =
@@ -73,12 +78,17 @@ pub(super) async fn fetch(
         for window in later.skip(1).take(BLOCKS_AHEAD.min(others)).map(WindowId) {
             let (asker, wanted) = (server.clone(), wanted.clone());
             server.spawn(async move {
-                let ahead = ask(&asker, Rebuild { trace, window, shards: 0..0, overdraws: false });
+                let ahead = ask(
+                    &asker,
+                    window_bytes,
+                    Rebuild { trace, window, shards: 0..0, overdraws: false },
+                );
                 wanted.run_until_cancelled(ahead).await;
             });
         }
     }
-    let tiles = ask(server, Rebuild { trace, window, shards, overdraws: false }).await?;
+    let tiles =
+        ask(server, window_bytes, Rebuild { trace, window, shards, overdraws: false }).await?;
     // This block was needed, so the later ones will be.
     until_fetched.disarm();
     Ok(tiles)

@@ -131,14 +131,20 @@ pub(super) struct Rosters {
 }
 
 impl Rosters {
-    /// Those of the first attempt, unless many of their servers are gone, or others have come.
+    /// Those of the first attempt, unless many of their servers are gone, one is full, or others have come.
     pub fn of(server: &Server, attempt: &Attempt) -> Self {
         let catalogue = server.control.catalogue();
         let mut lists: Vec<Vec<ServerId>> = decode(&attempt.job.saved).unwrap_or_default();
-        let workers = Vec::from_iter(catalogue.bulk_workers().map(|member| member.id));
+        let workers = super::room::with_disk(&catalogue, attempt.job.needs.disk_bytes);
+        let workers = Vec::from_iter(workers.iter().map(|member| member.id));
+        let is_full = |id: &ServerId| {
+            workers.binary_search(id).is_err() && catalogue.bulk_workers().any(|it| it.id == *id)
+        };
         let is_stale = |list: &Vec<ServerId>| {
             let up = list.iter().filter(|id| workers.binary_search(id).is_ok()).count();
-            list.len() - up > (list.len() / 8).max(1) || workers.len() > up + 1
+            list.len() - up > (list.len() / 8).max(1)
+                || workers.len() > up + 1
+                || list.iter().any(is_full)
         };
         if lists.last().is_some_and(is_stale) {
             lists.clear();

@@ -1,8 +1,9 @@
-//! Keeps builds within each server's `--memory`.
+//! Keeps builds within each server's `--memory` and disk.
 //!
 //! A window's size follows from the trace alone. So a server with too little memory takes no
 //! windows, and a build that no server has room for is refused.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use ripplecast_control::{Catalogue, Member};
@@ -12,6 +13,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::leader::SERVER_EVENTS;
 use crate::Server;
 use crate::memory::room_bytes;
+
+/// What a disk keeps free of tiles, at most.
+const MOST_RESERVED_BYTES: u64 = 256 << 20;
 
 /// What a build reserves in the queue. It leaves a quarter of the cluster's memory to others.
 pub(crate) fn reserved_bytes(catalogue: &Catalogue, ranks: u32, events: u64) -> u64 {
@@ -27,6 +31,23 @@ pub(crate) fn reserved_bytes(catalogue: &Catalogue, ranks: u32, events: u64) -> 
 
 pub(super) fn fits(member: &Member, request_bytes: u64) -> bool {
     request_bytes <= room_bytes(member.memory_bytes)
+}
+
+/// The workers that a build should use, if it takes `disk_bytes` in all. It passes over those whose
+/// disks may not hold that and are far fuller than others, as long as two machines are left.
+pub(super) fn with_disk(catalogue: &Catalogue, disk_bytes: u64) -> Vec<Arc<Member>> {
+    let mut free = Vec::from_iter(catalogue.bulk_workers().map(|it| it.free_disk_bytes));
+    free.sort_unstable();
+    // One disk that is larger than all others sets no standard.
+    let roomy_bytes = free.get(free.len().saturating_sub(2));
+    let least_bytes = roomy_bytes.map_or(0, |bytes| bytes / 4);
+    let share_bytes = disk_bytes / free.len().div_ceil(4).max(1) as u64;
+    let least_bytes = least_bytes.min(share_bytes.saturating_add(MOST_RESERVED_BYTES));
+    let roomy = catalogue.bulk_workers().filter(|it| it.free_disk_bytes >= least_bytes);
+    match BTreeSet::from_iter(roomy.clone().map(|it| &it.machine)).len() {
+        0 | 1 => catalogue.bulk_workers().cloned().collect(),
+        _ => roomy.cloned().collect(),
+    }
 }
 
 /// Why the servers at hand cannot do the work. It is final only if no other member could either.
@@ -63,4 +84,36 @@ pub(super) async fn reserve(
     let pool = server.state::<Pool>().0.get_or_init(new).clone();
     let mib = bytes.div_ceil(1 << 20).min(pool_mib);
     Ok(pool.acquire_many_owned(mib as u32).await.expect("it is never closed"))
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_control::{Change, Command, LEADER_BYTES_PER_RANK, Profile};
+    use ripplecast_trace::ServerId;
+
+    use super::*;
+
+    #[test]
+    fn the_queue_knows_what_the_leader_of_a_build_needs() {
+        assert_eq!(Input::least_bytes(1000), 1000 * LEADER_BYTES_PER_RANK);
+    }
+
+    #[test]
+    fn a_build_passes_over_full_disks_while_two_machines_have_room() {
+        let used = |free_mib: &[u64], build_mib: u64| {
+            let mut catalogue = Catalogue::default();
+            for (id, mib) in (0..).zip(free_mib) {
+                let (id, machine) = (ServerId(id), id.to_string());
+                let profile =
+                    Profile { id, address: machine.clone(), machine, ..Profile::default() };
+                let command = Command::Join { profile, free_disk_bytes: mib << 20 };
+                catalogue.apply(&Change { unix_ms: 0, command }).unwrap();
+            }
+            Vec::from_iter(with_disk(&catalogue, build_mib << 20).iter().map(|it| it.id.0))
+        };
+        assert_eq!(used(&[9, 190, 9, 200, 9], 20), [1, 3]);
+        assert_eq!(used(&[9, 9, 200], 20), [0, 1, 2]);
+        assert_eq!(used(&[1000, 90_000, 90_000], 20), [0, 1, 2]);
+        assert_eq!(used(&[1000, 90_000, 90_000], 5000), [1, 2]);
+    }
 }

@@ -282,8 +282,50 @@ fn find_member<'a>(
             || name == member.address
             || name == server.url_of(&member.address)
     });
-    named.min_by_key(|member| member.alive != alive).ok_or_else(|| {
-        ApiError::not_found(format!("the cluster has no server {name:?}"))
-            .cure("`ripplecast cluster status` lists their ids and addresses")
-    })
+    only_one(named.collect(), name, alive)
+}
+
+fn only_one<'a>(
+    mut named: Vec<&'a Arc<Member>>,
+    name: &str,
+    alive: bool,
+) -> Result<&'a Arc<Member>, ApiError> {
+    if named.iter().any(|member| member.alive == alive) {
+        named.retain(|member| member.alive == alive);
+    }
+    match named[..] {
+        [member] => Ok(member),
+        [] => Err(ApiError::not_found(format!("the cluster has no server {name:?}"))
+            .cure("`ripplecast cluster status` lists their ids and addresses")),
+        _ => {
+            let each = named.iter().map(|it| format!("{} on {}", it.id, it.machine));
+            let each = Vec::from_iter(each).join(", ");
+            Err(ApiError::conflict(format!("several servers have had the address {name}: {each}"))
+                .cure("give the id of the one that you mean"))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_control::{Change, Profile};
+    use ripplecast_trace::ServerId;
+
+    use super::*;
+
+    #[test]
+    fn an_address_that_two_lost_servers_have_had_names_neither() {
+        let mut catalogue = Catalogue::default();
+        let mut join = |id: u64| {
+            let profile =
+                Profile { id: ServerId(id), machine: id.to_string(), ..Profile::default() };
+            let command = Command::Join { profile, free_disk_bytes: 0 };
+            catalogue.apply(&Change { unix_ms: 0, command }).unwrap();
+            let find = |alive| only_one(catalogue.members.values().collect(), "a", alive);
+            [true, false].map(|alive| find(alive).ok().map(|member| member.id.0))
+        };
+        assert_eq!(join(1), [Some(1), Some(1)]);
+        assert_eq!(join(2), [Some(2), Some(1)]);
+        assert_eq!(join(3), [Some(3), None]);
+    }
 }

@@ -22,8 +22,8 @@ use tokio::sync::watch;
 
 use super::opened::Opened;
 use super::shares;
-use crate::Server;
 use crate::calls::NO_TIMEOUT;
+use crate::{Server, memory};
 
 /// After this long the second holder is asked too, in case the first has a slow disk. Behind a slow
 /// link it is asked sooner.
@@ -147,14 +147,14 @@ pub async fn answer(server: &Arc<Server>, run: RunId, query: Query) -> Result<By
     };
     let hedged = if may_hedge { holders.len().saturating_sub(1) } else { 0 };
     holders.extend((!holders.contains(&server.id)).then_some(server.id));
-    ask_in_turn(
+    let outcome = ask_in_turn(
         (&holders, hedged),
         server.id,
         ask,
         |id| silence(server, id),
         |id| slowness(server, id),
-    )
-    .await
+    );
+    memory::or_elsewhere(server, &request, outcome.await.map(Payload)).await.map(|reply| reply.0)
 }
 
 /// The first answer from `servers`, of which `own` is one. The next is asked when one fails or

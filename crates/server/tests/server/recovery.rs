@@ -202,3 +202,23 @@ async fn a_lone_server_refuses_new_runs_and_holds_queued_ones_until_it_has_a_pee
     assert_eq!(server.control.catalogue().runs[&run].state, RunState::Published);
     stop(&[server.clone(), peer]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_tiles_are_made_again_by_the_one_server_of_many_that_has_the_memory() {
+    let folder = tempfile::tempdir().unwrap();
+    let first = start(member(folder.path(), 0, None)).await;
+    let small =
+        |index| Config { memory_bytes: 2 << 20, ..member(folder.path(), index, Some(&first)) };
+    let servers =
+        [vec![first.clone()], join_all((1..12).map(|it| start(small(it)))).await].concat();
+    upload(&first, &Spec::new(Pattern::Ocean, 32, 2000, 9).in_memory());
+    idle(&first).await;
+    let graph = build::graph(&first, trace_id(&first).await).await.unwrap();
+    for window in (0..graph.plan.windows.len() as u32).map(WindowId) {
+        let read = Read { window, shards: 0..1, part: Part::Detail };
+        let before = graph.fetch(&first, &read).await.unwrap();
+        servers.iter().for_each(|server| server.store.cache().free(Owner::Trace(graph.trace.0)));
+        assert!(graph.fetch(&servers[1], &read).await.unwrap() == before);
+    }
+    stop(&servers).await;
+}
